@@ -164,7 +164,7 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 		isCut := len(p.pieces) > 1 && (i == 0 || i == len(p.pieces)-1)
 		switch {
 		case g.isKnown() && out.addByDigest(p, g):
-		case !g.isKnown() && only == nil && p.mayExcerpt() && out.addByExcerpts(p, g, &r.library, isCut):
+		case !g.isKnown() && only == nil && p.allowsSublists() && out.addBySublists(p, g, &r.library, isCut):
 		default:
 			out.addWithSeriesList(p, g)
 		}
@@ -224,8 +224,8 @@ func (r *receiver) send(ctx context.Context, out *outgoing, these shipment, resu
 				result.forgotten = map[string]bool{}
 			}
 			result.forgotten[b.producer] = true
-			if b.excerpted != nil {
-				r.library.Forget(b.excerpted.owner, b.excerpted.excerpts)
+			if b.sublisted != nil {
+				r.library.Forget(b.sublisted.owner, b.sublisted.sublists)
 			}
 		case v.Outcome == batch.Busy:
 			left.add(these.encoded[i], b)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/prometheus/common/model"
 
-	"vouch/internal/collector/excerpt"
+	"vouch/internal/collector/sublist"
 	"vouch/internal/wire/batch"
 )
 
@@ -56,12 +56,12 @@ type pending struct {
 	producer string
 	counts
 	byDigest  bool
-	excerpted *excerpted // or nil
+	sublisted *sublisted // or nil
 
 	// Once the batch is saved, teaches may stand for labels with this fingerprint, unless it is zero.
 	teaches     batch.Digest
 	fingerprint uint64
-	list        *excerpt.List // and this for excerpts, unless it is nil
+	list        *sublist.List // and this for sublists, unless it is nil
 }
 
 // addByDigest adds a piece whose labels are known to be fit for a batch as they are, if one batch holds it.

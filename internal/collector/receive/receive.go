@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"vouch/internal/clock"
-	"vouch/internal/collector/excerpt"
+	"vouch/internal/collector/sublist"
 	"vouch/internal/sched/share"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
@@ -60,7 +60,7 @@ type receiver struct {
 	decoders    *decoders
 	intervals   jobIntervals
 	seriesLists *seriesLists
-	library     excerpt.Library
+	library     sublist.Library
 	shapes      knownShapes
 	backlogs    backlogs
 	teams       knownTeams

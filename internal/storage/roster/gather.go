@@ -285,7 +285,7 @@ func (m *gatherer) returnBuffer(buffer []gatheredSample) {
 type gatherer struct {
 	gathered     batch.Batch
 	gatheredList seriesList
-	excerpted    seriesList // see resolveExcerpts
+	sublisted    seriesList // see resolveSublists
 	byColumn     []float64
 	present      []uint64
 	buffers      [][]gatheredSample

@@ -127,8 +127,8 @@ func (s *resolved) hasRepeats() bool {
 // resolve returns a verdict if the batch cannot be taken.
 func (r *Roster) resolve(p *Producer, b *batch.Batch) (_ resolved, v batch.Verdict) {
 	s := &b.Samples
-	if len(s.Excerpts) > 0 {
-		return r.resolveExcerpts(p, b)
+	if len(s.Sublists) > 0 {
+		return r.resolveSublists(p, b)
 	}
 	if s.Digest == (batch.Digest{}) { // Decoding has checked any other.
 		s.Digest = s.SeriesList.Digest()

@@ -116,9 +116,9 @@ type Samples struct {
 	// once the shard has accepted it, in which case Digest stands for it.
 	SeriesList SeriesList
 	Digest     Digest
-	// Excerpts, if there are any, make up the series instead, and SeriesList has only those that are in no earlier list.
+	// Sublists, if there are any, make up the series instead, and SeriesList has only those that are in no earlier list.
 	// The shard then keeps the whole list under Digest, unless that is zero.
-	Excerpts []Excerpt
+	Sublists []Sublist
 
 	Ends       []uint32
 	Times      []int64

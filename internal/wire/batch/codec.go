@@ -41,7 +41,7 @@ func flagIf(set bool, flag byte) byte {
 // AppendTo appends the batch's encoding to dst, with the series list's digest if Digest is zero:
 //
 //	version | producer | kind | flags | replica | epoch | seq | stream
-//	digest | any excerpts, and block(series list) | runs of times | numbers | histograms
+//	digest | any sublists, and block(series list) | runs of times | numbers | histograms
 //	block(metadata) | seal | lost | failing | plan | since
 //	held | nonce | block(notes)
 //	origin | machine | turns, if a flag says so

@@ -15,7 +15,7 @@ func (s *Samples) decode(r *codec.Decoder) {
 		r.Fail(errors.New("its digest is not that of its series list"))
 	}
 	s.decodeTimes(r)
-	r.Require(s.excerptsAddUp())
+	r.Require(s.sublistsAddUp())
 	s.decodeNumbers(r)
 	s.Histograms = readHistograms(r, len(s.Times))
 }

@@ -60,7 +60,7 @@ func (q *cuttingQueue) send(scrapes int, encode func([]prompb.TimeSeries) []byte
 		waiting = append(waiting, q.scrape()...)
 	}
 	for len(waiting) > 0 {
-		n := min(len(waiting), leastExcerpted+q.random.IntN(1<<q.random.IntN(13)))
+		n := min(len(waiting), leastSublisted+q.random.IntN(1<<q.random.IntN(13)))
 		q.post(RemoteWritePath, encode(waiting[:n]), http.StatusNoContent, "", "Content-Type", media)
 		waiting = waiting[n:]
 	}
@@ -98,35 +98,35 @@ func TestPiecesThatAreCutOrChangeNeedFewLabels(t *testing.T) {
 	}
 }
 
-func TestAShardTakesNothingOfABatchWithWrongExcerpts(t *testing.T) {
+func TestAShardTakesNothingOfABatchWithWrongSublists(t *testing.T) {
 	g := newGateway(t)
 	g.write(http.StatusNoContent, "", sample(g.now-1, 1, "__name__", "a", "instance", "h"), sample(g.now-1, 2, "__name__", "b", "instance", "h"))
 	known := g.cluster.Admitted()[0].Samples.Digest
 	for name, c := range map[string]struct {
-		excerpt  batch.Excerpt
+		sublist  batch.Sublist
 		producer string // of the batch's own list, if it has one
 		want     batch.Outcome
 	}{
-		"of no list":          {batch.Excerpt{Digest: batch.Digest{1}, Count: 1}, "", batch.UnknownSeriesList},
-		"beyond the end":      {batch.Excerpt{Digest: known, From: 2, Count: 1}, "", batch.UnknownSeriesList},
-		"without its labels":  {batch.Excerpt{Count: 1}, "", batch.Invalid},
-		"of another producer": {batch.Excerpt{Count: 1}, "other", batch.Invalid},
+		"of no list":          {batch.Sublist{Digest: batch.Digest{1}, Count: 1}, "", batch.UnknownSeriesList},
+		"beyond the end":      {batch.Sublist{Digest: known, From: 2, Count: 1}, "", batch.UnknownSeriesList},
+		"without its labels":  {batch.Sublist{Count: 1}, "", batch.Invalid},
+		"of another producer": {batch.Sublist{Count: 1}, "other", batch.Invalid},
 	} {
-		b := batch.Batch{Producer: "h", Samples: batch.Samples{Excerpts: []batch.Excerpt{c.excerpt}, Ends: []uint32{1}}}
+		b := batch.Batch{Producer: "h", Samples: batch.Samples{Sublists: []batch.Sublist{c.sublist}, Ends: []uint32{1}}}
 		b.Samples.Append(g.now, 3, nil)
 		if c.producer != "" {
 			b.Samples.SeriesList = b.Samples.SeriesList.Append(labels.FromStrings("__name__", "c", "instance", c.producer))
 		}
-		b.Samples.Digest = b.Samples.DigestOfExcerpts()
+		b.Samples.Digest = b.Samples.DigestOfSublists()
 		if verdicts, err := g.cluster.Send(t.Context(), [][]byte{b.AppendTo(nil)}); err != nil || verdicts[0].Outcome != c.want {
 			t.Errorf("%s: got %v, %v", name, verdicts, err)
 		}
 
-		b.Samples.Excerpts[0].From++
+		b.Samples.Sublists[0].From++
 		if new(batch.Batch).Decode(b.AppendTo(nil)) == nil {
 			t.Errorf("%s: it is decoded with another list's digest", name)
 		}
-		b.Samples.Excerpts[0].Count++
+		b.Samples.Sublists[0].Count++
 		b.Samples.Digest = batch.Digest{}
 		if new(batch.Batch).Decode(b.AppendTo(nil)) == nil {
 			t.Errorf("%s: it is decoded with more series than have samples", name)

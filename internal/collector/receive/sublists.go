@@ -4,15 +4,15 @@ import (
 	"hash/maphash"
 	"slices"
 
-	"vouch/internal/collector/excerpt"
+	"vouch/internal/collector/sublist"
 	"vouch/internal/wire/batch"
 )
 
-// leastExcerpted is the size of a push from which its lists are kept for excerpts. A sender that fills no request cuts no piece.
-const leastExcerpted = 400
+// leastSublisted is the size of a push from which its lists are kept for sublists. A sender that fills no request cuts no piece.
+const leastSublisted = 400
 
-// mayExcerpt is false for OTLP, whose series a shard tells apart by the others of their batch.
-func (p *push) mayExcerpt() bool { return p.dialect != &p.otlp }
+// allowsSublists is false for OTLP, whose series a shard tells apart by the others of their batch.
+func (p *push) allowsSublists() bool { return p.dialect != &p.otlp }
 
 func (g *piece) owner() uint64 { return maphash.Comparable(seed, g.pieceKey) }
 
@@ -30,64 +30,64 @@ func (p *push) hashesOf(g *piece) []uint64 {
 // lessonOf returns the note for a batch that gives its shard a list.
 func (p *push) lessonOf(g *piece, digest batch.Digest) pending {
 	note := pending{teaches: digest, fingerprint: g.fingerprint}
-	if p.mayExcerpt() && p.series >= leastExcerpted && len(g.series) > 0 {
-		note.list = excerpt.NewList(g.owner(), digest, p.hashesOf(g))
+	if p.allowsSublists() && p.series >= leastSublisted && len(g.series) > 0 {
+		note.list = sublist.NewList(g.owner(), digest, p.hashesOf(g))
 	}
 	return note
 }
 
-// addByExcerpts adds a piece that is mostly in lists which its shard has, if its other series are valid and one batch holds it.
+// addBySublists adds a piece that is mostly in lists which its shard has, if its other series are valid and one batch holds it.
 // isCut says that it is likely a piece's start or end, which will not come again.
-func (o *outgoing) addByExcerpts(p *push, g *piece, library *excerpt.Library, isCut bool) bool {
-	excerpts := library.Find(g.owner(), p.hashesOf(g), !isCut)
-	if excerpts == nil {
+func (o *outgoing) addBySublists(p *push, g *piece, library *sublist.Library, isCut bool) bool {
+	sublists := library.Find(g.owner(), p.hashesOf(g), !isCut)
+	if sublists == nil {
 		return false
 	}
-	own, valid := p.ownSeriesList(g, excerpts)
+	own, valid := p.ownSeriesList(g, sublists)
 	if !valid {
 		return false
 	}
 	p.describeOnce(g)
 	b := p.newBatch(g)
-	b.Samples.Excerpts = excerpts
+	b.Samples.Sublists = sublists
 	b.Samples.SeriesList = own
 	if len(own) > 0 {
 		b.Interval = o.intervalOf(p.dialect.labelsOf(&g.series[0]))
 	}
 	var note pending
 	if len(own) > 0 || !isCut {
-		b.Samples.Digest = b.Samples.DigestOfExcerpts()
-		note = pending{teaches: b.Samples.Digest, fingerprint: g.fingerprint, list: excerpt.NewList(g.owner(), b.Samples.Digest, p.hashes)}
+		b.Samples.Digest = b.Samples.DigestOfSublists()
+		note = pending{teaches: b.Samples.Digest, fingerprint: g.fingerprint, list: sublist.NewList(g.owner(), b.Samples.Digest, p.hashes)}
 	}
 	note.byDigest = true
-	note.excerpted = &excerpted{g.owner(), excerpts}
+	note.sublisted = &sublisted{g.owner(), sublists}
 	return o.add(p, b, note)
 }
 
-// excerpted is what a batch has taken its shard to know.
-type excerpted struct {
+// sublisted is what a batch has taken its shard to know.
+type sublisted struct {
 	owner    uint64
-	excerpts []batch.Excerpt
+	sublists []batch.Sublist
 }
 
 // ownSeriesList returns the labels of the series that are in no other list. They last until the next piece.
-func (p *push) ownSeriesList(g *piece, excerpts []batch.Excerpt) (_ batch.SeriesList, valid bool) {
-	if !slices.ContainsFunc(excerpts, batch.Excerpt.IsOwn) {
+func (p *push) ownSeriesList(g *piece, sublists []batch.Sublist) (_ batch.SeriesList, valid bool) {
+	if !slices.ContainsFunc(sublists, batch.Sublist.IsOwn) {
 		return nil, true
 	}
 	p.seriesList = p.seriesList[:0]
-	passed := uint32(0) // of the first excerpt
+	passed := uint32(0) // of the first sublist
 	for i := range g.series {
 		s := &g.series[i]
 		if s.skipped {
 			continue
 		}
-		if passed == excerpts[0].Count {
-			excerpts = excerpts[1:]
+		if passed == sublists[0].Count {
+			sublists = sublists[1:]
 			passed = 0
 		}
 		passed++
-		if !excerpts[0].IsOwn() {
+		if !sublists[0].IsOwn() {
 			continue
 		}
 		set, err := p.parser.check(p.dialect.labelsOf(s), "")

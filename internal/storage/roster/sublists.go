@@ -8,10 +8,10 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// appendExcerpts appends the columns of a batch that has some, with -1 for the series that it lists itself. It reports false if
+// appendSublists appends the columns of a batch that has some, with -1 for the series that it lists itself. It reports false if
 // the producer lacks one of the lists.
-func (l *seriesLists) appendExcerpts(columns []int32, excerpts []batch.Excerpt, position uint64) (_ []int32, known bool) {
-	for _, e := range excerpts {
+func (l *seriesLists) appendSublists(columns []int32, sublists []batch.Sublist, position uint64) (_ []int32, known bool) {
+	for _, e := range sublists {
 		if e.IsOwn() {
 			for range e.Count {
 				columns = append(columns, -1)
@@ -27,16 +27,16 @@ func (l *seriesLists) appendExcerpts(columns []int32, excerpts []batch.Excerpt, 
 	return columns, true
 }
 
-// resolveExcerpts is resolve for such a batch. It also returns a list, which lasts until the next call, if that is not to be kept.
-func (r *Roster) resolveExcerpts(p *Producer, b *batch.Batch) (_ resolved, v batch.Verdict) {
-	columns, known := p.lists.appendExcerpts(r.excerpted.columns[:0], b.Samples.Excerpts, r.position)
-	r.excerpted = seriesList{columns: columns}
+// resolveSublists is resolve for such a batch. It also returns a list, which lasts until the next call, if that is not to be kept.
+func (r *Roster) resolveSublists(p *Producer, b *batch.Batch) (_ resolved, v batch.Verdict) {
+	columns, known := p.lists.appendSublists(r.sublisted.columns[:0], b.Samples.Sublists, r.position)
+	r.sublisted = seriesList{columns: columns}
 	if !known {
 		return resolved{}, batch.Verdict{Outcome: batch.UnknownSeriesList}
 	}
 	if b.Samples.Digest == (batch.Digest{}) && !slices.Contains(columns, -1) {
-		r.excerpted.repeats = hasRepeats(columns)
-		return resolved{columns: columns, list: &r.excerpted}, v
+		r.sublisted.repeats = hasRepeats(columns)
+		return resolved{columns: columns, list: &r.sublisted}, v
 	}
 	own, err := b.Samples.SeriesList.Decode()
 	if err != nil {

@@ -1,4 +1,4 @@
-// Package excerpt finds a new list of series in the lists that its shard already has, so that a gateway need not send the labels.
+// Package sublist finds a new list of series in the lists that its shard already has, so that a gateway need not send the labels.
 //
 // A queue of a Prometheus has the same series of a target at each scrape, in the same order. But its requests end wherever they are
 // full, and series come and go:
@@ -8,7 +8,7 @@
 //
 // Series are known only by the hashes of their labels. Nothing here is needed for a right result but those: a shard that
 // lacks a list says so, and is then sent the labels.
-package excerpt
+package sublist
 
 import (
 	"maps"
@@ -108,16 +108,16 @@ func (b *Library) drop(owner uint64, chosen func(*List) bool) {
 	}
 }
 
-// Forget is for some excerpts of which a shard lacked one.
-func (b *Library) Forget(owner uint64, excerpts []batch.Excerpt) {
+// Forget is for some sublists of which a shard lacked one.
+func (b *Library) Forget(owner uint64, sublists []batch.Sublist) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.drop(owner, func(l *List) bool {
-		return slices.ContainsFunc(excerpts, func(e batch.Excerpt) bool { return e.Digest == l.digest })
+		return slices.ContainsFunc(sublists, func(e batch.Sublist) bool { return e.Digest == l.digest })
 	})
 }
 
-// Sweep drops the lists that have given no excerpt since the last call, unless they still recur as they are.
+// Sweep drops the lists that have given no sublist since the last call, unless they still recur as they are.
 func (b *Library) Sweep(recurs func(hashes []uint64) bool) {
 	b.mu.Lock()
 	owners := slices.Collect(maps.Keys(b.byOwner))
@@ -133,15 +133,15 @@ func (b *Library) Sweep(recurs func(hashes []uint64) bool) {
 	}
 }
 
-// Find returns the excerpts that make up some series, or nil if they would save little. They will become a list if any is
+// Find returns the sublists that make up some series, or nil if they would save little. They will become a list if any is
 // unknown, and with toKeep in any case.
-func (b *Library) Find(owner uint64, hashes []uint64, toKeep bool) []batch.Excerpt {
+func (b *Library) Find(owner uint64, hashes []uint64, toKeep bool) []batch.Sublist {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	lists := b.byOwner[owner]
-	var excerpts []batch.Excerpt
+	var sublists []batch.Sublist
 	sources := make([]*List, 0, 16)
-	unknown, mostExcerpts := 0, min(batch.MaxExcerpts, 2+len(hashes)/4)
+	unknown, mostSublists := 0, min(batch.MaxSublists, 2+len(hashes)/4)
 	for rest := hashes; len(rest) > 0; {
 		source, e := longestAtStart(lists, rest)
 		rest = rest[e.Count:]
@@ -149,12 +149,12 @@ func (b *Library) Find(owner uint64, hashes []uint64, toKeep bool) []batch.Excer
 			unknown++
 		}
 		if last := len(sources) - 1; source == nil && last >= 0 && sources[last] == nil {
-			excerpts[last].Count++
+			sublists[last].Count++
 		} else {
-			excerpts = append(excerpts, e)
+			sublists = append(sublists, e)
 			sources = append(sources, source)
 		}
-		if len(excerpts) > mostExcerpts || 2*unknown > len(hashes) {
+		if len(sublists) > mostSublists || 2*unknown > len(hashes) {
 			return nil
 		}
 	}
@@ -164,14 +164,14 @@ func (b *Library) Find(owner uint64, hashes []uint64, toKeep bool) []batch.Excer
 		}
 		source.used = true
 		if toKeep || unknown > 0 {
-			source.moved += int32(excerpts[i].Count)
+			source.moved += int32(sublists[i].Count)
 		}
 	}
-	return excerpts
+	return sublists
 }
 
 // longestAtStart returns as many of the first series as are in a row in the newest list that has the first. If none has, it is that one alone.
-func longestAtStart(lists []*List, hashes []uint64) (*List, batch.Excerpt) {
+func longestAtStart(lists []*List, hashes []uint64) (*List, batch.Sublist) {
 	for _, l := range slices.Backward(lists) {
 		from := l.placeOf(hashes[0])
 		if from < 0 {
@@ -181,7 +181,7 @@ func longestAtStart(lists []*List, hashes []uint64) (*List, batch.Excerpt) {
 		for n < min(len(known), len(hashes)) && known[n] == hashes[n] {
 			n++
 		}
-		return l, batch.Excerpt{Digest: l.digest, From: uint32(from), Count: uint32(n)}
+		return l, batch.Sublist{Digest: l.digest, From: uint32(from), Count: uint32(n)}
 	}
-	return nil, batch.Excerpt{Count: 1}
+	return nil, batch.Sublist{Count: 1}
 }
