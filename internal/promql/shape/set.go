@@ -106,26 +106,35 @@ func (s *Set) Add(series labels.Labels) int32 {
 	s.shapes = append(s.shapes, s.pool.Share(shape))
 	s.List = s.indexed()
 	if !hasAll || 4*s.Len() > 3*len(s.slots) {
-		s.slots = make([]int32, 1<<bits.Len(uint(4*s.Len()/3)))
-		for i, shape := range s.shapes {
-			*s.slot(shape) = int32(i + 1)
-		}
+		s.rehash()
 	}
 	*s.slot(shape) = int32(s.Len())
 	return int32(s.Len() - 1)
 }
 
+func (s *Set) rehash() {
+	s.slots = make([]int32, 1<<bits.Len(uint(4*s.Len()/3)))
+	for i, shape := range s.shapes {
+		*s.slot(shape) = int32(i + 1)
+	}
+}
+
 // Without returns the set that adding all but some of the series would give.
 func (s *Set) Without(drop func(i int) bool) Set {
-	rest, kept := NewSet(s.pool), make([]labels.Labels, 0, s.Len())
+	var shapes []labels.Labels
 	for i, shape := range s.shapes {
 		if !drop(i) {
-			rest.Add(s.At(i))
-			kept = append(kept, shape)
+			shapes = append(shapes, shape)
 		}
 	}
-	if slices.Equal(rest.common, s.common) { // Readers hold the old shapes, of which the pool has made copies.
-		rest.shapes = kept
+	rest, kept := NewSet(s.pool), listOf(s.common, shapes)
+	for i := range kept.Len() {
+		rest.Add(kept.At(i))
+		if slices.Equal(rest.common, s.common) { // The others cannot narrow that, so they keep the shapes that readers hold.
+			rest.List = kept
+			rest.rehash()
+			break
+		}
 	}
 	return rest
 }

@@ -158,7 +158,8 @@ func (s *source) feedOneGroup(a *rosterview.Absence) bool {
 
 // aboutGroups asks for the series that feed what is withheld, the newest first.
 func (o *operand) aboutGroups(r *rosterview.Completeness, withheld []Withheld, least float64) (questions []rosterview.Question) {
-	if least == 1 { // They can make nothing good.
+	mayHaveSuccessor := func(list *rosterview.ProducerList) bool { return list.FirstSilent < r.Forgotten }
+	if least == 1 && !slices.ContainsFunc(r.Lists, mayHaveSuccessor) { // They can make nothing good.
 		return nil
 	}
 	sources := o.sources

@@ -20,6 +20,7 @@ type pool struct {
 	key           []byte                        // the memory of kindOf
 	roles         map[string]role               // by label name
 	stopped       map[string]int64              // by ID, the last samples of those that are silent or retired
+	departed      map[*rosterview.Catalog]bool      // those of which nothing shows any more that they had selected series
 }
 
 // A kind is producers that differ only in personal labels.
@@ -34,9 +35,17 @@ func byBirth(a, b *rosterview.Catalog) int {
 	return cmp.Or(cmp.Compare(a.Born, b.Born), cmp.Compare(a.Key(), b.Key()))
 }
 
-func newPool(r *rosterview.Completeness, since int64, producerLabel string) *pool {
+func newPool(r *rosterview.Completeness, departed []*rosterview.Absentee, since int64, producerLabel string) *pool {
 	p := &pool{producerLabel: producerLabel, byKey: map[string]*kind{}, byLabel: map[string]map[string][]*kind{}, roles: map[string]role{}, stopped: map[string]int64{}}
+	p.departed = map[*rosterview.Catalog]bool{}
 	var newcomers []*rosterview.Catalog
+	for _, a := range departed {
+		if a.Born >= since {
+			p.stopped[a.Key()] = a.Through
+			p.departed[a.Catalog] = true
+			newcomers = append(newcomers, a.Catalog)
+		}
+	}
 	for _, list := range r.Lists {
 		for _, c := range list.Catalogs { // Absent ones too: the next deploy may have replaced them in turn.
 			if c.Born >= since {
@@ -166,6 +175,9 @@ func (p *pool) take(a *rosterview.Absentee, by int64) (taken *rosterview.Catalog
 	for _, k := range p.fitting(own) {
 		i, _ := slices.BinarySearchFunc(k.free, &rosterview.Catalog{Born: firstSuccessor(a)}, byBirth)
 		for ; i < len(k.free) && k.free[i].Born <= by && (taken == nil || byBirth(k.free[i], taken) < 0); i++ {
+			if len(a.Missing) > 0 && p.departed[k.free[i]] { // It excuses nobody until its series have been looked up.
+				continue
+			}
 			// One that went before the absentee, or along with it, has taken over nothing.
 			if last, stopped := p.stopped[k.free[i].Key()]; (!stopped || last > a.Through) && k.hasLabels(k.free[i], own.jobs) {
 				taken, from, place = k.free[i], k, i

@@ -110,13 +110,15 @@ func Replacements(r *rosterview.Completeness, producerLabel string) map[string]R
 		}
 	}
 	// Those that signed off earlier in the same deploy must find their own successors, or they would take the others'.
+	departed := r.Departed(since - longestDeploy)
+	leavers = append(leavers, departed...)
 	first := since
 	for _, a := range leavers {
 		if a.Through >= since-longestDeploy {
 			first = min(first, firstSuccessor(a))
 		}
 	}
-	pool := newPool(r, first, producerLabel)
+	pool := newPool(r, departed, first, producerLabel)
 	if len(pool.kinds) == 0 {
 		return nil
 	}

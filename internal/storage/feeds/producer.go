@@ -210,12 +210,18 @@ func (r *changedProducers) noteChange(p *producer) {
 	}
 }
 
-// reachBack makes sure that forgotten series are looked up, if they have samples after a time.
+// reachBack makes sure that forgotten series are looked up if they have samples after a time, and are let go if not.
 func (r *changedProducers) reachBack(horizon int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, p := range r.producers {
-		if p != nil && horizon < r.horizon && p.catalog.Load().forgotten > horizon {
+		if p == nil {
+			continue
+		}
+		forgotten := p.catalog.Load().forgotten
+		needsMore := horizon < r.horizon && horizon < forgotten
+		needsNone := r.horizon < forgotten && forgotten <= horizon
+		if needsMore || needsNone {
 			r.noteChange(p)
 		}
 	}
@@ -248,12 +254,12 @@ func (f *Feeds) seriesOf(p *producer, horizon int64) (*seriesList, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	c, old := p.catalog.Load(), p.series
-	reaches := old != nil && (old.horizon <= horizon || c.forgotten <= horizon)
-	if reaches && old.catalog == c {
+	fits := old != nil && old.fits(horizon, c.forgotten)
+	if fits && old.catalog == c {
 		return old, nil
 	}
 	s := &seriesList{names: c.names, catalog: c, horizon: max(horizon, c.forgotten)}
-	if reaches && c.continues(old.catalog) {
+	if fits && c.continues(old.catalog) {
 		s.horizon = old.horizon
 		s.extend(old)
 	} else if c.forgotten > horizon {
@@ -280,6 +286,14 @@ func (f *Feeds) seriesOf(p *producer, horizon int64) (*seriesList, error) {
 	s.lineage.latest.Store(s)
 	p.series = s
 	return s, nil
+}
+
+// fits reports whether a list reaches back to a horizon, and holds no forgotten series if none is needed.
+func (s *seriesList) fits(horizon, forgotten int64) bool {
+	if forgotten <= horizon {
+		return forgotten <= s.horizon
+	}
+	return s.horizon <= horizon
 }
 
 // continues reports whether a catalog only adds new series to an older one.

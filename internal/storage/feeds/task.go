@@ -7,6 +7,7 @@ import (
 
 	"vouch/internal/promql/cells"
 	"vouch/internal/promql/engine"
+	"vouch/internal/wire/batch"
 )
 
 // A Task is some views' steps, to be evaluated as of a position. Its evaluators share it.
@@ -53,8 +54,11 @@ var viewSeed = maphash.MakeSeed()
 func (f *Feeds) Prepare(t *Task) (producers []int32) {
 	var all numberSet
 	var inputs int32
+	readsAfter := batch.Forever
 	for i := range t.Targets {
-		inputs = max(inputs, t.Targets[i].Input.Number+1)
+		target := &t.Targets[i]
+		inputs = max(inputs, target.Input.Number+1)
+		readsAfter = min(readsAfter, target.Grid.Start-target.View.Def.Reach)
 	}
 	t.byInput = make([]int32, inputs)
 	t.brief = make([]briefTarget, len(t.Targets))
@@ -75,7 +79,13 @@ func (f *Feeds) Prepare(t *Task) (producers []int32) {
 			all.add(feeder.Producer)
 		}
 	}
-	return f.divide(t, f.byKin(all.appendTo(nil)))
+	return f.divide(t, f.byKin(f.sendingAfter(readsAfter, all.appendTo(nil))))
+}
+
+// sendingAfter leaves out the producers that have no sample after a time. Pods that have gone feed their views for hours yet.
+func (f *Feeds) sendingAfter(t int64, indexes []int32) []int32 {
+	all, _, _ := f.roster.since(-1)
+	return slices.DeleteFunc(indexes, func(i int32) bool { return all[i].last.Load() <= t })
 }
 
 // byKin puts together the producers that feed the same views, while those are in the processor's cache.

@@ -28,8 +28,9 @@ type coldIndex struct {
 	idle    int // sweeps since that was used
 }
 
+// newColdIndex returns one that leaves memory as soon as it is written, unless a query has used it by then.
 func newColdIndex(dir string, c *catalog.Catalog) *coldIndex {
-	return &coldIndex{stored: newStored(dir, file{ID: rand.Uint64(), Span: c.Span(), Names: true}), label: c.Label(), catalog: c}
+	return &coldIndex{stored: newStored(dir, file{ID: rand.Uint64(), Span: c.Span(), Names: true}), label: c.Label(), catalog: c, idle: idleSweeps}
 }
 
 // read returns a sound copy, less its checksum.

@@ -189,7 +189,7 @@ func (n *names) before(ref storage.SeriesRef, from int64) ([]storage.SeriesRef, 
 func (n *names) next(dir string, dropped int64, idle catalog.Choice) (*names, *catalog.Snapshot) {
 	next := &names{n.live, slices.DeleteFunc(slices.Clone(n.coldIndexes), func(a *coldIndex) bool { return a.Span.Last < dropped }), dropped, n.earlier}
 	var staying catalog.Choice
-	if n.live.Weigh(idle) >= max(leastCold, n.live.Len()/4) {
+	if n.live.Weigh(idle) >= max(leastCold, n.live.Len()/8) {
 		old, _ := n.live.Snapshot(dropped, idle)
 		next.coldIndexes = slices.Insert(next.coldIndexes, 0, newColdIndex(dir, old.Catalog()))
 		staying = func(producer string, last int64) bool { return !idle(producer, last) }

@@ -51,14 +51,17 @@ func (r *Roster) forget(p *Producer) {
 			old.Add(int32(i))
 		}
 	}
-	if old == nil {
-		return
+	var witnesses absence.Set
+	if old != nil {
+		witnesses = r.witnesses(p, old)
 	}
-	for i := range r.witnesses(p, old).All {
+	for i := range witnesses.All {
 		old.Remove(i)
 	}
 	if len(old) > 0 {
 		r.dropColumns(p, old)
+	} else {
+		r.forgetEarly(p, witnesses)
 	}
 }
 

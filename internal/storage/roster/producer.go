@@ -146,7 +146,7 @@ func (r *Roster) needsTidying(p *Producer, before int64) bool {
 	if p.isDraining() { // A whole shard's would be added up in one record.
 		return false
 	}
-	return !gone || !plain || p.columns.size > 0 && r.isHeavy(p, settled)
+	return !gone || !plain || r.hasJustAged(p) || p.columns.size > 0 && r.isHeavy(p, settled)
 }
 
 // tidy drops what a producer no longer needs, and ends the series that no news will come to end.

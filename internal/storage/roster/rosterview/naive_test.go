@@ -20,7 +20,7 @@ func (r *View) NaiveRead(selectors []Selector, position uint64, d Demand) (g Nai
 	defer r.mu.RUnlock()
 	s := NewScope(selectors)
 	now, _ := r.at(position)
-	g.Watermark = min(now.Clock, r.forgottenSeal(position, d.Reads.From))
+	g.Watermark = now.Clock
 	for i := range r.published {
 		p := &r.published[i]
 		if progress, ok := p.at(position); ok {

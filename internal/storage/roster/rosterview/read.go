@@ -45,7 +45,7 @@ func (r *View) Read(s *Scope, position uint64, d Demand, g *Completeness) (match
 	for _, producer := range members.onlyUnlisted {
 		edit.replace(nil, g.judgeUnlisted(s, &r.published[producer], position, d))
 	}
-	g.Watermark, g.Forgotten = min(g.Watermark, r.forgottenSeal(position, d.Reads.From)), max(g.Forgotten, r.forgotten)
+	g.Forgotten = max(g.Forgotten, r.forgotten)
 	matched = s.sharedScope != nil || members.sharedScope != nil || r.forgotten > d.Reads.From
 	r.mu.RUnlock()
 
@@ -101,19 +101,6 @@ func (r *View) Overlaps(s *Scope, position uint64, span batch.Span) (overlaps bo
 func (r *View) Lacks(s *Scope, position uint64, span batch.Span) bool {
 	overlaps, forgotten := r.Overlaps(s, position, span)
 	return !overlaps && forgotten <= span.From
-}
-
-// forgottenSeal returns the lowest seal among the live producers that have forgotten series with
-// samples after a time. No scope can tell whether those match, and summaries hold a live producer
-// only up to its seal, so a query that reaches that far back must wait for all of them.
-func (r *View) forgottenSeal(position uint64, after int64) int64 {
-	seal := batch.Forever
-	for i := 0; r.forgotten > after && i < len(r.published); i++ {
-		if s, ok := r.published[i].at(position); ok && s.Waited && s.Forgotten > after {
-			seal = min(seal, s.Seal)
-		}
-	}
-	return seal
 }
 
 // Catalog returns a producer's newest published catalog, or nil.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/schema"
 
 	"vouch/internal/promql/shape"
 	"vouch/internal/sched/meter"
@@ -120,6 +121,42 @@ func (g *Completeness) Forgetful(list int, span batch.Span, most int) (ids []str
 		}
 	}
 	return ids
+}
+
+// Departed returns the producers that have retired since a time, and may be in none of the lists only because their selected series are forgotten.
+func (g *Completeness) Departed(since int64) (departed []*Absentee) {
+	for i := 0; i < len(g.sources) && g.Forgotten >= since; i++ {
+		departed = g.sources[i].appendDeparted(departed, g.Lists[i], since)
+	}
+	return departed
+}
+
+func (s source) appendDeparted(departed []*Absentee, list *ProducerList, since int64) []*Absentee {
+	s.roster.mu.RLock()
+	defer s.roster.mu.RUnlock()
+	for i := range s.roster.published {
+		p := &s.roster.published[i]
+		if !p.hasForgotten(s.Position, batch.Span{From: since - 1, To: batch.Forever}) {
+			continue
+		}
+		if _, listed := slices.BinarySearch(list.Producers, int32(i)); listed {
+			continue
+		}
+		_, catalog, absentee := p.absenteeAt(s.Position)
+		mayHaveHad := func(sel Selector) bool { return sel.allows(catalog.Common) }
+		if absentee != nil && absentee.State == Retired && len(absentee.Missing) == 0 && slices.ContainsFunc(s.selectors, mayHaveHad) {
+			departed = append(departed, absentee)
+		}
+	}
+	return departed
+}
+
+// allows reports whether the selector may select a series that has some labels, and others. It tries no expression that may be slow.
+func (s Selector) allows(common labels.Labels) bool {
+	fails := func(m *labels.Matcher) bool {
+		return !schema.IsMetadataLabel(m.Name) && common.Has(m.Name) && !m.Matches(common.Get(m.Name))
+	}
+	return s.slow || !slices.ContainsFunc(s.matchers, fails)
 }
 
 // Recalling returns a report in which those producers have some ended series again. The series are by list, and then by producer.
