@@ -3,6 +3,8 @@ package shape
 import (
 	"hash/maphash"
 	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
 )
 
 // Arrays lets hosts of one kind share a table that has a row for each series. It remembers a few. The zero value is ready.
@@ -27,11 +29,13 @@ func (a *Arrays[T]) Share(array []T) []T {
 	return *known
 }
 
-// Share gives up the set's own tables, if another of its pool has had the same series in the same order.
-func (s *Set) Share() {
-	if s.Len() <= longestShared {
-		s.shapes = s.pool.shapes.Share(s.shapes)
-		s.slots = s.pool.slots.Share(s.slots)
-		s.sharesSlots = true
+// Share gives up the set's own array, if another of its pool has had the same series in the same order.
+func (s *Set) Share() { s.shapes = s.pool.ShareAll(s.shapes) }
+
+// ShareAll returns the given array, or an equal one that nobody may change.
+func (p *Pool) ShareAll(shapes []labels.Labels) []labels.Labels {
+	if len(shapes) > longestShared {
+		return shapes
 	}
+	return p.shapes.Share(shapes)
 }

@@ -27,7 +27,6 @@ type Pool struct {
 	bytes      int // of the young
 	builder    labels.ScratchBuilder
 	shapes     Arrays[labels.Labels]
-	slots      Arrays[int32]
 }
 
 // Share returns labels equal to the given ones, of which it keeps nothing.
@@ -58,9 +57,8 @@ func (p *Pool) split(series labels.Labels, common []labels.Label) (shape labels.
 type Set struct {
 	List
 	pool  *Pool
-	slots []int32 // a hash table of places in the list, plus one
-
-	sharesSlots bool
+	slots []int32 // a hash table of places in the list, plus one; nil until it is needed
+	used  bool    // since the last Rest
 }
 
 // NewSet returns an empty set.
@@ -69,7 +67,7 @@ func NewSet(pool *Pool) Set { return Set{pool: pool} }
 // Find returns the place of a series.
 func (s *Set) Find(series labels.Labels) (place int32, found bool) {
 	shape, hasAll := s.pool.split(series, s.common)
-	if !hasAll || len(s.slots) == 0 {
+	if !hasAll || s.Len() == 0 {
 		return -1, false
 	}
 	place = *s.slot(shape) - 1
@@ -78,6 +76,10 @@ func (s *Set) Find(series labels.Labels) (place int32, found bool) {
 
 // slot returns the one that a shape has, or would get.
 func (s *Set) slot(shape labels.Labels) *int32 {
+	if s.slots == nil {
+		s.rehash()
+	}
+	s.used = true
 	for i := maphash.Comparable(seed, shape); ; i++ {
 		if slot := &s.slots[i&uint64(len(s.slots)-1)]; *slot == 0 || labels.Equal(s.shapes[*slot-1], shape) {
 			return slot
@@ -99,10 +101,6 @@ func (s *Set) Add(series labels.Labels) int32 {
 		s.narrow(series)
 		shape, _ = s.pool.split(series, s.common)
 	}
-	if s.sharesSlots {
-		s.slots = slices.Clone(s.slots)
-		s.sharesSlots = false
-	}
 	s.shapes = append(s.shapes, s.pool.Share(shape))
 	s.List = s.indexed()
 	if !hasAll || 4*s.Len() > 3*len(s.slots) {
@@ -119,6 +117,14 @@ func (s *Set) rehash() {
 	}
 }
 
+// Rest frees the hash table if nothing has been looked up since the last call. A sender names its series only when they change.
+func (s *Set) Rest() {
+	if !s.used {
+		s.slots = nil
+	}
+	s.used = false
+}
+
 // Without returns the set that adding all but some of the series would give.
 func (s *Set) Without(drop func(i int) bool) Set {
 	var shapes []labels.Labels
@@ -132,7 +138,7 @@ func (s *Set) Without(drop func(i int) bool) Set {
 		rest.Add(kept.At(i))
 		if slices.Equal(rest.common, s.common) { // The others cannot narrow that, so they keep the shapes that readers hold.
 			rest.List = kept
-			rest.rehash()
+			rest.slots = nil
 			break
 		}
 	}

@@ -20,7 +20,7 @@ type pool struct {
 	key           []byte                        // the memory of kindOf
 	roles         map[string]role               // by label name
 	stopped       map[string]int64              // by ID, the last samples of those that are silent or retired
-	departed      map[*rosterview.Catalog]bool      // those of which nothing shows any more that they had selected series
+	departed      map[*rosterview.Catalog]bool  // those of which nothing shows any more that they had selected series
 }
 
 // A kind is producers that differ only in personal labels.

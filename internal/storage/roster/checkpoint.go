@@ -39,7 +39,11 @@ func (l *Limits) durations() []*time.Duration {
 }
 
 // Checkpoint encodes all that later records depend on. Replicas give the same bytes at a position.
-func (r *Roster) Checkpoint() []byte {
+func (r *Roster) Checkpoint() []byte { return r.DraftCheckpoint().Finish() }
+
+// DraftCheckpoint is the part of Checkpoint during which the roster must not change.
+func (r *Roster) DraftCheckpoint() *CheckpointDraft {
+	draft := &CheckpointDraft{lists: make([]placedList, 0, len(r.producers))}
 	e := rosterview.LabelEncoder{Encbuf: encoding.Encbuf{B: make([]byte, 0, r.checkpointSize())}}
 	e.PutByte(checkpointFormat)
 	e.PutUvarintStr(r.label)
@@ -68,7 +72,7 @@ func (r *Roster) Checkpoint() []byte {
 	e.PutUvarint(len(r.producers))
 	for _, p := range r.producers {
 		e.PutUvarintStr(p.ID)
-		e.PutNames(p.Labels.List)
+		draft.lists = append(draft.lists, placedList{e.Len(), p.Labels.List})
 		p.encode(&e.Encbuf)
 	}
 	r.encodePostponed(&e)
@@ -79,7 +83,8 @@ func (r *Roster) Checkpoint() []byte {
 	for _, b := range r.held {
 		e.PutUvarintBytes(b.AppendTo(nil))
 	}
-	return e.Get()
+	draft.rest = e.Get()
+	return draft
 }
 
 // checkpointSize is a little more than most need. Growing to it would leave four times as much garbage.

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/schema"
 
 	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/rosterview"
 )
 
 // A day's pods can be many times those that are alive. So series that have ended and never lacked a sample are forgotten early. No
@@ -22,7 +23,7 @@ const (
 
 // hasJustAged reports whether this is the minute in which all of a retired producer's series have become old enough.
 func (r *Roster) hasJustAged(p *Producer) bool {
-	aged := max(p.Through+earlyAge, p.heard+CutLife.Milliseconds())
+	aged := max(p.Through+earlyAge, p.heard+rosterview.CutLife.Milliseconds())
 	return (r.clock-aged)/tidyEvery == 1
 }
 
@@ -43,7 +44,7 @@ func (r *Roster) forgetEarly(p *Producer, witnesses absence.Set) {
 	var old absence.Set
 	for i := range int32(p.columns.size) {
 		s := p.lifeOf(int(i))
-		isOld := s.last < r.clock-earlyAge && s.heard < r.clock-CutLife.Milliseconds()
+		isOld := s.last < r.clock-earlyAge && s.heard < r.clock-rosterview.CutLife.Milliseconds()
 		if s.ended && isOld && !isNeeded(i) {
 			old.Add(i)
 		}

@@ -173,6 +173,7 @@ func (r *Roster) tidy(p *Producer) {
 	}
 	p.columns.refs.compact()
 	p.columns.bounds.Compact()
+	p.Labels.Rest()
 	p.forgetEarlierLives(pauses, r.clock)
 	r.expireRefused(p)
 	r.expireAbsences(p)

@@ -134,10 +134,20 @@ func (r *Roster) Begin(position uint64, logTime int64) {
 		}
 		r.descriptions.trim()
 		r.expireSenderNames()
+		r.freeScratch()
 	}
 	if r.clock/tidyEvery != before/tidyEvery || r.lateBytes > maxLateBytes {
 		r.trimLate(maxLateBytes)
 	}
+}
+
+// freeScratch gives up the memory that batches have left for the next. One of a giant producer's history leaves tens of megabytes.
+func (r *Roster) freeScratch() {
+	r.intake = intake{}
+	r.learner = lane.Intake{}
+	r.steadyRow = steadyRow{}
+	r.straight = nil
+	r.kept = nil
 }
 
 // Tick adopts a server's limits. A refusing server has turned batches away whoever sent them, which is nobody's silence.

@@ -15,7 +15,7 @@ import (
 const checkpointBytes = 256 << 20
 
 // A checkpointer saves a shard now and then. The follower calls its methods, right after Publish,
-// and pauses only while the roster is encoded: the disk work is done beside it.
+// and pauses only while the roster is drafted: its labels are encoded, and the disk work is done, beside it.
 type checkpointer struct {
 	summaries summaryFile // belongs to the checkpoint that is being saved
 	replica   *replica
@@ -63,12 +63,15 @@ func (c *checkpointer) start() error {
 	if err != nil {
 		return err
 	}
-	data := c.core.WorkingRoster().AppendLate(c.core.Checkpoint(), c.replica.trimmed.Load())
-	state := rawstore.State{Position: c.core.Position(), Format: format.Current, Data: c.core.WorkingRoster().AppendSilences(data, c.replica.silences.all())}
+	working := c.core.WorkingRoster()
+	draft, late := working.DraftCheckpoint(), working.AppendLate(nil, c.replica.trimmed.Load())
+	late = working.AppendSilences(late, c.replica.silences.all())
+	state := rawstore.State{Position: c.core.Position(), Format: format.Current}
 	saving := make(chan error, 1)
 	go func() {
 		c.summaries.save(c.replica, c.core.Summaries())
 		c.replica.saveExemplars(c.core, state.Position)
+		state.Data = append(draft.Finish(), late...)
 		err := mark.Save(state)
 		if err == nil {
 			c.replica.addCheckpoint(state.Position)

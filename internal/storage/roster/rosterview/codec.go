@@ -89,6 +89,7 @@ type LabelDecoder struct {
 	codec.Decoder
 	Pool    *shape.Pool
 	Spelled []labels.Labels
+	entries *shape.Arrays[CatalogEntry] // for catalogs
 }
 
 func (d *LabelDecoder) labels() labels.Labels {

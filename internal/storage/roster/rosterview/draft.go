@@ -169,7 +169,11 @@ func (c *Catalog) shareAbsences(old *Catalog) {
 
 // EncodeLag writes those parts of a published catalog that lag behind the draft.
 func (d *Draft) EncodeLag(e *LabelEncoder, shown *Catalog) {
-	e.putEndings(endings(shown.entries, d.withNewSeries(new(Catalog)).entries))
+	now := make([]CatalogEntry, d.Names.Len())
+	for i := range now {
+		now[i] = d.entry(i, 0)
+	}
+	e.putEndings(endings(shown.entries, now))
 	putPauses(&e.Encbuf, shown.pauses, nil)
 	e.PutByte(byte(shown.times.Grade))
 	e.PutByte(bit(shown.times.Finished))

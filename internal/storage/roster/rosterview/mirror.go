@@ -28,6 +28,7 @@ type Mirror struct {
 	roster   *View
 	position uint64
 	shapes   shape.Pool
+	entries  shape.Arrays[CatalogEntry]
 }
 
 // NewMirror returns a mirror that is waiting for a snapshot.
@@ -43,7 +44,7 @@ func (m *Mirror) Position() uint64 { return m.position }
 
 // Apply publishes a delta. After an error, nothing has changed.
 func (m *Mirror) Apply(delta Delta) error {
-	d := LabelDecoder{Decoder: codec.NewDecoder(delta), Pool: &m.shapes}
+	d := LabelDecoder{Decoder: codec.NewDecoder(delta), Pool: &m.shapes, entries: &m.entries}
 	format := d.Byte()
 	if format != deltaFormat {
 		return fmt.Errorf("a peer sends its roster in format %d, and this version of Vouch reads %d", format, deltaFormat)
@@ -151,13 +152,16 @@ func (d *LabelDecoder) catalog(id string, born, forgotten int64, old *Catalog) *
 	if kept > 0 && kept == uint64(len(old.entries)) {
 		c.names = old.names.Extended(shapes)
 	} else {
-		c.names = shape.NewList(c.Common, slices.Concat(old.names.Shapes()[:kept], shapes))
+		c.names = shape.NewList(c.Common, d.Pool.ShareAll(slices.Concat(old.names.Shapes()[:kept], shapes)))
 	}
 	changed := d.endings(len(c.entries))
 	if shared := sharedEntries(c.entries, old.entries); slices.ContainsFunc(changed, func(e ending) bool { return int(e.series) < shared }) {
 		c.entries = slices.Clone(c.entries)
 	}
 	setEndings(c.entries, changed)
+	if kept == 0 {
+		c.entries = d.entries.Share(c.entries)
+	}
 	if d.Err() != nil || how != renumberedCatalog && len(c.entries) < len(old.entries) {
 		return nil
 	}
