@@ -8,6 +8,7 @@ import (
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/evaluate"
 	"vouch/internal/sched/pause"
+	"vouch/internal/storage/lease"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
@@ -79,6 +80,7 @@ func (c *rechecker) note(shards []shard.Reader) {
 func (c *rechecker) review(ctx context.Context) {
 	round, cancel := context.WithTimeout(ctx, evalTimeout)
 	defer cancel()
+	round = lease.AskedAt(round, time.Now()) // Its revisions came before now. Each rule would else ask every server for an echo.
 	var found []alert.Correction
 	var reviewed []*slot
 	for s, from := range c.suspect {
