@@ -89,7 +89,22 @@ We did not shorten the 10 minutes from which a slow counter takes its slope, sin
 Two smaller costs in the same profiles went with it:
 
 - A scope of a few hosts counted them all again whenever the shard's log of transitions was longer than itself, which on a bad day is always (8%). It now asks each member for its last transition.
-- Each of 96 workers waited for the other servers' echo, and woke at each one's (3%). The scheduler now waits once for a batch.
+- Each of 96 workers waited for the other servers' echo, and woke at each one's (3%). The scheduler now waits once for a batch, and so does a round of rechecks.
+
+Neither was measured by itself. A bad day at a tenth, with Prometheus's queues, still had 15 s of CPU for 2,000 rules in the 20 s around the first dark step, four fifths of it for second readings. No dashboard was slow then.
+We guessed that split scrapes kept shares from being reused. A count showed otherwise: from the second dark step on, over nine in ten missing hosts had shares that can be kept, and three in four of those were reused.
+
+## 100,000 rules
+
+`platform.yaml` at a twentieth ran on six servers and 13 cores, with all of its 100,000 rules, of which about three quarters differed. So each rule had a twentieth of its hosts. In one run of five steps, none was skipped and no page was lost or false.
+Pages took 2.5 s at the median and 3.3 s at most. The ruler's goroutines took 0.57 cores, about 170 µs a decision.
+Rechecks were 41% of that, since some request is always late and a range of steps goes to the engine. Letting revisions gather for longer would leave the last minutes of the 15 unchecked, so that was not done.
+
+## A frozen zone
+
+Pages once took 23 s [with a zone frozen on the bad day](zones.md#on-the-bad-day). At a fiftieth of the fleet and with no other fault, each zone was frozen in turn, one for 100 s, and the slowest of 100 pages took 1.2 s.
+At a tenth, with a backlog and a limping region beside the frozen zone, the slowest took 15.7 s, and some rule was 25 s overdue. Decisions then came at the same moments of a step before the freeze as during it.
+So the time is probably the wait for late hosts, and not the zone's. Each is one run.
 
 ## What is still dear
 

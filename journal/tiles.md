@@ -84,6 +84,7 @@ Rules with pinned steps behind them are not prepared.
 
 - `FuzzLayeredRulesEqualARecordingMadeInOrder` draws layered rules, with cycles, and runs them under late samples, deletions, edits and restarts. They must equal what Prometheus's engine records in order, also at old cuts. 70 seeds passed.
   Its fixed seeds fail if revisions are ignored, or deletions, or the cut, or if a session at an old cut shares its steps. They pass if the basis is ignored, which only a test in `tile` catches.
+  Since summaries have one writer, 4 of 10 new seeds end in a refusal, because the test's stand-in for that writer computes no new steps while a query waits. With one that does, as a server's does, 20 of 20 passed.
 - Once a deletion dropped only the steps that read it, seed 2 of 40 failed: a rule that *reads* a running total kept its later steps. Such rules now lose those too, and queries over them do without the results cache.
 - That test found that an alert's *carried on* reading depended on the grid that it was asked for, in 14 of 60 seeds. [That is mended](two-readings.md#the-same-at-a-step-whatever-else-is-asked). The *gone* reading differed in 1 of 40, after a deletion, and is compared only before one.
 - `tools/upgrades` opens folders and backups with archives that the real binaries of 0.2 and 0.3 wrote.

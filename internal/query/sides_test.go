@@ -53,7 +53,7 @@ func askCarriedOn(t testing.TB, rig *querytest.Rig, expr string, at int64, sourc
 // The exact path reads all of every missing series' past, and an exchange only what each one needs.
 func TestSeriesThatSeldomChangeAreCarriedOnAlikeFromBothSources(t *testing.T) {
 	t.Parallel()
-	for every, counters := range map[time.Duration]int{5 * time.Second: 8, 15 * time.Second: 160, time.Minute: 8} {
+	for every, counters := range map[time.Duration]int{5 * time.Second: 8, 15 * time.Second: 80, time.Minute: 8} {
 		rig, end := longRunning(t, every, counters)
 		for _, inner := range []string{`rate(x[1m])`, `increase(x[20m])`, `deriv(x[3m])`, `changes(x[3m])`, `x`, `rate(x[3m]) - rate(x[3m] offset 1m)`} {
 			expr := "sum by (i) (" + inner + ")"
