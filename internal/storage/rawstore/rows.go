@@ -1,6 +1,8 @@
 package rawstore
 
 import (
+	"slices"
+
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/storage/rawstore/bundle"
@@ -14,9 +16,9 @@ func (a *appender) AppendRow(first storage.SeriesRef, others uint64, t int64, fl
 	if live := a.db.names.Load().live; !live.HasAll(id, own) || next != 0 && !live.HasAll(id+1, next) {
 		return false
 	}
-	a.addRow(bundle.Row{ID: id, Slots: own, T: t, Floats: floats[:own.Len()]})
+	a.addRow(id, own, t, floats[:own.Len()])
 	if next != 0 {
-		a.addRow(bundle.Row{ID: id + 1, Slots: next, T: t, Floats: floats[own.Len():]})
+		a.addRow(id+1, next, t, floats[own.Len():])
 	}
 	return true
 }
@@ -27,10 +29,15 @@ func (a *appender) Prefetch(ref storage.SeriesRef, deeper bool) {
 	a.db.names.Load().live.Prefetch(id, deeper)
 }
 
-func (a *appender) addRow(row bundle.Row) {
-	a.floats = append(a.floats, row.Floats...)
-	row.Floats = a.floats[len(a.floats)-len(row.Floats):]
-	a.rows = append(a.rows, row)
+// addRow takes the fields one by one, since copying a new row stalls the processor.
+func (a *appender) addRow(id bundle.ID, slots bundle.Slots, t int64, floats []float64) {
+	a.floats = append(a.floats, floats...)
+	a.rows = slices.Grow(a.rows, 1)[:len(a.rows)+1]
+	row := &a.rows[len(a.rows)-1]
+	row.ID = id
+	row.Slots = slots
+	row.T = t
+	row.Floats = a.floats[len(a.floats)-len(floats):]
 }
 
 // dropRows keeps the memory of large commits only while they go on.

@@ -22,6 +22,8 @@ type lookAhead struct {
 	batches [LookAheadBatches]glimpse
 	deep    []*glimpse // those that will need their lanes
 	likely  *Producer  // that of the next batch
+
+	forEffects func(producer, depth int) // or nil
 }
 
 // A glimpse is what has been found out about a batch.
@@ -33,6 +35,9 @@ type glimpse struct {
 	columns  []int32
 }
 
+// PrefetchEffects has LookAhead call a function for each producer that is about to have an effect, with depths from 0 on.
+func (r *Roster) PrefetchEffects(by func(producer, depth int)) { r.ahead.forEffects = by }
+
 // LookAhead asks for the memory that some encoded batches will need, and changes nothing. It yields the place of each, and the name
 // of its producer if that is known.
 func (r *Roster) LookAhead(encoded [][]byte, yield func(place int, producer string) bool) bool {
@@ -43,6 +48,9 @@ func (r *Roster) LookAhead(encoded [][]byte, yield func(place int, producer stri
 	for depth := range producerDepth {
 		for _, g := range a.deep {
 			g.producer.prefetch(r, g.columns, depth)
+			if a.forEffects != nil {
+				a.forEffects(g.producer.Index, depth)
+			}
 		}
 	}
 	for i := range some {

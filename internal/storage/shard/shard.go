@@ -88,6 +88,7 @@ func open(label string, raw Raw, r *roster.Roster) *Shard {
 			}
 			return samples, err
 		}}, r.Position(), r.Clock())
+	r.PrefetchEffects(s.summaries.Prefetch)
 	s.show()
 	return s
 }

@@ -14,7 +14,7 @@ import (
 
 const slabFloats = 4096
 
-// contents are one bundle's samples. The slices are only appended to, but a row may gain slots.
+// contents are one bundle's samples. Histograms are only appended, but a row may gain slots, or move.
 type contents struct {
 	runs       []run
 	newest     int64 // of their floats
@@ -150,7 +150,8 @@ func (h *Head) addRow(c *contents, row *bundle.Row) {
 	}
 	if into == nil {
 		room := row.Slots | c.companions(row.T, row.Slots)
-		into = h.begin(c, run{t: row.T, room: room}, room.Len())
+		h.begin(c, run{t: row.T, room: room}, room.Len())
+		into = c.moveBack(row.Slots)
 	}
 	floats, rest := h.slabs.from(into.at), row.Floats
 	for slot := range row.Slots.All() {

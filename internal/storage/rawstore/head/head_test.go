@@ -59,3 +59,18 @@ func TestEachSeriesIsReadInTheOrderInWhichItCame(t *testing.T) {
 		}
 	}
 }
+
+func TestQueuesThatAreScrapesApartShareTheirRowsToo(t *testing.T) {
+	const scrapes, queues, apart = 48, 16, 5
+	h, rng := head.New(), rand.New(rand.NewPCG(1, 1))
+	next := make([]int64, queues)
+	for slices.Min(next) < scrapes {
+		if queue := rng.IntN(queues); next[queue] < min(scrapes, slices.Min(next)+apart) {
+			h.Add(nil, bundle.Row{ID: id, Slots: 0x0001_0001_0001_0001 << queue, T: 6000 * next[queue], Floats: make([]float64, 4)})
+			next[queue]++
+		}
+	}
+	if each := float64(h.Bytes()) / (scrapes * bundle.Size); each > 10 {
+		t.Errorf("a float takes %.1f bytes", each)
+	}
+}

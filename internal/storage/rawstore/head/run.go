@@ -71,7 +71,19 @@ func (c *contents) rowFor(t int64, slots bundle.Slots) *run {
 	return nil
 }
 
-// companions returns the slots that were in the last scrape of some others, and have no place at a time yet.
+// moveBack puts the last row, which is for some slots, before the later scrapes' rows that lack those. Their next
+// samples can then take the places that were left for them.
+func (c *contents) moveBack(slots bundle.Slots) *run {
+	recent := c.recent()
+	i := len(recent) - 1
+	for ; i > 0 && recent[i-1].t > recent[i].t && recent[i-1].slots&slots == 0; i-- {
+		recent[i-1], recent[i] = recent[i], recent[i-1]
+	}
+	return &recent[i]
+}
+
+// companions returns the slots that are scraped with some others, and have no place at a time yet. Their queues may be some scrapes
+// behind or ahead, as in a backlog.
 func (c *contents) companions(t int64, slots bundle.Slots) (all bundle.Slots) {
 	last := t
 	for _, r := range slices.Backward(c.recent()) {
@@ -80,16 +92,22 @@ func (c *contents) companions(t int64, slots bundle.Slots) (all bundle.Slots) {
 			break
 		}
 	}
+	interval := t - last
+	isOnTurn := func(distance int64) bool {
+		return distance != 0 && interval > 0 && distance%interval == 0 && max(distance, -distance)/interval <= openRuns
+	}
 	var placed bundle.Slots
-	for _, r := range slices.Backward(c.recent()) {
-		switch {
+	recent := c.recent()
+	for i := len(recent) - 1; i >= 0; i-- {
+		switch r := &recent[i]; {
 		case r.interval > 0:
-		case r.interval < 0 && (r.t == t || r.t > last):
-			placed |= r.slots
-		case r.t == t || r.t > last:
-			placed |= r.room
-		case r.t == last:
+		case isOnTurn(t - r.t):
 			all |= r.slots
+		case r.t != t && r.t < last:
+		case r.interval < 0:
+			placed |= r.slots
+		default:
+			placed |= r.room
 		}
 		if all|placed|slots == c.slots {
 			break

@@ -172,7 +172,7 @@ func (in *Intake) hearUp(s *Sample) {
 
 // hearBreaks takes a batch's other samples, before they fill gaps or extend their series.
 func (in *Intake) hearBreaks() {
-	j := in.judge()
+	var j *scrapes.Judge // Most batches need none.
 	for i := range in.Samples {
 		sample := &in.Samples[i]
 		s := in.at(sample.Series)
@@ -185,7 +185,10 @@ func (in *Intake) hearBreaks() {
 		case sample.IsMarker():
 			in.hearMarker(sample, follows)
 		case sample.Doubtful || follows != s.last || s.status > delayed || s.has(stale):
-			in.hearValue(sample, &j)
+			if j == nil {
+				j = new(in.judge())
+			}
+			in.hearValue(sample, j)
 		case in.scrapes.IsCount(sample.Series):
 			in.hearCount(sample)
 		}

@@ -59,9 +59,10 @@ func (m *Mirror) Apply(delta Delta) error {
 	}
 	m.position = b.Position
 	m.roster = r
+	transitions := r.transitionsOf(&b)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.show(&b)
+	r.show(&b, transitions)
 	return nil
 }
 

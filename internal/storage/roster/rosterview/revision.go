@@ -28,10 +28,32 @@ func (r *View) listRevisions(more []Revision) {
 		r.published[v.Producer].revisedAt = v.Position
 	}
 	r.revisions = append(r.revisions, more...)
-	for len(r.revisions) > maxRevisions || len(r.revisions) > 1 && r.revisions[0].Position <= r.oldest {
+	most := maxRevisions
+	if len(r.revisions) > most {
+		r.revisions = mergeOldest(r.revisions, len(r.revisions)-maxRevisions/4, len(r.published))
+		most -= maxRevisions / 4 // So that the next merge is not soon.
+	}
+	for len(r.revisions) > most || len(r.revisions) > 1 && r.revisions[0].Position <= r.oldest {
 		r.unlisted = r.revisions[0].Position
 		r.revisions = r.revisions[1:]
 	}
+}
+
+// mergeOldest leaves one revision for each producer among the first so many: its last, from the earliest time of any. Each piece
+// of a backlog is a revision. If they filled the list, all that is cached of other producers would be given up every few seconds.
+func mergeOldest(all []Revision, n, producers int) []Revision {
+	last := make([]int32, producers) // where each one's is, plus one
+	kept := n
+	for _, v := range slices.Backward(all[:n]) {
+		if place := last[v.Producer]; place != 0 {
+			all[place-1].From = min(all[place-1].From, v.From)
+			continue
+		}
+		last[v.Producer] = int32(kept)
+		kept--
+		all[kept] = v
+	}
+	return slices.Delete(all, 0, kept)
 }
 
 // noteOrphans comes when a producer has forgotten some series. A scope finds revisions by their producers' series, so it

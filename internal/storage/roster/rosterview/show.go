@@ -49,8 +49,38 @@ type Update struct {
 	Minutes     []RevisedMinute // all of them, if they have changed
 }
 
+// A transition is what follows from a row that has done more than carry on. Thousands can come in one update, so that is worked
+// out before readers are locked out.
+type transition struct {
+	item          int
+	absentee      *Absentee
+	undo          catalogUndo // if one catalog replaces another
+	mayMatchOther bool        // selectors than before
+}
+
+// transitionsOf is for the goroutine that changes the view, which needs no lock to read it.
+func (r *View) transitionsOf(b *Update) (all []transition) {
+	var unknown Row
+	for i := range b.items {
+		was, now := &unknown, &b.items[i]
+		if isPublished(r.published, now.Producer) {
+			was = &r.published[now.Producer.Index]
+		}
+		if !was.transitioned(now) {
+			continue
+		}
+		t := transition{item: i, mayMatchOther: was.Catalog != now.Catalog && !now.Catalog.follow(was.Catalog)}
+		if was.Catalog != now.Catalog && was.Catalog != nil {
+			t.undo = newCatalogUndo(b.Position, was.Catalog, now.Catalog)
+		}
+		t.absentee = absenteeOf(now.Producer.Index, now.Catalog, &now.Progress)
+		all = append(all, t)
+	}
+	return all
+}
+
 // show applies an update to what readers see. The caller holds the lock.
-func (r *View) show(b *Update) {
+func (r *View) show(b *Update, transitions []transition) {
 	if len(r.publications) == 0 {
 		r.unlisted = b.Position
 		// Anything may have been deleted before the roster was opened.
@@ -70,7 +100,7 @@ func (r *View) show(b *Update) {
 	r.publications = append(r.publications, b.Publication)
 	r.expirePublications(b.Clock - CutLife.Milliseconds() - TidyEvery)
 	r.noteStateChanges(b)
-	for _, item := range b.items {
+	for i, item := range b.items {
 		p := item.Producer
 		if isPublished(r.published, p) {
 			p.history.add(&r.published[p.Index].Progress, &item.Progress)
@@ -80,7 +110,11 @@ func (r *View) show(b *Update) {
 		if r.published[p.Index].Earliest != item.Earliest {
 			r.bornAt.Store(b.Position)
 		}
-		r.derive(&r.published[p.Index], &item, b.Position)
+		item.derived = r.published[p.Index].derived
+		if len(transitions) > 0 && transitions[0].item == i {
+			r.derive(&r.published[p.Index], &item, &transitions[0], b.Position)
+			transitions = transitions[1:]
+		}
 		r.published[p.Index], r.forgotten = item, max(r.forgotten, item.Forgotten)
 		p.expire(r.oldest)
 	}
@@ -122,20 +156,16 @@ func (r *View) expirePublications(from int64) {
 }
 
 // derive notes what has changed about a producer, for the readers that have to catch up with it.
-func (r *View) derive(was, now *Row, position uint64) {
+func (r *View) derive(was, now *Row, t *transition, position uint64) {
 	p := now.Producer
 	old := was.Catalog
-	now.derived = was.derived
-	if !was.transitioned(now) {
-		return
-	}
 	if old != now.Catalog {
-		if !now.Catalog.follow(old) {
+		if t.mayMatchOther {
 			now.lastChange = r.changes.end()
 			r.changes.producers = append(r.changes.producers, int32(p.Index))
 		}
 		if old != nil {
-			p.undos = append(p.undos, newCatalogUndo(position, old, now.Catalog))
+			p.undos = append(p.undos, t.undo)
 			r.newEndings += p.undos[len(p.undos)-1].countEndings()
 			if old.renumbered != now.Catalog.renumbered {
 				r.forgotAt = position
@@ -144,7 +174,7 @@ func (r *View) derive(was, now *Row, position uint64) {
 		}
 		now.missingUntil, now.base = absence.LastEnd(now.Catalog.absences), now.Catalog.Base()
 	}
-	now.absentee = absenteeOf(p.Index, now.Catalog, &now.Progress)
+	now.absentee = t.absentee
 	now.transitionAt = position
 	r.transitions.producers = append(r.transitions.producers, int32(p.Index))
 }

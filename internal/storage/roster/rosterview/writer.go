@@ -45,10 +45,11 @@ func (r *View) Publish(b *Update) {
 	if delta.after > 0 {
 		delta.delta = b.encode(delta.after, r.published)
 	}
+	transitions := r.transitionsOf(b)
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.show(b)
+	r.show(b, transitions)
 	if delta.after > 0 {
 		r.deltas.add(delta)
 	}
