@@ -25,8 +25,8 @@ type seriesList struct {
 	columns []int32
 	used    uint64 // the position of its last use
 	saved   savedBatches
-	logged  int32 // its place among the lists of the last pieceRun that had it, plus one
-	repeats bool  // some series is in it twice
+	logged  [2]uint16 // its place, plus one, in the last pieceRun that had it: of the published series, and of hidden ones
+	repeats bool      // some series is in it twice
 }
 
 // isLent reports whether the list stands for one batch only, after which its memory is used again.

@@ -94,7 +94,7 @@ func (l *pieceLog) add(p *Producer, sender string, one piece, list *seriesList, 
 		place = len(run.lists)
 		run.lists = append(run.lists, one.columns)
 	}
-	list.logged = int32(place + 1)
+	list.logged[bit(sender != "")] = uint16(place + 1)
 	run.entries = binary.AppendUvarint(run.entries, one.position-run.position)
 	run.entries = binary.AppendUvarint(run.entries, uint64(place)<<1|uint64(bit(one.t != run.t)))
 	if one.t != run.t {
@@ -124,7 +124,7 @@ func (l *pieceLog) prefetch(depth int) {
 // placeOf returns -1 for a list that the run does not have.
 func (run *pieceRun) placeOf(list *seriesList, lent bool) int {
 	isSame := func(columns []int32) bool { return &columns[0] == &list.columns[0] }
-	switch last := int(list.logged) - 1; {
+	switch last := int(list.logged[bit(run.sender != "")]) - 1; {
 	case lent:
 		return slices.IndexFunc(run.lists, func(columns []int32) bool { return slices.Equal(columns, list.columns) })
 	case last < 0, last < len(run.lists) && isSame(run.lists[last]):
