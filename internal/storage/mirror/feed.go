@@ -14,19 +14,19 @@ import (
 	"vouch/internal/storage/shard"
 )
 
-// feedEvery is how far a mirror's watermark may lag. Revisions go at once, as their acks are waiting.
+// feedEvery is how far a mirror's watermark may lag. What acks are waiting for goes at once.
 const feedEvery = 100 * time.Millisecond
 
 // Feed writes a roster's deltas after a position, each behind its length, until ctx ends or a write fails. A length of zero
-// is followed by the shard's served position. revised returns a channel that is closed at the next revision.
-func Feed(ctx context.Context, w io.Writer, s *shard.Shard, after uint64, revised func() <-chan struct{}) error {
+// is followed by the shard's served position. awaited returns a channel that is closed when an ack next waits.
+func Feed(ctx context.Context, w io.Writer, s *shard.Shard, after uint64, awaited func() <-chan struct{}) error {
 	var deltas []rosterview.Delta
 	var buffer []byte
 	var told uint64
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
-		urgent := revised()
+		urgent := awaited()
 		repaired, served := s.NextServed(), s.Served() // Before the deltas, which then reach it.
 		deltas, after = s.Roster().Deltas(deltas[:0], after)
 		for _, d := range deltas {

@@ -157,7 +157,7 @@ func (r *Roster) takeResolved(p *Producer, b *batch.Batch, series resolved) batc
 	r.account(p)
 	r.conclude(p)
 	if named || len(p.verdict) > 0 {
-		p.revisedAt = r.position
+		r.holdAcks(p)
 	}
 	return batch.Verdict{Outcome: batch.Saved, Refused: in.refused, Detail: in.detail()}
 }

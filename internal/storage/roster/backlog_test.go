@@ -147,3 +147,28 @@ func TestABacklogInPiecesLeavesFewCatalogsAndThenNoAbsence(t *testing.T) {
 		t.Errorf("it has caught up, and is %v with %d absences", p.State, len(p.Catalog.Absences()))
 	}
 }
+
+// A mirror is otherwise sent a position within 100 ms, and reports it within a second. A sender whose acks take so long never catches up.
+func TestAMirrorKnowsOfEveryPositionThatAnAckWaitsFor(t *testing.T) {
+	rng, s, mirror := rand.New(rand.NewPCG(1, 0)), newQueuedShard(), rosterview.NewMirror("instance")
+	queues, unrevised := backloggedQueues(3, false), 0
+	for now := int64(start); now < start+1200_000; now += 2000 {
+		s.Begin(s.position+1, now)
+		var after uint64
+		if q := &queues[rng.IntN(len(queues))]; q.next <= now {
+			_, _, after = s.Admit(q.request(rng, now, 20))
+		}
+		s.Publish()
+		deltas, _ := s.View().Deltas(nil, mirror.Position())
+		if err := mirror.Apply(deltas[0]); err != nil {
+			t.Fatal(err)
+		}
+		if got := mirror.Roster().LastAwaited(); got < after {
+			t.Fatalf("an ack waits for position %d, and the mirror knows only of %d", after, got)
+		}
+		unrevised += int(bit(mirror.Roster().LastRevision() < after))
+	}
+	if unrevised == 0 {
+		t.Error("every ack has waited for a revision")
+	}
+}

@@ -36,7 +36,7 @@ func (in *intake) nameSecondValue(s *Sample) {
 	if in.isLivePush() && in.batch.Machine != 0 && !s.IsMarker() {
 		interval := cmp.Or(in.sender.Standing(s.Series).Interval, lane.FirstInterval)
 		in.roster.noted.Add(conflictIn(batch.Span{From: s.T - 1, To: s.T + 2*interval}), s.Series)
-		in.producer.revisedAt = in.roster.position
+		in.roster.holdAcks(in.producer)
 		in.proveConflict(s.Series, s.T, interval)
 	}
 }

@@ -43,6 +43,7 @@ func (r *Roster) Publish() {
 	}
 	r.view.Publish(&rosterview.Update{
 		Publication: rosterview.Publication{Position: r.position, Clock: r.clock, ImportCut: r.importCut},
+		Awaited:     r.awaited,
 		Revisions:   r.revised,
 		Metadata:    r.descriptions.fresh(),
 		Undescribed: r.descriptions.dropped,
@@ -51,6 +52,7 @@ func (r *Roster) Publish() {
 		Turns:       r.turns,
 		Minutes:     r.minutes,
 	})
+	r.awaited = false
 	r.turns = nil
 	r.touched = r.touched[:0]
 	r.revised = r.revised[:0]
@@ -94,7 +96,7 @@ func (l seriesLives) Life(column int32) (first, last int64, ended bool) {
 
 // revise notes that the current record is a revision. from is unrevised if it only changes who is absent.
 func (r *Roster) revise(p *Producer, from int64) {
-	p.revisedAt = r.position
+	r.holdAcks(p)
 	r.revised = append(r.revised, rosterview.Revision{Position: r.position, Producer: int32(p.Index), From: from})
 	r.minutes = rosterview.NoteRevisedMinute(r.minutes, r.position, r.clock, from)
 	r.touch(p)
@@ -119,4 +121,10 @@ func (r *Roster) noteDeletion(series *absence.Unlisted, span batch.Span) {
 	defer r.mu.Unlock()
 	r.view.NoteDeletion(r.position, series, span)
 	r.lendsFrom.Store(r.position)
+}
+
+// holdAcks has a producer's verdicts wait until every query node has the current position.
+func (r *Roster) holdAcks(p *Producer) {
+	p.revisedAt = r.position
+	r.awaited = true
 }

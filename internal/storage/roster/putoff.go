@@ -118,7 +118,7 @@ func (r *Roster) coverUnjudged(p *Producer, events []lane.Event) {
 	for _, e := range events {
 		before = min(before, e.T-1)
 	}
-	p.revisedAt = r.position
+	r.holdAcks(p)
 	if p.state == Live && before > r.clock-furthestFall-p.delay.Millis() {
 		p.complete = before
 		return

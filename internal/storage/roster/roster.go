@@ -89,6 +89,7 @@ type Roster struct {
 	savedSilences []batch.Span  // see AppendSilences
 
 	// Since the last Publish.
+	awaited bool // see holdAcks
 	touched []*Producer
 	revised []rosterview.Revision
 	turns   []batch.Turn // see elsewhere.go

@@ -261,7 +261,7 @@ func (in *intake) keep(samples []Sample, refuse func(*Sample, error)) {
 func (r *Roster) tellKept(p *Producer, columns []int32, span batch.Span) {
 	late := span.From < p.seal || p.state != Live
 	if late {
-		p.revisedAt = r.position
+		r.holdAcks(p)
 	}
 	r.tell(p, evidence.Effect{Kind: evidence.Kept, Columns: columns, Span: span, Late: late})
 }

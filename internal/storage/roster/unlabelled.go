@@ -159,7 +159,7 @@ func (in *intake) nameWitnessed(witness int32, span batch.Span) {
 	r := in.roster
 	p := in.producer
 	from := in.sender
-	p.revisedAt = r.position
+	r.holdAcks(p)
 	named := &r.noted.Find(conflictIn(span)).Series
 	named.Add(witness)
 	if is := in.traits(); !is.Scraped && !is.Exported {
@@ -233,7 +233,7 @@ func (in *intake) nameDoubtfulFalls() {
 		}
 		for _, fall := range falls {
 			r.noted.Add(conflictIn(fall), s.Series)
-			in.producer.revisedAt = r.position
+			r.holdAcks(in.producer)
 		}
 	}
 }

@@ -46,7 +46,7 @@ func (r *Roster) nameUnpublished(p *Producer, decisions []publish.Decision) {
 		r.record(p)
 		r.touch(p)
 		p.recatalog = true
-		p.revisedAt = r.position
+		r.holdAcks(p)
 		r.tell(p, evidence.Effect{Kind: evidence.Named, Late: true})
 	}
 }

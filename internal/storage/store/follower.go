@@ -139,6 +139,9 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 	if f.core.Roster().LastRevision() >= entries[0].Position {
 		f.revised.Raise()
 	}
+	if f.core.Roster().LastAwaited() >= entries[0].Position {
+		f.awaited.Raise()
+	}
 	if f.reportDue {
 		f.reported, f.reportDue = f.handle.report(f.core), false
 	}

@@ -270,3 +270,19 @@ func TestAReadWithoutAWatermarkHasTheTimelySamplesToo(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkAckOfANamedProducer times samples that revise nothing, and yet wait for the mirrors.
+func BenchmarkAckOfANamedProducer(b *testing.B) {
+	_, owners := mirrorOf(startCluster(b, 5, nil), "host-0")
+	last := owners[0].save("host-", 1)[0]
+	tooOld := sample{last.producer, last.t - 48*time.Hour.Milliseconds()}
+	if _, err := owners[0].store.Load().Submit(b.Context(), [][]byte{tooOld.encode()}); err != nil {
+		b.Fatal(err)
+	}
+	for b.Loop() {
+		last.t += 100
+		if !owners[0].offer(last) {
+			b.Fatal("it was not acknowledged")
+		}
+	}
+}

@@ -57,7 +57,7 @@ type replica struct {
 	ticked    atomic.Int64 // when we sent the newest tick or barrier that the open core has published
 	computing atomic.Bool  // the shard's summaries, which the other replicas copy
 
-	advanced, revised pause.Signal
+	advanced, revised, awaited pause.Signal
 
 	scrubbed, repaired atomic.Uint64 // bytes and segments, for operators
 	samples, refused   atomic.Uint64 // for operators

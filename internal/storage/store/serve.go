@@ -133,7 +133,7 @@ func serveFeed(w http.ResponseWriter, req *http.Request, r *replica) {
 	ctx, cancel := context.WithCancel(req.Context())
 	defer cancel()
 	defer context.AfterFunc(r.store.closing, cancel)()
-	_ = mirror.Feed(ctx, stallWriter{w}, core, after, r.revised.Next)
+	_ = mirror.Feed(ctx, stallWriter{w}, core, after, r.awaited.Next)
 }
 
 func serveViews(w http.ResponseWriter, req *http.Request, r *replica) {

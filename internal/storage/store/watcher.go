@@ -85,7 +85,7 @@ func (w *watcher) applied() {
 	if w.mayServe.Load() && w.handle.empty() {
 		w.handle.offer(w)
 	}
-	if w.handle.has(w) && w.Roster().LastRevision() > w.reported {
+	if w.handle.has(w) && w.Roster().LastAwaited() > w.reported {
 		w.reported = w.handle.report(w)
 	}
 	w.advanced.Raise()

@@ -83,6 +83,7 @@ func (b *Update) encode(after uint64, has []Row) Delta {
 	e.PutUvarint64(after)
 	e.PutUvarint64(b.Position)
 	e.PutVarint64(b.Clock)
+	e.PutByte(bit(b.Awaited))
 	PutOutages(&e.Encbuf, b.Outages)
 	PutLosses(&e.Encbuf, b.Lost)
 	e.PutVarint64(b.ImportCut)

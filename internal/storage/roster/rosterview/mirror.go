@@ -68,6 +68,7 @@ func (m *Mirror) Apply(delta Delta) error {
 
 func (d *LabelDecoder) update(has []Row) (b Update) {
 	b.Publication = Publication{Position: d.Uvarint64(), Clock: d.Varint64()}
+	b.Awaited = d.Byte() != 0
 	b.Outages = ReadOutages(&d.Decoder)
 	b.Lost = ReadLosses(&d.Decoder)
 	b.ImportCut = d.Varint64()

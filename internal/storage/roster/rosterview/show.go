@@ -38,6 +38,7 @@ func (r *View) changedSince(changed []int32, seen int) []int32 {
 // An Update is what one position changes for readers.
 type Update struct {
 	Publication
+	Awaited     bool  // some verdict waits until every query node has the position
 	items       []Row // the new producers come in order
 	Revisions   []Revision
 	Metadata    []batch.Metadata
@@ -128,6 +129,9 @@ func (r *View) show(b *Update, transitions []transition) {
 	r.boundUndos(b.Clock)
 	r.releaseEmptied(b.Clock)
 	r.listRevisions(b.Revisions)
+	if b.Awaited {
+		r.awaitedAt.Store(b.Position)
+	}
 	r.publications[len(r.publications)-1].transitions = r.transitions.end()
 	r.changes.trim(len(r.published))
 	r.transitions.trim(len(r.published))
@@ -143,6 +147,10 @@ func (r *View) enroll(p *Trail) {
 	r.published[p.Index] = Row{}
 	r.byID[p.ID] = p
 }
+
+// LastAwaited returns the last position for which a verdict may be waiting, or a later one. That is so of a revision, and of any
+// sample of a producer that answers may name.
+func (r *View) LastAwaited() uint64 { return max(r.awaitedAt.Load(), r.LastRevision()) }
 
 // LastBirth returns the last position at which some producer got its first sample. Any goroutine may call it.
 func (r *View) LastBirth() uint64 { return r.bornAt.Load() }

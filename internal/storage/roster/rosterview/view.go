@@ -23,6 +23,7 @@ type View struct {
 	refusal        atomic.Pointer[Refusal]
 	publishedLost  atomic.Pointer[Losses]
 	shownImportCut atomic.Int64
+	awaitedAt      atomic.Uint64
 	bornAt         atomic.Uint64
 	deletedAt      atomic.Uint64 // the position of the last deletion, published or not
 	deletionsNoted atomic.Uint64 // rises with each deletion, and again when that is published
