@@ -28,7 +28,7 @@ import (
 const (
 	// smallExchange is how many samples of this server's own shards may be read for that without a turn in the exact budget.
 	smallExchange = 50_000
-	// tinyExchange is how many a rule may read while the rules that need none wait behind it.
+	// tinyExchange is how many a rule may. Thousands of rules can need some at the same step.
 	tinyExchange = 5_000
 )
 
@@ -150,7 +150,7 @@ func (a *attempt) admitExchange(ctx context.Context, overlay *reading.Overlay) (
 	cost := overlay.Cost()
 	holding := a.holding(overlay.Producers())
 	few := int64(smallExchange)
-	if a.req.Watch != nil && a.req.Source == certificate.Summary {
+	if a.req.Watch != nil {
 		few = tinyExchange
 	}
 	if cost <= few && !holding.anyElsewhere() {

@@ -55,8 +55,12 @@ func verdictOf(holds bool) verdict {
 func Step(q Question, gone *View) (o Outcome, _ error) {
 	s := step{Question: q, gone: gone}
 	for i := 0; gone.Short.Len() > 0 && i < len(q.Alerts); i++ {
-		if q.Alerts[i].FiredAt != 0 {
-			s.firing.Add(q.Alerts[i].Series)
+		a := &q.Alerts[i]
+		if a.FiredAt != 0 {
+			s.firing.Add(a.Series)
+		}
+		if a.FiredAt != 0 && a.TrueSince != 0 {
+			s.confirmed.Add(a.Series)
 		}
 	}
 	for _, result := range gone.Results {
@@ -87,10 +91,11 @@ func Step(q Question, gone *View) (o Outcome, _ error) {
 // A step is a question on its way to an outcome.
 type step struct {
 	Question
-	gone   *View
-	firing Set // empty unless some group falls short
-	views  map[viewKey]*View
-	err    error // the first of Read. The verdicts are then of no use
+	gone      *View
+	firing    Set // empty unless some group falls short
+	confirmed Set // those of them that were true at the last step
+	views     map[viewKey]*View
+	err       error // the first of Read. The verdicts are then of no use
 }
 
 type viewKey struct {
@@ -134,6 +139,8 @@ func (s *step) verdict(series labels.Labels, ifGone bool) verdict {
 		return unknown
 	case s.gone.Settled:
 		return verdictOf(ifGone)
+	case short && ifGone && s.confirmed.Has(series):
+		return isTrue // No reading below could end it, and they cost most just when many hosts are missing.
 	case short && ifGone && s.carriedOn().has(series) && s.raisedByStillness(series):
 		return unknown
 	case s.carriedOn().says(series, ifGone), s.presenceDecides(series, ifGone):

@@ -48,6 +48,12 @@ func outcomeOf(words string) string {
 	} else if is("no-alert") {
 		q.Alerts = nil
 	}
+	if is("firing") {
+		q.Alerts[0].FiredAt = now - 30_000
+	}
+	if is("was-true") {
+		q.Alerts[0].TrueSince = now - 30_000
+	}
 	q.Read = func(r reading.Reading, at int64) (*View, error) {
 		if is("overload") {
 			return nil, errors.New("overloaded")
@@ -104,12 +110,33 @@ func TestThePolicy(t *testing.T) {
 		"half gone carried fuller":         "true",
 		"half gone carried fuller emptied": "unknown",
 
+		"half gone overload firing was-true": "true",
+		"half gone overload was-true":        "waits",
+		"half gone overload firing":          "waits",
+		"half overload firing was-true":      "waits",
+		"gone overload firing was-true":      "waits",
+
 		"lost":                             "unknown",
 		"lost gone carried fuller":         "true",
 		"lost gone carried fuller emptied": "unknown",
 	} {
 		if got := outcomeOf(words); got != want {
 			t.Errorf("%q is %s, want %s", words, got, want)
+		}
+	}
+}
+
+// This is why such an alert takes no further reading if it was true at the last step.
+func TestNoReadingEndsAnAlertThatIsTrueOfWhatIsLeftOfItsGroup(t *testing.T) {
+	all := []string{"gone firing half", "gone firing nobody"}
+	for word := range strings.FieldsSeq("carried unreachable left-out survivors before fuller emptied all-back just-went other-depot hold") {
+		for _, words := range all {
+			all = append(all, words+" "+word)
+		}
+	}
+	for _, words := range all {
+		if outcomeOf(words) == "false" {
+			t.Errorf("%q resolves", words)
 		}
 	}
 }

@@ -30,5 +30,5 @@
 // # What must hold
 //
 //   - No alert changes on one reading. If another cannot be had, Step fails, and the step waits.
-//   - A reading is asked for only if its results can bear on the outcome. That saves work, and changes nothing.
+//   - A reading is asked for only if its results can bear on which alerts fire. That saves work, and changes no page.
 package decide
