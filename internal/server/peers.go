@@ -95,7 +95,9 @@ func (p *peer) checkFormat(theirs apiv1.Formats) error {
 func (p *peer) isStranger(d apiv1.Directory, history string) bool {
 	ours, _, _ := strings.Cut(history, "/")
 	theirs, _, _ := strings.Cut(d.History, "/")
-	return d.Self != "" && d.Self != p.Name || ours != "" && theirs != "" && ours != theirs
+	otherServer := d.Self != "" && d.Self != p.Name
+	otherCluster := ours != "" && theirs != "" && ours != theirs
+	return otherServer || otherCluster
 }
 
 func (p *peer) directory(ctx context.Context) (d apiv1.Directory, ok bool) {

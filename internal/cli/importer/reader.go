@@ -183,7 +183,8 @@ func (r *reader) notes(ctx context.Context, name labels.Labels, one *batch.Sampl
 			}
 			return one.Times[i+k+1] - one.Times[i+k]
 		})
-		if interval != 0 && (interval != before || i == 0) && len(notes) < maxNotes*int(1+(t-one.Times[0])/shortestSlice) || i > 0 && isMarker(one, i-1) {
+		isNewInterval := interval != 0 && (interval != before || i == 0)
+		if isNewInterval && len(notes) < maxNotes*int(1+(t-one.Times[0])/shortestSlice) || i > 0 && isMarker(one, i-1) {
 			notes = append(notes, batch.Note{T: t, Interval: uint32(interval), Kind: batch.Scraped})
 		}
 	}

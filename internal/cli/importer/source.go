@@ -202,7 +202,8 @@ func (s *Source) linkHead(dir string) (err error) {
 	var last *block
 	for _, b := range s.blocks {
 		c := b.Meta().Compaction
-		if !c.FromOutOfOrder() && !c.FromStaleSeries() && !c.FromSelectedSeries() && (last == nil || b.believed().MaxTime > last.believed().MaxTime) {
+		isOrdinary := !c.FromOutOfOrder() && !c.FromStaleSeries() && !c.FromSelectedSeries()
+		if isOrdinary && (last == nil || b.believed().MaxTime > last.believed().MaxTime) {
 			last = &b
 		}
 	}

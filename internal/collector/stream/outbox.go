@@ -172,11 +172,13 @@ func (o *outbox) next(now time.Time) *Request {
 }
 
 func (o *outbox) choose(now time.Time) *Request {
-	if o.epoch == 0 && (o.scraping || o.restates || len(o.queue) > 0) && !now.Before(o.reopenAt) {
+	hasNews := o.scraping || o.restates || len(o.queue) > 0
+	if o.epoch == 0 && hasNews && !now.Before(o.reopenAt) {
 		host, _ := os.Hostname() // Without it, the collector is known by its number alone.
 		return o.single(batch.Batch{Kind: batch.Open, Seq: o.nonce, Sender: host})
 	}
-	if !o.welcome && (o.backlog || o.epoch != 0 && len(o.queue) > 0 && now.Sub(o.queue[0].cutAt) > probeAfter) {
+	hasWaitedLong := o.epoch != 0 && len(o.queue) > 0 && now.Sub(o.queue[0].cutAt) > probeAfter
+	if !o.welcome && (o.backlog || hasWaitedLong) {
 		return &Request{probe: true, Encoded: [][]byte{batch.Probe(o.producer)}}
 	}
 	if o.backlog {

@@ -322,7 +322,8 @@ func (n *Node) missesOwnSide(rival *clusterMetadata, shared int) bool {
 	}
 	return slices.ContainsFunc(n.Placement().Members, func(m placement.Member) bool {
 		p := n.peer(m.Name)
-		return m.Name != n.cfg.Name && (p == nil || !p.fresh()) && doesWithout(rival, m.Name) && !doesWithout(&n.clusterMetadata, m.Name)
+		isSilent := p == nil || !p.fresh()
+		return m.Name != n.cfg.Name && isSilent && doesWithout(rival, m.Name) && !doesWithout(&n.clusterMetadata, m.Name)
 	})
 }
 

@@ -202,7 +202,8 @@ func (n *Node) repeatRecovery() {
 		if was.Member != n.cfg.Name && len(n.group(slices.Index(n.streams, loss.Stream)).silent) > 0 {
 			return true // Only that survivor can tell that its disk is not old.
 		}
-		return !unbegun(loss.Stream) || loss.Kept != was.Last || loss.Blanked != 0 && (was.BlankUntil == 0 || loss.fork.Sure < was.Sure)
+		blanksMore := loss.Blanked != 0 && (was.BlankUntil == 0 || loss.fork.Sure < was.Sure)
+		return !unbegun(loss.Stream) || loss.Kept != was.Last || blanksMore
 	}
 	if err == nil && !slices.ContainsFunc(losses, differs) {
 		n.Recover(losses)

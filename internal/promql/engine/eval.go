@@ -225,7 +225,8 @@ func (ev *evaluation) substituteWithin(expr parser.Expr, g Grid) (err error) {
 			return ev.evaluateOperand(n, g)
 		}
 		ev.aggregating = n
-		if ev.infoDepth == 0 && (n.Op == parser.COUNT_VALUES || g.Len() > manySteps && (n.Op == parser.COUNT || n.Op == parser.GROUP)) {
+		onlyCounts := n.Op == parser.COUNT || n.Op == parser.GROUP
+		if ev.infoDepth == 0 && (n.Op == parser.COUNT_VALUES || g.Len() > manySteps && onlyCounts) {
 			return ev.evaluateOperand(n, g)
 		}
 	case *parser.Call:

@@ -10,7 +10,8 @@ import (
 
 // covered says whether a group with so many complete and missing producers is shown.
 func covered(complete, missing int, least float64) bool {
-	return missing == 0 || complete > 0 && (missing == 1 && least < 1 || share(complete, missing) >= least)
+	sparesOne := missing == 1 && least < 1
+	return missing == 0 || complete > 0 && (sparesOne || share(complete, missing) >= least)
 }
 
 func share(complete, missing int) float64 { return float64(complete) / float64(complete+missing) }

@@ -80,7 +80,8 @@ func (n Numbers) Differences(want Numbers, tolerance float64) []Place {
 }
 
 func near(v, want, tolerance float64) bool {
-	return v == want || math.IsNaN(v) && math.IsNaN(want) || !math.IsInf(want, 0) && math.Abs(v-want) <= tolerance*math.Abs(want)
+	bothNaN := math.IsNaN(v) && math.IsNaN(want)
+	return v == want || bothNaN || !math.IsInf(want, 0) && math.Abs(v-want) <= tolerance*math.Abs(want)
 }
 
 // Describe says how n and want differ at a place.

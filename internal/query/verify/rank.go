@@ -54,5 +54,7 @@ func (p point) betweenEnds() bool {
 		}
 	}
 	slack := rounding * math.Abs(want[0])
-	return (got[0] >= lo-slack || open && lo == want[0]) && (got[0] <= hi+slack || open && hi == want[0])
+	highEnough := got[0] >= lo-slack || open && lo == want[0]
+	lowEnough := got[0] <= hi+slack || open && hi == want[0]
+	return highEnough && lowEnough
 }

@@ -78,7 +78,8 @@ func finished(all []*Absence) []*Absence {
 }
 
 func (e *excuser) divide(a *Absence) (excused, rest absence.Set) {
-	if a.Reason != absence.Plain || a.Cause != Overdue && a.Cause != Gap || a.Interval == 0 || a.Series.Len() >= e.Len() {
+	hasOtherCause := a.Cause != Overdue && a.Cause != Gap
+	if a.Reason != absence.Plain || hasOtherCause || a.Interval == 0 || a.Series.Len() >= e.Len() {
 		return nil, nil
 	}
 	type finding struct{ carriesOn, tookTurn bool }

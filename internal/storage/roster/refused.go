@@ -205,7 +205,8 @@ func (p *Producer) refusedMeanwhile(all []*Absence) (more []*Absence) {
 		to := a.To
 		for _, other := range all {
 			failed := other.From == a.To // What has ended the refusals may be the stale marker of a scrape that failed.
-			if other.Cause != Limited && a.From < other.From && other.From <= a.To && (!a.Followed || failed) {
+			beginsWithin := a.From < other.From && other.From <= a.To
+			if other.Cause != Limited && beginsWithin && (!a.Followed || failed) {
 				to = max(to, other.To)
 			}
 		}

@@ -72,7 +72,8 @@ func (all *views) enforceBudget(v *view) {
 	}
 	if all.bytes > all.budget.limitFor(v) && (v.class == forRule && v.bytes <= all.budget.ViewBytes || v.bytes <= all.budget.ViewBytes/16) {
 		others := slices.DeleteFunc(slices.Clone(all.inOrder()), func(o *view) bool {
-			return o.class == forRule || o.class < v.class || o.bytes == 0 || v.class != forRule && o.bytes <= v.bytes
+			isNoLarger := v.class != forRule && o.bytes <= v.bytes
+			return o.class == forRule || o.class < v.class || o.bytes == 0 || isNoLarger
 		})
 		slices.SortStableFunc(others, func(a, b *view) int { return cmp.Compare(b.bytes, a.bytes) })
 		for ; len(others) > 0 && all.bytes > all.budget.ShardBytes; others = others[1:] {

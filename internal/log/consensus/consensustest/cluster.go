@@ -196,7 +196,8 @@ func (m *Member) Do(input func(*consensus.Node)) {
 func (c *Cluster) send(from *Member, message *consensus.Message) {
 	frame := message.AppendTo(nil)
 	for _, to := range c.Members {
-		if to == from || message.To != "" && message.To != to.Config.Name || c.Blocked != nil && c.Blocked(from, to) || c.Loss > 0 && c.Rand.Float64() < c.Loss {
+		isForAnother := message.To != "" && message.To != to.Config.Name
+		if to == from || isForAnother || c.Blocked != nil && c.Blocked(from, to) || c.Loss > 0 && c.Rand.Float64() < c.Loss {
 			continue
 		}
 		to.later(1+c.Rand.Int64N(c.Delay), func(n *consensus.Node) {

@@ -45,7 +45,8 @@ func listRules(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 	groups := []apiv1.RuleGroup{}
 	last := (*rule.Group)(nil)
 	for _, r := range c.Rules(l) {
-		if kind != "" && r.Records != (kind == "record") || !wanted("rule_name[]", r.Name) || !wanted("rule_group[]", r.Group.Name) || !wanted("file[]", c.ShownName(r.File)) {
+		isOtherKind := kind != "" && r.Records != (kind == "record")
+		if isOtherKind || !wanted("rule_name[]", r.Name) || !wanted("rule_group[]", r.Group.Name) || !wanted("file[]", c.ShownName(r.File)) {
 			continue
 		}
 		var described apiv1.Rule

@@ -196,7 +196,9 @@ func readCounts(r *codec.Decoder) window.Aggregate {
 
 // enough reports whether a description, which has been read up to its sums, meets some needs.
 func enough(needs window.Needs, a *window.Aggregate, sums *codec.Decoder) bool {
-	return sums.Err() == nil && needs&window.Markers == 0 && (needs&window.Rising == 0 || a.Resets == 0) && (needs&window.Sum == 0 || sums.Len() > 0)
+	risesIfNeeded := needs&window.Rising == 0 || a.Resets == 0
+	hasNeededSums := needs&window.Sum == 0 || sums.Len() > 0
+	return sums.Err() == nil && needs&window.Markers == 0 && risesIfNeeded && hasNeededSums
 }
 
 func toFloat(v int64, kind byte) float64 {

@@ -41,7 +41,8 @@ func (l *Lane) fill(samples []Sample) (changed bool) {
 	var kept []*absence.Absence
 	for _, a := range l.absences {
 		rest := a
-		for first, end := 0, 0; (a.Interval > 0 || a.Untimed && (a.Cause == absence.Overdue || a.Cause == absence.Gap)) && first < len(samples); first = end {
+		isUntimedHole := a.Untimed && (a.Cause == absence.Overdue || a.Cause == absence.Gap)
+		for first, end := 0, 0; (a.Interval > 0 || isUntimedHole) && first < len(samples); first = end {
 			i := samples[first].Series
 			for end < len(samples) && samples[end].Series == i {
 				end++

@@ -242,7 +242,8 @@ func (in *Intake) Finish() Outcome {
 
 func (in *Intake) onlyDrains() bool {
 	isPiece := in.news && len(in.Events) == 0 && 2*len(in.columns) <= in.size && in.size > manySeries
-	if !isPiece || !in.isRemoteWrite() || in.Shared || in.state == Retired || in.state == Live && !in.eventful {
+	carriesOn := in.state == Live && !in.eventful
+	if !isPiece || !in.isRemoteWrite() || in.Shared || in.state == Retired || carriesOn {
 		return false
 	}
 	newest := slices.Max(in.batch.Samples.Times)

@@ -50,7 +50,8 @@ func (y *rhythm) follow(gap int64) (turns int64) {
 	n := int64(y.samples)
 	gap = min(gap, MaxGap) * fine
 	// A loss among the first samples would pass for jitter, and make the interval too long.
-	if n == 0 || n < believedAfter && (4*gap > 7*interval || 9*gap < 4*interval) || y.strays >= newPaceAfter {
+	isFarOff := 4*gap > 7*interval || 9*gap < 4*interval
+	if n == 0 || n < believedAfter && isFarOff || y.strays >= newPaceAfter {
 		*y = rhythm{interval: int32(min(gap, maxSteadyInterval*fine)), samples: 2, tentative: y.tentative}
 		return 0
 	}

@@ -178,7 +178,8 @@ func (s *series) skips(gap, long int64) bool {
 		return false
 	}
 	onSchedule := func(gap int64) bool { return (gap+least/20)%least <= least/10 }
-	return gap > max(most*3/2, most+long) || (most <= 10*least || least >= oneRound) && onSchedule(most) && onSchedule(gap)
+	isFarLonger := gap > max(most*3/2, most+long)
+	return isFarLonger || (most <= 10*least || least >= oneRound) && onSchedule(most) && onSchedule(gap)
 }
 
 // learnDelay takes the delay of a batch's first new sample. The usual delay moves only when two in a row

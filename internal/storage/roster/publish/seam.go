@@ -91,7 +91,9 @@ func (r *round) areBothImported(i int32, old, next reading) bool {
 func (r *round) isSuccession(i int32, old, next reading) bool {
 	for _, t := range r.columns[i].tracks {
 		from := r.source.Sender(t.lane)
-		if from.Name == old.sender && (t.last > old.T || !from.Collects) || from.Name == next.sender && (t.first < next.T || !from.Collects) {
+		oldGoesOn := from.Name == old.sender && (t.last > old.T || !from.Collects)
+		nextBeganEarlier := from.Name == next.sender && (t.first < next.T || !from.Collects)
+		if oldGoesOn || nextBeganEarlier {
 			return false
 		}
 	}

@@ -108,7 +108,8 @@ func (s *Scope) absentMembers(whole *Absentee) (parts []*Absentee) {
 		part.Catalog, part.Missing, part.OnlyUnlisted = m, nil, !selected
 		for _, missing := range whole.Missing {
 			own := d.absences[missing.Of][m]
-			if missing.Of == nil && selected && active || own != nil && s.touches(m, own) {
+			lacksAll := missing.Of == nil && selected && active
+			if lacksAll || own != nil && s.touches(m, own) {
 				part.Missing = append(part.Missing, Missing{missing.Span, own})
 			}
 		}

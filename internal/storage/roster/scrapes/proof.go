@@ -250,7 +250,8 @@ func (j *Judge) size(s scrape) (size int, known bool) {
 		_, onTurn := turns.at(life.Last)
 		onTurn = onTurn || life.Last > turns.last() && life.isInStepWith(s.at) // Its up's next sample is in another queue.
 		had := onTurn && life.Last >= s.at || life.Heard >= s.at
-		if life.First > s.at || !had || life.Marked && life.Last == s.at || j.lane.PausedAt(c, s.at) {
+		endsThere := life.Marked && life.Last == s.at
+		if life.First > s.at || !had || endsThere || j.lane.PausedAt(c, s.at) {
 			continue
 		}
 		if j.isCountedBy(s.place, c) && !j.fitsOtherBetter(s.place, c, life) {
