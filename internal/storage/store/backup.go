@@ -41,7 +41,7 @@ func (s *Store) Backup(ctx context.Context, stream string, w http.ResponseWriter
 	}
 	owners := slices.Clone(s.cfg.Log.Owners(stream))
 	rand.Shuffle(len(owners), func(i, j int) { owners[i], owners[j] = owners[j], owners[i] })
-	s.directory.keepingMostFirst(owners, index)
+	s.directory.KeepingMostFirst(owners, index)
 	fromAny := func(want backupRequest) (failures error) {
 		for _, name := range owners {
 			err := s.backupFrom(ctx, name, index, want, w)
@@ -62,10 +62,10 @@ func (s *Store) backupFrom(ctx context.Context, name string, index int, want bac
 	if name == s.cfg.Name {
 		return s.handles[index].replica.backup(ctx, want, w)
 	}
-	if c, fresh := s.directory.replicaOf(name, index); !fresh || !c.Serving {
+	if c, fresh := s.directory.ReplicaOf(name, index); !fresh || !c.Serving {
 		return errNotHere
 	}
-	ctx, cancel := s.directory.whileAlive(ctx, name)
+	ctx, cancel := s.directory.WhileAlive(ctx, name)
 	defer cancel()
 	path := fmt.Sprintf("shards/%d/backup?related=%t&has=%s", index, want.related, apiv1.FormatSegments(want.has))
 	snapshot, err := s.open(ctx, name, http.MethodGet, path, nil)

@@ -62,7 +62,7 @@ func (s *Store) Views(ctx context.Context, producer string) ([]byte, error) {
 
 // exchange returns a peer's whole reply. It gives up if the peer falls silent.
 func (s *Store) exchange(ctx context.Context, name, method, path string, body []byte) ([]byte, error) {
-	ctx, cancel := s.directory.whileAlive(ctx, name)
+	ctx, cancel := s.directory.WhileAlive(ctx, name)
 	defer cancel()
 	reply, err := s.open(ctx, name, method, path, body)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/store/inventory"
 	"vouch/internal/storage/store/logrecord"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
@@ -44,71 +45,29 @@ var (
 	errConvertedAgain = errors.New("the shard has been converted a second time")
 )
 
-// A closedReplica is what an inventory says of a replica that is running, and is not open.
-type closedReplica struct {
-	State      apiv1.ShardState `json:"state"`
-	Checkpoint uint64           `json:"checkpoint"`
-}
-
-// A conversionSurvey is what a shard's owners have lately said that they have of it.
-type conversionSurvey struct {
-	open    []string
-	damaged bool   // one of those has a segment that waits for repair
-	opening bool   // one is loading the shard, or converting it
-	best    string // of those that wait. It has the newest checkpoint, and so leaves the fewest records to the new rules
-	waiting int
-}
-
-func (d *directory) survey(owners []string, index int) (s conversionSurvey) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	var newest uint64
-	for _, name := range owners {
-		l := d.stores[name]
-		if l == nil || l.alive.Err() != nil {
-			continue
-		}
-		if c, open := l.Replicas[index]; open {
-			s.damaged = s.damaged || c.Usage.Damaged
-			s.open = append(s.open, name)
-		}
-		switch closed := l.Closed[index]; closed.State {
-		case apiv1.ShardLoading, apiv1.ShardConverting:
-			s.opening = true
-		case apiv1.ShardUnconverted:
-			s.waiting++
-			if s.best == "" || closed.Checkpoint > newest {
-				s.best = name
-				newest = closed.Checkpoint
-			}
-		}
-	}
-	return s
-}
-
 // awaitConversion returns once the closed replica has a peer's checkpoint, or is the one to convert the shard, or ctx has ended.
 func (r *replica) awaitConversion(ctx context.Context) (mustConvert bool) {
 	s := r.store
 	defer r.copying.Store(false)
 	r.setState(apiv1.ShardUnconverted, nil)
-	for unattendedSince := now(); pause.For(ctx, inventoryEvery/4); {
+	for unattendedSince := now(); pause.For(ctx, inventory.Every/4); {
 		owners := s.cfg.Log.Owners(r.stream)
-		found := s.directory.survey(owners, r.handle.index)
-		sources := slices.DeleteFunc(found.open, func(name string) bool { return name == s.cfg.Name })
+		found := s.directory.Survey(owners, r.handle.index)
+		sources := slices.DeleteFunc(found.Open, func(name string) bool { return name == s.cfg.Name })
 		// A damaged replica can neither be copied, nor be repaired from closed ones. Each of those tries once to take its place.
-		if len(sources) == 1 && found.damaged && !r.hasConverted {
+		if len(sources) == 1 && found.Damaged && !r.hasConverted {
 			sources = nil
 		}
 		if len(sources) > 0 && r.copyConverted(ctx, sources) {
 			return false
 		}
-		isAttended := len(sources) > 0 || found.opening
-		if isAttended || found.best != s.cfg.Name || r.handle.lacksMajority() {
+		isAttended := len(sources) > 0 || found.Opening
+		if isAttended || found.Best != s.cfg.Name || r.handle.lacksMajority() {
 			unattendedSince = now()
 			continue
 		}
 		wait := conversionWait
-		if found.waiting == len(owners) {
+		if found.Waiting == len(owners) {
 			wait = shortConversionWait
 		}
 		if now()-unattendedSince >= wait {

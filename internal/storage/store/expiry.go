@@ -8,6 +8,7 @@ import (
 
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/store/logrecord"
+	"vouch/internal/storage/store/logwriter"
 )
 
 // expire raises the shard's floor through the log, if the retention calls for that. Every replica then hides the same
@@ -18,7 +19,7 @@ func (r *replica) expire(ctx context.Context, db *rawstore.DB) {
 	if isDue := floor > db.Floor() || wholeFrom > db.WholeFrom(); !isDue || !r.serving() {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, appendWait)
+	ctx, cancel := context.WithTimeout(ctx, logwriter.AppendWait)
 	defer cancel()
 	expiry := logrecord.Record{Flags: logrecord.IsExpiry | logrecord.FromMirror, Time: r.store.cfg.Clock.Now().UnixMilli(), Floor: floor, WholeFrom: wholeFrom} // It must not move the producers' timers.
 	_, _ = r.store.cfg.Log.Append(ctx, r.stream, expiry.AppendHeader(nil))                                                                                      // The next compaction tries again.
@@ -33,7 +34,7 @@ func (r *replica) droppedByAll() int64 {
 	}
 	dropped := int64(math.MaxInt64)
 	for _, name := range owners {
-		c, _ := r.store.directory.replicaOf(name, r.handle.index)
+		c, _ := r.store.directory.ReplicaOf(name, r.handle.index)
 		dropped = min(dropped, c.Usage.Dropped)
 	}
 	return dropped
@@ -51,7 +52,7 @@ var errNoRoomForHistory = errors.New("imported samples do not fit in --retention
 // lacksRoomForHistory reports whether some owner of a shard is at its limit on size.
 func (s *Store) lacksRoomForHistory(index int) bool {
 	return slices.ContainsFunc(s.cfg.Log.Owners(s.handles[index].stream), func(name string) bool {
-		c, fresh := s.directory.replicaOf(name, index)
+		c, fresh := s.directory.ReplicaOf(name, index)
 		return fresh && c.Usage.Full
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/store/logrecord"
+	"vouch/internal/storage/store/logwriter"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/format"
 )
@@ -48,7 +49,7 @@ type follower struct {
 type applied struct {
 	nonce     uint64
 	position  uint64
-	decisions []decision
+	decisions []logwriter.Decision
 }
 
 func newFollower(r *replica, db *rawstore.DB, core *shard.Shard) *follower {
@@ -218,7 +219,7 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 	if r.Has(logrecord.ClaimsLease) && !ours {
 		f.peers.ticked(r.Writer)
 	}
-	var decisions []decision
+	var decisions []logwriter.Decision
 	if ours {
 		decisions = slices.Grow(decisions, len(r.Batches))
 	}
@@ -227,7 +228,7 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 		if err != nil {
 			return err
 		}
-		f.reportDue = f.reportDue || d.after > f.reported
+		f.reportDue = f.reportDue || d.After > f.reported
 		if ours {
 			decisions = append(decisions, d)
 		}
@@ -238,24 +239,24 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 	return nil
 }
 
-func (f *follower) admit(b *batch.Batch, undecoded error) (d decision, err error) {
+func (f *follower) admit(b *batch.Batch, undecoded error) (d logwriter.Decision, err error) {
 	if errors.Is(undecoded, format.ErrNewer) {
 		return d, undecoded
 	} else if undecoded != nil {
-		return decision{verdict: invalid(undecoded)}, nil
+		return logwriter.Decision{Verdict: invalid(undecoded)}, nil
 	}
 	if f.converting {
 		f.lists.complete(b)
 	}
-	d.verdict, d.after, err = f.core.Admit(b)
-	if b.Kind == batch.Sequenced && f.mayHaveBeenSaved(d.verdict.Outcome) { // Then its collector will not send it again.
+	d.Verdict, d.After, err = f.core.Admit(b)
+	if b.Kind == batch.Sequenced && f.mayHaveBeenSaved(d.Verdict.Outcome) { // Then its collector will not send it again.
 		plain := batch.Batch{Producer: b.Producer, Kind: batch.Resend, Stream: b.Stream, Samples: b.Samples, Failing: b.Failing}
 		plain.Partial = true // The lost one may have had a part of its scrapes.
 		_, _, err = f.core.Admit(&plain)
 	}
-	if d.verdict.Outcome == batch.Saved && f.caughtUp { // Before that, it is replaying what was counted.
-		f.samples.Add(uint64(max(0, len(b.Samples.Times)-d.verdict.Refused)))
-		f.refused.Add(uint64(d.verdict.Refused))
+	if d.Verdict.Outcome == batch.Saved && f.caughtUp { // Before that, it is replaying what was counted.
+		f.samples.Add(uint64(max(0, len(b.Samples.Times)-d.Verdict.Refused)))
+		f.refused.Add(uint64(d.Verdict.Refused))
 	}
 	return d, err
 }
@@ -290,13 +291,13 @@ func (f *follower) settle() {
 		if !f.handle.has(f.core) { // The handle has gone to a mirror, which may not have this record yet.
 			a.decisions = nil
 		}
-		p := f.writer.settle(a, hold)
-		if p != nil && (p.header.Has(logrecord.IsTick) || f.store.cfg.BarrierReads) {
+		p := f.writer.Settle(a.nonce, a.position, a.decisions, hold)
+		if p != nil && (p.Header.Has(logrecord.IsTick) || f.store.cfg.BarrierReads) {
 			f.caughtUp = true
-			f.ticked.Store(int64(p.sent))
+			f.ticked.Store(int64(p.Sent))
 		}
-		if p != nil && (p.header.Has(logrecord.ClaimsLease) || f.store.cfg.BarrierReads) {
-			f.handle.confirm(f.core, p.sent)
+		if p != nil && (p.Header.Has(logrecord.ClaimsLease) || f.store.cfg.BarrierReads) {
+			f.handle.confirm(f.core, p.Sent)
 		}
 	}
 	clear(f.ours)

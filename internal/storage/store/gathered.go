@@ -7,6 +7,7 @@ import (
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/store/logrecord"
+	"vouch/internal/storage/store/logwriter"
 )
 
 // AdmitGathered is for a reader of samples up to a time who keeps to no watermark. It has every shard store the pieces of
@@ -26,7 +27,7 @@ func (s *Store) AdmitGathered(ctx context.Context, through int64) {
 				reader := (*s.readers.Load())[i]
 				return err == nil && reader != nil && reader.Position() < position
 			}
-			for isBehind() && pause.For(ctx, peerPoll) {
+			for isBehind() && pause.For(ctx, logwriter.PeerPoll) {
 			}
 		})
 	}

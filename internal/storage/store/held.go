@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"vouch/internal/storage/lease"
+	"vouch/internal/storage/store/logwriter"
 )
 
 // maxHeld bounds a generation of heldVerdicts, which lasts verdictWait.
@@ -13,7 +14,7 @@ const maxHeld = 1 << 16
 
 // A revision is the decision on a batch that has changed what may have been answered. It is given once no server can answer without it.
 type revision struct {
-	decision
+	logwriter.Decision
 	hold lease.Hold
 }
 

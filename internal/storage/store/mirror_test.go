@@ -232,7 +232,7 @@ func TestAPeersReplyBringsItsHorizonAndNeedsItsHistory(t *testing.T) {
 	asking, asked := nodes[0].store.Load(), nodes[1].store.Load()
 	const path = "shards/0/views"
 
-	asked.directory.raiseHorizon(42) // No inventory has it: they give their replicas' own.
+	asked.directory.RaiseHorizon(42) // No inventory has it: they give their replicas' own.
 	_, err := asking.exchange(t.Context(), "b", http.MethodGet, path, nil)
 	if err != nil || asking.Horizon() != 42 {
 		t.Errorf("after a reply, the horizon is %d (%v)", asking.Horizon(), err)

@@ -8,6 +8,7 @@ import (
 
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/lease"
+	"vouch/internal/storage/store/logwriter"
 	"vouch/internal/wire/codec"
 )
 
@@ -98,4 +99,16 @@ func (p *peers) awaitRelease(ctx context.Context, hold lease.Hold, position uint
 		}
 		pause.Until(ctx, reported, wait)
 	}
+}
+
+// keptUp reports whether the other replicas have applied position, but for those that are catching up or have fallen silent.
+func (p *peers) keptUp(position uint64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range p.replicas {
+		if c.applied < position && now()-c.at < logwriter.MaxLag {
+			return false
+		}
+	}
+	return true
 }

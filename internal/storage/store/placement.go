@@ -106,8 +106,8 @@ func (t *handle) replaced(ctx context.Context) bool {
 	owners := t.store.cfg.Log.Owners(t.stream)
 	oldest := ^uint64(0) - 1
 	for _, name := range owners {
-		c, ok := t.store.directory.replicaOf(name, t.index)
-		if !ok || !c.whole() {
+		c, ok := t.store.directory.ReplicaOf(name, t.index)
+		if !ok || !c.Whole() {
 			return false
 		}
 		oldest = min(oldest, c.Checkpoint)

@@ -45,7 +45,7 @@ func (r *replica) prefetch(ctx context.Context, encoded []byte) {
 	var peers sync.WaitGroup
 	defer peers.Wait()
 	for _, name := range r.store.route(r.handle.index) {
-		if _, inTouch := r.store.directory.replicaOf(name, r.handle.index); inTouch {
+		if _, inTouch := r.store.directory.ReplicaOf(name, r.handle.index); inTouch {
 			peers.Go(func() {
 				_, _ = r.store.exchange(ctx, name, http.MethodPost, fmt.Sprintf("shards/%d/prefetch", r.handle.index), encoded)
 			})

@@ -48,7 +48,7 @@ func TestAStuckReplicaDoesNotHoldUpLateSamplesOfManyProducers(t *testing.T) {
 
 	stuck.stop()
 	eventually(t, "it is out of touch", func() bool {
-		_, heard := s.directory.replicaOf(stuck.cfg.Name, 0)
+		_, heard := s.directory.ReplicaOf(stuck.cfg.Name, 0)
 		return !heard
 	})
 	save(now - 1800_000)

@@ -11,6 +11,7 @@ import (
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/mirror"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/store/logwriter"
 	"vouch/internal/storage/store/uptime"
 	"vouch/internal/wire/refusal"
 )
@@ -103,16 +104,16 @@ func (s *Store) awaitConfirmed(ctx context.Context, began time.Duration, need sh
 	if s.cfg.BarrierReads || need.Timely {
 		for _, t := range s.handles {
 			if s.cfg.BarrierReads {
-				t.replica.writer.wantBarrier(since)
+				t.replica.writer.WantBarrier(since)
 			} else {
-				t.replica.writer.wantTick(since)
+				t.replica.writer.WantTick(since)
 			}
 			pause.Nudge(t.barrier)
 		}
 	}
 	// A shard that has outlasted one whole wait is waited for again only if the read would fail without it, and it may yet come.
 	awaited := func(t *handle) bool {
-		return !t.confirmedSince(since) && (t.confirmedSince(since-readWait-tickEvery) ||
+		return !t.confirmedSince(since) && (t.confirmedSince(since-readWait-logwriter.TickEvery) ||
 			need.Includes(t.index, len(s.handles)) && !need.Unconfirmed && !t.lacksMajority())
 	}
 	for timeout := time.After(readWait); ; {
@@ -176,7 +177,7 @@ func (t *handle) asItIs(r shard.Reader) shard.Reader {
 	} else if r == nil {
 		return shard.Omitted
 	}
-	position := min(r.Position(), t.store.directory.furthest(t.index))
+	position := min(r.Position(), t.store.directory.Furthest(t.index))
 	if position == 0 || !r.Roster().Keeps(position) {
 		return shard.Omitted
 	}

@@ -17,6 +17,7 @@ import (
 	"vouch/internal/log/shardlog"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/store/logrecord"
+	"vouch/internal/storage/store/logwriter"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -171,7 +172,7 @@ func (s *Store) recordLosses(ctx context.Context) {
 			data := r.AppendHeader(nil)
 			var appends sync.WaitGroup
 			insist := func(stream string, data []byte) {
-				for _, err := s.cfg.Log.Append(ctx, stream, data); err != nil && pause.For(ctx, appendBackoff); {
+				for _, err := s.cfg.Log.Append(ctx, stream, data); err != nil && pause.For(ctx, logwriter.AppendBackoff); {
 					_, err = s.cfg.Log.Append(ctx, stream, data)
 				}
 			}

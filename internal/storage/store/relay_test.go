@@ -12,10 +12,7 @@ func TestAGatewaysRefusalsPauseAbsenceInAShardThatIsRelayedTo(t *testing.T) {
 	t.Parallel()
 	mirror, owners := mirrorOf(startCluster(t, 4, nil), "host-0")
 	refusing := func(n *node) bool {
-		w := n.replicaOf("host-0").writer
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		return w.writeQueue.refusing(now())
+		return n.replicaOf("host-0").writer.IsRefusing()
 	}
 	eventually(t, "every replica is listening", func() bool { return !slices.ContainsFunc(owners, refusing) })
 	eventually(t, "one is refusing", func() bool {

@@ -17,6 +17,8 @@ import (
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/store/inventory"
+	"vouch/internal/storage/store/logwriter"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/format"
 )
@@ -39,7 +41,7 @@ type replica struct {
 	dir    string
 	logger *slog.Logger
 
-	writer      *writer
+	writer      *logwriter.Writer
 	peers       peers
 	silences    silences
 	notices     rawstore.Notices
@@ -82,9 +84,12 @@ func newReplica(t *handle) *replica {
 		handle: t, store: t.store, stream: t.stream, dir: filepath.Join(t.store.cfg.Dir, t.stream), logger: t.logger,
 		planChanged: make(chan struct{}, 1), state: apiv1.ShardLoading,
 	}
-	r.writer = newWriter(&r.store.cfg, r.stream, &r.peers, &r.store.groupCommit, r.absent, r.logger)
-	r.writer.keep = r.keep
-	r.writer.fullHosts = r.store.fullHosts
+	cfg := &r.store.cfg
+	r.writer = logwriter.New(logwriter.Config{
+		Name: cfg.Name, Stream: r.stream, Log: cfg.Log, Clock: cfg.Clock, Logger: r.logger, GroupCommit: &r.store.groupCommit,
+		BarrierReads: cfg.BarrierReads, Absent: r.absent, KeptUp: r.peers.keptUp,
+		Limits: cfg.Limits, Keep: r.keep, FullHosts: r.store.fullHosts, Pressure: cfg.Pressure, Quotas: cfg.Quotas, Isolated: cfg.Isolated, HoldUps: cfg.HoldUps,
+	})
 	r.ticked.Store(int64(never))
 	return r
 }
@@ -112,17 +117,17 @@ func (r *replica) setState(state apiv1.ShardState, trouble error) {
 	r.trouble = trouble
 }
 
-func (r *replica) asClosed() closedReplica {
+func (r *replica) asClosed() inventory.ClosedReplica {
 	checkpoint := r.checkpointed()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return closedReplica{r.state, checkpoint}
+	return inventory.ClosedReplica{State: r.state, Checkpoint: checkpoint}
 }
 
 // run keeps the shard open until ctx ends.
 func (r *replica) run(ctx context.Context) {
 	defer r.setState(apiv1.ShardStopped, nil)
-	defer startTask(ctx, r.writer.run).stop()
+	defer startTask(ctx, r.writer.Run).stop()
 	backoff := minReopenBackoff
 	for convert := false; ; {
 		opened := now()
@@ -178,7 +183,7 @@ func (r *replica) serve(ctx context.Context, convert bool) error {
 		if err := db.Close(); err != nil {
 			r.logger.Warn("cannot close the raw store; nothing is lost, but check the disk", "err", err)
 		}
-		r.store.directory.raiseHorizon(db.Horizon()) // Its notices run on.
+		r.store.directory.RaiseHorizon(db.Horizon()) // Its notices run on.
 	}()
 
 	// A tick that the checkpoint covers may have given a lease that is still running.
@@ -211,7 +216,7 @@ func (r *replica) serve(ctx context.Context, convert bool) error {
 		r.handle.offer(core)
 	}
 	r.setState(apiv1.ShardCatchingUp, nil)
-	r.writer.start(core.Position())
+	r.writer.Start(core.Position())
 
 	summarizing := startTask(ctx, (&summarizer{replica: r, core: core, summaries: core.Summaries()}).run)
 	err = newFollower(r, db, core).run(ctx)
@@ -222,7 +227,7 @@ func (r *replica) serve(ctx context.Context, convert bool) error {
 	r.handle.vacate(core)
 	r.ticked.Store(int64(never))
 	r.filled.Store(false)
-	r.writer.stop()
+	r.writer.Stop()
 	r.db.Store(nil)
 	return err
 }

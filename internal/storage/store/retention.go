@@ -9,19 +9,15 @@ import (
 )
 
 // membersFlags returns what each member has last said, however long ago. The store's own come first.
-func (s *Store) membersFlags() []*retention.RetentionFlags {
+func (s *Store) membersFlags() []*retention.Flags {
 	members := s.cfg.Log.Members()
-	all := []*retention.RetentionFlags{s.retention.Own()}
+	all := []*retention.Flags{s.retention.Own()}
 	if len(members) == 0 { // It does not know yet who they are.
 		return append(all, nil)
 	}
-	s.directory.mu.Lock()
-	defer s.directory.mu.Unlock()
 	for _, m := range members {
-		if l := s.directory.stores[m.Name]; l != nil && m.Name != s.cfg.Name {
-			all = append(all, l.Retention)
-		} else if m.Name != s.cfg.Name {
-			all = append(all, nil)
+		if m.Name != s.cfg.Name {
+			all = append(all, s.directory.RetentionOf(m.Name))
 		}
 	}
 	return all

@@ -57,7 +57,7 @@ func TestCopiesComeFromTheReplicaThatHasDroppedLeast(t *testing.T) {
 			must(t, err)
 			snapshot.Close()
 			eventually(t, "the first has heard of it", func() bool {
-				c, _ := nodes[0].store.Load().directory.replicaOf(n.cfg.Name, 0)
+				c, _ := nodes[0].store.Load().directory.ReplicaOf(n.cfg.Name, 0)
 				return c.Status.Horizon == horizons[i]
 			})
 		}
@@ -68,7 +68,7 @@ func TestCopiesComeFromTheReplicaThatHasDroppedLeast(t *testing.T) {
 		want := min(horizons[1], horizons[2])
 		for range 4 {
 			snapshot, dir := httptest.NewRecorder(), t.TempDir()
-			eventually(t, "all are serving", func() bool { return len(nodes[0].store.Load().directory.replicas(0)) == 3 })
+			eventually(t, "all are serving", func() bool { return len(nodes[0].store.Load().directory.Replicas(0)) == 3 })
 			must(t, nodes[0].store.Load().Backup(t.Context(), "shard-0", snapshot))
 			must(t, rawstore.Install(dir, snapshot.Body))
 			db, _, err := rawstore.Open(rawstore.Config{Dir: dir, ProducerLabel: "instance"})

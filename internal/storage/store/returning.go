@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"vouch/internal/sched/pause"
+	"vouch/internal/storage/store/inventory"
 )
 
 // A replica that was frozen or cut off has the log again before it has the summaries that were computed meanwhile. If it
@@ -24,10 +25,10 @@ type comeback struct {
 }
 
 // review compares the replica with a whole one elsewhere. If that is zero, there is nobody better.
-func (c *comeback) review(own, whole replicaInfo, now time.Duration) {
+func (c *comeback) review(own, whole inventory.ReplicaInfo, now time.Duration) {
 	summarized := !own.Status.Backfilling && own.Status.Summarized >= whole.Status.Summarized
 	switch since := now - c.behindAt; {
-	case !whole.whole():
+	case !whole.Whole():
 		c.underWay = false
 	case !own.Serving:
 		c.underWay = true
@@ -40,16 +41,16 @@ func (c *comeback) review(own, whole replicaInfo, now time.Duration) {
 func (s *summarizer) watchReturns(ctx context.Context) {
 	defer s.returning.Store(false)
 	var c comeback
-	for pause.Beat(ctx, inventoryEvery) {
-		own := replicaInfo{Serving: s.serving()}
+	for pause.Beat(ctx, inventory.Every) {
+		own := inventory.ReplicaInfo{Serving: s.serving()}
 		if own.Serving && !c.underWay {
 			continue
 		}
 		own.Status = s.core.Status()
 		own.Status.Backfilling = own.Status.Backfilling || s.summaries.HasGap()
-		var whole replicaInfo
-		for name, other := range s.store.directory.replicas(s.handle.index) {
-			if name != s.store.cfg.Name && other.whole() {
+		var whole inventory.ReplicaInfo
+		for name, other := range s.store.directory.Replicas(s.handle.index) {
+			if name != s.store.cfg.Name && other.Whole() {
 				whole = other
 			}
 		}

@@ -3,22 +3,24 @@ package store
 import (
 	"testing"
 	"time"
+
+	"vouch/internal/storage/store/inventory"
 )
 
 func TestAReplicaIsBackOnceItHasTheSummariesToo(t *testing.T) {
-	at := func(summarized int64, backfilling bool) replicaInfo {
-		c := replicaInfo{Serving: true, Filled: true}
+	at := func(summarized int64, backfilling bool) inventory.ReplicaInfo {
+		c := inventory.ReplicaInfo{Serving: true, Filled: true}
 		c.Status.Summarized = summarized
 		c.Status.Backfilling = backfilling
 		return c
 	}
 	var c comeback
-	var away replicaInfo
+	var away inventory.ReplicaInfo
 	whole := at(100, false)
 	for _, step := range []struct {
 		what       string
 		second     time.Duration
-		own, other replicaInfo
+		own, other inventory.ReplicaInfo
 		underWay   bool
 	}{
 		{"it lags a step, and was never away", 1, at(85, false), whole, false},

@@ -13,6 +13,7 @@ import (
 
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/rawstore"
+	"vouch/internal/storage/store/inventory"
 )
 
 // snapshotStall is how long a transfer may make no progress. It has no limit as a whole.
@@ -71,7 +72,7 @@ func (r *replica) fetchSnapshot(ctx context.Context) error {
 		r.awaitInventories(ctx)
 	}
 	names := slices.Clone(s.route(r.handle.index))
-	s.directory.keepingMostFirst(names, r.handle.index)
+	s.directory.KeepingMostFirst(names, r.handle.index)
 	slices.SortStableFunc(names, func(a, b string) int { return trueFirst(a == r.source, b == r.source) })
 	if err := r.downloadFromAny(ctx, names, first); err != nil {
 		return errors.Join(append(errs, err)...)
@@ -102,11 +103,11 @@ func (r *replica) downloadFromAny(ctx context.Context, names []string, first uin
 func (r *replica) awaitInventories(ctx context.Context) {
 	s := r.store
 	unheard := func(name string) bool {
-		_, fresh := s.directory.replicaOf(name, r.handle.index)
+		_, fresh := s.directory.ReplicaOf(name, r.handle.index)
 		return !fresh && name != s.cfg.Name
 	}
-	for until := now() + inventoryLife; now() < until && slices.ContainsFunc(s.cfg.Log.Owners(r.stream), unheard); {
-		if !pause.For(ctx, inventoryEvery/4) {
+	for until := now() + inventory.Life; now() < until && slices.ContainsFunc(s.cfg.Log.Owners(r.stream), unheard); {
+		if !pause.For(ctx, inventory.Every/4) {
 			return
 		}
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"vouch/internal/storage/lease"
+	"vouch/internal/storage/store/logwriter"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 )
@@ -9,7 +10,7 @@ import (
 // Ready reports whether every shard has a lease, and the time is known. Heartbeats that are a little late
 // do not count against it, since queries then only wait for the next tick.
 func (s *Store) Ready() bool {
-	_, behind := s.confirmedSince(max(s.contacts.TickAfter(now()-tickEvery), now()-lease.Term))
+	_, behind := s.confirmedSince(max(s.contacts.TickAfter(now()-logwriter.TickEvery), now()-lease.Term))
 	return behind == nil && s.cfg.Clock.Doubt() == nil
 }
 
@@ -60,7 +61,7 @@ func (t *handle) mirrorStatus() apiv1.ShardStatus {
 }
 
 func (r *replica) status() apiv1.ShardStatus {
-	status := apiv1.ShardStatus{Shard: r.handle.index, Replica: true, Checkpoint: r.checkpointed(), QueuedBytes: r.writer.queuedBytes(),
+	status := apiv1.ShardStatus{Shard: r.handle.index, Replica: true, Checkpoint: r.checkpointed(), QueuedBytes: r.writer.QueuedBytes(),
 		Samples: r.samples.Load(), Refused: r.refused.Load(), Scrubbed: r.scrubbed.Load(), Repaired: r.repaired.Load()}
 	if core := r.core.Load(); core != nil {
 		status.Position, status.Summaries = core.Position(), core.Summaries().Counts()

@@ -33,6 +33,8 @@ import (
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/storage/store/contact"
+	"vouch/internal/storage/store/inventory"
+	"vouch/internal/storage/store/logwriter"
 	"vouch/internal/storage/store/retention"
 	"vouch/internal/storage/store/uptime"
 	"vouch/internal/wire/batch"
@@ -136,13 +138,13 @@ type Store struct {
 
 	contacts    *contact.Contacts
 	suspensions *contact.Suspensions
-	directory   directory
+	directory   inventory.Directory
 	routes      atomic.Pointer[routes]
 	client      *http.Client
 	responses   *mirror.Client
 	raw         *remoteraw.Client
 	rawReads    rawstore.ReadWatch // of all replicas, which share a disk
-	groupCommit groupCommit
+	groupCommit logwriter.GroupCommit
 
 	closing context.Context
 	stop    context.CancelFunc
@@ -170,8 +172,8 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	if err := adoptFolder(ctx, cfg); err != nil {
 		return nil, errors.Join(err, lock.Release())
 	}
-	s := &Store{cfg: cfg, history: cfg.Log.History().String(), lock: lock, directory: directory{stores: map[string]*listing{}}, overQuotaTurns: newOverQuotaTurns(), summaryTurns: newSummaryTurns()}
-	s.retention = retention.New(cfg.Dir, retention.RetentionFlags{Age: cfg.Retention, Bytes: cfg.RetentionBytes, AgeFrom: cfg.RetentionFrom, BytesFrom: cfg.RetentionBytesFrom, Joined: cfg.Joined})
+	s := &Store{cfg: cfg, history: cfg.Log.History().String(), lock: lock, overQuotaTurns: newOverQuotaTurns(), summaryTurns: newSummaryTurns()}
+	s.retention = retention.New(cfg.Dir, retention.Flags{Age: cfg.Retention, Bytes: cfg.RetentionBytes, AgeFrom: cfg.RetentionFrom, BytesFrom: cfg.RetentionBytesFrom, Joined: cfg.Joined})
 	s.loggedRetention = cfg.Retention
 	s.losses, s.letterhead = make(chan batch.Span, 1), letterheadOf(&cfg)
 	s.unsavedLosses.load(cfg.Dir)
@@ -202,7 +204,7 @@ func (s *Store) Run(ctx context.Context) error {
 	defer cancel()
 	defer context.AfterFunc(s.closing, cancel)()
 
-	for topic, hear := range map[string]func([]byte){inventoryTopic: s.hearInventory, heartbeatTopic: s.contacts.HearHeartbeat} {
+	for topic, hear := range map[string]func([]byte){inventory.Topic: s.hearInventory, heartbeatTopic: s.contacts.HearHeartbeat} {
 		stopListening, err := s.cfg.Log.Listen(s.topic(topic), hear)
 		if err != nil {
 			return fmt.Errorf("cannot listen to the other stores: %w", err)

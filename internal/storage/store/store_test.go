@@ -20,6 +20,7 @@ import (
 	"vouch/internal/clock"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/store/logrecord"
+	"vouch/internal/storage/store/logwriter"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
@@ -455,7 +456,7 @@ func BenchmarkRevision(b *testing.B) {
 			n := startCluster(b, 3, func(cfg *Config) { cfg.Shards, cfg.BarrierReads = 8, barrier })[0]
 			for i := 0; b.Loop(); i++ {
 				b.StopTimer()
-				time.Sleep(recordSpacing)
+				time.Sleep(logwriter.RecordSpacing)
 				b.StartTimer()
 				n.save(fmt.Sprint("host-", i, "-"), 1)
 			}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/storage/roster"
+	"vouch/internal/storage/store/logwriter"
 	"vouch/internal/wire/batch"
 )
 
@@ -106,7 +107,7 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 			if rereads {
 				prefetching.Go(func() error { replica.prefetch(whilePrefetching, encoded); return nil })
 			}
-			batches[i] = pendingBatch{encoded: encoded, producer: h.Producer, series: replica.seriesOf(h.Producer), kind: h.Kind, probe: batch.IsProbe(h, encoded), waiting: &waiting}
+			batches[i] = logwriter.PendingBatch{Encoded: encoded, Producer: h.Producer, Series: replica.seriesOf(h.Producer), Kind: h.Kind, Probe: batch.IsProbe(h, encoded), Waiting: &waiting}
 			byShard[index] = append(byShard[index], &batches[i])
 		}
 	}
@@ -115,7 +116,7 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 	taken, turnedAway := len(revisions) > 0, len(distant) > 0
 	for index, chosen := range byShard {
 		if len(chosen) > 0 {
-			ok := s.handles[index].replica.writer.enqueue(chosen)
+			ok := s.handles[index].replica.writer.Enqueue(chosen)
 			taken, turnedAway = taken || ok, turnedAway || !ok
 		}
 	}
@@ -125,7 +126,7 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 	defer cancel()
 	defer context.AfterFunc(ctx, func() {
 		for _, t := range s.handles {
-			t.replica.writer.withdraw(&waiting)
+			t.replica.writer.Withdraw(&waiting)
 		}
 	})()
 	if how.mayRelay && len(distant) > 0 {
@@ -141,9 +142,9 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 
 // A submission is the memory of one call, which is used again. It would otherwise be most of a server's garbage.
 type submission struct {
-	batches []pendingBatch
+	batches []logwriter.PendingBatch
 	shards  []int
-	byShard [][]*pendingBatch
+	byShard [][]*logwriter.PendingBatch
 }
 
 var submissions = sync.Pool{New: func() any { return new(submission) }}
@@ -172,12 +173,12 @@ type unreleased struct {
 }
 
 // awaitAll fills in the verdicts of the batches that were submitted here, now or before, once they may be given.
-func (r *relay) awaitAll(ctx context.Context, batches []pendingBatch, revisions []unreleased, began int64) {
+func (r *relay) awaitAll(ctx context.Context, batches []logwriter.PendingBatch, revisions []unreleased, began int64) {
 	for i := range batches {
-		if k := &batches[i]; k.waiting != nil {
-			d := awaitDecision(ctx, k)
-			r.verdicts[i] = d.verdict
-			k.after = d.after
+		if k := &batches[i]; k.Waiting != nil {
+			d := logwriter.AwaitDecision(ctx, k)
+			r.verdicts[i] = d.Verdict
+			k.After = d.After
 		}
 	}
 	if r.promptly {
@@ -188,17 +189,17 @@ func (r *relay) awaitAll(ctx context.Context, batches []pendingBatch, revisions 
 	for _, one := range revisions {
 		r.awaitRelease(ctx, one, began)
 	}
-	latest := make([]*pendingBatch, len(r.handles)) // by shard, of those that have been released
+	latest := make([]*logwriter.PendingBatch, len(r.handles)) // by shard, of those that have been released
 	for i := range batches {
 		k := &batches[i]
-		if k.after == 0 {
+		if k.After == 0 {
 			continue
 		}
-		record, other := k.recordInFlight, latest[r.shards[i]]
-		if isReleasedWithOther := other != nil && other.recordInFlight == record && k.after <= other.after; isReleasedWithOther {
+		record, other := k.RecordInFlight, latest[r.shards[i]]
+		if isReleasedWithOther := other != nil && other.RecordInFlight == record && k.After <= other.After; isReleasedWithOther {
 			continue
 		}
-		if r.awaitRelease(ctx, unreleased{revision{record.decisions[k.slot], record.hold}, i}, began) {
+		if r.awaitRelease(ctx, unreleased{revision{record.Decisions[k.Slot], record.Hold}, i}, began) {
 			latest[r.shards[i]] = k
 		}
 	}
@@ -208,12 +209,12 @@ func (r *relay) awaitAll(ctx context.Context, batches []pendingBatch, revisions 
 func (r *relay) awaitRelease(ctx context.Context, one unreleased, began int64) bool {
 	i := one.place
 	switch {
-	case r.handles[r.shards[i]].replica.peers.awaitRelease(ctx, one.hold, one.after):
-		r.verdicts[i] = one.verdict
+	case r.handles[r.shards[i]].replica.peers.awaitRelease(ctx, one.hold, one.After):
+		r.verdicts[i] = one.Verdict
 		return true
 	case r.promptly:
 		r.verdicts[i] = batch.Verdict{Outcome: batch.Held}
-		one.verdict.HeldSince = began
+		one.Verdict.HeldSince = began
 		r.held.keep(r.encoded[i], one.revision)
 	default:
 		r.verdicts[i] = batch.Verdict{Outcome: batch.Unknown}
@@ -224,27 +225,27 @@ func (r *relay) awaitRelease(ctx context.Context, one unreleased, began int64) b
 // TurnedAway keeps every shard from declaring anybody absent for now, because a gateway has refused pushes.
 // The stores that we relay to are told as well, and pass it no further.
 func (s *Store) TurnedAway() {
-	s.refusingUntil.Store(int64(now() + refusingFor))
+	s.refusingUntil.Store(int64(now() + logwriter.RefusingFor))
 	s.pauseAbsence()
 }
 
 func (s *Store) pauseAbsence() {
 	for _, t := range s.handles {
-		t.replica.writer.pauseAbsence()
+		t.replica.writer.PauseAbsence()
 	}
 }
 
 // Producers is about how many have lately submitted batches to this server.
 func (s *Store) Producers() (n int) {
 	for _, t := range s.handles {
-		n += t.replica.writer.producers()
+		n += t.replica.writer.Producers()
 	}
 	return n
 }
 
 func headerOf(encoded []byte) (batch.Header, error) {
-	if len(encoded) > maxBatchBytes {
-		return batch.Header{}, fmt.Errorf("the batch has %d bytes and the limit is %d; split it", len(encoded), maxBatchBytes)
+	if len(encoded) > logwriter.MaxBatchBytes {
+		return batch.Header{}, fmt.Errorf("the batch has %d bytes and the limit is %d; split it", len(encoded), logwriter.MaxBatchBytes)
 	}
 	h, err := batch.HeaderOf(encoded)
 	return h, cmp.Or(err, batch.CheckProducer(h.Producer))
@@ -276,27 +277,4 @@ func (s *Store) fullHosts() roster.FullHosts {
 		}
 	}
 	return roster.FindFullHosts(rosters, s.cfg.Limits.MaxLabelBytes)
-}
-
-// awaitDecision returns what the shard made of a batch. Its verdict may not be given yet.
-func awaitDecision(ctx context.Context, k *pendingBatch) decision {
-	unknown := decision{verdict: batch.Verdict{Outcome: batch.Unknown}}
-	switch {
-	case k.granted:
-		return decision{verdict: batch.Verdict{Outcome: batch.Saved}}
-	case k.busy:
-		return decision{verdict: batch.Verdict{Outcome: batch.Busy}}
-	case k.recordInFlight == nil:
-		return unknown
-	}
-	if !k.recordInFlight.isDone() {
-		select {
-		case <-k.recordInFlight.done:
-		case <-ctx.Done():
-		}
-	}
-	if !k.recordInFlight.isDone() || k.recordInFlight.decisions == nil {
-		return unknown
-	}
-	return k.recordInFlight.decisions[k.slot]
 }

@@ -128,7 +128,7 @@ func TestSavedSummariesBringTheHorizonUnderWhichTheyWereComputed(t *testing.T) {
 	n := startCluster(t, 1, nil)[0]
 	n.save("host-", 1)
 	eventually(t, "it has a plan", func() bool { return n.replicaOf("host-0").core.Load().Summaries().Version() > 0 })
-	n.store.Load().directory.raiseHorizon(12345) // As the reply of a replica would, from which it copies summaries.
+	n.store.Load().directory.RaiseHorizon(12345) // As the reply of a replica would, from which it copies summaries.
 	n.save("host-", 1)
 	n.stop()
 	n.start()

@@ -61,7 +61,7 @@ func (r *replica) loadSummaries(core *shard.Shard) {
 	if err == nil {
 		var horizon int64
 		horizon, err = core.Summaries().Load(saved, r.store.history)
-		r.store.directory.raiseHorizon(horizon)
+		r.store.directory.RaiseHorizon(horizon)
 	}
 	if errors.Is(err, slabs.ErrDialect) {
 		r.logger.Info("the saved summaries will be copied or computed again", "reason", err)

@@ -37,7 +37,7 @@ type refusedConnection struct {
 // order lists this replica and the others that are in touch, with the writer first.
 // One that follows the log goes before one that does not, and likewise one that has its history.
 func (s *summarizer) order() []string {
-	replicas := s.store.directory.inTouch(s.handle.index)
+	replicas := s.store.directory.InTouch(s.handle.index)
 	names := append(slices.Collect(maps.Keys(replicas)), s.store.cfg.Name)
 	slices.Sort(names)
 	names = slices.Compact(names)

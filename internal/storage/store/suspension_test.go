@@ -12,6 +12,7 @@ import (
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/store/contact"
+	"vouch/internal/storage/store/logwriter"
 	"vouch/internal/storage/store/uptime"
 	"vouch/tools/testkit"
 )
@@ -56,7 +57,7 @@ func TestNotKnowingTheTimeIsSaidThoughAnotherShardIsBehind(t *testing.T) {
 		source := func() (wall, monotonic time.Duration) { return now(), now() }
 		s := &Store{cfg: Config{Name: "a", BarrierReads: true, Clock: clock.NewServer("a", source)}, suspensions: contact.NewSuspensions(source)}
 		s.contacts = contact.New(contact.Config{Name: "a", BarrierReads: true}, s.suspensions)
-		s.handles = []*handle{{store: s, replica: &replica{writer: new(writer)}}}
+		s.handles = []*handle{{store: s, replica: &replica{writer: new(logwriter.Writer)}}}
 		s.readers.Store(&[]shard.Reader{nil})
 		if readers, doubt, err := s.ShardsFor(t.Context(), shard.Need{Unconfirmed: true}); err != nil || readers[0] != shard.Omitted || !strings.Contains(doubt, "time") {
 			t.Errorf("its doubt is %q: %v", doubt, err)

@@ -46,7 +46,7 @@ func (r *replica) trim(ctx context.Context) {
 	}
 	var claims []claim
 	for _, name := range owners {
-		c, fresh := r.store.directory.replicaOf(name, r.handle.index)
+		c, fresh := r.store.directory.ReplicaOf(name, r.handle.index)
 		claims = append(claims, claim{c.Checkpoint, fresh})
 	}
 	grace, _ := r.checkpointRange()

@@ -12,6 +12,7 @@ import (
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/mirror"
 	"vouch/internal/storage/store/logrecord"
+	"vouch/internal/storage/store/logwriter"
 )
 
 const (
@@ -39,7 +40,7 @@ func newWatcher(t *handle) *watcher { return &watcher{handle: t, Shard: mirror.N
 
 func (t *handle) mirrorConfig() mirror.Config {
 	s := t.store
-	return mirror.Config{Index: t.index, ProducerLabel: s.cfg.ProducerLabel, Budget: s.cfg.Budget, Raw: s.raw, Status: s.directory.statusOf(t.index)}
+	return mirror.Config{Index: t.index, ProducerLabel: s.cfg.ProducerLabel, Budget: s.cfg.Budget, Raw: s.raw, Status: s.directory.StatusOf(t.index)}
 }
 
 func (w *watcher) run(ctx context.Context) {
@@ -106,12 +107,12 @@ func (w *watcher) tick(ctx context.Context) {
 			pause.For(ctx, feedBackoff)
 			continue
 		}
-		limited, cancel := context.WithTimeout(ctx, appendWait)
+		limited, cancel := context.WithTimeout(ctx, logwriter.AppendWait)
 		header.Time = cfg.Clock.Now().UnixMilli()
 		position, err := cfg.Log.Append(limited, w.handle.stream, header.AppendHeader(nil))
 		cancel()
 		if err != nil || position <= from { // A log that has gone back is in another history, and gives no lease.
-			pause.For(ctx, appendBackoff)
+			pause.For(ctx, logwriter.AppendBackoff)
 			continue
 		}
 		if !awaitPosition(ctx, w, &w.advanced, position, feedStall) {
@@ -124,9 +125,9 @@ func (w *watcher) tick(ctx context.Context) {
 			w.handle.reportBy(w, cfg.Log.Remind) // In case that of a revision was lost.
 		}
 		if !cfg.BarrierReads {
-			pause.For(ctx, sent+barrierEvery-now())
+			pause.For(ctx, sent+logwriter.BarrierEvery-now())
 		}
-		pause.Until(ctx, w.handle.barrier, min(sent+tickEvery-now(), pause.ToBeat(tickEvery)))
+		pause.Until(ctx, w.handle.barrier, min(sent+logwriter.TickEvery-now(), pause.ToBeat(logwriter.TickEvery)))
 	}
 }
 

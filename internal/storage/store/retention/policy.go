@@ -25,7 +25,7 @@ const (
 )
 
 // RetentionFlags are one server's. Zero is no limit.
-type RetentionFlags struct {
+type Flags struct {
 	Age       time.Duration `json:"age"`
 	Bytes     int64         `json:"bytes"`
 	AgeFrom   Origin        `json:"age_from"`
@@ -44,7 +44,7 @@ type sizeLimit struct {
 	saved bool
 }
 
-func (l *sizeLimit) load(dir string, given RetentionFlags) {
+func (l *sizeLimit) load(dir string, given Flags) {
 	l.bytes = given.Bytes
 	if text, err := os.ReadFile(filepath.Join(dir, sizeLimitFile)); given.BytesFrom == Inherited && !errors.Is(err, fs.ErrNotExist) {
 		if l.bytes, err = strconv.ParseInt(string(text), 10, 64); err != nil {
@@ -60,7 +60,7 @@ func (l *sizeLimit) get() int64 {
 }
 
 // among returns the limit to go by. If that cannot be saved, the next call tries again.
-func (l *sizeLimit) among(members []*RetentionFlags, dir string) int64 {
+func (l *sizeLimit) among(members []*Flags, dir string) int64 {
 	own := members[0]
 	bytes := own.bytesAmong(members)
 	if own.BytesFrom == Inherited && hasFounder(members) {
@@ -75,14 +75,14 @@ func (l *sizeLimit) among(members []*RetentionFlags, dir string) int64 {
 	return bytes
 }
 
-func hasFounder(members []*RetentionFlags) bool {
-	return slices.ContainsFunc(members, func(m *RetentionFlags) bool { return m != nil && !m.Joined })
+func hasFounder(members []*Flags) bool {
+	return slices.ContainsFunc(members, func(m *Flags) bool { return m != nil && !m.Joined })
 }
 
 // A Policy is what a server has made of all members' flags. It is safe for concurrent use.
 type Policy struct {
 	dir   string
-	given RetentionFlags
+	given Flags
 	size  sizeLimit
 
 	mu  sync.Mutex // guards the next
@@ -90,21 +90,21 @@ type Policy struct {
 }
 
 // New takes the store's folder and the server's own flags.
-func New(dir string, given RetentionFlags) *Policy {
+func New(dir string, given Flags) *Policy {
 	r := &Policy{dir: dir, given: given, age: given.Age}
 	r.size.load(dir, given)
 	return r
 }
 
 // Own returns the flags to tell the other members.
-func (r *Policy) Own() *RetentionFlags {
+func (r *Policy) Own() *Flags {
 	own := r.given
 	own.Bytes = r.size.get()
 	return &own
 }
 
 // Bytes returns the server's limit on size. It takes the flags of every member, its own first.
-func (r *Policy) Bytes(members []*RetentionFlags) int64 { return r.size.among(members, r.dir) }
+func (r *Policy) Bytes(members []*Flags) int64 { return r.size.among(members, r.dir) }
 
 // laxer returns the limit that keeps more.
 func laxer[T ~int64](a, b T) T {
@@ -130,7 +130,7 @@ func (r *Policy) Saw(age time.Duration) {
 }
 
 // Decide takes the flags of every member, with nil for one that has not been heard. It reports whether the age is an operator's word.
-func (r *Policy) Decide(members []*RetentionFlags) (age time.Duration, agreed bool) {
+func (r *Policy) Decide(members []*Flags) (age time.Duration, agreed bool) {
 	age = noLimitYet
 	agreed = true
 	for _, m := range members {
@@ -151,7 +151,7 @@ func (r *Policy) Decide(members []*RetentionFlags) (age time.Duration, agreed bo
 }
 
 // bytesAmong returns a server's limit on size. Disks differ, so each has its own, unless it has merely inherited one.
-func (f *RetentionFlags) bytesAmong(members []*RetentionFlags) int64 {
+func (f *Flags) bytesAmong(members []*Flags) int64 {
 	if f.BytesFrom != Inherited {
 		return f.Bytes
 	}

@@ -1,4 +1,4 @@
-package store
+package logwriter
 
 import (
 	"maps"
@@ -10,7 +10,7 @@ const (
 	// leastGrants places, and each that is served opens one, so that about a fifth at most come for nothing.
 	leastGrants, maxGrants = 4, 32
 	// grantLife covers the way back to the collector, and then its backlog's time in the write queue.
-	grantLife = time.Second + maxLag
+	grantLife = time.Second + MaxLag
 )
 
 // A backlogAdmission lets a few collectors at a time bring their backlogs to a write queue. The others probe again

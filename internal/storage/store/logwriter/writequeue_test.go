@@ -1,25 +1,25 @@
-package store
+package logwriter
 
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"vouch/internal/sched/share"
 	"vouch/internal/storage/store/logrecord"
+	"vouch/internal/storage/store/uptime"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/holdup"
 )
 
 func TestAHostTakesOnePlaceForTheBacklogsOfAllItsPorts(t *testing.T) {
-	withWriter(t, func(t *testing.T, w *writer) {
+	withWriter(t, func(t *testing.T, w *Writer) {
 		for port := range 2 * maxGrants {
 			probe(w, fmt.Sprint("a:", port))
 		}
-		if !probe(w, "b").granted || w.writeQueue.turnedAway.areAwaited(now()) {
+		if !probe(w, "b").granted || w.writeQueue.turnedAway.areAwaited(uptime.Now()) {
 			t.Error("one host has filled the admission")
 		}
 	})
@@ -31,7 +31,7 @@ func TestOneHostThatIsRefusedAllTheTimeDoesNotPauseAbsenceForLong(t *testing.T) 
 		l, paused := writeQueue{}, 0
 		for at := time.Duration(0); at < 5*time.Minute; at += time.Second {
 			for host := 0; at%every == 0 && host < hosts; host++ {
-				l.refuse(&pendingBatch{producer: fmt.Sprintf("h%d:%d", host, at/every)}, at)
+				l.refuse(&PendingBatch{Producer: fmt.Sprintf("h%d:%d", host, at/every)}, at)
 			}
 			if l.turnedAway.areAwaited(at) {
 				paused++
@@ -52,13 +52,13 @@ func TestEmptyBatchesOfALargeProducerCannotMakeARecordTakeLong(t *testing.T) {
 	var l writeQueue
 	var waiting sync.WaitGroup
 	for range 5000 {
-		l.add(&pendingBatch{encoded: make([]byte, 40), producer: "large", series: 200_000, waiting: &waiting}, 0, true)
+		l.add(&PendingBatch{Encoded: make([]byte, 40), Producer: "large", Series: 200_000, Waiting: &waiting}, 0, true)
 	}
-	small := &pendingBatch{encoded: make([]byte, 1000), producer: "small", waiting: &waiting}
+	small := &PendingBatch{Encoded: make([]byte, 1000), Producer: "small", Waiting: &waiting}
 	l.add(small, 0, true)
-	p := new(recordInFlight)
+	p := new(RecordInFlight)
 	l.fill(p, recordBytes)
-	if p.batches > 20 || small.recordInFlight != p {
+	if p.batches > 20 || small.RecordInFlight != p {
 		t.Errorf("the record has %d batches, or lacks the small producer's", p.batches)
 	}
 }
@@ -66,24 +66,24 @@ func TestEmptyBatchesOfALargeProducerCannotMakeARecordTakeLong(t *testing.T) {
 func TestThePiecesOfLikeHostsEnterTheLogAsTheyCameAndAFarLighterHostPassesThem(t *testing.T) {
 	var l writeQueue
 	var waiting sync.WaitGroup
-	piece := func(host string, bytes int) *pendingBatch {
-		k := &pendingBatch{encoded: make([]byte, bytes), producer: host, waiting: &waiting}
+	piece := func(host string, bytes int) *PendingBatch {
+		k := &PendingBatch{Encoded: make([]byte, bytes), Producer: host, Waiting: &waiting}
 		l.add(k, 0, true)
 		return k
 	}
 	for host := range 10 {
 		piece(fmt.Sprint(host), 3000+100*host)
 	}
-	l.fill(new(recordInFlight), recordBytes)
-	var pieces []*pendingBatch
+	l.fill(new(RecordInFlight), recordBytes)
+	var pieces []*PendingBatch
 	for i := range 160 {
 		pieces = append(pieces, piece(fmt.Sprint(i/16), 120))
 	}
 	pieces = slices.Insert(pieces, 0, piece("light", 120))
-	l.fill(new(recordInFlight), recordBytes)
+	l.fill(new(RecordInFlight), recordBytes)
 	for i, k := range pieces {
-		if k.slot != i {
-			t.Fatalf("batch %d, of host %s, has place %d", i, k.producer, k.slot)
+		if k.Slot != i {
+			t.Fatalf("batch %d, of host %s, has place %d", i, k.Producer, k.Slot)
 		}
 	}
 }
@@ -91,9 +91,9 @@ func TestThePiecesOfLikeHostsEnterTheLogAsTheyCameAndAFarLighterHostPassesThem(t
 func TestAFloodOfSmallRequestsIsOverQuota(t *testing.T) {
 	var l writeQueue
 	var waiting sync.WaitGroup
-	var k *pendingBatch
+	var k *PendingBatch
 	for port := range 1000 {
-		k = &pendingBatch{encoded: make([]byte, modestBytes), producer: fmt.Sprint("a:", port), waiting: &waiting}
+		k = &PendingBatch{Encoded: make([]byte, modestBytes), Producer: fmt.Sprint("a:", port), Waiting: &waiting}
 		l.add(k, 0, true)
 	}
 	if !k.overQuota {
@@ -101,16 +101,10 @@ func TestAFloodOfSmallRequestsIsOverQuota(t *testing.T) {
 	}
 }
 
-func TestAProducersNameIsBoundedBeforeTheLog(t *testing.T) {
-	if _, err := headerOf(batch.Probe(strings.Repeat("a", batch.MaxProducerBytes+1))); err == nil {
-		t.Error("it was let in")
-	}
-}
-
 func TestMadeUpHostsDoNotFillAShardsMeter(t *testing.T) {
-	withWriter(t, func(t *testing.T, w *writer) {
+	withWriter(t, func(t *testing.T, w *Writer) {
 		for host := range maxMetered + 100 {
-			w.writeQueue.meter.Charge(fmt.Sprint(host), 1, now(), false)
+			w.writeQueue.meter.Charge(fmt.Sprint(host), 1, uptime.Now(), false)
 		}
 		if n := w.writeQueue.meter.Producers(); n > maxMetered {
 			t.Errorf("it remembers %d", n)
@@ -119,17 +113,17 @@ func TestMadeUpHostsDoNotFillAShardsMeter(t *testing.T) {
 }
 
 func TestTicksListAHostThatAloneIsRefusedAlsoOnceItIsAbsent(t *testing.T) {
-	withWriter(t, func(t *testing.T, w *writer) {
+	withWriter(t, func(t *testing.T, w *Writer) {
 		absent, listed := false, holdup.List("")
 		w.writeQueue.absent = func(producer string) bool { return absent || producer != "a" }
 		for second := range 90 {
 			absent = second > 15
 			if second%4 == 0 && second < 60 {
-				w.writeQueue.refuse(&pendingBatch{producer: "a", kind: batch.Sequenced}, now())
+				w.writeQueue.refuse(&PendingBatch{Producer: "a", Kind: batch.Sequenced}, uptime.Now())
 			}
-			time.Sleep(tickEvery)
+			time.Sleep(TickEvery)
 			p, _ := w.next()
-			listed = settle(w, p).header.Limits.HeldUp
+			listed = settle(w, p).Header.Limits.HeldUp
 			listsItAlone := lists(listed, "a") && len(slices.Collect(listed.All)) == 1
 			if second < 60 && !listsItAlone {
 				t.Fatalf("after %d s a tick lists %v", second, listed)
@@ -142,8 +136,8 @@ func TestTicksListAHostThatAloneIsRefusedAlsoOnceItIsAbsent(t *testing.T) {
 }
 
 func TestOneHostsUsualFloodKeepsOutNobodyWhileTheLogMoves(t *testing.T) {
-	withWriter(t, func(t *testing.T, w *writer) {
-		w.writeQueue.meter.Charge("heavy", 100*maxQueuedBytes, now()-2*time.Minute, false)
+	withWriter(t, func(t *testing.T, w *Writer) {
+		w.writeQueue.meter.Charge("heavy", 100*maxQueuedBytes, uptime.Now()-2*time.Minute, false)
 		offerAs(w, "heavy", slices.Repeat([][]byte{make([]byte, recordBytes)}, 50)...)
 		for range 20 {
 			time.Sleep(250 * time.Millisecond)
@@ -159,7 +153,7 @@ func TestOneHostsUsualFloodKeepsOutNobodyWhileTheLogMoves(t *testing.T) {
 func TestTwoHostsThatAreRefusedAllTheTimeDoNotPauseAbsenceForGood(t *testing.T) {
 	l := writeQueue{}
 	for second := range 3600 {
-		l.refuse(&pendingBatch{producer: fmt.Sprint(second % 2)}, time.Duration(second)*time.Second)
+		l.refuse(&PendingBatch{Producer: fmt.Sprint(second % 2)}, time.Duration(second)*time.Second)
 	}
 	if l.turnedAway.areAwaited(time.Hour) {
 		t.Error("after an hour, answers still wait for them")
@@ -170,9 +164,9 @@ func TestEveryTickListsAHostThatIsRefusedBesideAFewWithManyPorts(t *testing.T) {
 	l := writeQueue{}
 	for at := time.Duration(0); at < time.Minute; at += time.Second {
 		for port := range 2 * maxListedOfHost * (share.Few - 1) {
-			l.refuse(&pendingBatch{producer: fmt.Sprintf("h%d:%d", port%(share.Few-1), port)}, at)
+			l.refuse(&PendingBatch{Producer: fmt.Sprintf("h%d:%d", port%(share.Few-1), port)}, at)
 		}
-		l.refuse(&pendingBatch{producer: "honest"}, at)
+		l.refuse(&PendingBatch{Producer: "honest"}, at)
 		if !lists(l.turnedAway.list(at), "honest") {
 			t.Fatalf("after %v it could be paged for", at)
 		}
@@ -184,9 +178,9 @@ func TestEveryTickListsAHostThatIsRefusedBesideAFewWithManyPorts(t *testing.T) {
 }
 
 func TestAFewHostsUsualFloodsKeepOutNobodyWhileTheLogMoves(t *testing.T) {
-	withWriter(t, func(t *testing.T, w *writer) {
+	withWriter(t, func(t *testing.T, w *Writer) {
 		for _, host := range []string{"heavy", "as heavy"} {
-			w.writeQueue.meter.Charge(host, 100*maxQueuedBytes, now()-2*time.Minute, false)
+			w.writeQueue.meter.Charge(host, 100*maxQueuedBytes, uptime.Now()-2*time.Minute, false)
 			offerAs(w, host, slices.Repeat([][]byte{make([]byte, recordBytes)}, 25)...)
 		}
 		for range 20 {
@@ -205,9 +199,9 @@ func lists(list holdup.List, producer string) bool {
 }
 
 // wantAwaited checks for whom a tick has answers wait.
-func wantAwaited(t *testing.T, tick *recordInFlight, producers ...string) {
+func wantAwaited(t *testing.T, tick *RecordInFlight, producers ...string) {
 	t.Helper()
-	got := slices.Collect(tick.header.Limits.HeldUp.All)
+	got := slices.Collect(tick.Header.Limits.HeldUp.All)
 	isLeftOut := func(id string) bool {
 		return !slices.Contains(got, holdup.Sender{Producer: holdup.HashOf(id), Awaited: true})
 	}
@@ -218,14 +212,14 @@ func wantAwaited(t *testing.T, tick *recordInFlight, producers ...string) {
 
 func TestManyHostsThatAreRefusedAllTheTimePauseAbsenceOnlyForThemselves(t *testing.T) {
 	for _, n := range []int{share.Few + 1, 500} {
-		withWriter(t, func(t *testing.T, w *writer) {
+		withWriter(t, func(t *testing.T, w *Writer) {
 			hosts := make([]string, n)
 			for range 100 {
 				for i := range hosts {
 					hosts[i] = fmt.Sprint(i)
-					w.writeQueue.refuse(&pendingBatch{producer: hosts[i]}, now())
+					w.writeQueue.refuse(&PendingBatch{Producer: hosts[i]}, uptime.Now())
 				}
-				time.Sleep(tickEvery)
+				time.Sleep(TickEvery)
 				wantAwaited(t, settle(w, wantSent(t, w, logrecord.IsTick|logrecord.ClaimsLease, 0)), hosts...)
 			}
 		})
@@ -233,12 +227,12 @@ func TestManyHostsThatAreRefusedAllTheTimePauseAbsenceOnlyForThemselves(t *testi
 }
 
 func TestALongListAndTheLargestBatchDoNotShareARecord(t *testing.T) {
-	withWriter(t, func(t *testing.T, w *writer) {
+	withWriter(t, func(t *testing.T, w *Writer) {
 		for i := range 1000 {
-			w.writeQueue.refuse(&pendingBatch{producer: fmt.Sprint(i)}, now())
+			w.writeQueue.refuse(&PendingBatch{Producer: fmt.Sprint(i)}, uptime.Now())
 		}
-		time.Sleep(tickEvery)
-		offer(w, make([]byte, maxBatchBytes))
+		time.Sleep(TickEvery)
+		offer(w, make([]byte, MaxBatchBytes))
 		wantSent(t, w, logrecord.IsTick|logrecord.ClaimsLease, 0)
 		if p, _ := w.next(); p == nil || p.batches != 1 {
 			t.Error("the batch does not follow")

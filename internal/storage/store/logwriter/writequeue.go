@@ -1,6 +1,7 @@
-package store
+package logwriter
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -29,36 +30,36 @@ const (
 	largestPiece = 2 << 10
 )
 
-// A pendingBatch is one submitted batch. Once it has left the write queue, it says where its verdict will be.
-type pendingBatch struct {
-	encoded  []byte
-	producer string
-	series   int // that its producer has
-	kind     batch.Kind
-	probe    bool
-	waiting  *sync.WaitGroup // counts the pending batches of its call that are still in a write queue
+// A PendingBatch is one submitted batch. Once it has left the write queue, it says where its verdict will be.
+type PendingBatch struct {
+	Encoded  []byte
+	Producer string
+	Series   int // that its producer has
+	Kind     batch.Kind
+	Probe    bool
+	Waiting  *sync.WaitGroup // counts the pending batches of its call that are still in a write queue
 
 	queued    time.Duration
 	overQuota bool
 	last      bool // of its producer's in the call
 
-	recordInFlight *recordInFlight // nil if it was never sent
-	slot           int
-	after          uint64 // that of its decision, once it has one
+	RecordInFlight *RecordInFlight // nil if it was never sent
+	Slot           int
+	After          uint64 // that of its decision, once it has one
 	busy           bool   // it had to make way for others
 	granted        bool   // it is a probe, and there is room
 }
 
-func (k *pendingBatch) host() string { return batch.HostOf(k.producer) }
+func (k *PendingBatch) host() string { return batch.HostOf(k.Producer) }
 
 // weight is what it costs to apply, in bytes.
-func (k *pendingBatch) weight() int { return len(k.encoded) + k.series/seriesPerByte }
+func (k *PendingBatch) weight() int { return len(k.Encoded) + k.Series/seriesPerByte }
 
 // A writeQueue is the batches that wait for a shard's log: those within their producers' usual shares
 // first, and then the lightest producers'. The writer's lock guards it.
 type writeQueue struct {
 	meter            share.Meter
-	queue            share.Queue[*pendingBatch]
+	queue            share.Queue[*PendingBatch]
 	refused          map[string]time.Duration // since when each has had nothing taken
 	backlogAdmission backlogAdmission
 	absent           func(producer string) bool // it has been declared so already
@@ -75,39 +76,39 @@ type writeQueue struct {
 }
 
 // refusing reports whether any producer's silence may be our own doing.
-func (l *writeQueue) refusing(t time.Duration) bool { return t < l.closed+refusingFor }
+func (l *writeQueue) refusing(t time.Duration) bool { return t < l.closed+RefusingFor }
 
 // refuse notes that a pending batch got nowhere. If the log has stood still, we are not busy but perhaps cut off,
 // and another server should be tried.
-func (l *writeQueue) refuse(k *pendingBatch, t time.Duration) {
-	k.busy, l.crowded = t-l.settled < maxLag, t
+func (l *writeQueue) refuse(k *PendingBatch, t time.Duration) {
+	k.busy, l.crowded = t-l.settled < MaxLag, t
 	l.excuse(k, t)
 }
 
 // excuse notes that a producer's silence may be our own doing.
-func (l *writeQueue) excuse(k *pendingBatch, t time.Duration) {
-	l.turnedAway.note(k.producer, t)
-	if k.kind == batch.Push || !l.absent(k.producer) {
+func (l *writeQueue) excuse(k *PendingBatch, t time.Duration) {
+	l.turnedAway.note(k.Producer, t)
+	if k.Kind == batch.Push || !l.absent(k.Producer) {
 		l.turnedAway.await(k.host(), t)
 	}
 }
 
 // addAll lines up the pending batches of one call, and answers its probes.
-func (l *writeQueue) addAll(batches []*pendingBatch, t time.Duration) {
+func (l *writeQueue) addAll(batches []*PendingBatch, t time.Duration) {
 	l.keys = l.keys[:0]
 	for _, k := range batches {
 		l.keys = append(l.keys, share.KeyOf(k.host()))
 	}
 	l.meter.Warm(l.keys)
 	for len(batches) > 0 {
-		first, n, bytes := batches[0], 1, len(batches[0].encoded)
-		for ; n < len(batches) && batches[n].producer == first.producer; n++ {
-			bytes += len(batches[n].encoded)
+		first, n, bytes := batches[0], 1, len(batches[0].Encoded)
+		for ; n < len(batches) && batches[n].Producer == first.Producer; n++ {
+			bytes += len(batches[n].Encoded)
 		}
 		batches[n-1].last = true
 		for _, k := range batches[:n] {
-			if !k.probe {
-				l.add(k, t, bytes <= modestBytes && k.kind != batch.Push && k.kind != batch.Resend)
+			if !k.Probe {
+				l.add(k, t, bytes <= modestBytes && k.Kind != batch.Push && k.Kind != batch.Resend)
 			} else if k.granted = l.backlogAdmission.probe(k.host(), t); !k.granted {
 				l.refuse(k, t)
 			}
@@ -116,20 +117,20 @@ func (l *writeQueue) addAll(batches []*pendingBatch, t time.Duration) {
 	}
 }
 
-func (l *writeQueue) add(k *pendingBatch, t time.Duration, modest bool) {
-	crowded := t < max(l.crowded, l.closed)+refusingFor || l.turnedAway.areAwaited(t)
+func (l *writeQueue) add(k *PendingBatch, t time.Duration, modest bool) {
+	crowded := t < max(l.crowded, l.closed)+RefusingFor || l.turnedAway.areAwaited(t)
 	rank := l.meter.Charge(k.host(), k.weight(), t, crowded)
 	rank.OverQuota = rank.OverQuota && !(modest && rank.Bytes <= modestInAll)
-	if since, ok := l.refused[k.producer]; ok {
+	if since, ok := l.refused[k.Producer]; ok {
 		rank.Bytes /= 1 + float64(t-since)/float64(ageingSpan)
 	}
-	if isPiece := len(k.encoded) <= largestPiece; isPiece || !rank.OverQuota {
+	if isPiece := len(k.Encoded) <= largestPiece; isPiece || !rank.OverQuota {
 		rank = rank.Rounded()
 	}
 	k.queued, k.overQuota = t, rank.OverQuota
-	k.waiting.Add(1)
-	l.queue.Push(k, rank, len(k.encoded)+pendingBatchBytes)
-	l.queue.Shed(maxQueuedBytes, func(last *pendingBatch) {
+	k.Waiting.Add(1)
+	l.queue.Push(k, rank, len(k.Encoded)+pendingBatchBytes)
+	l.queue.Shed(maxQueuedBytes, func(last *PendingBatch) {
 		l.refuse(last, t)
 		last.busy = true
 		l.dismiss(last)
@@ -139,7 +140,7 @@ func (l *writeQueue) add(k *pendingBatch, t time.Duration, modest bool) {
 // stalled reports whether even the first in line has waited too long, so that the log must be away or too slow.
 // A few hosts' batches show neither while the log moves: they may have made a flood their usual share, and others pass them.
 func (l *writeQueue) stalled(t time.Duration) bool {
-	return l.queue.Len() > 0 && !l.queue.First().overQuota && t-l.queue.First().queued > maxLag && (t-l.moved > maxLag || l.turnedAway.crowd.Many(t))
+	return l.queue.Len() > 0 && !l.queue.First().overQuota && t-l.queue.First().queued > MaxLag && (t-l.moved > MaxLag || l.turnedAway.crowd.Many(t))
 }
 
 // expire turns away the over-quota data that has waited too long. The rest may wait out an election.
@@ -151,8 +152,8 @@ func (l *writeQueue) expire(t time.Duration) {
 	if t > max(l.crowded, l.closed, l.turnedAway.awaitedUntil)+time.Minute {
 		l.refused = nil
 	}
-	l.drop(func(k *pendingBatch) bool {
-		if t-k.queued <= maxLag {
+	l.drop(func(k *PendingBatch) bool {
+		if t-k.queued <= MaxLag {
 			return false
 		}
 		if k.overQuota {
@@ -168,8 +169,8 @@ func (l *writeQueue) expire(t time.Duration) {
 }
 
 // drop lets the chosen pending batches go unsent.
-func (l *writeQueue) drop(chosen func(*pendingBatch) bool) {
-	l.queue.Remove(func(k *pendingBatch) bool {
+func (l *writeQueue) drop(chosen func(*PendingBatch) bool) {
+	l.queue.Remove(func(k *PendingBatch) bool {
 		if !chosen(k) {
 			return false
 		}
@@ -178,26 +179,26 @@ func (l *writeQueue) drop(chosen func(*pendingBatch) bool) {
 	})
 }
 
-func (l *writeQueue) dismiss(k *pendingBatch) {
+func (l *writeQueue) dismiss(k *PendingBatch) {
 	l.meter.Refund(k.host(), k.weight())
 	if l.refused == nil {
 		l.refused = map[string]time.Duration{}
 	}
-	if _, already := l.refused[k.producer]; !already && len(l.refused) < maxRefused {
-		l.refused[k.producer] = k.queued
+	if _, already := l.refused[k.Producer]; !already && len(l.refused) < maxRefused {
+		l.refused[k.Producer] = k.queued
 	}
 	l.release(k)
 }
 
-func (l *writeQueue) release(k *pendingBatch) {
+func (l *writeQueue) release(k *PendingBatch) {
 	if k.last {
-		l.backlogAdmission.leave(k.host(), k.recordInFlight != nil)
+		l.backlogAdmission.leave(k.host(), k.RecordInFlight != nil)
 	}
-	k.waiting.Done()
+	k.Waiting.Done()
 }
 
 // fill moves batches into a record in flight, until it is full or has taken about overQuotaRoom bytes of over-quota data.
-func (l *writeQueue) fill(p *recordInFlight, overQuotaRoom int) {
+func (l *writeQueue) fill(p *RecordInFlight, overQuotaRoom int) {
 	for passes := 0; l.queue.Len() > 0; {
 		k := l.queue.First()
 		if k.overQuota && p.overQuota >= overQuotaRoom || p.batches > 0 && p.size+k.weight() > recordBytes {
@@ -205,14 +206,37 @@ func (l *writeQueue) fill(p *recordInFlight, overQuotaRoom int) {
 		}
 		l.queue.Pop()
 		if k.overQuota {
-			p.overQuota += len(k.encoded)
+			p.overQuota += len(k.Encoded)
 		}
-		k.recordInFlight, k.slot = p, p.batches
-		delete(l.refused, k.producer)
-		p.body = codec.AppendField(p.body, k.encoded)
-		passes += k.series / seriesPerByte
+		k.RecordInFlight, k.Slot = p, p.batches
+		delete(l.refused, k.Producer)
+		p.body = codec.AppendField(p.body, k.Encoded)
+		passes += k.Series / seriesPerByte
 		p.size = len(p.body) + passes
 		p.batches++
 		l.release(k)
 	}
+}
+
+// AwaitDecision returns what the shard made of a batch. Its verdict may not be given yet.
+func AwaitDecision(ctx context.Context, k *PendingBatch) Decision {
+	unknown := Decision{Verdict: batch.Verdict{Outcome: batch.Unknown}}
+	switch {
+	case k.granted:
+		return Decision{Verdict: batch.Verdict{Outcome: batch.Saved}}
+	case k.busy:
+		return Decision{Verdict: batch.Verdict{Outcome: batch.Busy}}
+	case k.RecordInFlight == nil:
+		return unknown
+	}
+	if !k.RecordInFlight.isDone() {
+		select {
+		case <-k.RecordInFlight.done:
+		case <-ctx.Done():
+		}
+	}
+	if !k.RecordInFlight.isDone() || k.RecordInFlight.Decisions == nil {
+		return unknown
+	}
+	return k.RecordInFlight.Decisions[k.Slot]
 }

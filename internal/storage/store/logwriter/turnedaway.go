@@ -1,4 +1,4 @@
-package store
+package logwriter
 
 import (
 	"maps"
@@ -57,7 +57,7 @@ func (a *turnedAway) note(producer string, t time.Duration) {
 // it can be refused at will: to name it as absent is true, and better than having every query that it could match refused as stale.
 func (a *turnedAway) await(host string, t time.Duration) {
 	if overload := a.crowd.Refuse(host, t); overload || t < a.aloneSince(host, t)+awaitFor {
-		a.awaitedUntil = t + refusingFor
+		a.awaitedUntil = t + RefusingFor
 	}
 }
 
