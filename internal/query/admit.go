@@ -39,7 +39,7 @@ func (o *openness) ask(now int64) (since int64) {
 func (r *Request) isClients() bool { return !r.Quiet && r.Class == exact.Person }
 
 // limitWait returns the context for one wait, which must not hold a client's connection while others need it.
-func (a *attempt) limitWait(ctx context.Context) (_ context.Context, done func()) {
+func (a *question) limitWait(ctx context.Context) (_ context.Context, done func()) {
 	if !a.req.isClients() {
 		return ctx, func() {}
 	}
@@ -116,7 +116,7 @@ func (a *attempt) isBehind(s shard.Reader) bool {
 }
 
 // foreseeExact refuses a client's query that would get no turn at the raw samples, before its producers are found or its cost is estimated.
-func (a *attempt) foreseeExact() error {
+func (a *question) foreseeExact() error {
 	if !a.req.isClients() {
 		return nil
 	}
@@ -128,7 +128,7 @@ func (a *attempt) foreseeExact() error {
 }
 
 // isSurelyExact reports whether the request, or the plan alone, rules summaries out.
-func (a *attempt) isSurelyExact() bool {
+func (a *question) isSurelyExact() bool {
 	if a.req.Source != certificate.Auto || a.plan.Has(a.req.Expr) {
 		return a.req.Source == certificate.Exact
 	}

@@ -10,6 +10,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/ownseries"
 	"vouch/internal/query/reading"
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/rulebook"
@@ -23,7 +24,7 @@ func (a *attempt) standsAlone(e parser.Expr) bool {
 		return a.overlay != nil && (own.Kind == reading.None || own.At != 0 || engine.MetricName(matchers) == "up")
 	}
 	isOwn := func(matchers []*labels.Matcher) bool {
-		return SelectsBuiltin(matchers) || a.query.seesAlerts && AlertsByPattern(matchers) != nil
+		return ownseries.SelectsBuiltin(matchers) || a.query.seesAlerts && ownseries.AlertsByPattern(matchers) != nil
 	}
 	selectors := parser.ExtractSelectors(e)
 	return a.req.Source != certificate.Exact && a.usualLookback() && !slices.ContainsFunc(selectors, needsContext) && !slices.ContainsFunc(selectors, isOwn)

@@ -25,7 +25,7 @@ type arrival struct {
 func (r *Request) isWatched() bool { return r.Watch != nil && r.Class == exact.Alert && r.Cut == "" }
 
 // givesUpAtOnce reports whether the attempt leaves the waiting to its watch.
-func (a *attempt) givesUpAtOnce() bool {
+func (a *question) givesUpAtOnce() bool {
 	return a.req.isWatched() && a.req.Source == certificate.Summary
 }
 

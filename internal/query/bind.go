@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/forms"
+	"vouch/internal/query/ownseries"
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/scopes"
@@ -71,7 +72,7 @@ func (e *Engine) withRules(written *prepared, rules *recording.State, forClient 
 	}
 	var alerts [][]*labels.Matcher
 	if now.alerts {
-		alerts = alertsByPatterns(written.Expr, forClient)
+		alerts = ownseries.AlertsByPatterns(written.Expr, forClient)
 	}
 	q := book.Bind(written.Expr)
 	var foreseen *prepared
@@ -110,9 +111,9 @@ func (e *Engine) bind(written *prepared, rules *rulebook.Query, alerts [][]*labe
 		if engine.SelectsSenders(matchers) {
 			q.bySender++
 		}
-		if SelectsBuiltin(matchers) {
+		if ownseries.SelectsBuiltin(matchers) {
 			q.builtins++
-			q.Unplannable = errBuiltin
+			q.Unplannable = ownseries.ErrBuiltin
 		} else if engine.MetricName(matchers) == "up" {
 			q.up = append(q.up, matchers)
 		}

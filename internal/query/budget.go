@@ -7,10 +7,19 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/sched/admission"
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/meter"
 	"vouch/internal/wire/promjson"
 )
+
+// An account is what one request has taken of the server: its turn, its memory and its work.
+type account struct {
+	*question
+	pass    admission.Pass
+	metered meter.Context
+	unpaid  error // why the budget did not allow for its coverage
+}
 
 // roomBytes is the most memory for all requests together. Large ones get half of it, which is the limit
 // of one request for each slot of the exact budget.
@@ -38,7 +47,7 @@ func (b *firstTimers) Wait(ctx context.Context, work int64) (release func(), err
 }
 
 // Wait makes an attempt the queue of its own meter.
-func (a *attempt) Wait(ctx context.Context, work int64) (release func(), err error) {
+func (a *account) Wait(ctx context.Context, work int64) (release func(), err error) {
 	a.pass.Leave()
 	ctx, done := a.limitWait(ctx)
 	defer done()
@@ -46,17 +55,17 @@ func (a *attempt) Wait(ctx context.Context, work int64) (release func(), err err
 }
 
 // screen is nil for a request that is looked at whatever the load. The plan's texts are too few to make a flood.
-func (a *attempt) screen() *exact.Budget {
+func (a *question) screen() *exact.Budget {
 	if a.req.Class != exact.Person || a.plan.Has(a.req.Expr) {
 		return nil
 	}
 	return a.cfg.Budget
 }
 
-func (a *attempt) firstTime() bool { return a.query == nil || a.query.own().uses.Load() < 2 }
+func (a *question) firstTime() bool { return a.query == nil || a.query.own().uses.Load() < 2 }
 
 // charge comes before the work that it is for.
-func (a *attempt) charge(c meter.Cost) error {
+func (a *account) charge(c meter.Cost) error {
 	if err := a.metered.Err(); err != nil {
 		return err
 	}
@@ -64,7 +73,7 @@ func (a *attempt) charge(c meter.Cost) error {
 }
 
 // payForCoverage is the completeness report's Pay. Coverage has no errors to give, so the attempt keeps its own for the end.
-func (a *attempt) payForCoverage(c meter.Cost) bool {
+func (a *account) payForCoverage(c meter.Cost) bool {
 	if a.unpaid == nil {
 		a.unpaid = a.charge(c)
 		if a.unpaid == nil {
@@ -75,7 +84,7 @@ func (a *attempt) payForCoverage(c meter.Cost) bool {
 }
 
 // chargeReply makes room for a value's JSON.
-func (a *attempt) chargeReply(v parser.Value) error {
+func (a *account) chargeReply(v parser.Value) error {
 	const worthMeasuring = 4 << 20
 	bytes := 2 * engine.Size(v)
 	if bytes > worthMeasuring { // Escapes can make a label six times as long.

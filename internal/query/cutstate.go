@@ -29,6 +29,9 @@ const (
 
 // A cutState is the shards at a cut, as far as one query is concerned.
 type cutState struct {
+	*question
+	grid         engine.Grid // the request's, up to the watermark
+	evidence     certificate.Evidence
 	shards       []shard.Reader
 	cut          cut.Cut
 	completeness *rosterview.Completeness
@@ -113,7 +116,7 @@ func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 }
 
 // reads returns the times of the samples that the query reads on g.
-func (a *attempt) reads(g engine.Grid) batch.Span {
+func (a *question) reads(g engine.Grid) batch.Span {
 	if a.query.Split != nil && a.usualLookback() {
 		return batch.Span{From: g.Start - a.query.Reach, To: g.End - a.query.Lag}
 	}
@@ -122,14 +125,14 @@ func (a *attempt) reads(g engine.Grid) batch.Span {
 }
 
 // windows returns the times at which a missing sample bears on g's steps, and the first at which a selector is evaluated.
-func (a *attempt) windows(rule *coverage.Rule, g engine.Grid) (_ batch.Span, first int64) {
+func (a *question) windows(rule *coverage.Rule, g engine.Grid) (_ batch.Span, first int64) {
 	return a.query.rules.Windows(rule.Windows(g))
 }
 
 // clockSkew is how far a client's clock may be ahead of ours, in milliseconds, and still find max_staleness kept.
 const clockSkew = 250
 
-func (a *attempt) positions() []uint64 { return positionsOf(a.shards) }
+func (a *cutState) positions() []uint64 { return positionsOf(a.shards) }
 
 func positionsOf(shards []shard.Reader) []uint64 {
 	positions := make([]uint64, len(shards))
@@ -190,7 +193,7 @@ func (a *attempt) fixCut(ctx context.Context) (err error) {
 }
 
 // expired turns the roster's word that a position is gone into a refusal.
-func (a *attempt) expired(err error) error {
+func (a *question) expired(err error) error {
 	switch {
 	case !errors.Is(err, rosterview.ErrExpired):
 		return err
@@ -201,7 +204,7 @@ func (a *attempt) expired(err error) error {
 }
 
 // setWatermark leaves off the steps after t, or moves an instant back to it.
-func (a *attempt) setWatermark(t int64) {
+func (a *cutState) setWatermark(t int64) {
 	g := a.req.Grid
 	switch {
 	case g.End <= t:
@@ -266,7 +269,7 @@ func (a *attempt) certify() *refusal.Error {
 	return failure
 }
 
-func (a *attempt) listAbsent() []certificate.Absent {
+func (a *cutState) listAbsent() []certificate.Absent {
 	if a.evidence.Missing == 0 {
 		return nil
 	}
@@ -280,7 +283,7 @@ func (a *attempt) listAbsent() []certificate.Absent {
 	return list
 }
 
-func (a *attempt) listed(n int) int {
+func (a *question) listed(n int) int {
 	if a.req.Full {
 		return n
 	}
@@ -288,7 +291,7 @@ func (a *attempt) listed(n int) int {
 }
 
 // rulesOfCut returns the position of the rules in the request's cut, or 0 if it has none that is of use.
-func (a *attempt) rulesOfCut() uint64 {
+func (a *question) rulesOfCut() uint64 {
 	if a.req.Cut == "" {
 		return 0
 	}

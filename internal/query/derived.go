@@ -9,26 +9,14 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
-	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/ownseries"
 	"vouch/internal/query/recording"
 	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/refusal"
 )
-
-// The metrics that the cluster makes up itself. They have no producer, so they hold back no
-// watermark. Only ALERTS is seen by a pattern for names.
-const (
-	Alerts             = "ALERTS"
-	ProducerAbsent     = "vouch_producer_absent"
-	ProducerIncomplete = "vouch_producer_incomplete"
-	ProducerUp         = "vouch_producer_up"
-	ServerUp           = "vouch_server_up"
-)
-
-var errBuiltin = errors.New("it reads the cluster's own state, which no producer has")
 
 // Derived is the series that nobody sends: those of recording rules, and the cluster's own.
 type Derived interface {
@@ -65,31 +53,9 @@ func isInterrupted(err error) bool {
 // Derive lets queries see derived series. It must come before any other call.
 func (e *Engine) Derive(d Derived) { e.derived = d }
 
-// IsBuiltin reports whether a name is of one of the cluster's own metrics.
-func IsBuiltin(name string) bool {
-	return name == Alerts || name == ProducerAbsent || name == ProducerIncomplete || name == ProducerUp || name == ServerUp
-}
-
-func refuseBuiltins(expr parser.Expr) error {
-	if builtins(expr) > 0 {
-		return errBuiltin
-	}
-	return nil
-}
-
-// builtins counts the selectors on the cluster's own metrics.
-func builtins(expr parser.Expr) (n int) {
-	for _, matchers := range parser.ExtractSelectors(expr) {
-		if SelectsBuiltin(matchers) {
-			n++
-		}
-	}
-	return n
-}
-
 // producersOf returns what finds a selector's producers in a roster.
 func producersOf(matchers []*labels.Matcher) rosterview.Selector {
-	if saved := savedPart(matchers); saved != nil {
+	if saved := ownseries.SavedPart(matchers); saved != nil {
 		return rosterview.NewSelector(saved)
 	}
 	// No series has two names.

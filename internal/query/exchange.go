@@ -163,7 +163,7 @@ func (a *attempt) admitExchange(ctx context.Context, overlay *reading.Overlay) (
 }
 
 // holding returns the shards that have some producers.
-func (a *attempt) holding(producers iter.Seq[string]) (found sources) {
+func (a *cutState) holding(producers iter.Seq[string]) (found sources) {
 	has := make([]bool, len(a.shards))
 	for id := range producers {
 		if i := batch.ShardOf(id, len(a.shards)); !has[i] {
@@ -191,7 +191,7 @@ func (a *attempt) evaluateSides(ctx context.Context, h markedPlaceholder, g engi
 	return nil
 }
 
-func (a *attempt) evaluateBatch(ctx context.Context, h markedPlaceholder, g engine.Grid, overlay *reading.Overlay, take func(still.Side, promql.Series)) error {
+func (a *cutState) evaluateBatch(ctx context.Context, h markedPlaceholder, g engine.Grid, overlay *reading.Overlay, take func(still.Side, promql.Series)) error {
 	sides, err := overlay.Sides(a.rawAtCut(a.holding(overlay.Producers())))
 	if err != nil {
 		return err

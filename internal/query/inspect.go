@@ -119,7 +119,7 @@ func (a *attempt) heed(annos []cells.Annotation) {
 }
 
 // placed ends a note on a metric with the place where the query takes its rate, as the engine does.
-func (a *attempt) placed(note string) string {
+func (a *question) placed(note string) string {
 	parser.Inspect(a.query.Expr, func(n parser.Node, _ []parser.Node) error {
 		if c, ok := n.(*parser.Call); ok && function.Extrapolates.In(c) {
 			for _, matchers := range parser.ExtractSelectors(c) {
@@ -157,6 +157,6 @@ func (a *attempt) alignInstant() (step int64) {
 	return step
 }
 
-func (a *attempt) offGrid() bool {
+func (a *cutState) offGrid() bool {
 	return slices.ContainsFunc(a.evidence.Parts, func(p certificate.Part) bool { return p.HasValues && !p.OnGrid })
 }

@@ -43,13 +43,13 @@ func (l *lags) keepsPace(now lag) bool {
 }
 
 // mayMoveBack reports whether an instant query asks for the newest answer, rather than for a time that is complete. A rule means its step.
-func (a *attempt) mayMoveBack() bool {
+func (a *cutState) mayMoveBack() bool {
 	asked := a.req.Grid.End
 	return a.grid.End < asked || !a.inReading() && (asked >= a.cut.Taken-present || a.req.Source == certificate.Summary)
 }
 
 // mayMoveTo reports whether an instant query follows the present at a distance, and may be answered for a step just before its time.
-func (a *attempt) mayMoveTo(step int64) bool {
+func (a *cutState) mayMoveTo(step int64) bool {
 	asked := a.req.Grid.End
 	behind := a.cut.Taken - asked
 	if !a.req.isClients() || a.req.Cut != "" || behind <= present || behind > longestLag || millis(asked-step) > a.req.MaxStaleness {

@@ -50,7 +50,7 @@ func (a *attempt) learn(failure *refusal.Error) *refusal.Error {
 }
 
 // propose says why a query will not be learned, or is "".
-func (a *attempt) propose(key string, q plan.Query, failed bool) (why string) {
+func (a *question) propose(key string, q plan.Query, failed bool) (why string) {
 	if len(q.Expr) > plan.MaxLearned {
 		return fmt.Sprintf("it is longer than %d KiB", plan.MaxLearned>>10)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/gaps"
+	"vouch/internal/query/ownseries"
 	"vouch/internal/query/recall"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/spread"
@@ -132,7 +133,7 @@ func (e *Engine) Samples(ctx context.Context, matchers []*labels.Matcher, start,
 	if err != nil {
 		return nil, err
 	}
-	all = e.withAlerts(all, true, true)
+	all = ownseries.WithAlerts(all, e.derived, true, true)
 	if over != nil {
 		return over(all), nil
 	}

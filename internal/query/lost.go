@@ -7,18 +7,19 @@ import (
 	"vouch/internal/promql/function"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/gaps"
+	"vouch/internal/query/ownseries"
 	"vouch/internal/wire/batch"
 )
 
 // lostWeighs is how long after its end lost time can keep a question about presence from being decided, however long the rule's window.
 const lostWeighs = 15 * 60_000
 
-func (a *attempt) gaps() gaps.Shards {
+func (a *cutState) gaps() gaps.Shards {
 	return gaps.Shards{Readers: a.shards, Now: a.now, KnownHorizon: a.cfg.Horizon, LostEarlier: a.cfg.Lost, Retention: a.cfg.Retention}
 }
 
 // lost yields the shards that the query reads, each with the times that it may have lost.
-func (a *attempt) lost(yield func(int, batch.Span) bool) {
+func (a *cutState) lost(yield func(int, batch.Span) bool) {
 	if !a.query.onlyAlerts {
 		a.gaps().Lost(yield)
 	}
@@ -32,7 +33,7 @@ func (a *attempt) warnOfLoss() {
 	}
 }
 
-func (a *attempt) readsAnyOf(span batch.Span) bool {
+func (a *cutState) readsAnyOf(span batch.Span) bool {
 	rule := a.coverageRule()
 	if a.grid.Len() == 0 || rule == nil {
 		return a.grid.Len() > 0
@@ -95,7 +96,7 @@ func (a *attempt) holes() coverage.Holes {
 		return nil
 	}
 	return func(s *parser.VectorSelector) []coverage.Withheld {
-		if SelectsBuiltin(s.LabelMatchers) && savedPart(s.LabelMatchers) == nil {
+		if ownseries.SelectsBuiltin(s.LabelMatchers) && ownseries.SavedPart(s.LabelMatchers) == nil {
 			return nil
 		}
 		return a.view.Holes(s, dropped)

@@ -8,6 +8,8 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/ownseries"
+	"vouch/internal/query/unconfirmed"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/refusal"
 )
@@ -18,7 +20,7 @@ func needOf(selectors [][]*labels.Matcher, producerLabel string) shard.Need {
 	need := shard.Need{All: len(selectors) == 0}
 	for _, matchers := range selectors {
 		producers := valuesOf(matchers, producerLabel)
-		if len(producers) == 0 || SelectsBuiltin(matchers) {
+		if len(producers) == 0 || ownseries.SelectsBuiltin(matchers) {
 			return shard.Need{All: true}
 		}
 		need.Producers = append(need.Producers, producers...)
@@ -51,11 +53,11 @@ func (e *Engine) shardsFor(ctx context.Context, need shard.Need) ([]shard.Reader
 	if e.cfg.ShardsFor == nil {
 		return e.cfg.Shards(ctx)
 	}
-	doubt := doubtOf(ctx)
+	doubt := unconfirmed.DoubtOf(ctx)
 	need.Unconfirmed = doubt != nil
 	shards, why, err := e.cfg.ShardsFor(ctx, need)
 	if why != "" {
-		doubt.why.Store(new(why))
+		doubt.Note(why)
 	}
 	return shards, err
 }
@@ -76,7 +78,7 @@ func (q *prepared) lacks(shards []shard.Reader) bool {
 }
 
 // omitAlike leaves out, of a cut that a client gave and of the shards, whatever either lacks.
-func (a *attempt) omitAlike() error {
+func (a *cutState) omitAlike() error {
 	for i, position := range a.cut.Positions {
 		if (position == shard.NoPosition) != (a.shards[i] == shard.Omitted) {
 			a.shards = slices.Clone(a.shards)

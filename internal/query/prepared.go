@@ -17,6 +17,7 @@ import (
 	"vouch/internal/promql/function"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/forms"
+	"vouch/internal/query/ownseries"
 	"vouch/internal/query/reading"
 	"vouch/internal/query/recall"
 	"vouch/internal/query/recording/rulebook"
@@ -82,7 +83,7 @@ type prepared struct {
 }
 
 func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepared, error) {
-	parsed, err := c.lists.Parse(ctx, text, producerLabel, refuseBuiltins)
+	parsed, err := c.lists.Parse(ctx, text, producerLabel, ownseries.RefuseBuiltins)
 	if err != nil {
 		return nil, err
 	}
@@ -97,7 +98,7 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 			if engine.SelectsSenders(s.LabelMatchers) {
 				q.bySender++
 			}
-			q.mayMatchAlerts = q.mayMatchAlerts || AlertsByPattern(s.LabelMatchers) != nil
+			q.mayMatchAlerts = q.mayMatchAlerts || ownseries.AlertsByPattern(s.LabelMatchers) != nil
 		} else if function.Selects.In(node) {
 			target := labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "target_info")
 			q.selectors = append(q.selectors, rosterview.NewSelector([]*labels.Matcher{target}))
@@ -106,11 +107,11 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 	})
 	q.selectorState = c.selectorStates.Of(q.selectors)
 	q.selectors = q.selectorState.Selectors
-	q.builtins = builtins(expr)
+	q.builtins = ownseries.Builtins(expr)
 	if q.builtins > 0 {
 		q.inputs = parser.ExtractSelectors(expr)
-		q.readsSaved = slices.ContainsFunc(parser.ExtractSelectors(expr), func(m []*labels.Matcher) bool { return savedPart(m) != nil })
-		q.onlyAlerts = !q.readsSaved && !slices.ContainsFunc(parser.ExtractSelectors(expr), func(m []*labels.Matcher) bool { return engine.MetricName(m) != Alerts })
+		q.readsSaved = slices.ContainsFunc(parser.ExtractSelectors(expr), func(m []*labels.Matcher) bool { return ownseries.SavedPart(m) != nil })
+		q.onlyAlerts = !q.readsSaved && !slices.ContainsFunc(parser.ExtractSelectors(expr), func(m []*labels.Matcher) bool { return engine.MetricName(m) != ownseries.Alerts })
 	}
 	return q, nil
 }

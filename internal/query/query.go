@@ -15,15 +15,12 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
-	"vouch/internal/query/forms"
 	"vouch/internal/query/reading"
-	"vouch/internal/query/results"
 	"vouch/internal/query/spread"
 	"vouch/internal/query/wording"
 	"vouch/internal/sched/admission"
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/memory"
-	"vouch/internal/sched/meter"
 	"vouch/internal/sched/share"
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/shard"
@@ -143,7 +140,7 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 			err = &advised
 		}
 	}
-	if a.doubt.reason() != "" {
+	if a.doubt.Reason() != "" {
 		a.disclaim()
 	}
 	if err != nil {
@@ -169,60 +166,11 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 		}
 		a.answer.Infos = append(a.answer.Infos, c.Info())
 	}
-	if a.doubt.reason() == "" && e.cfg.Answered != nil && a.overlay == nil && !a.exchanged && a.query.rules == nil {
+	if a.doubt.Reason() == "" && e.cfg.Answered != nil && a.overlay == nil && !a.exchanged && a.query.rules == nil {
 		a.req.Reading = reading.Reading{} // It has changed nothing.
 		e.cfg.Answered(&a.req, a.answer)
 	}
 	return a.answer, nil
-}
-
-// An attempt is one request on its way to an answer.
-type attempt struct {
-	*Engine
-	req       Request
-	now       int64
-	answer    *Answer
-	metered   meter.Context
-	pass      admission.Pass
-	query     *prepared
-	plan      *plan.Plan
-	doubt     *Doubt   // nil unless the answer may be unconfirmed
-	unseenOwn []string // the selectors on the cluster's own names that leave out what was sent
-	// shortBelow is the MinCoverage of a request for a reading. Its req is then that of a client that wants nothing withheld.
-	shortBelow float64
-
-	variant        *forms.Variant   // the one being tried; nil if the query has none
-	inaccurate     []*forms.Variant // those that failed the accuracy check
-	listsFallShort bool
-
-	missingGroup *certificate.Group // or nil
-	quoted       string             // the values that are all withheld
-
-	cutState
-	ruleState
-	wait       waitState
-	adHoc      bool        // the plan is the query's own
-	grid       engine.Grid // the request's, up to the watermark
-	fresh      engine.Grid // the end of it that no results cache has
-	every      int64       // between the steps that it can have
-	evidence   certificate.Evidence
-	withheld   results.Withholding
-	unpaid     error               // why the budget did not allow for its coverage
-	unrecalled bool                // coverage asked for more forgotten series than are looked up
-	byValue    results.Withholding // the part that judgeValues has found
-	loads      []reading.Load      // of the query and the recording rules behind it, if it reads any
-	overlay    *reading.Overlay    // nil unless the request's reading changes some sample
-	exchanged  bool                // the reading has changed what summaries gave
-}
-
-func (e *Engine) newAttempt(req Request) *attempt {
-	a := &attempt{Engine: e, req: req, now: e.cfg.Now().UnixMilli(), plan: e.cfg.Plan(), answer: new(Answer)}
-	if req.Reading.Kind != reading.None {
-		a.shortBelow = req.MinCoverage
-		a.req.MinCoverage = 0
-	}
-	a.answer.Certificate = certificate.Certificate{Plan: a.plan.Version, MaxStaleness: req.MaxStaleness.Seconds(), Error: certificate.NoError}
-	return a
 }
 
 // within does some work on the attempt's meter, and gives back what that has borrowed.
@@ -260,7 +208,7 @@ func (a *attempt) answerRequest(ctx context.Context) (err error) {
 	if a.shards, err = a.shardsFor(ctx, a.query.need); err != nil {
 		return err
 	}
-	if a.doubt.reason() != "" {
+	if a.doubt.Reason() != "" {
 		a.forgiveStaleness()
 	}
 	a.plan = a.cfg.Plan() // A server that is starting may have read it during that wait.
@@ -334,7 +282,7 @@ func (a *attempt) constant(ctx context.Context) error {
 	return err
 }
 
-func (a *attempt) usualLookback() bool {
+func (a *question) usualLookback() bool {
 	return a.req.Lookback == 0 || a.req.Lookback == engine.Lookback
 }
 

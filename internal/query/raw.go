@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
@@ -13,6 +12,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/ownseries"
 	"vouch/internal/query/spread"
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/shard"
@@ -112,7 +112,7 @@ func (a *attempt) evaluated() engine.Grid {
 
 // claim is what one read asks of another server's budget. Reads come many at a time, so even
 // those of a query that would not have waited here must queue there.
-func (a *attempt) claim(samples int64) exact.Claim {
+func (a *question) claim(samples int64) exact.Claim {
 	c := exact.Claim{Class: exact.Person, FirstTime: a.firstTime() || a.req.Class == exact.Spare, Samples: samples}
 	if a.req.Class == exact.Alert {
 		c.Class = exact.Alert
@@ -195,7 +195,7 @@ func (all sources) anyElsewhere() bool {
 	return slices.ContainsFunc(all, func(s source) bool { return s.elsewhere })
 }
 
-func (a *attempt) rawAtCut(from sources) storage.Queryable {
+func (a *cutState) rawAtCut(from sources) storage.Queryable {
 	all := make(spread.Union, len(from))
 	for i, s := range from {
 		all[i] = spread.Member{Queryable: s.At(s.position, a.evidence.Watermark), Elsewhere: s.elsewhere}
@@ -208,25 +208,7 @@ func (a *attempt) rawAtCut(from sources) storage.Queryable {
 		own = append(own, spread.Member{Queryable: a.derived.Builtin()})
 	}
 	if a.query.seesAlerts {
-		all = spread.Union{{Queryable: a.withAlerts(all, a.query.anyNameHasAlerts, false)}}
+		all = spread.Union{{Queryable: ownseries.WithAlerts(all, a.derived, a.query.anyNameHasAlerts, false)}}
 	}
-	return append(spread.Union{{Queryable: withoutOwn{all}}}, own...)
-}
-
-// withoutOwn is a store that gives a selector on one of the cluster's own names only its savedPart.
-type withoutOwn struct{ storage.Queryable }
-
-func (w withoutOwn) Querier(mint, maxt int64) (storage.Querier, error) {
-	q, err := w.Queryable.Querier(mint, maxt)
-	return withoutOwnQuerier{q}, err
-}
-
-type withoutOwnQuerier struct{ storage.Querier }
-
-func (q withoutOwnQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	matchers = savedPart(matchers)
-	if matchers == nil {
-		return storage.EmptySeriesSet()
-	}
-	return q.Querier.Select(ctx, sorted, hints, matchers...)
+	return append(spread.Union{{Queryable: ownseries.WithoutOwn{Queryable: all}}}, own...)
 }

@@ -10,6 +10,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/coverage"
+	"vouch/internal/query/ownseries"
 	"vouch/internal/query/reading"
 	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
@@ -28,7 +29,7 @@ func (e *Engine) Reread(ctx context.Context, first *Answer, change func(*Request
 	return answer, err
 }
 
-func (a *attempt) inReading() bool { return a.req.Reading.Kind != reading.None }
+func (a *question) inReading() bool { return a.req.Reading.Kind != reading.None }
 
 // A marked is a query's expression as readings evaluate it.
 type marked struct {
@@ -49,7 +50,7 @@ func (q *prepared) forReadings() *marked {
 	return m
 }
 
-func (a *attempt) scaleForReading(ctx context.Context) (err error) {
+func (a *question) scaleForReading(ctx context.Context) (err error) {
 	if scaled := a.req.Reading.Scaled(a.query.Expr, a.cfg.ProducerLabel); scaled != nil && a.query.written != nil {
 		a.query = a.query.rewritten(scaled)
 	} else if scaled != nil {
@@ -84,7 +85,7 @@ func (a *attempt) layReading() (expr parser.Expr) {
 }
 
 // readSoFar returns the times of the samples that the attempt reads.
-func (a *attempt) readSoFar() batch.Span {
+func (a *cutState) readSoFar() batch.Span {
 	reads := a.reads(a.grid)
 	reads.To = min(reads.To, a.evidence.Watermark)
 	return reads
@@ -102,13 +103,13 @@ func (a *attempt) fleet() *reading.Fleet {
 		Silence: func(p rosterview.Absentee, m rosterview.Missing) rosterview.Silence {
 			return a.shards[batch.ShardOf(p.ID, len(a.shards))].Roster().Silence(p, m)
 		},
-		Stores: func(matchers []*labels.Matcher) bool { return !SelectsBuiltin(matchers) },
+		Stores: func(matchers []*labels.Matcher) bool { return !ownseries.SelectsBuiltin(matchers) },
 		Now:    max(a.cut.Taken, a.grid.End),
 	}
 }
 
 // excused is the completeness report as a reading sees it: nobody misses a pod that has a successor.
-func (a *attempt) excused() *rosterview.Completeness {
+func (a *cutState) excused() *rosterview.Completeness {
 	if a.completeness.Count() == 0 {
 		return a.completeness
 	}

@@ -193,7 +193,7 @@ func (a *attempt) findSent(ctx context.Context) (bool, error) {
 
 // lostAtCut fails at a client's cut if samples under the query's recorded names have been deleted since. Whether any were
 // sent goes by the series that there are now, so no read would notice.
-func (a *attempt) lostAtCut() error {
+func (a *cutState) lostAtCut() error {
 	for i := 0; i < len(a.shards) && a.req.Cut != ""; i++ {
 		gone := a.shards[i].Roster().Deleted(a.query.selectors, a.cut.Positions[i])
 		if gone.From >= gone.To {
@@ -207,7 +207,7 @@ func (a *attempt) lostAtCut() error {
 }
 
 // withheldOf returns what lacks too many producers, of the results of a view's expression.
-func (a *attempt) withheldOf(v *recording.View, least float64) (_ []coverage.Withheld, blank bool) {
+func (a *cutState) withheldOf(v *recording.View, least float64) (_ []coverage.Withheld, blank bool) {
 	if least == 0 || a.evidence.Missing == 0 && !v.HasEvidence() {
 		return nil, false
 	}

@@ -74,7 +74,7 @@ func (e *Engine) Replacements(shards []shard.Reader) map[string]coverage.Replace
 
 // freshReplacements is Replacements for a reading. A step is complete just as the last pod that it
 // waits for is found silent, or has sent its first sample. So a pass that is a moment old is apt to lack that very pod.
-func (a *attempt) freshReplacements() map[string]coverage.Replacement {
+func (a *cutState) freshReplacements() map[string]coverage.Replacement {
 	f := &a.replacements
 	f.mu.Lock()
 	f.outdated = f.note(a.completeness) || f.lacksNewcomer(a.shards, a.cut.Positions) || f.outdated

@@ -54,7 +54,7 @@ type cacheKey struct {
 // resultsCache returns the request's, or nil if it is not of the kind that recurs.
 func (a *attempt) resultsCache(of *forms.Variant) *resultsCache {
 	q, g := a.query, a.req.Grid
-	if a.req.Encode == nil || a.req.Cut != "" || a.doubt.reason() != "" || a.req.Limit > 0 || a.inReading() {
+	if a.req.Encode == nil || a.req.Cut != "" || a.doubt.Reason() != "" || a.req.Limit > 0 || a.inReading() {
 		return nil
 	} else if g.Step == 0 && (a.firstTime() || q.Expr.Type() != parser.ValueTypeVector || g.End < a.now-recursWithin) {
 		return nil
@@ -140,7 +140,7 @@ func (m *resultsCache) unlock(failed bool) {
 }
 
 // trim brings a results cache to the attempt's cut, and returns the steps of the request that it lacks.
-func (a *attempt) trim(m *resultsCache) (fresh engine.Grid) {
+func (a *cutState) trim(m *resultsCache) (fresh engine.Grid) {
 	g := a.grid
 	if g.Step == 0 {
 		return a.trimInstant(m)
@@ -161,7 +161,7 @@ func (a *attempt) trim(m *resultsCache) (fresh engine.Grid) {
 }
 
 // trimInstant keeps an earlier value until there is a newer one, as the request may yet move back to it.
-func (a *attempt) trimInstant(m *resultsCache) (fresh engine.Grid) {
+func (a *cutState) trimInstant(m *resultsCache) (fresh engine.Grid) {
 	t, proof := a.grid.End, &a.evidence.Cached
 	if a.validSteps(m, proof) == 0 || t < m.Grid().End {
 		m.Restart(t, 1)
@@ -244,7 +244,7 @@ func (a *attempt) empty(m *resultsCache) {
 }
 
 // validSteps counts the results cache's steps up to the first that a revision has touched since.
-func (a *attempt) validSteps(m *resultsCache, proof *certificate.Cached) int {
+func (a *cutState) validSteps(m *resultsCache, proof *certificate.Cached) int {
 	// A revision is found by its producer's series, which the roster may forget a CutLife later.
 	if m.positions == nil || a.cut.Taken-m.taken > idleFor {
 		return 0

@@ -29,7 +29,7 @@ func (e *Engine) Rosters(ctx context.Context) (*Rosters, error) {
 }
 
 // withRosters lets the cluster's own series be read at a client's cut. A rule's is the newest, and it shares what others have found.
-func (a *attempt) withRosters(ctx context.Context) context.Context {
+func (a *cutState) withRosters(ctx context.Context) context.Context {
 	if a.query.builtins == 0 || a.inReading() {
 		return ctx
 	}

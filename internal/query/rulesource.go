@@ -13,6 +13,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/cut"
 	"vouch/internal/query/forms"
+	"vouch/internal/query/ownseries"
 	"vouch/internal/query/reading"
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/rulebook"
@@ -49,7 +50,7 @@ func (e *Engine) preparedOf(r *rulebook.Rule) *preparedRule {
 }
 
 func (e *Engine) prepareRule(r *rulebook.Rule) (*prepared, error) {
-	if r.Query.ReadsRules() || alertsByPatterns(r.Query.Expr, false) != nil {
+	if r.Query.ReadsRules() || ownseries.AlertsByPatterns(r.Query.Expr, false) != nil {
 		return e.bindRules(r.Query), nil
 	}
 	q, err := e.cache.prepare(context.Background(), engine.Print(r.Query.Expr), e.cfg.ProducerLabel)
@@ -63,7 +64,7 @@ func (e *Engine) prepareRule(r *rulebook.Rule) (*prepared, error) {
 func (e *Engine) bindRules(q *rulebook.Query) *prepared {
 	written := &prepared{Query: forms.Query{Expr: q.Expr}, selectorState: e.stateOf(parser.ExtractSelectors(q.Expr))}
 	written.uses.Store(2)
-	return e.bind(written, q, alertsByPatterns(q.Expr, false))
+	return e.bind(written, q, ownseries.AlertsByPatterns(q.Expr, false))
 }
 
 // A ruleSource is the recording.Source of one request. Each rule's query is an attempt of its own, at the request's cut.

@@ -97,7 +97,7 @@ func (a *attempt) scatter(ctx context.Context, pieces []plan.Piece, rest parser.
 }
 
 // helperFor lends cores only to work that they can finish while somebody is still looking, or that keeps nobody from them.
-func (a *attempt) helperFor(work int64) *exact.Budget {
+func (a *question) helperFor(work int64) *exact.Budget {
 	most := int64(60_000_000)
 	if a.looksAtWeeks() { // People wait longer for weeks, and do not refresh them every few seconds.
 		most *= 4
@@ -108,6 +108,6 @@ func (a *attempt) helperFor(work int64) *exact.Budget {
 	return a.cfg.Budget
 }
 
-func (a *attempt) looksAtWeeks() bool {
+func (a *question) looksAtWeeks() bool {
 	return millis(a.req.Grid.End-a.req.Grid.Start) > longestUnplanned
 }

@@ -5,7 +5,7 @@ import "vouch/internal/promql/engine"
 // The roster knows what the published series lack, and not what each sender does. So a query on __sender__ is never clean.
 
 // showAllSent withholds nothing from a query that reads only senders' own samples. It is for looking at what other answers leave out.
-func (a *attempt) showAllSent() {
+func (a *question) showAllSent() {
 	if a.query.bySender >= len(a.query.selectors) {
 		a.req.MinCoverage = 0
 	}

@@ -8,6 +8,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/plan"
+	"vouch/internal/query/unconfirmed"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/roster/rosterview"
@@ -59,7 +60,7 @@ func (e *Engine) attemptUntilServed(ctx context.Context, req Request) (*attempt,
 	wait := waitState{left: servedWait, fixed: req.Cut != ""}
 	for began := time.Now(); ; {
 		a := e.newAttempt(req)
-		a.doubt = doubtOf(ctx)
+		a.doubt = unconfirmed.DoubtOf(ctx)
 		a.wait = wait
 		a.resumeWait()
 		err := a.run(ctx)
@@ -87,7 +88,7 @@ func (e *Engine) attemptUntilServed(ctx context.Context, req Request) (*attempt,
 }
 
 // mayWaitOn is for a request whose servedWait is over. A slow panel is better than a failed one.
-func (a *attempt) mayWaitOn(ctx context.Context) bool {
+func (a *question) mayWaitOn(ctx context.Context) bool {
 	return a.req.isClients() && a.cfg.Summarize == nil && a.cfg.Gate.MayWait(lease.Asked(ctx))
 }
 
@@ -111,7 +112,7 @@ func (a *attempt) pause(ctx context.Context, signal <-chan struct{}, limit time.
 // awaitServed waits for each shard in which the query's producers have a revision that no round has repaired yet.
 // It comes before any lock, so that all the viewers of a panel wait for the same round, and then share its cut.
 func (a *attempt) awaitServed(ctx context.Context) error {
-	a.wait.fixed = a.wait.fixed || a.doubt.reason() != ""
+	a.wait.fixed = a.wait.fixed || a.doubt.Reason() != ""
 	if a.wait.fixed || a.req.Source == certificate.Exact || !slices.ContainsFunc(a.shards, hasUnserved) || !a.mayReadViews() {
 		return nil
 	}
@@ -165,7 +166,7 @@ func (a *attempt) awaitShard(ctx context.Context, i int, scope *rosterview.Scope
 
 func hasUnserved(s shard.Reader) bool { return s.Roster().LastRevision() > s.Served() }
 
-func (a *attempt) mayReadViews() bool {
+func (a *question) mayReadViews() bool {
 	return a.query.rules != nil || a.query.IsIn(a.plan, a.req.accepted())
 }
 

@@ -40,7 +40,7 @@ func (a *attempt) mayKeepShares() bool {
 }
 
 // findStill returns the producers that lack nothing but the time since they fell silent, and whose series the reading changes.
-func (a *attempt) findStill(f *reading.Fleet) stillProducers {
+func (a *cutState) findStill(f *reading.Fleet) stillProducers {
 	reads := a.reads(a.grid)
 	found := stillProducers{}
 	for i, list := range a.completeness.Lists {

@@ -70,7 +70,7 @@ func (a *attempt) fromNewSummaries(ctx context.Context, failure *refusal.Error) 
 }
 
 func (a *attempt) worthSummarizing() bool {
-	if a.req.Grid.Step == 0 || a.variant == nil || a.query.Lists != nil || a.evidence.Unplannable != nil || a.doubt.reason() != "" {
+	if a.req.Grid.Step == 0 || a.variant == nil || a.query.Lists != nil || a.evidence.Unplannable != nil || a.doubt.Reason() != "" {
 		return false
 	}
 	if !slices.ContainsFunc(a.evidence.Parts, func(p certificate.Part) bool { return !p.OnGrid }) {
@@ -84,7 +84,7 @@ func (a *attempt) worthSummarizing() bool {
 	return a.sources(batch.Span{From: reads.From, To: min(reads.To, a.now)}).cost() >= worthKeeping
 }
 
-func (a *attempt) adHocPlanFor(q plan.Query) *plan.Plan {
+func (a *question) adHocPlanFor(q plan.Query) *plan.Plan {
 	if d := a.query.adHocPlan.Load(); d != nil && d.query.Step == q.Step && d.query.Variant == q.Variant && d.query.Range >= q.Range {
 		return d.Plan
 	}

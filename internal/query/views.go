@@ -91,7 +91,7 @@ func (a *attempt) askUntilFound(ctx context.Context, candidates [][]plan.Entry) 
 	return nil
 }
 
-func (a *attempt) matchedShards() (n int) {
+func (a *cutState) matchedShards() (n int) {
 	for _, matched := range a.scratch.matched {
 		if matched {
 			n++
@@ -124,7 +124,7 @@ func (a *attempt) ask(ctx context.Context, requests []slabs.ReadRequest, respons
 }
 
 // anyElsewhere reports whether the query needs a shard that this server has no copy of.
-func (a *attempt) anyElsewhere() bool {
+func (a *cutState) anyElsewhere() bool {
 	for i, s := range a.shards {
 		if a.scratch.matched[i] && elsewhere(s) {
 			return true

@@ -33,7 +33,7 @@ func (a *attempt) decideCoverage() (blank bool) {
 }
 
 // coverageRule is nil for a query that cannot be evaluated.
-func (a *attempt) coverageRule() *coverage.Rule {
+func (a *question) coverageRule() *coverage.Rule {
 	if rule := a.query.rule.Load(); rule != nil {
 		return rule
 	}

@@ -24,6 +24,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/control"
 	"vouch/internal/query/querytest"
+	"vouch/internal/query/unconfirmed"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/lease"
 	"vouch/internal/wire/refusal"
@@ -144,7 +145,7 @@ func TestNoServerAnswersByRulesThatAnAcknowledgedEditHasReplaced(t *testing.T) {
 					}
 				}
 				lost := all[4]
-				ctx, doubt := query.AllowUnconfirmed(t.Context())
+				ctx, doubt := unconfirmed.Allow(t.Context())
 				if _, err := lost.knowsTotal(ctx); err != nil || doubt.Warning() == "" {
 					t.Errorf("an unconfirmed read gets %v, and the warning %q", err, doubt.Warning())
 				}

@@ -6,6 +6,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
+	"vouch/internal/query/ownseries"
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/wire/batch"
@@ -41,7 +42,7 @@ func TestACutFixesWhatIsSaidOfProducers(t *testing.T) {
 			push(epoch+60_000, `x{instance="gappy"}`)
 			push(now, `y{instance="dead"}`)
 		}
-		for _, name := range []string{query.ProducerUp, query.ProducerAbsent, query.ProducerIncomplete} {
+		for _, name := range []string{ownseries.ProducerUp, ownseries.ProducerAbsent, ownseries.ProducerIncomplete} {
 			g := engine.Grid{Start: epoch, End: now, Step: 1000}
 			if second%15 == 0 {
 				all = append(all, asked{name, g, must(d.Ask(name, g))})
@@ -78,10 +79,10 @@ func TestACutFixesWhatIsSaidOfServers(t *testing.T) {
 	d.cfg.Members = func() []string { return []string{"a"} }
 	d.record(alert.Record{Server: "a"})
 	d.Advance(time.Minute)
-	first := must(d.Ask(query.ServerUp, querytest.At(d.Now())))
+	first := must(d.Ask(ownseries.ServerUp, querytest.At(d.Now())))
 	d.record(alert.Record{Server: "b"})
 	d.cfg.Members = func() []string { return []string{"a", "b"} }
-	again := must(d.Ask(query.ServerUp, querytest.At(d.Now()), func(r *query.Request) { r.Cut = first.Certificate.Cut }))
+	again := must(d.Ask(ownseries.ServerUp, querytest.At(d.Now()), func(r *query.Request) { r.Cut = first.Certificate.Cut }))
 	testkit.KnownIssue(t, "some-reads-are-outside-cuts", differs(values(again), values(first)...))
 }
 

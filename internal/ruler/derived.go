@@ -9,7 +9,8 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/query"
+	"vouch/internal/query/ownseries"
+	"vouch/internal/query/unconfirmed"
 	"vouch/internal/ruler/builtin"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/wire/batch"
@@ -28,7 +29,7 @@ func (r *Ruler) rulesFor(ctx context.Context) (*rule.Set, error) {
 		return r.rules.Load(), nil
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
-	case query.MayDoubt(ctx, r.cfg.Name+" cannot tell whether it has caught up with the rules"):
+	case unconfirmed.MayDoubt(ctx, r.cfg.Name+" cannot tell whether it has caught up with the rules"):
 		r.mu.RLock()
 		defer r.mu.RUnlock()
 		return r.ledger.Rules(), nil
@@ -67,7 +68,7 @@ func (r *Ruler) Undecided(selectors [][]*labels.Matcher, since int64) (timely, b
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	for _, matchers := range selectors {
-		if engine.MetricName(matchers) != query.Alerts || !query.SelectsBuiltin(matchers) {
+		if engine.MetricName(matchers) != ownseries.Alerts || !ownseries.SelectsBuiltin(matchers) {
 			continue
 		}
 		for id, each := range r.ledger.Rules().Alerting {
@@ -97,7 +98,7 @@ type builtinQuerier struct {
 }
 
 func (q builtinQuerier) Select(ctx context.Context, _ bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
-	if !query.SelectsBuiltin(matchers) {
+	if !ownseries.SelectsBuiltin(matchers) {
 		return storage.EmptySeriesSet()
 	}
 	if hints != nil {
@@ -115,15 +116,15 @@ func (q builtinQuerier) Select(ctx context.Context, _ bool, hints *storage.Selec
 // timelines returns the selected series of one of the cluster's own metrics, as far as they matter from mint on.
 func (r *Ruler) timelines(ctx context.Context, matchers []*labels.Matcher, mint int64, hints *storage.SelectHints) (all []builtin.Timeline, _ error) {
 	switch engine.MetricName(matchers) {
-	case query.Alerts:
+	case ownseries.Alerts:
 		all = builtin.Alerts(r.Ledger(), mint)
-	case query.ProducerIncomplete:
+	case ownseries.ProducerIncomplete:
 		rosters, err := r.cfg.Engine.Rosters(ctx)
 		if err != nil {
 			return nil, err
 		}
 		all = builtin.Incomplete(rosters, mint)
-	case query.ServerUp:
+	case ownseries.ServerUp:
 		members := r.cfg.Members()
 		r.mu.RLock()
 		defer r.mu.RUnlock()

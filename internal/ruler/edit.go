@@ -18,7 +18,7 @@ import (
 
 	"vouch/internal/log/shardlog"
 	"vouch/internal/log/statelog"
-	"vouch/internal/query"
+	"vouch/internal/query/ownseries"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/pause"
@@ -158,7 +158,7 @@ func check(s *rule.Set) error {
 	}
 	var errs []error
 	for _, r := range s.Rules {
-		if r.Records && query.IsBuiltin(r.Name) {
+		if r.Records && ownseries.IsBuiltin(r.Name) {
 			errs = append(errs, fmt.Errorf("%s: that is one of Vouch's own metrics; record under another name", r.Place()))
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/query"
+	"vouch/internal/query/ownseries"
 )
 
 // List implements query.Derived.
@@ -24,13 +24,13 @@ func (r *Ruler) List(ctx context.Context, selectors [][]*labels.Matcher, start, 
 	found := map[string]labels.Labels{}
 	add := func(l labels.Labels) { found[string(l.Bytes(nil))] = l }
 	for _, matchers := range selectors {
-		if query.SelectsBuiltin(matchers) {
+		if ownseries.SelectsBuiltin(matchers) {
 			if err := r.listBuiltin(ctx, matchers, start, end, add); err != nil {
 				return nil, err
 			}
 			continue
 		}
-		if alerts := query.AlertsByPattern(matchers); alerts != nil {
+		if alerts := ownseries.AlertsByPattern(matchers); alerts != nil {
 			if err := r.listBuiltin(ctx, alerts, start, end, add); err != nil {
 				return nil, err
 			}
@@ -46,7 +46,7 @@ func (r *Ruler) List(ctx context.Context, selectors [][]*labels.Matcher, start, 
 	book := r.KnownRecordings().Book()
 	known := book.Names()
 	if len(rules.Rules) > 0 {
-		known = append(slices.Clip(known), query.Alerts, query.ProducerAbsent, query.ProducerIncomplete, query.ProducerUp, query.ServerUp)
+		known = append(slices.Clip(known), ownseries.Alerts, ownseries.ProducerAbsent, ownseries.ProducerIncomplete, ownseries.ProducerUp, ownseries.ServerUp)
 	}
 	for _, name := range known {
 		names = append(names, listed(labels.FromStrings(model.MetricNameLabel, name)))

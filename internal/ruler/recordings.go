@@ -10,7 +10,7 @@ import (
 	"time"
 	"weak"
 
-	"vouch/internal/query"
+	"vouch/internal/query/ownseries"
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/pinned"
 	"vouch/internal/query/recording/rulebook"
@@ -112,7 +112,7 @@ func (all *recordings) lazyBook(files map[string]rule.File, of *recorded) func()
 }
 
 func newBook(files map[string]rule.File, terms pinned.Terms, now int64, earlier *rulebook.Book) *rulebook.Book {
-	return rulebook.New(rulebook.Contents{Rules: rule.DefinitionsOf(files), Terms: terms, Edited: now, Volatile: query.SeesBuiltin}, earlier)
+	return rulebook.New(rulebook.Contents{Rules: rule.DefinitionsOf(files), Terms: terms, Edited: now, Volatile: ownseries.SeesBuiltin}, earlier)
 }
 
 // noRecordings are those of a server that has read nothing of the log.

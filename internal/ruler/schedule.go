@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"vouch/internal/query"
+	"vouch/internal/query/ownseries"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/evaluate"
 	"vouch/internal/ruler/rule"
@@ -248,7 +249,7 @@ func (s *slot) moveTo(last int64) {
 
 // inTurn lets a rule on ALERTS see what the rules before it in its group have made of the same step, as in Prometheus.
 func (r *Ruler) inTurn(s *slot, step int64) bool {
-	if !s.watch.Load().Reads(query.Alerts) {
+	if !s.watch.Load().Reads(ownseries.Alerts) {
 		return true
 	}
 	r.mu.RLock()

@@ -11,7 +11,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"vouch/internal/cli/planfile"
-	"vouch/internal/query"
+	"vouch/internal/query/ownseries"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/ruler/rule"
 )
@@ -99,7 +99,7 @@ func (c *Check) Report() Report {
 	c.checkSubqueries()
 
 	rules := rule.NewSet(c.ruleFiles)
-	book := rulebook.New(rulebook.Contents{Rules: rules.Definitions(), Volatile: query.SeesBuiltin}, nil)
+	book := rulebook.New(rulebook.Contents{Rules: rules.Definitions(), Volatile: ownseries.SeesBuiltin}, nil)
 	c.checkRules(rules, book)
 	for _, q := range c.queries {
 		c.checkQuery(q, book)

@@ -12,6 +12,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
+	"vouch/internal/query/ownseries"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/storage/roster/rosterview"
 )
@@ -60,7 +61,7 @@ func Presence(rosters *query.Rosters, overdue time.Duration, matchers []*labels.
 		}
 	}
 	for i, s := range rosters.Shards {
-		s.Roster().Presence(rosters.Positions[i], mint, overdue.Milliseconds(), name == query.ProducerAbsent, visit)
+		s.Roster().Presence(rosters.Positions[i], mint, overdue.Milliseconds(), name == ownseries.ProducerAbsent, visit)
 	}
 	return all
 }
@@ -80,10 +81,10 @@ func presenceTimeline(name string, changes []rosterview.Change) (t Timeline) {
 		if i+1 < len(changes) {
 			s.until = changes[i+1].At
 		}
-		if (name == query.ProducerUp) == (c.State == rosterview.Live) {
+		if (name == ownseries.ProducerUp) == (c.State == rosterview.Live) {
 			s.value = 1
 		}
-		if c.State == rosterview.Absent || c.State == rosterview.Live && name == query.ProducerUp {
+		if c.State == rosterview.Absent || c.State == rosterview.Live && name == ownseries.ProducerUp {
 			t.add(s)
 		}
 	}
@@ -96,7 +97,7 @@ func Servers(l *alert.Ledger, members []string) (all []Timeline) {
 		return nil // There are no heartbeats.
 	}
 	for _, name := range members {
-		t := Timeline{Labels: labels.FromStrings(model.MetricNameLabel, query.ServerUp, "server", name)}
+		t := Timeline{Labels: labels.FromStrings(model.MetricNameLabel, ownseries.ServerUp, "server", name)}
 		s, heard := l.Servers[name]
 		began := l.Began
 		if s.First > began+alert.Silence {
@@ -123,7 +124,7 @@ func Servers(l *alert.Ledger, members []string) (all []Timeline) {
 func Alerts(l *alert.Ledger, mint int64) []Timeline {
 	var phases []phase
 	add := func(e *alert.Occurrence, name string, from, until int64) {
-		b := labels.NewBuilder(e.Labels).Set(model.MetricNameLabel, query.Alerts).Set("alertstate", name)
+		b := labels.NewBuilder(e.Labels).Set(model.MetricNameLabel, ownseries.Alerts).Set("alertstate", name)
 		phases = append(phases, phase{b.Labels(), valueSpan{from, until, e.Interval, 1}})
 	}
 	occurrence := func(e *alert.Occurrence, until int64) {
@@ -158,7 +159,7 @@ func Incomplete(rosters *query.Rosters, mint int64) []Timeline {
 	var phases []phase
 	for i, s := range rosters.Shards {
 		s.Roster().Absences(rosters.Positions[i], mint, func(c *rosterview.Catalog, a *rosterview.Absence) {
-			b := labels.NewBuilder(engine.DropName(c.Common)).Set(model.MetricNameLabel, query.ProducerIncomplete).Set("state", states[a.Cause])
+			b := labels.NewBuilder(engine.DropName(c.Common)).Set(model.MetricNameLabel, ownseries.ProducerIncomplete).Set("state", states[a.Cause])
 			phases = append(phases, phase{b.Labels(), valueSpan{max(a.From+1, 0), a.To + 1, presenceEvery, 1}})
 		})
 	}

@@ -11,7 +11,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
-	"vouch/internal/query"
+	"vouch/internal/query/ownseries"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/wire/refusal"
@@ -50,7 +50,7 @@ func (e *Evaluator) Advance(ctx context.Context, task *Task, s *alert.State, sou
 // forgotten makes unknown the steps of a rule on presence that lie before what this server remembers.
 // It would see only the hosts that are still absent, and take their depots for dark.
 func (e *Evaluator) forgotten(ctx context.Context, task *Task, s *alert.State) (_ alert.Decision, ok bool) {
-	if !task.Watch.Reads(query.ProducerUp) && !task.Watch.Reads(query.ProducerAbsent) {
+	if !task.Watch.Reads(ownseries.ProducerUp) && !task.Watch.Reads(ownseries.ProducerAbsent) {
 		return alert.Decision{}, false
 	}
 	r := task.Rule
@@ -78,7 +78,7 @@ func (e *Evaluator) catchUp(ctx context.Context, task *Task, s *alert.State, sou
 	if engine.DependsOnGrid(expr) {
 		return nil, errTooFar // `@ end()` and the like mean something else in a range.
 	}
-	if task.Watch.Reads(query.Alerts) {
+	if task.Watch.Reads(ownseries.Alerts) {
 		return nil, errTooFar // Each step must see what was made of the one before.
 	}
 	for task.stride = cmp.Or(task.stride, FirstStride); task.stride > 1; task.stride = max(1, task.stride/4) {

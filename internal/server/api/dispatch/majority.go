@@ -3,7 +3,7 @@ package dispatch
 import (
 	"context"
 
-	"vouch/internal/query"
+	"vouch/internal/query/unconfirmed"
 	"vouch/internal/server/api/call"
 	"vouch/internal/wire/refusal"
 )
@@ -24,7 +24,7 @@ func (d *Dispatcher) Allowing(ctx context.Context, c *call.Call) context.Context
 	if !c.Unconfirmed {
 		return ctx
 	}
-	ctx, doubt := query.AllowUnconfirmed(ctx)
+	ctx, doubt := unconfirmed.Allow(ctx)
 	c.Warning = func() string {
 		warning := doubt.Warning()
 		if warning == "" {

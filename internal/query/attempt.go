@@ -1,0 +1,64 @@
+package query
+
+import (
+	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
+	"vouch/internal/query/forms"
+	"vouch/internal/query/reading"
+	"vouch/internal/query/results"
+	"vouch/internal/query/unconfirmed"
+)
+
+// A question is a request as the engine has understood it. Its methods look at no shard.
+type question struct {
+	*Engine
+	req   Request
+	now   int64
+	query *prepared
+	plan  *plan.Plan
+}
+
+// An attempt is one request on its way to an answer. It chooses the path, and fills in the answer.
+type attempt struct {
+	question
+	account
+	cutState
+
+	answer    *Answer
+	doubt     *unconfirmed.Doubt // nil unless the answer may be unconfirmed
+	unseenOwn []string           // the selectors on the cluster's own names that leave out what was sent
+	// shortBelow is the MinCoverage of a request for a reading. Its req is then that of a client that wants nothing withheld.
+	shortBelow float64
+
+	variant        *forms.Variant   // the one being tried; nil if the query has none
+	inaccurate     []*forms.Variant // those that failed the accuracy check
+	listsFallShort bool
+
+	missingGroup *certificate.Group // or nil
+	quoted       string             // the values that are all withheld
+
+	ruleState
+	wait       waitState
+	adHoc      bool        // the plan is the query's own
+	fresh      engine.Grid // the end of it that no results cache has
+	every      int64       // between the steps that it can have
+	withheld   results.Withholding
+	unrecalled bool                // coverage asked for more forgotten series than are looked up
+	byValue    results.Withholding // the part that judgeValues has found
+	loads      []reading.Load      // of the query and the recording rules behind it, if it reads any
+	overlay    *reading.Overlay    // nil unless the request's reading changes some sample
+	exchanged  bool                // the reading has changed what summaries gave
+}
+
+func (e *Engine) newAttempt(req Request) *attempt {
+	a := &attempt{question: question{Engine: e, req: req, now: e.cfg.Now().UnixMilli(), plan: e.cfg.Plan()}, answer: new(Answer)}
+	a.account.question = &a.question
+	a.cutState.question = &a.question
+	if req.Reading.Kind != reading.None {
+		a.shortBelow = req.MinCoverage
+		a.req.MinCoverage = 0
+	}
+	a.answer.Certificate = certificate.Certificate{Plan: a.plan.Version, MaxStaleness: req.MaxStaleness.Seconds(), Error: certificate.NoError}
+	return a
+}
