@@ -60,7 +60,7 @@ So a leak at most doubles the p99, and the flood does the rest. A team's own lin
 The limit on raw samples never refused, since the team had saved up a minute of it.
 
 A profile on 13 quiet cores showed it: one query at a time made 1.2 GB of garbage a second, and the collector took 28% of the server's CPU. 94% of that garbage was from Prometheus's `quantile_over_time`.
-Mending that function would have passed the benchmark and left every other costly query as it was. So a flooding team's place now rests for nine times as long as each query took.
+Mending that function would have passed the benchmark and left every other costly query as it was. So a flooding team's place now rests after each query, in these runs for nine times as long as that took.
 
 | a flood begins | p99 in calm, ms | with noise | its queries, a second | |
 | --- | --- | --- | --- | --- |
@@ -69,3 +69,12 @@ Mending that function would have passed the benchmark and left every other costl
 | after any backlog of 3 s | 1.47 | 1.46 | 5.9 | Rests would keep up the backlog of a team that uses over a tenth of its place, for ever |
 
 The design that was kept asks for eight queries waiting for 3 s, and for new ones that still come, so one dashboard never rests. After each 50 s it runs at full speed for 10 s, in which a team that uses up to half of its place recovers.
+These runs of it were made in turn with the build before. The p99 in calm is in brackets, and none of the quiet team's samples was refused.
+
+| | p99 with noise, ms |
+| --- | --- |
+| no rests | 2.39 (1.25), 3.72 (0.92) |
+| rests of nine times | 2.15 (0.86), 2.44 (0.97), 1.23 (0.96) |
+| the same, for a team with limits | 1.04 (0.89) |
+
+**Two of those four runs still missed the aim,** at 2.5 times. Most of their slow panels came at multiples of 100 ms, which is when the server starts its collections. So a rest is now 19 times as long as its query. That has not been measured.

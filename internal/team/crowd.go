@@ -9,12 +9,12 @@ import (
 // So while a team keeps its line crowded, each place rests after each query.
 //
 //	|─ floodAfter ─|─────── restsFor ───────|─ longestWait ─|─────── restsFor ───────|
-//	  full speed      a tenth of the time      full speed       a tenth of the time
+//	  full speed         5% of the time        full speed          5% of the time
 //
 // The spells of full speed let a team recover whose line is crowded only because of the rests.
 const (
 	crowdSize   = 8 // more than a browser's connections
-	restFactor  = 9
+	restFactor  = 19
 	longestRest = 2 * time.Second
 	restsFor    = 50 * time.Second
 )

@@ -45,7 +45,7 @@ func (a *askers) flood(clients int, lasting time.Duration) {
 	}
 }
 
-func TestAFloodGetsAThirdOfItsPlaceUnlessItsTeamHasALimitOfItsOwn(t *testing.T) {
+func TestAFloodGetsUnderAThirdOfItsPlaceUnlessItsTeamHasALimitOfItsOwn(t *testing.T) {
 	f := func(clients, maxQueries int, least, most float64) {
 		synctest.Test(t, func(t *testing.T) {
 			a := newAskers(t)

@@ -18,4 +18,4 @@ A series that was already excused at the backup stays so. Going by the shard's l
 **What was no fault.** In a third run, a series lacked its sample of :04.358 and was not named. The checker had itself sent it an extra sample at :04.309. That is the same request as the turn's own sample from a timer that is 49 ms early,
 so it is [a limit](losses-that-look-healthy.md). The answer still warns of the lost time. The first check's records were not kept, so that its unnamed series were of this kind is inferred from their shape.
 
-**Test.** `resent_test.go` in `internal/query`.
+**Test.** `resent_test.go` in `internal/query`. Three recorded runs with a restore, among them seeds 9437 and 9440, then named and withheld all that they should.
