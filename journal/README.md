@@ -15,7 +15,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [one-writer](one-writer.md): one replica computes each summary and repairs in rounds, and readers only wait.
 - [slabs](slabs.md): one checked position for a shard in place of a table for each view, repairs on several cores, and files that only grow
 - [first-days-with-one-writer](first-days-with-one-writer.md): a blackout and a bad day at a quarter of the fleet, and a whole fleet that gave no figure
-- [whole-fleet](whole-fleet.md): why the whole fleet could not catch up, though calm had become cheap
+- [whole-fleet-start](whole-fleet-start.md): why the whole fleet could not catch up, though calm had become cheap
 - [both-targets](both-targets.md): the fleet and the platform on separate machines
 - [the-cost-of-a-step](the-cost-of-a-step.md): what made a step of the summaries cheaper, and what it still spends
 - [flat-programs](flat-programs.md): evaluating a producer by one flat program, and when collectors' partials pay

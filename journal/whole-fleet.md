@@ -1,40 +1,33 @@
-# Getting the whole fleet to start
+# The whole fleet through gateways
 
-**The problem.** `fleet.yaml --senders 1000 --ruler` had [never given a figure](first-days-with-one-writer.md). Its senders begin a minute or two behind, since the history takes that long to load.
-So every run starts with a backlog of the whole fleet, just as the plan is declared. No small run showed that, because a small history loads in seconds.
+With 40,000 hosts pushing, a summary that was a few seconds late made every query compute its own, which took the cores that would have caught up.
+So where a shard has many views, a late step now makes answers older, within their `max_staleness`, and not dearer.
+Twelve servers then took 99.9% of the samples and refreshed dashboards with a p99 of 668 ms on 23 cores, which is far from our aims of 25 ms and 12 cores.
 
-Each row is one run of three servers and a gateway, with 8 minutes of history. Other work shared the 32 cores, at a load of 60 to 100.
+Each run is the judge's `fleet.yaml` at full size for two minutes, with `--brief 0.9`, on twelve virtual machines of five cores, with 24 shards and without TLS.
+The machines' network is a tunnel, which took up to a core of each. **Each was made once**, and on different machines when they ran side by side.
 
-| build | what it had | result |
-| --- | --- | --- |
-| `d8b5a065` | tables, kernels | Five minutes after the history, the judge was still not measuring, on 22 cores. A server's heap was 6.8 GB. |
-| `cc9e67c9` | [slabs](slabs.md), [flat programs](flat-programs.md), [lockstep](applying.md), [rules in batches](rules-in-batches.md) | **Worse.** Ingest ran at half the live rate, 34,000 producers were absent, and a server took 10 GB. |
-| `7e5448cb` | the changes below | It caught up within two minutes. Over 60 s: 10.8 cores, 21.4 GiB, a dashboard p99 of 688 ms, and pages within 4.9 s. Every checked answer was right. |
+| run | history | gateways, and connections to each | samples taken | dashboards that failed | p99 of the rest | ack p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1. as it was at an eighth | 1 h | 2 x 1,000 | 59% | 47% | 9.0 s | 19 s |
+| 2. each replica computes, and repairs have their own requests; all servers were restarted just before | 10 min | the same | not read | 56% | 15 s | 16 s |
+| 3. and small reads wait for the next step, for 20 s at most | 10 min | the same | 70% | not read | not read | not read |
+| the same, but each replica computes | 10 min | the same | 91% | 0.2% | 6.8 s | 16 s |
+| `50974e4`, beside those two | 10 min | the same | 7% | not read | not read | not read |
+| 4. reads wait for as long as `max_staleness` allows | 10 min | 4 x 2,048 | 99.9% | 7 of 24,000, as `incomplete` | **668 ms** | 524 ms |
+| the same, but each replica computes | 10 min | the same | all | 7, as `incomplete` | **398 ms** | 401 ms |
 
-**The wrong guess** was that a cheaper calm would be enough. The second build was much cheaper in calm, but being late still made work of its own:
+In run 4 the servers took 23.4 cores and 4.0 to 4.5 GiB each, or 25.5 cores with each replica computing. The judge's own lag had a p99 of 170 to 190 ms. No checked answer was wrong, and no sample was lost.
+Run 1 had 55 answers that were too stale by the judge's clock, which is [fixed](bugs.md).
 
-1. The gateway let 40 of 704 queues send at a time, which alone kept the fleet behind ([gateway](gateway.md)).
-2. A shard took pieces by their producer's recent bytes, so a scrape's 16 pieces went into 16 records, and all pushes ended together.
-3. Queues that were unequally late made each scrape an absence of its own, with a new catalog ([applying](applying.md#being-behind)).
-4. A late piece emptied its producer's samples in memory, and the next step read them all from the raw store again.
+**Run 4 changed the load as well as the code**, so it does not say how much each gave, and `50974e4` was not run with that load. Outside trials had it at 337 ms and 28 cores, with an ack p99 of 7 s.
 
-These were changed together, and the whole fleet was run only once after. The entries that are linked have what each gained at a small scale.
+## What we found
 
-A sender's queue has one push in flight, with 0.94 s of samples. So a backlog drains at 0.94 s divided by the mean ack, however many cores are idle, and a push waits for the slowest of its shards.
+- **Reads from other servers shared a queue with repairs.** Three requests of 64 questions each were answered in turn, so one repair held up 63 reads. A question that needs work is now sent back, and comes again alone.
+- **Queries took over from the background too soon.** They waited 20 s for a step, and at this size it takes nearly that: a late host is waited for until it is absent, and 28,000 views are then computed and copied. In the profile of a collapse, queries' own computing was half of a server and the background 6%.
+- **Looking for work cost more than the work.** Every 100 ms each shard went through all its views, which took up to 0.7 of a core on a server. It now rests eight times as long as it looked.
+- **Our own test throttled the pushes.** With 2,000 connections and acks of half a second, the judge could send 4,000 pushes a second of the 6,667 that were due. All were then late, and each late one is a repair. We took that for a fault of the servers for three runs.
+  It is one too: acks should not take that long, and hosts were declared absent for a delay that we had caused.
 
-## On a quiet machine, beside the peers
-
-`c0f5fe0d` took turns with `58391f9b` and the peers, three times, on 32 cores of an AMD EPYC. All had `--senders 1000 --history 8m`. Every checked answer of `c0f5fe0d` was right.
-At an eighth, two or three targets ran side by side on nine cores each, and Prometheus on eleven. The peers had two stages in each run.
-
-| | cores | GiB | dashboard p99 in the worst minute, ms |
-| --- | --- | --- | --- |
-| the whole fleet, three servers | **13.9, no figure in 420 s, 16.9** | 19.5, 20.3 | **365, 791** |
-| an eighth, three servers | 2.3, 2.1, 2.1 | 2.9 | 17, 14, 14 |
-| an eighth, one server | 1.2, 1.1, 1.1 | 1.4 to 1.6 | 14, 12, 14 |
-| an eighth, three servers of `58391f9b` | 7.5, 6.4, collapsed | 6.4, 5.8 | 204, 182 |
-| an eighth, VictoriaMetrics with vmalert | 5.7 to 8.5 | 3.0 to 3.3 | 128 to 4,000 |
-| an eighth, Prometheus with an offset of 15 s | 6.3 to 9.2 | 3.4 to 3.9 | 37 to 875 |
-
-So the whole fleet did worse than in its first run above, and we do not know why. The machine's host withheld cores during the run without a figure, the collapse, and the peers' worst run.
-VictoriaMetrics was near its nine cores, so its latency says little. Even with its offset, 4 to 13 of Prometheus's 40 checked answers in a stage were silently partial.
+[prefetching.md](prefetching.md) has what came next.
