@@ -24,3 +24,15 @@ That took **455 s** with a warm cache, and 731 s with an empty one, in one run e
 The warm run showed two tests that depended on luck. One was `TestASmallFleet`. The other flips a bit in the last write of a killed server's log, and demands that the server loses its vote.
 If the kill came during that write's sync, the write was never acknowledged, and the server rightly kept its vote. With 15 ms added there, the test failed 8 times of 8.
 It now drops such a write and damages the one before. It then passes 8 of 8, and still fails 8 of 8 if the server ignores a missing end.
+
+## Ten minutes on four cores
+
+On a fresh clone with a warm build cache, `./test` took 21 min 53 s on four cores that others were also using, at a load of about 100.
+Profiles of the slowest packages showed no test that stood out: each took 26 to 68 s of CPU. The simulation's 300 seeds took the longest, and the rest was waiting and linking.
+
+- The simulation plays 40 seeds, which reach everything that is rare. CI plays the 300, which it had never done.
+- The binaries are built once, and no longer twice by each of nine packages.
+- The packages with most tests start first, and more run at once, since most of them wait.
+
+It then took 13 min 10 s at a load of about 80, and 26 minutes of CPU, which is six and a half on each of four cores. The changes were not timed one by one.
+In that run two packages built the binaries with a settable clock at once, beside the running servers. That is now done once, beforehand.
