@@ -29,7 +29,8 @@ With --listen it is a gateway, which takes remote write at /api/v1/write and OTL
 			if spoolMiB < 1 || spoolMiB > math.MaxInt64>>20 {
 				return errors.New("--spool-mib must be at least 1, and fit a disk")
 			}
-			cfg.Logger, cfg.SpoolLimit = logs.logger(cmd), spoolMiB<<20
+			cfg.Logger = logs.logger(cmd)
+			cfg.SpoolLimit = spoolMiB << 20
 			cfg.Reload = hangups()
 			cfg.Pages = web.Routes()
 			if cfg.ConfigFile == "" {

@@ -48,7 +48,9 @@ type ruleState struct {
 func (a *attempt) fromRules(ctx context.Context) error {
 	err := a.fromRawCached(ctx)
 	if a.view.LackedPoints() {
-		a.allPoints, a.view, a.viewed = true, nil, nil
+		a.allPoints = true
+		a.view = nil
+		a.viewed = nil
 		if !a.nested {
 			a.source = nil // It takes a new cut.
 		}
@@ -97,7 +99,8 @@ func (a *attempt) keptUpTo(watermark int64) int64 {
 	if g := a.req.Grid; g.Step == 0 && a.query.rules.Aggregates() && g.End >= min(watermark, a.now-present) {
 		watermark = partial.Floor(watermark, plan.BaseStep.Milliseconds()) // Aggregations are kept only at such times.
 	}
-	behind, held := 0, watermark
+	behind := 0
+	held := watermark
 	for r := range a.query.rules.Rules {
 		r.ReadAt.Store(a.now)
 		if step := partial.Floor(min(watermark, a.req.Grid.End), r.Interval); r.Kept.Load() == step-r.Interval {
@@ -231,7 +234,8 @@ func (a *attempt) certifyPinned(refused *refusal.Error) {
 	if lost := a.lostSteps(); a.evidence.Blank && refused != nil && lost != nil {
 		refused.Message = lost[0]
 	}
-	c, named := &a.answer.Certificate, map[string]certificate.Absent{}
+	c := &a.answer.Certificate
+	named := map[string]certificate.Absent{}
 	c.Producers.Required = max(c.Producers.Required, a.viewed.Required)
 	name := func(p certificate.Absent) {
 		if old, twice := named[p.ID]; twice && !labels.Equal(old.Labels, p.Labels) {
@@ -250,7 +254,8 @@ func (a *attempt) certifyPinned(refused *refusal.Error) {
 	for p := range a.completeness.Absent {
 		name(entryOf(p))
 	}
-	c.Producers.AbsentCount, c.Producers.Absent = len(named), nil
+	c.Producers.AbsentCount = len(named)
+	c.Producers.Absent = nil
 	for _, id := range slices.Sorted(maps.Keys(named))[:a.listed(len(named))] {
 		c.Producers.Absent = append(c.Producers.Absent, named[id])
 	}

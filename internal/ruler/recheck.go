@@ -93,7 +93,8 @@ func (c *rechecker) review(ctx context.Context) {
 				if s.watch.Load().ReadsUp() { // That a silent target was running after all is no mistake.
 					more = slices.DeleteFunc(more, func(c alert.Correction) bool { return c.Was == alert.True })
 				}
-				found, reviewed = append(found, more[:min(len(more), roundCorrections)]...), append(reviewed, s)
+				found = append(found, more[:min(len(more), roundCorrections)]...)
+				reviewed = append(reviewed, s)
 			}
 		}
 	}

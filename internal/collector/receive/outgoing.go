@@ -137,7 +137,8 @@ func (o *outgoing) addInHalves(p *push, b *batch.Batch) {
 	b.Partial = true // Neither half is a whole export.
 	first, second := *b, *b
 	first.Samples, second.Samples = b.Samples.Halves()
-	second.Metadata, second.Exemplars = nil, nil
+	second.Metadata = nil
+	second.Exemplars = nil
 	for _, half := range []*batch.Batch{&first, &second} {
 		if !o.add(p, half, pending{}) {
 			o.addInHalves(p, half)
@@ -147,7 +148,8 @@ func (o *outgoing) addInHalves(p *push, b *batch.Batch) {
 
 // add reports false, and adds nothing, if the batch is too large.
 func (o *outgoing) add(p *push, b *batch.Batch, note pending) bool {
-	if p.encoded = b.AppendTo(p.encoded[:0]); len(p.encoded) > batch.MaxBytes {
+	p.encoded = b.AppendTo(p.encoded[:0])
+	if len(p.encoded) > batch.MaxBytes {
 		return false
 	}
 	for _, h := range b.Samples.Histograms {
@@ -155,7 +157,9 @@ func (o *outgoing) add(p *push, b *batch.Batch, note pending) bool {
 			note.histograms++
 		}
 	}
-	note.producer, note.floats, note.exemplars = b.Producer, len(b.Samples.Times)-note.histograms, len(b.Exemplars)
+	note.producer = b.Producer
+	note.floats = len(b.Samples.Times) - note.histograms
+	note.exemplars = len(b.Exemplars)
 	if cap(o.room)-len(o.room) < len(p.encoded) {
 		o.room = make([]byte, 0, max(len(p.encoded), min(2*cap(o.room), mostReused)))
 	}
@@ -168,7 +172,12 @@ func (o *outgoing) add(p *push, b *batch.Batch, note pending) bool {
 // newBatch returns all of a piece's batch but its series list. It is valid until the next call.
 func (p *push) newBatch(g *piece) *batch.Batch {
 	b := &p.scratch
-	b.Producer, b.Kind, b.HAReplica, b.Stream, b.Metadata, b.Exemplars = g.producer, batch.Push, g.replica, g.stream, g.metadata, g.exemplars
+	b.Producer = g.producer
+	b.Kind = batch.Push
+	b.HAReplica = g.replica
+	b.Stream = g.stream
+	b.Metadata = g.metadata
+	b.Exemplars = g.exemplars
 	b.Sender = g.sender
 	b.Origin = p.origin.hash
 	b.Machine = 0
@@ -210,7 +219,9 @@ func (p *push) aliasSamples(dst *batch.Samples, g *piece) bool {
 
 // copySamples replaces dst with a piece's samples, of which each chain's are one series.
 func (p *push) copySamples(dst *batch.Samples, g *piece) {
-	ends, times, floats := dst.Ends[:0], dst.Times[:0], dst.Floats[:0]
+	ends := dst.Ends[:0]
+	times := dst.Times[:0]
+	floats := dst.Floats[:0]
 	histograms := dst.Histograms[:0]
 	all := &p.samples
 	for i := range g.series {

@@ -129,7 +129,8 @@ func (p *push) addFloat(t int64, v float64) error {
 	}
 	if n := len(p.samples.Times); n == cap(p.samples.Times) { // Left to append, they would leave five times their size in garbage.
 		more := min(n, maxSamples-n)
-		p.samples.Times, p.samples.Floats = append(make([]int64, 0, n+more), p.samples.Times...), append(make([]float64, 0, n+more), p.samples.Floats...)
+		p.samples.Times = append(make([]int64, 0, n+more), p.samples.Times...)
+		p.samples.Floats = append(make([]float64, 0, n+more), p.samples.Floats...)
 	}
 	p.samples.Append(t, v, nil)
 	return nil
@@ -142,7 +143,8 @@ func (p *push) addHistogram(owner []byte, t int64, h *histogram.Histogram, fh *h
 	} else {
 		p.buckets += len(fh.PositiveSpans) + len(fh.NegativeSpans) + len(fh.PositiveBuckets) + len(fh.NegativeBuckets) + len(fh.CustomValues)
 	}
-	if p.histograms++; p.histograms > maxHistograms || p.buckets > maxBuckets || len(p.samples.Times) == maxSamples {
+	p.histograms++
+	if p.histograms > maxHistograms || p.buckets > maxBuckets || len(p.samples.Times) == maxSamples {
 		return errTooLarge
 	}
 	fh, err := batch.Storable(h, fh)
@@ -156,7 +158,8 @@ func (p *push) addHistogram(owner []byte, t int64, h *histogram.Histogram, fh *h
 
 // addSeries gives a series the samples between two indexes. It takes the fields one by one, since copying a new series stalls the processor.
 func (p *push) addSeries(g *piece, wire []byte, hash uint64, from, to int, about int32, isUp bool) error {
-	if p.series++; p.series > maxSeries || len(p.pieces) > maxProducers {
+	p.series++
+	if p.series > maxSeries || len(p.pieces) > maxProducers {
 		return errTooLarge
 	}
 	g.series = append(g.series, series{})
@@ -210,7 +213,8 @@ func (p *push) pieceOf(producer, sender []byte) *piece {
 	stream := p.stream
 	i, ok := p.byProducer[pieceKey{string(producer), replica, stream}]
 	if !ok && stream != 0 {
-		if p.streams[string(producer)]++; p.streams[string(producer)] > maxStreams {
+		p.streams[string(producer)]++
+		if p.streams[string(producer)] > maxStreams {
 			stream = 0
 			i, ok = p.byProducer[pieceKey{string(producer), replica, stream}]
 		}

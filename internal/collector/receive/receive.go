@@ -171,6 +171,7 @@ func readBody(w http.ResponseWriter, req *http.Request, held *reservation) ([]by
 // crowdedOut reports whether a push for which there was no room shows that others are being refused too. Answers then wait for
 // its sender's hosts. So a few hosts do not count for long, nor at all a push that has only made way among uploads that stall.
 func (r *receiver) crowdedOut(req *http.Request, arrived bool) bool {
-	grant, full := access.GrantOf(req.Context()), arrived || r.memory.Used()-r.memory.Arriving() > r.memory.Bytes/4
+	grant := access.GrantOf(req.Context())
+	full := arrived || r.memory.Used()-r.memory.Arriving() > r.memory.Bytes/4
 	return full && (grant.Has(access.Write) || r.crowd.Refuse(grant.Producer, time.Since(r.started)))
 }

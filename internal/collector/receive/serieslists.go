@@ -50,7 +50,8 @@ func (l *seriesLists) slot(fingerprint uint64) *knownList {
 	key := fingerprint | takenBit | usedBit
 	i, _ := bits.Mul64(key, uint64(len(l.slots)))
 	for l.slots[i].key != 0 && l.slots[i].key|usedBit != key {
-		if i++; i == uint64(len(l.slots)) {
+		i++
+		if i == uint64(len(l.slots)) {
 			i = 0
 		}
 	}

@@ -64,7 +64,8 @@ type order struct {
 
 // newOrder takes as many of the first batches as an order holds.
 func newOrder(encoded [][]byte) *order {
-	n, size := 1, len(encoded[0])
+	n := 1
+	size := len(encoded[0])
 	for ; n < len(encoded) && size+len(encoded[n]) <= orderBytes; n++ {
 		size += len(encoded[n])
 	}
@@ -72,7 +73,8 @@ func newOrder(encoded [][]byte) *order {
 }
 
 func (o *order) finish(verdicts []batch.Verdict, err error) {
-	o.verdicts, o.err = verdicts, err
+	o.verdicts = verdicts
+	o.err = err
 	close(o.done)
 }
 

@@ -108,7 +108,8 @@ func (r *route) send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, er
 	var verdicts []batch.Verdict
 	for len(encoded) > 0 {
 		o := newOrder(encoded)
-		rank, lane := r.charge(o.encoded), r.usual
+		rank := r.charge(o.encoded)
+		lane := r.usual
 		if rank.OverQuota {
 			lane = r.overQuota
 		} else if ctx.Value(backlogKey{}) != nil {
@@ -220,7 +221,8 @@ func (r *route) deliver(ctx context.Context, p *parcel, hedgeDelay time.Duration
 		pause.Nudge(r.outdated)
 		return err
 	}
-	began, allowance := time.Now(), time.Duration(r.allowance.Load())
+	began := time.Now()
+	allowance := time.Duration(r.allowance.Load())
 	order := r.servers.holdersFirst()
 	if r.failing.Load() {
 		order = r.servers.fromPreferred()

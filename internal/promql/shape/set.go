@@ -35,7 +35,8 @@ func (p *Pool) Share(shape labels.Labels) labels.Labels {
 	if known {
 		return shared
 	}
-	if shared, known = p.old[shape]; !known {
+	shared, known = p.old[shape]
+	if !known {
 		shared = shape.Copy()
 	}
 	if p.young == nil || p.bytes > generationBytes {
@@ -133,7 +134,8 @@ func (s *Set) Without(drop func(i int) bool) Set {
 			shapes = append(shapes, shape)
 		}
 	}
-	rest, kept := NewSet(s.pool), listOf(s.common, shapes)
+	rest := NewSet(s.pool)
+	kept := listOf(s.common, shapes)
 	for i := range kept.Len() {
 		rest.Add(kept.At(i))
 		if slices.Equal(rest.common, s.common) { // The others cannot narrow that, so they keep the shapes that readers hold.

@@ -142,7 +142,8 @@ func (p *pool) candidates(own *kind) []*kind {
 	if len(own.jobs) == 0 {
 		return p.kinds
 	}
-	with, without := p.kinds, []*kind(nil)
+	with := p.kinds
+	without := []*kind(nil)
 	own.jobs[0].Range(func(l labels.Label) {
 		if byValue := p.kindsBy(l.Name); len(byValue[l.Value])+len(byValue[""]) < len(with)+len(without) {
 			with = byValue[l.Value]
@@ -180,7 +181,9 @@ func (p *pool) take(a *rosterview.Absentee, by int64) (taken *rosterview.Catalog
 			}
 			// One that went before the absentee, or along with it, has taken over nothing.
 			if last, stopped := p.stopped[k.free[i].Key()]; (!stopped || last > a.Through) && k.hasLabels(k.free[i], own.jobs) {
-				taken, from, place = k.free[i], k, i
+				taken = k.free[i]
+				from = k
+				place = i
 			}
 		}
 	}

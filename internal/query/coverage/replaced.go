@@ -43,7 +43,8 @@ type Replacement struct {
 // gone returns the time after which a replaced producer counts neither for nor against. It stays complete for as long as it
 // lacks nothing, or being excused would withhold more than being missed.
 func (r Replacement) gone(a *rosterview.Absentee) int64 {
-	excused, complete := max(a.Through, r.From), a.Gone
+	excused := max(a.Through, r.From)
+	complete := a.Gone
 	for _, m := range a.Missing {
 		if m.To > excused {
 			complete = min(complete, m.From)
@@ -84,9 +85,11 @@ func Excuse(r *rosterview.Completeness, replacements map[string]Replacement) *ro
 
 // mayBeReplaced is false if nobody is new enough, as in most outages.
 func mayBeReplaced(r *rosterview.Completeness) bool {
-	newest, silent := batch.Never, batch.Forever
+	newest := batch.Never
+	silent := batch.Forever
 	for _, list := range r.Lists {
-		newest, silent = max(newest, list.Newest), min(silent, list.FirstSilent)
+		newest = max(newest, list.Newest)
+		silent = min(silent, list.FirstSilent)
 	}
 	return newest >= silent-handover
 }
@@ -175,7 +178,8 @@ func shareAnother(l labels.Label, absentee, successor *rosterview.Catalog) (shar
 	metrics := map[string]bool{}
 	having(l.Name, l.Value).All(absentee, func(series labels.Labels) { metrics[series.Get(model.MetricNameLabel)] = true })
 	for metric := range metrics {
-		ofMetric, values := having(model.MetricNameLabel, metric), map[string]bool{}
+		ofMetric := having(model.MetricNameLabel, metric)
+		values := map[string]bool{}
 		ofMetric.All(absentee, func(series labels.Labels) { values[series.Get(l.Name)] = true })
 		ofMetric.All(successor, func(series labels.Labels) { share = share || series.Has(l.Name) && values[series.Get(l.Name)] })
 	}

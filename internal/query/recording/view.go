@@ -114,12 +114,14 @@ func (v *View) newRead(u *rulebook.Use, at rulebook.Site) *read {
 		rd.lens.Reading.Kind = reading.Saved
 	}
 	if slices.ContainsFunc(at.Path, function.AsksPresence.In) {
-		rd.lens.MinCoverage, rd.lens.Gaps = 0, false
+		rd.lens.MinCoverage = 0
+		rd.lens.Gaps = false
 	}
 	ends := at.Ends()
 	before, after := at.Width()
 	rd.lens.Reading = v.readingOf(rd, ends.End-ends.Start+before+after)
-	ends.Start, ends.End = ends.Start+after, ends.End+after
+	ends.Start += after
+	ends.End += after
 	for i := 0; i < len(u.Rules) && ends.Len() > 0; i++ {
 		r := u.Rules[i]
 		p := part{rule: r, through: min(v.session.Watermark, v.reader.Sees(r, v.grid.End)), stale: u.StaleOf(r, v.reader)}
@@ -241,7 +243,8 @@ func (v *View) fill(ctx context.Context, rd *read, p *part, mayEvaluate bool) (e
 }
 
 func (v *View) fillSteps(ctx context.Context, rd *read, p *part, w tile.Wanted, mayEvaluate bool) (pieces []tile.Piece, err error) {
-	s, r := v.session, p.rule
+	s := v.session
+	r := p.rule
 	if w.To-w.From > tile.Steps*r.Interval {
 		w = w.Within(tile.Span{From: s.firstWithResults(r), To: tile.Forever})
 	}

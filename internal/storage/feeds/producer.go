@@ -99,7 +99,8 @@ func (f *Feeds) Added(from *roster.Producer, position uint64, span batch.Span) {
 // Offered takes the partials in a collector's batch, after its samples have been Added. A replica that
 // copies its steps keeps them too: a rule may ask it for one before the copy has come.
 func (f *Feeds) Offered(from *roster.Producer, position uint64, b *batch.Batch) {
-	p, o := f.producerFor(from), offer{position: position, since: max(b.Since, from.VouchesAfter()), last: batch.Never}
+	p := f.producerFor(from)
+	o := offer{position: position, since: max(b.Since, from.VouchesAfter()), last: batch.Never}
 	clock := f.Clock()
 	current := func(o offer) bool { return o.last+offerLife > clock && o.last < clock+offerLife }
 	for _, part := range b.Partials {
@@ -108,7 +109,8 @@ func (f *Feeds) Offered(from *roster.Producer, position uint64, b *batch.Batch) 
 	p.offered.Store(max(p.offered.Load(), o.last))
 	for _, part := range b.Partials { // The batch's memory is about to be used again.
 		if len(part.ViewList) > 0 && len(part.ViewList) <= maxViewList {
-			p.viewList, p.digest = bytes.Clone(part.ViewList), part.Digest
+			p.viewList = bytes.Clone(part.ViewList)
+			p.digest = part.Digest
 		}
 		if part.Digest == p.digest && current(o) {
 			part.ViewList, part.Rows = p.viewList, bytes.Clone(part.Rows)
@@ -160,7 +162,8 @@ func (f *Feeds) Repaired(p *roster.Producer) bool { return !f.producerFor(p).hel
 
 // Observe takes a producer's series and seal. It comes before Publish, for each that has changed.
 func (f *Feeds) Observe(from *roster.Producer) {
-	p, saved := f.producerFor(from), from.Saved()
+	p := f.producerFor(from)
+	saved := from.Saved()
 	p.first.Store(saved.From + 1)
 	p.last.Store(saved.To)
 	p.seal.Store(from.Awaited())
@@ -253,7 +256,8 @@ func (r *changedProducers) at(indexes []int32) []*producer {
 func (f *Feeds) seriesOf(p *producer, horizon int64) (*seriesList, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	c, old := p.catalog.Load(), p.series
+	c := p.catalog.Load()
+	old := p.series
 	fits := old != nil && old.fits(horizon, c.forgotten)
 	if fits && old.catalog == c {
 		return old, nil
@@ -310,7 +314,8 @@ func (s *seriesList) extend(old *seriesList) {
 	}
 	added := s.names.Slice(old.catalog.names.Len(), s.names.Len())
 	var alike bool
-	if s.names, alike = old.names.Union(added); !alike {
+	s.names, alike = old.names.Union(added)
+	if !alike {
 		s.names = added.After(without(old.names.All(), added))
 		s.lineage = nil
 	}

@@ -58,7 +58,8 @@ func (a *appender) add(l labels.Labels, s bundle.Sample) (storage.SeriesRef, err
 		if l.IsEmpty() { // The caller had hoped to do without them.
 			return 0, storage.ErrNotFound
 		}
-		if s.Ref = live.Find(l); s.Ref == 0 {
+		s.Ref = live.Find(l)
+		if s.Ref == 0 {
 			s.Ref = live.Add(l)
 		}
 	}
@@ -92,7 +93,8 @@ func (a *appender) Rollback() error {
 	if cap(a.pending) <= max(keptPending, 8*n) {
 		a.small = 0
 	} else if a.small == smallCommits {
-		a.pending, a.small = nil, 0
+		a.pending = nil
+		a.small = 0
 	}
 	clear(a.pending)
 	a.pending = a.pending[:0]
@@ -107,7 +109,8 @@ func (db *DB) fullHead() int {
 func (db *DB) spillOver(ctx context.Context, limit int) error {
 	for {
 		db.mu.RLock()
-		heads, oldest := db.heads, db.spilled+1
+		heads := db.heads
+		oldest := db.spilled + 1
 		db.mu.RUnlock()
 		bytes := 0
 		for _, h := range heads {

@@ -76,7 +76,8 @@ func (n *names) selectSeries(ctx context.Context, span bundle.Span, matchers []*
 	if catalogs < 2 {
 		return all, err
 	}
-	places, kept := make(map[labels.Labels]int, len(all)), all[:0]
+	places := make(map[labels.Labels]int, len(all))
+	kept := all[:0]
 	for _, s := range all {
 		if i, seen := places[s.Labels]; seen {
 			kept[i].Span = kept[i].Span.Union(s.Span)
@@ -100,7 +101,8 @@ func (n *names) list(span bundle.Span, of func(*catalog.Catalog, bundle.Span) ([
 
 // labels returns those of a series that has samples in a span, unless it has been dropped.
 func (n *names) labels(ref storage.SeriesRef, span bundle.Span) (l labels.Labels, known bool, _ error) {
-	if l, known = n.live.Labels(ref); known {
+	l, known = n.live.Labels(ref)
+	if known {
 		return l, true, nil
 	}
 	err := n.during(span, func(c *catalog.Catalog, _ bundle.Span) error {
@@ -167,7 +169,8 @@ func (n *names) before(ref storage.SeriesRef, from int64) ([]storage.SeriesRef, 
 		return known.(earlierRefs).refs, nil
 	}
 	l, live := n.live.Labels(ref)
-	known, err := live, error(nil)
+	known := live
+	err := error(nil)
 	for _, span := range []bundle.Span{{First: from, Last: math.MaxInt64}, bundle.Always} { // It may have gone cold only just now.
 		if !known && err == nil {
 			l, known, err = n.labels(ref, span)
@@ -197,7 +200,8 @@ func (n *names) next(dir string, dropped int64, idle catalog.Choice) (*names, *c
 	series, whole := n.live.Snapshot(dropped, staying)
 	if !whole {
 		rest, _ := n.live.Snapshot(dropped, staying)
-		next.live, next.earlier = rest.Catalog(), new(sync.Map)
+		next.live = rest.Catalog()
+		next.earlier = new(sync.Map)
 	}
 	return next, series
 }

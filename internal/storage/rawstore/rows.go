@@ -12,7 +12,8 @@ import (
 // others. It takes nothing, and reports false, if any has lapsed. A commit's rows count as written before its other samples.
 func (a *appender) AppendRow(first storage.SeriesRef, others uint64, t int64, floats []float64) bool {
 	id, slot := bundle.Of(first)
-	own, next := bundle.Slots(others<<slot), bundle.Slots(others>>(bundle.Size-slot))
+	own := bundle.Slots(others << slot)
+	next := bundle.Slots(others >> (bundle.Size - slot))
 	if live := a.db.names.Load().live; !live.HasAll(id, own) || next != 0 && !live.HasAll(id+1, next) {
 		return false
 	}

@@ -21,8 +21,10 @@ func (r *Roster) Admit(b *batch.Batch) (taken *Producer, v batch.Verdict, after 
 		r.admitGathered(p)
 		r.wake(p)
 	}
-	if v.Outcome = r.checkHeader(p, b); v.Outcome == 0 {
-		if v = r.take(p, b); v.Outcome == batch.Saved {
+	v.Outcome = r.checkHeader(p, b)
+	if v.Outcome == 0 {
+		v = r.take(p, b)
+		if v.Outcome == batch.Saved {
 			taken = p
 		}
 	}
@@ -165,7 +167,9 @@ func (r *Roster) takeResolved(p *Producer, b *batch.Batch, series resolved) batc
 // passToLane stores the samples that the limits have let through, and has their sender's lane learn from them.
 func (in *intake) passToLane() {
 	r := in.roster
-	p, b, learner := in.producer, in.batch, &r.learner
+	p := in.producer
+	b := in.batch
+	learner := &r.learner
 	if b.Kind == batch.Sequenced && p.lastCollector != b.Stream { // This collector's partials lack what another has sent.
 		p.lastCollector = b.Stream
 		p.Foreign = max(p.Foreign, p.Through)

@@ -268,7 +268,8 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 	}
 	p.scopes = sources.DecodeScopes(d, len(names))
 	p.origins = decodeOrigins(d, len(names))
-	if p.Shared = len(p.senders) > 1; p.Shared {
+	p.Shared = len(p.senders) > 1
+	if p.Shared {
 		p.splice = publish.Decode(d, spliceSource{r, p}, &r.rivals)
 		p.late.kept = []keptMark{{through: d.Varint64()}}
 	}

@@ -26,7 +26,8 @@ func (d *CheckpointDraft) Finish() []byte {
 	for _, list := range d.lists {
 		size += bytesOfNumber * list.Len()
 	}
-	e, done := rosterview.LabelEncoder{Encbuf: encoding.Encbuf{B: make([]byte, 0, size)}}, 0
+	e := rosterview.LabelEncoder{Encbuf: encoding.Encbuf{B: make([]byte, 0, size)}}
+	done := 0
 	for _, list := range d.lists {
 		e.PutBytes(d.rest[done:list.at])
 		e.PutNames(list.List)

@@ -81,7 +81,8 @@ func (r *Roster) dropColumns(p *Producer, old absence.Set) {
 		s.BeforeForgetting(old)
 	}
 	p.settleAbsencesOf(old)
-	names, places := p.Labels.List, make([]int32, p.columns.size)
+	names := p.Labels.List
+	places := make([]int32, p.columns.size)
 	var columns columnTable
 	for i, c := range p.columns.all {
 		if old.Has(int32(i)) {
@@ -149,7 +150,8 @@ func (r *Roster) witnesses(p *Producer, old absence.Set) (kept absence.Set) {
 	for _, i := range slices.Sorted(maps.Values(longest)) {
 		if size := labelBytes(p.name(int32(i))); size <= room {
 			kept.Add(int32(i))
-			room, r.witnessRoom = room-size, r.witnessRoom-size
+			room -= size
+			r.witnessRoom -= size
 		}
 	}
 	if kept != nil { // Queries look at each producer that has any, so there must not be many.

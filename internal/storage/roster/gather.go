@@ -218,13 +218,16 @@ func (r *Roster) admitGathered(p *Producer) {
 
 // assemble empties a gathering into a batch and its list, which last until the next call.
 func (m *gatherer) assemble(p *Producer, g *gathering) *batch.Batch {
-	b, n := &m.gathered, len(g.samples)
+	b := &m.gathered
+	n := len(g.samples)
 	b.Producer = p.ID
 	b.HAReplica = g.replica
 	b.Origin = g.origin
 	b.Confined = g.confined
-	times, ends := resized(b.Samples.Times, n), resized(b.Samples.Ends, n)
-	columns, floats := resized(m.gatheredList.columns, n), resized(b.Samples.Floats, n)
+	times := resized(b.Samples.Times, n)
+	ends := resized(b.Samples.Ends, n)
+	columns := resized(m.gatheredList.columns, n)
+	floats := resized(b.Samples.Floats, n)
 	for i := range n {
 		times[i] = g.t
 		ends[i] = uint32(i + 1)
@@ -248,7 +251,8 @@ func resized[T any](list []T, n int) []T { return slices.Grow(list[:0], n)[:n] }
 
 // sort puts samples of so many series in the order of their columns.
 func (m *gatherer) sort(columns []int32, floats []float64, samples []gatheredSample, series int) {
-	byColumn, present := resized(m.byColumn, series), resized(m.present, (series+63)/64)
+	byColumn := resized(m.byColumn, series)
+	present := resized(m.present, (series+63)/64)
 	clear(present)
 	for _, s := range samples {
 		column := uint32(s.column)
@@ -314,7 +318,8 @@ func (g *gathering) encode(e *encoding.Encbuf) {
 }
 
 func (g *gathering) decode(d *codec.Decoder, series int) {
-	if g.t = d.Varint64(); g.t == 0 {
+	g.t = d.Varint64()
+	if g.t == 0 {
 		return
 	}
 	g.envelope = envelope{batch.HAReplica(d.Uvarint32()), d.Uvarint32(), d.Byte() != 0}

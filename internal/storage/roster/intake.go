@@ -52,7 +52,8 @@ type intake struct {
 // sift applies the limits, and adds the new series.
 func (in *intake) sift() {
 	r := in.roster
-	p, all := in.producer, &in.batch.Samples
+	p := in.producer
+	all := &in.batch.Samples
 	in.ending = -1
 	p.recatalog = p.recatalog || p.state != Live && p.hasRecentRefusals()
 	if p.Through == batch.Never {
@@ -60,7 +61,8 @@ func (in *intake) sift() {
 	}
 	late := r.limits.LateFor(in.batch)
 	oldest, newest := r.clock-late.Milliseconds(), r.clock+r.limits.Ahead.Milliseconds()
-	next, steady := 0, in.steady
+	next := 0
+	steady := in.steady
 	for i, end := range all.Ends {
 		if len(steady) > 0 && steady[0] == int32(i) {
 			steady = steady[1:]
@@ -75,27 +77,32 @@ func (in *intake) sift() {
 			if all.Histograms != nil {
 				s.H = all.Histograms[next]
 			}
-			why, limited, harmless := "", false, false
+			why := ""
+			limited := false
+			harmless := false
 			switch {
 			case in.isDropped(i, s.T):
 				continue
 			case s.T < oldest:
 				harmless = s.IsEmpty() && in.isOldStart(i, next, oldest)
-				why, limited = fmt.Sprintf("more than %s old", late), !harmless
+				why = fmt.Sprintf("more than %s old", late)
+				limited = !harmless
 			case s.T > newest:
 				why = fmt.Sprintf("more than %s ahead; check the sender's clock", r.limits.Ahead)
 				limited = !in.awaits(i) // Otherwise its silence will be named, if this was no stray sample.
 			case s.H != nil && batch.CheckHistogram(s.H) != nil:
 				why = batch.CheckHistogram(s.H).Error()
 			case s.H != nil && batch.CheckBuckets(s.H) != nil:
-				why, limited = batch.CheckBuckets(s.H).Error(), true
+				why = batch.CheckBuckets(s.H).Error()
+				limited = true
 			case in.columns[i] < 0 && in.names[i].Has(engine.SenderLabel):
 				why = "the label " + engine.SenderLabel + " is reserved for telling senders apart; drop it"
 			case !in.sender.orNil().Has(in.columns[i]):
 				if unenrolled == "" {
 					unenrolled = in.enrollInLane(i)
 				}
-				why, limited = unenrolled, true
+				why = unenrolled
+				limited = true
 			}
 			s.Series = in.columns[i]
 			if why == "" {
@@ -158,7 +165,8 @@ func (in *intake) enrollInLane(place int) (why string) {
 	if in.sender == nil && !in.crowded {
 		in.sender = r.join(p, in.batch)
 	}
-	if in.crowded = in.sender == nil; in.crowded {
+	in.crowded = in.sender == nil
+	if in.crowded {
 		return tooManySenders
 	}
 	if in.columns[place] < 0 {

@@ -56,7 +56,8 @@ func (l *seriesLists) search(digest batch.Digest) (int, bool) {
 }
 
 func isBefore(a, b *batch.Digest) bool {
-	one, other := binary.BigEndian.Uint64(a[:]), binary.BigEndian.Uint64(b[:])
+	one := binary.BigEndian.Uint64(a[:])
+	other := binary.BigEndian.Uint64(b[:])
 	return one < other || one == other && binary.BigEndian.Uint64(a[8:]) < binary.BigEndian.Uint64(b[8:])
 }
 
@@ -180,7 +181,8 @@ func invalid(format string, args ...any) batch.Verdict {
 
 // hasRepeats reports whether some series is in a list twice. Those without a column do not count.
 func hasRepeats(columns []int32) bool {
-	highest, ascends := int32(-1), true
+	highest := int32(-1)
+	ascends := true
 	for _, column := range columns {
 		ascends = ascends && (column > highest || column < 0)
 		highest = max(highest, column)

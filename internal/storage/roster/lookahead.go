@@ -55,7 +55,8 @@ func (r *Roster) LookAhead(encoded [][]byte, yield func(place int, producer stri
 	}
 	for i := range some {
 		name := ""
-		if a.likely = some[i].producer; a.likely != nil {
+		a.likely = some[i].producer
+		if a.likely != nil {
 			name = a.likely.ID
 		}
 		if !yield(i, name) {
@@ -102,7 +103,8 @@ func (g *glimpse) identify(r *Roster) {
 			return
 		}
 	}
-	if g.producer = r.byID[string(g.name)]; g.producer != nil {
+	g.producer = r.byID[string(g.name)]
+	if g.producer != nil {
 		g.places[1] = g.places[0]
 		g.places[0] = g.producer
 	}

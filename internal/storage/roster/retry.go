@@ -19,7 +19,8 @@ type savedBatches [2]uint64
 
 // fingerprintOf is 0 for a batch that has none. To forge one gains only an ack in place of the refusal of a second value.
 func fingerprintOf(b *batch.Batch) uint64 {
-	from, samples := evidence.SenderOf(b), &b.Samples
+	from := evidence.SenderOf(b)
+	samples := &b.Samples
 	if samples.Histograms != nil {
 		return 0
 	}

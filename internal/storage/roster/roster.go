@@ -203,7 +203,8 @@ func (r *Roster) Touched() []*Producer { return r.touched }
 // come and go would fill the memory for good. It tries only a few, and the same ones on every replica.
 func (r *Roster) indexFor(id string) int {
 	const tries = 32
-	first, before := xxhash.Sum64String(id), r.clock-r.limits.Keep.Milliseconds()-2*lane.MaxGap
+	first := xxhash.Sum64String(id)
+	before := r.clock - r.limits.Keep.Milliseconds() - 2*lane.MaxGap
 	for i := uint64(0); r.limits.Keep > 0 && i < min(tries, uint64(len(r.producers))); i++ {
 		p := r.producers[(first+i*2654435761)%uint64(len(r.producers))]
 		if max(p.heard, p.Through) < before && p.state == Retired && p.columns.size+len(p.absences)+len(p.verdict) == 0 {

@@ -106,7 +106,8 @@ func (r *Roster) publishSamples(p *Producer, from *sender, samples []Sample, ref
 	}
 	span := batch.Span{From: batch.Forever, To: batch.Never}
 	for own := range lane.BySeries(samples) {
-		column, saved := own[0].Series, noSamples
+		column := own[0].Series
+		saved := noSamples
 		for i := range own {
 			if err := r.put(p, &p.columns.refs, "", &own[i]); err != nil {
 				refuse(&own[i], err)
@@ -153,7 +154,8 @@ func (r *Roster) put(p *Producer, refs *references, sender string, s *Sample) er
 		return nil
 	}
 	known := refs.at(s.Series)
-	ref, err := known, storage.ErrNotFound
+	ref := known
+	err := storage.ErrNotFound
 	if ref != 0 {
 		ref, err = r.store.Put(ref, labels.EmptyLabels(), s)
 	}

@@ -52,7 +52,8 @@ func turnsOf(s *batch.Samples) (_ lane.Turns, even bool) {
 // steadyTurns reports whether a batch is a piece of some scrapes, within the limits, from a sender about which nothing is in doubt.
 func (in *intake) steadyTurns() (at lane.Turns, ok bool) {
 	r := in.roster
-	p, b := in.producer, in.batch
+	p := in.producer
+	b := in.batch
 	isNewToSplice := in.list == nil && p.splice != nil
 	if isNewToSplice || in.sender == nil || !in.sender.HasSteadyScrapes() {
 		return at, false
@@ -76,7 +77,8 @@ func (in *intake) takeSteady() {
 	if !ok {
 		return
 	}
-	p, floats := in.producer, in.batch.Samples.Floats
+	p := in.producer
+	floats := in.batch.Samples.Floats
 	in.steady = in.sender.AppendSteady(in.steady, in.columns, at)
 	if hasMarker(floats) {
 		in.steady = slices.DeleteFunc(in.steady, func(place int32) bool { return hasMarker(floats[int(place)*at.Count:][:at.Count]) })
@@ -87,7 +89,8 @@ func (in *intake) takeSteady() {
 	in.carried.Samples = len(in.steady) * at.Count
 	in.notedPublished = at.First > p.Through
 	r.steadyRow.at = at
-	straight, kept := in.steady, r.keptPlaces[:0]
+	straight := in.steady
+	kept := r.keptPlaces[:0]
 	if p.splice != nil {
 		r.change.hold = p.splice.Hold()
 		straight = r.straightPlaces[:0]
@@ -137,13 +140,16 @@ type steadyRow struct {
 }
 
 func (row *steadyRow) set(in *intake, places []int32) *steadyRow {
-	columns, floats := resized(row.columns, len(places)), resized(row.floats, len(places)*row.at.Count)
-	allColumns, turns := in.columns, row.at.Count
+	columns := resized(row.columns, len(places))
+	floats := resized(row.floats, len(places)*row.at.Count)
+	allColumns := in.columns
+	turns := row.at.Count
 	for i, place := range places {
 		columns[i] = allColumns[place]
 	}
 	for turn := range turns {
-		to, from := floats[turn*len(places):], in.batch.Samples.Floats[turn:]
+		to := floats[turn*len(places):]
+		from := in.batch.Samples.Floats[turn:]
 		for i, place := range places {
 			to[i] = from[int(place)*turns]
 		}

@@ -50,7 +50,8 @@ func (r *Roster) resolveSublists(p *Producer, b *batch.Batch) (_ resolved, v bat
 		if len(own) == 0 || b.Samples.Digest == (batch.Digest{}) || own[0].Has(batch.ScopeLabel) {
 			return resolved{}, invalid("series %d of the batch lacks its labels", place)
 		}
-		if all.columns[place], v = r.columnOf(p, b, own[0]); v.Outcome != 0 {
+		all.columns[place], v = r.columnOf(p, b, own[0])
+		if v.Outcome != 0 {
 			return resolved{}, v
 		}
 		all.names[place] = own[0]

@@ -117,10 +117,12 @@ func (s *Shard) Prefetch(ctx context.Context, b *batch.Batch, span batch.Span) e
 	}
 	listed := len(names) == len(b.Samples.Ends)
 	if c := s.roster.View().Catalog(b.Producer); len(names) == 0 && c != nil && c.Names().Len() <= fewSeries { // The batch has only a digest.
-		names, err = c.Names().All(), nil
+		names = c.Names().All()
+		err = nil
 	}
 	var windows []batch.Span
-	series, after := make([]promql.Series, together), make([]int64, together)
+	series := make([]promql.Series, together)
+	after := make([]int64, together)
 	for first := 0; first < len(names) && err == nil; first += together {
 		some := names[first:min(first+together, len(names))]
 		if listed {

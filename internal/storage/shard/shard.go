@@ -150,7 +150,8 @@ func (s *Shard) Admit(b *batch.Batch) (v batch.Verdict, after uint64, err error)
 		return v, 0, s.err
 	}
 	p, v, after := s.roster.Admit(b)
-	if s.err = s.roster.Err(); s.err != nil {
+	s.err = s.roster.Err()
+	if s.err != nil {
 		return batch.Verdict{}, 0, s.err
 	} else if p == nil {
 		return v, after, nil
@@ -219,7 +220,8 @@ func (s *Shard) Publish() error {
 	if s.err != nil || !s.unpublished {
 		return s.err
 	}
-	if s.err = s.raw.flush(); s.err == nil {
+	s.err = s.raw.flush()
+	if s.err == nil {
 		s.show()
 		s.unpublished = false
 	}

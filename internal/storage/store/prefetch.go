@@ -27,7 +27,8 @@ const (
 
 // rereads reports whether a batch has samples that must be looked for in older segments.
 func (r *replica) rereads(producer string, span batch.Span, now int64) bool {
-	core, from := r.core.Load(), span.From
+	core := r.core.Load()
+	from := span.From
 	if core == nil || from > now-likelyCached {
 		return false
 	}

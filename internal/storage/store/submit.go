@@ -113,11 +113,13 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 	}
 
 	_ = prefetching.Wait() // None fails.
-	taken, turnedAway := len(revisions) > 0, len(distant) > 0
+	taken := len(revisions) > 0
+	turnedAway := len(distant) > 0
 	for index, chosen := range byShard {
 		if len(chosen) > 0 {
 			ok := s.handles[index].replica.writer.Enqueue(chosen)
-			taken, turnedAway = taken || ok, turnedAway || !ok
+			taken = taken || ok
+			turnedAway = turnedAway || !ok
 		}
 	}
 
@@ -195,7 +197,8 @@ func (r *relay) awaitAll(ctx context.Context, batches []logwriter.PendingBatch, 
 		if k.After == 0 {
 			continue
 		}
-		record, other := k.RecordInFlight, latest[r.shards[i]]
+		record := k.RecordInFlight
+		other := latest[r.shards[i]]
 		if isReleasedWithOther := other != nil && other.RecordInFlight == record && k.After <= other.After; isReleasedWithOther {
 			continue
 		}

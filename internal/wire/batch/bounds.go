@@ -88,7 +88,8 @@ func CheckBuckets(h *histogram.FloatHistogram) error {
 		var end int64
 		for _, span := range spans {
 			first := end + int64(span.Offset)
-			if end = first + int64(span.Length); first < -limit || end > limit {
+			end = first + int64(span.Length)
+			if first < -limit || end > limit {
 				return fmt.Errorf("the histogram has a bucket beyond the range of floats, whose indexes in schema %d are within ±%d", h.Schema, limit)
 			}
 		}

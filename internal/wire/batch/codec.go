@@ -101,7 +101,10 @@ func (b *Batch) Decode(src []byte) error {
 	r := codec.NewDecoder(src)
 	h := readHeaderOf(&r, b.Producer)
 	b.Producer, b.Kind, b.HAReplica, b.Epoch, b.Seq = h.Producer, h.Kind, h.HAReplica, h.Epoch, r.Uvarint64()
-	b.Imported, b.Stream, b.Failing, b.Exemplars = h.Imported, 0, b.Failing[:0], b.Exemplars[:0]
+	b.Imported = h.Imported
+	b.Stream = 0
+	b.Failing = b.Failing[:0]
+	b.Exemplars = b.Exemplars[:0]
 	b.Confined = h.flags&confinedFlag != 0
 	b.Partial = h.flags&partialFlag != 0
 	b.Oversized = h.flags&oversizedFlag != 0
@@ -114,7 +117,8 @@ func (b *Batch) Decode(src []byte) error {
 	}
 	b.Samples.decode(&r)
 	b.Metadata = readMetadata(&r, b.Metadata[:0])
-	b.Seal, b.Lost = r.Varint64(), b.Lost[:0]
+	b.Seal = r.Varint64()
+	b.Lost = b.Lost[:0]
 	for range r.CountOf(2) {
 		b.Lost = append(b.Lost, Span{From: r.Varint64(), To: r.Varint64()})
 	}
@@ -129,7 +133,9 @@ func (b *Batch) Decode(src []byte) error {
 		b.Held, b.Nonce = r.Varint64(), r.Uvarint64()
 		b.Samples.Notes = readNotes(&r, len(b.Samples.Ends))
 	}
-	b.Origin, b.Machine, b.Turns = 0, 0, nil
+	b.Origin = 0
+	b.Machine = 0
+	b.Turns = nil
 	if h.flags&sourceFlag != 0 {
 		b.Origin = uint32(r.UpTo(math.MaxUint32))
 		b.Machine = Machine(r.Uvarint64())
@@ -279,7 +285,8 @@ func readPartials(r *codec.Decoder, dst []Partials) []Partials {
 	inflated := 0
 	for range r.CountOf(leastBytes) {
 		p := Partials{Step: r.Varint64(), ViewList: readBlock(r), Digest: r.Le64(), Rows: r.Bytes()}
-		if inflated += len(p.ViewList); !r.Require(inflated <= maxInflated) {
+		inflated += len(p.ViewList)
+		if !r.Require(inflated <= maxInflated) {
 			break
 		}
 		dst = append(dst, p)

@@ -23,13 +23,15 @@ func (s *Samples) decode(r *codec.Decoder) {
 func (s *Samples) decodeTimes(r *codec.Decoder) {
 	var previous int64
 	for run := r.Count(); run > 0; run = r.Count() {
-		n, first := r.Count(), len(s.Times)
+		n := r.Count()
+		first := len(s.Times)
 		// Every sample has a byte or more still to come, and empty series are never in a run.
 		if first+run*n > r.Len() || n == 0 && run > 1 {
 			r.Fail(errCorrupt)
 			return
 		}
-		times, ends := extend(&s.Times, run*n), extend(&s.Ends, run)
+		times := extend(&s.Times, run*n)
+		ends := extend(&s.Ends, run)
 		for i := range n {
 			previous += r.Varint64()
 			for j := i; j < len(times); j += n {
@@ -54,7 +56,8 @@ func extend[T any](list *[]T, n int) []T {
 }
 
 func (s *Samples) decodeNumbers(r *codec.Decoder) {
-	floats, data := extend(&s.Floats, len(s.Times)), r.Rest()
+	floats := extend(&s.Floats, len(s.Times))
+	data := r.Rest()
 	next := 0
 	for _, end := range s.Ends {
 		var digits int64

@@ -13,7 +13,8 @@ import (
 
 // Add appends one series. It clears Digest, which no longer describes the series list.
 func (s *Samples) Add(l labels.Labels, floats []promql.FPoint, histograms []promql.HPoint) {
-	s.SeriesList, s.Digest = s.SeriesList.Append(l), Digest{}
+	s.SeriesList = s.SeriesList.Append(l)
+	s.Digest = Digest{}
 	for _, p := range floats {
 		s.Append(p.T, p.F, nil)
 	}
@@ -28,7 +29,8 @@ func (s *Samples) Append(t int64, f float64, h *histogram.FloatHistogram) {
 	if h != nil && s.Histograms == nil {
 		s.Histograms = make([]*histogram.FloatHistogram, len(s.Times))
 	}
-	s.Times, s.Floats = append(s.Times, t), append(s.Floats, f)
+	s.Times = append(s.Times, t)
+	s.Floats = append(s.Floats, f)
 	if s.Histograms != nil {
 		s.Histograms = append(s.Histograms, h)
 	}
@@ -69,7 +71,8 @@ func (s *Samples) appendTo(dst []byte) []byte {
 func (s *Samples) appendTimes(dst []byte) []byte {
 	var previous int64
 	for i := 0; i < len(s.Ends); {
-		times, run := s.timesOf(i), 1
+		times := s.timesOf(i)
+		run := 1
 		if len(times) == 1 {
 			run = s.runOfOneTime(i)
 		}
@@ -89,7 +92,8 @@ func (s *Samples) appendTimes(dst []byte) []byte {
 // runOfOneTime counts the series in a row that have one sample, at the same time as the first's.
 func (s *Samples) runOfOneTime(first int) (run int) {
 	start := int(s.Ends[first]) - 1
-	ends, times := s.Ends[first:], s.Times[start:]
+	ends := s.Ends[first:]
+	times := s.Times[start:]
 	for run < len(ends) && int(ends[run]) == start+run+1 && times[run] == times[0] {
 		run++
 	}
@@ -105,7 +109,8 @@ func SpanOf(encoded []byte) Span {
 // Span is SpanOf for the batch that has the header.
 func (h Header) Span(encoded []byte) Span {
 	r := codec.NewDecoder(encoded[len(encoded)-h.rest:])
-	span, t := Span{From: Forever, To: Never}, int64(0)
+	span := Span{From: Forever, To: Never}
+	t := int64(0)
 	r.Uvarint64()
 	if h.version != firstVersion {
 		r.Uvarint64()

@@ -21,7 +21,8 @@ import (
 // batches is never forwarded: a collector knows the other servers, and moves on by itself.
 func (a *handler) batches(c *call.Call) error {
 	a.hearWitness(c)
-	began, b := time.Now(), a.Node.Backend()
+	began := time.Now()
+	b := a.Node.Backend()
 	if b == nil {
 		return call.ErrStarting
 	}
@@ -87,7 +88,8 @@ func (a *handler) giveReceipt(c *call.Call, receipt string) {
 
 // judgeReceipt reports whether the collector's last receipts have served their purpose.
 func (a *handler) judgeReceipt(r *http.Request, b *dispatch.Backend) bool {
-	done, shown := true, r.Header.Values(batch.ReceiptHeader)
+	done := true
+	shown := r.Header.Values(batch.ReceiptHeader)
 	for _, signed := range shown[:min(len(shown), 2)] {
 		receipt, signature, _ := strings.Cut(signed, ".")
 		believed := func() bool {
@@ -168,9 +170,11 @@ func submitPermitted(ctx context.Context, b *dispatch.Backend, encoded [][]byte,
 
 // permit returns the batches that a sender may submit, as the log is to have them, and for each of all why it may not.
 func permit(grant access.Grant, encoded [][]byte) (permitted [][]byte, refused []error) {
-	permitted, refused = make([][]byte, 0, len(encoded)), make([]error, len(encoded))
+	permitted = make([][]byte, 0, len(encoded))
+	refused = make([]error, len(encoded))
 	for i, one := range encoded {
-		if refused[i] = maySubmit(grant, one); refused[i] != nil {
+		refused[i] = maySubmit(grant, one)
+		if refused[i] != nil {
 			continue
 		} else if !grant.Has(access.Write) {
 			one = batch.Confinable(one)
@@ -183,7 +187,8 @@ func permit(grant access.Grant, encoded [][]byte) (permitted [][]byte, refused [
 
 // producerPlan sends a collector the views that can match its producer.
 func (a *handler) producerPlan(c *call.Call) error {
-	p, b := c.Params(), a.Node.Backend()
+	p := c.Params()
+	b := a.Node.Backend()
 	if p.Err != nil {
 		return p.Err
 	}

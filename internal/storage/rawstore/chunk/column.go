@@ -26,15 +26,18 @@ const (
 // appendColumn overwrites values.
 func appendColumn(dst []byte, values []int64) []byte {
 	dst = binary.AppendVarint(dst, values[0])
-	previous, base := values[0], int64(0)
+	previous := values[0]
+	base := int64(0)
 	for rest := values[1:]; len(rest) > 0; {
-		group, least := rest[:min(len(rest), groupSize)], int64(math.MaxInt64)
+		group := rest[:min(len(rest), groupSize)]
+		least := int64(math.MaxInt64)
 		for i, v := range group {
 			group[i], previous = v-previous, v
 			least = min(least, group[i])
 		}
 		dst = appendGroup(dst, group, least, base)
-		rest, base = rest[len(group):], least
+		rest = rest[len(group):]
+		base = least
 	}
 	return dst
 }
@@ -45,7 +48,8 @@ func appendGroup(dst []byte, group []int64, least, base int64) []byte {
 		used |= uint64(d - least)
 	}
 	shift := bits.TrailingZeros64(used) % 64
-	width, at := bits.Len64(used>>shift), len(dst)
+	width := bits.Len64(used >> shift)
+	at := len(dst)
 	dst = append(dst, byte(min(width, widthMask)))
 	if least != base {
 		dst[at] |= rebased
@@ -116,7 +120,9 @@ type padded [1<<8 + 8]byte
 //
 //go:noinline
 func unpack(group []int64, packed *padded, v, least int64, width uint, shift byte) int64 {
-	mask, scale, at := uint64(1)<<width-1, uint64(1)<<shift, uint(0)
+	mask := uint64(1)<<width - 1
+	scale := uint64(1) << shift
+	at := uint(0)
 	for i := range group {
 		start := int(uint8(at / 8))
 		v += least + int64(binary.LittleEndian.Uint64(packed[start:start+8])>>(at%8)&mask*scale)

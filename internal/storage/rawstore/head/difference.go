@@ -31,7 +31,8 @@ func (h *Head) addDifferences(c *contents, row *bundle.Row) bool {
 		short          [bundle.Size]float32
 		long           [bundle.Size]uint64
 	)
-	base, rest := h.slabs.from(c.base.at), row.Slots
+	base := h.slabs.from(c.base.at)
+	rest := row.Slots
 	for _, f := range row.Floats {
 		slot := rest & -rest
 		rest &^= slot
@@ -77,8 +78,10 @@ func widen(base uint64, difference float32) float64 {
 }
 
 func (r *run) readDifferences(into *bundle.ReadBuffer, wanted bundle.Slots, all slabs) {
-	words, base := all.from(r.at), all.from(uint32(^r.interval))
-	narrow, wide := bundle.Slots(words[0]), bundle.Slots(words[1])
+	words := all.from(r.at)
+	base := all.from(uint32(^r.interval))
+	narrow := bundle.Slots(words[0])
+	wide := bundle.Slots(words[1])
 	long := words[differenceHeader:]
 	short := long[wide.Len():]
 	for slot := range (wanted & r.slots).All() {

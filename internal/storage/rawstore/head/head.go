@@ -153,7 +153,8 @@ func (h *Head) addRow(c *contents, row *bundle.Row) {
 		h.begin(c, run{t: row.T, room: room}, room.Len())
 		into = c.moveBack(row.Slots)
 	}
-	floats, rest := h.slabs.from(into.at), row.Floats
+	floats := h.slabs.from(into.at)
+	rest := row.Floats
 	for slot := range row.Slots.All() {
 		floats[into.room.Rank(slot)] = math.Float64bits(rest[0])
 		rest = rest[1:]
@@ -210,7 +211,8 @@ func (h *Head) Bundles() []bundle.ID {
 // Read adds the wanted samples to a read buffer. It never fails.
 func (h *Head) Read(r *bundle.ReadBuffer) error {
 	var c contents
-	runs, span := make([]run, 0, 80), bundle.Never
+	runs := make([]run, 0, 80)
+	span := bundle.Never
 	for slot := range r.Wanted.All() {
 		span = span.Union(r.Spans[slot])
 	}
@@ -218,7 +220,8 @@ func (h *Head) Read(r *bundle.ReadBuffer) error {
 	if found := h.bundles[r.ID]; found != nil {
 		c = *found
 	}
-	wanted, slabs := c.slots&r.During(h.span), h.slabs
+	wanted := c.slots & r.During(h.span)
+	slabs := h.slabs
 	for _, run := range c.runs {
 		if run.slots&wanted != 0 && span.Overlaps(run.span()) {
 			runs = append(runs, run)

@@ -63,7 +63,9 @@ func mostAlike(all []*Absence, clock int64) (first, second int) {
 	for i, a := range all {
 		for j := i + 1; j < len(all); j++ {
 			if d := a.distance(all[j].Extent, clock); d < least {
-				least, first, second = d, i, j
+				least = d
+				first = i
+				second = j
 			}
 		}
 	}

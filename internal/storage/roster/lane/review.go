@@ -20,7 +20,8 @@ const (
 
 // expect returns up to when a series is complete, and when its next sample should arrive.
 func (l *Lane) expect(s *series) (mark, due int64) {
-	mark, due = batch.Forever, batch.Forever
+	mark = batch.Forever
+	due = batch.Forever
 	usual := s.usual(l.firstPace(s))
 	if c := l.collector(); c != nil && s.has(stamped) {
 		return s.expectStamped(c)
@@ -33,7 +34,8 @@ func (l *Lane) expect(s *series) (mark, due int64) {
 	}
 	complete := shortOf(s.last, usual)
 	if s.has(stale) { // It waits for the up that says what its marker means.
-		usual, complete = 0, s.last-1
+		usual = 0
+		complete = s.last - 1
 	}
 	return min(mark, complete), min(due, min(s.last, s.heardAt())+usual+l.delayOf(s).millis())
 }
@@ -73,18 +75,22 @@ func (v *review) weigh(i int32) {
 		v.takeTargetsPace(i)
 	}
 	if late && v.leavingWait(i, due) > 0 {
-		timely, late = true, false
+		timely = true
+		late = false
 	}
 	v.timely = v.timely || timely
 	if s.status != overdue {
-		v.late, v.waiting = v.late || late, v.waiting+1
+		v.late = v.late || late
+		v.waiting++
 	}
 }
 
 // behind reports whether a series of an absent producer stopped before the rest did. One that is judged by its
 // interval is soon taken to have, or the others would be complete only as far as it is.
 func (v *review) behind(s *series) bool {
-	usual, c, last := s.usual(v.interval), v.collector(), s.lastScrape()
+	usual := s.usual(v.interval)
+	c := v.collector()
+	last := s.lastScrape()
 	if usual > 0 && (c == nil || s.has(unsealed) && c.sealed > last+usual) {
 		return v.Through > shortOf(last, usual)
 	}
@@ -264,7 +270,8 @@ func (v *review) weighAll() {
 // seal gives each series its status, and finds how far the lane is complete. A producer that is absent as a whole has
 // no absence of its own for the series that stopped with it, so that its catalog stays as it is.
 func (v *review) seal(accompanied bool) {
-	l, live := v.Lane, v.state == Live
+	l := v.Lane
+	live := v.state == Live
 	wasLive := live && v.revived != v.now
 	l.arrivalStats = arrivalStats{lateSeal: batch.Forever, untimed: !live, young: true}
 	l.holders = 0

@@ -39,7 +39,8 @@ func (l *Lane) AppendSteady(places []int32, columns []int32, at Turns) []int32 {
 	if late := at.First < l.complete || l.state != Live || at.Count > 1; late && !mayBeLate {
 		return places
 	}
-	worst, interval := expected, at.Interval()
+	worst := expected
+	interval := at.Interval()
 	if mayBeLate {
 		worst = overdue
 	}

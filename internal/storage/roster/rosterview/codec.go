@@ -67,7 +67,8 @@ func (e *LabelEncoder) PutNames(names shape.List) {
 		e.B = append(e.B, numbers...)
 		return
 	}
-	start, had := len(e.B), len(e.spelled)
+	start := len(e.B)
+	had := len(e.spelled)
 	for _, l := range shapes {
 		e.putLabels(l)
 	}
@@ -101,7 +102,8 @@ func (d *LabelDecoder) labels() labels.Labels {
 }
 
 func (d *LabelDecoder) List() shape.List {
-	common, shapes := d.labels(), make([]labels.Labels, d.Count())
+	common := d.labels()
+	shapes := make([]labels.Labels, d.Count())
 	for i := range shapes {
 		shapes[i] = d.labels()
 	}

@@ -87,7 +87,8 @@ func (d *LabelDecoder) update(has []Row) (b Update) {
 		if index, isNew := head>>1, head&1 == 1; !isNew && index < uint64(len(has)) {
 			item = has[index]
 		} else if d.Require(isNew && (index < uint64(len(has)) || index == known)) {
-			item.Producer, known = &Trail{ID: d.Text(), Index: int(index)}, max(known, index+1)
+			item.Producer = &Trail{ID: d.Text(), Index: int(index)}
+			known = max(known, index+1)
 		} else {
 			return b
 		}
@@ -97,8 +98,12 @@ func (d *LabelDecoder) update(has []Row) (b Update) {
 		}
 		item.Interval = int32(d.Varint64())
 		flags := d.Byte()
-		item.State, item.Waited, item.Untimed, item.Repaired = State(flags>>3), flags&4 != 0, flags&2 != 0, flags&1 != 0
-		if item.Delay, item.LateDelay, item.LateLag = Centis(d.Uvarint()), Centis(d.Uvarint()), 0; item.LateDelay > 0 {
+		item.State = State(flags >> 3)
+		item.Waited = flags&4 != 0
+		item.Untimed = flags&2 != 0
+		item.Repaired = flags&1 != 0
+		item.Delay, item.LateDelay, item.LateLag = Centis(d.Uvarint()), Centis(d.Uvarint()), 0
+		if item.LateDelay > 0 {
 			item.LateLag = int32(d.Uvarint())
 		}
 		item.Excuse = Excuse{}
@@ -106,7 +111,8 @@ func (d *LabelDecoder) update(has []Row) (b Update) {
 			packed := d.Uvarint64()
 			item.Excuse = Excuse{Until: uint32(packed >> 1), Fresh: packed&1 != 0}
 		}
-		if item.Catalog = d.catalog(item.Producer.ID, item.Earliest, item.Forgotten, item.Catalog); !d.Require(item.State < Down && item.Catalog != nil) {
+		item.Catalog = d.catalog(item.Producer.ID, item.Earliest, item.Forgotten, item.Catalog)
+		if !d.Require(item.State < Down && item.Catalog != nil) {
 			return b
 		}
 		b.items = append(b.items, item)

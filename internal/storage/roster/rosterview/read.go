@@ -34,7 +34,8 @@ func (r *View) Read(s *Scope, position uint64, d Demand, g *Completeness) (match
 	g.Watermark = min(g.Watermark, clock, all.seal, all.decisions.seal, s.lateSeal(&all.decisions))
 	g.Unsummarized = g.Unsummarized || all.decisions.unsummarized
 	g.window = window{Span: d.Reads, first: batch.Never}
-	g.Required, g.Repaired = g.Required+all.required-list.waived, g.Repaired+all.repaired-list.waivedFixed
+	g.Required = g.Required + all.required - list.waived
+	g.Repaired = g.Repaired + all.repaired - list.waivedFixed
 
 	r.mu.RLock()
 	if position < r.oldest {

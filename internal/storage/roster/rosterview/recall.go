@@ -236,7 +236,8 @@ func (s source) forgetful(span batch.Span, producers map[string][]Recalled) (fou
 
 func (m *recalling) recall(list *ProducerList, series []Recalled, answered map[*Absence]bool) {
 	if i, listed := slices.BinarySearchFunc(list.Absentees, &Absentee{Catalog: m.catalog, head: headOf(m.catalog.ID)}, byID); listed {
-		m.was, m.absent = list.Absentees[i], list.Absentees[i]
+		m.was = list.Absentees[i]
+		m.absent = list.Absentees[i]
 	}
 	if m.absent == nil {
 		m.catalog = m.catalog.with(series)
@@ -288,7 +289,9 @@ func (c *Catalog) with(series []Recalled) *Catalog {
 
 // with returns a producer list of which some producers, in order, are members as they are now.
 func (o *ProducerList) with(some []recalling) *ProducerList {
-	members, edit, next := &ProducerList{Newest: o.Newest, Absentees: o.Absentees}, listEdit{}, 0
+	members := &ProducerList{Newest: o.Newest, Absentees: o.Absentees}
+	edit := listEdit{}
+	next := 0
 	for _, m := range some {
 		place, listed := slices.BinarySearch(o.Producers, m.producer)
 		members.Producers = append(append(members.Producers, o.Producers[next:place]...), m.producer)
@@ -296,7 +299,8 @@ func (o *ProducerList) with(some []recalling) *ProducerList {
 		members.Newest, next = max(members.Newest, m.catalog.Born), place+int(bit(listed))
 		edit.replace(m.was, m.absent)
 	}
-	members.Producers, members.Catalogs = append(members.Producers, o.Producers[next:]...), append(members.Catalogs, o.Catalogs[next:]...)
+	members.Producers = append(members.Producers, o.Producers[next:]...)
+	members.Catalogs = append(members.Catalogs, o.Catalogs[next:]...)
 	for _, c := range members.Catalogs {
 		members.divided += int(bit(c.isDivided()))
 	}

@@ -63,7 +63,8 @@ type transition struct {
 func (r *View) transitionsOf(b *Update) (all []transition) {
 	var unknown Row
 	for i := range b.items {
-		was, now := &unknown, &b.items[i]
+		was := &unknown
+		now := &b.items[i]
 		if isPublished(r.published, now.Producer) {
 			was = &r.published[now.Producer.Index]
 		}

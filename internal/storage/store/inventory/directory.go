@@ -37,7 +37,8 @@ type listing struct {
 // Hear lists an encoded inventory, and returns it.
 func (d *Directory) Hear(data []byte) (_ Inventory, ok bool) {
 	from := codec.NewDecoder(data)
-	name, text := from.Text(), from.Bytes()
+	name := from.Text()
+	text := from.Bytes()
 	heard, repeated := d.last(name, text)
 	if !repeated && json.Unmarshal(text, &heard) != nil {
 		return heard, false
@@ -162,12 +163,15 @@ func (d *Directory) WhileAlive(ctx context.Context, name string) (context.Contex
 // latest horizon that any store has told of.
 func (d *Directory) StatusOf(index int) func() shard.Status {
 	return func() shard.Status {
-		status, found := shard.Status{Status: slabs.Status{Backfilling: true}}, false
+		status := shard.Status{Status: slabs.Status{Backfilling: true}}
+		found := false
 		for _, c := range d.Replicas(index) {
 			if c.Filled && !found {
-				status, found = c.Status, true
+				status = c.Status
+				found = true
 			} else if c.Filled {
-				status.Plan, status.Backfilling = min(status.Plan, c.Status.Plan), status.Backfilling || c.Status.Backfilling
+				status.Plan = min(status.Plan, c.Status.Plan)
+				status.Backfilling = status.Backfilling || c.Status.Backfilling
 				status.Summarized = min(status.Summarized, c.Status.Summarized)
 			}
 		}

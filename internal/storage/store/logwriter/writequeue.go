@@ -81,7 +81,8 @@ func (l *writeQueue) refusing(t time.Duration) bool { return t < l.closed+Refusi
 // refuse notes that a pending batch got nowhere. If the log has stood still, we are not busy but perhaps cut off,
 // and another server should be tried.
 func (l *writeQueue) refuse(k *PendingBatch, t time.Duration) {
-	k.busy, l.crowded = t-l.settled < MaxLag, t
+	k.busy = t-l.settled < MaxLag
+	l.crowded = t
 	l.excuse(k, t)
 }
 
@@ -101,7 +102,9 @@ func (l *writeQueue) addAll(batches []*PendingBatch, t time.Duration) {
 	}
 	l.meter.Warm(l.keys)
 	for len(batches) > 0 {
-		first, n, bytes := batches[0], 1, len(batches[0].Encoded)
+		first := batches[0]
+		n := 1
+		bytes := len(batches[0].Encoded)
 		for ; n < len(batches) && batches[n].Producer == first.Producer; n++ {
 			bytes += len(batches[n].Encoded)
 		}
@@ -127,7 +130,8 @@ func (l *writeQueue) add(k *PendingBatch, t time.Duration, modest bool) {
 	if isPiece := len(k.Encoded) <= largestPiece; isPiece || !rank.OverQuota {
 		rank = rank.Rounded()
 	}
-	k.queued, k.overQuota = t, rank.OverQuota
+	k.queued = t
+	k.overQuota = rank.OverQuota
 	k.Waiting.Add(1)
 	l.queue.Push(k, rank, len(k.Encoded)+pendingBatchBytes)
 	l.queue.Shed(maxQueuedBytes, func(last *PendingBatch) {
@@ -208,7 +212,8 @@ func (l *writeQueue) fill(p *RecordInFlight, overQuotaRoom int) {
 		if k.overQuota {
 			p.overQuota += len(k.Encoded)
 		}
-		k.RecordInFlight, k.Slot = p, p.batches
+		k.RecordInFlight = p
+		k.Slot = p.batches
 		delete(l.refused, k.Producer)
 		p.body = codec.AppendField(p.body, k.Encoded)
 		passes += k.Series / seriesPerByte

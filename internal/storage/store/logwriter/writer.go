@@ -266,16 +266,19 @@ func (w *Writer) next() (p *RecordInFlight, wait time.Duration) {
 		p.Header.Limits.HeldUp = w.heldUp(t)
 	}
 	if w.sendable(t) && len(w.writeQueue.queue.First().Encoded)+len(p.Header.Limits.HeldUp)+len(p.Header.Limits.Quotas) <= MaxBatchBytes {
-		p.body, w.spareBody = w.spareBody, nil
+		p.body = w.spareBody
+		w.spareBody = nil
 		w.writeQueue.fill(p, w.window.room(t))
 		w.lastData = t
 		w.cfg.GroupCommit.begin(t)
 	}
 	if p.overQuota > 0 {
-		p.Header.Flags, w.window.out = logrecord.HasOverQuota, append(w.window.out, p)
+		p.Header.Flags = logrecord.HasOverQuota
+		w.window.out = append(w.window.out, p)
 	}
 	if ticks {
-		p.Header.Flags, w.lastTick = p.Header.Flags|w.tickFlags(t), t
+		p.Header.Flags |= w.tickFlags(t)
+		w.lastTick = t
 		w.tickedUntil = min(max(w.tickedUntil, t)+BarrierEvery, t+(barrierBurst+1)*BarrierEvery)
 		if w.cfg.Keep != nil {
 			p.Header.Limits.Keep = w.cfg.Keep()
@@ -287,7 +290,8 @@ func (w *Writer) next() (p *RecordInFlight, wait time.Duration) {
 			p.Header.Limits.Pressure = w.cfg.Pressure()
 		}
 	}
-	p.Sent, w.lastSent = t, t
+	p.Sent = t
+	w.lastSent = t
 	w.recordsInFlight = append(w.recordsInFlight, p)
 	return p, 0
 }
@@ -387,7 +391,8 @@ func (w *Writer) giveUp(p *RecordInFlight) bool {
 		return false
 	}
 	w.abandon(p)
-	w.recordsInFlight, w.failed = slices.Delete(w.recordsInFlight, i, i+1), true
+	w.recordsInFlight = slices.Delete(w.recordsInFlight, i, i+1)
+	w.failed = true
 	return true
 }
 
@@ -401,14 +406,18 @@ func (w *Writer) abandon(parcels ...*RecordInFlight) {
 	}
 	w.writeQueue.drop(func(*PendingBatch) bool { return true })
 	w.window = overQuotaWindow{cleared: uptime.Never}
-	w.lastSent, w.lastTick = uptime.Never, uptime.Never
+	w.lastSent = uptime.Never
+	w.lastTick = uptime.Never
 }
 
 // Start lets the writer append, now that a follower is about to read what comes after base.
 func (w *Writer) Start(base uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.active, w.failed, w.base, w.writeQueue.settled = true, false, base, uptime.Never
+	w.active = true
+	w.failed = false
+	w.base = base
+	w.writeQueue.settled = uptime.Never
 	pause.Nudge(w.wake)
 }
 
@@ -417,7 +426,8 @@ func (w *Writer) Stop() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.abandon(w.recordsInFlight...)
-	w.recordsInFlight, w.active = nil, false
+	w.recordsInFlight = nil
+	w.active = false
 }
 
 // Settle hands a published record's decisions to those who wait for them. It returns the record's
@@ -431,8 +441,11 @@ func (w *Writer) Settle(nonce, position uint64, decisions []Decision, hold lease
 	}
 	p := w.recordsInFlight[i]
 	w.recordsInFlight = slices.Delete(w.recordsInFlight, i, i+1)
-	p.Decisions, p.position, p.Hold = decisions, position, hold
-	w.writeQueue.settled, w.failed = uptime.Now(), false
+	p.Decisions = decisions
+	p.position = position
+	p.Hold = hold
+	w.writeQueue.settled = uptime.Now()
+	w.failed = false
 	if p.batches > 0 {
 		w.writeQueue.moved = p.Sent
 	}
