@@ -133,6 +133,3 @@ func (p *Patch) Include(other *Patch) {
 		}
 	}
 }
-
-// ByKey is a patch, for those that know its groups only by their keys.
-type ByKey struct{ Patch *Patch }

@@ -54,20 +54,6 @@ func (l List) Extends(o List) bool {
 	return l.Len() >= o.Len() && slices.Equal(l.common, o.common) && slices.EqualFunc(l.shapes[:o.Len()], o.shapes, labels.Equal)
 }
 
-// Differences names the common labels that have other values in another list. It reports whether
-// some of the series differ in nothing else.
-func (l List) Differences(o List, series []int32) (names []string, alike bool) {
-	alike = slices.EqualFunc(l.common, o.common, func(a, b labels.Label) bool {
-		if a.Value != b.Value {
-			names = append(names, a.Name)
-		}
-		return a.Name == b.Name
-	})
-	return names, alike && !slices.ContainsFunc(series, func(i int32) bool {
-		return int(i) >= min(l.Len(), o.Len()) || !labels.Equal(l.shapes[i], o.shapes[i])
-	})
-}
-
 // After returns the list of some other series and then its own.
 func (l List) After(series []labels.Labels) List {
 	if len(series) == 0 {
