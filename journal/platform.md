@@ -45,7 +45,12 @@ These are of one server of the whole `fleet.yaml`, whose live heap was 4,200 MB.
 
 Labels were 1.9 of the 3.1 s for which checkpoints paused the logs in some profiles. They never change, so they are now encoded beside the log.
 
-Not built: numbers in place of the 16-byte references to shapes, and one copy of a pod's labels for the roster and the raw store. They would save 3% and 5% of a heap.
+With these, and the senders' cut pieces going as parts of known lists, an eighth ran on 13 quiet cores with a worst minute of 20 ms, pages in 2.9 s, 3.0 cores and 2.8 KB a series.
+
+The raw store's copy of the pods' labels was then 11% of a heap. It now spells each label once, and a shape is a few numbers. In `BenchmarkKubelets` a series went from 160 bytes and an object to 56 and none.
+Adding one took 990 ns before and 1,070 after. Selecting in a large producer took 664, 352 and 316 µs, and then 331, 431 and 220, alternately on a busy machine.
+
+Not built: the same for the roster, where such labels are 16% of a heap, and the references to them 5%. Some forty places read a shape as labels that they need not build.
 
 ## Churn
 

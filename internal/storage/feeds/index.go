@@ -216,6 +216,9 @@ func (f *Feeds) postingsOf(label string) (*postings, error) {
 		if err != nil {
 			return nil, err
 		}
+		if series.names.Len() == 0 { // Under churn, most producers have gone.
+			continue
+		}
 		value := series.common.Get(label)
 		list.byValue[value] = append(list.byValue[value], p)
 	}

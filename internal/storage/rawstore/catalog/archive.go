@@ -39,7 +39,9 @@ func (c *Catalog) Weigh(chosen Choice) (slots int) {
 	for _, m := range c.bundles {
 		if chosen(m.owner.ID, m.span().Last) {
 			for _, s := range m.Shapes {
-				slots += 1 + int(c.shapes[s].ByteSize())/slotBytes
+				bytes := 0
+				c.shapes.each(s, func(l labels.Label) { bytes += len(l.Name) + len(l.Value) })
+				slots += 1 + bytes/slotBytes
 			}
 		}
 	}

@@ -21,12 +21,6 @@ import (
 	"vouch/internal/storage/rawstore/bundle"
 )
 
-// A shape is a position in Catalog.shapes.
-type shape uint32
-
-// vacant is the shape of a slot whose series has been dropped. No other ever takes the slot.
-const vacant shape = 0
-
 // maxCommon bounds how often a sender can have its producer narrowed. Each time leaves a shape behind for every series.
 const maxCommon = 24
 
@@ -35,11 +29,10 @@ type Catalog struct {
 	label string
 
 	mu        sync.RWMutex // guards what follows from all but the changing goroutine
-	producers []*producer  // only appended to, like shapes
+	producers []*producer  // only appended to
 	byID      map[string]*producer
-	shapes    []labels.Labels
+	shapes    *shapeTable
 	series    int
-	byLabels  map[labels.Labels]shape
 	bundles   map[bundle.ID]*members
 
 	indexing sync.Mutex // guards indexes among those who hold mu for reading
@@ -91,8 +84,7 @@ func (p *producer) shapeAt(e entry) shape {
 
 // New returns an empty catalog. Series that lack the producer label belong to the producer "".
 func New(producerLabel string) *Catalog {
-	return &Catalog{label: producerLabel, byID: map[string]*producer{}, shapes: []labels.Labels{vacant: {}},
-		byLabels: map[labels.Labels]shape{}, bundles: map[bundle.ID]*members{}}
+	return &Catalog{label: producerLabel, byID: map[string]*producer{}, shapes: newShapeTable(), bundles: map[bundle.ID]*members{}}
 }
 
 // Len counts the series.
@@ -155,7 +147,7 @@ func (c *Catalog) Labels(ref storage.SeriesRef) (_ labels.Labels, ok bool) {
 	if !m.has(slot) {
 		return labels.EmptyLabels(), false
 	}
-	return labelset.Join(new(labels.ScratchBuilder), c.shapes[m.Shapes[slot]], m.owner.Common), true
+	return c.shapes.join(new(labels.ScratchBuilder), m.Shapes[slot], m.owner.Common), true
 }
 
 // Bundles lists them all.
@@ -173,7 +165,7 @@ func (c *Catalog) find(b *labels.ScratchBuilder, l labels.Labels) storage.Series
 	hasAll := labelset.Split(b, l, p.Common)
 	var rest labels.Labels
 	b.Overwrite(&rest)
-	if i, found := p.search(c.byLabels[rest]); found && hasAll {
+	if i, found := p.search(c.shapes.find(rest)); found && hasAll {
 		m, slot := p.at(p.byShape[i])
 		return m.ID.Ref(slot)
 	}
@@ -225,7 +217,7 @@ func (c *Catalog) prepare(l labels.Labels) (*producer, labels.Labels) {
 
 // place is for its producer's last bundle.
 func (c *Catalog) place(m *members, slot int, rest labels.Labels) {
-	s := c.intern(rest)
+	s := c.shapes.intern(rest)
 	m.Shapes[slot] = s
 	m.filled |= 1 << slot
 	m.metrics |= filterOf(rest.Get(model.MetricNameLabel))
@@ -246,7 +238,7 @@ func (c *Catalog) narrow(p *producer, l labels.Labels) {
 	}
 	for _, e := range p.byShape {
 		m, slot := p.at(e)
-		m.Shapes[slot] = c.intern(labelset.Join(&c.builder, c.shapes[m.Shapes[slot]], moved))
+		m.Shapes[slot] = c.shapes.intern(c.shapes.join(&c.builder, m.Shapes[slot], moved))
 	}
 	p.Common, c.indexes = kept, nil
 	c.index(p)
@@ -261,21 +253,11 @@ func (c *Catalog) index(p *producer) {
 			if s != vacant {
 				m.filled |= 1 << slot
 				p.byShape = append(p.byShape, entry(i*bundle.Size+slot))
-				m.metrics |= filterOf(c.shapes[s].Get(model.MetricNameLabel))
+				m.metrics |= filterOf(c.shapes.get(s, model.MetricNameLabel))
 			}
 		}
 	}
 	slices.SortFunc(p.byShape, func(a, b entry) int { return cmp.Compare(p.shapeAt(a), p.shapeAt(b)) })
-}
-
-func (c *Catalog) intern(l labels.Labels) shape {
-	s := c.byLabels[l]
-	if s == vacant {
-		s = shape(len(c.shapes))
-		l = l.Copy()
-		c.shapes, c.byLabels[l] = append(c.shapes, l), s
-	}
-	return s
 }
 
 // Note records the times of samples and rows, whose series it must have.

@@ -27,8 +27,8 @@ func hosts(n int) *Catalog {
 func TestHostsShareShapesAndOldOnesGo(t *testing.T) {
 	for since, want := range map[int64]int{0: 10, 6: 4} {
 		s, whole := hosts(100).Snapshot(since, nil)
-		if c := s.Catalog(); len(c.shapes)-1 != want || c.Len() != 100*want || whole != (since == 0) {
-			t.Errorf("since %d: %d shapes for %d series, and whole is %v", since, len(c.shapes)-1, c.Len(), whole)
+		if c := s.Catalog(); c.shapes.len()-1 != want || c.Len() != 100*want || whole != (since == 0) {
+			t.Errorf("since %d: %d shapes for %d series, and whole is %v", since, c.shapes.len()-1, c.Len(), whole)
 		}
 	}
 }
@@ -68,8 +68,8 @@ func TestSeriesThatEachLackAnotherLabelLeaveFewShapes(t *testing.T) {
 			t.Fatalf("series %d is not found", i)
 		}
 	}
-	if len(c.shapes) > 25*series {
-		t.Errorf("%d series left %d shapes", series, len(c.shapes))
+	if c.shapes.len() > 25*series {
+		t.Errorf("%d series left %d shapes", series, c.shapes.len())
 	}
 }
 

@@ -42,7 +42,7 @@ func (c *Catalog) eachLabel(ctx context.Context, s *selection, visit func(labels
 		for _, h := range s.hits {
 			if s.cache.verdicts[h.shape] != listed {
 				s.cache.verdicts[h.shape] = listed
-				s.shapes[h.shape].Range(visit)
+				s.shapes.each(h.shape, visit)
 			}
 		}
 	})

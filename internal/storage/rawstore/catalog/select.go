@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
-	labelset "vouch/internal/promql/shape"
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/rawstore/bundle"
 )
@@ -27,7 +26,7 @@ func (c *Catalog) Select(ctx context.Context, span bundle.Span, matchers []*labe
 	var builder labels.ScratchBuilder
 	err := c.match(ctx, newSelection(ctx, span, matchers), func(s *selection) {
 		for _, h := range s.hits {
-			all = append(all, Series{labelset.Join(&builder, s.shapes[h.shape], s.common), h.ref, h.span})
+			all = append(all, Series{s.shapes.join(&builder, h.shape, s.common), h.ref, h.span})
 		}
 	})
 	return all, err
@@ -73,7 +72,7 @@ type selection struct {
 	common    []labels.Label
 	cache     *matchCache
 	oneWillDo bool // onlyLabel is a common one
-	shapes    []labels.Labels
+	shapes    shapeList
 	hits      []hit
 }
 
@@ -109,7 +108,7 @@ func (s *selection) search(c *Catalog, p *producer) {
 	} else if untried {
 		s.hits = slices.DeleteFunc(s.hits, func(h hit) bool {
 			if cache.verdicts[h.shape] == untested && s.timer.Tick() {
-				cache.verdicts[h.shape] = cache.test(s.shapes[h.shape])
+				cache.verdicts[h.shape] = cache.test(&s.shapes, h.shape)
 			}
 			return cache.verdicts[h.shape] < passes
 		})
@@ -124,8 +123,8 @@ func (s *selection) gather(c *Catalog, p *producer, cache *matchCache) (untried,
 	if len(p.Common) != len(s.common) {
 		return false, false
 	}
-	s.shapes = c.shapes
-	cache.verdicts = append(cache.verdicts, make([]verdict, len(s.shapes)-len(cache.verdicts))...)
+	s.shapes = c.shapes.shapeList
+	cache.verdicts = append(cache.verdicts, make([]verdict, s.shapes.len()-len(cache.verdicts))...)
 	found := false
 	for _, m := range p.Bundles {
 		if m.metrics&cache.metric != cache.metric {
@@ -197,9 +196,9 @@ const (
 	listed // It passes, and its labels have been listed. So it now shows only that its producer matches.
 )
 
-func (s *matchCache) test(l labels.Labels) verdict {
+func (s *matchCache) test(shapes *shapeList, one shape) verdict {
 	for _, m := range s.matchers {
-		if !m.Matches(l.Get(m.Name)) {
+		if !m.Matches(shapes.get(one, m.Name)) {
 			return fails
 		}
 	}

@@ -18,15 +18,16 @@ import (
 type Snapshot struct {
 	label     string
 	newest    bundle.ID
-	shapes    []labels.Labels
+	from      shapeList
+	shapes    []shape // its own, as they are numbered there
 	producers []*producer
 }
 
 // Snapshot copies the series that have a sample at or after a time, in the chosen bundles, or in all
 // if chosen is nil. It reports whether that is all of them.
 func (c *Catalog) Snapshot(since int64, chosen Choice) (_ *Snapshot, whole bool) {
-	s := &Snapshot{label: c.label, newest: c.newest, shapes: []labels.Labels{vacant: {}}}
-	renumbered := make([]shape, len(c.shapes))
+	s := &Snapshot{label: c.label, newest: c.newest, from: c.shapes.shapeList, shapes: []shape{vacant}}
+	renumbered := make([]shape, c.shapes.len())
 	series := 0
 	for _, p := range c.producers {
 		kept := &producer{ID: p.ID, Common: p.Common}
@@ -42,7 +43,8 @@ func (c *Catalog) Snapshot(since int64, chosen Choice) (_ *Snapshot, whole bool)
 					continue
 				}
 				if renumbered[old] == vacant {
-					renumbered[old], s.shapes = shape(len(s.shapes)), append(s.shapes, c.shapes[old])
+					renumbered[old] = shape(len(s.shapes))
+					s.shapes = append(s.shapes, old)
 				}
 				copied.Shapes[slot] = renumbered[old]
 				series++
@@ -73,11 +75,8 @@ func (c *Catalog) compact(m *members) {
 func (s *Snapshot) Catalog() *Catalog {
 	c := New(s.label)
 	c.newest = s.newest
-	c.shapes = s.shapes
+	c.shapes = s.from.only(s.shapes[1:])
 	c.producers = s.producers
-	for i, l := range s.shapes[1:] {
-		c.byLabels[l] = shape(i + 1)
-	}
 	for _, p := range c.producers {
 		c.index(p)
 		c.byID[p.ID], c.series = p, c.series+len(p.byShape)
@@ -101,9 +100,9 @@ func (s *Snapshot) Encode(w io.Writer) error {
 	e := gob.NewEncoder(w)
 	err := e.Encode(header{s.label, s.newest, len(s.shapes) - 1, len(s.producers)})
 	var list []labels.Label
-	for _, l := range s.shapes[1:] {
+	for _, one := range s.shapes[1:] {
 		list = list[:0]
-		l.Range(func(label labels.Label) { list = append(list, label) })
+		s.from.each(one, func(label labels.Label) { list = append(list, label) })
 		err = cmp.Or(err, e.Encode(&list))
 	}
 	var saved savedProducer
@@ -134,14 +133,16 @@ func decode(d *gob.Decoder) (*Snapshot, error) {
 	if err := d.Decode(&h); err != nil {
 		return nil, err
 	}
-	s := &Snapshot{label: h.Label, newest: h.Newest, shapes: []labels.Labels{vacant: {}}}
+	s := &Snapshot{label: h.Label, newest: h.Newest, shapes: []shape{vacant}}
+	shapes := newShapeTable()
 	for range h.Shapes {
 		var list []labels.Label
 		if err := d.Decode(&list); err != nil {
 			return nil, err
 		}
-		s.shapes = append(s.shapes, labels.New(list...))
+		s.shapes = append(s.shapes, shapes.intern(labels.New(list...)))
 	}
+	s.from = shapes.shapeList
 	for range h.Producers {
 		var p savedProducer
 		if err := d.Decode(&p); err != nil {

@@ -68,11 +68,11 @@ func (r *View) postings(name string) *postings {
 	}
 	for _, i := range r.changes.producers[p.seen-r.changes.dropped:] {
 		if int(i) < len(p.values) {
-			p.move(i, r.published[i].Catalog.shared(name))
+			p.move(i, r.published[i].Catalog.postedUnder(name))
 		}
 	}
 	for i := len(p.values); i < len(r.published); i++ {
-		value := r.published[i].Catalog.shared(name)
+		value := r.published[i].Catalog.postedUnder(name)
 		p.values = append(p.values, value)
 		p.byValue[value] = append(p.byValue[value], int32(i))
 	}
@@ -85,4 +85,15 @@ func (p *postings) move(producer int32, value string) {
 		p.byValue[old] = slices.DeleteFunc(p.byValue[old], func(i int32) bool { return i == producer })
 		p.values[producer], p.byValue[value] = value, append(p.byValue[value], producer)
 	}
+}
+
+// nothingLeft is no label's value, since it is not UTF-8.
+const nothingLeft = "\xff"
+
+// postedUnder keeps apart the producers whose series are all forgotten. Under churn they are most, and no selector can match them.
+func (c *Catalog) postedUnder(name string) string {
+	if c.names.Len()+len(c.absences) == 0 {
+		return nothingLeft
+	}
+	return c.shared(name)
 }
