@@ -568,6 +568,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [Planned queries with long windows made a small server refuse new series](window-caches-refused-series.md)
 - [What many operands withheld took memory outside the request's budget](withholding-was-outside-the-budget.md)
 - [A server that had been suspended called a stale answer fresh](woken-server-went-by-the-old-time.md)
+- [Steps stayed withheld for minutes of a backlog that had filled them](withheld-behind-a-backlog.md)
 - [A clock that was briefly a month ahead deleted every sample, and stopped the cluster for a month](wrong-clock-deleted-samples.md)
 - [The zeros of `up` hid a host that was up but had lost samples](zeros-of-up-hid-a-lossy-host.md)
 - [The zeros of `up` muted the usual rules for a pushing host that has vanished](zeros-of-up-muted-rules-for-a-vanished-host.md)

@@ -131,12 +131,17 @@ func TestABacklogInPiecesLeavesFewCatalogsAndThenNoAbsence(t *testing.T) {
 			if next[i%pieces] <= shown.Seal && !slices.ContainsFunc(shown.Catalog.Absences(), lacks) {
 				t.Fatalf("at %d, clean answers lack a sample of %v", s.clock-start, s.series[i])
 			}
+			longThere := slices.Min(next) - interval - 60_000
+			lacksOld := func(a *Absence) bool { return a.Lacks(int32(i), longThere) }
+			if shown.Seal < longThere || slices.ContainsFunc(shown.Catalog.Absences(), lacksOld) {
+				t.Fatalf("at %d, answers withhold %d, though every queue is a minute further", s.clock-start, longThere-start)
+			}
 		}
 	}
 	for range 50 {
 		drain()
 	}
-	if len(catalogs) > 4 {
+	if len(catalogs) > 2+50*interval/furthestDrain {
 		t.Errorf("50 scrapes have left %d catalogs", len(catalogs))
 	}
 	for slices.Min(next) <= s.clock {

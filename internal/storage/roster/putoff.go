@@ -28,6 +28,8 @@ const (
 	// Each adding up of a backlog leaves a new catalog, with an absence for each queue, which every reader must hear of and every
 	// replica keep. So while it drains that is done only every longestDrain, or once no piece has come for longestLull.
 	longestDrain, longestLull = 40_000, 5000
+	// Until then, answers withhold the steps that the backlog has filled. So it is also done before the backlog has come furthestDrain further.
+	furthestDrain = 45_000
 	// A producer with no more than modestSeries is added up at once, if putting that off would lower its seal or name a series.
 	modestSeries = 1024
 	// furthestFall is how far behind the clock a seal may be lowered, besides the producer's usual delay.
@@ -38,6 +40,7 @@ const (
 type postponement struct {
 	until    int64               // unless another piece of a backlog comes first,
 	latest   int64               // and then no longer than this
+	through  int64               // nor once the producer has a sample after this
 	unjudged []*Absence          // one at most; replaced, never changed
 	excuse   *rosterview.Excuse  // nil until it has been worked out
 	restored *rosterview.Catalog // what readers had at the checkpoint, until the first publication after that
@@ -65,7 +68,7 @@ func (r *Roster) putOff(p *Producer) bool {
 	r.decideAndNote(p)
 	p.Changed = p.Changed || r.change.settlesLater
 	r.change.settlesLater = false
-	if !p.Changed || p.postponed != nil && !r.isWaiting(p) {
+	if !p.Changed || p.postponed != nil && (!r.isWaiting(p) || p.Through > p.postponed.through) {
 		return false
 	}
 	exposed := slices.DeleteFunc(r.change.unjudged, p.isBeyondSeal)
@@ -74,9 +77,12 @@ func (r *Roster) putOff(p *Producer) bool {
 	}
 	if p.postponed == nil {
 		p.postponed = &postponement{latest: r.clock + longestDrain - int64(p.Index)*397%(longestDrain/2)} // They must not all end together.
+		p.postponed.through = p.Through + furthestDrain - int64(p.Index)*397%(furthestDrain/3)
 	}
 	if !r.change.drains {
 		p.postponed.latest = min(p.postponed.latest, r.clock+longestWait)
+	} else if straggles := r.change.from < p.Through-furthestDrain; straggles { // Through does not tell how far its queue has come.
+		p.postponed.latest = min(p.postponed.latest, r.clock+longestLull)
 	}
 	p.postponed.until = min(p.postponed.latest, r.clock+longestLull)
 	if len(exposed) > 0 {
@@ -176,6 +182,7 @@ func (r *Roster) encodePostponed(e *rosterview.LabelEncoder) {
 func (w *postponement) encode(e *encoding.Encbuf) {
 	e.PutVarint64(w.until)
 	e.PutVarint64(w.latest)
+	e.PutVarint64(w.through)
 	absence.AppendAll(e, w.unjudged, nil)
 	e.PutByte(bit(w.excuse != nil))
 	if w.excuse != nil {
@@ -187,7 +194,7 @@ func (w *postponement) encode(e *encoding.Encbuf) {
 func (r *Roster) decodePostponed(d *rosterview.LabelDecoder) {
 	for place := d.UpTo(uint64(len(r.producers))); place > 0; place = d.UpTo(uint64(len(r.producers))) {
 		p := r.producers[place-1]
-		w := &postponement{until: d.Varint64(), latest: d.Varint64(), unjudged: absence.ReadAll(&d.Decoder, nil, p.columns.size)}
+		w := &postponement{until: d.Varint64(), latest: d.Varint64(), through: d.Varint64(), unjudged: absence.ReadAll(&d.Decoder, nil, p.columns.size)}
 		if d.Byte() != 0 {
 			w.excuse = &rosterview.Excuse{Until: d.Uvarint32(), Fresh: d.Byte() != 0}
 		}
