@@ -51,6 +51,14 @@ func (p *Program) SeriesByView() map[*cells.View]int32 {
 	return series
 }
 
+// EachFragment visits the parts in which the views are bound. It does not touch the views, whose memory may be far away.
+func (p *Program) EachFragment(visit func(view *cells.View, number, series int32)) {
+	for i := range p.bindings {
+		b := &p.bindings[i]
+		visit(b.view, b.number, b.routine.inputs)
+	}
+}
+
 // Bytes is the memory that it takes, less the routines.
 func (p *Program) Bytes() int {
 	return cap(p.bindings)*int(unsafe.Sizeof(binding{})) + 4*cap(p.series) + 4*cap(p.groups)

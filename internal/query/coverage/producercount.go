@@ -32,6 +32,8 @@ type producerCount struct {
 	classes map[uint64]*class
 	signed  map[uint64]*class // by the hash of what sign gives
 	known   map[part]*class   // of the absentees' parts, since hosts that flap come again
+	// lifetimes are kept if the operand has a join, which makes them dear. Under a backlog each absentee is entered anew at every refresh.
+	lifetimes map[*rosterview.Catalog]lifetime
 }
 
 // entered is the producer list that a producer count has of one shard. Members are counted only until no group needs more, and
@@ -76,7 +78,7 @@ func (t *producerCount) follow(r *rosterview.Completeness, start int64) {
 	if !slices.Equal(divided, t.divided) {
 		t.shards, t.divided = nil, divided
 	}
-	if len(t.shards) != len(r.Lists) || len(t.known)+len(t.classes)+len(t.signed) > size { // Old catalogs pile up.
+	if len(t.shards) != len(r.Lists) || len(t.known)+len(t.classes)+len(t.signed) > size || len(t.lifetimes) > size { // Old catalogs pile up.
 		t.shards, t.horizon, t.groups = slices.Repeat([]entered{{ProducerList: &rosterview.ProducerList{}}}, len(r.Lists)), batch.Forever, nil
 		t.byHash, t.classes, t.known = map[uint64]*group{}, map[uint64]*class{}, map[part]*class{}
 		t.signed = map[uint64]*class{}
@@ -88,6 +90,7 @@ func (t *producerCount) follow(r *rosterview.Completeness, start int64) {
 			t.shards[i].counted = t.recount(s, &rosterview.ProducerList{})
 		}
 		t.horizon = start - 60_000 // Viewers' clocks differ.
+		t.lifetimes = nil
 	}
 	for i, list := range r.Lists {
 		s := &t.shards[i]
@@ -115,6 +118,7 @@ func (t *producerCount) owns(p Pattern) bool {
 func (t *producerCount) leave() {
 	if t.fleet.used() || t.fleet.effort.overrun() {
 		t.shards, t.groups, t.byHash, t.classes, t.known, t.signed = nil, nil, nil, nil, nil, nil
+		t.lifetimes = nil
 	}
 	t.fleet = nil
 }
@@ -177,6 +181,21 @@ type lifetime struct {
 }
 
 func (t *producerCount) lifetimeOf(c *rosterview.Catalog, own *class) lifetime {
+	if !t.joins {
+		return t.findLifetime(c, own)
+	}
+	l, known := t.lifetimes[c]
+	if !known {
+		if t.lifetimes == nil {
+			t.lifetimes = map[*rosterview.Catalog]lifetime{}
+		}
+		l = t.findLifetime(c, own)
+		t.lifetimes[c] = l
+	}
+	return l
+}
+
+func (t *producerCount) findLifetime(c *rosterview.Catalog, own *class) lifetime {
 	l := lifetime{born: t.lastStep(c.Born - 1), former: t.former(c, own), alone: t.alone(c)}
 	l.joined, l.away = t.joined(c)
 	for _, steps := range l.alone {

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"vouch/internal/promql/cells"
 	"vouch/internal/promql/program"
 )
 
@@ -16,7 +17,7 @@ func (e *Evaluator) bind(units []unit, list *seriesList) {
 		high, low := bits.Mul64(e.task.brief[u.target].hash+uint64(u.series), 0x9e3779b97f4a7c15)
 		hash += high ^ low
 	}
-	if slices.Contains(k.bound[:], hash) {
+	if slices.Contains(k.bound[:], hash) || !e.task.Follows && e.isBound(units) {
 		return
 	}
 	matches, complete := e.lacking(units, list)
@@ -29,6 +30,33 @@ func (e *Evaluator) bind(units []unit, list *seriesList) {
 		copy(k.bound[1:], k.bound[:])
 		k.bound[0] = hash
 	}
+}
+
+// A debt is how many series a view has yet to be bound to.
+type debt struct {
+	view   *cells.View
+	series int32
+}
+
+// isBound is for repairs and the like, whose lists of units do not recur.
+func (e *Evaluator) isBound(units []unit) bool {
+	for _, u := range units {
+		view := e.task.Targets[u.target].View
+		e.debts = append(e.debts, make([]debt, max(0, int(view.Number)+1-len(e.debts)))...)
+		e.debts[view.Number] = debt{view, u.series}
+	}
+	e.lineage.kept.program.EachFragment(func(view *cells.View, number, series int32) {
+		if int(number) < len(e.debts) && e.debts[number].view == view {
+			e.debts[number].series -= series
+		}
+	})
+	bound := true
+	for _, u := range units {
+		owed := &e.debts[e.task.Targets[u.target].View.Number]
+		bound = bound && owed.series <= 0
+		*owed = debt{}
+	}
+	return bound
 }
 
 // lacking returns the changes that the program needs. complete is false if some unit has counted the series of another lineage, which had more.

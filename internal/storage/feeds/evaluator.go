@@ -44,6 +44,7 @@ type Evaluator struct {
 	frame   program.Frame
 	narrow  func(*cells.Patch, engine.Grid) engine.Grid // stepsToEvaluate, which is bound only once
 	matched []int32
+	debts   []debt // by view number
 	offers  offerReader
 }
 

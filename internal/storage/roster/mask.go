@@ -32,6 +32,8 @@ type Mask struct {
 	series   map[maskKey]*maskedSeries
 	common   []labels.Label // those of the list that had the first of them
 
+	tails tails
+
 	// A reader asks about one series many times in a row.
 	asked   labels.Labels
 	found   *maskedSeries
@@ -94,6 +96,10 @@ func (m *Mask) HiddenOf(names shape.List, i int) (Hidden, error) {
 	if hides, err := m.HidesAny(); !hides {
 		return nil, err
 	}
+	if m.series == nil && m.tails.hasInPlace(names, i) {
+		return m.tails.of(i), nil
+	}
+	m.spellOutTails()
 	if len(names.CommonLabels()) > 0 {
 		return m.series[m.keyOf(names, i)].hidden(), nil
 	}
@@ -113,7 +119,7 @@ func (m *Mask) HidesAny() (bool, error) {
 	if err == nil && m.producer != nil && m.producer.late.pieces.count.Load() != m.pieces {
 		err = m.catchUpPieces()
 	}
-	return err == nil && m.series != nil, err
+	return err == nil && (m.series != nil || m.tails.spans != nil), err
 }
 
 func (m *Mask) keyOf(names shape.List, i int) maskKey {
@@ -159,12 +165,9 @@ func (m *Mask) catchUpPieces() error {
 	l := &m.producer.late.pieces
 	count, newest := l.count.Load(), l.newest.Load()
 	if newest > m.position {
-		batches, dropped := l.batches(max(m.position, m.piecesTo), max(m.Through, m.kept))
+		dropped := l.each(max(m.position, m.piecesTo), max(m.Through, m.kept), m.hidePiece)
 		if m.position < dropped {
 			return rosterview.ErrExpired
-		}
-		for i := range batches {
-			batches[i].each(m.hide)
 		}
 		m.piecesTo = newest - 1
 		m.asked = labels.EmptyLabels()

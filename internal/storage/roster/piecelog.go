@@ -166,6 +166,13 @@ func (l *pieceLog) expire(oldest uint64) {
 // batches returns, in order, a lateBatch for each piece after a position that has samples up to a time.
 // They are complete from dropped on.
 func (l *pieceLog) batches(after uint64, through int64) (all []lateBatch, dropped uint64) {
+	dropped = l.each(after, through, func(run *pieceRun, one piece) { all = append(all, run.batchOf(one)) })
+	slices.SortStableFunc(all, byPosition)
+	return all, dropped
+}
+
+// each visits those pieces, run by run, with the lock held.
+func (l *pieceLog) each(after uint64, through int64, visit func(*pieceRun, piece)) (dropped uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, run := range l.runs {
@@ -174,12 +181,11 @@ func (l *pieceLog) batches(after uint64, through int64) (all []lateBatch, droppe
 		}
 		for one := range run.pieces {
 			if one.position > after && one.t <= through {
-				all = append(all, run.batchOf(one))
+				visit(run, one)
 			}
 		}
 	}
-	slices.SortStableFunc(all, byPosition)
-	return all, l.dropped
+	return l.dropped
 }
 
 func byPosition(a, b lateBatch) int { return cmp.Compare(a.position, b.position) }
