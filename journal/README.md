@@ -133,6 +133,8 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [beat](beat.md): a server's shards append to the log together
 - [partials-that-pay](partials-that-pay.md): what collectors' partials save, for how many bytes, and why gateways do not merge them
 - [incident](incident.md): a dark region, a rush of viewers and a backlog, change by change
+- [one-queue](one-queue.md): all long work takes turns, by weight
+- [ordered-repairs](ordered-repairs.md): under a backlog, a query has only its own views repaired
 - [reads-in-a-rush](reads-in-a-rush.md): a results cache for exact answers, and how long a query may wait
 - [admission](admission.md): which of people's queries a server works on in an overload
 - [whole-fleet](whole-fleet.md): 40,000 pushers through gateways, when we first held them

@@ -97,15 +97,29 @@ func (a *attempt) candidates() [][]plan.Entry {
 	all, parts := make([][]plan.Entry, len(placeholders)), make([]certificate.Part, len(placeholders))
 	for i, h := range placeholders {
 		g, entries := h.Grid(a.grid), a.plan.Lookup(h.Part)
-		offGrid := func(e plan.Entry) bool { return g.Start%e.Def.Step != 0 || g.Step%e.Def.Step != 0 }
-		all[i] = entries
-		if slices.ContainsFunc(entries, offGrid) {
-			all[i] = slices.DeleteFunc(slices.Clone(entries), offGrid)
-		}
+		all[i] = viewsFor(g, entries)
 		parts[i] = certificate.Part{Defined: a.plan.Defines(h.Part), HasValues: len(entries) > 0, OnGrid: len(all[i]) > 0}
 	}
 	a.evidence.Parts = parts
 	return all
+}
+
+// viewsFor returns the entries that have a grid's steps, the declared ones first. When somebody zooms into a dashboard, its
+// other viewers must not move to the finer views, which have yet to be filled.
+func viewsFor(g engine.Grid, entries []plan.Entry) []plan.Entry {
+	isOnGrid := func(e plan.Entry) bool { return g.Start%e.Def.Step == 0 && g.Step%e.Def.Step == 0 }
+	if len(entries) == 1 && isOnGrid(entries[0]) {
+		return entries
+	}
+	var declared, learned []plan.Entry
+	for _, e := range entries {
+		if isOnGrid(e) && e.Learned {
+			learned = append(learned, e)
+		} else if isOnGrid(e) {
+			declared = append(declared, e)
+		}
+	}
+	return append(declared, learned...)
 }
 
 func (a *attempt) heed(annos []cells.Annotation) {

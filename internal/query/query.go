@@ -38,6 +38,8 @@ type Config struct {
 	ShardsFor func(context.Context, shard.Need) (_ []shard.Reader, doubt string, _ error)
 	// Distant adds to each ask's read response the shards that Shards gave mirrors of.
 	Distant func(context.Context, []shard.Place, []slabs.ReadRequest, []slabs.ReadResponse) error
+	// Order, if not nil, asks a shard's writer to repair some views ahead of its next round.
+	Order func(shard.Place, []plan.ID) *shard.Repair
 	// Former, if not nil, may have a reader for a position from before its shard moved.
 	Former func(shard.Place) shard.Reader
 	// Horizon, if not nil, covers the retention of all that has been read so far, here or from other servers.

@@ -15,6 +15,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/spread"
 	"vouch/internal/sched/exact"
+	"vouch/internal/sched/turns"
 	"vouch/internal/storage/shard"
 )
 
@@ -24,6 +25,7 @@ const scatterCost = 1_000_000
 // evaluateOn runs a resolved expression on the sources, whole or in pieces.
 func (a *attempt) evaluateOn(ctx context.Context, expr parser.Expr, from sources) (parser.Value, annotations.Annotations, error) {
 	in := engine.Input{Raw: a.overlay.On(a.rawAtCut(from)), Lookback: a.req.Lookback, MaxSamples: maxExactSamples, EverySample: a.req.EverySample}
+	ctx = a.cfg.Budget.InTurns(ctx, a.claim(0))
 	if a.view != nil {
 		in.Raw, in.Placeholders = a.view.Over(in.Raw), a.aggregations
 	}
@@ -36,6 +38,11 @@ func (a *attempt) evaluateOn(ctx context.Context, expr parser.Expr, from sources
 				return value, annos, err
 			}
 		}
+	}
+	if a.view == nil { // Its steps are evaluated by other tasks.
+		task := turns.TaskOf(ctx)
+		defer task.Stop()
+		in.Yield = task.Yield
 	}
 	return engine.Eval(ctx, expr, a.evaluated(), in)
 }

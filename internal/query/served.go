@@ -3,16 +3,12 @@ package query
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
-	"vouch/internal/certificate"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/unconfirmed"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/lease"
-	"vouch/internal/storage/roster/rosterview"
-	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
@@ -42,12 +38,16 @@ type waitState struct {
 	// the replicas that it reads may be just behind the one that has told of it, and would be behind a newer one too.
 	retries int
 	sameCut bool
+	// repairedAt is when a repair that it had ordered was last done. lateViews are those that its last attempt could not read.
+	repairedAt time.Time
+	lateViews  []plan.ID
 }
 
 // A lateError ends an attempt whose summaries lack a step that they will soon have.
 type lateError struct {
 	step  int64
 	delay slabs.Delay
+	views []plan.ID
 }
 
 var errLate = refusal.New(refusal.Overloaded, "the summaries are still taking in late samples, or have fallen behind; retry shortly, or ask with source=exact")
@@ -73,6 +73,7 @@ func (e *Engine) attemptUntilServed(ctx context.Context, req Request) (*attempt,
 			a.wait.left = servedWait - time.Since(began)
 		}
 		a.wait.sameCut = late.delay == slabs.Late
+		a.wait.lateViews = late.views
 		if a.wait.arrived == nil || a.wait.sameCut {
 			a.wait.arrived = a.cut.Positions
 		}
@@ -107,67 +108,6 @@ func (a *attempt) pause(ctx context.Context, signal <-chan struct{}, limit time.
 	pause.Until(ctx, signal, limit)
 	a.wait.left -= time.Since(began)
 	return ctx.Err()
-}
-
-// awaitServed waits for each shard in which the query's producers have a revision that no round has repaired yet.
-// It comes before any lock, so that all the viewers of a panel wait for the same round, and then share its cut.
-func (a *attempt) awaitServed(ctx context.Context) error {
-	a.wait.fixed = a.wait.fixed || a.doubt.Reason() != ""
-	if a.wait.fixed || a.req.Source == certificate.Exact || !slices.ContainsFunc(a.shards, hasUnserved) || !a.mayReadViews() {
-		return nil
-	}
-	if a.wait.arrived == nil {
-		a.wait.arrived = a.positions()
-	}
-	for i, scope := range a.query.awaitedScopes(len(a.shards)) {
-		if err := scope.Fill(ctx, a.shards[i].Roster()); err != nil {
-			return err
-		}
-		if err := a.awaitShard(ctx, i, scope); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (a *attempt) awaitShard(ctx context.Context, i int, scope *rosterview.Scope) error {
-	for s := a.shards[i]; hasUnserved(s); {
-		moved, served := s.NextServed(), s.Served()
-		if served >= a.wait.arrived[i] {
-			return nil
-		}
-		revised, limit := s.Roster().FirstAdded(scope, served), a.wait.left
-		mayStopShort := revised >= min(a.req.Grid.End, a.now)-(a.req.MaxStaleness-plan.BaseStep).Milliseconds() && revised > a.now-recent.Milliseconds()
-		if mayStopShort {
-			limit -= servedWait - freshWait
-		}
-		switch {
-		case revised > a.reads(a.req.Grid).To:
-			return nil
-		case a.req.prefetch && !mayStopShort: // A backlog will have revised its work before a client comes.
-			return errLate
-		case a.req.prefetch && s.Roster().Keeps(served): // It answers nobody, so any cut will do.
-			a.wait.arrived[i] = served
-			return nil
-		case limit <= 0 && mayStopShort: // The answer ends before the revised steps.
-			return nil
-		case limit <= 0 && a.mayWaitOn(ctx):
-			a.cfg.Gate.NoteBehind()
-			limit = freshWait
-		case limit <= 0:
-			return errLate
-		}
-		if err := a.pause(ctx, moved, limit); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func hasUnserved(s shard.Reader) bool { return s.Roster().LastRevision() > s.Served() }
-
-func (a *question) mayReadViews() bool {
-	return a.query.rules != nil || a.query.IsIn(a.plan, a.req.accepted())
 }
 
 // newCut returns the positions for a request that has named none.

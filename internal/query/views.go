@@ -67,10 +67,14 @@ func (a *attempt) checkDelay() error {
 		delay = max(delay, x.Delay)
 		first = min(first, x.Lacking, x.Stale)
 	}
-	if a.worthWaiting(delay) {
-		return lateError{first, delay}
+	if !a.worthWaiting(delay) {
+		return nil
 	}
-	return nil
+	late := lateError{step: first, delay: delay}
+	for _, r := range a.scratch.requests {
+		late.views = append(late.views, r.View)
+	}
+	return late
 }
 
 // askUntilFound tries each view's candidates in turn, and stays with the last.

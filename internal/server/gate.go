@@ -12,7 +12,7 @@ import (
 func (s *server) newGate() *admission.Gate {
 	gate := admission.NewGate(runtime.GOMAXPROCS(0))
 	promauto.With(s.registry).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "vouch_query_overloaded", Help: "1 while queries give way, and none is learned, because logs or summaries are behind or refreshes are refused.",
+		Name: "vouch_query_overloaded", Help: "1 while queries give way, because logs or summaries are behind or refreshes are refused.",
 	}, func() float64 {
 		if gate.Overloaded() {
 			return 1

@@ -26,7 +26,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/clock"
-	"vouch/internal/log/placement"
 	"vouch/internal/log/shardlog"
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/plan"
@@ -39,13 +38,13 @@ import (
 	"vouch/internal/sched/memory"
 	"vouch/internal/sched/pause"
 	"vouch/internal/sched/spare"
+	"vouch/internal/sched/turns"
 	"vouch/internal/server/api"
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/server/capacity"
 	"vouch/internal/storage/backup"
 	"vouch/internal/storage/filestore"
 	"vouch/internal/storage/store"
-	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/format"
 )
 
@@ -213,12 +212,8 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		return err
 	}
 
-	var budget *exact.Budget
-	cores := spare.New(func() bool {
-		return budget.RecurringWait() || !s.backfilled.Load() && len(s.peersIn(apiv1.Ready)) == 0
-	})
-	// Where a server has every shard, a recurring query makes its own summaries, and need not give way to the backfill.
-	cfg.Exact.Backfilling = func() bool { return cores.Wanted() && len(s.members.all()) > placement.Replicas }
+	cores := spare.New()
+	cfg.Exact.Turns = turns.ForProcess()
 	gate := s.newGate()
 	cfg.Exact.FirstTimers = max(1, runtime.GOMAXPROCS(0)-1)
 	cfg.Exact.Busy = func() bool { return cores.Busy() || gate.Overloaded() }
@@ -227,12 +222,12 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	if cfg.Exact.Slots == 0 {
 		cfg.Exact.IdleSlots = runtime.GOMAXPROCS(0) - 1
 	}
-	budget = exact.NewBudget(cfg.Exact)
+	budget := exact.NewBudget(cfg.Exact)
 	b.Store, err = store.Open(ctx, store.Config{
 		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log, OtherStreams: []string{control.Stream, ruler.Stream},
 		Peers: s.members.urls, Answering: s.members.answering, Notes: s, Isolated: s.isolated, HoldUps: &b.HoldUps,
 		LacksMajority: s.lacksMajority, Dispensable: s.dispensable, Rival: b.Log.Rival, Client: cfg.Port.Credentials.Client(),
-		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Limits: cfg.limits(), Spare: cores,
+		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Limits: cfg.limits(), Spare: cores, Turns: cfg.Exact.Turns,
 		Budget: cfg.planBudget(len(s.members.all())), Pressure: s.pressureOnShards, Quotas: s.capacity.Quotas, RemoteBytes: cfg.Memory.Replies(),
 		ExemplarBytes: int(cfg.Memory.Exemplars()) / cfg.shardsHeld(len(s.members.all())),
 		WindowBytes:   cfg.Memory.Windows() / int64(cfg.shardsHeld(len(s.members.all()))),
@@ -247,7 +242,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, b.Store.Close()) }()
 
 	b.Control = control.New(control.Config{
-		Log: b.Log, ProducerLabel: cfg.ProducerLabel, OnPlan: b.Store.SetPlan, Overloaded: gate.Overloaded, Clock: s.clock, Logger: s.log,
+		Log: b.Log, ProducerLabel: cfg.ProducerLabel, OnPlan: b.Store.SetPlan, Clock: s.clock, Logger: s.log,
 		OverBudget: func(ctx context.Context) (func(plan.ID) string, error) { return b.Engine.OverBudget(ctx) },
 	})
 	checker := canary.New(s.registry, s.log)
@@ -260,7 +255,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 			s.log.Error("a query has panicked, and only it has failed; report this as a bug", "expr", fmt.Sprintf("%.1000s", expr), "panic", bug.Value, "stack", string(bug.Stack))
 			b.Control.Blame(expr)
 		},
-		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), ShardsFor: shardsFor(b), Distant: b.Store.ReadDistant, Former: b.Store.Former,
+		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), ShardsFor: shardsFor(b), Distant: b.Store.ReadDistant, Order: b.Store.OrderRepair, Former: b.Store.Former,
 		Horizon: b.Store.Horizon, Lost: b.Store.Lost, Retention: b.Store.Retention, History: b.Log.History().String(),
 		Plan: b.Control.Plan, Saw: b.Control.Saw, WhyDropped: b.Control.WhyDropped, Answered: checker.Offer,
 		IsHome: s.isHome, Budget: budget, Gate: gate, Memory: cfg.Memory, Now: s.clock.Now,

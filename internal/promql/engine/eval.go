@@ -56,6 +56,8 @@ type Input struct {
 	EverySample bool
 	// Apart means that Raw has only some of the producers. See IsDuplicateMatch.
 	Apart bool
+	// Yield, if not nil, is called between series, and may wait for a core.
+	Yield func()
 }
 
 // Eval evaluates expr on g. It modifies neither expr nor the placeholders, and the caller owns the result,

@@ -188,6 +188,9 @@ func (s *scan) each(ev *evaluation, visit func(promql.Series) (more bool, _ erro
 	defer q.Close()
 	set := q.Select(ev.ctx, false, hints, s.selector.LabelMatchers...)
 	for it := chunkenc.Iterator(nil); set.Next(); {
+		if ev.in.Yield != nil {
+			ev.in.Yield()
+		}
 		s.makeRoom()
 		series, before := set.At(), len(s.points)
 		onlyFloats, err := s.add(ev.ctx, series, &it)

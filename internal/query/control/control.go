@@ -32,8 +32,6 @@ type Config struct {
 	OnPlan func(*plan.Plan)
 	// OverBudget, if not nil, returns a function that says why some shard has given a view up, or "".
 	OverBudget func(context.Context) (func(view plan.ID) string, error)
-	// Overloaded, if not nil, reports whether the server cannot keep up with the plan that it has. It then learns no more.
-	Overloaded func() bool
 	Clock      *clock.Clock
 	Logger     *slog.Logger
 }
@@ -48,7 +46,6 @@ type Control struct {
 	plan      atomic.Pointer[plan.Plan]
 	policy    atomic.Pointer[team.Policy] // the state's
 	watcher   watcher
-	postponed bool                             // some queries have recurred during an overload; only upkeep uses it
 	dropped   atomic.Pointer[map[keyID]string] // why
 	applied   atomic.Uint64                    // the position up to which plan has all edits
 	blamed    chan string                      // expressions that have panicked since the last audit

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,14 +42,11 @@ func openLog(t *testing.T) *shardlog.Log {
 }
 
 // startNode returns a ready node, and checks the versions that it announces.
-func startNode(t *testing.T, log statelog.Log) *Control { return startLoadedNode(t, log, nil) }
-
-func startLoadedNode(t *testing.T, log statelog.Log, overloaded func() bool) *Control {
+func startNode(t *testing.T, log statelog.Log) *Control {
 	var last *plan.Plan
 	c := New(Config{
 		OverBudget: func(context.Context) (func(plan.ID) string, error) { return func(plan.ID) string { return "" }, nil },
 		Log:        log, ProducerLabel: "instance", Logger: slog.New(slog.DiscardHandler),
-		Overloaded: overloaded,
 		OnPlan: func(p *plan.Plan) {
 			if last != nil && p.Version <= last.Version {
 				t.Errorf("version %d was announced after %d", p.Version, last.Version)
@@ -333,18 +329,6 @@ func TestAnEditThatWasGivenUpDoesNotUndoTheNext(t *testing.T) {
 	if _, err := slow.Put(access.WithBasis(t.Context(), slow.Basis()), "b", []plan.Query{sum(3)}); err != nil {
 		t.Errorf("with a current basis: %v", err)
 	}
-}
-
-func TestNothingIsLearnedUntilAnOverloadHasEnded(t *testing.T) {
-	var ended atomic.Bool
-	var looks atomic.Int32
-	c := startLoadedNode(t, openLog(t), func() bool { looks.Add(1); return !ended.Load() })
-	eventually(t, "the query has recurred, and a round has passed", func() bool { c.Saw("key", sum(1)); return looks.Load() >= 2 })
-	if c.Plan().Covers(sum(1)) {
-		t.Fatal("it was learned during the overload")
-	}
-	ended.Store(true)
-	eventually(t, "it is learned", func() bool { c.Saw("key", sum(1)); return c.Plan().Covers(sum(1)) })
 }
 
 func TestAPlanIsBuiltOnceForTheProposalsOfAllServers(t *testing.T) {

@@ -51,13 +51,6 @@ func (c *Control) propose(ctx context.Context) error {
 	quiet := len(c.state.Learned) > 0 && now-c.state.Now >= sweepEvery.Milliseconds()
 	c.mu.Unlock()
 
-	if len(l.Add) > 0 && c.cfg.Overloaded != nil && c.cfg.Overloaded() {
-		clear(l.Add)
-		c.postponed = true
-	} else if c.postponed && !c.cfg.Overloaded() {
-		c.postponed = false
-		c.watcher.reconsider()
-	}
 	p := c.Plan()
 	for id, q := range l.Add {
 		if p.Covers(q) {

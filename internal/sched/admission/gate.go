@@ -61,7 +61,8 @@ type waiter struct {
 // NewGate returns one for a server with so many cores.
 func NewGate(cores int) *Gate {
 	return &Gate{lines: [kinds]line{
-		Refresh:   {passes: max(2, cores*3/4), passesIfBehind: max(2, cores/4), mostAside: 256 * cores},
+		// A refresh computes for a tenth of a millisecond, and may hold its pass for a hundred times that while it waits for a core.
+		Refresh:   {passes: 8 * cores, passesIfBehind: 2 * cores, mostAside: 256 * cores},
 		FirstLoad: {passes: max(2, cores/2), passesIfBehind: max(1, cores/8), mostAside: 4 * cores},
 	}}
 }

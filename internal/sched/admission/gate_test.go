@@ -63,7 +63,10 @@ func TestRefreshesGoFirstAndThenTheLongestOpen(t *testing.T) {
 
 func TestACrowdIsRefusedSoonAndNewcomersThenAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		const held = 45 * time.Millisecond
 		g := NewGate(4)
+		g.lines[Refresh].passes = 3
+		g.lines[Refresh].passesIfBehind = 2
 		var clients sync.WaitGroup
 		defer clients.Wait()
 		for opened := range int64(1000) { // They come five times as fast as they can be served.
@@ -71,7 +74,7 @@ func TestACrowdIsRefusedSoonAndNewcomersThenAtOnce(t *testing.T) {
 				p, err := g.Enter(t.Context(), Refresh, 100+opened)
 				defer p.Leave()
 				if err == nil {
-					time.Sleep(45 * time.Millisecond)
+					time.Sleep(held)
 				} else if !isOverload(err) {
 					t.Errorf("a query that got no pass has the error %v", err)
 				}
@@ -82,7 +85,7 @@ func TestACrowdIsRefusedSoonAndNewcomersThenAtOnce(t *testing.T) {
 		if _, err := g.Enter(t.Context(), Refresh, 2000); !isOverload(err) || time.Since(began) > 0 || !g.Overloaded() {
 			t.Errorf("a newcomer got %v after %s, and Overloaded is %t", err, time.Since(began), g.Overloaded())
 		}
-		if _, err := g.Enter(t.Context(), Refresh, 99); err != nil || time.Since(began) > 45*time.Millisecond {
+		if _, err := g.Enter(t.Context(), Refresh, 99); err != nil || time.Since(began) > held {
 			t.Errorf("a panel that was open before the crowd got %v after %s", err, time.Since(began))
 		}
 	})
@@ -112,11 +115,11 @@ func TestThereAreFewerPassesWhileTheServerIsBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := NewGate(16)
 		g.NoteBehind()
-		if refreshes, loads := len(fill(g, Refresh)), len(fill(g, FirstLoad)); refreshes != 4 || loads != 2 || !g.Overloaded() {
+		if refreshes, loads := len(fill(g, Refresh)), len(fill(g, FirstLoad)); refreshes != 32 || loads != 2 || !g.Overloaded() {
 			t.Errorf("%d refreshes and %d first loads run while it is behind", refreshes, loads)
 		}
 		time.Sleep(lately)
-		if refreshes, loads := len(fill(g, Refresh)), len(fill(g, FirstLoad)); refreshes != 8 || loads != 6 || g.Overloaded() {
+		if refreshes, loads := len(fill(g, Refresh)), len(fill(g, FirstLoad)); refreshes != 96 || loads != 6 || g.Overloaded() {
 			t.Errorf("%d more refreshes and %d more first loads run once it has caught up", refreshes, loads)
 		}
 	})

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"vouch/internal/sched/turns"
 	"vouch/internal/wire/refusal"
 )
 
@@ -39,9 +40,6 @@ const (
 
 	shortQueue = 40 // the panels of two dashboards
 
-	// Recurring queries that have piled up during a backfill are mostly waiting for it, and only it can serve them
-	// all. So after each, the rest wait restFactor times as long as it took, which leaves it their cores.
-	restFactor  = 4
 	longestRest = 3 * time.Second
 )
 
@@ -65,8 +63,8 @@ type Config struct {
 	Queue int
 	// Wait is how long a query may wait: 10s.
 	Wait time.Duration
-	// Backfilling, if not nil, reports whether summaries are being built.
-	Backfilling func() bool
+	// Turns, if not nil, shares the cores between the queries that run and the making of summaries.
+	Turns *turns.Queue
 	// Busy, if not nil, reports whether the server has no core to lend.
 	Busy func() bool
 	// Idle, if not nil, counts the cores that nothing uses. While no query waits, those that run may borrow all but one.
@@ -147,7 +145,6 @@ func (b *Budget) acquire(ctx context.Context, class Class, firstTime bool, sampl
 	began := time.Now()
 	return sync.OnceFunc(func() {
 		idle := s.hasIdleCores()
-		giveWay := t.lane == recurring && !idle && s.Backfilling != nil && s.Backfilling()
 		overloaded := t.lane != alerts && s.isOverloaded()
 		took := time.Since(began)
 		b.mu.Lock()
@@ -159,8 +156,6 @@ func (b *Budget) acquire(ctx context.Context, class Class, firstTime bool, sampl
 			b.rest(recurring, rest)
 			b.rest(firstTimers, rest)
 			took += rest // Those who would wait too long for that are then refused as they arrive.
-		case giveWay && len(s.lanes[recurring]) > shortQueue:
-			b.rest(recurring, min(restFactor*took, longestRest))
 		case t.lane == firstTimers && b.screenedUntil.After(began): // Refusing the rest of such a flood takes a core too.
 			b.rest(firstTimers, min(took, longestRest))
 		}

@@ -273,26 +273,6 @@ func FuzzSchedulerKeepsItsLimits(f *testing.F) {
 	})
 }
 
-func TestAPileOfRecurringQueriesGivesWayToBackfill(t *testing.T) {
-	for _, backfilling := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			r := newRig(Config{Slots: 2, Backfilling: func() bool { return backfilling }})
-			for range 200 {
-				r.send(t, request{name: "panel", samples: small})
-			}
-			time.Sleep(1500*time.Millisecond - 1)
-			r.send(t, request{name: "alert", class: Alert, samples: small})
-			r.mu.Lock()
-			started := r.count("panel")
-			r.mu.Unlock()
-			r.wg.Wait()
-			if want := map[bool]int{false: 100, true: 20}[backfilling]; started != want || r.waited["alert"] > time.Millisecond {
-				t.Errorf("backfilling %v: %d panels had started, want %d; an alert waited %v", backfilling, started, want, r.waited["alert"])
-			}
-		})
-	}
-}
-
 func TestPeopleGiveWayToAnOverloadAndAlertsDoNot(t *testing.T) {
 	for class, want := range map[Class]time.Duration{Person: 840 * time.Millisecond, Alert: 300 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {

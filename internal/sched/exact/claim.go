@@ -1,6 +1,10 @@
 package exact
 
-import "context"
+import (
+	"context"
+
+	"vouch/internal/sched/turns"
+)
 
 // A Claim is what a query asks of a budget. It travels in the context of a read, so that a server
 // which does the read on another's behalf can queue it as the asker would.
@@ -8,6 +12,24 @@ type Claim struct {
 	Class     Class
 	FirstTime bool
 	Samples   int64
+}
+
+// InTurns returns a context whose evaluations take turns with the server's other long work. b may be nil.
+func (b *Budget) InTurns(ctx context.Context, c Claim) context.Context {
+	if b == nil {
+		return ctx
+	}
+	return b.scheduler.Turns.Context(ctx, c.turnClass())
+}
+
+func (c Claim) turnClass() turns.Class {
+	switch {
+	case c.Class == Alert:
+		return turns.Alerts
+	case c.FirstTime:
+		return turns.OneOff
+	}
+	return turns.Recurring
 }
 
 type claimKey struct{}

@@ -1,4 +1,4 @@
-// Package spare gives work that can wait, such as backfill, the cores that a process is not using.
+// Package spare gives work that can wait, such as warming a cache, the cores that a process is not using.
 //
 // Go has no priorities, and looks at the network mostly when a core is idle. Once all are busy, a
 // query waits in line at each of its hops, on each server that it asks. So such work is done in
@@ -18,21 +18,17 @@ import (
 const (
 	// The process is kept under most of its cores, but turns always get least of them.
 	most, least = 0.65, 0.1
-	// leastIfPressed keeps the work from being starved by what only it can end.
-	leastIfPressed = 0.5
 
 	measureEvery = 50 * time.Millisecond
 	saveFor      = 20 * time.Millisecond // rest earns no more than this much of a run
 	shortestRest = 2 * time.Millisecond
-	wantedFor    = 2 * time.Second
 )
 
 // Cores hands out turns. It is safe for concurrent use.
 type Cores struct {
-	cores   float64
-	clock   func() time.Duration
-	used    func() time.Duration // by the whole process, so far
-	pressed func() bool
+	cores float64
+	clock func() time.Duration
+	used  func() time.Duration // by the whole process, so far
 
 	mu      sync.Mutex // guards the rest
 	rate    float64    // in cores
@@ -40,22 +36,20 @@ type Cores struct {
 	paid    time.Duration // when credit was last settled
 	running int
 	busy    bool
-	idle    float64       // cores that nothing has lately used
-	wanted  time.Duration // until when somebody is taken to have more work
+	idle    float64 // cores that nothing has lately used
 
 	measured, usedThen time.Duration
 	spent              time.Duration // on turns, since then
 }
 
-// New returns the spare cores of this process. pressed, which may be nil, says when others are
-// busy for want of the work, as the exact path is for want of summaries.
-func New(pressed func() bool) *Cores {
+// New returns the spare cores of this process.
+func New() *Cores {
 	began := time.Now()
-	return newCores(runtime.GOMAXPROCS(0), func() time.Duration { return time.Since(began) }, processTime, pressed)
+	return newCores(runtime.GOMAXPROCS(0), func() time.Duration { return time.Since(began) }, processTime)
 }
 
-func newCores(cores int, clock, used func() time.Duration, pressed func() bool) *Cores {
-	return &Cores{cores: float64(cores), clock: clock, used: used, pressed: pressed, rate: least * float64(cores), usedThen: used()}
+func newCores(cores int, clock, used func() time.Duration) *Cores {
+	return &Cores{cores: float64(cores), clock: clock, used: used, rate: least * float64(cores), usedThen: used()}
 }
 
 func processTime() time.Duration {
@@ -80,18 +74,10 @@ func (c *Cores) Do(ctx context.Context, work func()) {
 	}
 }
 
-// Wanted reports whether anybody has lately asked for a turn.
-func (c *Cores) Wanted() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.clock() < c.wanted
-}
-
 func (c *Cores) begin() (rest time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := c.settle()
-	c.wanted = now + wantedFor
 	c.measure(now)
 	if c.credit < 0 || float64(c.running) >= c.rate {
 		return max(shortestRest, scale(-c.credit, 1/c.rate))
@@ -109,9 +95,6 @@ func (c *Cores) measure(now time.Duration) {
 	others := float64(used-c.usedThen-c.spent) / float64(elapsed)
 	c.rate, c.busy = max(least*c.cores, most*c.cores-max(0, others)), others > most*c.cores
 	c.idle = c.cores - float64(used-c.usedThen)/float64(elapsed)
-	if c.pressed != nil && c.pressed() {
-		c.rate = max(c.rate, leastIfPressed*c.cores)
-	}
 	c.measured, c.usedThen, c.spent = now, used, 0
 }
 
@@ -122,9 +105,6 @@ func (c *Cores) Busy() bool {
 	c.measure(c.settle())
 	return c.busy
 }
-
-// Used is the processor time of the whole process, so far.
-func (c *Cores) Used() time.Duration { return c.used() }
 
 // Idle counts the whole cores that the process has lately left unused.
 func (c *Cores) Idle() int {

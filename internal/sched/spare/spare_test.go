@@ -7,9 +7,9 @@ import (
 )
 
 // share runs 3 ms turns for a simulated minute beside other work, and returns the cores that they got.
-func share(cores int, others float64, pressed bool) float64 {
+func share(cores int, others float64) float64 {
 	var now, worked time.Duration
-	c := newCores(cores, func() time.Duration { return now }, func() time.Duration { return worked + scale(now, others) }, func() bool { return pressed })
+	c := newCores(cores, func() time.Duration { return now }, func() time.Duration { return worked + scale(now, others) })
 	for now < time.Minute {
 		rest := c.Try(func() { now, worked = now+3*time.Millisecond, worked+3*time.Millisecond })
 		now += rest
@@ -21,16 +21,14 @@ func TestTurnsGetWhatOthersLeave(t *testing.T) {
 	for _, c := range []struct {
 		cores        int
 		others, want float64
-		pressed      bool
 	}{
-		{8, 1, 1, false}, // One goroutine can use no more.
-		{4, 2, 0.6, false},
-		{4, 3.5, 0.4, false},
-		{1, 0, 0.65, false},
-		{1, 0.9, 0.1, false},
-		{1, 0.9, 0.5, true},
+		{8, 1, 1}, // One goroutine can use no more.
+		{4, 2, 0.6},
+		{4, 3.5, 0.4},
+		{1, 0, 0.65},
+		{1, 0.9, 0.1},
 	} {
-		if got := share(c.cores, c.others, c.pressed); math.Abs(got-c.want) > 0.02 {
+		if got := share(c.cores, c.others); math.Abs(got-c.want) > 0.02 {
 			t.Errorf("with %v of %d cores busy, turns got %.2f, want %v", c.others, c.cores, got, c.want)
 		}
 	}
@@ -38,7 +36,7 @@ func TestTurnsGetWhatOthersLeave(t *testing.T) {
 
 func TestALongTurnIsChargedOnce(t *testing.T) {
 	var now, worked time.Duration
-	c := newCores(2, func() time.Duration { return now }, func() time.Duration { return worked }, nil)
+	c := newCores(2, func() time.Duration { return now }, func() time.Duration { return worked })
 	for now < time.Minute {
 		rest := c.Try(func() {
 			for range 100 { // Meanwhile, other shards keep asking.
@@ -55,7 +53,7 @@ func TestALongTurnIsChargedOnce(t *testing.T) {
 
 func TestTurnsAtOnceLeaveCoresFree(t *testing.T) {
 	now := time.Duration(0)
-	c := newCores(5, func() time.Duration { return now }, func() time.Duration { return 0 }, nil)
+	c := newCores(5, func() time.Duration { return now }, func() time.Duration { return 0 })
 	now = time.Second
 	depth := 0
 	var nest func()

@@ -2,6 +2,7 @@ package turns_test
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,74 +10,85 @@ import (
 	"vouch/internal/sched/turns"
 )
 
-// work stands for computing. In a bubble, it takes exactly that long.
-func work(task *turns.Task, millis int) {
+// work stands for computing, until a time. In a bubble it counts exactly the milliseconds that it has had.
+func work(task *turns.Task, until time.Time, millis *atomic.Int64) {
 	defer task.Stop()
-	for range millis {
-		task.Yield()
+	for task.Yield(); time.Now().Before(until); task.Yield() {
 		time.Sleep(time.Millisecond)
+		millis.Add(1)
 	}
 }
 
-// play runs some milliseconds of each class from a start, beside four new steps of 3 s each, and says how long each took.
-func play(t *testing.T, most int, start time.Duration, millis map[turns.Class]int) (took [turns.NewViews + 1]time.Duration) {
-	synctest.Test(t, func(t *testing.T) {
-		q, began := turns.New(2, most), time.Now()
-		var steps, others sync.WaitGroup
-		for range 4 {
-			steps.Go(func() { work(q.Task(turns.NewSteps), 3000) })
-		}
-		time.Sleep(start)
-		for class, millis := range millis {
-			others.Go(func() {
-				work(q.Task(class), millis)
-				took[class] = time.Since(began) - start
-			})
-		}
-		steps.Wait()
-		took[turns.NewSteps] = time.Since(began)
-		others.Wait()
-	})
-	return took
-}
-
-func near(t *testing.T, what string, got time.Duration, millis int) {
+// expect runs eight tasks of each class for a second, and checks the milliseconds that each class gets.
+func expect(t *testing.T, q *turns.Queue, want map[turns.Class]int64) {
 	t.Helper()
-	if want := time.Duration(millis) * time.Millisecond; (got - want).Abs() > 5*time.Millisecond+want/50 {
-		t.Errorf("%s took %s, want about %d ms", what, got, millis)
+	got, until := map[turns.Class]*atomic.Int64{}, time.Now().Add(time.Second)
+	var tasks sync.WaitGroup
+	for class := range want {
+		millis := new(atomic.Int64)
+		got[class] = millis
+		for range 8 {
+			tasks.Go(func() { work(q.Task(class), until, millis) })
+		}
+	}
+	tasks.Wait()
+	for class, millis := range want {
+		if had := got[class].Load(); max(had-millis, millis-had) > 40 {
+			t.Errorf("of %v, class %d had %d ms", want, class, had)
+		}
 	}
 }
 
-func TestNewViewsWaitForNewStepsAndRepairsKeepOneCore(t *testing.T) {
-	took := play(t, 2, time.Second, map[turns.Class]int{turns.Repairs: 1000, turns.NewViews: 500})
-	near(t, "the repair", took[turns.Repairs], 1000)
-	near(t, "the new steps", took[turns.NewSteps], 6500)
-	near(t, "the new view", took[turns.NewViews], 6000)
-}
-
-func TestABriefTaskOvertakesAll(t *testing.T) {
-	near(t, "it", play(t, 2, time.Second, map[turns.Class]int{turns.NewViews: 4})[turns.NewViews], 4)
-}
-
-func TestLateStepsTakeMoreCores(t *testing.T) {
-	near(t, "they", play(t, 4, 0, nil)[turns.NewSteps], 4000)
-	near(t, "a repair beside them", play(t, 4, 2500*time.Millisecond, map[turns.Class]int{turns.Repairs: 100})[turns.Repairs], 100)
-}
-
-func TestRepairsTakeAllCoresButOneFromStepsThatAreNotLate(t *testing.T) {
+func TestClassesShareTheTurnsByWeightAndSaveNothingUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := turns.New(2, 4)
-		var steps, repairs sync.WaitGroup
+		q := turns.New(3, 3, nil)
+		expect(t, q, map[turns.Class]int64{turns.History: 3000})
+		expect(t, q, map[turns.Class]int64{turns.History: 2000, turns.Repairs: 1000})
+		expect(t, q, map[turns.Class]int64{turns.Awaited: 2400, turns.Repairs: 400, turns.OneOff: 200})
+	})
+}
+
+func TestBurstsLeaveCoresFreeUntilNewStepsAreLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := turns.New(2, 4, nil)
+		expect(t, q, map[turns.Class]int64{turns.NewSteps: 1200, turns.History: 800})
+		expect(t, q, map[turns.Class]int64{turns.OneOff: 4000})
+
+		var millis atomic.Int64
+		var steps sync.WaitGroup
 		for range 4 {
-			steps.Go(func() { work(q.Task(turns.NewSteps), 1000) })
+			steps.Go(func() { work(q.Task(turns.NewSteps), time.Now().Add(4*time.Second), &millis) })
 		}
-		time.Sleep(100 * time.Millisecond)
-		began := time.Now()
-		for range 6 {
-			repairs.Go(func() { work(q.Task(turns.Repairs), 300) })
-		}
-		repairs.Wait()
-		near(t, "the repairs", time.Since(began), 600)
 		steps.Wait()
+		if want := int64(2*2000 + 4*2000); millis.Load() != want {
+			t.Errorf("new steps had %d ms in 4 s, want %d", millis.Load(), want)
+		}
+	})
+}
+
+func TestThereAreFewerTurnsWhileOtherProcessesHaveTheCores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var contention atomic.Int64
+		q := turns.New(2, 4, func() float64 { return float64(contention.Load()) })
+		adjust := func(to int64) {
+			contention.Store(to)
+			work(q.Task(turns.History), time.Now().Add(time.Second), new(atomic.Int64))
+		}
+		adjust(1)
+		expect(t, q, map[turns.Class]int64{turns.Recurring: 1000})
+		expect(t, q, map[turns.Class]int64{turns.Awaited: 2000})
+		adjust(0)
+		expect(t, q, map[turns.Class]int64{turns.Recurring: 4000})
+	})
+}
+
+func TestATaskThatDoesNotYieldHoldsNobodyUpForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := turns.New(1, 1, nil)
+		stuck := turns.TaskOf(q.Context(t.Context(), turns.OneOff))
+		stuck.Yield()
+		expect(t, q, map[turns.Class]int64{turns.History: 950})
+		stuck.Stop()
+		expect(t, q, map[turns.Class]int64{turns.History: 1000})
 	})
 }

@@ -66,7 +66,7 @@ func (h *handler) serve(ctx context.Context, op operation, req *request, out *re
 	}
 	defer release()
 	if op == opEvaluate {
-		return evaluate(ctx, s, req, out)
+		return evaluate(h.budget.InTurns(ctx, req.Claim), s, req, out)
 	}
 	raw := s.At(req.Position, req.Through)
 	if req.Latest {

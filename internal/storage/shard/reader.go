@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/sched/turns"
 	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/slabs"
 )
@@ -40,6 +41,13 @@ type Place struct {
 	Position uint64
 }
 
+// A Repair is one that a query has ordered from a shard's writer. The rest may be read once Done is closed.
+type Repair struct {
+	Done <-chan struct{}
+	// Position is where to cut, or 0 if no writer was found. A cut from LastRevision on is as good.
+	Position, LastRevision uint64
+}
+
 // An Evaluation is an expression to run on one shard's raw samples, as At gives them.
 type Evaluation struct {
 	Position    uint64
@@ -61,6 +69,9 @@ func (s *Shard) Evaluate(ctx context.Context, e Evaluation) (promql.Matrix, anno
 // On runs the evaluation on the samples of some producers.
 func (e Evaluation) On(ctx context.Context, raw storage.Queryable) (promql.Matrix, annotations.Annotations, error) {
 	in := engine.Input{Raw: raw, Lookback: e.Lookback, MaxSamples: e.MaxSamples, EverySample: e.EverySample, Apart: true}
+	task := turns.TaskOf(ctx)
+	defer task.Stop()
+	in.Yield = task.Yield
 	if agg, ok := e.Expr.(*parser.AggregateExpr); ok && e.Condense {
 		return engine.Condense(ctx, agg, e.Grid, in)
 	}

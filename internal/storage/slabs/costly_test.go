@@ -14,7 +14,7 @@ import (
 // So it is after a restart, when no table has been measured.
 func TestACostlyViewIsShedBeforeItHasBeenComputedInFull(t *testing.T) {
 	f := newFleet(t)
-	f.summaries().SetHelp(slabs.Help{Turns: turns.New(4, 4)})
+	f.summaries().SetHelp(slabs.Help{Turns: turns.New(4, 4, nil)})
 	f.summaries().Tend(false, 0.001)
 	f.summaries().LetWorkTake(20 * time.Millisecond)
 	before := f.summaries().Counts().Evaluated

@@ -18,7 +18,6 @@ type crew struct {
 	ctx   context.Context
 	help  *Help
 	kind  Kind
-	alone bool
 	items int
 	do    func(_ *hand, item int)
 
@@ -35,14 +34,10 @@ type hand struct {
 	task   *turns.Task
 }
 
-// KeepToOneCore says whether jobs must, from their next part on.
-func (s *Summaries) KeepToOneCore(so bool) { s.oneCore.Store(so) }
-
 // spread returns once do has been called for each item.
 func (w *Work) spread(ctx context.Context, items int, do func(_ *hand, item int)) {
 	began := w.s.Stopwatch()
 	c := &crew{ctx: ctx, help: w.s.help.Load(), kind: w.kind, items: items, do: do, elapsed: func() time.Duration { return w.s.Stopwatch() - began }}
-	c.alone = w.s.oneCore.Load()
 	c.hands.Store(1)
 	c.run(0)
 	c.others.Wait()
@@ -63,7 +58,7 @@ func (c *crew) anyLeft() bool { return int(c.taken.Load()) < c.items }
 
 // growEvery is how long the crew runs for each core that it takes on. Queries are waiting for repairs and for what is wanted.
 func (c *crew) growEvery() time.Duration {
-	if c.kind == Repairs || c.kind == Wanted {
+	if c.kind == Repairs || c.kind == Awaited || c.kind == Wanted {
 		return 2 * time.Millisecond
 	}
 	return 25 * time.Millisecond
@@ -71,8 +66,8 @@ func (c *crew) growEvery() time.Duration {
 
 func (c *crew) grow(task *turns.Task) {
 	hands := c.hands.Load()
-	hasRoom := c.help.Turns != nil && int(hands) < min(mostCores, c.help.Turns.CoresFor(task))
-	if hasRoom && !c.alone && c.anyLeft() && c.elapsed() > time.Duration(hands)*c.growEvery() && c.hands.CompareAndSwap(hands, hands+1) {
+	isDue := c.help.Turns != nil && c.anyLeft() && c.elapsed() > time.Duration(hands)*c.growEvery()
+	if isDue && int(hands) < min(mostCores, c.help.Turns.CoresFor(task)) && c.hands.CompareAndSwap(hands, hands+1) {
 		c.others.Go(func() { c.run(int(hands)) })
 	}
 }
@@ -81,11 +76,7 @@ func (c *crew) grow(task *turns.Task) {
 func (h *hand) inTurn(work func()) {
 	h.grow(h.task)
 	h.task.Yield()
-	switch {
-	case h.ctx.Err() != nil:
-	case h.kind == History && h.help.Spare != nil:
-		h.help.Spare.Do(h.ctx, work)
-	default:
+	if h.ctx.Err() == nil {
 		work()
 	}
 }

@@ -31,7 +31,8 @@
 //
 // # What follows
 //
-//   - The writer has four kinds of Work: NewSteps, a Round of repairs, the little that waiting readers have Wanted, and History.
+//   - The writer has five kinds of Work: NewSteps, a Round of repairs, the repairs that readers have ordered because they are Awaited,
+//     the few missing steps that they have Wanted, and History.
 //     A Job is the one way to make slabs for any of them, on as many cores as it can use.
 //   - A Read computes nothing, and locks only its own view. If it cannot have its steps, it says whether they are worth waiting for.
 //   - A slab from another replica of the same log is as good as our own, and so is one from disk. If the writer dies, nothing has to be handed over.

@@ -60,11 +60,11 @@ func (j *Job) takeNeeds() {
 		if v.closed || unasked && v.shed && v.costly() { // A probe may just have found that.
 			continue
 		}
-		repair := n.repairable() && n.retractable(s.Feeds, w.now.Position)
-		if taken[v.number] || repair && anyRepair && n.base != j.task.Before {
+		if taken[v.number] || anyRepair && n.repairable() && n.base != j.task.Before {
 			w.needs = append(w.needs, n)
 			continue
 		}
+		repair := n.repairable() && n.retractable(s.Feeds, w.now.Position)
 		groups, steps := n.jobSize(s.Feeds)
 		if first := n.grid.End - int64(steps-1)*v.step; first > n.grid.Start {
 			earlier := n

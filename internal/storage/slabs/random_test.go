@@ -45,7 +45,7 @@ func panels(exprs []string) (all []plan.Query) {
 
 func TestJobsOnSeveralCoresGiveWhatTheSamplesDo(t *testing.T) {
 	f, rng := newFleet(t), rand.New(rand.NewPCG(1, 1))
-	f.summaries().SetHelp(slabs.Help{Turns: turns.New(4, 4)})
+	f.summaries().SetHelp(slabs.Help{Turns: turns.New(4, 4, nil)})
 	f.summaries().LetWorkTake(time.Millisecond)
 	f.SetPlan(panels(everyKind)...)
 	for round := range 12 {

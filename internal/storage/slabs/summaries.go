@@ -22,7 +22,6 @@ type Summaries struct {
 	copying    atomic.Bool   // another replica is the writer
 	tended     atomic.Bool   // somebody keeps asking for work
 	resuming   atomic.Bool   // see Resuming
-	oneCore    atomic.Bool   // see KeepToOneCore
 	help       atomic.Pointer[Help]
 	counts     counts
 
@@ -30,6 +29,7 @@ type Summaries struct {
 	servedMoved pause.Signal
 	woken       [kinds]chan struct{}
 	wants       wants
+	orders      orders
 	outbox      outbox
 	doingAll    sync.Mutex
 

@@ -7,7 +7,6 @@ import (
 
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/pause"
-	"vouch/internal/sched/spare"
 	"vouch/internal/sched/turns"
 	"vouch/internal/storage/feeds"
 )
@@ -15,12 +14,13 @@ import (
 // A Kind is one of the writer's kinds of work. Each has a goroutine of its own, so none queues behind another.
 type Kind byte
 
-// The kinds, from the most urgent on.
+// The kinds.
 const (
 	NewSteps Kind = iota
 	Repairs
 	Wanted
 	History
+	Awaited
 	kinds
 	forReader // see Supply
 )
@@ -32,9 +32,8 @@ func (s *Summaries) wake(kind Kind) { pause.Nudge(s.woken[kind]) }
 
 // Help is what a server lends to a shard's summaries. Any field may be nil.
 type Help struct {
-	// Turns is shared by all the server's shards, and so is Spare, which is for History.
+	// Turns is shared by all the server's shards.
 	Turns *turns.Queue
-	Spare *spare.Cores
 	// Delegate gives the writer a message for Compute, followed by the work's Request, and has the work Adopt the reply.
 	Delegate func(_ context.Context, _ *Work, message []byte)
 }
@@ -42,13 +41,17 @@ type Help struct {
 // SetHelp may be called at any time.
 func (s *Summaries) SetHelp(h Help) { s.help.Store(&h) }
 
-// taskFor takes no turns for history, which goes by the cores that are spare, nor for a reader, which is in the exact budget.
+// taskFor takes no turns for a reader, which is in the exact budget.
 func (h *Help) taskFor(kind Kind) *turns.Task {
 	switch kind {
 	case NewSteps:
 		return h.Turns.Task(turns.NewSteps)
 	case Repairs:
 		return h.Turns.Task(turns.Repairs)
+	case Awaited:
+		return h.Turns.Task(turns.Awaited)
+	case History:
+		return h.Turns.Task(turns.History)
 	case Wanted:
 		return h.Turns.Task(turns.NewViews)
 	}
@@ -64,6 +67,7 @@ type Work struct {
 	find    func(*Work, *validator) // appends to needs
 	needs   []need
 	started bool
+	order   *Order           // that it fills, or nil
 	answers map[plan.ID]mark // of the replica that was last asked
 }
 
@@ -106,8 +110,13 @@ func (w *Work) look(x *validator, at span, narrow func([]need) []need) {
 // Empty reports whether there is nothing to do.
 func (w *Work) Empty() bool { return len(w.needs) == 0 }
 
-// Done follows the last job of a round, or comes at once if it needs none. It serves the round's position.
+// Done follows the last job of a round or an order, or comes at once if that needs none. It tells readers of the position.
 func (w *Work) Done() {
+	if w.order != nil {
+		w.order.position = w.now.Position
+		close(w.order.done)
+		w.order = nil
+	}
 	if w.kind != Repairs {
 		return
 	}

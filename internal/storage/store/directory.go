@@ -62,6 +62,7 @@ func (s *Store) takeInventory(ctx context.Context) {
 // routes lists, for each shard, the other stores to turn to, best first.
 type routes struct {
 	reads, writes [][]string
+	writers       [][]string // of its summaries, this store among them
 	urls          map[string]string
 }
 
@@ -90,6 +91,7 @@ func (s *Store) chooseRoutes() routes {
 		}
 		slices.SortStableFunc(names, byHealth)
 		r.reads, r.writes = append(r.reads, reads), append(r.writes, names)
+		r.writers = append(r.writers, s.likelyWriters(i))
 	}
 	return r
 }

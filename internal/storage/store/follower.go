@@ -126,7 +126,6 @@ func (f *follower) read(ctx context.Context, from uint64, reads chan<- []shardlo
 }
 
 func (f *follower) apply(entries []shardlog.Entry) error {
-	defer f.store.strain.noteApplying(now())
 	for _, e := range entries {
 		if err := f.applyInTurn(e); err != nil {
 			return fmt.Errorf("cannot apply record %d: %w", e.Position, err)

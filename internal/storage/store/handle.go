@@ -30,6 +30,7 @@ type handle struct {
 	// confirmed is when we sent the newest tick or barrier that the reader has published.
 	confirmed    atomic.Int64
 	confirmation pause.Signal
+	majority     atomic.Pointer[majorityCheck]
 
 	mu      sync.Mutex // guards the rest
 	reader  shard.Reader

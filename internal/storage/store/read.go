@@ -184,8 +184,22 @@ func (t *handle) asItIs(r shard.Reader) shard.Reader {
 	return mirror.Frozen(t.mirrorConfig(), r.Roster(), position)
 }
 
+// A majorityCheck is the last answer to whether a shard's log lacks a majority.
+type majorityCheck struct {
+	lacking bool
+	at      time.Duration
+}
+
+// lacksMajority may be a moment old. Finding out takes the log's lock, and every query that waits for a lease asks at every heartbeat.
 func (t *handle) lacksMajority() bool {
-	return t.store.cfg.LacksMajority != nil && t.store.cfg.LacksMajority(t.stream)
+	const holds = 50 * time.Millisecond
+	last := t.majority.Load()
+	if last == nil || now()-last.at > holds {
+		lacking := t.store.cfg.LacksMajority != nil && t.store.cfg.LacksMajority(t.stream)
+		last = &majorityCheck{lacking, now()}
+		t.majority.Store(last)
+	}
+	return last.lacking
 }
 
 // Awake is contact.Contacts.Awake.

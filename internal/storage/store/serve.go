@@ -45,6 +45,7 @@ func (s *Store) newMux() *http.ServeMux {
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/views", s.ofShard(serveViews))
 	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/exemplars", s.ofShard(serveExemplars))
 	mux.HandleFunc("POST "+PathPrefix+"summaries", exchanges(s.serveReads))
+	mux.HandleFunc("POST "+PathPrefix+"orders", exchanges(s.fillOrders))
 	mux.HandleFunc("POST "+PathPrefix+"batches", s.serveBatches)
 	mux.HandleFunc("POST "+PathPrefix+"batches/refusing", s.serveBatchesWhileRefusing)
 	mux.Handle(remoteraw.PathPrefix, remoteraw.NewHandler(func(ctx context.Context, index int, position uint64) (*shard.Shard, error) {
@@ -52,7 +53,7 @@ func (s *Store) newMux() *http.ServeMux {
 			return core, nil
 		}
 		return nil, errNotHere
-	}, exact.Config{IdleSlots: runtime.GOMAXPROCS(0) - 1, Idle: s.cfg.Spare.Idle}, s.rawReads.Hanging)) // Not the --exact-* flags: under small ones, a query's reads would crowd each other out.
+	}, exact.Config{Turns: s.cfg.Turns, IdleSlots: runtime.GOMAXPROCS(0) - 1, Idle: s.cfg.Spare.Idle}, s.rawReads.Hanging)) // Not the --exact-* flags: under small ones, a query's reads would crowd each other out.
 	return mux
 }
 

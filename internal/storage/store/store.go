@@ -52,7 +52,8 @@ type Config struct {
 	ProducerLabel string
 	Limits        shard.Limits
 	Budget        slabs.Budget // of the plan, in each shard; zero for the default
-	Spare         *spare.Cores // for backfill; nil if the store need not share them
+	Spare         *spare.Cores // tells whether cores are idle; may be nil
+	Turns         *turns.Queue // for summaries, and for other servers' exact queries; nil if the store need not share them
 
 	Pressure      func() roster.Pressure // on this server's memory; may be nil
 	Quotas        func() quota.List      // this server's; may be nil
@@ -115,8 +116,6 @@ type Store struct {
 
 	plan               atomic.Pointer[plan.Plan]
 	overQuotaTurns     chan struct{} // held while a record with over-quota batches is applied
-	summaryTurns       *turns.Queue  // for new steps, and for those that reads lack
-	strain             strain
 	delegated          chan struct{} // has one for each job that is being done for another server
 	relays, prefetches atomic.Int32  // under way
 	unrelayed          share.Crowd   // the hosts for which there were too many relays
@@ -142,6 +141,7 @@ type Store struct {
 	routes      atomic.Pointer[routes]
 	client      *http.Client
 	responses   *mirror.Client
+	orderer     *mirror.Orderer
 	raw         *remoteraw.Client
 	rawReads    rawstore.ReadWatch // of all replicas, which share a disk
 	groupCommit logwriter.GroupCommit
@@ -159,7 +159,8 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	cfg.CheckpointEvery = cmp.Or(cfg.CheckpointEvery, 2*time.Minute)
 	cfg.ScrubRate = cmp.Or(cfg.ScrubRate, DefaultScrubRate)
 	cfg.Budget = cmp.Or(cfg.Budget, slabs.DefaultBudget())
-	cfg.Spare = cmp.Or(cfg.Spare, spare.New(nil))
+	cfg.Turns = cmp.Or(cfg.Turns, turns.ForProcess())
+	cfg.Spare = cmp.Or(cfg.Spare, spare.New())
 	cfg.Client = cmp.Or(cfg.Client, http.DefaultClient)
 	if err := durable.MkdirAll(cfg.Dir, 0o777); err != nil {
 		return nil, fmt.Errorf("cannot create the store's folder: %w", err)
@@ -172,12 +173,12 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	if err := adoptFolder(ctx, cfg); err != nil {
 		return nil, errors.Join(err, lock.Release())
 	}
-	s := &Store{cfg: cfg, history: cfg.Log.History().String(), lock: lock, overQuotaTurns: newOverQuotaTurns(), summaryTurns: newSummaryTurns()}
+	s := &Store{cfg: cfg, history: cfg.Log.History().String(), lock: lock, overQuotaTurns: newOverQuotaTurns()}
 	s.retention = retention.New(cfg.Dir, retention.Flags{Age: cfg.Retention, Bytes: cfg.RetentionBytes, AgeFrom: cfg.RetentionFrom, BytesFrom: cfg.RetentionBytesFrom, Joined: cfg.Joined})
 	s.loggedRetention = cfg.Retention
 	s.losses, s.letterhead = make(chan batch.Span, 1), letterheadOf(&cfg)
 	s.unsavedLosses.load(cfg.Dir)
-	s.delegated = make(chan struct{}, s.summaryTurns.Cores())
+	s.delegated = make(chan struct{}, s.cfg.Turns.Cores())
 	s.closing, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	for i, stream := range Streams(cfg.Shards) {
 		s.handles = append(s.handles, newHandle(s, i, stream))

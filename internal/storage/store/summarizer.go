@@ -2,13 +2,11 @@ package store
 
 import (
 	"context"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"vouch/internal/sched/pause"
-	"vouch/internal/sched/turns"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
 )
@@ -30,13 +28,6 @@ type summarizer struct {
 	refusedBy atomic.Pointer[refusedConnection]
 }
 
-// newSummaryTurns leaves half of the cores to answering and saving, since every shard's steps fall due at the same moment.
-// Steps that are late leave only one.
-func newSummaryTurns() *turns.Queue {
-	cores := runtime.GOMAXPROCS(0)
-	return turns.New(max(2, (cores+1)/2), max(2, cores-1))
-}
-
 func (s *summarizer) run(ctx context.Context) {
 	for s.ticked.Load() == int64(never) || s.store.plan.Load() == nil { // Replaying the log comes first.
 		if !pause.For(ctx, lookEvery/10) {
@@ -44,13 +35,13 @@ func (s *summarizer) run(ctx context.Context) {
 		}
 	}
 	kept, began := s.store.plan.Load(), now()
-	s.summaries.SetHelp(slabs.Help{Delegate: s.delegate, Turns: s.store.summaryTurns, Spare: s.store.cfg.Spare})
+	s.summaries.SetHelp(slabs.Help{Delegate: s.delegate, Turns: s.store.cfg.Turns})
 	s.setWriting(s.order()[0] == s.store.cfg.Name)
 	s.summaries.SetPlan(kept)
 	s.summaries.Resuming(true)
 	var others sync.WaitGroup
 	defer others.Wait()
-	for _, keep := range []func(context.Context){s.followWriter, s.keepNewSteps, s.keepRounds, s.keepWanted, s.keepHistory, s.watchReturns} {
+	for _, keep := range []func(context.Context){s.followWriter, s.keepNewSteps, s.keepRounds, s.keepAwaited, s.keepWanted, s.keepHistory, s.watchReturns} {
 		others.Go(func() { keep(ctx) })
 	}
 	for pause.Until(ctx, s.planChanged, pause.ToBeat(longestRest)) {
@@ -72,21 +63,16 @@ func (s *summarizer) keepNewSteps(ctx context.Context) {
 		} else if !work.Empty() {
 			s.warnOf(work.Run(ctx))
 			rest = lookEvery
-			pause.For(ctx, s.standBack(now()-began)/3) // Rules wait for these.
 		}
 		pause.Until(ctx, s.summaries.Woken(slabs.NewSteps), rest-lookEvery+pause.ToBeat(lookEvery))
 	}
 }
 
 // restAfter returns the pause after a round that took a time. What comes meanwhile shares the next, so the more is late,
-// the less each batch costs. But queries wait meanwhile, which is not worth it while cores are idle.
-func (s *summarizer) restAfter(took time.Duration) time.Duration {
-	const shortest = 5 * time.Millisecond
-	owed := s.standBack(took)
-	if took > shortest && s.store.cfg.Spare != nil && !s.store.cfg.Spare.Busy() {
-		took /= 8
-	}
-	return max(owed, min(max(shortest, took), roundEvery))
+// the less each batch costs. Dashboards do not wait for a long round, since they order their own repairs.
+func restAfter(took time.Duration) time.Duration {
+	const shortest, prompt, longest = 5 * time.Millisecond, 20 * time.Millisecond, 4 * time.Second
+	return min(max(shortest, 4*(took-prompt)), longest)
 }
 
 func (s *summarizer) keepRounds(ctx context.Context) {
@@ -97,13 +83,19 @@ func (s *summarizer) keepRounds(ctx context.Context) {
 		}
 		revised, began := s.revised.Next(), now()
 		s.warnOf(s.summaries.Round().Run(ctx))
-		pause.For(ctx, s.restAfter(now()-began))
+		pause.For(ctx, restAfter(now()-began))
 		select {
 		case <-revised:
 		case <-s.summaries.Woken(slabs.Repairs):
 		case <-time.After(pause.ToBeat(roundEvery)):
 		case <-ctx.Done():
 		}
+	}
+}
+
+func (s *summarizer) keepAwaited(ctx context.Context) {
+	for pause.Until(ctx, s.summaries.Woken(slabs.Awaited), time.Minute) {
+		s.warnOf(s.summaries.Awaited().Run(ctx))
 	}
 }
 
@@ -117,7 +109,7 @@ func (s *summarizer) keepWanted(ctx context.Context) {
 	}
 }
 
-// keepHistory fills views' older steps, on the cores that the server can spare.
+// keepHistory fills views' older steps.
 func (s *summarizer) keepHistory(ctx context.Context) {
 	for ctx.Err() == nil {
 		work := s.summaries.History()
@@ -133,9 +125,6 @@ func (s *summarizer) keepHistory(ctx context.Context) {
 		began := now()
 		for !work.Empty() && now() < began+longestRest { // The rest comes up again, behind whatever is more urgent by then.
 			s.warnOf(work.Start().Run(ctx))
-		}
-		if s.filled.Load() { // Until then the server is not ready, and resting would only put that off.
-			pause.For(ctx, s.standBack(now()-began))
 		}
 	}
 }
@@ -179,5 +168,5 @@ func (s *Store) coresForShard() float64 {
 			computing++
 		}
 	}
-	return busyShare * float64(s.summaryTurns.Cores()) / float64(max(1, computing))
+	return busyShare * float64(s.cfg.Turns.Cores()) / float64(max(1, computing))
 }

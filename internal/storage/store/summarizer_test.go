@@ -105,7 +105,7 @@ func TestAcknowledgementsDoNotWaitForSummaries(t *testing.T) {
 	nodes := startCluster(t, 3, func(cfg *Config) { cfg.Limits.Overdue = 200 * time.Millisecond })
 	var held []*turns.Task
 	for _, n := range nodes { // No new step is computed in the background from now on.
-		queue := n.store.Load().summaryTurns
+		queue := n.store.Load().cfg.Turns
 		for range queue.Cores() {
 			held = append(held, queue.Task(turns.NewSteps))
 			held[len(held)-1].Yield()

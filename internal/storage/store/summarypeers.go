@@ -35,20 +35,25 @@ type refusedConnection struct {
 }
 
 // order lists this replica and the others that are in touch, with the writer first.
-// One that follows the log goes before one that does not, and likewise one that has its history.
 func (s *summarizer) order() []string {
-	replicas := s.store.directory.InTouch(s.handle.index)
-	names := append(slices.Collect(maps.Keys(replicas)), s.store.cfg.Name)
+	names := s.store.likelyWriters(s.handle.index, s.store.cfg.Name)
+	if dead := s.refusedBy.Load(); dead != nil && now()-dead.at < silentAfter {
+		slices.SortStableFunc(names, func(a, b string) int { return trueFirst(a != dead.name, b != dead.name) })
+	}
+	return names
+}
+
+// likelyWriters orders a shard's replicas that are in touch, and some more.
+// One that follows the log goes before one that does not, and likewise one that has its history.
+func (s *Store) likelyWriters(index int, more ...string) []string {
+	replicas := s.directory.InTouch(index)
+	names := slices.AppendSeq(more, maps.Keys(replicas))
 	slices.Sort(names)
 	names = slices.Compact(names)
-	preferred := preferredWriters(s.handle.index, func(shard int) []string { return s.store.cfg.Log.Owners(s.store.handles[shard].stream) })
+	preferred := preferredWriters(index, func(shard int) []string { return s.cfg.Log.Owners(s.handles[shard].stream) })
 	place := func(name string) uint { return uint(slices.Index(preferred, name)) } // A replica that is leaving comes last.
-	var dead string
-	if last := s.refusedBy.Load(); last != nil && now()-last.at < silentAfter {
-		dead = last.name
-	}
 	slices.SortStableFunc(names, func(a, b string) int {
-		return cmp.Or(trueFirst(a != dead, b != dead), trueFirst(replicas[a].Serving, replicas[b].Serving), trueFirst(replicas[a].Filled, replicas[b].Filled), s.store.slowLast(a, b),
+		return cmp.Or(trueFirst(replicas[a].Serving, replicas[b].Serving), trueFirst(replicas[a].Filled, replicas[b].Filled), s.slowLast(a, b),
 			cmp.Compare(place(a), place(b)))
 	})
 	return names

@@ -1,0 +1,24 @@
+// Package turns shares a few cores among all of a server's long computations, and leaves the others to saving and answering.
+//
+// # The problem
+//
+// Go has no priorities. It lets a goroutine keep a core for 10 ms, and looks at the network mostly when a core is idle. So once
+// every core computes, a log record or a refresh that needs 0.2 ms waits in line at each of its hops. A limit for each kind of
+// work does not prevent that: in an incident all kinds reach their limits together.
+//
+// # How it works
+//
+// A [Task] needs a turn from the server's one [Queue], and offers it to the others every few milliseconds. The classes that are
+// waiting share the turns by weight, so an urgent class gets most of them and none starves. A class that has been idle goes next.
+//
+// Say that a server has four cores, and so three turns, which a backfill and two exact queries hold. A late sample arrives, and a
+// dashboard waits for its repair. Within 2 ms one of the three yields, and the repair runs. If the repair needs all three
+// turns for a while, it gets about three quarters of their time.
+//
+// The cores may also be taken by other processes. There are fewer turns for as long as the kernel keeps this one's threads waiting.
+//
+// # What must hold
+//
+//  1. No task waits for ever. One that keeps its turn without yielding, because it waits for a disk or a lock, soon stops counting.
+//  2. Turns decide only when work is done, and never what it gives.
+package turns

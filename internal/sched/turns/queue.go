@@ -1,0 +1,174 @@
+package turns
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// A task that has not yielded for stalledAfter no longer counts.
+	stalledAfter = 50 * time.Millisecond
+	adjustEvery  = 4 * stalledAfter
+	// A turn is taken away while threads wait for a core for over crowded times as long as they run, and given back under uncrowded.
+	crowded, uncrowded = 0.4, 0.2
+)
+
+// A Queue hands out turns. A nil one has every task run at once. It is safe for concurrent use.
+type Queue struct {
+	usual, most int
+	contention  func() float64
+
+	mu       sync.Mutex // guards the rest
+	afforded int        // the turns that other processes leave room for
+	running  []*Task
+	waiting  []*Task          // in the order in which they came
+	spent    [classes]float64 // the time that each has had, over its weight
+	level    float64          // that of the class which last got a turn
+	watched  bool             // a timer is about to call watch
+
+	adjusted time.Time // belongs to watch
+}
+
+// New returns a queue with usual turns for work that can wait a moment, and most in all. contention, which may be nil,
+// returns how long the process's threads have waited for a core since its last call, over how long they have run.
+func New(usual, most int, contention func() float64) *Queue {
+	return &Queue{usual: usual, most: most, contention: contention, afforded: most}
+}
+
+// ForProcess returns a queue that leaves one of the process's cores free, and half of them where it can.
+func ForProcess() *Queue {
+	cores := runtime.GOMAXPROCS(0)
+	return New(max(2, (cores+1)/2), max(2, cores-1), new(threadTimes).contention)
+}
+
+// Cores is how many tasks usually run at once.
+func (q *Queue) Cores() int { return q.usual }
+
+// CoresFor is how many tasks like t may run at once now.
+func (q *Queue) CoresFor(t *Task) int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.roomFor(t)
+}
+
+func (q *Queue) roomFor(t *Task) int {
+	switch {
+	case t.class == Awaited:
+		return min(q.most, q.afforded+1)
+	case t.class.leavesRoom() && !t.isLate():
+		return min(q.usual, q.afforded)
+	}
+	return q.afforded
+}
+
+// await ends a task's turn, if it has one, and waits for its next.
+func (q *Queue) await(t *Task) {
+	if t.granted == nil {
+		t.granted = make(chan struct{}, 1)
+	}
+	q.mu.Lock()
+	q.spent[t.class] = max(q.spent[t.class], q.level) // An idle class saves nothing up.
+	q.release(t)
+	q.waiting = append(q.waiting, t)
+	q.dispatch()
+	if !q.watched {
+		q.watched = true
+		time.AfterFunc(stalledAfter, q.watch)
+	}
+	q.mu.Unlock()
+	<-t.granted
+}
+
+func (q *Queue) leave(t *Task) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.release(t)
+	q.dispatch()
+}
+
+// release takes a task's turn, if it has one. The caller holds the lock, as for the next two.
+func (q *Queue) release(t *Task) {
+	if i := slices.Index(q.running, t); i >= 0 {
+		q.running = slices.Delete(q.running, i, i+1)
+		q.spent[t.class] += time.Since(t.grantedAt).Seconds() / weights[t.class]
+	}
+}
+
+// dispatch gives out the turns that are free.
+func (q *Queue) dispatch() {
+	for i := q.next(); i >= 0; i = q.next() {
+		t := q.waiting[i]
+		q.waiting = slices.Delete(q.waiting, i, i+1)
+		q.running = append(q.running, t)
+		q.level = max(q.level, q.spent[t.class])
+		t.grantedAt = time.Now()
+		t.granted <- struct{}{}
+	}
+}
+
+// next returns the place of the waiting task that may run now, or -1. Each kind of work has only a few tasks, so the lists are short.
+func (q *Queue) next() int {
+	best := -1
+	for i, t := range q.waiting {
+		if (best < 0 || q.goesBefore(t.class, q.waiting[best].class)) && q.hasRoom(t) {
+			best = i
+		}
+	}
+	return best
+}
+
+func (q *Queue) goesBefore(one, other Class) bool {
+	return q.spent[one] < q.spent[other] || q.spent[one] == q.spent[other] && one < other
+}
+
+func (q *Queue) hasRoom(t *Task) bool {
+	turns, leavingRoom := q.afforded, 0
+	if t.class == Awaited {
+		turns = q.roomFor(t)
+	}
+	for _, other := range q.running {
+		if other.class == Awaited { // It has the further turn.
+			turns = q.roomFor(other)
+		} else if other.class.leavesRoom() {
+			leavingRoom++
+		}
+	}
+	return len(q.running) < turns && (!t.class.leavesRoom() || leavingRoom < q.roomFor(t))
+}
+
+// watch runs now and then while any task does.
+func (q *Queue) watch() {
+	change := q.measure()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	least := max(1, q.usual/2)
+	q.afforded = min(max(q.afforded+change, least), q.most)
+	for _, t := range slices.Clone(q.running) {
+		if time.Since(t.grantedAt) >= stalledAfter {
+			q.release(t)
+		}
+	}
+	q.dispatch()
+	q.watched = len(q.running) > 0
+	if q.watched {
+		time.AfterFunc(stalledAfter, q.watch)
+	}
+}
+
+// measure returns by how many the turns should change.
+func (q *Queue) measure() int {
+	if q.contention == nil || time.Since(q.adjusted) < adjustEvery {
+		return 0
+	}
+	q.adjusted = time.Now()
+	step := max(1, q.most/8)
+	switch contention := q.contention(); {
+	case contention > crowded:
+		return -step
+	case contention < uncrowded:
+		return step
+	}
+	return 0
+}
