@@ -23,7 +23,8 @@ const (
 
 // An unrepaired shard has a revision that a query must see, and that no round has repaired yet.
 type unrepaired struct {
-	index int
+	index  int
+	served uint64 // when that was found
 	// optional means that the answer may end before the revised steps.
 	optional bool
 	ordered  *shard.Repair // or nil
@@ -69,10 +70,14 @@ func (a *attempt) findUnrepaired(index int, scope *rosterview.Scope) (_ unrepair
 	if !hasUnserved(s) || a.isServed(index) {
 		return unrepaired{}, false
 	}
-	revised := s.Roster().FirstAdded(scope, s.Served())
+	served := s.Served()
+	revised := s.Roster().FirstAdded(scope, served)
 	stalest := min(a.req.Grid.End, a.now) - (a.req.MaxStaleness - plan.BaseStep).Milliseconds()
+	if a.req.prefetch {
+		stalest = max(stalest, a.now-prefetchWait)
+	}
 	optional := revised >= stalest && revised > a.now-recent.Milliseconds()
-	return unrepaired{index: index, optional: optional}, revised <= a.reads(a.req.Grid).To
+	return unrepaired{index: index, served: served, optional: optional}, revised <= a.reads(a.req.Grid).To
 }
 
 // cutBeforeRevisions is for prefetching, which answers nobody, so that any cut will do.
@@ -120,9 +125,15 @@ func (a *attempt) awaitRepairs(ctx context.Context, awaited []unrepaired) error 
 func (a *attempt) lookAtRepair(u *unrepaired) (news <-chan struct{}, repaired bool) {
 	s := a.shards[u.index]
 	nextRound := s.NextServed()
-	if _, still := a.findUnrepaired(u.index, a.query.awaitedScopes(len(a.shards))[u.index]); !still {
-		return nil, true
-	} else if u.ordered == nil {
+	if s.Served() != u.served {
+		now, still := a.findUnrepaired(u.index, a.query.awaitedScopes(len(a.shards))[u.index])
+		if !still {
+			return nil, true
+		}
+		now.ordered = u.ordered
+		*u = now
+	}
+	if u.ordered == nil {
 		return nextRound, false
 	}
 	select {

@@ -141,8 +141,12 @@ func (f *Frame) begin(p *Program, names shape.List, passes ...Pass) {
 	bindings := passes[0].Part.of(p.bindings)
 	for i := range bindings {
 		b := &bindings[i]
+		var patch *cells.Patch
 		for n := range f.passes {
-			if patch := f.passes[n].Sheet.Numbered(b.number); patch != nil && patch.View == b.view && !patch.Failed() {
+			if sheet := f.passes[n].Sheet; n == 0 || sheet != f.passes[n-1].Sheet {
+				patch = sheet.Numbered(b.number)
+			}
+			if patch != nil && patch.View == b.view && !patch.Failed() {
 				f.tasks = append(f.tasks, task{binding: b, patch: patch, grid: patch.Grid, pass: int32(n)})
 			}
 		}

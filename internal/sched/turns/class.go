@@ -17,7 +17,7 @@ const (
 )
 
 // weights are the classes' shares of the turns, among those that are waiting.
-var weights = [classes]float64{Awaited: 24, NewSteps: 12, Alerts: 8, Repairs: 4, Recurring: 3, NewViews: 6, History: 8, OneOff: 2}
+var weights = [classes]float64{Awaited: 48, NewSteps: 32, Alerts: 8, Repairs: 8, Recurring: 3, NewViews: 6, History: 8, OneOff: 2}
 
 // leavesRoom reports whether a class keeps to the usual cores. Such work comes in bursts that would fill any number, and can wait a moment.
 func (c Class) leavesRoom() bool { return c == NewSteps || c == NewViews || c == History }

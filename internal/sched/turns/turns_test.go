@@ -43,15 +43,15 @@ func TestClassesShareTheTurnsByWeightAndSaveNothingUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := turns.New(3, 3, nil)
 		expect(t, q, map[turns.Class]int64{turns.History: 3000})
-		expect(t, q, map[turns.Class]int64{turns.History: 2000, turns.Repairs: 1000})
-		expect(t, q, map[turns.Class]int64{turns.Awaited: 2400, turns.Repairs: 400, turns.OneOff: 200})
+		expect(t, q, map[turns.Class]int64{turns.History: 2400, turns.OneOff: 600})
+		expect(t, q, map[turns.Class]int64{turns.Awaited: 2250, turns.Repairs: 375, turns.History: 375})
 	})
 }
 
 func TestBurstsLeaveCoresFreeUntilNewStepsAreLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := turns.New(2, 4, nil)
-		expect(t, q, map[turns.Class]int64{turns.NewSteps: 1200, turns.History: 800})
+		expect(t, q, map[turns.Class]int64{turns.NewSteps: 1600, turns.History: 400})
 		expect(t, q, map[turns.Class]int64{turns.OneOff: 4000})
 
 		var millis atomic.Int64

@@ -24,7 +24,7 @@ import (
 
 // An Evaluator adds some of a task's producers to its own sheets. It is for one goroutine.
 type Evaluator struct {
-	// Fresh has a patch for each target, in their order. Old has one for each repair, as of the position Before.
+	// Fresh has a patch for each target, in their order. Old has one for each repair, with each of its stretches as it was.
 	Fresh, Old cells.Sheet
 
 	*Feeds
@@ -34,12 +34,16 @@ type Evaluator struct {
 	claimed int64
 
 	// These are of the producer in hand.
-	producer       *producer
-	lineage        *lineage
-	refs           []storage.SeriesRef // of its series
-	units          []unit
-	only           map[*cells.View]bool // if not nil, the views that read that lineage
-	saved, changed batch.Span
+	turn     uint64 // counts them
+	producer *producer
+	lineage  *lineage
+	refs     []storage.SeriesRef // of its series
+	units    []unit
+	only     map[*cells.View]bool // if not nil, the views that read that lineage
+	saved    batch.Span
+	repairs  []repair // by view number
+	bases    []uint64 // of their stretches
+	passes   []program.Pass
 
 	frame   program.Frame
 	narrow  func(*cells.Patch, engine.Grid) engine.Grid // stepsToEvaluate, which is bound only once
@@ -72,8 +76,9 @@ func (f *Feeds) NewEvaluator(t *Task, limits cells.Limits) *Evaluator {
 	for i := range t.Targets {
 		target := &t.Targets[i]
 		e.Fresh.Add(target.View, target.Grid)
-		if target.Repair {
+		if target.Repair != nil {
 			e.Old.Add(target.View, target.Grid)
+			e.repairs = append(e.repairs, make([]repair, max(0, int(target.View.Number)+1-len(e.repairs)))...)
 		}
 	}
 	return e
@@ -133,18 +138,19 @@ func (e *Evaluator) turnTo(p *producer) {
 	e.only = nil
 	e.offers.accepted = 0
 	e.saved = batch.Span{From: p.first.Load() - 1, To: p.last.Load()}
-	e.changed = batch.Span{From: batch.Never, To: batch.Never}
-	if change, changed := e.task.Changes.of(p.index); changed {
-		e.changed = batch.Span{From: change.First - 1, To: change.Last}
-	}
 }
 
 func (e *Evaluator) listUnits() []unit {
 	t := e.task
 	e.units = e.units[:0]
+	e.bases = e.bases[:0]
+	e.turn++
 	e.fed.mu.RLock()
 	defer e.fed.mu.RUnlock()
 	for u := range t.unitsOf(e.fed.of(e.producer.index)) {
+		if len(e.Old.Patches()) > 0 && !e.findRepair(&t.Targets[u.target]) {
+			continue
+		}
 		if u.series <= t.brief[u.target].fewSeries || e.isWithinBudget(u) {
 			e.units = append(e.units, u)
 		}
@@ -187,10 +193,9 @@ func StepsReading(def *plan.Definition, g engine.Grid, first, last int64) engine
 func (e *Evaluator) stepsFed(p *cells.Patch, g engine.Grid) engine.Grid {
 	switch {
 	case e.only != nil && !e.only[p.View]:
-		g.End = g.Start - g.Step
-		return g
+		return noSteps(g)
 	case e.Old.Of(p.View) != nil:
-		return program.StepsReading(p.View.Def, g, e.changed)
+		return e.stepsChanged(p.View, g)
 	}
 	return program.StepsReading(p.View.Def, g, e.saved)
 }
@@ -243,18 +248,14 @@ func (e *Evaluator) prepare(units []unit, l *lineage) *seriesList {
 	return list
 }
 
-// run makes the pass for the sheet Fresh, and that for Old if there is any.
+// run makes the pass for the sheet Fresh, and those for Old.
 func (e *Evaluator) run(p *program.Program, names shape.List, fresh program.Pass) (evaluated int) {
 	fresh.Unreadable = noteUnreadable
-	if len(e.Old.Patches()) == 0 {
+	if len(e.bases) == 0 {
 		return e.frame.Run(p, names, fresh)
 	}
-	old := e.passAt(e.task.Before, names, &e.Old)
-	old.Part = fresh.Part
-	if e.task.Before > e.task.Position {
-		return e.frame.Run(p, names, old, fresh)
-	}
-	return e.frame.Run(p, names, fresh, old)
+	defer func() { e.passes = slices.Delete(e.passes, 0, len(e.passes)) }()
+	return e.frame.Run(p, names, e.withOldPasses(names, fresh)...)
 }
 
 func (e *Evaluator) passAt(position uint64, names shape.List, sheet *cells.Sheet) program.Pass {

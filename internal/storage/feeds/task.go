@@ -19,9 +19,6 @@ type Task struct {
 	Follows bool
 	// Again means that they have been computed before.
 	Again bool
-	// Changes are what tells Position from Before, if any target is a Repair.
-	Changes Changes
-	Before  uint64
 
 	byInput              []int32 // by number: one of its targets, plus one
 	brief                []briefTarget
@@ -35,8 +32,8 @@ type Target struct {
 	Input   *Input
 	Feeders []Feeder // asked for after the task's position was published
 	Grid    engine.Grid
-	// Repair has only the producers evaluated that have changed, at both positions.
-	Repair bool
+	// Repair, unless it is empty, has only the producers evaluated that have changed: as they were, and as they are.
+	Repair Stretches
 	// Probe has the view given up as Costly, if its first producers show that.
 	Probe bool
 }
@@ -62,17 +59,14 @@ func (f *Feeds) Prepare(t *Task) (producers []int32) {
 	}
 	t.byInput = make([]int32, inputs)
 	t.brief = make([]briefTarget, len(t.Targets))
-	t.Changes = t.Changes.Indexed()
 	for i := range t.Targets {
 		target := &t.Targets[i]
 		t.brief[i] = briefTarget{maphash.Comparable(viewSeed, target.View), t.Limits.fewSeries(target.View.Def), t.byInput[target.Input.Number]}
 		t.anyPrivate = t.anyPrivate || target.Input.private.Load() != nil
 		t.anyProbe = t.anyProbe || target.Probe
 		t.byInput[target.Input.Number] = int32(i + 1)
-		if target.Repair {
-			for c := range t.Changes.Among(target.Feeders) {
-				all.add(c.Producer)
-			}
+		if target.Repair != nil {
+			target.addChanged(&all)
 			continue
 		}
 		for _, feeder := range target.Feeders {

@@ -64,7 +64,7 @@ func (j *Job) finishSlab(n int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i := range needs {
-		j.settle(&needs[i], patches[i], j.task.Targets[first+i].Repair)
+		j.settle(&needs[i], patches[i], j.task.Targets[first+i].Repair != nil)
 	}
 	if s.schedule.unshared {
 		s.shareCores(s.Clock())
@@ -83,7 +83,7 @@ func (j *Job) blockOf(i int, f *finisher) (block.Block, error) {
 		return block.Block{}, fresh.Err()
 	case s.deleted(n.view, n.grid, j.task.Position):
 		return block.Block{}, rosterview.ErrExpired
-	case !target.Repair:
+	case target.Repair == nil:
 		return f.encoder.Encode(fresh), nil
 	}
 

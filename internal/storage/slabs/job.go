@@ -6,7 +6,6 @@ import (
 
 	"vouch/internal/promql/cells"
 	"vouch/internal/storage/feeds"
-	"vouch/internal/wire/batch"
 )
 
 const (
@@ -40,7 +39,7 @@ func (w *Work) Start() *Job {
 	return j
 }
 
-// takeNeeds takes one need of each view at most, and repairs from only one position. The newest steps of each go first.
+// takeNeeds takes one need of each view at most. The newest steps of each go first.
 func (j *Job) takeNeeds() {
 	w, s := j.work, j.work.s
 	s.mu.Lock()
@@ -48,7 +47,6 @@ func (j *Job) takeNeeds() {
 	all, taken, room := w.needs, make([]bool, len(s.views.byID)+len(s.views.free)), mostCells
 	unasked := w.kind == NewSteps || w.kind == History
 	mayProbe := w.kind != forReader && s.schedule.cores > 0
-	anyRepair := false
 	j.needs, w.needs = all[:0], nil
 	j.task.Targets = make([]feeds.Target, 0, len(all))
 	for i, n := range all {
@@ -60,11 +58,14 @@ func (j *Job) takeNeeds() {
 		if v.closed || unasked && v.shed && v.costly() { // A probe may just have found that.
 			continue
 		}
-		if taken[v.number] || anyRepair && n.repairable() && n.base != j.task.Before {
+		if taken[v.number] {
 			w.needs = append(w.needs, n)
 			continue
 		}
-		repair := n.repairable() && n.retractable(s.Feeds, w.now.Position)
+		var repair feeds.Stretches
+		if n.repairable() && n.retractable(s.Feeds, w.now.Position) {
+			repair = n.stretches()
+		}
 		groups, steps := n.jobSize(s.Feeds)
 		if first := n.grid.End - int64(steps-1)*v.step; first > n.grid.Start {
 			earlier := n
@@ -72,14 +73,10 @@ func (j *Job) takeNeeds() {
 			n.grid.Start = first
 			w.needs = append(w.needs, earlier)
 		}
-		if repair {
-			anyRepair = true
-			j.task.Before = n.base
-		}
 		if v.cells == nil {
 			v.cells = &cells.View{View: v.View, Number: v.number}
 		}
-		probe := mayProbe && v.class != forRule && v.cost == 0 && !repair
+		probe := mayProbe && v.class != forRule && v.cost == 0 && repair == nil
 		j.task.Targets = append(j.task.Targets, feeds.Target{View: v.cells, Input: v.input, Feeders: n.feeders, Grid: n.grid, Repair: repair, Probe: probe})
 		j.needs = append(j.needs, n)
 		taken[v.number] = true
@@ -88,19 +85,17 @@ func (j *Job) takeNeeds() {
 }
 
 func (j *Job) findChanges() {
-	t, through := &j.task, batch.Never
-	for i := range t.Targets {
-		if target := &t.Targets[i]; target.Repair {
-			through = max(through, target.Grid.End-target.View.Def.Lag)
+	x := j.work.s.validatorForMany(j.task.Position)
+	for i := range j.task.Targets {
+		target := &j.task.Targets[i]
+		for n, s := range target.Repair {
+			changes, known := x.changesSince(s.Base, min(s.Last, target.Grid.End)-target.View.Def.Lag)
+			if !known {
+				target.Repair = nil
+				break
+			}
+			target.Repair[n].Changes = changes
 		}
-	}
-	if through == batch.Never {
-		return
-	}
-	var known bool
-	t.Changes, known = j.work.s.Changes(between(t.Before, t.Position, through))
-	for i := 0; !known && i < len(t.Targets); i++ {
-		t.Targets[i].Repair = false
 	}
 }
 

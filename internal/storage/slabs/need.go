@@ -1,6 +1,8 @@
 package slabs
 
 import (
+	"slices"
+
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/cells"
@@ -17,7 +19,8 @@ type need struct {
 
 	// If the view has the steps as of another position, stale has them, and the rest is about the producers that tell the two apart.
 	stale         []extent
-	base          uint64
+	base          uint64          // the earliest, if it has been joined from several
+	joined        feeds.Stretches // those, or nil
 	changed       int
 	changedSeries int64
 	underPartials bool // as in feeds.Change
@@ -38,10 +41,50 @@ func (n *need) retractable(f *feeds.Feeds, position uint64) bool {
 	for _, r := range n.stale {
 		r.Annotations(n.grid.Start, n.grid.End, func(note cells.Note) { clean = clean && !note.Text.Disqualifies() })
 	}
-	for i := 0; clean && n.after(position) && i < len(n.feeders); i++ {
-		clean = f.LastOffered(n.feeders[i].Producer) < n.grid.Start
+	return clean && !(n.after(position) && n.mayHavePartials(f))
+}
+
+func (n *need) stretches() feeds.Stretches {
+	if n.joined != nil {
+		return n.joined
 	}
-	return clean
+	return feeds.Stretches{{First: n.grid.Start, Last: n.grid.End, Base: n.base}}
+}
+
+// joinRepairs makes one need of a view's stale steps that follow one another, so that its late producers are read once.
+func joinRepairs(f *feeds.Feeds, needs []need) []need {
+	joined := needs[:0]
+	for _, n := range needs {
+		if last := len(joined) - 1; last >= 0 && joined[last].mayJoin(f, &n) {
+			joined[last].join(&n)
+		} else {
+			joined = append(joined, n)
+		}
+	}
+	return joined
+}
+
+// mayJoin rules out steps that may have a collector's partials. A producer is taken out of all the joined steps, even those that already have its change.
+func (n *need) mayJoin(f *feeds.Feeds, next *need) bool {
+	follows := n.grid.End+n.grid.Step == next.grid.Start
+	if !follows || n.missing() || next.missing() || n.stretches().Has(next.base) {
+		return false
+	}
+	return n.repairable() == next.repairable() && !n.mayHavePartials(f)
+}
+
+func (n *need) mayHavePartials(f *feeds.Feeds) bool {
+	return slices.ContainsFunc(n.feeders, func(one feeds.Feeder) bool { return f.LastOffered(one.Producer) >= n.grid.Start })
+}
+
+func (n *need) join(next *need) {
+	n.joined = append(n.stretches(), next.stretches()...)
+	n.grid.End = next.grid.End
+	n.stale = append(n.stale, next.stale...)
+	n.base = min(n.base, next.base)
+	n.changed = max(n.changed, next.changed)
+	n.changedSeries = max(n.changedSeries, next.changedSeries)
+	n.underPartials = n.underPartials || next.underPartials
 }
 
 // work estimates the samples that meeting the need reads and the values that it computes.

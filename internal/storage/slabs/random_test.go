@@ -64,6 +64,46 @@ func TestJobsOnSeveralCoresGiveWhatTheSamplesDo(t *testing.T) {
 	}
 }
 
+// Each view is ordered now and then, and new steps come in between. So its stale steps hold at many positions.
+func TestOneJobRepairsStepsOfManyPositions(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			f, rng := newFleet(t, panels(everyKind)...), rand.New(rand.NewPCG(seed, 3))
+			for range 6 {
+				f.scrapeRandomly(rng)
+			}
+			f.Backfill()
+			for turn := range int64(16) {
+				f.scrapeRandomly(rng)
+				err := f.summaries().NewSteps().Do()
+				f.pushRandomly(rng, 1+rng.IntN(20), f.Now()-(1+rng.Int64N(4))*step-1000+turn)
+				f.summaries().Order([]plan.ID{requestFor(everyKind[rng.IntN(len(everyKind))], 0).View})
+				if err = errors.Join(err, f.summaries().Awaited().Do()); err != nil {
+					t.Fatal(err)
+				}
+				for i := 0; turn%4 == 3 && i < len(everyKind); i++ {
+					f.expectRight(everyKind[i])
+				}
+			}
+		})
+	}
+}
+
+func TestALateProducerIsEvaluatedAfreshOnceHoweverManyPositionsItsStepsHave(t *testing.T) {
+	const expr = `sum(sum_over_time(x[5m]))`
+	f := newFleet(t, panel(expr))
+	for i := range int64(3) {
+		f.pushLate(1, 5*step+1000+i)
+		f.scrape()
+		if err := f.summaries().NewSteps().Do(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if n := f.expectRight(expr); n != 1+3 {
+		t.Errorf("it took %d evaluations, want one as it is and one for each of three positions", n)
+	}
+}
+
 // Between two saves, views leave the plan and come back, and samples come late or are deleted, with or without a repair.
 func TestAFileOfManySavesIsRightWhereverItIsCutOff(t *testing.T) {
 	for seed := range uint64(6) {

@@ -104,7 +104,7 @@ func (w *Work) look(x *validator, at span, narrow func([]need) []need) {
 		return
 	}
 	needs := slices.DeleteFunc(x.needs, func(n need) bool { return n.after(x.position) })
-	w.needs = append(w.needs, narrow(needs)...)
+	w.needs = append(w.needs, joinRepairs(s.Feeds, narrow(needs))...)
 }
 
 // Empty reports whether there is nothing to do.
