@@ -119,12 +119,24 @@ func (a *attempt) ask(ctx context.Context, requests []slabs.ReadRequest, respons
 			if err := s.Summaries().Read(&requests[j], a.cut.Positions[i], &responses[j]); err != nil {
 				return err
 			}
+			if err := a.chargeLoaded(&responses[j]); err != nil {
+				return err
+			}
 		}
 	}
 	if len(distant) == 0 {
 		return nil
 	}
 	return a.pass.Aside(func() error { return a.cfg.Distant(ctx, distant, requests, responses) })
+}
+
+func (a *attempt) chargeLoaded(x *slabs.ReadResponse) error {
+	bytes := x.Loaded
+	if bytes == 0 {
+		return nil
+	}
+	x.Loaded = 0
+	return a.charge(meter.Cost{Bytes: bytes})
 }
 
 // anyElsewhere reports whether the query needs a shard that this server has no copy of.

@@ -183,7 +183,8 @@ func (db *DB) mergeFrom(ctx context.Context, inputs []*stored, deleted tombstone
 	return nil
 }
 
-func freeBytes(dir string) (int64, error) {
+// FreeBytes is the room on the disk of a folder.
+func FreeBytes(dir string) (int64, error) {
 	var disk syscall.Statfs_t
 	if err := syscall.Statfs(dir, &disk); err != nil {
 		return 0, fmt.Errorf("cannot measure the disk of %s: %w", dir, err)
@@ -193,7 +194,7 @@ func freeBytes(dir string) (int64, error) {
 
 // needRoom returns an error unless dir's disk can take so many more bytes.
 func needRoom(dir string, bytes int64) error {
-	free, err := freeBytes(dir)
+	free, err := FreeBytes(dir)
 	if err == nil && free < bytes {
 		return fmt.Errorf("the disk of %s is nearly full: %d MiB are free and %d needed; free some, or lower the retention",
 			dir, free>>20, bytes>>20)

@@ -150,7 +150,7 @@ func (db *DB) Expire() { db.expire(db.cfg.Clock.Now()) }
 // expire drops the segments whose notice has run out. Their series leave the catalog at the next Mark.
 func (db *DB) expire(now time.Time) {
 	var dropped []*stored
-	room, _ := freeBytes(db.cfg.Dir) // A disk that cannot be measured counts as full.
+	room, _ := FreeBytes(db.cfg.Dir) // A disk that cannot be measured counts as full.
 	db.mu.Lock()
 	db.doom(now, room-spareRoom)
 	db.segments = slices.DeleteFunc(db.segments, func(s *stored) bool {

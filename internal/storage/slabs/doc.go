@@ -15,7 +15,7 @@
 //
 // One replica, the writer, computes slabs, and streams the same bytes to the others. They go to disk in that form too. Every replica
 // installs a slab alike, by giving each of its views an extent that points into it. After a minute or so, a view's steps are
-// joined into longer blocks, and the slab is freed.
+// joined into longer blocks, and the slab is freed. After some minutes more, those blocks leave memory for a shelf.
 //
 // The shard has one checked position, and every extent holds from its own position up to that one, unless it is pinned.
 // A sweep moves the checked position on. It asks package feeds which producers have added samples meanwhile for steps
@@ -46,5 +46,5 @@
 //  2. An extent has no step later than the log's time at its position.
 //  3. An extent is never used where the change log cannot vouch for it, nor if it read samples which have since been deleted.
 //
-// The package has no disk or network, and only Job.Run starts goroutines.
+// The package has no network, and no disk but the shelf that it is given, and only Job.Run starts goroutines.
 package slabs

@@ -5,16 +5,18 @@ import (
 	"sort"
 
 	"vouch/internal/storage/slabs/block"
+	"vouch/internal/storage/slabs/shelf"
 	"vouch/internal/wire/batch"
 )
 
 // An extent is some of a view's steps, with the positions at which they are known to hold.
 type extent struct {
 	block.Block
-	since  uint64
-	until  uint64 // if it is pinned
-	pinned bool
-	inSlab bool // its memory is a whole slab's
+	shelved *shelf.Item // if not nil, this has the block's Data
+	since   uint64
+	until   uint64 // if it is pinned
+	pinned  bool
+	inSlab  bool // its memory is a whole slab's
 }
 
 // last is the latest position at which it is known to hold.
@@ -47,13 +49,13 @@ func isPinned(r extent) bool { return r.pinned }
 
 func isOpen(r extent) bool { return !r.pinned }
 
-const extentBytes = 80
+const extentBytes = 88
 
 func sizeOf(extents []extent) (bytes int64) {
 	for i := range extents {
 		bytes += extentBytes + int64(extents[i].Size())
 	}
-	return bytes
+	return bytes + shelvedSizeOf(extents)
 }
 
 func stepsOf(extents []extent) (steps int) {

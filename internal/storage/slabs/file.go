@@ -133,10 +133,15 @@ func (s snapshot) write(to io.Writer, horizon int64) error {
 func (w *slabWriter) addExtents(id plan.ID, m mark, extents []extent, joiner *block.Joiner) {
 	const short = 16
 	for len(extents) > 0 {
-		blocks := append(make([]block.Block, 0, short), extents[0].Block)
+		first, err := extents[0].load()
+		if err != nil { // Whoever reads this finds those steps missing.
+			extents = extents[1:]
+			continue
+		}
+		blocks := append(make([]block.Block, 0, short), first)
 		for _, r := range extents[1:] {
 			follows := r.Grid.Start == blocks[len(blocks)-1].Grid.End+r.Grid.Step
-			if !follows || r.Grid.End >= blocks[0].Grid.Start+short*r.Grid.Step {
+			if !follows || r.shelved != nil || r.Grid.End >= blocks[0].Grid.Start+short*r.Grid.Step {
 				break
 			}
 			blocks = append(blocks, r.Block)

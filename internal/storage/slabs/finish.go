@@ -97,7 +97,11 @@ func (j *Job) blockOf(i int, f *finisher) (block.Block, error) {
 	s.counts.repairs.Add(1)
 	f.stale = f.stale[:0]
 	for _, r := range overlapping(n.stale, n.grid.Start, n.grid.End) {
-		f.stale = append(f.stale, r.Within(n.grid.Start, n.grid.End))
+		b, err := r.load()
+		if err != nil {
+			return block.Block{}, errNoRepair
+		}
+		f.stale = append(f.stale, b.Within(n.grid.Start, n.grid.End))
 	}
 	b, ok := f.encoder.Repair(f.stale, old, fresh)
 	clear(f.stale)

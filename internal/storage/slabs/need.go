@@ -5,7 +5,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/promql/cells"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/summary"
 	"vouch/internal/storage/feeds"
@@ -39,7 +38,8 @@ func (n *need) repairable() bool { return !n.missing() && 2*n.changed < len(n.fe
 func (n *need) retractable(f *feeds.Feeds, position uint64) bool {
 	clean := n.view.Def.Merge.Kind != summary.Ranks && !n.underPartials
 	for _, r := range n.stale {
-		r.Annotations(n.grid.Start, n.grid.End, func(note cells.Note) { clean = clean && !note.Text.Disqualifies() })
+		r.Block = r.Within(n.grid.Start, n.grid.End)
+		clean = clean && !r.isDisqualified()
 	}
 	return clean && !(n.after(position) && n.mayHavePartials(f))
 }

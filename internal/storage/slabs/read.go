@@ -51,6 +51,7 @@ type ReadResponse struct {
 	Annotations []cells.Annotation
 	Kind        summary.Kind
 	Blocks      []block.Block // to be merged; they never change
+	Loaded      int64         // the bytes of those that were read from a shelf, and so are the reader's own
 
 	validator validator // memory for Read
 }
@@ -127,12 +128,25 @@ func (s *Summaries) Read(req *ReadRequest, position uint64, x *ReadResponse) err
 	case len(sorter.needs) > 0:
 		s.fallShort(v, req, position, sorter.needs, x)
 	default:
-		for _, one := range sorter.sound {
-			one.Annotations(g.Start, g.End, x.note)
-			x.Blocks = append(x.Blocks, one.Block)
+		for i := range sorter.sound {
+			x.addExtent(&sorter.sound[i], g)
 		}
 	}
 	return nil
+}
+
+func (x *ReadResponse) addExtent(r *extent, g engine.Grid) {
+	b, err := r.load()
+	if err != nil {
+		x.Lacking = min(x.Lacking, g.Start)
+		x.Delay = Distant
+		return
+	}
+	if r.shelved != nil {
+		x.Loaded += int64(len(b.Data))
+	}
+	b.Annotations(g.Start, g.End, x.note)
+	x.Blocks = append(x.Blocks, b)
 }
 
 // open takes the view that a request is for, and returns the first step that it keeps. It returns nil if the view is closed or unknown.

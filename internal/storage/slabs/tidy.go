@@ -58,7 +58,7 @@ func (e *editor) tidy(v *view, clock int64, x *validator) {
 	s.mu.RLock()
 	extents := appendWithin(e.scratch[:0], v.extents, v.oldest(clock), batch.Forever)
 	s.mu.RUnlock()
-	joined := e.join(extents, clock)
+	joined := e.join(slices.DeleteFunc(extents, isLost), clock)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -102,7 +102,7 @@ func (e *editor) join(extents []extent, clock int64) []extent {
 		extents = extents[len(parts):]
 		r := parts[0]
 		// An extent that is a small part of its block is copied, so that the rest can be freed.
-		if len(parts) == 1 && 2*r.Size() > len(r.Data) {
+		if r.shelved != nil || len(parts) == 1 && 2*r.Size() > len(r.Data) {
 			if r.Grid.End <= clock-settledAfter {
 				r.leaveSlab()
 			}
@@ -127,7 +127,8 @@ func (e *editor) firstToJoin(extents []extent, clock int64) []extent {
 	const longest = 64
 	first := extents[0].Grid
 	joinable := func(r *extent) bool {
-		return !r.pinned && r.since <= e.s.checked.Load() && r.Grid.End <= clock-settledAfter && r.Grid.End < first.Start+longest*first.Step
+		isSettled := !r.pinned && r.since <= e.s.checked.Load() && r.Grid.End <= clock-settledAfter
+		return isSettled && r.shelved == nil && r.Grid.End < first.Start+longest*first.Step
 	}
 	n := 1
 	for n < len(extents) && joinable(&extents[0]) && joinable(&extents[n]) && extents[n].Grid.Start == extents[n-1].Grid.End+first.Step {

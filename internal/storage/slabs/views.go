@@ -31,9 +31,10 @@ type views struct {
 	free    []int32              // numbers
 	loaded  map[plan.ID][]extent // until there is a plan
 
-	bytes      int64
-	unfilled   int
-	newestRead int64 // no stored step reads a later sample
+	bytes        int64
+	shelvedBytes int64 // of those
+	unfilled     int
+	newestRead   int64 // no stored step reads a later sample
 }
 
 // metricBits are the first of a view's rank. So those that read the same metric are side by side.
@@ -93,6 +94,7 @@ func (all *views) close(v *view, why string) {
 	if v.closed {
 		return
 	}
+	all.shelvedBytes -= shelvedSizeOf(v.extents)
 	v.mu.Lock()
 	v.closed = true
 	v.extents = nil
@@ -123,6 +125,7 @@ func (all *views) setExtents(v *view, extents []extent) {
 		return
 	}
 	all.grow(v, sizeOf(extents)-v.bytes)
+	all.shelvedBytes += shelvedSizeOf(extents) - shelvedSizeOf(v.extents)
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if cap(v.extents) > 2*len(extents)+8 {

@@ -150,7 +150,7 @@ func (s *summarizer) warnOf(err error) {
 func (s *Store) SummaryBytes() (bytes int64) {
 	for _, t := range s.handles {
 		if core := t.replica.core.Load(); core != nil {
-			bytes += core.Summaries().Status().Bytes + core.Summaries().ColumnBytes()
+			bytes += core.Summaries().MemoryBytes() + core.Summaries().ColumnBytes()
 		}
 		if db := t.replica.db.Load(); db != nil {
 			bytes += db.WindowCacheBytes()

@@ -7,8 +7,10 @@ import (
 	"os"
 	"path/filepath"
 
+	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
+	"vouch/internal/storage/slabs/shelf"
 )
 
 // summariesFile is in the replica's folder, but no part of its checkpoint: it can be lost.
@@ -16,7 +18,8 @@ const summariesFile = "summaries"
 
 // A summaryFile is what a checkpointer knows of that file. The zero value begins a new one.
 type summaryFile struct {
-	size int64
+	size  int64
+	shelf *shelf.Shelf // nil until it is needed
 }
 
 // save comes before a checkpoint is committed, so that the file is never older than that. It could
@@ -42,6 +45,26 @@ func (f *summaryFile) save(r *replica, summaries *slabs.Summaries) {
 		f.size = 0
 		r.logger.Warn("cannot save the summaries; after a restart they will be copied or computed again; check that the disk is sound and has room", "err", err)
 	}
+	if err := f.shelve(r.dir, summaries); err != nil {
+		r.logger.Warn("cannot move older summaries out of memory; check that the disk is sound and has room", "err", err)
+	}
+}
+
+// shelve does nothing if that would free little memory, or take room that samples may need.
+func (f *summaryFile) shelve(dir string, summaries *slabs.Summaries) error {
+	const leastBytes, leastRoom = 8 << 20, 1 << 30
+	bytes := summaries.Status().Bytes
+	if f.shelf == nil {
+		f.shelf = shelf.New(dir)
+	}
+	f.shelf.Expire(summaries.Clock())
+	if bytes < leastBytes {
+		return nil
+	}
+	if room, err := rawstore.FreeBytes(dir); err != nil || room < leastRoom+2*bytes {
+		return err
+	}
+	return summaries.Shelve(f.shelf)
 }
 
 func (f *summaryFile) write(path string, flags int, save func(io.Writer) error) error {

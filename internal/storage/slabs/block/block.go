@@ -48,9 +48,10 @@ func (b Block) Clone() Block {
 }
 
 // Size is the share of the data that the block's steps take.
-func (b Block) Size() int {
-	return len(b.Data) * b.Grid.Len() / max(1, b.steps)
-}
+func (b Block) Size() int { return b.ShareOf(len(b.Data)) }
+
+// ShareOf is Size for a block whose data are elsewhere, and have a length.
+func (b Block) ShareOf(bytes int) int { return bytes * b.Grid.Len() / max(1, b.steps) }
 
 // Annotations visits those that concern the steps from one time to another.
 func (b Block) Annotations(from, to int64, visit func(cells.Note)) {
