@@ -95,6 +95,7 @@ func (t *producerCount) putBack(r *rosterview.Completeness, start int64, was *pa
 	t.excuse(was)
 	t.follow(r.Plain, start)
 	maps.DeleteFunc(t.known, func(p part, _ *class) bool { return r.Copies[p.catalog] })
+	maps.DeleteFunc(t.signed, func(s signature, _ *class) bool { return r.Copies[s.catalog] })
 }
 
 // missedRun returns the steps of g at which something that an absentee lacks may count against a source's groups, if there are some.

@@ -35,6 +35,7 @@ func (t *producerCount) withholdWithin(e *effort, r *rosterview.Completeness, re
 	defer t.mu.Unlock()
 	t.fleet = followFleet(r, t.producerLabel)
 	t.fleet.effort = e
+	t.lookAheadTo(g.End)
 	t.follow(r, g.Start)
 	defer t.leave()
 	if r.Plain != nil {

@@ -40,6 +40,7 @@ type part struct {
 	ended   bool // with no absence: those that have, too
 	// missed is the time that they lack, if that bears on the series that they are joined to. Otherwise only present ones count.
 	missed batch.Span
+	timed  *bool // if not nil, it is set once that time has been looked at
 }
 
 // partOf returns the part that something missing is about.
@@ -57,7 +58,11 @@ func (o *operand) partOf(c *rosterview.Catalog, m rosterview.Missing) part {
 func (p part) meets(s *source, during batch.Span) bool {
 	if p.ended || during == always {
 		return true
-	} else if p.missed == (batch.Span{}) {
+	}
+	if p.timed != nil {
+		*p.timed = true
+	}
+	if p.missed == (batch.Span{}) {
 		return during.To == batch.Forever
 	}
 	// The partner may have been in the same outage, so its samples need only be near.

@@ -2,9 +2,8 @@ package coverage
 
 import (
 	"cmp"
-	"encoding/binary"
-	"hash/maphash"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 
@@ -23,15 +22,12 @@ type producerCount struct {
 
 	mu      sync.Mutex
 	horizon int64 // what bears only on earlier steps has not been entered
+	ceiling int64 // what bears only on later ones may be wrong
 	shards  []entered
 	divided []string // the producers that count as several members, in order
 	pairing *pairing // by which the absentees were excused
 	fleet   *follower
-	groups  []*group
-	byHash  map[uint64]*group
-	classes map[uint64]*class
-	signed  map[uint64]*class // by the hash of what sign gives
-	known   map[part]*class   // of the absentees' parts, since hosts that flap come again
+	classification
 	// lifetimes are kept if the operand has a join, which makes them dear. Under a backlog each absentee is entered anew at every refresh.
 	lifetimes map[*rosterview.Catalog]lifetime
 }
@@ -43,31 +39,9 @@ type entered struct {
 	counted int
 }
 
-// A group is one result of the operand.
-type group struct {
-	pattern Pattern
-	hash    uint64
-	own     bool // of one producer
-	blind   bool // see blindLabel
-	classes []*class
-}
-
-// A class is the producers that feed the same groups. All the hosts of a service have the same
-// histogram buckets, so they are counted once, and not for each bucket.
-type class struct {
-	groups   []*group
-	members  int // that have been counted
-	aside    int // members, counted or not, that are in a timeline instead
-	young    int // members that are not complete at some steps, since they began later
-	lacking  int // absentees that are missing at some step
-	timeline timeline
-}
-
-// steady is how many are known to be complete at every step, but for those that the timeline takes off.
-func (c *class) steady() int { return max(0, c.members-c.aside) }
-
 // follow brings the producer count to a completeness report, for the steps from start on.
 func (t *producerCount) follow(r *rosterview.Completeness, start int64) {
+	const mostSheds = 64
 	size := 256
 	var divided []string
 	for _, list := range r.Lists {
@@ -78,10 +52,17 @@ func (t *producerCount) follow(r *rosterview.Completeness, start int64) {
 	if !slices.Equal(divided, t.divided) {
 		t.shards, t.divided = nil, divided
 	}
-	if len(t.shards) != len(r.Lists) || len(t.known)+len(t.classes)+len(t.signed) > size || len(t.lifetimes) > size { // Old catalogs pile up.
-		t.shards, t.horizon, t.groups = slices.Repeat([]entered{{ProducerList: &rosterview.ProducerList{}}}, len(r.Lists)), batch.Forever, nil
-		t.byHash, t.classes, t.known = map[uint64]*group{}, map[uint64]*class{}, map[part]*class{}
-		t.signed = map[uint64]*class{}
+	if t.size() > size || len(t.lifetimes) > size { // Old catalogs pile up.
+		t.shed()
+		t.lifetimes = nil
+		if t.size() > size*3/4 || t.sheds == mostSheds { // So do old groups.
+			t.shards = nil
+		}
+	}
+	if len(t.shards) != len(r.Lists) {
+		t.shards = slices.Repeat([]entered{{ProducerList: &rosterview.ProducerList{}}}, len(r.Lists))
+		t.horizon = batch.Forever
+		t.classification = newClassification()
 	}
 	earlier := start < t.horizon
 	if earlier {
@@ -103,6 +84,37 @@ func (t *producerCount) follow(r *rosterview.Completeness, start int64) {
 	}
 }
 
+// lookAheadTo raises the ceiling beyond a step, and enters anew the absentees whose series are presumed down by then.
+func (t *producerCount) lookAheadTo(step int64) {
+	const ahead = 20_000
+	if step <= t.ceiling {
+		return
+	}
+	was, now := t.ceiling, min(step, batch.Forever)+ahead
+	for _, s := range t.shards {
+		for _, a := range s.Absentees {
+			if down := t.firstDown(a); was <= down && down < now {
+				t.enter(a, -1)
+				t.ceiling = now
+				t.enter(a, 1)
+				t.ceiling = was
+			}
+		}
+	}
+	t.ceiling = now
+}
+
+// firstDown returns the last step before some of an absentee's series are presumed down while it carries on.
+func (t *producerCount) firstDown(a *rosterview.Absentee) int64 {
+	first := int64(math.MaxInt64)
+	for _, m := range a.Missing {
+		if m, _ = a.Unexcused(m); m.Of != nil && m.Of.Open() {
+			first = min(first, t.lastStep(m.To))
+		}
+	}
+	return first
+}
+
 // owns reports whether a group is fed by one producer alone, which counts as one.
 func (t *producerCount) owns(p Pattern) bool {
 	if !t.operand.owns(p) {
@@ -117,7 +129,8 @@ func (t *producerCount) owns(p Pattern) bool {
 // and nor are those that were not finished.
 func (t *producerCount) leave() {
 	if t.fleet.used() || t.fleet.effort.overrun() {
-		t.shards, t.groups, t.byHash, t.classes, t.known, t.signed = nil, nil, nil, nil, nil, nil
+		t.shards = nil
+		t.classification = classification{}
 		t.lifetimes = nil
 	}
 	t.fleet = nil
@@ -155,7 +168,7 @@ func (t *producerCount) countMore() (more bool) {
 
 // count adds a member, or with a sign of -1 takes it out again.
 func (t *producerCount) count(c *rosterview.Catalog, sign int) {
-	own := t.find(part{catalog: c})
+	own := t.find(part{catalog: c}).countIn()
 	own.members += sign
 	l := t.lifetimeOf(c, own)
 	t.countLifetime(l, own, sign)
@@ -398,67 +411,6 @@ func (t *producerCount) countLifetime(l lifetime, own *class, sign int) {
 	}
 }
 
-func (t *producerCount) find(p part) *class {
-	if c := t.known[p]; c != nil {
-		return c
-	}
-	signature, ok := t.sign(make([]byte, 0, 512), p)
-	if !ok {
-		return t.classify(p)
-	}
-	hash := maphash.Bytes(seed, signature)
-	if t.signed[hash] == nil {
-		t.signed[hash] = t.classify(p)
-	}
-	return t.signed[hash]
-}
-
-func (t *producerCount) classify(p part) *class {
-	_, patterns := t.feeds(p, t.fleet)
-	groups := make([]*group, len(patterns))
-	for i, pattern := range patterns {
-		groups[i] = t.group(pattern)
-	}
-	slices.SortFunc(groups, func(a, b *group) int { return cmp.Compare(a.hash, b.hash) })
-	return t.classOf(groups...)
-}
-
-func (t *producerCount) group(p Pattern) *group {
-	hash := p.hash()
-	if t.byHash[hash] == nil {
-		_, blind := p.find(blindLabel)
-		t.byHash[hash] = &group{pattern: unmarked(p), hash: hash, own: t.owns(p), blind: blind}
-		t.groups = append(t.groups, t.byHash[hash])
-	}
-	return t.byHash[hash]
-}
-
-func (t *producerCount) remember(p part) *class {
-	c := t.known[p]
-	if c == nil {
-		c = t.find(p)
-		t.known[p] = c
-	}
-	return c
-}
-
-// classOf takes groups by their hashes.
-func (t *producerCount) classOf(groups ...*group) *class {
-	text := make([]byte, 0, 256)
-	for _, g := range groups {
-		text = binary.LittleEndian.AppendUint64(text, g.hash)
-	}
-	c := t.classes[maphash.Bytes(seed, text)]
-	if c == nil {
-		c = &class{groups: slices.Clone(groups)}
-		t.classes[maphash.Bytes(seed, text)] = c
-		for _, g := range groups {
-			g.classes = append(g.classes, c)
-		}
-	}
-	return c
-}
-
 // excuse enters anew the absentees whose replacements have changed.
 func (t *producerCount) excuse(now *pairing) {
 	was := t.pairing
@@ -487,7 +439,7 @@ type lack struct {
 // enterAs adds an absentee to the groups that it bears on. It is missing only from those of the series
 // concerned, and complete in its others.
 func (t *producerCount) enterAs(a *rosterview.Absentee, replaced Replacement, sign int) {
-	lacks := make([]lack, 0, 8)
+	lacks := make([]lack, 0, 16)
 	for _, m := range a.Missing {
 		if unexcused, excused := a.Unexcused(m); excused {
 			lacks = t.appendExcused(lacks, a, unexcused)
@@ -498,7 +450,7 @@ func (t *producerCount) enterAs(a *rosterview.Absentee, replaced Replacement, si
 	if len(lacks) == 0 && a.State == rosterview.Live {
 		return
 	}
-	own := t.remember(part{catalog: a.Base()})
+	own := t.remember(part{catalog: a.Base()}).countIn()
 	own.aside += sign
 	life := t.lifetimeOf(a.Base(), own)
 	t.countLifetime(life, own, -sign)
@@ -508,14 +460,16 @@ func (t *producerCount) enterAs(a *rosterview.Absentee, replaced Replacement, si
 		own.timeline.add(batch.Span{From: batch.Never, To: feeds.To}, stepCount{present: 1}, sign)
 	} else if len(lacks) > 0 || t.reaches(a.Through) {
 		// It was complete while it lasted, or else a scale-down would take steps out of a graph that had been shown.
-		own, feeds.To = t.remember(part{catalog: a.Catalog, ended: true}), t.lastStep(a.Through-1)
+		own = t.remember(part{catalog: a.Catalog, ended: true}).countIn()
+		feeds.To = t.lastStep(a.Through - 1)
 		left = t.left(a)
 	} else {
 		return
 	}
 	carried := t.carried(a, lacks)
-	if replaced.By == nil && len(life.former)+len(life.joined)+len(life.away)+len(life.alone)+len(left)+len(carried) == 0 && !slices.ContainsFunc(lacks, func(l lack) bool { return l.from != own }) {
-		t.trace(own, lacks, t.untilDown(feeds, lacks, batch.Forever), nil, batch.Forever, a.StandsFor(), sign)
+	feedsAllAlike := replaced.By == nil && len(life.former)+len(life.joined)+len(life.away)+len(life.alone)+len(left)+len(carried) == 0
+	if feedsAllAlike && !slices.ContainsFunc(lacks, func(l lack) bool { return !own.hasAll(l.from) }) {
+		t.traceWithin(own, lacks, feeds, a.StandsFor(), sign)
 		return
 	}
 	groups := map[*group]batch.Span{} // with the steps at which it feeds them
@@ -538,18 +492,40 @@ func (t *producerCount) enterAs(a *rosterview.Absentee, replaced Replacement, si
 		if replaced.By != nil && !g.own && !g.pattern.rulesOut(a.Catalog, replaced.By) {
 			excused = t.lastStep(replaced.gone(a))
 		}
-		here := slices.DeleteFunc(slices.Clone(lacks), func(l lack) bool { return !l.from.has(g) })
+		here := appendLacksOf(make([]lack, 0, 8), lacks, g)
 		since, carries := carried[g]
 		if !carries {
 			since = batch.Forever
 		}
 		t.trace(t.classOf(g), here, t.untilDown(feeds, here, since), slices.Concat(life.away[g], life.alone), excused, a.StandsFor(), sign)
 		if excused != batch.Forever && len(here) > 0 && !t.remember(part{catalog: replaced.By}).has(g) && g.pattern.setsApart(a.Catalog, replaced.By) {
-			for _, m := range union(t.missing(here), batch.Forever) {
+			for _, m := range union(t.appendMissing(nil, here), batch.Forever) {
 				t.classOf(g).timeline.add(batch.Span{From: max(m.From, excused), To: m.To}, stepCount{replaced: 1}, sign)
 			}
 		}
 	}
+}
+
+// traceWithin is for an absentee that feeds all its groups at the same steps, and lacks nothing of any other.
+func (t *producerCount) traceWithin(own *class, lacks []lack, feeds batch.Span, producers, sign int) {
+	if !slices.ContainsFunc(lacks, func(l lack) bool { return l.from != own }) {
+		t.trace(own, lacks, t.untilDown(feeds, lacks, batch.Forever), nil, batch.Forever, producers, sign)
+		return
+	}
+	here := make([]lack, 0, 16)
+	for _, g := range own.groups {
+		here = appendLacksOf(here[:0], lacks, g)
+		t.trace(t.classOf(g), here, t.untilDown(feeds, here, batch.Forever), nil, batch.Forever, producers, sign)
+	}
+}
+
+func appendLacksOf(dst, lacks []lack, g *group) []lack {
+	for _, l := range lacks {
+		if l.from.has(g) {
+			dst = append(dst, l)
+		}
+	}
+	return dst
 }
 
 // appendExcused has series that their sender leaves out count only in the groups that it has not fed with others. Or else those would seem to be zero.
@@ -562,12 +538,13 @@ func (t *producerCount) appendExcused(lacks []lack, a *rosterview.Absentee, m ro
 	if len(starved) == 0 {
 		return lacks
 	}
-	return append(lacks, lack{m, t.classOf(starved...)})
+	return append(lacks, lack{m, t.classWith(starved...)})
 }
 
 // carried returns the groups that an absentee goes on feeding though some of its series have stopped, with the steps after which it has.
+// That matters only once those are presumed down, which in most outages is never.
 func (t *producerCount) carried(a *rosterview.Absentee, lacks []lack) (since map[*group]int64) {
-	if !slices.ContainsFunc(lacks, func(l lack) bool { return l.Of != nil && l.Of.Open() && l.To != batch.Forever }) {
+	if t.firstDown(a) >= t.ceiling || !slices.ContainsFunc(lacks, func(l lack) bool { return l.Of != nil && l.Of.Open() && l.To != batch.Forever }) {
 		return nil
 	}
 	f, scratch := t.fleet.of(a.Catalog), make(Pattern, 0, 8)
@@ -601,11 +578,6 @@ func (t *producerCount) untilDown(feeds batch.Span, lacks []lack, carried int64)
 	return feeds
 }
 
-func (c *class) has(g *group) bool {
-	_, found := slices.BinarySearchFunc(c.groups, g, func(a, b *group) int { return cmp.Compare(a.hash, b.hash) })
-	return found
-}
-
 // trace adds to a class's timeline the steps at which an absentee is missing, and the others of those that it
 // feeds and is not away at, at which it is complete. After the step excused it is neither.
 func (t *producerCount) trace(c *class, lacks []lack, feeds batch.Span, away []batch.Span, excused int64, producers, sign int) {
@@ -613,7 +585,7 @@ func (t *producerCount) trace(c *class, lacks []lack, feeds batch.Span, away []b
 	if len(lacks) > 0 {
 		c.lacking += sign * producers
 	}
-	missing := union(t.missing(lacks), excused)
+	missing := union(t.appendMissing(make([]batch.Span, 0, 16), lacks), excused)
 	for _, m := range missing {
 		c.timeline.add(m, stepCount{missing: int32(producers)}, sign)
 	}
@@ -625,8 +597,8 @@ func (t *producerCount) trace(c *class, lacks []lack, feeds batch.Span, away []b
 	c.timeline.add(batch.Span{From: max(done, feeds.From), To: gone}, stepCount{complete: 1}, sign)
 }
 
-// missing returns the steps that are inside what a producer lacks.
-func (o *operand) missing(lacks []lack) (steps []batch.Span) {
+// appendMissing appends the steps that are inside what a producer lacks.
+func (o *operand) appendMissing(steps []batch.Span, lacks []lack) []batch.Span {
 	for _, l := range lacks {
 		for i := range o.sources {
 			steps = append(steps, o.sources[i].steps(l.Span))

@@ -135,9 +135,14 @@ func (s *Scope) touches(c *Catalog, a *Absence) (found bool) {
 
 // Missing visits the selected series that an absence is about. If it is nil, that is all the active ones.
 func (s Selector) Missing(c *Catalog, a *Absence, visit func(labels.Labels)) {
+	s.MissingPlaces(c, a, func(i int) { visit(c.names.At(i)) })
+}
+
+// MissingPlaces is Missing by the series' places in the catalog.
+func (s Selector) MissingPlaces(c *Catalog, a *Absence, visit func(place int)) {
 	s.each(c, a, func(i int) bool {
 		if a != nil || c.entries[i].active() {
-			visit(c.names.At(i))
+			visit(i)
 		}
 		return true
 	})
