@@ -14,6 +14,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [summaries-as-a-cache](summaries-as-a-cache.md): summaries that never hold up the log, are computed once, and are saved
 - [one-writer](one-writer.md): one replica computes each summary and repairs in rounds, and readers only wait.
 - [slabs](slabs.md): one checked position for a shard in place of a table for each view, repairs on several cores, and files that only grow
+- [shelves](shelves.md): the steps that only an opening dashboard reads leave memory
 - [first-days-with-one-writer](first-days-with-one-writer.md): a blackout and a bad day at a quarter of the fleet, and a whole fleet that gave no figure
 - [whole-fleet-start](whole-fleet-start.md): why the whole fleet could not catch up, though calm had become cheap
 - [both-targets](both-targets.md): the fleet and the platform on separate machines

@@ -1,11 +1,10 @@
 package slabs
 
 import (
-	"slices"
-
 	"vouch/internal/promql/cells"
 	"vouch/internal/storage/slabs/block"
 	"vouch/internal/storage/slabs/shelf"
+	"vouch/internal/wire/batch"
 )
 
 const (
@@ -13,6 +12,8 @@ const (
 	shelvedAfter = 3 * 60_000
 	// An extent of fewer steps is left to be joined with the next.
 	fewestShelvedSteps = 16
+	// One with so many old steps, as a backfill makes, does not wait for its newest to be old too.
+	manyShelvedSteps = 48
 	// A larger view stays in memory, where all its readers share it. From the shelf, each would have a copy.
 	largestShelvedView = 4 << 20
 )
@@ -34,7 +35,7 @@ func (s *Summaries) Shelve(to *shelf.Shelf) error {
 			if err != nil {
 				return err
 			}
-			s.editor.noteShelved(v, r.Data, item)
+			s.editor.noteShelved(v, r.Block, item)
 		}
 	}
 	return nil
@@ -47,8 +48,9 @@ func (v *view) toShelve(clock int64) (extents []extent, history int64) {
 		return nil, 0
 	}
 	for _, r := range v.extents {
-		isSettled := !r.pinned && r.Grid.End <= clock-shelvedAfter
-		if isSettled && r.shelved == nil && r.Grid.Len() >= fewestShelvedSteps && !r.isDisqualified() {
+		enough := max(fewestShelvedSteps, min(r.Grid.Len(), manyShelvedSteps))
+		r.Block = r.Within(batch.Never, clock-shelvedAfter)
+		if !r.pinned && r.shelved == nil && r.Grid.Len() >= enough && !r.isDisqualified() {
 			extents = append(extents, r)
 		}
 	}
@@ -63,18 +65,19 @@ func (r *extent) isDisqualified() (found bool) {
 	return found
 }
 
-// noteShelved has a view let go of a block's bytes, as far as it still uses them.
-func (e *editor) noteShelved(v *view, data []byte, item *shelf.Item) {
+// noteShelved has a view let go of a block's bytes at the block's steps, as far as it still uses them.
+func (e *editor) noteShelved(v *view, b block.Block, item *shelf.Item) {
 	e.Lock()
 	defer e.Unlock()
 	e.s.mu.Lock()
 	defer e.s.mu.Unlock()
-	extents := slices.Clone(v.extents)
-	for i := range extents {
-		if r := &extents[i]; r.shelved == nil && &r.Data[0] == &data[0] && !r.isDisqualified() {
+	extents := appendWithin(nil, v.extents, batch.Never, batch.Forever)
+	for _, r := range appendWithin(nil, v.extents, b.Grid.Start, b.Grid.End) {
+		if r.shelved == nil && &r.Data[0] == &b.Data[0] {
 			r.Data = nil
 			r.inSlab = false
 			r.shelved = item
+			extents = replace(extents, r)
 		}
 	}
 	e.s.views.setExtents(v, extents)

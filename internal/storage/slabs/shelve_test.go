@@ -77,6 +77,27 @@ func TestShelvedStepsAreReadRepairedAndExpired(t *testing.T) {
 	}
 }
 
+func TestABackfillIsShelvedAtOnceButForItsNewestSteps(t *testing.T) {
+	f := newFleet(t)
+	for range 70 {
+		f.scrape()
+	}
+	long := panels(shelvedKinds)
+	for i := range long {
+		long[i].Range *= 2
+	}
+	f.Declare(long...)
+	f.shelve(shelf.New(t.TempDir()))
+	if all, inMemory := f.summaries().Status().Bytes, f.summaries().MemoryBytes(); inMemory > all/3 {
+		t.Errorf("%d of %d bytes are in memory", inMemory, all)
+	}
+	for range 6 {
+		f.expectGraphs(certificate.Summary)
+		f.scrape()
+		f.Backfill()
+	}
+}
+
 func TestShelvedStepsAreSaved(t *testing.T) {
 	f, _ := newShelvedFleet(t)
 	var file bytes.Buffer
