@@ -42,3 +42,20 @@ Whatever might clash, or has histograms or very long labels, still goes to Prome
 
 On one server with 5,000 hosts, over 15 minutes, on four shared cores, and before the join and the lookups changed: a sum took 0.28 s, `topk` 0.18 to 0.30, a quantile 0.5, the join 0.3 and the count by name 1.2. Lookups took 4 to 28 ms.
 These cannot be compared with the peers' hour on eight cores.
+
+## Runs of one exponent, and windows that slide
+
+With 1,000 hosts and 50 minutes, a sum of rates took 0.26 to 0.29 s of processor time, and the join 0.26 to 0.40, though it reads a twelfth as much. Its `avg_over_time` added up each window afresh.
+The exact path now slides sums, counts and extremes with the code that programs use.
+
+Merges are a tenth of the whole fleet's servers. They describe each series, which took three passes, and an exact square for each sample of a long one. Neighbouring samples mostly have one sign and exponent, and such a run now adds up as integers.
+These are ns a sample from `BenchmarkMerge`, alternated three times on a loaded machine. The short series have no sums, so they show the single pass by itself.
+
+| samples | before | after |
+| --- | --- | --- |
+| 300 of a counter | 20, 20, 20 | 16, 15, 17 |
+| 300 of a gauge | 26, 27, 25 | 19, 17, 17 |
+| 5,000 of a counter | 47, 48, 48 | 19, 19, 16 |
+| 5,000 of a gauge | 41, 41, 41 | 22, 20, 19 |
+
+Raw samples also go to other servers as the raw store's chunks. Encoding them bit by bit as XOR had been 2.2 s of the 4.6 that sending took in one profile. The gain was not timed.

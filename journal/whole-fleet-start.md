@@ -38,3 +38,25 @@ At an eighth, two or three targets ran side by side on nine cores each, and Prom
 
 So the whole fleet did worse than in its first run above, and we do not know why. The machine's host withheld cores during the run without a figure, the collapse, and the peers' worst run.
 VictoriaMetrics was near its nine cores, so its latency says little. Even with its offset, 4 to 13 of Prometheus's 40 checked answers in a stage were silently partial.
+
+## What the slow dashboards waited for
+
+We put timers around each stage of a query, and ran half the fleet on 13 quiet cores. It took 4.5 cores, and its worst minute was 497 ms. But eight of its nine periods of ten seconds had a p99 of 15 to 43 ms.
+All 165 dashboards of over 100 ms came in the four seconds after a depot that was cut off had returned, which also had a step, two checkpoints, three collections and the end of an execution trace.
+
+| most of a panel's time, if that was over 100 ms | panels |
+| --- | --- |
+| waiting for a pass | 826 |
+| waiting for a round of repairs | 523 |
+| waiting for another viewer of the panel | 40 |
+| anything else, such as an echo or a second attempt | 77 |
+
+**The passes were a convoy.** A refresh takes 0.15 ms, and a server had three passes. Installing a step takes the shard's lock once for each view, and a reader that met it waited 10 to 20 ms for a core afterwards, with its pass.
+Now a read locks only its own view, there are eight passes for each core, and a query orders its own repairs. A checkpoint also held a shard's log for 120 to 300 ms. At 0.4 of the fleet it still did for about 100.
+
+**Wrong guesses.** We had suspected the garbage collector and the judge. Goroutines spent under 10 ms of each collection on assisting it, and the judge was 7 ms late at its p99. Collections do take a seventh of the servers' time. Half of the garbage came from submitting batches.
+We also thought of holding a late sample's ack until it is repaired, so that no query need wait. A sender's queue has one push in flight, so that would have slowed every backlog about threefold.
+
+`teams.yaml` at 0.4 took 4.3 cores on the same build, which is 1.2 times the fleet for its size, and its worst minute was 55 ms.
+
+A step took 90 µs a host in `BenchmarkStep`, and its profile is flat. All steps are a twentieth of the cores, so we left it.
