@@ -188,21 +188,32 @@ func (a *Absence) Common(names shape.List) labels.Labels {
 		return *known
 	}
 	common := labels.EmptyLabels()
-	first := a.Unlisted == nil
-	if !first {
+	switch {
+	case len(a.Series) > 0 && a.Unlisted != nil:
+		common = Intersect(a.Unlisted.Common(), commonOf(a.Series, names))
+	case len(a.Series) > 0:
+		common = commonOf(a.Series, names)
+	case a.Unlisted != nil:
 		common = a.Unlisted.Common()
-	}
-	for i := range a.Series.All {
-		l := names.At(int(i))
-		if first {
-			common = l
-			first = false
-		} else {
-			common = Intersect(common, l)
-		}
 	}
 	a.common.Store(&common)
 	return common
+}
+
+// commonOf is for one or more series. Their shapes mostly agree on nothing after the first few.
+func commonOf(series Set, names shape.List) labels.Labels {
+	var agreed labels.Labels
+	first := true
+	for i := range series.All {
+		if first {
+			agreed = names.Shapes()[i]
+			first = false
+		}
+		if agreed = Intersect(agreed, names.Shapes()[i]); agreed.IsEmpty() {
+			break
+		}
+	}
+	return shape.Join(new(labels.ScratchBuilder), agreed, names.CommonLabels())
 }
 
 // ShortOf returns a time just before the sample that follows another, however the sender's timer jitters. An absence begins there.
