@@ -42,13 +42,13 @@ type Roster struct {
 	pressedUntil [PressureCritical + 1]int64 // by pressure
 	listening    int64                       // timers count from here at the earliest
 	outages      []batch.Span                // the last few times that it was not listening; replaced, never changed
-	minutes      []rosterview.RevisedMinute  // see revisedminutes.go
-	wholeFrom    int64                       // see SetWholeFrom
-	epochFloor   uint64                      // at least the time of the last restore. Every new epoch is above it
-	doubtFloor   uint64                      // likewise of the last Doubt, which is no restore otherwise
-	horizon      int64                       // see Horizon
-	lost         rosterview.Losses           // see lost.go
-	importCut    int64                       // the latest of the producers'
+	minutes      []rosterview.RevisedMinute
+	wholeFrom    int64             // see SetWholeFrom
+	epochFloor   uint64            // at least the time of the last restore. Every new epoch is above it
+	doubtFloor   uint64            // likewise of the last Doubt, which is no restore otherwise
+	horizon      int64             // see Horizon
+	lost         rosterview.Losses // see lost.go
+	importCut    int64             // the latest of the producers'
 	producers    []*Producer
 	restsUntil   []int64 // by producer; see sweep.go
 	shapes       shape.Pool

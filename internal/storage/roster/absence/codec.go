@@ -11,7 +11,7 @@ import (
 	"vouch/internal/wire/codec"
 )
 
-// putAbsences gives each absence as its place, from 1, among those that the reader has, or in full after a 0.
+// AppendAll gives each absence as its place, from 1, among those that the reader has, or in full after a 0.
 func AppendAll(e *encoding.Encbuf, all, known []*Absence) {
 	e.PutUvarint(len(all))
 	for _, a := range all {

@@ -49,7 +49,7 @@ const (
 	IsDeletion
 	IsLoss        // a collector has shown that acknowledged samples are gone
 	IsDistrust    // an audit has found a collector's partial wrong
-	IsConversion  // see convert.go
+	IsConversion  // see the store's convert.go
 	IsExpiry      // the retention hides the samples before a time
 	EndsGathering // see AdmitGathered
 )
