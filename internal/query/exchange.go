@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
@@ -174,8 +175,11 @@ func (a *cutState) holding(producers iter.Seq[string]) (found sources) {
 	return found
 }
 
+// A takeResult is given each of a part's series, with the key of its group.
+type takeResult func(group string, _ still.Side, _ promql.Series)
+
 // evaluateSides evaluates a part on the producers that an overlay changes, first as they are saved and then as it has them.
-func (a *attempt) evaluateSides(ctx context.Context, h markedPlaceholder, g engine.Grid, overlay *reading.Overlay, take func(still.Side, promql.Series)) error {
+func (a *attempt) evaluateSides(ctx context.Context, h markedPlaceholder, g engine.Grid, overlay *reading.Overlay, take takeResult) error {
 	ctx, err := a.admitExchange(ctx, overlay)
 	if err != nil || g.Len() == 0 {
 		return err
@@ -191,30 +195,49 @@ func (a *attempt) evaluateSides(ctx context.Context, h markedPlaceholder, g engi
 	return nil
 }
 
-func (a *cutState) evaluateBatch(ctx context.Context, h markedPlaceholder, g engine.Grid, overlay *reading.Overlay, take func(still.Side, promql.Series)) error {
+func (a *cutState) evaluateBatch(ctx context.Context, h markedPlaceholder, g engine.Grid, overlay *reading.Overlay, take takeResult) error {
 	sides, err := overlay.Sides(a.rawAtCut(a.holding(overlay.Producers())))
 	if err != nil {
 		return err
 	}
 	defer sides.Release(ctx)
+	groupOf := groupKeys(h.Part.Merge)
 	for side, from := range [...]storage.Queryable{still.Saved: sides.Saved, still.Filled: sides.Filled} {
 		value, _, err := engine.Eval(ctx, h.expr, g, engine.Input{Raw: from, MaxSamples: maxExactSamples})
 		if err != nil {
 			return err
 		}
 		for _, s := range engine.ToMatrix(value) {
-			take(still.Side(side), s)
+			take(groupOf(s.Metric), still.Side(side), s)
 		}
 	}
 	return nil
+}
+
+// groupKeys returns a function for the key of a result's group, which builds that of a `by` only once.
+func groupKeys(m plan.Merge) func(labels.Labels) string {
+	build := func(l labels.Labels) string { return cells.Key(m.Group(l)) }
+	if m.Without || m.Kind == summary.Value {
+		return build
+	}
+	names, known := slices.Sorted(slices.Values(m.Grouping)), map[string]string{}
+	var kept []byte
+	return func(l labels.Labels) string {
+		kept = l.BytesWithLabels(kept, names...)
+		key, ok := known[string(kept)]
+		if !ok {
+			key = build(l)
+			known[string(kept)] = key
+		}
+		return key
+	}
 }
 
 // computeExchange returns that for an overlay.
 func (a *attempt) computeExchange(ctx context.Context, h markedPlaceholder, overlay *reading.Overlay) (*exchange, error) {
 	g := h.Grid(a.grid)
 	x := newExchange(h, g)
-	return x, a.evaluateSides(ctx, h, g, overlay, func(side still.Side, series promql.Series) {
-		group := cells.Key(h.Part.Merge.Group(series.Metric))
+	return x, a.evaluateSides(ctx, h, g, overlay, func(group string, side still.Side, series promql.Series) {
 		for _, s := range samplesOf(promql.Matrix{series}) {
 			x.shareOf(int((s.T-g.Start)/max(g.Step, 1)), group).add(side, s)
 		}

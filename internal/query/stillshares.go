@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/certificate"
-	"vouch/internal/promql/cells"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/reading"
@@ -117,7 +116,7 @@ func (a *attempt) workOutStill(ctx context.Context, h markedPlaceholder, overlay
 	if overlay == nil {
 		return shares, nil
 	}
-	return shares, a.evaluateSides(ctx, h, g, overlay, func(side still.Side, s promql.Series) {
-		shares[s.Metric.Get(a.cfg.ProducerLabel)].Add(cells.Key(h.Part.Merge.Group(s.Metric)), side, s)
+	return shares, a.evaluateSides(ctx, h, g, overlay, func(group string, side still.Side, s promql.Series) {
+		shares[s.Metric.Get(a.cfg.ProducerLabel)].Add(group, side, s)
 	})
 }

@@ -35,6 +35,7 @@ type Overlay struct {
 	producers map[string]*extent
 	label     string // that tells the producers apart
 	theirs    func() (*labels.Matcher, error)
+	holdable  bool // see Sides
 	// The patches need the saved samples between these times, which may be more than the query does.
 	readsBackTo, readsOnTo int64
 }
@@ -84,6 +85,7 @@ func (r Reading) Lay(marked parser.Expr, reads batch.Span, f *Fleet, loads []Loa
 	if len(o.patches) == 0 {
 		return nil
 	}
+	o.holdable = o.canBeHeld()
 	o.theirs = sync.OnceValues(o.matcher)
 	return o
 }

@@ -26,7 +26,7 @@ const (
 // Batches divides an overlay by its producers, so that the [Sides] of each part fit in memory.
 func (o *Overlay) Batches() iter.Seq[*Overlay] {
 	return func(yield func(*Overlay) bool) {
-		if !o.canBeHeld() {
+		if !o.holdable {
 			yield(o)
 			return
 		}
@@ -84,7 +84,7 @@ func (o *Overlay) Sides(saved storage.Queryable) (*Sides, error) {
 	}
 	theirs := Narrowed(saved, among)
 	s := &Sides{Saved: theirs, Filled: o.on(theirs, true), overlay: o, theirs: theirs, held: map[string]*selection{}}
-	if o.canBeHeld() {
+	if o.holdable {
 		s.Saved = s.holding(s.Saved, func(h *heldSeries) chunkenc.Iterator { return iterate(h.saved) })
 		s.Filled = s.holding(s.Filled, func(h *heldSeries) chunkenc.Iterator { return iterate(h.filled) })
 	}
