@@ -94,6 +94,24 @@ Two smaller costs in the same profiles went with it:
 Neither was measured by itself. A bad day at a tenth, with Prometheus's queues, still had 15 s of CPU for 2,000 rules in the 20 s around the first dark step, four fifths of it for second readings. No dashboard was slow then.
 We guessed that split scrapes kept shares from being reused. A count showed otherwise: from the second dark step on, over nine in ten missing hosts had shares that can be kept, and three in four of those were reused.
 
+## Readings that cannot end an alert
+
+The benchmark's gain did not show in a cluster. With only 8 minutes of history and slower scrapes, the cost was about 20 µs for each series, spread over finding, patching and evaluating it. Rules still took a third of all CPU as a region went dark at 0.4 of the fleet.
+So fewer series had to be read. Most readings were for alerts that were firing, and still true with the missing hosts gone. In a group that falls short, the policy makes such an alert true or unknown, and it fires on either way. A test goes through every combination of readings to show that.
+It now stays true without them. No page changes. The price is that it carries `vouch_partial` and a fresh value, where it might have had `vouch_unknown_since`. Where the group does not fall short the reading is still taken, since it may resolve the alert.
+
+`bad-day.yaml` ran at a twentieth on three servers, with all 100 rules on regions and Prometheus's queues. These are CPU seconds for deciding, in 20 s. Each line is one run, at a load of 60 to 90, and further runs were lost to a load of 200.
+
+| | going dark | dark | the backlog |
+| --- | --- | --- | --- |
+| before | 3.19 | 2.76 | 0.65 |
+| one shorter read | 2.25 | 2.97 | 0.84 |
+| and no reading that cannot end an alert | 0.29 | 0.82 | 0.56 |
+
+The judge's rules are unusual in that about half of them fire. With few firing alerts both the cost and this gain are smaller.
+
+In the last line, a rule's exchange of over about 60 series also waits for the exact budget. One of ten times that size used to pass it by, so sixteen workers could take all the cores. That was not measured by itself.
+
 ## 100,000 rules
 
 `platform.yaml` at a twentieth ran on six servers and 13 cores, with all of its 100,000 rules, of which about three quarters differed. So each rule had a twentieth of its hosts. In one run of five steps, none was skipped and no page was lost or false.
@@ -104,10 +122,12 @@ Rechecks were 41% of that, since some request is always late and a range of step
 
 Pages once took 23 s [with a zone frozen on the bad day](zones.md#on-the-bad-day). At a fiftieth of the fleet and with no other fault, each zone was frozen in turn, one for 100 s, and the slowest of 100 pages took 1.2 s.
 At a tenth, with a backlog and a limping region beside the frozen zone, the slowest took 15.7 s, and some rule was 25 s overdue. Decisions then came at the same moments of a step before the freeze as during it.
-So the time is probably the wait for late hosts, and not the zone's. Each is one run.
+With a dark and a limping region and every server well, the slowest pages of three runs took 8, 23 and 30 s.
+So the time is not the zone's. It is probably the wait for late hosts, which was not traced.
 
 ## What is still dear
 
 - **The aim of 100 µs is missed.** `fleet.yaml` always has a few late hosts, and for a time a dark depot. At a quarter and a load of 40 to 100, a decision took 520 µs: 175 for second readings, 180 for the first, 65 for the scheduler and 50 for rechecks.
 - The first step after a region goes dark still reads its raw samples, and so does a server that takes rules over. A host that is sending its backlog is read again at each step.
+- Behind a Prometheus, a dark host first lacks single series and only a step later is absent as a whole. So its share is worked out twice.
 - Rules on `up`, on recorded names or with subqueries keep no shares. A join with `group_left` and an outer aggregation still go to the engine.

@@ -80,6 +80,15 @@ Now a server prepares its large queries before an edit comes into force, for at 
 So the new SLO's history was the cause after all. Its work is spread over other goroutines, which a profile of the request does not show. The second line only brought the next slowest read from about 52 ms to 33.
 Rules with pinned steps behind them are not prepared.
 
+Three more runs, of three rounds each, ran side by side on 13 cores that were kept for them. No read failed or was wrong.
+
+| in nine rounds | all, p50, ms | the slowest | one, p50, ms | p99 | the slowest | cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| steady | 17 to 20 | 56 | 0.9 to 1.3 | 2.0 to 5.1 | 29 | 0.57 to 0.67 |
+| while one more SLO is loaded | 17 to 20 | 45 | 0.8 to 1.2 | 1.6 to 5.2 | 6.0 | 0.55 to 0.94 |
+
+One budget took over 10 ms only in each run's second round (20, 29 and 18 ms), so in the same half minute. The cause was not found.
+
 ## How it is checked
 
 - `FuzzLayeredRulesEqualARecordingMadeInOrder` draws layered rules, with cycles, and runs them under late samples, deletions, edits and restarts. They must equal what Prometheus's engine records in order, also at old cuts. 70 seeds passed.
