@@ -275,14 +275,16 @@ func TestAReadWithoutAWatermarkHasTheTimelySamplesToo(t *testing.T) {
 func BenchmarkAckOfANamedProducer(b *testing.B) {
 	_, owners := mirrorOf(startCluster(b, 5, nil), "host-0")
 	last := owners[0].save("host-", 1)[0]
-	tooOld := sample{last.producer, last.t - 48*time.Hour.Milliseconds()}
-	if _, err := owners[0].store.Load().Submit(b.Context(), [][]byte{tooOld.encode()}); err != nil {
-		b.Fatal(err)
-	}
-	for b.Loop() {
-		last.t += 100
+	send := func(after int64) {
+		last.t += after
 		if !owners[0].offer(last) {
 			b.Fatal("it was not acknowledged")
 		}
+	}
+	for _, after := range []int64{500, 500, 500, 500, 15_000, 500, 500} { // The gap is named.
+		send(after)
+	}
+	for b.Loop() {
+		send(500)
 	}
 }
