@@ -47,7 +47,9 @@ func (o *outgoing) addBySublists(p *push, g *piece, library *sublist.Library, is
 	if !valid {
 		return false
 	}
-	p.describeOnce(g)
+	if mostlyComesWhole := isCut && len(own) == 0 && len(g.series) < p.series/8; !mostlyComesWhole {
+		p.describeOnce(g)
+	}
 	b := p.newBatch(g)
 	b.Samples.Sublists = sublists
 	b.Samples.SeriesList = own

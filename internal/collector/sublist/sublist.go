@@ -139,6 +139,9 @@ func (b *Library) Find(owner uint64, hashes []uint64, toKeep bool) []batch.Subli
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	lists := b.byOwner[owner]
+	if !mayHaveMost(lists, hashes) {
+		return nil
+	}
 	var sublists []batch.Sublist
 	sources := make([]*List, 0, 16)
 	unknown, mostSublists := 0, min(batch.MaxSublists, 2+len(hashes)/4)
@@ -168,6 +171,14 @@ func (b *Library) Find(owner uint64, hashes []uint64, toKeep bool) []batch.Subli
 		}
 	}
 	return sublists
+}
+
+// mayHaveMost tries three of some series, so that a list which is wholly new takes no long search.
+func mayHaveMost(lists []*List, hashes []uint64) bool {
+	last := len(hashes) - 1
+	return last >= 0 && slices.ContainsFunc(lists, func(l *List) bool {
+		return l.placeOf(hashes[0]) >= 0 || l.placeOf(hashes[last/2]) >= 0 || l.placeOf(hashes[last]) >= 0
+	})
 }
 
 // longestAtStart returns as many of the first series as are in a row in the newest list that has the first. If none has, it is that one alone.

@@ -14,6 +14,13 @@ import (
 // checkpointBytes of log call for a checkpoint before its time.
 const checkpointBytes = 256 << 20
 
+// So does a burst, such as a history or a backlog, which a restart would otherwise take as long to replay. That is more than
+// burstPerSeries samples for each series, and leastBurst in all. A new series costs as much as samplesPerBirth.
+const (
+	burstPerSeries, leastBurst = 40, 2_000_000
+	samplesPerBirth            = 25
+)
+
 // A checkpointer saves a shard now and then. The follower calls its methods, right after Publish,
 // and pauses only while the roster is drafted: its labels are encoded, and the disk work is done, beside it.
 type checkpointer struct {
@@ -24,6 +31,9 @@ type checkpointer struct {
 
 	due      time.Duration
 	logBytes int        // applied since the last one was started
+	samples  int        // likewise
+	series   int        // that there were then
+	hurried  bool       // due has been brought forward
 	saving   chan error // nil unless one has been started and its outcome not yet taken
 }
 
@@ -36,7 +46,21 @@ func newCheckpointer(r *replica, db *rawstore.DB, core *shard.Shard) checkpointe
 // schedule draws the next time at random, which spreads shards and nodes out.
 func (c *checkpointer) schedule() {
 	every := c.replica.store.cfg.CheckpointEvery
-	c.due, c.logBytes = now()+every/2+rand.N(every), 0
+	c.due = now() + every/2 + rand.N(every)
+	c.logBytes = 0
+	c.samples = 0
+	c.series = int(c.db.Series())
+	c.hurried = false
+}
+
+func (c *checkpointer) hurryAfterBurst() {
+	series := int(c.db.Series())
+	work := c.samples + samplesPerBirth*max(0, series-c.series)
+	if !c.hurried && work > max(leastBurst, burstPerSeries*series) {
+		soon := c.replica.store.cfg.CheckpointEvery / 8
+		c.due = min(c.due, now()+soon/2+rand.N(soon))
+		c.hurried = true
+	}
 }
 
 // startIfDue also returns the error of an earlier checkpoint, after which the shard must be reopened.
@@ -44,6 +68,7 @@ func (c *checkpointer) startIfDue() error {
 	if len(c.saving) > 0 {
 		return c.wait()
 	}
+	c.hurryAfterBurst()
 	if c.saving != nil || now() < c.due && c.logBytes < checkpointBytes && !c.wanted() {
 		return nil
 	}

@@ -247,6 +247,7 @@ func (f *follower) admit(b *batch.Batch, undecoded error) (d logwriter.Decision,
 	if f.converting {
 		f.lists.complete(b)
 	}
+	f.checkpointer.samples += len(b.Samples.Times)
 	d.Verdict, d.After, err = f.core.Admit(b)
 	if b.Kind == batch.Sequenced && f.mayHaveBeenSaved(d.Verdict.Outcome) { // Then its collector will not send it again.
 		plain := batch.Batch{Producer: b.Producer, Kind: batch.Resend, Stream: b.Stream, Samples: b.Samples, Failing: b.Failing}

@@ -1,0 +1,27 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"vouch/internal/storage/rawstore"
+)
+
+func TestABurstBringsTheNextCheckpointForward(t *testing.T) {
+	db, _, err := rawstore.Open(rawstore.Config{Dir: t.TempDir(), ProducerLabel: "instance"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	c := newCheckpointer(&replica{store: &Store{cfg: Config{CheckpointEvery: 8 * time.Hour}}}, db, nil)
+	for _, samples := range []int{leastBurst, leastBurst + 1, 0, leastBurst + 1} {
+		c.schedule()
+		c.samples += samples
+		if err := c.startIfDue(); err != nil {
+			t.Fatal(err)
+		}
+		if wait := c.due - now(); (wait < 2*time.Hour) != (samples > leastBurst) {
+			t.Errorf("after %d samples, it is due in %v", samples, wait)
+		}
+	}
+}
