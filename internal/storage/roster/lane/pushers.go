@@ -90,7 +90,7 @@ func (v *review) leavingWait(i int32, due int64) int64 {
 	if s.has(stale) { // The markers have begun to come.
 		turn = s.last
 	}
-	if _, late := v.timeliness(s, due+wait, true); late || v.Through > turn+jitter(interval) || !v.name(i).Has("pod") {
+	if _, late := v.timeliness(s, due+wait, true); late || v.Through > turn+jitter(interval) || v.Labels.Get(int(i), "pod") == "" {
 		return 0
 	}
 	for up := range v.ups.All {
