@@ -46,6 +46,8 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [lanes](lanes.md): why each sender has a state of its own, how those add up, and what a piece of a scrape costs
 - [pieces](pieces.md): admitting scrapes that a Prometheus has split, in work, memory and cache misses
 - [applying](applying.md): what a server spends on a sample and on a series, in calm, behind and under churn
+- [sublists](sublists.md): sending no labels for a piece that a request has cut
+- [submitting](submitting.md): acks that waited for a tick, the garbage of lining batches up, and how fast a backlog drains
 - [platform](platform.md): five times the series, giant producers, and pods that come and go
 - [members](members.md): several sources in one producer, and silences that are no loss
 - [one-view](one-view.md): checking what answers show against each sender's view, in place of more rules for publishing
