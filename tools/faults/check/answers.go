@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -165,7 +166,13 @@ func (c *checker) repeated(a *answer) {
 // the second half of a scrape whose first is saved, and scrapes that two collectors raced to deliver.
 func (c *checker) possibleCuts(a *answer) iter.Seq[map[*write]bool] {
 	inFlight := func(w *write) bool { return !w.ackedBy(a.asked) && w.sent.Before(a.returned) }
-	queues := [][]*write{slices.DeleteFunc(slices.Clone(c.late), func(w *write) bool { return !inFlight(w) })}
+	queues := make([][]*write, max(1, c.Header.Shards)) // A query that waits for one shard cuts that later than the others.
+	for _, w := range c.late {
+		if inFlight(w) {
+			shard := c.shardOf(w.producer.ID)
+			queues[shard] = append(queues[shard], w)
+		}
+	}
 	for _, p := range a.feeders {
 		through, absent := a.through[p.ID]
 		contested := c.happened(record.Contested, p.ID, c.begin, a.returned)
@@ -186,6 +193,10 @@ func (c *checker) possibleCuts(a *answer) iter.Seq[map[*write]bool] {
 	return func(yield func(map[*write]bool) bool) {
 		eachCut(queues, map[*write]bool{}, func(hidden map[*write]bool) bool { return bothTwinsLack(hidden) || yield(hidden) })
 	}
+}
+
+func (c *checker) shardOf(producer string) uint64 {
+	return xxhash.Sum64String(producer) % uint64(max(1, c.Header.Shards))
 }
 
 // stillInHand reports whether a scrape may not have left its collector yet. One that is frozen sends nothing.

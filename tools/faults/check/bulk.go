@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -68,7 +67,7 @@ func (c *checker) bulkPushes() *bulkFleet {
 		if push.T != 0 {
 			if len(f.late) == 0 || f.late[len(f.late)-1].t != push.T {
 				f.late = append(f.late, newBulkWrite(push.Producer, push.T, push.V))
-				f.late[len(f.late)-1].shard = xxhash.Sum64String(push.Producer.ID()) % uint64(max(1, c.Header.Shards))
+				f.late[len(f.late)-1].shard = c.shardOf(push.Producer.ID())
 			}
 			f.late[len(f.late)-1].note(push.Exchange)
 		}

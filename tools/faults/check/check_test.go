@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/url"
+	"slices"
 	"testing"
 	"time"
 
@@ -91,4 +92,30 @@ func TestATwinExcusesOnlyAGapThatItHasOvertaken(t *testing.T) {
 	f("twin", 30, 0, 30, false)
 	f("twin", 23, 0, 10, false)
 	f("h", 23, 0, 22, false)
+}
+
+func TestOnlyAnotherShardsLateSampleMayOvertakeOneInFlight(t *testing.T) {
+	c := checkerOf(record.Record{Header: record.Header{Shards: 8}})
+	if c.shardOf("a") == c.shardOf("c") {
+		t.Fatal("the producers share a shard")
+	}
+	for i, id := range []string{"a", "a", "c", "a"} {
+		w := &write{producer: &history{Producer: workload.Producer{ID: id}}}
+		w.note(record.Exchange{Status: 204, Sent: second(float64(i + 1)), Done: second(float64(i) + 1.1)})
+		c.late = append(c.late, w)
+	}
+	var cuts []string
+	for hidden := range c.possibleCuts(&answer{asked: second(1.5), returned: second(5)}) {
+		var seen []int
+		for i, w := range c.late {
+			if !hidden[w] {
+				seen = append(seen, i)
+			}
+		}
+		cuts = append(cuts, fmt.Sprint(seen))
+	}
+	slices.Sort(cuts)
+	if want := []string{"[0 1 2 3]", "[0 1 2]", "[0 1 3]", "[0 1]", "[0 2]", "[0]"}; !slices.Equal(cuts, want) {
+		t.Errorf("an answer may have the samples %v, want %v", cuts, want)
+	}
 }
