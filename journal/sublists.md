@@ -10,7 +10,7 @@ A target with 60,000 series is cut elsewhere at every scrape, so none of its lis
 | A table from every series' hash to its list and place | About 220 MB for the fleet, to serve 1,500 look-ups a second. |
 | Numbers for series, given out by the shard | Gateways would have to follow each renumbering. A digest stands for its content, so a stale one is only unknown. |
 | Two batches, of the known series and the new | A target that churns would soon have more lists than a shard keeps. |
-| **The gateway keeps each list's hashes, behind a Bloom filter. A new list goes as stretches of those, with labels only for the rest** | About 14 bytes a series in the gateway. |
+| **The gateway keeps each list's hashes, behind a Bloom filter. A new list goes as stretches of those, with labels only for the rest** | About 15 bytes a series in the gateway. |
 
 A list with a new series is kept by the shard and stands in for its sources, which the gateway then drops. A mere cut is kept by nobody.
 OTLP does without, since a shard tells its scopes apart by the rest of the batch. So do senders of fewer than 400 samples a push.

@@ -19,10 +19,10 @@ import (
 )
 
 const (
-	// maxSeries is 40,000 hosts' from a pair, with room to spare. Each takes about 14 bytes.
-	maxSeries = 24_000_000
+	// maxSeries is 40,000 hosts' from a pair of 16 queues. Each takes about 10 bytes.
+	maxSeries = 36_000_000
 	// listOverhead is what a list counts for besides its series.
-	listOverhead = 4
+	listOverhead = 12
 	// maxLists is as many as a shard keeps for one producer.
 	maxLists = 512
 )
@@ -139,7 +139,7 @@ func (b *Library) Find(owner uint64, hashes []uint64, toKeep bool) []batch.Subli
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	lists := b.byOwner[owner]
-	if !mayHaveMost(lists, hashes) {
+	if len(hashes) > batch.MaxSublisted || !mayHaveMost(lists, hashes) {
 		return nil
 	}
 	var sublists []batch.Sublist

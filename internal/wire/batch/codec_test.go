@@ -266,6 +266,9 @@ func FuzzDecode(f *testing.F) {
 		f.Add([]byte(b.Samples.SeriesList))
 		b.Samples.SeriesList = nil // which no mutation would survive, because of the digest
 		f.Add(b.AppendTo(nil))
+		b.Samples.Sublists = []Sublist{{Digest: Digest{1}, From: 3, Count: uint32(len(b.Samples.Ends))}}
+		b.Samples.Digest = Digest{}
+		f.Add(b.AppendTo(nil))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = SeriesList(data).Decode()

@@ -20,8 +20,8 @@ type Sublist struct {
 // IsOwn reports whether the labels of its series come with the batch.
 func (e Sublist) IsOwn() bool { return e.Digest == Digest{} }
 
-// MaxSublists bounds those of a batch.
-const MaxSublists = 256
+// MaxSublists bounds those of a batch, and MaxSublisted their series. A few bytes could otherwise make a shard keep a huge list.
+const MaxSublists, MaxSublisted = 256, 1 << 16
 
 // sublistsMark takes the place of a block's inflated length. No block that is so short is compressed.
 const sublistsMark = 1
@@ -87,5 +87,5 @@ func (s *Samples) sublistsAddUp() bool {
 	for _, e := range s.Sublists {
 		series += int(e.Count)
 	}
-	return series == 0 || series == len(s.Ends)
+	return series == 0 || series == len(s.Ends) && series <= MaxSublisted
 }
