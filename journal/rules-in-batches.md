@@ -84,6 +84,7 @@ Now both sides come from one read, which begins 100 s before the gap. A series w
 | `sum(avg_over_time(x[1m]))` | 178, 169, 188 | 28, 19, 24 | 88, then 4 |
 
 The price is that series are held in memory, so hosts are taken in batches of about a million samples. Windows of over two hours, a silent `up` and selections of over 64 MiB are still streamed twice.
+Borrowing that memory from a pool later took the allocations to 4, 5 and 3 MB.
 We did not shorten the 10 minutes from which a slow counter takes its slope, since that would change pages. Sending the patches to the shard's owner would have saved only the encoding, about a third.
 
 Two smaller costs in the same profiles went with it:
@@ -108,6 +109,7 @@ It now stays true without them. No page changes. The price is that it carries `v
 | one shorter read | 2.25 | 2.97 | 0.84 |
 | and no reading that cannot end an alert | 0.29 | 0.82 | 0.56 |
 
+On six saturated servers at a quarter, rules and their remote reads had taken 26 s in the same 20 s of darkness, and took 6.6 s with all the changes above, and others. That is still about 1 ms a decision.
 The judge's rules are unusual in that about half of them fire. With few firing alerts both the cost and this gain are smaller.
 
 In the last line, a rule's exchange of over about 60 series also waits for the exact budget. One of ten times that size used to pass it by, so sixteen workers could take all the cores. That was not measured by itself.

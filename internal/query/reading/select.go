@@ -162,12 +162,12 @@ func (s *patchedSet) At() storage.Series {
 		if it.Err() != nil {
 			return it
 		}
-		return iterate(p.filled(samples, s.kind, s.zeros, s.reads))
+		return iterate(p.filled(nil, samples, s.kind, s.zeros, s.reads))
 	}}
 }
 
 // filled returns the series in a reading. It spoils the saved samples.
-func (p *patch) filled(saved []promql.Sample, kind Kind, zeros bool, reads batch.Span) promql.Series {
+func (p *patch) filled(room *arena, saved []promql.Sample, kind Kind, zeros bool, reads batch.Span) promql.Series {
 	spare := sampleBuffers.Get().(*[]promql.Sample)
 	defer sampleBuffers.Put(spare)
 	*spare = slices.Grow((*spare)[:0], len(saved)+usuallyMadeUp)
@@ -175,7 +175,7 @@ func (p *patch) filled(saved []promql.Sample, kind Kind, zeros bool, reads batch
 	if zeros && len(p.silences) > 0 {
 		samples = p.withZeros(samples, reads)
 	}
-	return pointsOf(samples, reads)
+	return room.pointsOf(samples, reads)
 }
 
 // usuallyMadeUp is room enough for the samples that most series gain.
@@ -200,20 +200,6 @@ func drain(all []promql.Sample, it chunkenc.Iterator) []promql.Sample {
 func within(samples []promql.Sample, span batch.Span) []promql.Sample {
 	after := func(t int64) int { return sort.Search(len(samples), func(i int) bool { return samples[i].T > t }) }
 	return samples[after(min(span.From, span.To)):after(span.To)]
-}
-
-// pointsOf copies the samples that a query reads.
-func pointsOf(samples []promql.Sample, reads batch.Span) promql.Series {
-	samples = within(samples, reads)
-	series := promql.Series{Floats: make([]promql.FPoint, 0, len(samples))}
-	for _, s := range samples {
-		if s.H == nil {
-			series.Floats = append(series.Floats, promql.FPoint{T: s.T, F: s.F})
-		} else {
-			series.Histograms = append(series.Histograms, promql.HPoint{T: s.T, H: s.H})
-		}
-	}
-	return series
 }
 
 func iterate(s promql.Series) chunkenc.Iterator {

@@ -25,6 +25,7 @@ const (
 // Only the series which that leaves in doubt, such as counters that were standing still, are then read further back.
 type selection struct {
 	overlay  *Overlay
+	room     *arena
 	kind     Kind
 	reads    batch.Span
 	matchers []*labels.Matcher
@@ -45,9 +46,9 @@ type heldSeries struct {
 	saved, filled promql.Series
 }
 
-func newSelection(o *Overlay, reads batch.Span, matchers []*labels.Matcher) *selection {
+func newSelection(o *Overlay, room *arena, reads batch.Span, matchers []*labels.Matcher) *selection {
 	reading, _ := o.reading.For(matchers)
-	s := &selection{overlay: o, kind: reading.Kind, reads: reads, matchers: matchers, from: reads.From + 1, inDoubt: map[*patch]*heldSeries{}}
+	s := &selection{overlay: o, room: room, kind: reading.Kind, reads: reads, matchers: matchers, from: reads.From + 1, inDoubt: map[*patch]*heldSeries{}}
 	for _, p := range o.producers {
 		s.from = min(s.from, p.firstGap-usualTrend)
 	}
@@ -105,10 +106,10 @@ func (s *selection) addRecent(series storage.Series) error {
 	s.bytes += int64(h.labels.ByteSize())
 	p := s.overlay.find(h.labels)
 	if p == nil {
-		h.saved = s.count(pointsOf(s.samples, s.reads))
+		h.saved = s.count(s.room.pointsOf(s.samples, s.reads))
 		h.filled = h.saved
 	} else if from := max(p.needsFrom(s.samples, s.kind, s.reads), s.overlay.readsBackTo); from < s.from {
-		h.saved = s.count(pointsOf(s.samples, batch.Span{From: batch.Never, To: batch.Forever}))
+		h.saved = s.count(s.room.pointsOf(s.samples, batch.Span{From: batch.Never, To: batch.Forever}))
 		s.inDoubt[p] = h
 		s.needsFrom = min(s.needsFrom, from)
 	} else {
@@ -138,8 +139,8 @@ func (s *selection) settle(p *patch, earlier []promql.Sample) {
 
 // fill makes both sides from the buffer.
 func (s *selection) fill(h *heldSeries, p *patch) {
-	h.saved = s.count(pointsOf(s.samples, s.reads))
-	h.filled = s.count(p.filled(s.samples, s.kind, false, s.reads))
+	h.saved = s.count(s.room.pointsOf(s.samples, s.reads))
+	h.filled = s.count(p.filled(s.room, s.samples, s.kind, false, s.reads))
 }
 
 func (s *selection) count(points promql.Series) promql.Series {

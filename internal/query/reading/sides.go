@@ -73,6 +73,7 @@ type Sides struct {
 
 	mu    sync.Mutex // guards the rest
 	held  map[string]*selection
+	room  arena
 	bytes int64 // charged to the request
 }
 
@@ -91,8 +92,11 @@ func (o *Overlay) Sides(saved storage.Queryable) (*Sides, error) {
 	return s, nil
 }
 
-// Release gives the request its memory back.
-func (s *Sides) Release(ctx context.Context) { meter.Of(ctx).Refund(s.bytes) }
+// Release gives the memory back. No series may be read after it.
+func (s *Sides) Release(ctx context.Context) {
+	s.room.release()
+	meter.Of(ctx).Refund(s.bytes)
+}
 
 func (s *Sides) holding(streamed storage.Queryable, side func(*heldSeries) chunkenc.Iterator) storage.Queryable {
 	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
@@ -133,7 +137,7 @@ func (s *Sides) selection(ctx context.Context, reads batch.Span, matchers []*lab
 	if held, known := s.held[key]; known {
 		return held, nil
 	}
-	held := newSelection(s.overlay, reads, matchers)
+	held := newSelection(s.overlay, &s.room, reads, matchers)
 	if err := held.read(ctx, s.theirs); err != nil {
 		return nil, err
 	}
