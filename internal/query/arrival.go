@@ -3,6 +3,7 @@ package query
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
@@ -18,7 +19,36 @@ import (
 type arrival struct {
 	steps     engine.Grid
 	positions []uint64
-	late      bool // its summaries were
+	late      bool        // its summaries were
+	orders    *ruleOrders // nil unless it may order their repair
+}
+
+// ruleRoundWait is how long a rule leaves its repairs to the rounds.
+const ruleRoundWait = time.Second
+
+// ruleOrders are the repairs that a rule orders once the rounds take too long.
+type ruleOrders struct {
+	place   func(shard.Place) *shard.Repair
+	due     time.Time
+	byShard map[int]*shard.Repair
+}
+
+// await orders a shard's repair if that is due, and returns its position once it can be read. o may be nil.
+func (o *ruleOrders) await(s shard.Reader, at shard.Place) (position uint64, repaired bool) {
+	if o == nil {
+		return 0, false
+	}
+	switch repair := o.byShard[at.Shard]; {
+	case repair == nil && time.Now().After(o.due):
+		o.byShard[at.Shard] = o.place(at)
+	case repair == nil || !repair.HasEnded():
+	case repair.Position == 0:
+		delete(o.byShard, at.Shard)
+		o.due = time.Now().Add(orderHolds)
+	default:
+		return repair.Position, s.Position() >= repair.LastRevision
+	}
+	return 0, false
 }
 
 // isWatched reports whether the request is for the first reading of a rule's next step, or of the next few.
@@ -33,6 +63,9 @@ func (a *question) givesUpAtOnce() bool {
 func (a *attempt) resumeWait() {
 	if a.req.isWatched() && a.wait.arrived == nil && a.req.Watch.arrival.steps.Start == a.req.Grid.Start {
 		a.wait.arrived = a.req.Watch.arrival.positions
+		if orders := a.req.Watch.arrival.orders; orders != nil && len(orders.byShard) > 0 {
+			a.wait.repairedAt = time.Now()
+		}
 	}
 	if a.givesUpAtOnce() {
 		a.wait.left = 0
@@ -49,7 +82,12 @@ func (a *attempt) noteArrival(err error) {
 	case len(a.shards) == 0 || slices.Contains(a.shards, shard.Omitted):
 		w.arrival = arrival{}
 	case late || w.arrival.steps.Start != step || a.evidence.Watermark < step:
-		w.arrival = arrival{a.req.Grid, a.positions(), late}
+		w.arrival = arrival{steps: a.req.Grid, positions: a.positions(), late: late}
+		if late && a.mayOrder() {
+			order, views := a.cfg.Order, a.likelyViews()
+			place := func(at shard.Place) *shard.Repair { return order(at, views) }
+			w.arrival.orders = &ruleOrders{place, time.Now().Add(ruleRoundWait), map[int]*shard.Repair{}}
+		}
 	}
 }
 
@@ -59,11 +97,17 @@ func (w *Watch) Repaired(shards []shard.Reader, step int64) bool {
 		return true
 	}
 	scopes := w.query().awaitedScopes(len(shards))
+	all := true
 	for i, position := range w.arrival.positions {
 		s := shards[i]
-		if served := s.Served(); served < position && s.Roster().FirstAdded(scopes[i], served) <= w.arrival.steps.End {
-			return false
+		if served := s.Served(); served >= position || s.Roster().FirstAdded(scopes[i], served) > w.arrival.steps.End {
+			continue
+		}
+		if at, repaired := w.arrival.orders.await(s, shard.Place{Shard: i, Position: position}); repaired {
+			w.arrival.positions[i] = at
+		} else {
+			all = false
 		}
 	}
-	return true
+	return all
 }

@@ -36,7 +36,7 @@ func (a *attempt) awaitServed(ctx context.Context) error {
 	if a.wait.fixed || a.req.Source == certificate.Exact || !slices.ContainsFunc(a.shards, hasUnserved) || !a.mayReadViews() {
 		return nil
 	}
-	if a.wait.sameCut && time.Since(a.wait.repairedAt) < orderHolds {
+	if time.Since(a.wait.repairedAt) < orderHolds {
 		return nil
 	}
 	if a.wait.arrived == nil {
@@ -61,6 +61,11 @@ func hasUnserved(s shard.Reader) bool { return s.Roster().LastRevision() > s.Ser
 
 func (a *question) mayReadViews() bool {
 	return a.query.rules != nil || a.query.IsIn(a.plan, a.req.accepted())
+}
+
+// mayOrder is false for a query on recording rules, whose views are not known here.
+func (a *question) mayOrder() bool {
+	return a.cfg.Order != nil && a.query.rules == nil && a.mayReadViews()
 }
 
 func (a *attempt) isServed(index int) bool { return a.shards[index].Served() >= a.wait.arrived[index] }
@@ -94,7 +99,7 @@ func (a *attempt) cutBeforeRevisions(awaited []unrepaired) error {
 }
 
 func (a *attempt) awaitRepairs(ctx context.Context, awaited []unrepaired) error {
-	mayOrder := a.cfg.Order != nil && a.query.rules == nil
+	mayOrder := len(awaited) > 0 && a.mayOrder()
 	orderAt := a.wait.left - roundWait
 	for len(awaited) > 0 {
 		news, repaired := a.lookAtRepair(&awaited[0])
@@ -136,9 +141,7 @@ func (a *attempt) lookAtRepair(u *unrepaired) (news <-chan struct{}, repaired bo
 	if u.ordered == nil {
 		return nextRound, false
 	}
-	select {
-	case <-u.ordered.Done:
-	default:
+	if !u.ordered.HasEnded() {
 		return u.ordered.Done, false
 	}
 	if u.ordered.Position == 0 {
@@ -185,7 +188,7 @@ func (a *attempt) order(awaited []unrepaired) {
 func (a *question) likelyViews() (views []plan.ID) {
 	for _, h := range a.query.ToTry(nil, a.plan, a.req.accepted())[0].Placeholders {
 		entries := a.plan.Lookup(h.Part)
-		if a.req.Grid.Step != 0 {
+		if a.req.Grid.Step != 0 || a.req.isWatched() {
 			entries = viewsFor(h.Grid(a.req.Grid), entries)
 			entries = entries[:min(1, len(entries))]
 		}

@@ -132,3 +132,32 @@ func TestAQueryWhoseOrderNobodyFillsIsRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestARuleOrdersItsRepairsOnceTheRoundsTakeTooLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const expr = `sum(sum_over_time(x[6m]))`
+		b := newBacklog(t, []string{"writer"}, expr)
+		watch, err := b.engine.Watch(b.Readers(), expr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		req := query.Request{Expr: expr, Grid: querytest.At(epoch), Options: query.Defaults(), Watch: watch}
+		req.Source = certificate.Summary
+		req.Class = exact.Alert
+		b.sendLate()
+		want, _ := answerFrom(t, b.Rig, certificate.Exact, expr, req.Grid)
+		if _, err := b.engine.Query(t.Context(), req); err == nil || watch.Repaired(b.Readers(), epoch) {
+			t.Fatalf("before any repair it got %v", err)
+		}
+		for began := time.Now(); !watch.Repaired(b.Readers(), epoch); time.Sleep(100 * time.Millisecond) {
+			if time.Since(began) > 2*time.Second {
+				t.Fatal("it still waits for a round")
+			}
+		}
+		b.sendLate()
+		got, err := b.engine.Query(t.Context(), req)
+		if err != nil || len(querytest.Flatten(got.Value).Differences(want, 0)) > 0 {
+			t.Errorf("after the repair it got %v (%v), want %v", got.Value, err, want)
+		}
+	})
+}

@@ -22,7 +22,8 @@ const (
 	// It does so for repairs, and for a new step if the plan is so small that one takes no time.
 	freshWait = 200 * time.Millisecond
 	// firstRetry is the pause before a second attempt. Each further one is twice as long, up to longestRetry.
-	firstRetry, longestRetry = 4 * time.Millisecond, 128 * time.Millisecond
+	// An attempt costs as much as an answer, so those who wait must not take the cores from what they wait for.
+	firstRetry, longestRetry = 4 * time.Millisecond, 512 * time.Millisecond
 )
 
 // A waitState is how a request waits for summaries. It goes from one of its attempts to the next. The zero value does not wait.
@@ -74,6 +75,9 @@ func (e *Engine) attemptUntilServed(ctx context.Context, req Request) (*attempt,
 		}
 		a.wait.sameCut = late.delay == slabs.Late
 		a.wait.lateViews = late.views
+		if !a.wait.sameCut {
+			a.wait.repairedAt = time.Time{}
+		}
 		if a.wait.arrived == nil || a.wait.sameCut {
 			a.wait.arrived = a.cut.Positions
 		}

@@ -69,7 +69,7 @@ type Config struct {
 	Busy func() bool
 	// Idle, if not nil, counts the cores that nothing uses. While no query waits, those that run may borrow all but one.
 	Idle func() int
-	// Overloaded, if not nil, reports whether more urgent work is short of cores. People's queries then run for a third of the time.
+	// Overloaded, if not nil, reports whether more urgent work is short of cores. Costly first-time queries are then refused.
 	Overloaded func() bool
 }
 
@@ -145,18 +145,11 @@ func (b *Budget) acquire(ctx context.Context, class Class, firstTime bool, sampl
 	began := time.Now()
 	return sync.OnceFunc(func() {
 		idle := s.hasIdleCores()
-		overloaded := t.lane != alerts && s.isOverloaded()
 		took := time.Since(began)
 		b.mu.Lock()
 		defer b.mu.Unlock()
 		s.idle = idle
-		switch {
-		case overloaded:
-			rest := min(2*took, longestRest)
-			b.rest(recurring, rest)
-			b.rest(firstTimers, rest)
-			took += rest // Those who would wait too long for that are then refused as they arrive.
-		case t.lane == firstTimers && b.screenedUntil.After(began): // Refusing the rest of such a flood takes a core too.
+		if t.lane == firstTimers && b.screenedUntil.After(began) { // Refusing the rest of such a flood takes a core too.
 			b.rest(firstTimers, min(took, longestRest))
 		}
 		s.measured(t, took)

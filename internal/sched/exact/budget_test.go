@@ -273,21 +273,6 @@ func FuzzSchedulerKeepsItsLimits(f *testing.F) {
 	})
 }
 
-func TestPeopleGiveWayToAnOverloadAndAlertsDoNot(t *testing.T) {
-	for class, want := range map[Class]time.Duration{Person: 840 * time.Millisecond, Alert: 300 * time.Millisecond} {
-		synctest.Test(t, func(t *testing.T) {
-			r, began := newRig(Config{Slots: 1, Overloaded: func() bool { return true }}), time.Now()
-			for range 10 {
-				r.send(t, request{class: class, samples: small})
-			}
-			r.wg.Wait()
-			if time.Since(began) != want {
-				t.Errorf("ten queries of class %d took %s, want %s", class, time.Since(began), want)
-			}
-		})
-	}
-}
-
 func TestAQueryIsNotStartedTooLateToFinish(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(Config{Slots: 2})

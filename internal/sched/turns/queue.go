@@ -46,7 +46,7 @@ func ForProcess() *Queue {
 // Cores is how many tasks usually run at once.
 func (q *Queue) Cores() int { return q.usual }
 
-// CoresFor is how many tasks like t may run at once now.
+// CoresFor is how many tasks like t are worth starting for one job now.
 func (q *Queue) CoresFor(t *Task) int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -54,10 +54,7 @@ func (q *Queue) CoresFor(t *Task) int {
 }
 
 func (q *Queue) roomFor(t *Task) int {
-	switch {
-	case t.class == Awaited:
-		return min(q.most, q.afforded+1)
-	case t.class.leavesRoom() && !t.isLate():
+	if t.class.leavesRoom() && !t.isLate() {
 		return min(q.usual, q.afforded)
 	}
 	return q.afforded
@@ -69,7 +66,7 @@ func (q *Queue) await(t *Task) {
 		t.granted = make(chan struct{}, 1)
 	}
 	q.mu.Lock()
-	q.spent[t.class] = max(q.spent[t.class], q.level) // An idle class saves nothing up.
+	q.spent[t.class] = max(q.spent[t.class], q.level-longestSlice.Seconds()/weights[t.class]) // An idle class saves up one turn at most.
 	q.release(t)
 	q.waiting = append(q.waiting, t)
 	q.dispatch()
@@ -123,19 +120,21 @@ func (q *Queue) goesBefore(one, other Class) bool {
 	return q.spent[one] < q.spent[other] || q.spent[one] == q.spent[other] && one < other
 }
 
+// hasRoom holds awaited repairs back for no other process. A query waits for the slowest shard, so a server that writes for more shards needs more cores.
 func (q *Queue) hasRoom(t *Task) bool {
-	turns, leavingRoom := q.afforded, 0
-	if t.class == Awaited {
-		turns = q.roomFor(t)
+	if len(q.running) >= q.most || t.class == Awaited {
+		return len(q.running) < q.most
 	}
+	others, leavingRoom := 0, 0
 	for _, other := range q.running {
-		if other.class == Awaited { // It has the further turn.
-			turns = q.roomFor(other)
-		} else if other.class.leavesRoom() {
+		if other.class != Awaited {
+			others++
+		}
+		if other.class.leavesRoom() {
 			leavingRoom++
 		}
 	}
-	return len(q.running) < turns && (!t.class.leavesRoom() || leavingRoom < q.roomFor(t))
+	return others < q.afforded && (!t.class.leavesRoom() || leavingRoom < q.roomFor(t))
 }
 
 // watch runs now and then while any task does.

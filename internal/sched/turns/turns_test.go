@@ -76,7 +76,8 @@ func TestThereAreFewerTurnsWhileOtherProcessesHaveTheCores(t *testing.T) {
 		}
 		adjust(1)
 		expect(t, q, map[turns.Class]int64{turns.Recurring: 1000})
-		expect(t, q, map[turns.Class]int64{turns.Awaited: 2000})
+		expect(t, q, map[turns.Class]int64{turns.Awaited: 4000})
+		expect(t, q, map[turns.Class]int64{turns.Awaited: 3000, turns.NewSteps: 1000})
 		adjust(0)
 		expect(t, q, map[turns.Class]int64{turns.Recurring: 4000})
 	})

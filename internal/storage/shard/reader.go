@@ -48,6 +48,16 @@ type Repair struct {
 	Position, LastRevision uint64
 }
 
+// HasEnded reports whether Done is closed.
+func (r *Repair) HasEnded() bool {
+	select {
+	case <-r.Done:
+		return true
+	default:
+		return false
+	}
+}
+
 // An Evaluation is an expression to run on one shard's raw samples, as At gives them.
 type Evaluation struct {
 	Position    uint64
