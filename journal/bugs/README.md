@@ -382,6 +382,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A failing target was clean five minutes after its collector had lost its folder](lost-folder-made-a-failure-clean.md)
 - [One lost span kept a shard from ever moving](lost-samples-blocked-moves.md)
 - [A file that had lost samples kept deleted ones on the disk](lost-span-kept-deleted-samples.md)
+- [Damage to the same samples on every replica exhausted the servers' memory](lost-spans-multiplied.md)
 - [One batch with a million lost spans stopped a shard for good](lost-spans-wedge-a-shard.md)
 - [Time that one shard has lost held back the alerts of hosts in the others](lost-time-holds-the-alerts-of-other-shards.md)
 - [Time that a restore or a recovery had lost was a clean zero](lost-time-was-clean.md)

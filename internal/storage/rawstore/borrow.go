@@ -68,6 +68,7 @@ func (db *DB) borrow(ctx context.Context, r *bundle.ReadBuffer, through uint64) 
 	var unnamed error
 	var wants []want
 	var open [][]bundle.Span // for each want
+	r.JoinLostSpans()
 	asked := slices.DeleteFunc(r.LostSpans, func(h bundle.LostSpan) bool {
 		_, slot := bundle.Of(h.Ref)
 		l, known, err := db.names.Load().labels(h.Ref, h.Span)
@@ -108,6 +109,7 @@ func (db *DB) borrow(ctx context.Context, r *bundle.ReadBuffer, through uint64) 
 			err = fmt.Errorf("%w: those of %s from %s to %s", ErrLost, labels.FromMap(wants[i].Labels), timeOf(span.First), timeOf(span.Last))
 		}
 	}
+	r.JoinLostSpans()
 	return err
 }
 
@@ -186,6 +188,7 @@ func (db *DB) serveRepair(into *repairReply, r *bundle.ReadBuffer, w want, mask 
 	if into.Horizon > w.Span.First {
 		into.Holes = append(into.Holes, bundle.Span{First: w.Span.First, Last: into.Horizon - 1})
 	}
+	r.JoinLostSpans()
 	for _, h := range r.LostSpans {
 		into.Holes = append(into.Holes, h.Span)
 		into.Unreadable = into.Unreadable || h.Unreadable

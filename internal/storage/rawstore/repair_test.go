@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -316,5 +317,36 @@ func TestTheLimitOnSizeDropsNothingUntilTheLogAllows(t *testing.T) {
 	f.db.expire(time.Now().Add(notice))
 	if got := f.db.Usage(); due == 0 || got != (Usage{Dropped: due, Full: true}) {
 		t.Errorf("once it may drop all before %d, its usage is %+v", due, got)
+	}
+}
+
+func TestTimeThatEveryReplicaHasLostIsNotedOnce(t *testing.T) {
+	set := newReplicaSet(t, rand.New(rand.NewPCG(1, 0)))
+	for _, r := range set.replicas {
+		r.must(r.db.Close())
+		paths, err := listSegments(r.dir)
+		r.must(err)
+		for _, path := range paths {
+			r.must(os.Truncate(path, 10))
+		}
+		r.open()
+	}
+	for _, r := range set.replicas {
+		before := r.lostSpans()
+		_, err := r.db.Repair(t.Context())
+		r.must(err)
+		for _, s := range r.db.segments {
+			for i, lost := range s.Lost {
+				repeats := func(other bundle.LostSpan) bool { return other.Ref == lost.Ref && other.Span.Overlaps(lost.Span) }
+				if slices.ContainsFunc(s.Lost[:i], repeats) {
+					t.Fatalf("one file has %d lost spans, and %v more than once", len(s.Lost), lost)
+				}
+				l, _ := r.db.names.Load().live.Labels(lost.Ref)
+				maps.DeleteFunc(before, func(p point, _ bool) bool { return strconv.Itoa(p.series) == l.Get("n") && lost.Span.Has(p.t) })
+			}
+		}
+		if _, err := readAll(r.db, math.MinInt64); !errors.Is(err, ErrLost) || len(before) > 0 {
+			t.Errorf("%d lost samples are no longer noted, and reading returned %v", len(before), err)
+		}
 	}
 }

@@ -118,6 +118,26 @@ func (r *ReadBuffer) MissFor(slots Slots, span Span, unreadable bool) {
 	}
 }
 
+// JoinLostSpans makes one of those that overlap. Files overlap in time, so replicas that compared theirs one by one would multiply them.
+func (r *ReadBuffer) JoinLostSpans() {
+	slices.SortFunc(r.LostSpans, func(a, b LostSpan) int {
+		return cmp.Or(cmp.Compare(a.Ref, b.Ref), cmp.Compare(a.Span.First, b.Span.First))
+	})
+	joined := r.LostSpans[:0]
+	for _, next := range r.LostSpans {
+		if last := len(joined) - 1; last >= 0 && joined[last].joins(next) {
+			joined[last].Span = joined[last].Span.Union(next.Span)
+		} else {
+			joined = append(joined, next)
+		}
+	}
+	r.LostSpans = joined
+}
+
+func (s LostSpan) joins(o LostSpan) bool {
+	return s.Ref == o.Ref && s.Unreadable == o.Unreadable && s.Span.Overlaps(o.Span)
+}
+
 // Start begins a read buffer that wants nothing yet.
 func (r *ReadBuffer) Start(id ID) { r.ID, r.Wanted, r.LostSpans = id, 0, r.LostSpans[:0] }
 
