@@ -3,6 +3,7 @@ package feeds
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,7 +11,9 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/promql/shape"
 )
 
 // A producerIndex brings inputs and producers together, so that neither has to be tried with all of the other.
@@ -23,7 +26,8 @@ type producerIndex struct {
 	mu      sync.Mutex // guards the rest, and each input's subscription
 	byLabel map[string]*postings
 	inputs  plan.Sieve[*Input]
-	lists   []*seriesList // by producer: the last that was given notice of
+	lists   []*seriesList   // by producer: the last that was given notice of
+	metrics []shape.Metrics // of those
 	// unsettled has every input whose feeders may be out of date.
 	unsettled map[*Input]bool
 }
@@ -36,10 +40,10 @@ type subscription struct {
 	notices map[int32]bool // by the producer's index
 }
 
-// postings are the producers by their value of one label, with "" for those that have none or several.
+// postings are the producers by their value of one label, with "" for those that have none or several. One may also be under a former value.
 type postings struct {
-	byValue map[string][]*producer
-	seen    int // of the producers' changes
+	byValue map[string][]int32
+	size    int
 }
 
 // upToDate reports whether no producer has changed that may feed an input, since it last took its notices.
@@ -55,7 +59,7 @@ func (f *Feeds) takeNotices(in *Input) (changed []*producer, err error) {
 		return nil, err
 	}
 	if !in.joined {
-		return f.join(in)
+		return f.join(in), nil
 	}
 	changed = f.roster.at(slices.Sorted(maps.Keys(in.notices)))
 	in.notices = nil
@@ -84,18 +88,10 @@ func (f *Feeds) unsettledInputs() (numbers numberSet, err error) {
 }
 
 // join returns at least the producers that feed an input, and has it told of any others. The caller holds the index's lock.
-func (f *Feeds) join(in *Input) ([]*producer, error) {
+func (f *Feeds) join(in *Input) []*producer {
 	var all []int32
 	for _, selector := range in.selectors {
-		found, err := f.candidates(selector)
-		if err != nil {
-			return nil, err
-		}
-		for _, p := range found {
-			if p != nil {
-				all = append(all, p.index)
-			}
-		}
+		all = f.index.appendCandidates(all, selector)
 	}
 	if !in.left {
 		for _, selector := range in.selectors {
@@ -105,7 +101,7 @@ func (f *Feeds) join(in *Input) ([]*producer, error) {
 		in.current.Store(true)
 	}
 	slices.Sort(all)
-	return f.roster.at(slices.Compact(all)), nil
+	return f.roster.at(slices.Compact(all))
 }
 
 // leave takes an input out of the index. Unless that is for good, it joins again at its next look.
@@ -140,6 +136,7 @@ func (f *Feeds) giveNotices() error {
 		}
 		for int(p.index) >= len(ix.lists) {
 			ix.lists = append(ix.lists, nil)
+			ix.metrics = append(ix.metrics, shape.Metrics{})
 		}
 		known := 0
 		if old := ix.lists[p.index]; old != nil && old.lineage == list.lineage {
@@ -148,7 +145,7 @@ func (f *Feeds) giveNotices() error {
 			ix.notify(p, old, 0)
 		}
 		ix.notify(p, list, known)
-		ix.lists[p.index] = list
+		ix.file(p.index, list, known)
 	}
 	ix.seen.Store(int64(seen))
 	return nil
@@ -172,59 +169,75 @@ func (ix *producerIndex) notify(p *producer, list *seriesList, from int) {
 	}
 }
 
-// candidates returns at least the producers that have a series for a selector. The caller holds the index's lock.
-func (f *Feeds) candidates(selector []*labels.Matcher) ([]*producer, error) {
-	found, _, _ := f.roster.since(-1)
+// appendCandidates appends at least the producers that have a series for a selector, as far as notice has been given. The caller holds the lock.
+func (ix *producerIndex) appendCandidates(found []int32, selector []*labels.Matcher) []int32 {
+	groups, fewest := [][]int32{ix.postingsOf(noLabel).byValue[""]}, math.MaxInt
 	for label, values := range plan.Demands(selector) {
 		if label == model.MetricNameLabel {
 			continue
 		}
-		list, err := f.postingsOf(label)
-		if err != nil {
-			return nil, err
-		}
-		changed, _, _ := f.roster.since(list.seen)
-		if len(changed)+len(list.byValue[""]) >= len(found) {
-			continue
-		}
-		some := slices.Concat(changed, list.byValue[""])
+		byValue := ix.postingsOf(label).byValue
+		some, size := [][]int32{byValue[""]}, len(byValue[""])
 		for _, v := range values {
-			some = append(some, list.byValue[v]...)
+			some = append(some, byValue[v])
+			size += len(byValue[v])
 		}
-		if len(some) < len(found) {
-			found = some
+		if size < fewest {
+			groups = some
+			fewest = size
 		}
 	}
-	return found, nil
+	metric := shape.OneMetric(engine.MetricName(selector))
+	for _, group := range groups {
+		for _, producer := range group {
+			if ix.metrics[producer].Meets(metric) {
+				found = append(found, producer)
+			}
+		}
+	}
+	return found
 }
 
-// postingsOf makes them afresh once many producers have changed. The caller holds the index's lock.
-func (f *Feeds) postingsOf(label string) (*postings, error) {
-	const mostChanged, mostLabels = 64, 64
-	if list := f.index.byLabel[label]; list != nil {
-		if changed, _, _ := f.roster.since(list.seen); len(changed) <= mostChanged {
-			return list, nil
+// noLabel has every producer under "".
+const noLabel = ""
+
+// postingsOf makes them when they are first needed. The caller holds the lock.
+func (ix *producerIndex) postingsOf(label string) *postings {
+	const mostLabels = 64
+	if known := ix.byLabel[label]; known != nil {
+		return known
+	}
+	made := &postings{byValue: map[string][]int32{}}
+	for producer, list := range ix.lists {
+		made.add(int32(producer), list, label)
+	}
+	if ix.byLabel == nil || len(ix.byLabel) > mostLabels {
+		ix.byLabel = map[string]*postings{}
+	}
+	ix.byLabel[label] = made
+	return made
+}
+
+// add leaves out a producer without series. Under churn, most have gone.
+func (p *postings) add(producer int32, list *seriesList, label string) {
+	if list != nil && list.names.Len() > 0 {
+		value := list.common.Get(label)
+		p.byValue[value] = append(p.byValue[value], producer)
+		p.size++
+	}
+}
+
+// file lets new inputs find a producer's list, of whose series so many are known.
+func (ix *producerIndex) file(producer int32, list *seriesList, known int) {
+	if known == 0 { // Otherwise it has the common labels that it had.
+		ix.metrics[producer] = shape.Metrics{}
+		for label, p := range ix.byLabel {
+			p.add(producer, list, label)
+			if halfOutdated := p.size > 2*len(ix.lists); halfOutdated {
+				delete(ix.byLabel, label)
+			}
 		}
 	}
-	all, horizon, seen := f.roster.since(-1)
-	list := &postings{byValue: map[string][]*producer{}, seen: seen}
-	for _, p := range all {
-		if p == nil {
-			continue
-		}
-		series, err := f.seriesOf(p, horizon)
-		if err != nil {
-			return nil, err
-		}
-		if series.names.Len() == 0 { // Under churn, most producers have gone.
-			continue
-		}
-		value := series.common.Get(label)
-		list.byValue[value] = append(list.byValue[value], p)
-	}
-	if f.index.byLabel == nil || len(f.index.byLabel) > mostLabels {
-		f.index.byLabel = map[string]*postings{}
-	}
-	f.index.byLabel[label] = list
-	return list, nil
+	ix.metrics[producer].Add(list.names, known)
+	ix.lists[producer] = list
 }

@@ -6,6 +6,9 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/shape"
 )
 
 // maxIndexed bounds the labels that are indexed at once.
@@ -44,14 +47,20 @@ func (r *View) candidates(selectors []Selector) (found []int32) {
 				fewest = len(with) + len(without)
 			}
 		}
-		if fewest == len(r.published) {
-			found = make([]int32, fewest)
-			for i := range found {
-				found[i] = int32(i)
+		metric := shape.OneMetric(engine.MetricName(s.matchers))
+		take := func(producer int32) {
+			if r.published[producer].metrics.Meets(metric) {
+				found = append(found, producer)
 			}
-			return found
 		}
-		found = append(append(found, with...), without...)
+		for i := 0; fewest == len(r.published) && i < fewest; i++ {
+			take(int32(i))
+		}
+		for _, group := range [][]int32{with, without} {
+			for _, producer := range group {
+				take(producer)
+			}
+		}
 	}
 	slices.Sort(found)
 	return slices.Compact(found)
@@ -96,4 +105,18 @@ func (c *Catalog) postedUnder(name string) string {
 		return nothingLeft
 	}
 	return c.shared(name)
+}
+
+// addMetrics follows a change of the row's catalog from another, which may be nil.
+func (p *Row) addMetrics(old *Catalog) {
+	known := 0
+	if old != nil && old.renumbered == p.Catalog.renumbered {
+		known = old.names.Len()
+	} else {
+		p.metrics = shape.Metrics{}
+	}
+	p.metrics.Add(p.Catalog.names, known)
+	if slices.ContainsFunc(p.Catalog.absences, (*Absence).HasUnlisted) {
+		p.metrics = shape.AnyMetric
+	}
 }

@@ -1,6 +1,10 @@
 package rosterview
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"vouch/internal/promql/shape"
+)
 
 // A Progress is how far a producer had come at a position.
 type Progress struct {
@@ -47,7 +51,8 @@ type derived struct {
 	absentee     *Absentee
 	transitionAt uint64 // the position of its last transition
 	revisedAt    uint64
-	lastChange   int // its last place in the log of changes
+	lastChange   int           // its last place in the log of changes
+	metrics      shape.Metrics // at least those that its series have, listed or not
 }
 
 // transitioned reports whether a producer has done anything but carry on. While it does, its seal rises, and no

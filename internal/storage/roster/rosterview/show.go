@@ -170,6 +170,7 @@ func (r *View) derive(was, now *Row, t *transition, position uint64) {
 	old := was.Catalog
 	if old != now.Catalog {
 		if t.mayMatchOther {
+			now.addMetrics(old)
 			now.lastChange = r.changes.end()
 			r.changes.producers = append(r.changes.producers, int32(p.Index))
 		}
