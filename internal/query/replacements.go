@@ -10,19 +10,18 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// replacementsLife is how long one pass over the whole fleet is used.
-const replacementsLife = 1000
+// replacementsLife is how long one pass over the whole fleet is used once it has ended, or restPerPass times as long as it took.
+const replacementsLife, restPerPass = 1000, 8
 
 // fleetReplacements remembers who has replaced whom.
 type fleetReplacements struct {
-	mu     sync.Mutex
-	scopes []*rosterview.Scope // of everybody, by shard
-	at     int64
-	found  map[string]coverage.Replacement
+	mu        sync.Mutex
+	scopes    []*rosterview.Scope // of everybody, by shard
+	at, until int64               // when the last pass began, and when it is too old
+	found     map[string]coverage.Replacement
 
 	silent    map[string]bool // the producers that were known to be silent
 	positions []uint64        // of the last pass, by shard
-	outdated  bool            // a query has seen more than the last pass did
 }
 
 // lacksNewcomer reports whether a producer may have begun between the last pass and a cut.
@@ -53,31 +52,49 @@ func (f *fleetReplacements) note(c *rosterview.Completeness) (news bool) {
 // Replacements pairs absentees with their successors in the whole fleet. A query can pair only those
 // that it selects, and a new pod has no series for an error until it has had one.
 func (e *Engine) Replacements(shards []shard.Reader) map[string]coverage.Replacement {
-	f, now := &e.replacements, e.Now()
+	return e.pairFleet(shards, func(*fleetReplacements) bool { return false })
+}
+
+// pairFleet makes a pass if the last is too old, or outdated. Those who have waited for a pass share it, however long it has taken.
+func (e *Engine) pairFleet(shards []shard.Reader, outdated func(*fleetReplacements) bool) map[string]coverage.Replacement {
+	f, asked := &e.replacements, e.Now()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	recent := f.at <= now && now < f.at+replacementsLife
-	if recent && !f.outdated || len(shards) == 0 || slices.Contains(shards, shard.Omitted) {
+	if len(shards) == 0 || slices.Contains(shards, shard.Omitted) {
+		return f.found
+	}
+	now := e.Now()
+	recent := f.at <= now && asked < f.until
+	if !recent {
+		f.silent = nil
+	}
+	if !outdated(f) && recent {
 		return f.found
 	}
 	positions := positionsOf(shards)
-	if fleet, err := e.fleetAt(shards, positions, now); err == nil {
-		if !recent {
-			f.silent = nil
-		}
-		f.positions = positions
-		f.note(fleet)
-		f.at, f.found, f.outdated = now, coverage.Replacements(fleet, e.cfg.ProducerLabel), false
+	fleet, err := e.fleetAt(shards, positions, now)
+	if err != nil {
+		f.until = batch.Never
+		return f.found
 	}
+	f.positions = positions
+	f.note(fleet)
+	f.found = coverage.Replacements(fleet, e.cfg.ProducerLabel)
+	ended := e.Now()
+	f.at = now
+	f.until = ended + max(replacementsLife, restPerPass*min(ended-now, replacementsLife))
 	return f.found
+}
+
+// hasPassed reports whether the last pass was at a cut, or after it.
+func (f *fleetReplacements) hasPassed(cut []uint64) bool {
+	return slices.EqualFunc(f.positions, cut, func(passed, position uint64) bool { return passed >= position })
 }
 
 // freshReplacements is Replacements for a reading. A step is complete just as the last pod that it
 // waits for is found silent, or has sent its first sample. So a pass that is a moment old is apt to lack that very pod.
 func (a *cutState) freshReplacements() map[string]coverage.Replacement {
-	f := &a.replacements
-	f.mu.Lock()
-	f.outdated = f.note(a.completeness) || f.lacksNewcomer(a.shards, a.cut.Positions) || f.outdated
-	f.mu.Unlock()
-	return a.Replacements(a.shards)
+	return a.pairFleet(a.shards, func(f *fleetReplacements) bool {
+		return !f.hasPassed(a.cut.Positions) && (f.note(a.completeness) || f.lacksNewcomer(a.shards, a.cut.Positions))
+	})
 }

@@ -17,7 +17,6 @@ type pool struct {
 	kinds         []*kind                       // those that have had newcomers
 	byKey         map[string]*kind              // the absentees' too
 	byLabel       map[string]map[string][]*kind // kinds by a label of their first job, and its value there or ""
-	key           []byte                        // the memory of kindOf
 	roles         map[string]role               // by label name
 	stopped       map[string]int64              // by ID, the last samples of those that are silent or retired
 	departed      map[*rosterview.Catalog]bool  // those of which nothing shows any more that they had selected series
@@ -95,16 +94,22 @@ func (p *pool) eachLasting(job labels.Labels, visit func(labels.Label)) {
 	})
 }
 
-func (p *pool) kindOf(c *rosterview.Catalog) *kind {
-	p.key = p.key[:0]
-	for _, job := range c.Jobs() {
+// nameKind is the same for the jobs of producers that differ only in personal labels.
+func (p *pool) nameKind(jobs []labels.Labels) string {
+	var name []byte
+	for _, job := range jobs {
 		p.eachLasting(job, func(l labels.Label) {
-			p.key = append(append(p.key, l.Name...), model.SeparatorByte)
-			p.key = append(append(p.key, l.Value...), model.SeparatorByte)
+			name = append(append(name, l.Name...), model.SeparatorByte)
+			name = append(append(name, l.Value...), model.SeparatorByte)
 		})
-		p.key = append(p.key, model.SeparatorByte)
+		name = append(name, model.SeparatorByte)
 	}
-	if k := p.byKey[string(p.key)]; k != nil {
+	return string(name)
+}
+
+func (p *pool) kindOf(c *rosterview.Catalog) *kind {
+	key := c.Kind(p.nameKind)
+	if k := p.byKey[key]; k != nil {
 		return k
 	}
 	k := new(kind)
@@ -113,7 +118,7 @@ func (p *pool) kindOf(c *rosterview.Catalog) *kind {
 		p.eachLasting(job, func(l labels.Label) { b.Add(l.Name, l.Value) })
 		k.jobs = append(k.jobs, b.Labels())
 	}
-	p.byKey[string(p.key)] = k
+	p.byKey[key] = k
 	return k
 }
 

@@ -41,6 +41,7 @@ type Catalog struct {
 	whole      *Catalog // its producer's, if it is a member's base
 
 	jobs       atomic.Pointer[[]labels.Labels] // worked out when first asked for
+	kind       atomic.Pointer[string]          // likewise
 	division   atomic.Pointer[division]        // likewise
 	overviewed atomic.Pointer[overview]        // likewise
 	alike      atomic.Int32                    // so many of its first series are known to be of one member
@@ -117,6 +118,17 @@ func (c *Catalog) Beside(a *Absence) *Absence {
 func (c *Catalog) isPaused(series int32, t int64) bool {
 	during := func(p Interlude) bool { return int64(p.Left)*1000 < t && t < int64(p.Back)*1000 }
 	return during(c.entries[series].pause) || slices.ContainsFunc(c.pauses, func(p *earlierPause) bool { return p.series.Has(series) && during(p.Interlude) })
+}
+
+// Kind returns what name makes of Jobs. It remembers that, so all callers must name them alike.
+func (c *Catalog) Kind(name func(jobs []labels.Labels) string) string {
+	if c.names.Len() > 0 {
+		c = c.Base()
+	}
+	if c.kind.Load() == nil {
+		c.kind.Store(new(name(c.Jobs())))
+	}
+	return *c.kind.Load()
 }
 
 // Jobs returns, for each value of the label job in order, the labels that all those series share. If every
