@@ -26,6 +26,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [leases](leases.md): how an acknowledged sample gets into every later answer, on any server
 - [clocks](clocks.md): one time for the cluster, which a wrong wall clock cannot move
 - [readings](readings.md): why a query costs no more when thousands of its producers are absent
+- [coverage-in-a-drain](coverage-in-a-drain.md): counting absentees when every one of them changes between two refreshes
 - [mirrors](mirrors.md): shards on three servers, and answers from any
 - [quiet](quiet.md): making more servers cost little by themselves
 

@@ -60,3 +60,6 @@ We also thought of holding a late sample's ack until it is repaired, so that no 
 `teams.yaml` at 0.4 took 4.3 cores on the same build, which is 1.2 times the fleet for its size, and its worst minute was 55 ms.
 
 A step took 90 µs a host in `BenchmarkStep`, and its profile is flat. All steps are a twentieth of the cores, so we left it.
+
+Twelve servers gave no figure for the whole fleet in eight minutes at `6404b27c`, and we did not find out why. Once queries ordered their own repairs, they started within seconds with a quarter of the fleet.
+That run of 45 s took 3.9 cores and 7.4 GiB, with a p99 of 41 ms. System calls were a seventh of the time, the scheduler an eighth, and collections another eighth.

@@ -1,0 +1,19 @@
+# Counting absentees while a backlog drains
+
+**The problem.** To decide which groups to withhold, a panel keeps a count of the producers that are missing from each group at each step, and enters only the absentees that have changed.
+While a region is dark, few change. While its backlog drains, every one changes between any two refreshes, since a scrape comes in pieces. That took 14 of 162 CPU seconds in a profile of six servers.
+
+| what was dear | now |
+| --- | --- |
+| Each piece left an entry in the count's caches. When those were full, the count was begun afresh, with every host of the fleet. | Only the caches are dropped. The count is begun afresh every 64th time, to be rid of old groups. |
+| For each host that lacked a piece, we worked out which groups it would carry on in once those series were presumed down. The piece nearly always comes first. | That is left until 20 s before it matters. |
+| A host that lacked some of its groups was entered in each group by itself. | It is entered once for all its groups, and then corrected in those that it lacks. |
+| With a join, each piece of each host was evaluated to find its groups. | Pieces with the same series share the result, unless it depended on the time that was missed. |
+
+The changes were made together. The fuzz test against the naive count fails if the second is left without its later correction.
+
+**Measured** once, with 0.4 of the fleet on three servers and 13 cores. The largest region was dark for 55 s, with no rush of viewers and no server killed. So this is not the run above, and the two do not give a ratio.
+Counting took 3.4 of 112 CPU seconds in the drain. Dashboards' p99 in each ten seconds was 9, 20, 152, 91, 56, 25, **478**, 27 and 14 ms, and the worst minute's was 243.
+
+The 478 is the drain, which lasted about four seconds. Panels then wait for the repairs that they have ordered, and not for a core.
+Repairs took 22 of those CPU seconds, a third of it in reading raw samples. When the region went dark, rules' readings took three times as much as all dashboards.
