@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -119,7 +120,7 @@ func (a *attempt) ask(ctx context.Context, requests []slabs.ReadRequest, respons
 			if err := s.Summaries().Read(&requests[j], a.cut.Positions[i], &responses[j]); err != nil {
 				return err
 			}
-			if err := a.chargeLoaded(&responses[j]); err != nil {
+			if err := cmp.Or(a.chargeLoaded(&responses[j]), a.checkStillLate(&requests[j], &responses[j])); err != nil {
 				return err
 			}
 		}
@@ -128,6 +129,16 @@ func (a *attempt) ask(ctx context.Context, requests []slabs.ReadRequest, respons
 		return nil
 	}
 	return a.pass.Aside(func() error { return a.cfg.Distant(ctx, distant, requests, responses) })
+}
+
+// checkStillLate ends a retry at the first shard that owes a step which the answer cannot do without. Otherwise the queries that wait would
+// take the cores from the writer. Now and then one goes on, since a read also tells its shard what is wanted.
+func (a *attempt) checkStillLate(req *slabs.ReadRequest, x *slabs.ReadResponse) error {
+	const thoroughEvery = 8
+	if x.Delay != slabs.Late || a.wait.retries%thoroughEvery == 0 || a.wait.fixed || a.adHoc || min(x.Lacking, x.Stale) >= req.MayDefer {
+		return nil
+	}
+	return a.checkDelay()
 }
 
 func (a *attempt) chargeLoaded(x *slabs.ReadResponse) error {

@@ -1,6 +1,7 @@
 package feeds
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
 	"slices"
@@ -27,8 +28,8 @@ const recentPages = 1024
 
 type page struct {
 	entries  []changeEntry // nil once it is packed
-	packed   []byte
-	position uint64 // of its first entry
+	packed   []byte        // two bytes for each entry that say where it begins, and then the entries
+	position uint64        // of its first entry
 	first    int64
 	floor    int64  // the earliest first of this page and all later ones
 	clock    int64  // at its last entry
@@ -39,8 +40,9 @@ func (p *page) pack() {
 	if p.entries == nil {
 		return
 	}
-	packed := make([]byte, 0, 16*pageEntries)
-	for _, l := range p.entries {
+	packed := make([]byte, 2*pageEntries, 18*pageEntries)
+	for i, l := range p.entries {
+		binary.LittleEndian.PutUint16(packed[2*i:], uint16(len(packed)))
 		producer := int64(l.Producer) << 1
 		if l.UnderPartials {
 			producer++
@@ -53,28 +55,30 @@ func (p *page) pack() {
 	p.entries = nil
 }
 
-// unpacked returns at least the first so many entries, if need be in some memory.
-func (p *page) unpacked(into *[pageEntries]changeEntry, count int) []changeEntry {
+// entry returns one of a page's, if need be in some memory.
+func (p *page) entry(i int, into *changeEntry) *changeEntry {
 	if p.entries != nil {
-		return p.entries
+		return &p.entries[i]
 	}
-	rest := p.packed
+	p.unpack(i, into)
+	return into
+}
+
+func (p *page) unpack(i int, l *changeEntry) {
+	rest := p.packed[binary.LittleEndian.Uint16(p.packed[2*i:]):]
 	next := func() uint64 {
 		n, size := binary.Uvarint(rest)
 		rest = rest[size:]
 		return n
 	}
-	for i := range count {
-		l, producer := &into[i], next()
-		l.Producer = int32(producer >> 1)
-		l.UnderPartials = producer&1 == 1
-		l.First = p.first + int64(next())
-		l.Last = l.First + int64(next())
-		l.position = p.position + next()
-		l.repeated = l.position + next()
-		l.back = int(next())
-	}
-	return into[:count]
+	producer := next()
+	l.Producer = int32(producer >> 1)
+	l.UnderPartials = producer&1 == 1
+	l.First = p.first + int64(next())
+	l.Last = l.First + int64(next())
+	l.position = p.position + next()
+	l.repeated = l.position + next()
+	l.back = int(next())
 }
 
 // A changeLog lists the changes for as long as the raw samples can be read as they were before them.
@@ -178,13 +182,13 @@ func (j *changeLog) costs(s Search) (all, each int, known bool) {
 func (j *changeLog) all(s Search) (changes []Change, known bool) {
 	found := changeSets.Get().(*changeSet)
 	defer changeSets.Put(found)
+	var unpacked changeEntry
 	j.mu.RLock()
 	known = s.After >= j.start
 	for p := range j.reaching(s) {
-		entries := p.unpacked(&found.page, pageEntries)
-		for i := range entries {
-			if s.finds(&entries[i]) {
-				found.add(entries[i].Change)
+		for i := range cmp.Or(len(p.entries), pageEntries) {
+			if l := p.entry(i, &unpacked); s.finds(l) {
+				found.add(l.Change)
 			}
 		}
 	}
@@ -194,24 +198,29 @@ func (j *changeLog) all(s Search) (changes []Change, known bool) {
 
 // of is all for some producers, so that a depot's views need not read the backlog of another region.
 func (j *changeLog) of(feeders []Feeder, s Search) (changes []Change, known bool) {
-	found := changeSets.Get().(*changeSet)
-	defer changeSets.Put(found)
+	var t Trail
+	defer t.Drop()
+	t.follow(j, feeders, s)
+	return t.find(s)
+}
+
+// eachOf visits some producers' entries after a position. It returns the position after which it has all.
+func (j *changeLog) eachOf(feeders []Feeder, after uint64, visit func(changeEntry)) (start uint64) {
+	var unpacked changeEntry
 	j.mu.RLock()
-	known = s.After >= j.start
+	defer j.mu.RUnlock()
 	for _, f := range feeders {
 		if int(f.Producer) >= len(j.newest) {
 			continue
 		}
 		for n := j.newest[f.Producer] - j.dropped - 1; n >= 0; {
-			l := &j.pages[n/pageEntries].unpacked(&found.page, n%pageEntries+1)[n%pageEntries]
-			if l.repeated <= s.After {
+			l := j.pages[n/pageEntries].entry(n%pageEntries, &unpacked)
+			if l.repeated <= after {
 				break
-			} else if s.finds(l) {
-				found.add(l.Change)
 			}
+			visit(*l)
 			n -= l.back
 		}
 	}
-	j.mu.RUnlock()
-	return found.take(), known
+	return j.start
 }

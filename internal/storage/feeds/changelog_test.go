@@ -43,9 +43,43 @@ func TestBothWaysThroughTheChangeLogFindWhatAListHas(t *testing.T) {
 		if got, known := j.of(feeders, s); known && !slices.Equal(got, want) {
 			t.Fatalf("%+v of some: %v, want %v", s, got, want)
 		}
+		var trail Trail
+		trail.follow(j, feeders, Search{s.After - rng.Uint64N(s.After), s.Last + rng.Uint64N(99), 0})
+		if got, known := trail.find(s); !trail.covers(s) || known != (s.After >= j.start) || known && !slices.Equal(got, want) {
+			t.Fatalf("%+v on a wider trail: %v (known: %t), want %v", s, got, known, want)
+		}
+		if trail.covers(Search{After: trail.after - 1, Last: s.Last}) || trail.covers(Search{After: s.After, Last: trail.last + 1}) {
+			t.Fatalf("%+v covers more than it has", trail)
+		}
+		trail.Drop()
 		found += len(want)
 	}
 	if found == 0 || j.dropped == 0 {
 		t.Errorf("%d changes were found, and %d lines dropped", found, j.dropped)
+	}
+}
+
+// A view of 30 of a shard's 5,000 producers is read while repairs are four minutes behind, so that it has 16 steps to search for.
+func BenchmarkChangesOfAViewThatIsBehind(b *testing.B) {
+	const producers, interval, step, behind = 5000, 6000, 15_000, 240_000
+	f := new(Feeds)
+	for i := range int64(producers * behind / interval) {
+		clock := i * interval / producers
+		sampled := clock
+		if i%8 == 0 {
+			sampled -= 120_000
+		}
+		f.changeLog.add(changeEntry{Change: Change{Producer: int32(i % producers), First: sampled, Last: sampled}, position: uint64(1 + clock)}, clock)
+	}
+	var feeders []Feeder
+	for i := range int32(30) {
+		feeders = append(feeders, Feeder{Producer: i * 163})
+	}
+	for b.Loop() {
+		var trail Trail
+		for t := int64(0); t < behind; t += step {
+			f.ChangesOf(Search{After: uint64(t + interval), Last: behind, Through: t}, func() []Feeder { return feeders }, &trail)
+		}
+		trail.Drop()
 	}
 }

@@ -33,17 +33,20 @@ func (f *Feeds) Changes(s Search) (_ Changes, known bool) {
 }
 
 // ChangesOf returns at least the Changes of some feeders. It asks for those only if that saves work.
-func (f *Feeds) ChangesOf(s Search, feeders func() []Feeder) (_ Changes, known bool) {
+// The trail must be empty, or from searches for the same feeders.
+func (f *Feeds) ChangesOf(s Search, feeders func() []Feeder, t *Trail) (_ Changes, known bool) {
 	const few = 4 * pageEntries
-	all, each, known := f.changeLog.costs(s)
-	if all == 0 {
-		return Changes{}, known
+	if !t.covers(s) {
+		all, each, known := f.changeLog.costs(s)
+		if all == 0 {
+			return Changes{}, known
+		} else if all <= few || all <= each*len(feeders()) {
+			return f.Changes(s)
+		}
+		t.follow(&f.changeLog, feeders(), s)
 	}
-	if all > few && each*len(feeders()) < all {
-		list, known := f.changeLog.of(feeders(), s)
-		return Changes{list: list}, known
-	}
-	return f.Changes(s)
+	list, known := t.find(s)
+	return Changes{list: list}, known
 }
 
 // Empty reports whether no producer has changed.
@@ -99,7 +102,6 @@ type changeSet struct {
 	seen      numberSet
 	changes   []Change // by producer, where that is seen
 	producers []int32
-	page      [pageEntries]changeEntry // memory for the search
 }
 
 var changeSets = sync.Pool{New: func() any { return new(changeSet) }}

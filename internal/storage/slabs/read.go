@@ -117,6 +117,7 @@ func (s *Summaries) Read(req *ReadRequest, position uint64, x *ReadResponse) err
 		return nil
 	}
 	sorter.sortForReader(g)
+	sorter.trail.Drop()
 	switch err := sorter.err; {
 	case err == feeds.ErrSlowMatch: // The view has been closed.
 		s.noteDropped(req.View, x)
@@ -136,6 +137,9 @@ func (s *Summaries) Read(req *ReadRequest, position uint64, x *ReadResponse) err
 }
 
 func (x *ReadResponse) addExtent(r *extent, g engine.Grid) {
+	if r.shelved != nil && !x.Whole() { // Nobody will merge it.
+		return
+	}
 	b, err := r.load()
 	if err != nil {
 		x.Lacking = min(x.Lacking, g.Start)

@@ -23,6 +23,7 @@ type validator struct {
 	checked uint64   // when its extents were copied
 	extents []extent // that copy
 	feeders []feeds.Feeder
+	trail   feeds.Trail
 	sound   []extent
 	needs   []need // for each part that does not hold, or is missing
 	err     error  // its feeders cannot be listed
@@ -42,6 +43,7 @@ func (x *validator) begin(v *view, checked uint64) {
 	x.view = v
 	x.checked = checked
 	x.feeders = nil
+	x.trail.Drop()
 	x.sound = x.sound[:0]
 	x.needs = x.needs[:0]
 	x.err = nil
@@ -111,7 +113,7 @@ func (x *validator) changesSince(base uint64, through int64) (changes feeds.Chan
 	}
 	search := between(base, x.position, through)
 	if x.asked == nil {
-		return x.s.ChangesOf(search, x.fedBy)
+		return x.s.ChangesOf(search, x.fedBy, &x.trail)
 	}
 	changes, known = x.asked[search]
 	if known {
