@@ -17,3 +17,11 @@ Counting took 3.4 of 112 CPU seconds in the drain. Dashboards' p99 in each ten s
 
 The 478 is the drain, which lasted about four seconds. Panels then wait for the repairs that they have ordered, and not for a core.
 Repairs took 22 of those CPU seconds, a third of it in reading raw samples. When the region went dark, rules' readings took three times as much as all dashboards.
+
+## Queries that wait
+
+In the drain of a bad day with too few cores, reading summaries took 16% of the servers' time, mostly to find out which steps still held. Up to 236 queries on a server were waiting for repairs, and each tried again every 128 ms.
+While repairs are behind, each step holds at a position of its own, and had its own search of the change log. So a try cost the square of the delay. Each entry in an older, packed page also cost half of that page.
+
+A packed page now has its entries' offsets, for two more bytes each, and one walk serves all of a view's steps. `BenchmarkChangesOfAViewThatIsBehind` went from 3.6 to 4.6 ms to 0.07 to 0.08, in three runs each on a busy machine.
+Seven of eight retries also stop at the first shard that is still late. We had guessed that these searches held up the log, which needs their lock, but it had waited only 1.4 s in all.
