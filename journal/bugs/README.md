@@ -109,6 +109,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A healthy pair can be named while series come and go](a-healthy-pair-is-named.md)
 - [A pair that differed in its labels, and also faltered, could be miscounted for an interval](a-pair-that-differs-and-falters.md)
 - [A pair is counted twice while a change of labels has reached only one of the two](a-pair-whose-labels-differ.md)
+- [A second sender's backlog of forgotten series counted twice](a-backlog-of-forgotten-series-counted-twice.md)
 - [A second value from one of a pair gets a 2xx, and not a 400](a-pairs-second-value.md)
 - [Targets that a reload removed never ended if a pattern of their job matched no file](a-pattern-with-no-file-kept-removed-targets.md)
 - [A node that was paused while it waited for a client's close carried out a deletion when it woke](a-pause-in-the-wait-for-a-close.md)
@@ -256,6 +257,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A server that returned on an old disk had a sound one give up its votes](an-old-disk-condemned-a-sound-one.md)
 - [A log from before a recovery had the newer store set aside](an-old-log-set-the-store-aside.md)
 - [After an upgrade, a rule with `@ end()` inside a subquery froze its alerts and held up every edit](an-old-rule-froze-alerts-and-edits.md)
+- [An old sample revives a series that is forgotten, and its host is named](an-old-sample-revives-a-forgotten-series.md)
 - [Once the last founder was drained, an old and smaller `--retention-bytes` came back](an-old-size-limit-came-back.md)
 - [An old step of a missing host's gauge passed for a trend, and confirmed a false page](an-old-step-of-a-gauge-passed-for-a-trend.md)
 - [`up == 0 or pg_up == 0` did not page for a host that died with its collector](an-or-muted-up-equals-zero.md)

@@ -191,7 +191,11 @@ func (in *intake) offer(refuse func(*Sample, error)) {
 	straight := r.straight[:0]
 	kept := r.kept[:0]
 	for i := range in.samples {
-		if s := &in.samples[i]; p.splice.Offer(from.number, s.Series, s.T, s.IsMarker(), r.clock) {
+		s := &in.samples[i]
+		if s.T <= p.Forgotten {
+			p.splice.Recall(s.Series, s.T, p.Forgotten)
+		}
+		if p.splice.Offer(from.number, s.Series, s.T, s.IsMarker(), r.clock) {
 			straight = append(straight, *s)
 		} else {
 			kept = append(kept, *s)

@@ -105,6 +105,23 @@ func (s *Splice) adopt(lane Lane, i int32, standing Standing) {
 	s.noteTurn(c.group, lane, standing.Last, standing.Interval)
 }
 
+// Recall comes before the Offer of a sample from a time at which series were published that are forgotten since. The column may be
+// one of those. What was published then counts like the samples of a lane that has been released.
+func (s *Splice) Recall(i int32, t, forgotten int64) {
+	c := s.column(i)
+	known := c.first
+	if t >= known {
+		return
+	}
+	for _, saved := range s.source.Read(i, "", batch.Span{From: batch.Never, To: min(forgotten, known-1)}) {
+		c.extend(nobody, saved.T, saved.IsMarker(), 0)
+		c.former = min(c.former, saved.T)
+		if saved.IsMarker() && saved.T < c.last {
+			c.beginBreak(saved.T, known)
+		}
+	}
+}
+
 // column returns a column that a lane is about to send.
 func (s *Splice) column(i int32) *column {
 	if more := int(i) + 1 - len(s.columns); more > 0 {
