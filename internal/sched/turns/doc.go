@@ -15,7 +15,8 @@
 // dashboard waits for its repair. Within 2 ms one of the three yields, and the repair runs. If the repair needs all three
 // turns for a while, it gets about three quarters of their time.
 //
-// The cores may also be taken by other processes. There are fewer turns for as long as the kernel keeps this one's threads waiting.
+// Applying logs and refreshing panels may need more than the core that is left, and other processes may have the machine's. So there are
+// fewer turns for as long as a task that offers its core has to wait to get it back, or the kernel keeps the process's threads waiting.
 //
 // # What must hold
 //

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -11,7 +12,7 @@ const (
 	// A task that has not yielded for stalledAfter no longer counts.
 	stalledAfter = 50 * time.Millisecond
 	adjustEvery  = 4 * stalledAfter
-	// A turn is taken away while threads wait for a core for over crowded times as long as they run, and given back under uncrowded.
+	// A turn is taken away while work waits for a core for over crowded times as long as they run, and given back under uncrowded.
 	crowded, uncrowded = 0.4, 0.2
 )
 
@@ -19,9 +20,11 @@ const (
 type Queue struct {
 	usual, most int
 	contention  func() float64
+	// How long tasks have run, and then waited for the process's other goroutines, since the turns were last adjusted.
+	ran, stoodBack atomic.Int64
 
 	mu       sync.Mutex // guards the rest
-	afforded int        // the turns that other processes leave room for
+	afforded int        // the turns that short work and other processes leave room for
 	running  []*Task
 	waiting  []*Task          // in the order in which they came
 	spent    [classes]float64 // the time that each has had, over its weight
@@ -50,6 +53,9 @@ func (q *Queue) Cores() int { return q.usual }
 func (q *Queue) CoresFor(t *Task) int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	if t.class == Awaited && len(q.running) > q.afforded { // Nothing else would hold them back.
+		return 1
+	}
 	return q.roomFor(t)
 }
 
@@ -120,7 +126,7 @@ func (q *Queue) goesBefore(one, other Class) bool {
 	return q.spent[one] < q.spent[other] || q.spent[one] == q.spent[other] && one < other
 }
 
-// hasRoom holds awaited repairs back for no other process. A query waits for the slowest shard, so a server that writes for more shards needs more cores.
+// hasRoom holds awaited repairs back only for the most turns. A query waits for the slowest shard, so a server that writes for more shards needs more cores.
 func (q *Queue) hasRoom(t *Task) bool {
 	if len(q.running) >= q.most || t.class == Awaited {
 		return len(q.running) < q.most
@@ -156,18 +162,25 @@ func (q *Queue) watch() {
 	}
 }
 
+func (q *Queue) noteYield(ran, stoodBack time.Duration) {
+	if q != nil {
+		q.ran.Add(int64(ran))
+		q.stoodBack.Add(int64(stoodBack))
+	}
+}
+
 // measure returns by how many the turns should change.
 func (q *Queue) measure() int {
 	if q.contention == nil || time.Since(q.adjusted) < adjustEvery {
 		return 0
 	}
 	q.adjusted = time.Now()
-	step := max(1, q.most/8)
-	switch contention := q.contention(); {
+	within := float64(q.stoodBack.Swap(0)) / float64(max(1, q.ran.Swap(0)))
+	switch contention := max(within, q.contention()); {
 	case contention > crowded:
-		return -step
+		return -max(1, q.most/4)
 	case contention < uncrowded:
-		return step
+		return max(1, q.most/8)
 	}
 	return 0
 }

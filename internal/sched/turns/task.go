@@ -36,7 +36,9 @@ func (t *Task) Yield() {
 			return
 		}
 		runtime.Gosched()
-		t.slice = min(time.Since(t.since)-ran, longestSlice)
+		stoodBack := time.Since(t.since) - ran
+		t.slice = min(stoodBack, longestSlice)
+		t.queue.noteYield(ran, stoodBack)
 	}
 	if t.queue != nil {
 		t.queue.await(t)

@@ -41,7 +41,6 @@ type Help struct {
 // SetHelp may be called at any time.
 func (s *Summaries) SetHelp(h Help) { s.help.Store(&h) }
 
-// taskFor takes no turns for a reader, which is in the exact budget.
 func (h *Help) taskFor(kind Kind) *turns.Task {
 	switch kind {
 	case NewSteps:
@@ -55,7 +54,7 @@ func (h *Help) taskFor(kind Kind) *turns.Task {
 	case Wanted:
 		return h.Turns.Task(turns.NewViews)
 	}
-	return (*turns.Queue)(nil).Task(turns.NewViews)
+	return h.Turns.Task(turns.Recurring)
 }
 
 // Work is what some views need, as of one position. It is for one goroutine.
