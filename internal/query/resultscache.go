@@ -145,9 +145,11 @@ func (a *cutState) trim(m *resultsCache) (fresh engine.Grid) {
 	if g.Step == 0 {
 		return a.trimInstant(m)
 	}
-	// One step before the start stays, for a viewer whose clock is a little behind.
+	// Some steps before the start stay, for a viewer whose clock is behind or whose request has stood in a queue. It would otherwise load the whole graph.
+	const keptBefore = 30_000
+	spare := int(max(1, min(keptBefore/g.Step, 6)))
 	proof := &a.evidence.Cached
-	first, end := max(0, int((g.Start-m.Grid().Start)/g.Step)-1), a.validSteps(m, proof)
+	first, end := max(0, int((g.Start-m.Grid().Start)/g.Step)-spare), a.validSteps(m, proof)
 	if g.Start < m.Grid().Start || end <= first || m.Grid().At(end) < g.Start {
 		m.Restart(g.Start, g.Step)
 		m.annos = nil

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/prometheus/prometheus/promql"
@@ -53,7 +54,8 @@ func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 				err = spread.NewBug(value)
 				a.empty(held)
 			}
-			failed := failure != nil || err != nil && !a.evidence.Blank
+			willRetry := errors.Is(err, errLate)
+			failed := failure != nil || err != nil && !a.evidence.Blank && !willRetry
 			held.unlock(entered && failed) // One viewer's refusal at the gate must not make the others load the whole graph.
 		}()
 	}
