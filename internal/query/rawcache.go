@@ -26,9 +26,9 @@ func (a *attempt) rawResultsCache() *resultsCache {
 		return nil
 	case q.rules != nil && q.rules.Repeats():
 		return a.resultsCache(nil)
-	case !q.stepwise:
+	case !q.stepwise || a.req.Grid.Step == 0:
 		return nil
-	case a.req.Grid.Step == 0 || a.variant == nil || a.variant.HasSketch() || q.Lists != nil:
+	case a.variant == nil || a.variant.HasSketch() || q.Lists != nil:
 		return a.resultsCache(nil)
 	}
 	// Summaries give the same points. So once the query is learned, they need only have its new steps.

@@ -1,7 +1,6 @@
 package query_test
 
 import (
-	"context"
 	"errors"
 	"math/rand/v2"
 	"reflect"
@@ -13,7 +12,6 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
-	"vouch/internal/sched/exact"
 	"vouch/internal/wire/refusal"
 )
 
@@ -63,41 +61,6 @@ func (w *world) compareWithExact(t *testing.T, expr string, g engine.Grid, cover
 		t.Errorf("%s withholds %v, want %v", expr, got.Certificate.Withheld, want.Certificate.Withheld)
 	}
 	return string(got.Certificate.Source)
-}
-
-func TestViewersOfAnInstantShareItsRawSamplesUntilOneComesLate(t *testing.T) {
-	const expr = `topk(2, sum_over_time(x[4m]))`
-	r := twoHosts(t)
-	ask := func() (json string, evaluated bool) {
-		t.Helper()
-		var payer countingPayer
-		req := query.Request{Expr: expr, Grid: querytest.At(epoch), Options: query.Defaults(), Encode: []byte{}}
-		got, err := r.Engine.Query(&exact.PayerContext{Context: t.Context(), Payer: &payer}, req)
-		want, _ := r.Ask(expr, req.Grid, asJSON, querytest.From(certificate.Exact))
-		if err != nil || string(got.Data) != string(want.Data) {
-			t.Fatalf("got %s (%v), want %s", got.Data, err, want.Data)
-		}
-		return string(got.Data), payer > 0
-	}
-	ask()
-	before, _ := ask()
-	if _, evaluated := ask(); evaluated {
-		t.Error("the third viewer has read the samples again")
-	}
-	r.Push(querytest.Series(t, epoch-minute-1, time.Second, `x{instance="a",depot="d1"} 100`)...)
-	if after, _ := ask(); after == before {
-		t.Error("a late sample has changed nothing")
-	}
-}
-
-// A countingPayer counts a query's turns in the exact budget.
-type countingPayer int
-
-func (p *countingPayer) IsFlooding() bool { return false }
-
-func (p *countingPayer) Pay(context.Context, int64) (func(bool), error) {
-	*p++
-	return func(bool) {}, nil
 }
 
 func TestAPanelThatEntersThePlanNeedsNoBackfill(t *testing.T) {
