@@ -11,7 +11,6 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // A podHost has series that last for podTurns scrapes, a minute apart.
@@ -82,11 +81,9 @@ func TestAnOldRequestThatIsSentAgainRevivesNoSeries(t *testing.T) {
 	want := h.describe(`sum(x)`)
 	h.scrape(1, 3)
 	h.playUntil(182)
-	var symptom error
 	if got := h.describe(`sum(x)`); got != want {
-		symptom = fmt.Errorf("the answer is\n%s\nand was\n%s", got, want)
+		t.Errorf("the answer is\n%s\nand was\n%s", got, want)
 	}
-	testkit.KnownIssue(t, "an-old-sample-revives-a-forgotten-series", symptom)
 }
 
 func TestAReplicasBacklogOfForgottenSeriesCountsOnce(t *testing.T) {

@@ -1,4 +1,4 @@
-# An old sample revives a series that is forgotten, and its host is named (open)
+# An old sample revives a series that is forgotten, and its host is named
 
 **How it showed.** A request of three hours ago was sent again. Its host was then named as `down`, and the 15 minutes after the request were withheld. Once the series had lapsed, five minutes stayed withheld. No value that was shown changed.
 
@@ -6,6 +6,7 @@
 
 **Cause.** The series gets a new column. A lane learns from a replay that is over 90 minutes old, since replicas that have dropped different samples for room must still agree. So the lane sees a series that stops without a marker.
 
-**Fix.** None. The lane would have to learn the rest of the series from the store.
+**Fix.** Up to its producer's newest forgotten sample, a replay is dropped if the store has it and the log says that every replica's does. That alone left a retired pod waiting for series
+that had no sample, so those end at once. A replay of what the retention has dropped is still taken as new.
 
-**Test.** `TestAnOldRequestThatIsSentAgainRevivesNoSeries` in `internal/query`, which is expected to fail.
+**Test.** `TestAnOldRequestThatIsSentAgainRevivesNoSeries` in `internal/query`, and `TestForgettingEarlyChangesNoAnswer` in `internal/query/coverage`.

@@ -27,6 +27,7 @@ type kubernetes struct {
 	podLife      int // in minutes
 	generations  int // after so many, a pod stays; 0 for no end
 	minute       int
+	lastPush     []promql.Series
 	// silent reports whether a pod sends nothing in this minute. It may be nil.
 	silent func(pod, generation int) bool
 }
@@ -55,6 +56,7 @@ func (k *kubernetes) play(minutes int) {
 			all = k.appendPod(all, pod, generation, float64(age))
 		}
 		k.Push(all...)
+		k.lastPush = all
 	}
 }
 
@@ -157,6 +159,19 @@ func (k *kubernetes) certified(t *testing.T, expr string, g engine.Grid, source 
 	return text.String()
 }
 
+// named lists the producers that an answer about everybody lacks now.
+func (k *kubernetes) named(t *testing.T) (ids string) {
+	a, err := k.Ask(`count({job!=""})`, querytest.At(k.Now()), querytest.MinCoverage(0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var all []string
+	for _, p := range a.Certificate.Producers.Absent {
+		all = append(all, p.ID)
+	}
+	return fmt.Sprint(all)
+}
+
 func TestForgettingEarlyChangesNoAnswer(t *testing.T) {
 	for name, silent := range map[string]func(minute, pod, generation int) bool{
 		"a service is dark for a while":     func(minute, pod, _ int) bool { return pod%services == 0 && 24 < minute && minute < 29 },
@@ -167,7 +182,9 @@ func TestForgettingEarlyChangesNoAnswer(t *testing.T) {
 			t.Parallel()
 			k := &kubernetes{Rig: querytest.New(t, 2, epoch), pods: 8, series: 18, podLife: 20, generations: 2}
 			k.silent = func(pod, generation int) bool { return silent(k.minute, pod, generation) }
-			k.play(50)
+			k.play(15)
+			oldPush := k.lastPush
+			k.play(35)
 			g, before, want := k.lastMinutes(40), k.seriesInMemory(), map[string]string{}
 			g.End -= 5 * g.Step
 			var declared []plan.Query
@@ -176,10 +193,22 @@ func TestForgettingEarlyChangesNoAnswer(t *testing.T) {
 				declared = append(declared, plan.Query{Expr: expr, Step: time.Minute, Range: 3 * time.Hour})
 			}
 			k.play(115)
+			namedNow := k.named(t)
 			if now := k.seriesInMemory(); 2*now > before {
 				t.Fatalf("%d of %d series are left", now, before)
 			}
-			for _, when := range []string{"once they are forgotten", "after a restart"} {
+			for _, when := range []string{"once they are forgotten", "after a resend", "later", "after a restart"} {
+				switch when {
+				case "after a resend":
+					k.Push(oldPush...)
+				case "later":
+					k.play(8)
+				case "after a restart":
+					k.Restart()
+				}
+				if got := k.named(t); got != namedNow {
+					t.Fatalf("%s, the present names %s, want %s", when, got, namedNow)
+				}
 				k.Declare(declared...)
 				for _, expr := range overPods {
 					for _, source := range []certificate.Source{certificate.Exact, certificate.Summary} {
@@ -188,7 +217,6 @@ func TestForgettingEarlyChangesNoAnswer(t *testing.T) {
 						}
 					}
 				}
-				k.Restart()
 			}
 		})
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/publish"
 	"vouch/internal/wire/batch"
@@ -29,7 +30,7 @@ type lookUp func(first int32, after []int64, through int64) []promql.Series
 //
 // Each replica applies the retention in its own time, so an old sample may be a replay on one and new on another. The
 // roster must be the same on both. So it takes every such sample as new, and only the raw store is spared the replays.
-// unsure reports whether there were any.
+// unsure reports whether there were any. But that would revive a series that is forgotten, so there it goes by the store, as far back as the log says that is whole.
 func (in *intake) dropReplays() (unsure bool) {
 	p := in.producer
 	for i := range in.samples {
@@ -43,11 +44,13 @@ func (in *intake) dropReplays() (unsure bool) {
 	if in.doubtful && !in.findRepeated() {
 		search(in.samples, in.roster.sentBy(p, in.sender))
 	}
+	var replayed absence.Set
 	kept := 0
 	surelyKept := in.roster.surelyKept()
 	for i := range in.samples {
 		s := &in.samples[i]
-		old := s.Doubtful && s.T < surelyKept
+		mayBeForgotten := in.roster.wholeFrom <= s.T && s.T <= p.Forgotten
+		old := s.Doubtful && s.T < surelyKept && !mayBeForgotten
 		unsure = unsure || old
 		repeated := kept > 0 && in.samples[kept-1].Series == s.Series && in.samples[kept-1].T == s.T
 		if s.Found == lane.Conflicts && !(s.Start && in.batch.Stream != 0) || s.Found == lane.Vacant && repeated && !s.SameValue(in.samples[kept-1].Sample) {
@@ -58,6 +61,9 @@ func (in *intake) dropReplays() (unsure bool) {
 		}
 		// An import repeats an up for the stale markers in its batch.
 		if repeated || s.Found != lane.Vacant && !old && !(in.batch.Imported && in.sender.IsUp(s.Series)) {
+			if mayBeForgotten {
+				replayed.Add(s.Series)
+			}
 			continue
 		}
 		if kept != i {
@@ -66,7 +72,20 @@ func (in *intake) dropReplays() (unsure bool) {
 		kept++
 	}
 	in.samples = in.samples[:kept]
+	in.withdrawEmpty(replayed)
 	return unsure
+}
+
+// withdrawEmpty takes back those of some series that were enrolled for nothing but replays.
+func (in *intake) withdrawEmpty(replayed absence.Set) {
+	for i := 0; i < len(in.samples) && len(replayed) > 0; i++ {
+		if series := in.samples[i].Series; replayed.Has(series) {
+			replayed.Remove(series)
+		}
+	}
+	for series := range replayed.All {
+		in.sender.Withdraw(series)
+	}
 }
 
 // publishedOf looks up a producer's published samples.

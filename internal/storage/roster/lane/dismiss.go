@@ -1,6 +1,9 @@
 package lane
 
-import "vouch/internal/storage/roster/absence"
+import (
+	"vouch/internal/storage/roster/absence"
+	"vouch/internal/wire/batch"
+)
 
 // Dismiss ends some series now, on an administrator's word, and asks for their stale markers if marked is set.
 // What they have missed so far stays missing. A silent lane that is left with nothing is retired.
@@ -20,5 +23,12 @@ func (l *Lane) Dismiss(series absence.Set, marked bool) {
 	l.record()
 	if !left && l.state == Absent {
 		l.Retire(l.Clock)
+	}
+}
+
+// Withdraw ends a series that has been enrolled, unless it has had a sample.
+func (l *Lane) Withdraw(column int32) {
+	if l.peek(column).last == batch.Never {
+		l.setStatus(l.at(column), ended)
 	}
 }
