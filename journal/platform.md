@@ -47,6 +47,9 @@ Labels were 1.9 of the 3.1 s for which checkpoints paused the logs in some profi
 
 With these, and the senders' cut pieces going as parts of known lists, an eighth ran on 13 quiet cores with a worst minute of 20 ms, pages in 2.9 s, 3.0 cores and 2.8 KB a series.
 
+A quarter, on a quiet machine of 32 cores, then had 38 ms, pages in 3.6 s, 6.7 cores and 3.0 KB. Before, it had 39 ms, 31 s, 11.8 cores and 2.6 KB. The pages were mended by mirrors that report at once, and not by anything here.
+On 13 cores of a machine whose load rose to 246, a quarter did not hold: 1.7 s, and four of 500 pages had not come in time. [The whole](both-targets.md) does not run yet.
+
 The raw store's copy of the pods' labels was then 11% of a heap. It now spells each label once, and a shape is a few numbers. In `BenchmarkKubelets` a series went from 160 bytes and an object to 56 and none.
 Adding one took 990 ns before and 1,070 after. Selecting in a large producer took 664, 352 and 316 µs, and then 331, 431 and 220, alternately on a busy machine.
 
@@ -67,6 +70,8 @@ We expected those lookups to leave every verdict as it was. Two things did not:
 
 - A pod that had signed off no longer used up its successor, which then excused a pod that had died. So a retired pod keeps its `up`, and enough series to keep its common labels, and is still paired.
 - With `min_coverage=1` nothing was looked up, since no further producer can make a group whole. But a successor can.
+
+We had thought only of readers. A check found that a sample may still come for a forgotten time: [a second sender's counted twice](bugs/a-backlog-of-forgotten-series-counted-twice.md), and [a resent one revived its series](bugs/an-old-sample-revives-a-forgotten-series.md).
 
 A query that reached a forgotten sample also waited for every live producer that had forgotten any, and took a pass over the roster to find them. That was needed while summaries held a producer only up to its seal. It is gone.
 
