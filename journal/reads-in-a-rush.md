@@ -35,7 +35,7 @@ We did not build threads of low priority, since one that is descheduled holds up
 
 Long waits were a wrong guess: those that waited held all of a client's connections, so panels that were ready could not be asked.
 
-**The drain is not solved.** An answer must have every acknowledged sample, so a query on a late producer waits for the round under way and for the next. Short of cores, that is over 2 s.
+**The drain was not solved** until [repairs were ordered](ordered-repairs.md). An answer must have every acknowledged sample, so a query on a late producer waits for the round under way and for the next. Short of cores, that is over 2 s.
 In the last run no round took over 1.5 s, yet 5,200 queries were refused for that wait, in bursts. Sending raw samples to other servers took a tenth of the servers' time. No answer was wrong.
 The last two runs had a build that logged slow rounds and queries.
 

@@ -66,6 +66,8 @@ A server held 0.5 GB of cells, and 0.3 GB for its views, their extents and their
 
 ## Standing back
 
+[One queue](one-queue.md) and [ordered repairs](ordered-repairs.md) have since replaced this.
+
 With several cores for a job, summaries took as much as applying while the whole fleet was behind, and it did not catch up. So they stand back while cores are short: jobs keep to one core, rounds and history rest three times as long as they ran, and new steps as long.
 Late scrapes then share a repair. The process's own use does not show that cores are short, since its neighbours may have them. So the time that applying and summarizing take is compared with the processor time that the process gets.
 

@@ -62,7 +62,7 @@ type waiter struct {
 func NewGate(cores int) *Gate {
 	return &Gate{lines: [kinds]line{
 		// A refresh computes for a tenth of a millisecond, and may hold its pass for a hundred times that while it waits for a core.
-		Refresh:   {passes: 4 * cores, passesIfBehind: max(2, cores), mostAside: 256 * cores},
+		Refresh:   {passes: 4 * cores, passesIfBehind: max(2, cores/2), mostAside: 256 * cores},
 		FirstLoad: {passes: max(2, cores/2), passesIfBehind: max(1, cores/8), mostAside: 4 * cores},
 	}}
 }

@@ -115,11 +115,11 @@ func TestThereAreFewerPassesWhileTheServerIsBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := NewGate(16)
 		g.NoteBehind()
-		if refreshes, loads := len(fill(g, Refresh)), len(fill(g, FirstLoad)); refreshes != 16 || loads != 2 || !g.Overloaded() {
+		if refreshes, loads := len(fill(g, Refresh)), len(fill(g, FirstLoad)); refreshes != 8 || loads != 2 || !g.Overloaded() {
 			t.Errorf("%d refreshes and %d first loads run while it is behind", refreshes, loads)
 		}
 		time.Sleep(lately)
-		if refreshes, loads := len(fill(g, Refresh)), len(fill(g, FirstLoad)); refreshes != 48 || loads != 6 || g.Overloaded() {
+		if refreshes, loads := len(fill(g, Refresh)), len(fill(g, FirstLoad)); refreshes != 56 || loads != 6 || g.Overloaded() {
 			t.Errorf("%d more refreshes and %d more first loads run once it has caught up", refreshes, loads)
 		}
 	})
