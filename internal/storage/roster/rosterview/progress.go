@@ -32,6 +32,7 @@ type Trail struct {
 	undos          []catalogUndo
 	rebuilt        atomic.Pointer[rebuiltCatalog] // the last that was made from those
 	decided        atomic.Pointer[decided]        // by the last request, if it is slow
+	past           atomic.Pointer[pastState]      // the last that was asked for
 }
 
 // published is what readers see of a producer now. A query scans these, so they lie side by side.
@@ -89,6 +90,9 @@ func (p *Row) at(position uint64) (Progress, bool) {
 // expire drops what only positions before oldest would need.
 func (p *Trail) expire(oldest uint64) {
 	p.history.expire(oldest)
+	if last := p.past.Load(); last != nil && last.askedAt < oldest {
+		p.past.Store(nil)
+	}
 	for len(p.undos) > 0 && p.undos[0].replaced <= oldest {
 		p.undos[0], p.undos = catalogUndo{}, p.undos[1:]
 		p.rebuilt.Store(nil)

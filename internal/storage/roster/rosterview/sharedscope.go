@@ -109,7 +109,10 @@ func (c *sharedScope) read(r *View, position uint64, maxDelay int64, d *Demand) 
 	newest := r.publications[len(r.publications)-1].Clock
 	if c.isPast(position, maxDelay) {
 		c.trailed = newest
-		c = c.trail(position, maxDelay)
+		c = c.trail()
+		if c.isPast(position, maxDelay) {
+			c.rewind(r, now)
+		}
 	} else if newest > c.trailed+trailFor {
 		c.trailing = nil
 	}
@@ -129,12 +132,38 @@ func (c *sharedScope) isPast(position uint64, maxDelay int64) bool {
 }
 
 // trail returns a second shared scope of the same members, under the same lock. While late samples are being repaired, queries
-// cut a moment behind the position that rules watch. Each of the two then only moves forward.
-func (c *sharedScope) trail(position uint64, maxDelay int64) *sharedScope {
-	if c.trailing == nil || c.trailing.isPast(position, maxDelay) {
+// cut a moment behind the position that rules watch. The first of the two then only moves forward.
+func (c *sharedScope) trail() *sharedScope {
+	if c.trailing == nil {
 		c.trailing = &sharedScope{producers: c.producers}
 	}
 	return c.trailing
+}
+
+// rewind goes back to an earlier publication. Under a backlog each query cuts where its own views were repaired, so they come in no order.
+func (c *sharedScope) rewind(r *View, to Publication) {
+	edit := listEdit{from: c.list}
+	from := c.position
+	c.position = to.Position
+	c.lastTransition = to.Position
+	c.seen = to.transitions
+	c.decisions = decisions{}
+	for place, producer := range c.producers {
+		if r.published[producer].mayDifferBetween(to.Position, from) {
+			c.recount(r, place, &edit)
+		}
+	}
+	c.list = edit.done()
+	c.listSeals(r, to.Position)
+}
+
+// mayDifferBetween is false if the producer has had no transition after one position and up to a later one.
+func (p *Row) mayDifferBetween(earlier, later uint64) bool {
+	if p.transitionAt <= earlier {
+		return false
+	}
+	progress, known := p.at(later)
+	return !known || progress.Position > earlier
 }
 
 // advance looks again at the members that have had a transition.
@@ -169,7 +198,7 @@ func (c *sharedScope) appendTransitioned(places []int, r *View, from uint64, to 
 	logged := r.transitions.producers[c.seen-r.transitions.dropped : to.transitions-r.transitions.dropped]
 	if 4*len(logged) > len(c.producers) {
 		for place, producer := range c.producers {
-			if r.published[producer].transitionAt > from {
+			if r.published[producer].mayDifferBetween(from, to.Position) {
 				places = append(places, place)
 			}
 		}
@@ -217,29 +246,35 @@ func (c *sharedScope) recount(r *View, place int, edit *listEdit) {
 // lowestSeal is the least among the required members. Seals only rise between transitions, so one that was noted
 // earlier is a lower bound, and only the lowest of those need be looked up.
 func (c *sharedScope) lowestSeal(r *View, position uint64) int64 {
-	sealAt := func(place int32) int64 {
-		progress, _ := r.published[c.producers[place]].at(position)
-		return progress.Seal
-	}
 	for budget := len(c.memberStates)/16 + 1; budget > 0 && position == c.position && len(c.seals) <= 2*len(c.memberStates); budget-- {
 		switch {
 		case len(c.seals) == 0:
 			return batch.Forever
 		case !c.memberStates[c.seals[0].place].isInSeals():
 			c.seals.pop()
-		case c.seals[0].seal == sealAt(c.seals[0].place):
+		case c.seals[0].seal == c.sealAt(r, c.seals[0].place, position):
 			return c.seals[0].seal
 		default:
-			c.seals[0].seal = sealAt(c.seals[0].place)
+			c.seals[0].seal = c.sealAt(r, c.seals[0].place, position)
 			c.seals.sink(0)
 		}
 	}
 	// Many have moved, or the position is a moment older than the shared scope's. Its seals are lower bounds too.
+	return c.listSeals(r, position)
+}
+
+func (c *sharedScope) sealAt(r *View, place int32, position uint64) int64 {
+	progress, _ := r.published[c.producers[place]].at(position)
+	return progress.Seal
+}
+
+// listSeals notes them all afresh, and returns the lowest.
+func (c *sharedScope) listSeals(r *View, position uint64) int64 {
 	lowest := batch.Forever
 	c.seals = c.seals[:0]
 	for place, s := range c.memberStates {
 		if s.isInSeals() {
-			seal := sealAt(int32(place))
+			seal := c.sealAt(r, int32(place), position)
 			c.seals = append(c.seals, sealOf{seal, int32(place)})
 			lowest = min(lowest, seal)
 		}

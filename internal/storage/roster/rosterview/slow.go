@@ -169,10 +169,10 @@ func (all *decisions) await(a *Absentee, lateSeal int64) {
 	}
 }
 
-// A delayFilter says whose delayed series a scope selects, among those that its shared scope awaits.
+// A delayFilter says whose delayed series a scope leaves out, among those that its shared scope awaits.
 type delayFilter struct {
-	awaited  []*Absentee
-	selected []int32 // places in that
+	awaited []*Absentee
+	passed  []bool // by place in that: it is known to select none
 }
 
 // lateSeal returns how far the delayed series are complete that the scope waits for.
@@ -182,16 +182,17 @@ func (s *Scope) lateSeal(all *decisions) int64 {
 		return batch.Forever
 	}
 	if s.delayFilter == nil || &s.delayFilter.awaited[0] != &all.awaited[0] {
-		s.delayFilter = &delayFilter{awaited: all.awaited}
-		for i, a := range all.awaited {
-			if slices.ContainsFunc(a.Missing, func(m Missing) bool { return m.isDelayed() && s.touches(a.Catalog, m.Of) }) {
-				s.delayFilter.selected = append(s.delayFilter.selected, int32(i))
-			}
-		}
+		s.delayFilter = &delayFilter{awaited: all.awaited, passed: make([]bool, len(all.awaited))}
 	}
 	seal := batch.Forever
-	for _, i := range s.delayFilter.selected {
-		seal = min(seal, all.lateSeals[i])
+	for i, a := range all.awaited {
+		switch {
+		case all.lateSeals[i] >= seal || s.delayFilter.passed[i]:
+		case slices.ContainsFunc(a.Missing, func(m Missing) bool { return m.isDelayed() && s.touches(a.Catalog, m.Of) }):
+			seal = all.lateSeals[i]
+		default:
+			s.delayFilter.passed[i] = true
+		}
 	}
 	return seal
 }

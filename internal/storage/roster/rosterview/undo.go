@@ -192,8 +192,21 @@ func (p *Row) absenteeAt(position uint64) (Progress, *Catalog, *Absentee) {
 	case p.transitionAt <= position:
 		return progress, p.base, p.absentee
 	}
-	c := p.catalogAt(position)
-	return progress, c.Base(), absenteeOf(p.Producer.Index, c, &progress)
+	past := p.Producer.past.Load()
+	if past == nil || past.progress != progress.Position {
+		c := p.catalogAt(position)
+		past = &pastState{progress: progress.Position, askedAt: position, base: c.Base(), absentee: absenteeOf(p.Producer.Index, c, &progress)}
+		p.Producer.past.Store(past)
+	}
+	return progress, past.base, past.absentee
+}
+
+// A pastState is a producer before its last transition. Readers know an Absentee by its address, so they should keep getting the same.
+type pastState struct {
+	progress uint64 // the position of the update that it is for
+	askedAt  uint64 // a position at which it held
+	base     *Catalog
+	absentee *Absentee
 }
 
 // releaseEmptied gives up the cuts from before ForgetDeleted, whose catalogs hold the labels. The caller holds the lock.
