@@ -97,8 +97,13 @@ func (a *question) mayWaitOn(ctx context.Context) bool {
 	return a.req.isClients() && a.cfg.Summarize == nil && a.cfg.Gate.MayWait(lease.Asked(ctx))
 }
 
+// retryAfter is longer in a crowd, whose retries would take more of the cores than the repairs that it waits for.
 func (a *attempt) retryAfter() time.Duration {
-	return min(firstRetry<<min(a.wait.retries, 8), longestRetry)
+	after := min(firstRetry<<min(a.wait.retries, 8), longestRetry)
+	if a.req.isClients() && a.cfg.Gate.HasCrowd() {
+		return 4 * after
+	}
+	return after
 }
 
 // pause waits for a signal, which may be nil, for no longer than a limit.

@@ -32,6 +32,9 @@ func (g *Gate) Depart() {
 	}
 }
 
+// HasCrowd reports whether so many queries are in the server that their waits are cut short.
+func (g *Gate) HasCrowd() bool { return g != nil && g.present.Load() > crowd }
+
 // CheckRoom refuses a query that is sure to wait, if the server has nearly as many as there are connections.
 func (g *Gate) CheckRoom() error {
 	if g != nil && g.present.Load() > fullHouse {
@@ -54,7 +57,7 @@ func (g *Gate) LimitWait(ctx context.Context, arrived time.Time) (_ context.Cont
 	ctx, cancel := context.WithCancelCause(ctx)
 	var look func()
 	look = func() {
-		if g.present.Load() > crowd {
+		if g.HasCrowd() {
 			cancel(overloaded())
 		} else if ctx.Err() == nil {
 			time.AfterFunc(lookAgain, look)
