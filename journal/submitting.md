@@ -47,8 +47,14 @@ Applying took about 540 ns a sample then, and 210 in the calm before. **So a lat
 | A full list of revisions is merged by producer | By its rate, a drain filled it in 3 s, and then nothing that was cached held for anybody | not timed |
 | Absentees and undos are made before the roster's lock is taken | A tenth of applying was under that lock while the fleet caught up | not timed |
 | A burst brings the checkpoint forward | A restart replayed a loaded history for 25 s | not timed |
+| A host that goes dark builds no labels | It was 2.3 s of 11 in applying while 40% of a fleet went dark | not timed |
 
 The run above had only the first two.
+
+**Six servers did worse:** 1.64 times the live rate, on 5.5 of 13 cores, in a run that others disturbed and that was cut short. Searches of the change log held its lock for 8.3 s of the profile, and each late piece needed that lock.
+A record now takes it once, and a search gives way every 32 pages or producers. Whether that was the cause is not proved.
+
+Two-byte tags for lists, with a loop of its own for one sample, gave 2% at most (159, 151 and 152 ns against 155, 151 and 148), and were dropped.
 
 ## Huge pages
 

@@ -35,7 +35,8 @@ func (f *Feeds) Distrust(from *roster.Producer, position uint64) {
 	saved := from.Saved()
 	p.offers.Store(nil)
 	p.untilAudit.Store(0)
-	f.changeLog.add(changeEntry{Change: Change{p.index, true, saved.From + 1, saved.To}, position: position}, f.Clock())
+	f.unlisted = append(f.unlisted, changeEntry{Change: Change{p.index, true, saved.From + 1, saved.To}, position: position})
+	f.ListChanges() // The position may be published already.
 	f.disputes.Delete(p.id)
 }
 

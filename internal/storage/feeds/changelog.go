@@ -92,9 +92,16 @@ type changeLog struct {
 	newest  []int // by producer
 }
 
-func (j *changeLog) add(l changeEntry, clock int64) {
+func (j *changeLog) addAll(list []changeEntry, clock int64) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	for _, l := range list {
+		j.add(l, clock)
+	}
+}
+
+// add needs the lock.
+func (j *changeLog) add(l changeEntry, clock int64) {
 	if j.repeat(l) {
 		return
 	}
@@ -154,12 +161,23 @@ func (j *changeLog) firstPage(s Search) int {
 	return sort.Search(len(j.pages), func(i int) bool { return j.pages[i].repeated > s.After })
 }
 
-// reaching yields the pages that can have an entry for the search. The caller holds the lock.
+// giveWay lets a record that waits be applied in the middle of a search. It returns how many pages that dropped.
+func (j *changeLog) giveWay() (pages int) {
+	before := j.dropped
+	j.mu.RUnlock()
+	j.mu.RLock()
+	return (j.dropped - before) / pageEntries
+}
+
+// reaching yields the pages that can have an entry for the search. The caller holds the lock, which is let go now and then.
 func (j *changeLog) reaching(s Search) iter.Seq[*page] {
 	return func(yield func(*page) bool) {
 		for i := j.firstPage(s); i < len(j.pages) && j.pages[i].floor <= s.Through; i++ {
 			if p := &j.pages[i]; p.first <= s.Through && (p.position > s.Last || !yield(p)) {
 				return
+			}
+			if i%32 == 31 {
+				i = max(i-j.giveWay(), -1)
 			}
 		}
 	}
@@ -184,7 +202,6 @@ func (j *changeLog) all(s Search) (changes []Change, known bool) {
 	defer changeSets.Put(found)
 	var unpacked changeEntry
 	j.mu.RLock()
-	known = s.After >= j.start
 	for p := range j.reaching(s) {
 		for i := range cmp.Or(len(p.entries), pageEntries) {
 			if l := p.entry(i, &unpacked); s.finds(l) {
@@ -192,6 +209,7 @@ func (j *changeLog) all(s Search) (changes []Change, known bool) {
 			}
 		}
 	}
+	known = s.After >= j.start
 	j.mu.RUnlock()
 	return found.take(), known
 }
@@ -209,7 +227,10 @@ func (j *changeLog) eachOf(feeders []Feeder, after uint64, visit func(changeEntr
 	var unpacked changeEntry
 	j.mu.RLock()
 	defer j.mu.RUnlock()
-	for _, f := range feeders {
+	for i, f := range feeders {
+		if i%32 == 31 {
+			j.giveWay()
+		}
 		if int(f.Producer) >= len(j.newest) {
 			continue
 		}

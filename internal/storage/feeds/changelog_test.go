@@ -5,7 +5,10 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
+
+	"vouch/internal/storage/roster/rosterview"
 )
 
 func TestBothWaysThroughTheChangeLogFindWhatAListHas(t *testing.T) {
@@ -56,6 +59,36 @@ func TestBothWaysThroughTheChangeLogFindWhatAListHas(t *testing.T) {
 	}
 	if found == 0 || j.dropped == 0 {
 		t.Errorf("%d changes were found, and %d lines dropped", found, j.dropped)
+	}
+}
+
+func TestASearchThatGivesWayMissesNothingOrSaysSo(t *testing.T) {
+	const entries, first, last = 20_000, 12_000, 19_000
+	j := new(changeLog)
+	add := func(i int64) {
+		j.addAll([]changeEntry{{Change: Change{Producer: int32(i), First: i, Last: i}, position: uint64(i)}}, i*rosterview.CutLife.Milliseconds()/entries)
+	}
+	var feeders []Feeder
+	for i := range int64(entries) {
+		add(i)
+		feeders = append(feeders, Feeder{Producer: int32(i)})
+	}
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	writer.Go(func() {
+		for i := range int64(entries) {
+			add(entries + i)
+		}
+	})
+	s := Search{After: first, Last: last, Through: entries}
+	for known := true; known; {
+		var found []Change
+		if found, known = j.all(s); known && len(found) != last-first {
+			t.Fatalf("%d changes in all, want %d", len(found), last-first)
+		}
+		if found, known = j.of(feeders, s); known && len(found) != last-first {
+			t.Fatalf("%d changes by producer, want %d", len(found), last-first)
+		}
 	}
 }
 

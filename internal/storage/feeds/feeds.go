@@ -43,6 +43,7 @@ type Feeds struct {
 	opened    int64
 	now       atomic.Pointer[Publication]
 	changeLog changeLog
+	unlisted  []changeEntry // see ListChanges
 	roster    changedProducers
 	lineages  atomic.Uint64
 	inputs    inputs
@@ -75,7 +76,19 @@ func New(cfg Config, position uint64, clock int64) *Feeds {
 }
 
 // Publish lets work begin at a position. The raw samples and the roster must be readable there.
-func (f *Feeds) Publish(position uint64, clock int64) { f.now.Store(&Publication{position, clock}) }
+func (f *Feeds) Publish(position uint64, clock int64) {
+	f.ListChanges()
+	f.now.Store(&Publication{position, clock})
+}
+
+// ListChanges lets searches find the current record's. It must come before anybody can read at its position. They are listed
+// together, since each would otherwise wait for a search to end, and a backlog would drain at the pace of its own repairs.
+func (f *Feeds) ListChanges() {
+	if len(f.unlisted) > 0 {
+		f.changeLog.addAll(f.unlisted, f.Clock())
+		f.unlisted = f.unlisted[:0]
+	}
+}
 
 // Now is what was last published.
 func (f *Feeds) Now() Publication { return *f.now.Load() }

@@ -90,7 +90,7 @@ func (f *Feeds) found(s *seriesList, private bool) {
 func (f *Feeds) Added(from *roster.Producer, position uint64, span batch.Span) {
 	p := f.producerFor(from)
 	c := Change{p.index, span.From < p.offered.Load(), span.From + 1, span.To}
-	f.changeLog.add(changeEntry{Change: c, position: position}, f.Clock())
+	f.unlisted = append(f.unlisted, changeEntry{Change: c, position: position})
 	if c.UnderPartials {
 		p.keepOffers(func(o offer) bool { return o.last < c.First })
 	}

@@ -233,6 +233,7 @@ func (s *Shard) show() {
 		s.summaries.Observe(p)
 		s.large.note(p.ID, p.Labels.Len())
 	}
+	s.summaries.ListChanges()
 	s.roster.Publish()
 	s.summaries.Publish(s.roster.Position(), s.roster.Clock())
 	s.position.Store(s.roster.Position())
