@@ -60,8 +60,8 @@ func (p *Producer) likenessOf(column int32, claims []claim, named []*Absence) (l
 		if !c.Has(column) || c.away[column] != nil || c.IsStray(column) || c.hasLetGo(column) || len(c.absences) > mostAbsences {
 			return l, false
 		}
-		standing := c.Standing(column)
-		l.lanes[n] = laneLikeness{c.Life(column), standing.Interval, standing.Count.Slack(), absencesWith(column, c.absences)}
+		interval, slack := c.Pace(column)
+		l.lanes[n] = laneLikeness{c.Life(column), interval, slack, absencesWith(column, c.absences)}
 	}
 	l.owners = p.splice.Owners(column)
 	l.first = p.columns.first(column)

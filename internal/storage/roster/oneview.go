@@ -117,7 +117,7 @@ func (c *comparison) timesShown(column int32) spans {
 
 // hasLetGo reports whether a series has ended for a lane, or is failing, and has not merely lapsed.
 func (c claim) hasLetGo(column int32) bool {
-	return c.Standing(column).Marker || c.splice.WasEnded(c.number, column)
+	return c.EndsInMarker(column) || c.splice.WasEnded(c.number, column)
 }
 
 func (c *comparison) fill(v *view) {

@@ -103,8 +103,9 @@ func (p *Producer) unshownOf(column int32, claims []claim, named []*Absence) (ga
 		for _, life := range c.lives(column) {
 			if life.To > p.shownUntil {
 				holes = holes.with(life)
-				interval = max(interval, c.Standing(column).Interval)
-				slack = max(slack, c.Standing(column).Count.Slack())
+				ownInterval, ownSlack := c.Pace(column)
+				interval = max(interval, ownInterval)
+				slack = max(slack, ownSlack)
 			}
 		}
 	}

@@ -67,6 +67,18 @@ func (l *Lane) Last(column int32) int64 {
 	return l.peek(column).last
 }
 
+// EndsInMarker is the Marker of Standing.
+func (l *Lane) EndsInMarker(column int32) bool { return l.Has(column) && l.peek(column).has(stale) }
+
+// Pace returns the Interval and the count's Slack of Standing, for a series that the lane has.
+func (l *Lane) Pace(column int32) (interval, slack int64) {
+	if l.counts == nil {
+		return l.peek(column).scrapeInterval(), 0
+	}
+	standing := l.Standing(column)
+	return standing.Interval, standing.Count.Slack()
+}
+
 // scrapeInterval is the former one while the pace is in doubt. A sender that loses every other scrape looks
 // slower than it is, and that is just when another's samples are needed.
 func (s *series) scrapeInterval() int64 { return min(s.interval(), cmp.Or(int64(s.former), MaxGap)) }
