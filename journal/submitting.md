@@ -51,8 +51,9 @@ Applying took about 540 ns a sample then, and 210 in the calm before. **So a lat
 
 The run above had only the first two.
 
-**Six servers did worse:** 1.64 times the live rate, on 5.5 of 13 cores, in a run that others disturbed and that was cut short. Searches of the change log held its lock for 8.3 s of the profile, and each late piece needed that lock.
-A record now takes it once, and a search gives way every 32 pages or producers. Whether that was the cause is not proved.
+**Six servers did worse:** 1.8 times the live rate, on 5.5 of 13 cores, in a run that others disturbed and that was cut short. Searches of the change log held its lock for 8.3 s of the profile, and each late piece needed that lock.
+A record now takes it once, and a search gives way every 32 pages or producers. The next run drained at 2.7 times, on 7.3 cores, with acks of 380 ms at the median. **That still misses 3,** and about 90% of dashboards were refused meanwhile.
+It had others' changes too, so the lock's share of the gain is not known.
 
 Two-byte tags for lists, with a loop of its own for one sample, gave 2% at most (159, 151 and 152 ns against 155, 151 and 148), and were dropped.
 
