@@ -15,6 +15,9 @@ type spans []batch.Span
 
 // around returns the places of the spans that overlap another.
 func (all spans) around(other batch.Span) (first, end int) {
+	if len(all) == 1 && all[0].To > other.From && all[0].From < other.To { // A series mostly has one life.
+		return 0, 1
+	}
 	first = sort.Search(len(all), func(i int) bool { return all[i].To > other.From })
 	end = sort.Search(len(all), func(i int) bool { return all[i].From >= other.To })
 	return first, max(first, end)
@@ -41,7 +44,9 @@ func (all spans) withoutAll(cuts []batch.Span) (rest spans) {
 	if len(cuts) == 0 {
 		return all
 	}
-	slices.SortFunc(cuts, func(a, b batch.Span) int { return cmp.Compare(a.From, b.From) })
+	if len(cuts) > 1 {
+		slices.SortFunc(cuts, func(a, b batch.Span) int { return cmp.Compare(a.From, b.From) })
+	}
 	cutUntil := int64(math.MinInt64)
 	for _, s := range all {
 		for ; len(cuts) > 0 && cuts[0].From < s.To; cuts = cuts[1:] {
@@ -62,6 +67,9 @@ func (all spans) withoutAll(cuts []batch.Span) (rest spans) {
 
 // with adds a span, which becomes one with those that it touches.
 func (all spans) with(more batch.Span) spans {
+	if len(all) == 0 {
+		return append(all, more)
+	}
 	first := 0
 	for first < len(all) && all[first].To < more.From {
 		first++

@@ -125,7 +125,14 @@ func (t *shapeTable) intern(l labels.Labels) shape {
 	if s := t.find(l); s != vacant {
 		return s
 	}
-	l.Range(func(label labels.Label) { t.numbers = append(t.numbers, t.numberOf(label)) })
+	before, start := t.symbolsOf(shape(t.len()-1)), len(t.numbers)
+	l.Range(func(label labels.Label) {
+		if place := len(t.numbers) - start; place < len(before) && t.label(before[place]) == label { // Neighbours differ in few labels.
+			t.numbers = append(t.numbers, before[place])
+		} else {
+			t.numbers = append(t.numbers, t.numberOf(label))
+		}
+	})
 	return t.endShape(hashOf(l))
 }
 
