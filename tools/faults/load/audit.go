@@ -117,6 +117,14 @@ func (l *Load) whole(end time.Time) time.Duration {
 
 func (l *Load) dump(ctx context.Context, class string, server int, end time.Time) {
 	all := workload.Query{Expr: fmt.Sprintf(`{job=~"host|push"}[%ds]`, int(l.whole(end).Seconds()))}
+	// A selector without a name also waits for the rules, since it may select ALERTS. If that never ends, the checker finds samples missing.
+	_ = await(ctx, func() error {
+		e := l.send(ctx, l.question(record.Other, all, end, "min_coverage", "0"), server, patience)
+		if c := e.Reply().Certificate; e.OK() && c != nil && record.Millis(c.Watermark) < end.UnixMilli() {
+			return fmt.Errorf("the watermark is %.3f", c.Watermark)
+		}
+		return nil
+	})
 	l.askOne(ctx, l.question(class, all, end, "min_coverage", "0"), server, patience)
 }
 
