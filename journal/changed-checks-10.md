@@ -22,7 +22,7 @@ A finding comes from reading unless it says that something was run. No check of 
 | `forgotten_series.txt` | The watermark is 15 s later. The oracle still checks the value, and now again after the host's return. That rests on the oracle, since the value is 7 at both times. |
 | a pair's dropped series; the program's fuzzing; a long rate's reads | Stricter: a plain test, 20 seeds for 12, and 2.1 reads for 2.3. |
 | the gate's passes | The counts follow new constants. The test of a crowd sets the old ones. |
-| nine seeded bugs | Each still makes the same mistake in the moved code. |
+| nine seeded bugs | Each makes the same edit in the moved code. But a run showed that `cache-keeps-deleted` had done nothing since the results cache got a call of its own for deletions. It now takes that out too. |
 | two reproductions that no longer compile | `TestDecisionsThatFollowAVoidOneAreVoid` with `TestAnEditDuringACatchUpLosesNoEvidence`, and `TestAJobThatIsRemovedWithoutMarkersIsNotDownForEver`, have their assertions. |
 
 [The last reading](changed-checks-9.md) gave no verdict on four files. Since `d8b5a065`:
