@@ -11,6 +11,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 // A podHost has series that last for podTurns scrapes, a minute apart.
@@ -122,4 +123,21 @@ func TestAReplicasBacklogOfForgottenSeriesCountsOnce(t *testing.T) {
 		f(stalledAt, map[string]int{"new": podTurns})
 		f(stalledAt, map[string]int{"new": podTurns, "7": 71}) // One comes back.
 	}
+}
+
+func TestALateSampleOfAForgottenSeriesNamesNobody(t *testing.T) {
+	t.Parallel()
+	h := newPodHost(t)
+	h.staying = map[string]int{"new": podTurns}
+	h.playUntil(180)
+	late := querytest.Series(t, querytest.Epoch+5*60_000, 0, fmt.Sprintf("x{instance='a',job='j',i='3',id='%0500d'} 1", 0))[0]
+	b := &batch.Batch{Producer: "a", HAReplica: 1}
+	b.Samples.Add(late.Metric, late.Floats, nil)
+	h.Send(b)
+	h.playUntil(210)
+	var symptom error
+	if got := h.describe(`sum(x)`); !strings.HasSuffix(got, " 0") {
+		symptom = fmt.Errorf("somebody is named: %s", got)
+	}
+	testkit.KnownIssue(t, "a-late-sample-of-a-forgotten-series-is-named", symptom)
 }

@@ -74,6 +74,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A late OTLP export passed for a lost one, and a series that had simply ended was named](a-late-export-passed-for-a-lost-one.md)
 - [A failure whose zeros came late ended with the last of them, though its `up` was missing after that](a-late-failure-ended-at-its-last-zero.md)
 - [A late reply replaced a collector's newer receipts](a-late-reply-replaced-newer-receipts.md)
+- [A late sample of a series that is forgotten has its host named](a-late-sample-of-a-forgotten-series-is-named.md)
 - [A late sender made the canary page](a-late-sender-made-the-canary-page.md)
 - [A pair's late value was missing from clean answers while it waited for the leader](a-late-value-waited-unnamed.md)
 - [A leap of a collector's clock passed for a slow scrape](a-leap-of-the-clock-passed-for-a-slow-scrape.md)
