@@ -46,12 +46,24 @@ All builds had some tracing. Durations were 190 to 280 s. No run lost a sample, 
 | orders, and [one queue](one-queue.md) | 42%, and [two wrong answers](bugs/withheld-behind-a-backlog.md) | not in 78 s | 60 s |
 | cheaper masks, and steps that do not starve | 37% | 33 s | 45 s |
 | `2c91ead0`: one job for many positions | 39% | 45 s | 45 s |
-| rules order too, at a load of 220 | worse than the last | not in 58 s | |
+| rules order too, at a load of 220 | 89% | not in 58 s | 62 s |
 | `1c79cbd3`, which also has cheaper coverage | **21%** | 30 s | 34 s |
+| `dc62866c`, and waiting 6 s for an order even in a crowd, which we did not keep | 74% | not in 48 s | 48 s |
 | `080234ac` or near it, on three servers | 17% | 16 s | 25 s |
 | `e74714d9` or near it, **at `--scale 0.125`** | **none:** a p99 of 110 ms, and 746 for all | 6 s | 5.5 s |
 
 So the bad day passes with about four times the cores of calm, and not with three. At a quarter the ten cores are full throughout the drain, and orders get two of them.
+Runs of nearly the same build differ by a factor of four there, so the table ranks none but the first.
+
+A quiet machine of 32 cores had one run of each of these, without tracing.
+
+| | build | open dashboards; all | recovered after | pages, p99 |
+| --- | --- | --- | --- | --- |
+| a quarter, six servers | near `e74714d9` | 271 ms; **5.9 s** | 8 s | **16.2 s** |
+| the whole fleet, three servers | `6404b27c` | **75% of all failed** | 178 s | 180 s |
+| | near `9de84095` | **87% of all failed** | **never** | 215 s |
+
+At a quarter, calm took 4.3 cores there, the rush up to 16, and the drain 23. So the rush was slow with half of the machine idle, perhaps for the exact budget's few slots. The whole fleet's run is from before [turns gave way to their own process](one-queue.md#wrong-guesses).
 
 | workload, at a quarter | build | result |
 | --- | --- | --- |
@@ -59,3 +71,6 @@ So the bad day passes with about four times the cores of calm, and not with thre
 | | orders and one queue | Not recovered in 90 s. Acks took 830 ms with cores idle |
 | | and the changes to ingest that ended that | Recovered in 56 s, with no page lost |
 | `backlog.yaml` | `6404b27c` | Not drained in 160 s, and every dashboard failed |
+| | near `3cdd1892`, on 13 shared cores | Drained at 2.7 times the live rate, but **nine dashboards in ten were refused**. An order there has sixty steps |
+| `outage.yaml`, at an eighth on three cores, of which calm took 57% | `1c79cbd3` | **Not recovered in 140 s,** by when two thirds of the backlog had drained. Rules and steps took more than applying did. No page was lost |
+| `zone.yaml`, at an eighth with `--zones=3` on six cores | `1c79cbd3` | No dashboard failed, the worst minute had 250 ms, and pages came within 3.8 s |
