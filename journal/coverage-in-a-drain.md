@@ -25,3 +25,19 @@ While repairs are behind, each step holds at a position of its own, and had its 
 
 A packed page now has its entries' offsets, for two more bytes each, and one walk serves all of a view's steps. `BenchmarkChangesOfAViewThatIsBehind` went from 3.6 to 4.6 ms to 0.07 to 0.08, in three runs each on a busy machine.
 Seven of eight retries also stop at the first shard that is still late. We had guessed that these searches held up the log, which needs their lock, but it had waited only 1.4 s in all.
+
+The roster had a like fault. Each query cuts where its own views were repaired, so cuts come in no order, and an earlier one had all of a scope's producers counted afresh. Reading the roster took up to 15% of the servers' time.
+A scope now goes back by the producers that have changed, and a producer keeps its last earlier state, so that panels do not enter it anew. A crowd of waiting queries also retries a quarter as often.
+
+We ran the bad day at half its length, with half the fleet, on three servers that shared 13 cores with the gateway and the judge. That is too few on purpose.
+
+| | before | after |
+| --- | --- | --- |
+| reading the roster, and counting absentees, in the rush | 15% and 19% of the time | 5% and 4% |
+| the most scrapes owed | 149,000 | 43,000 |
+| dashboards that failed, 90 s after the region had returned | all | none |
+| dashboards that failed, in the whole run | 89% | **65%** |
+| pages that had not come when the judge gave up | 413 of 500 | none, with a p99 of 46 s |
+
+Each was run once. The second also had long work give way to short work, and the machine was less busy: in the first ten seconds its p50 was 5 ms, and the first's 51. So this does not say what these changes gave.
+The servers now come back, but they still fail most dashboards in the rush. Queries then take more of the cores than the summaries that they wait for.
