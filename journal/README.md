@@ -116,6 +116,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [witnesses](witnesses.md): pauses, rollbacks and hang-ups that one machine cannot see
 - [fixes-of-0.3](fixes-of-0.3.md): a line for each fix of that version
 - [past-runs](past-runs.md): the versions, measured against one another
+- [figures-before-0.4](figures-before-0.4.md): the peers, long histories and separate machines, on older builds
 - [outbox](outbox.md): every episode of an alert reaches Alertmanager
 - [two-readings](two-readings.md): deciding alerts by values, with the missing hosts gone and carried on
 - [rules-in-batches](rules-in-batches.md): what a rule's step costs, in calm and with a region dark

@@ -1,5 +1,5 @@
 // Command scale puts the whole fleet, or any part of it, on a cluster, and checks what comes back.
-// Its commands run on as many machines as it takes; see docs/scale.md.
+// Its commands run on as many machines as it takes; see README.md.
 package main
 
 import (
