@@ -3,7 +3,7 @@
 Two questions are left that one machine of 32 cores and 125 GiB cannot answer.
 
 1. **Does the fleet, with a real collector for each host and TLS, ride out the bad day on at most 64 server cores?** Its 40,000 collectors need about 60 cores of their own, and on one machine the servers have under 30.
-   The smallest cluster for that has eight servers of 8 cores, nine such machines for the hosts, and two for the gateways and the viewers.
+   The smallest cluster for that has eight servers of 8 cores, nine such machines for the hosts (which proved too few), and two for the gateways and the viewers.
 2. **Does the whole platform run on 15 machines of 8 cores and 32 GiB, with zones 2 ms apart, on at most 50 cores, and keep a worst minute of 1 s from 10 s after a zone is lost?**
    A quarter of it takes 30 GiB, so the whole does not fit on one machine. That takes the 15, and one more for the judge.
 
@@ -34,3 +34,31 @@ Two things to try: a mirror reports only when it has read all that has come, and
 In those two tens of seconds, 3% of dashboards had a panel refused as incomplete without an excuse. Some pushes took 17 s, which stops their whole senders. We think that they were in flight to the lost gateways, until the sender's keep-alive of 15 s noticed, but did not check.
 The worst minute, which includes the loss itself, was 2.2 s. No checked answer was wrong, no sample or page was lost, and no survivor skipped a step.
 Twice 31 cores is over the 50 that were asked for.
+
+## The fleet: it never reached the incident
+
+Eight servers of 8 cores had 16 shards, TLS, a token for each host, and a limit of 20,000 open files. The plan was that of `tools/scale` with a corpus: 30,640 panels and 20,000 rules in 400 shapes. Each row is one attempt.
+
+| build | machines for the hosts | what happened |
+| --- | --- | --- |
+| `1c79cbd3` | nine, with 15 minutes of history | After four minutes, 12,600 hosts had loaded their history. Five or more of those machines had no idle core, while the servers had some, and logged broken handshakes every second. We stopped it. |
+| `fe683815` | twenty, with 10 minutes of history | The history took 290 s. **Fourteen minutes after the plan was declared, its summaries were still not built.** Samples kept up: 58 to 93 hosts were absent. We opened the dashboards after eleven, and none was answered in three minutes. The servers took 48 cores and 81 GiB, and refused as overloaded. |
+
+So the answer is no, and this build is not shown to carry that workload even in calm, which [an older one](figures-before-0.4.md) did on 30 cores once its summaries were built. We did not time the older one's start, and checked no answer here.
+The viewers' driver also ran out of open files, so "none was answered" is partly its doing.
+
+One server's profile, four minutes after the plan was declared:
+
+| work | share |
+| --- | --- |
+| finding the producers that feed each view (`Feeds.refeed`), mostly for rules and mirrors that ask for a view that is not built | 24% |
+| garbage collection | 17% |
+| TLS handshakes | 12% |
+| applying the logs | 10% |
+| the summaries' own goroutines | 7% |
+
+Nine minutes later, finding producers still took 12%. Three things to try, none of them tested:
+
+- Refuse a read of a view that is not built before looking for its producers, on every replica.
+- Give a backfill a share that short work cannot take. On one machine, the whole fleet's plan took 178 s before [long work gave way](one-queue.md), and 326 and 277 s after.
+- See why collectors keep shaking hands. Our guess is that a request which also goes to a second server loses its connection when it is called off.
