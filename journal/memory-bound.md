@@ -90,7 +90,7 @@ That makes about 6,000 new series a minute. Three servers, a gateway and the jud
 | build | `--memory`, MiB | minutes | the highest RSS, MiB | what happened |
 | --- | --- | --- | --- | --- |
 | `bfccb0c` | 1,024 | 85 | **1,756** | It refused new series from the 52nd minute, and then fell behind. Every query's scope held its own copy of an earlier catalog. They now share it. |
-| `aced8d0` | 1,400 | 104 | 1,341 | It refused no series, and was [nearly level](../docs/performance.md#two-hours-with-churn) from the 25th minute. |
+| `aced8d0` | 1,400 | 104 | 1,341 | It refused no series, and was [nearly level](figures-before-0.4.md#two-hours-with-churn) from the 25th minute. |
 | `fb0d2c6` | 1,024 | a few | **1,376** | It fell behind as the dashboards opened. Their reads' scratch memory was outside every budget, and is now charged. |
 | `9253a43` | 1,024 | 36 | **1,576** | It stayed under 890 MiB until it was full, in the 15th minute. Then it grew for 15 minutes more, fell behind, and had not recovered when we stopped it. |
 

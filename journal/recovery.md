@@ -105,7 +105,7 @@ Two of those hosts had just failed a scrape, and the third had only scraped late
 
 ## Looking for the whole fleet's collapse
 
-On version 0.2, 40,000 hosts that pushed through gateways [had not recovered](../docs/scale.md#an-outage-of-the-whole-cluster) four minutes after an outage. We looked for that on one machine, on `c75fbf4f`, and **did not find it**.
+On version 0.2, 40,000 hosts that pushed through gateways [had not recovered](figures-before-0.4.md#an-outage-of-the-whole-cluster) four minutes after an outage. We looked for that on one machine, on `c75fbf4f`, and **did not find it**.
 
 Six servers had a core each, for 3,200 hosts that pushed through a gateway, 240 dashboards in the corpus's shapes, and 1,600 rules. In calm they used 37% of those cores. From half a minute before the outage,
 a busy loop on each left a server about three fifths, so that the calm load took 60% of what it could get. All six were killed for three minutes.

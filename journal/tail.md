@@ -49,4 +49,4 @@ cheap, and the first time that an absentee makes a query work out every host's g
 
 We had said so without a test. Giving the peer's recorded series an hour of points took its median from 3.4 ms to 5.0, and its p99 from 14 to 20-31, with one minute of 166. Cutting our panels to two minutes
 took ours from 10-15 to 8-9. So it was, for the most part: like for like our p99 is 0.44 or 0.59 of the peer's, by which side is changed. That straddles the aim, on one run of each, and the yardstick's own figure stays a miss.
-[performance.md](../docs/performance.md#like-for-like) has the table.
+[performance.md](figures-before-0.4.md#like-for-like) has the table.

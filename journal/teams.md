@@ -77,4 +77,4 @@ These runs of it were made in turn with the build before. The p99 in calm is in 
 | rests of nine times | 2.15 (0.86), 2.44 (0.97), 1.23 (0.96) |
 | the same, for a team with limits | 1.04 (0.89) |
 
-**Two of those four runs still missed the aim,** at 2.5 times. Most of their slow panels came at multiples of 100 ms, which is when the server starts its collections. So a rest is now 19 times as long as its query. That has not been measured.
+**Two of those four runs still missed the aim,** at 2.5 times. Most of their slow panels came at multiples of 100 ms, which is when the server starts its collections. So a rest is now 19 times as long as its query. On a quiet machine of 32 cores that did no better: 6.19 (1.92), 5.73 (1.65) and 6.59 (1.86), or 3.2 to 3.5 times. Those runs were not profiled.
