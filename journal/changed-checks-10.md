@@ -1,6 +1,6 @@
 # A second reading of the checks that changed with turns, episodes and the split packages
 
-A fault test may be replaced only by one as strict, and a limit needs two worlds that send the same bytes. Somebody who wrote none of the changes compared every test function from `6404b27c` to `1c79cbd3`, wherever it had moved.
+A fault test may be replaced only by one as strict, and a limit needs two worlds that send the same bytes. Somebody who wrote none of the changes compared every test function from `6404b27c` to `c396b1e5`, wherever it had moved.
 A finding comes from reading unless it says that something was run. No check of a value or a loss is weaker. **One bound on cost is looser, and three rules of scheduling went with their tests.**
 
 ## Weaker, or gone
@@ -44,7 +44,7 @@ Both records were read, and both claims stand. The recorder is unchanged.
 The checker changed these, and somebody else read each change.
 
 - **Late samples in flight had one order across shards.** A query that waits for a repair cuts each shard by itself, and only one cut for each producer is promised. Four starved runs failed `values` so.
-  The order is now for each shard, and acknowledged samples are demanded as before. The bulk fleet's oracle already had that, but allows it only for 2 s. That limit stays, so a longer wait can still fail it.
+  The order is now for each shard, and acknowledged samples are demanded as before. The bulk fleet's oracle already had that, but allows it only for 2 s. That limit stays, so a longer wait can still fail it, as in at least one of the four.
 - **The raw samples were read back a second too early,** once, in `many-alerts`. A selector without a name also waits for the rules, so the reply's watermark was short of the run's end. The dump now waits for that, and is checked as before.
 
 ## Fewer readings for a firing alert
