@@ -2,17 +2,22 @@
 
     python3 tools/bench/brief.py [--short] OUT/0...
 
-With --short, the spreads and the timeline are left out.
+With --short, the spreads and the timeline are left out. Profiles are summed over all processes, and what a library
+spends counts for the function of ours that called it.
 """
 
 import json
 import pathlib
 import re
+import subprocess
 import sys
 
 NEVER = 1e9
 TIMELINE_COLUMNS = 21
 SPREADS = ["dashboard_ms", "push_ack_ms", "rule_overdue_ms", "query_lag_ms"]
+PROFILE_ROWS = 22
+HEAP_ROWS = 5
+OURS = "/internal/(storage|query|server|log|wire|ruler|promql|collector|sched|team)|runtime.gcBgMarkWorker$|runtime.mcall$"
 MILESTONE = re.compile(r"\d\d:\d\d:\d\d ")
 
 
@@ -75,11 +80,29 @@ def details(stage):
         yield f" {label} " + " ".join(figure(max(bucket.get(key, 0) for bucket in column), unit) for column in columns)
 
 
+def costliest(files, rows):
+    command = ["go", "tool", "pprof", "-top", f"-nodecount={rows}", f"-show={OURS}", *files]
+    table = subprocess.run(command, capture_output=True, text=True).stdout.partition("cum%\n")[2]
+    for line in table.splitlines():
+        _, share, _, _, _, function, *_ = line.split()
+        name = re.sub(r"\(.*\)\.|\.func.*", "", function.split("[")[0].split("/")[-1])
+        yield f"{name[:24]} {float(share[:-1]):.0f}"
+
+
+def profiles(folder):
+    moments = sorted({path.name.split("-")[1] for path in folder.glob("cpu-*.pprof")}, key=int)
+    for moment in moments:
+        files = folder.glob(f"cpu-{moment}-*.pprof")
+        yield f"CPU% at {moment}s: " + ", ".join(costliest(files, PROFILE_ROWS // len(moments)))
+    if moments:
+        yield "heap%: " + ", ".join(costliest(folder.glob(f"heap-{moments[-1]}-*.pprof"), HEAP_ROWS))
+
+
 def brief(folder, short):
     if not (folder / "report.json").exists():
-        return progress(folder)
+        return [*profiles(folder), *progress(folder)]
     report = json.loads((folder / "report.json").read_text())
-    lines = []
+    lines = list(profiles(folder))
     for stage in report["stages"] or []:
         if not short:
             lines += details(stage)
