@@ -15,7 +15,7 @@ import sys
 NEVER = 1e9
 TIMELINE_COLUMNS = 21
 SPREADS = ["dashboard_ms", "push_ack_ms", "rule_overdue_ms", "query_lag_ms"]
-PROFILE_ROWS = 22
+PROFILE_ROWS = 20
 HEAP_ROWS = 5
 OURS = "/internal/(storage|query|server|log|wire|ruler|promql|collector|sched|team)|runtime.gcBgMarkWorker$|runtime.mcall$"
 MILESTONE = re.compile(r"\d\d:\d\d:\d\d ")
@@ -80,22 +80,35 @@ def details(stage):
         yield f" {label} " + " ".join(figure(max(bucket.get(key, 0) for bucket in column), unit) for column in columns)
 
 
-def costliest(files, rows):
-    command = ["go", "tool", "pprof", "-top", f"-nodecount={rows}", f"-show={OURS}", *files]
+def top(files, *flags):
+    """Yields each function's name, its own percentage and that with its callees."""
+    command = ["go", "tool", "pprof", "-top", "-nodecount=150", f"-show={OURS}", *flags, *files]
     table = subprocess.run(command, capture_output=True, text=True).stdout.partition("cum%\n")[2]
     for line in table.splitlines():
-        _, share, _, _, _, function, *_ = line.split()
+        _, own, _, _, cumulative, function, *_ = line.split()
         name = re.sub(r"\(.*\)\.|\.func.*", "", function.split("[")[0].split("/")[-1])
-        yield f"{name[:24]} {float(share[:-1]):.0f}"
+        yield name[:22], round(float(own[:-1])), round(float(cumulative[:-1]))
+
+
+def costliest(files, rows):
+    return ", ".join([f"{name} {own}" for name, own, _ in top(files)][:rows])
+
+
+def costliest_with_callees(files, rows):
+    # Functions that cost nearly the same mostly wrap each other, so only the last is kept.
+    innermost = {cumulative // 3: f"{name} {cumulative}" for name, _, cumulative in top(files, "-cum")}
+    return ", ".join(list(innermost.values())[:rows])
 
 
 def profiles(folder):
     moments = sorted({path.name.split("-")[1] for path in folder.glob("cpu-*.pprof")}, key=int)
-    for moment in moments:
-        files = folder.glob(f"cpu-{moment}-*.pprof")
-        yield f"CPU% at {moment}s: " + ", ".join(costliest(files, PROFILE_ROWS // len(moments)))
     if moments:
-        yield "heap%: " + ", ".join(costliest(folder.glob(f"heap-{moments[-1]}-*.pprof"), HEAP_ROWS))
+        yield "heap%: " + costliest(folder.glob(f"heap-{moments[-1]}-*.pprof"), HEAP_ROWS)
+    for moment in moments:
+        files = list(folder.glob(f"cpu-{moment}-*.pprof"))
+        rows = PROFILE_ROWS // len(moments)
+        yield f"CPU% at {moment}s: {costliest(files, rows)}"
+        yield f" with callees: {costliest_with_callees(files, rows)}"
 
 
 def brief(folder, short):
