@@ -17,6 +17,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [shelves](shelves.md): the steps that only an opening dashboard reads leave memory
 - [first-days-with-one-writer](first-days-with-one-writer.md): a blackout and a bad day at a quarter of the fleet, and a whole fleet that gave no figure
 - [whole-fleet-start](whole-fleet-start.md): why the whole fleet could not catch up, though calm had become cheap
+- [large-runs](large-runs.md): the whole fleet, its bad day and the platform on a quiet machine
 - [both-targets](both-targets.md): the fleet and the platform on separate machines
 - [the-cost-of-a-step](the-cost-of-a-step.md): what made a step of the summaries cheaper, and what it still spends
 - [flat-programs](flat-programs.md): evaluating a producer by one flat program, and when collectors' partials pay

@@ -60,5 +60,5 @@ One server's profile, four minutes after the plan was declared:
 Nine minutes later, finding producers still took 12%. Three things to try, none of them tested:
 
 - Refuse a read of a view that is not built before looking for its producers, on every replica.
-- Give a backfill a share that short work cannot take. On one machine, the whole fleet's plan took 178 s before [long work gave way](one-queue.md), and 326 and 277 s after.
+- Give a backfill a share that short work cannot take. On one machine, the plan of the whole fleet's bad day took 178 s before [long work gave way](one-queue.md), and 326 and 277 s after.
 - See why collectors keep shaking hands. Our guess is that a request which also goes to a second server loses its connection when it is called off.
