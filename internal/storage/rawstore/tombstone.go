@@ -2,7 +2,9 @@ package rawstore
 
 import (
 	"context"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -16,6 +18,14 @@ type tombstone struct {
 	LastHead int
 	Span     bundle.Span
 	Series   map[bundle.ID]bundle.Slots
+	All      bool // it holds for every series instead
+}
+
+func (t tombstone) slotsOf(id bundle.ID) bundle.Slots {
+	if t.All {
+		return ^bundle.Slots(0)
+	}
+	return t.Series[id]
 }
 
 // tombstones are in the order in which they were made.
@@ -52,12 +62,33 @@ func (db *DB) Delete(matchers []*labels.Matcher, first, last int64, announce fun
 	return nil
 }
 
+// LowerFloor lets the store take samples from a time on again, or from any if that is zero. WholeFrom must be at the floor, and goes along.
+// What the floor has hidden is deleted, since another replica may have dropped it. The appending goroutine must call it, between commits.
+func (db *DB) LowerFloor(to int64) {
+	db.mu.Lock()
+	hidden, _ := db.belowFloor(math.MinInt64)
+	db.tombstones = append(slices.Clip(db.tombstones), tombstone{LastHead: db.freeze(), Span: hidden, All: true})
+	for _, s := range db.segments { // Those are now the tombstone's to clean. Dropping them would raise the floor again.
+		if s.Span.Last <= hidden.Last {
+			s.goesAt = time.Time{}
+		}
+		if s.trimmedBefore <= hidden.Last+1 {
+			s.trimsAt, s.trimmedBefore = time.Time{}, 0
+		}
+	}
+	db.dropped = min(db.dropped, to)
+	db.floor.Store(to)
+	db.wholeFrom.Store(to)
+	db.mu.Unlock()
+	db.windowCaches.spoilAll()
+}
+
 // hide follows the reading of a head, or of a segment with that head last in it. Sources are read
 // oldest first, so a tombstone that holds for this one holds for all that has been read.
 func (all tombstones) hide(r *bundle.ReadBuffer, head int) {
 	for _, t := range all {
 		if head <= t.LastHead {
-			for slot := range (t.Series[r.ID] & r.Wanted).All() {
+			for slot := range (t.slotsOf(r.ID) & r.Wanted).All() {
 				r.Points[slot].Delete(t.Span)
 			}
 		}
@@ -75,7 +106,7 @@ func hideSpan(r *bundle.ReadBuffer, span bundle.Span) {
 
 // touch reports whether some series of a bundle may have deleted samples in a span.
 func (all tombstones) touch(id bundle.ID, slots bundle.Slots, span bundle.Span) bool {
-	return slices.ContainsFunc(all, func(t tombstone) bool { return t.Series[id]&slots != 0 && t.Span.Overlaps(span) })
+	return slices.ContainsFunc(all, func(t tombstone) bool { return t.slotsOf(id)&slots != 0 && t.Span.Overlaps(span) })
 }
 
 // forManifest is for a checkpoint with these segments, which are numbered from 1 when it is opened.
@@ -122,7 +153,7 @@ func (all tombstones) stillLost(s *stored) []bundle.LostSpan {
 	return slices.DeleteFunc(slices.Clone(s.Lost), func(lost bundle.LostSpan) bool {
 		id, slot := bundle.Of(lost.Ref)
 		return slices.ContainsFunc(all, func(t tombstone) bool {
-			return t.holdsFor(s) && t.Series[id].Has(slot) && lost.Span.Within(t.Span) == lost.Span
+			return t.holdsFor(s) && t.slotsOf(id).Has(slot) && lost.Span.Within(t.Span) == lost.Span
 		})
 	})
 }

@@ -13,6 +13,11 @@ import (
 // after is the position that every query node must have seen before the verdict is given. It
 // holds for replays too: the first copy's ack may still be waiting.
 func (r *Roster) Admit(b *batch.Batch) (taken *Producer, v batch.Verdict, after uint64) {
+	return r.admit(b, false)
+}
+
+// admit is Admit, also for a batch that has been acknowledged before.
+func (r *Roster) admit(b *batch.Batch, acknowledged bool) (taken *Producer, v batch.Verdict, after uint64) {
 	p, v := r.producerFor(b)
 	if p == nil {
 		return nil, v, 0
@@ -23,7 +28,7 @@ func (r *Roster) Admit(b *batch.Batch) (taken *Producer, v batch.Verdict, after 
 	}
 	v.Outcome = r.checkHeader(p, b)
 	if v.Outcome == 0 {
-		v = r.take(p, b)
+		v = r.take(p, b, acknowledged)
 		if v.Outcome == batch.Saved {
 			taken = p
 		}
@@ -104,11 +109,12 @@ func (r *Roster) checkHeader(p *Producer, b *batch.Batch) batch.Outcome {
 }
 
 // take carries a batch's samples through admission.
-func (r *Roster) take(p *Producer, b *batch.Batch) batch.Verdict {
+func (r *Roster) take(p *Producer, b *batch.Batch, acknowledged bool) batch.Verdict {
 	series, v := r.resolve(p, b)
 	if v.Outcome != 0 {
 		return v
 	}
+	series.acknowledged = acknowledged
 	g := r.gatheringOf(p, b, timeOfPiece(&b.Samples))
 	if g != nil && r.gather(p, g, b, series.columns) {
 		r.finishGathered(p, g, b, series.columns, series.list)

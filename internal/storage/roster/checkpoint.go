@@ -22,7 +22,8 @@ import (
 
 // The first byte of a checkpoint. The older ones are converted as they are read; see convert.go.
 const (
-	checkpointFormat    = 13
+	checkpointFormat    = 14
+	checkpointOfFormat6 = 13
 	checkpointOfFormat5 = 12
 	checkpointOfFormat4 = 8
 	oldCheckpointFormat = 2 // of backups from before there were streams and absences
@@ -83,6 +84,7 @@ func (r *Roster) DraftCheckpoint() *CheckpointDraft {
 	for _, b := range r.held {
 		e.PutUvarintBytes(b.AppendTo(nil))
 	}
+	r.encodeReleased(&e.Encbuf)
 	draft.rest = e.Get()
 	return draft
 }
@@ -103,10 +105,11 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	r := New(label)
 	d := rosterview.LabelDecoder{Decoder: codec.NewDecoder(checkpoint), Pool: &r.shapes}
 	format := d.Byte()
-	if !slices.Contains([]byte{checkpointFormat, checkpointOfFormat5, checkpointOfFormat4, oldCheckpointFormat}, format) {
+	if !slices.Contains([]byte{checkpointFormat, checkpointOfFormat6, checkpointOfFormat5, checkpointOfFormat4, oldCheckpointFormat}, format) {
 		return nil, fmt.Errorf("the checkpoint has format %d, and this version of Vouch reads %d", format, checkpointFormat)
 	}
 	sinceFormat5 := format >= checkpointOfFormat5
+	sinceFormat6 := format >= checkpointOfFormat6
 	if had := d.Text(); had != label {
 		return nil, fmt.Errorf("the data was saved with producer label %q, which cannot change to %q", had, label)
 	}
@@ -126,14 +129,14 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 		r.outages = rosterview.ReadOutages(&d.Decoder)
 		r.lost, r.doubtFloor = rosterview.ReadLosses(&d.Decoder), d.Uvarint64()
 	}
-	if format == checkpointFormat {
+	if sinceFormat6 {
 		limits.Members = member.Labels(d.Text())
 		limits.Hosts = member.Labels(d.Text())
 		d.Require(r.quotas.Restore(d.Bytes()) == nil)
 	}
 	r.setLimits(limits)
 	r.descriptions.decode(&d.Decoder, sinceFormat5)
-	if format == checkpointFormat {
+	if sinceFormat6 {
 		r.decodeProducers(&d)
 	} else {
 		r.convertProducers(&d, format)
@@ -141,13 +144,14 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	if d.Err() != nil {
 		return nil, errDamaged
 	}
+	r.decodeReleased(&d.Decoder, format)
 	for _, p := range r.producers {
 		r.classify(p, p.Labels.List)
 		r.account(p)
 		p.Changed = p.postponed != nil
 	}
 	r.findImportCut()
-	r.decodeLate(&d, format == checkpointFormat)
+	r.decodeLate(&d, sinceFormat6)
 	if sinceFormat5 && d.Len() > 0 {
 		r.savedSilences = rosterview.ReadOutages(&d.Decoder)
 	}
@@ -179,6 +183,32 @@ func (r *Roster) decodeProducers(d *rosterview.LabelDecoder) {
 	r.held = make([]batch.Batch, d.Count())
 	for i := range r.held {
 		d.Require(r.held[i].Decode(bytes.Clone(d.Bytes())) == nil)
+	}
+}
+
+func (r *Roster) encodeReleased(e *encoding.Encbuf) {
+	for _, p := range r.producers {
+		e.PutByte(bit(p.released != batch.Never))
+		if p.released == batch.Never {
+			continue
+		}
+		e.PutVarint64(p.released)
+		for s := range p.lanes {
+			e.PutVarint64(s.earlier)
+		}
+	}
+}
+
+func (r *Roster) decodeReleased(d *codec.Decoder, format byte) {
+	for _, p := range r.producers {
+		if format == checkpointOfFormat6 && p.schedule() != nil { // It does not say, so any sample may be a released lane's.
+			p.released = max(p.Through, p.late.keptAt(r.position))
+		} else if format > checkpointOfFormat6 && d.Byte() != 0 {
+			p.released = d.Varint64()
+			for s := range p.lanes {
+				s.earlier = d.Varint64()
+			}
+		}
 	}
 }
 

@@ -199,11 +199,11 @@ func (r *Roster) divide(p *Producer, merged *lane.Merged) {
 	p.verdict = p.judgeLanes()
 }
 
-// admitHeld comes before the clock moves, since the samples were acknowledged and must not have grown too old.
+// admitHeld comes before the clock moves, or their senders would seem to be late.
 func (r *Roster) admitHeld() {
 	for i := range r.held {
 		r.tellLanes()
-		r.Admit(&r.held[i])
+		r.admit(&r.held[i], true)
 	}
 	r.held = nil
 }

@@ -34,7 +34,9 @@ type lookUp func(first int32, after []int64, through int64) []promql.Series
 func (in *intake) dropReplays() (unsure bool) {
 	p := in.producer
 	for i := range in.samples {
-		if s := &in.samples[i]; s.Doubtful {
+		s := &in.samples[i]
+		s.Doubtful = s.Doubtful || s.T <= in.sender.earlier
+		if s.Doubtful {
 			in.doubtful = true
 			if in.batch.Kind == batch.Sequenced {
 				p.Foreign = max(p.Foreign, s.T)
@@ -49,7 +51,7 @@ func (in *intake) dropReplays() (unsure bool) {
 	surelyKept := in.roster.surelyKept()
 	for i := range in.samples {
 		s := &in.samples[i]
-		mayBeForgotten := in.roster.wholeFrom <= s.T && s.T <= p.Forgotten
+		mayBeForgotten := in.roster.wholeFrom <= s.T && s.T <= in.sender.unrecorded()
 		old := s.Doubtful && s.T < surelyKept && !mayBeForgotten
 		unsure = unsure || old
 		repeated := kept > 0 && in.samples[kept-1].Series == s.Series && in.samples[kept-1].T == s.T

@@ -20,7 +20,7 @@ import (
 //   - all of its series are known and have no sample there, so nothing of it can be refused.
 //
 // It is acknowledged as usual, since it is in the log, and in any checkpoint. Whatever else is about to happen to the producer,
-// be it another batch or a timer, admits what has been gathered first.
+// be it another batch, a timer or a leap of the clock, admits what has been gathered first. Its verdict is final by then.
 
 const (
 	// longestGathering is a little more than the five seconds for which a Prometheus lets a request fill.
@@ -70,7 +70,7 @@ func (p *Producer) IsGathering() bool {
 // gatheringOf returns the one of which a batch is a piece, or nil. A piece of a newer scrape than its sender has had begins one.
 func (r *Roster) gatheringOf(p *Producer, b *batch.Batch, at int64) *gathering {
 	e, plain := envelopeOf(b)
-	if !plain || at <= 0 {
+	if !plain || at <= 0 || !r.isTimely(b, at, at) {
 		return nil
 	}
 	g := &p.gatherings[0]
@@ -84,7 +84,7 @@ func (r *Roster) gatheringOf(p *Producer, b *batch.Batch, at int64) *gathering {
 		r.admitGathered(p)
 	}
 	from := p.senderOf(evidence.SenderOf(b))
-	if from == nil || !from.IsLarge() || at <= max(from.Progress().Newest, p.Forgotten) || p.splice == nil && at <= p.Through {
+	if from == nil || !from.IsLarge() || at <= max(from.Progress().Newest, from.unrecorded()) || p.splice == nil && at <= p.Through {
 		return nil
 	}
 	*g = gathering{envelope: e, t: at, seen: g.seen[:0]}
@@ -98,6 +98,9 @@ func (r *Roster) gather(p *Producer, g *gathering, b *batch.Batch, columns []int
 			return false
 		}
 	}
+	if r.quotas.HasDrops() && r.dropsAny(p, b, columns) {
+		return false
+	}
 	if len(g.samples) == 0 && !r.beginGathering(p, g, b) {
 		return false
 	}
@@ -108,6 +111,17 @@ func (r *Roster) gather(p *Producer, g *gathering, b *batch.Batch, columns []int
 		g.samples = r.gatherer.takeBuffer()
 	}
 	return g.add(columns, b.Samples.Floats)
+}
+
+// dropsAny reports whether sift would drop some of a piece.
+func (r *Roster) dropsAny(p *Producer, b *batch.Batch, columns []int32) bool {
+	in := intake{roster: r, producer: p, batch: b, resolved: resolved{columns: columns}}
+	for place, t := range b.Samples.Times {
+		if in.isDropped(place, t) {
+			return true
+		}
+	}
+	return false
 }
 
 // add reports false, and keeps no sample, if a column is there twice.
@@ -147,7 +161,7 @@ func (r *Roster) finishGathered(p *Producer, g *gathering, b *batch.Batch, colum
 // beginGathering reports whether a batch is worth keeping back, and no answer will lack it.
 func (r *Roster) beginGathering(p *Producer, g *gathering, b *batch.Batch) bool {
 	from := p.senderOf(evidence.SenderOf(b))
-	recent := r.clock-oldestGathered < g.t && g.t <= r.clock+min(r.log.Ahead, longestGathering) && r.log.Late >= 2*oldestGathered
+	recent := r.clock-oldestGathered < g.t && g.t <= r.clock+longestGathering
 	if from == nil || !recent || from.State() != lane.Live || g.t <= max(p.seal, from.Progress().Complete) {
 		return false
 	}
@@ -212,7 +226,7 @@ func (r *Roster) admitGathered(p *Producer) {
 			continue
 		}
 		b := r.gatherer.assemble(p, g)
-		r.takeResolved(p, b, resolved{columns: r.gatheredList.columns, list: &r.gatheredList})
+		r.takeResolved(p, b, resolved{columns: r.gatheredList.columns, list: &r.gatheredList, acknowledged: true})
 	}
 }
 

@@ -3,6 +3,7 @@ package roster
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -49,6 +50,17 @@ type intake struct {
 	failures                    map[int64]bool // nil until needed; see hasFailure
 }
 
+// timesTaken bounds the times of the samples that are taken from a batch: by their age, by what the retention has left, and ahead.
+func (r *Roster) timesTaken(b *batch.Batch) (oldest, kept, newest int64) {
+	return r.clock - r.limits.LateFor(b).Milliseconds(), cmp.Or(r.floor, math.MinInt64), r.clock + r.limits.Ahead.Milliseconds()
+}
+
+// isTimely reports whether sift would take a batch's samples from one time to another. A shortcut past it must ask.
+func (r *Roster) isTimely(b *batch.Batch, first, last int64) bool {
+	oldest, kept, newest := r.timesTaken(b)
+	return max(oldest, kept) <= first && last <= newest
+}
+
 // sift applies the limits, and adds the new series.
 func (in *intake) sift() {
 	r := in.roster
@@ -60,7 +72,10 @@ func (in *intake) sift() {
 		r.hearUnsaved(p)
 	}
 	late := r.limits.LateFor(in.batch)
-	oldest, newest := r.clock-late.Milliseconds(), r.clock+r.limits.Ahead.Milliseconds()
+	oldest, kept, newest := r.timesTaken(in.batch)
+	if in.acknowledged {
+		oldest, kept, newest = batch.Never, batch.Never, batch.Forever
+	}
 	next := 0
 	steady := in.steady
 	for i, end := range all.Ends {
@@ -81,12 +96,15 @@ func (in *intake) sift() {
 			limited := false
 			harmless := false
 			switch {
-			case in.isDropped(i, s.T):
+			case !in.acknowledged && in.isDropped(i, s.T):
 				continue
 			case s.T < oldest:
 				harmless = s.IsEmpty() && in.isOldStart(i, next, oldest)
 				why = fmt.Sprintf("more than %s old", late)
 				limited = !harmless
+			case s.T < kept: // It is not named, since answers about that time warn of the retention.
+				harmless = s.IsEmpty() && in.isOldStart(i, next, kept)
+				why = "the retention has already dropped that time"
 			case s.T > newest:
 				why = fmt.Sprintf("more than %s ahead; check the sender's clock", r.limits.Ahead)
 				limited = !in.awaits(i) // Otherwise its silence will be named, if this was no stray sample.
@@ -169,11 +187,13 @@ func (in *intake) enrollInLane(place int) (why string) {
 	if in.crowded {
 		return tooManySenders
 	}
-	if in.columns[place] < 0 {
+	switch {
+	case in.columns[place] < 0:
 		in.columns[place], why = in.enroll(in.names[place])
-	} else if p.laneBytes() > r.limits.MaxLabelBytes && !in.sender.Has(in.columns[place]) {
+	case in.acknowledged:
+	case p.laneBytes() > r.limits.MaxLabelBytes && !in.sender.Has(in.columns[place]):
 		why = fmt.Sprintf("its producer's senders already take %d KiB, the limit; give each sender one value of the replica label", r.limits.MaxLabelBytes>>10)
-	} else if r.lacksMemoryFor(p, in.columns[place]) && p.isFurtherReplica(in.sender, in.columns[place]) {
+	case r.lacksMemoryFor(p, in.columns[place]) && p.isFurtherReplica(in.sender, in.columns[place]):
 		why = memoryIsFull
 	}
 	if why == "" && !in.sender.Has(in.columns[place]) {

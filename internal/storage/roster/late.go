@@ -91,7 +91,7 @@ func (r *Roster) noteLate(p *Producer, hiddenBy *sender, samples []Sample) {
 		}
 		last := p.columns.last(series)
 		if hiddenBy != nil {
-			last = hiddenBy.Standing(series).Last
+			last = max(hiddenBy.Standing(series).Last, hiddenBy.earlier)
 		}
 		// A series that was forgotten and has come back has older samples than its last says.
 		holes = appendHoles(holes[:0], rest[:n], max(last, p.Forgotten), through)

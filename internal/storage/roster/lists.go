@@ -116,6 +116,9 @@ type resolved struct {
 	columns []int32         // of each, or -1 where the producer has none
 	names   []labels.Labels // of at least those that have none, unless the list is known
 	list    *seriesList     // nil unless it is
+
+	// acknowledged says that the batch's samples have had their verdict. No limit applies to them again.
+	acknowledged bool
 }
 
 func (s *resolved) hasRepeats() bool {

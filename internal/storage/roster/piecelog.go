@@ -65,7 +65,7 @@ func (in *intake) notePiece(hiddenBy *sender) bool {
 		*noted = true
 		return true
 	}
-	if in.list == nil || in.at <= p.Forgotten || p.late.pieces.listed > loggedPerSeries*p.columns.size {
+	if in.list == nil || in.at <= in.sender.unrecorded() || p.late.pieces.listed > loggedPerSeries*p.columns.size {
 		return false
 	}
 	if hiddenBy == nil && slices.ContainsFunc(in.list.columns, func(column int32) bool { return p.columns.last(column) >= in.at }) {

@@ -30,6 +30,7 @@ type Producer struct {
 	partly bool // the up of one of its targets is overdue
 
 	earliest int64 // its oldest sample
+	released int64 // the newest sample of any lane that has been released
 	heard    int64 // the log time of its last news
 	interval int64 // the shortest usual interval among its series
 
@@ -82,7 +83,7 @@ type pieceState struct {
 func newProducer(id string, index int, shapes *shape.Pool) *Producer {
 	common := lane.Common{Producer: id, Revived: true, Labels: shape.NewSet(shapes), Through: batch.Never, Foreign: batch.Never, Forgotten: batch.Never}
 	return &Producer{ID: id, Index: index, trail: rosterview.Trail{ID: id, Index: index}, Common: common, recatalog: true, repaired: true, earliest: batch.Forever,
-		seal: batch.Never, complete: batch.Never, missingUntil: batch.Never, arrivalStats: arrivalStats{lateSeal: batch.Forever}}
+		released: batch.Never, seal: batch.Never, complete: batch.Never, missingUntil: batch.Never, arrivalStats: arrivalStats{lateSeal: batch.Forever}}
 }
 
 func (p *Producer) addColumn(l labels.Labels, c column) int32 {

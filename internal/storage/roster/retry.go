@@ -26,6 +26,12 @@ func fingerprintOf(b *batch.Batch) uint64 {
 	}
 	const odd, other = 0x9e3779b97f4a7c15, 0xd6e8feb86659fd93
 	sum := uint64(from.ID)<<8 | uint64(from.Kind)
+	if timeOfPiece(samples) == batch.Never { // Otherwise each series has one sample.
+		for _, end := range samples.Ends {
+			high, low := bits.Mul64(sum^uint64(end)^odd, other)
+			sum = high ^ low
+		}
+	}
 	for i, t := range samples.Times {
 		high, low := bits.Mul64(sum^math.Float64bits(samples.Floats[i])^other, odd)
 		sum = (high ^ low) + uint64(t)*other
@@ -43,7 +49,7 @@ func (in *intake) lastSaved() *uint64 {
 
 // findRepeated does what a search would, if the batch is known to be saved. The retention may have dropped an old one.
 func (in *intake) findRepeated() (found bool) {
-	if own := fingerprintOf(in.batch); in.list == nil || own == 0 || !slices.Contains(in.list.saved[:], own) {
+	if own := fingerprintOf(in.batch); in.roster.log.NoShortcuts || in.list == nil || own == 0 || !slices.Contains(in.list.saved[:], own) {
 		return false
 	}
 	kept := in.roster.surelyKept()

@@ -43,7 +43,8 @@ type Roster struct {
 	listening    int64                       // timers count from here at the earliest
 	outages      []batch.Span                // the last few times that it was not listening; replaced, never changed
 	minutes      []rosterview.RevisedMinute
-	wholeFrom    int64             // see SetWholeFrom
+	floor        int64             // see SetRetained
+	wholeFrom    int64             // likewise
 	epochFloor   uint64            // at least the time of the last restore. Every new epoch is above it
 	doubtFloor   uint64            // likewise of the last Doubt, which is no restore otherwise
 	horizon      int64             // see Horizon
@@ -113,6 +114,10 @@ func (r *Roster) Begin(position uint64, logTime int64) {
 	before := r.clock
 	r.position = position
 	r.admitHeld()
+	if logTime > before+outageGap { // By the new clock, their senders would seem to be that late.
+		r.tellLanes()
+		r.AdmitGathered()
+	}
 	r.clock = max(r.clock, logTime)
 	if r.clock > before {
 		r.endLost()

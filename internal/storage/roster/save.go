@@ -43,9 +43,9 @@ func (r *Roster) Attach(store Store, onEffect func(evidence.Effect)) {
 	r.onEffect = onEffect
 }
 
-// SetWholeFrom says, before each record, from what time on every replica's store has all its samples, or zero for always.
+// SetRetained says, before each record, before what time no store shows a sample, and from what time on every replica's has all. Zero is no bound.
 // No decision on what is published rests on an older sample, which one replica may have dropped and another not.
-func (r *Roster) SetWholeFrom(t int64) { r.wholeFrom = t }
+func (r *Roster) SetRetained(floor, wholeFrom int64) { r.floor, r.wholeFrom = floor, wholeFrom }
 
 // Err is the first error from reading the store. The roster is of no use after that.
 func (r *Roster) Err() error { return r.err }

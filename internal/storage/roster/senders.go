@@ -18,6 +18,7 @@ type sender struct {
 	*lane.Lane
 	number publish.Lane
 
+	earlier    int64  // up to when it may have sent samples by a lane that has been released
 	published  int64  // its newest sample that has been published
 	reliedOn   int64  // up to when it makes good what another lane lacks
 	mixedUntil int64  // up to when its ups have shown two schedules, or 0
@@ -61,6 +62,9 @@ func (s *sender) orNil() *lane.Lane {
 	return s.Lane
 }
 
+// unrecorded is the time up to which the store may have samples of a sender that its lane does not know of.
+func (s *sender) unrecorded() int64 { return max(s.Forgotten, s.earlier) }
+
 // join gives a batch's sender a lane. It returns nil if there is no room.
 func (r *Roster) join(p *Producer, b *batch.Batch) *sender {
 	who := evidence.SenderOf(b)
@@ -101,7 +105,7 @@ func (p *Producer) addLane(l *lane.Lane) *sender {
 		number = len(p.senders)
 		p.senders = append(p.senders, nil)
 	}
-	p.senders[number] = &sender{Lane: l, number: publish.Lane(number), published: batch.Never, reliedOn: batch.Never}
+	p.senders[number] = &sender{Lane: l, number: publish.Lane(number), earlier: p.released, published: batch.Never, reliedOn: batch.Never}
 	p.Shared = len(p.senders) > 1
 	p.listLanes()
 	return p.senders[number]
@@ -152,6 +156,9 @@ func (r *Roster) releaseIdle(p *Producer) {
 // release drops a lane. What the others lack and it had, and what it lacked and nobody had, are settled first.
 func (r *Roster) release(p *Producer, s *sender) {
 	s.Retire(r.clock)
+	for column := range int32(p.columns.size) {
+		p.released = max(p.released, s.Last(column))
+	}
 	p.settleAbsences(batch.Forever)
 	r.setAbsences(p, absence.Bounded(slices.Concat(p.absences, s.Absences()), r.clock))
 	s.Release()

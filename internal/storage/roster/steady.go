@@ -62,10 +62,10 @@ func (in *intake) steadyTurns() (at lane.Turns, ok bool) {
 	if !ok && p.splice == nil {
 		at, ok = turnsOf(&b.Samples)
 	}
-	timely := r.clock-r.log.Late <= at.First && at.Last <= r.clock+r.log.Ahead
+	timely := r.isTimely(b, at.First, at.Last)
 	plain := b.Samples.Histograms == nil && b.Machine == 0 && !in.hasRepeats()
 	trusted := at.First > in.sender.mixedUntil && !in.sender.contested
-	isNew := at.First > p.Forgotten && (p.past == nil || at.First > p.past.through)
+	isNew := at.First > in.sender.unrecorded() && (p.past == nil || at.First > p.past.through)
 	mayEndRefusals := at.First <= p.missingUntil
 	return at, ok && timely && plain && trusted && isNew && !mayEndRefusals
 }

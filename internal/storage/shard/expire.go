@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/wire/batch"
 )
@@ -22,8 +24,44 @@ func (s *Shard) Expire(before, wholeFrom int64) {
 	if db.Floor() == 0 {
 		span.From = batch.Never
 	}
+	s.noteExpired(span)
+	db.RaiseFloor(before)
+}
+
+func (s *Shard) noteExpired(span batch.Span) {
 	s.roster.Distrust(span.To)
 	s.summaries.DropOffers()
 	s.roster.DeleteMatching(nil, span)
-	db.RaiseFloor(before)
+}
+
+// floor is the time before which samples are hidden, or zero.
+func (s *Shard) floor() int64 {
+	if db, stored := s.raw.store.(*rawstore.DB); stored {
+		return db.Floor()
+	}
+	return 0
+}
+
+// makeWayForHistory lowers the floor if it would hide imported samples that are within the retention, as it does once that has been raised.
+// It cannot while some replica may have dropped more than the floor hides. The roster then refuses those samples.
+func (s *Shard) makeWayForHistory(b *batch.Batch) error {
+	db, stored := s.raw.store.(*rawstore.DB)
+	if !stored || db.WholeFrom() > db.Floor() {
+		return nil
+	}
+	var due int64
+	if keep := s.roster.Keep(); keep > 0 {
+		due = max(0, s.roster.Clock()-keep.Milliseconds())
+	}
+	floor := db.Floor()
+	if !slices.ContainsFunc(b.Samples.Times, func(t int64) bool { return due <= t && t < floor }) {
+		return nil
+	}
+	if err := s.raw.flush(); err != nil {
+		return err
+	}
+	s.noteExpired(batch.Span{From: batch.Never, To: floor - 1}) // A read that is under way may miss both the floor and its tombstone.
+	db.LowerFloor(due)
+	s.roster.SetRetained(due, due)
+	return nil
 }

@@ -112,7 +112,7 @@ func (s *Shard) Checkpoint() []byte { return s.roster.Checkpoint() }
 // position, however it happened to fetch them.
 func (s *Shard) Begin(position uint64, logTime int64) {
 	if s.Publish() == nil {
-		s.roster.SetWholeFrom(s.raw.store.WholeFrom())
+		s.roster.SetRetained(s.floor(), s.raw.store.WholeFrom())
 		s.roster.Begin(position, logTime)
 		if horizon := s.roster.Horizon(); horizon > 0 {
 			s.raw.store.RaiseHorizon(horizon)
@@ -146,6 +146,9 @@ func (s *Shard) Tick(limits Limits, refusing bool) { s.roster.Tick(limits, refus
 // Admit decides on a batch of the current record. The verdict may be given only once every query
 // node has published the position after, or has lost its lease.
 func (s *Shard) Admit(b *batch.Batch) (v batch.Verdict, after uint64, err error) {
+	if s.err == nil && b.Imported {
+		s.err = s.makeWayForHistory(b)
+	}
 	if s.err != nil {
 		return v, 0, s.err
 	}

@@ -14,15 +14,24 @@ import (
 // expire raises the shard's floor through the log, if the retention calls for that. Every replica then hides the same
 // samples at the same position, whenever it drops its own files.
 func (r *replica) expire(ctx context.Context, db *rawstore.DB) {
-	floor := max(db.DueFloor(), r.droppedByAll())
-	wholeFrom := db.DueWholeFrom()
-	if isDue := floor > db.Floor() || wholeFrom > db.WholeFrom(); !isDue || !r.serving() {
+	// The record has only what rises. To repeat the rest would undo an import that lowers it meanwhile.
+	floor := risen(db.Floor(), max(db.DueFloor(), min(r.droppedByAll(), db.Usage().Dropped)))
+	wholeFrom := risen(db.WholeFrom(), db.DueWholeFrom())
+	if floor == 0 && wholeFrom == 0 || !r.serving() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, logwriter.AppendWait)
 	defer cancel()
 	expiry := logrecord.Record{Flags: logrecord.IsExpiry | logrecord.FromMirror, Time: r.store.cfg.Clock.Now().UnixMilli(), Floor: floor, WholeFrom: wholeFrom} // It must not move the producers' timers.
 	_, _ = r.store.cfg.Log.Append(ctx, r.stream, expiry.AppendHeader(nil))                                                                                      // The next compaction tries again.
+}
+
+// risen returns zero unless a time has risen.
+func risen(from, to int64) int64 {
+	if to > from {
+		return to
+	}
+	return 0
 }
 
 // droppedByAll is how far every owner has dropped samples. Each has its own limit on size, and one small

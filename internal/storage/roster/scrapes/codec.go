@@ -9,7 +9,9 @@ import (
 
 // Encode writes the lane's facts. Equal lanes give equal bytes.
 func (l *Lane) Encode(e *encoding.Encbuf) {
-	putFlags(e, l.Attested, l.feeds)
+	const hasNewest = true // Format 6 left it to be worked out.
+	putFlags(e, l.Attested, l.feeds, hasNewest)
+	e.PutVarint64(l.newest)
 	e.PutVarint64(l.sealed)
 	e.PutUvarint(len(l.targets))
 	for _, t := range l.targets {
@@ -60,7 +62,11 @@ func (l *Lane) Decode(d *codec.Decoder, columns int) {
 		return Column(c)
 	}
 	*l = Lane{allChanged: true}
-	readFlags(d, &l.Attested, &l.feeds)
+	var hasNewest bool
+	readFlags(d, &l.Attested, &l.feeds, &hasNewest)
+	if hasNewest {
+		l.newest = d.Varint64()
+	}
 	l.sealed = d.Varint64()
 	for range d.Count() {
 		t := target{up: Column(d.Varint64()), feed: d.Uvarint64()}

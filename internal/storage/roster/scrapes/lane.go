@@ -88,11 +88,11 @@ type Lane struct {
 	words   []word       // in order
 	whole   []batch.Span // in order; see Whole
 	sealed  int64
-	feeds   bool // see HasSeriesElsewhere
+	newest  int64 // no pause begins later, and no target is removed. It outlasts those that are trimmed
+	feeds   bool  // see HasSeriesElsewhere
 
 	// The rest follows from the above.
-	kept       int   // pauses
-	newest     int64 // no pause begins later, and no target is removed
+	kept       int // pauses
 	members    members
 	named      map[Column][]Absence // as of the last Review
 	changed    []Column             // since then
