@@ -292,7 +292,7 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 	for n := range p.senders {
 		if d.Byte() != 0 {
 			p.senders[n] = &sender{Lane: lane.Decode(d, &p.Common), number: publish.Lane(n), published: d.Varint64(), reliedOn: d.Varint64(), mixedUntil: d.Varint64(),
-				within: d.Uvarint64(), spare: d.Byte() != 0, machine: batch.Machine(d.Uvarint64()), witnesses: sources.DecodeWitnesses(d, len(names))}
+				earlier: batch.Never, within: d.Uvarint64(), spare: d.Byte() != 0, machine: batch.Machine(d.Uvarint64()), witnesses: sources.DecodeWitnesses(d, len(names))}
 			p.senders[n].contested = p.senders[n].witnesses.AnyHeld()
 		}
 	}

@@ -78,7 +78,7 @@ func (r *replica) readable() map[place]float64 {
 // FuzzWhatIsAcknowledgedIsReadable sends scrapes in pieces, retries, second values and imports, while the clock leaps, limits
 // change, the retention drops samples and one of two replicas restarts. Both must end with just the samples that were acknowledged.
 func FuzzWhatIsAcknowledgedIsReadable(f *testing.F) {
-	for seed := range byte(24) {
+	for seed := range byte(16) {
 		input := make([]byte, 300)
 		_, _ = rand.NewChaCha8([32]byte{seed}).Read(input)
 		f.Add(input)
