@@ -7,7 +7,7 @@ receivers:
 
 processors:
   deltatocumulative: {}
-  batch: {timeout: 1s, send_batch_max_size: 20000} # A push may have 80,000 points and 32 MiB.
+  batch: {timeout: 1s, send_batch_max_size: 8192} # Histograms take most room; see docs/otlp.md.
 
 exporters:
   otlphttp/vouch:

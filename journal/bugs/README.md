@@ -65,6 +65,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A host counted as complete in every group that a join had ever put it in](a-join-counts-former-partners.md)
 - [Once a server had joined, going back to earlier rule files by restarts never took effect](a-joined-server-kept-rules-from-going-back.md)
 - [A server that was joining could answer by rules that an acknowledged edit had replaced](a-joiner-answered-by-old-rules.md)
+- [One NaN cost a Node.js program all its metrics](a-json-null-lost-a-whole-export.md)
 - [A wrong jump of the servers' clocks was followed, though every sender knew better](a-jump-of-the-servers-alone-was-followed.md)
 - [The simulation wanted a step shown that a killed collector had never sealed](a-killed-collectors-last-steps-are-withheld.md)
 - [A producer label that an operator had written with `echo` was ignored](a-label-with-a-newline-was-ignored.md)
@@ -75,6 +76,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A failure whose zeros came late ended with the last of them, though its `up` was missing after that](a-late-failure-ended-at-its-last-zero.md)
 - [A late reply replaced a collector's newer receipts](a-late-reply-replaced-newer-receipts.md)
 - [A late sample of a series that is forgotten has its host named](a-late-sample-of-a-forgotten-series-is-named.md)
+- [A late sample passed for a retry](a-late-sample-passed-for-a-retry.md)
 - [A late sender made the canary page](a-late-sender-made-the-canary-page.md)
 - [A pair's late value was missing from clean answers while it waited for the leader](a-late-value-waited-unnamed.md)
 - [A leap of a collector's clock passed for a slow scrape](a-leap-of-the-clock-passed-for-a-slow-scrape.md)
@@ -138,6 +140,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A target that dates its samples was still counted twice when its labels changed](a-relabelled-dated-target-was-counted-twice.md)
 - [A failing target whose labels changed became a clean zero](a-relabelled-failing-target-was-a-clean-zero.md)
 - [A target whose labels changed was counted twice for a while](a-relabelled-target-was-counted-twice.md)
+- [A sender whose lane had been released could send a second value](a-released-lane-forgot-its-samples.md)
 - [A reload, or a move to another collector, took healthy targets out of clean sums](a-reload-ended-targets-that-stayed.md)
 - [A reload that changed a source of discovery ended its healthy targets](a-reload-of-discovery-ended-healthy-targets.md)
 - [A good configuration was refused, and applied all the same](a-reload-that-failed-took-effect.md)
@@ -147,6 +150,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A healthy host was named for some seconds if its request hung in a server that had crashed](a-request-that-hangs-names-its-host.md)
 - [A push that is sent again after a deletion brings its samples back](a-resent-push-undoes-a-deletion.md)
 - [A resolution was dropped if another server began to notify after a long outage](a-resolution-was-dropped-after-an-outage.md)
+- [A restarted replica's roster could differ from the others'](a-restart-changed-when-lanes-are-reviewed.md)
 - [A failure seemed to be over when its collector restarted](a-restart-ended-a-failure.md)
 - [A collector's restart erased the outage of a target whose timestamps are tracked](a-restart-erased-a-tracked-outage.md)
 - [A rollback of all volumes stayed unnamed if the servers restarted before a collector called](a-restart-forgot-a-rollback.md)
@@ -217,6 +221,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A failed scrape of a third replica passed for an ending](a-third-replicas-failure-was-an-ending.md)
 - [A token with more connections than its share kept a port from taking new ones](a-token-over-its-share-held-up-newcomers.md)
 - [A target with `track_timestamps_staleness` was clean and absent for seconds as it moved to a Prometheus](a-tracked-move-left-a-short-hole.md)
+- [An OpenTelemetry Collector's default batch of histograms got a 413](a-usual-batch-of-histograms-got-a-413.md)
 - [A view without a metric name failed on histograms](a-view-without-a-metric-name-failed.md)
 - [A reboot in mid-move and one lost disk stopped a log until `vouch recover`](a-vote-given-up-after-a-reboot.md)
 - [A server that woke from a suspension made a collector drop its spool](a-woken-server-made-collectors-drop-their-spools.md)
@@ -232,6 +237,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A clean answer about `ALERTS` changed under its own cut](alerts-change-under-a-cut.md)
 - [An alert resolved as more of its hosts went dark, or came back with a gap](alerts-resolved-as-more-hosts-went-dark.md)
 - [A few missing hosts sway an alert that cannot be confirmed in time](alerts-that-cannot-be-confirmed.md)
+- [An acknowledged piece of a scrape was lost after a long stop or a restore](an-acknowledged-piece-was-judged-again.md)
 - [A server answered by rules that an acknowledged edit had replaced](an-acknowledged-rule-was-unseen.md)
 - [An acknowledged set was unseen on other servers, or not yet planned](an-acknowledged-set-was-unseen.md)
 - [An alert that ended over 15 minutes before its rule caught up is not sent](an-alert-long-over-is-not-sent.md)
@@ -411,6 +417,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [The old receipts that a collector keeps could name a loss that was none, or mark one again](old-receipts-named-a-loss-again.md)
 - [One bad disk could stop a log until `vouch recover`, if a sound server had just restarted](one-bad-disk-can-need-a-recovery.md)
 - [A pusher that is once very early is named for that turn](one-early-sample-is-named.md)
+- [One foreign series stopped a vmagent](one-foreign-series-stopped-a-vmagent.md)
 - [One host could fail a rule for the whole fleet](one-host-failed-a-rule-for-the-fleet.md)
 - [One host could fill the memory with held samples, or with what old cuts need](one-host-multiplied-what-is-kept.md)
 - [A few missing hosts raised and resolved alerts](one-hosts-gap-sways-a-minimum.md)
@@ -504,6 +511,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A rolled-back volume, an emptied disk and a lagging third server forked the log in silence](rolled-back-volume-and-emptied-witness.md)
 - [Rules misjudged a failing namesake, a young archive and samples dropped for room](rules-ignore-what-no-producer-lacks.md)
 - [A change to the set `vouch-rules` was acknowledged and then undone](rules-set-silently-undone.md)
+- [An import after a raised retention was acknowledged and thrown away](samples-below-the-floor-were-acknowledged.md)
 - [Samples that were lost just after a failure were clean, if its first zero was lost too](samples-lost-after-a-lost-zero.md)
 - [A collector that starts without the cluster can save its first scrapes at the wrong times](scrapes-before-the-first-contact.md)
 - [A collector whose servers were of two clusters sent to either](seeds-of-two-clusters.md)

@@ -7,6 +7,6 @@
 **Cause.** The series gets a new column. A lane learns from a replay that is over 90 minutes old, since replicas that have dropped different samples for room must still agree. So the lane sees a series that stops without a marker.
 
 **Fix.** Up to its producer's newest forgotten sample, a replay is dropped if the store has it and the log says that every replica's does. That alone left a retired pod waiting for series
-that had no sample, so those end at once. A replay of what the retention has dropped is still taken as new.
+that had no sample, so those end at once. A replay of what the retention has dropped [is refused](samples-below-the-floor-were-acknowledged.md).
 
 **Test.** `TestAnOldRequestThatIsSentAgainRevivesNoSeries` in `internal/query`, and `TestForgettingEarlyChangesNoAnswer` in `internal/query/coverage`.

@@ -164,7 +164,7 @@ func (c secure) testPushes(t *testing.T) {
 	url := c.Push[0] + "/api/v1/write"
 	anonymous(t, c.Cluster).gets(401, "POST", url, remoteWrite("pushed", "nobody"))
 	c.as(t, "read").gets(403, "POST", url, remoteWrite("pushed", "reader"))
-	c.as(t, "hosts/mine").gets(403, "POST", url, remoteWrite("pushed", "host-0", "mine", ""), `not "host-0"`, `not ""`, "the rest is saved")
+	c.as(t, "hosts/mine").gets(400, "POST", url, remoteWrite("pushed", "host-0", "mine", ""), `not "host-0"`, `not ""`, "the rest is saved")
 	c.as(t, "hosts/mine").gets(204, "POST", url, remoteWrite("own", "mine"))
 	c.as(t, "write").gets(204, "POST", url, remoteWrite("pushed", "any"))
 	c.wantWriters(t, "pushed", `["any","mine"]`)

@@ -240,7 +240,7 @@ func (c shared) testWriting(t *testing.T) {
 	harness.Must(t, lacks(c.push(t, "teams/zebra/write", theirs), "HTTP 204"))
 	for range 2 {
 		harness.Must(t, lacks(c.push(t, "teams/ours/write", theirs), "HTTP 403", "only team ours"))
-		harness.Must(t, lacks(c.push(t, "teams/ours/write", `mixed{instance="v"}`, `mixed{team="ours",instance="v"}`, `mixed{team="zebra",instance="v"}`), "HTTP 403"))
+		harness.Must(t, lacks(c.push(t, "teams/ours/write", `mixed{instance="v"}`, `mixed{team="ours",instance="v"}`, `mixed{team="zebra",instance="v"}`), "HTTP 400", "only team ours"))
 	}
 	c.as(t, "read").gets(200, "GET", c.Push[0]+"/api/v1/series?match[]=mixed", nil, `"data":[{"__name__":"mixed","instance":"v","team":"ours"}]`)
 	harness.Must(t, lacks(c.push(t, "teams/ours/admin", `x{team="ours"}`), "HTTP 403"))

@@ -35,7 +35,7 @@ func UnmarshalJSON(text []byte) (pmetric.Metrics, error) {
 	if err := measureJSON(text); err != nil {
 		return pmetric.Metrics{}, err
 	}
-	return (&pmetric.JSONUnmarshaler{}).UnmarshalMetrics(text)
+	return (&pmetric.JSONUnmarshaler{}).UnmarshalMetrics(withReadableValues(text))
 }
 
 // A messageKind is a type of OTLP message.

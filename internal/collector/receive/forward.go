@@ -39,7 +39,8 @@ func (r *refusals) addMany(samples int, format string, args ...any) {
 
 func (r *refusals) count() int { return len(r.reasons) + r.more }
 
-func (r *refusals) err() error {
+// err is a 403 only if nothing was saved. Some senders repeat a push that gets one, and send nothing else meanwhile.
+func (r *result) err() error {
 	if len(r.reasons) == 0 {
 		return nil
 	}
@@ -48,7 +49,7 @@ func (r *refusals) err() error {
 		text += fmt.Sprintf("\nand %d more", r.more)
 	}
 	status := http.StatusBadRequest
-	if r.forbidden {
+	if r.forbidden && r.saved.floats+r.saved.histograms == 0 {
 		status = http.StatusForbidden
 	}
 	return statusError{status, fmt.Errorf("these were not taken, and the rest is saved:\n%s", text), r.samples}

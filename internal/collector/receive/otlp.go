@@ -28,6 +28,10 @@ const (
 	infoEvery = pcommon.Timestamp(5 * time.Minute / 2)
 	// spareInfos is how many more of those than points a resource may have. Beyond that it has them only at its points.
 	spareInfos = 24
+	// maxOTLPLabelBytes bounds the labels of an export's series, where each bucket of a histogram repeats those of its point.
+	maxOTLPLabelBytes = 64 << 20
+	// arenaBytes is how much room for them is taken at a time.
+	arenaBytes = 1 << 20
 )
 
 // translation is Prometheus's default, so that series get the names that they would have there.
@@ -218,8 +222,11 @@ func (a *otlpAppender) Append(_ storage.SeriesRef, set labels.Labels, since, t i
 		}
 	}()
 	p := a.p
-	if len(p.arena) > maxInflatedBytes {
+	size := int(set.ByteSize()) + 8*set.Len() // with room for the fields' tags
+	if p.labelBytes > maxOTLPLabelBytes {
 		return 0, errTooLarge
+	} else if len(p.arena)+size > max(cap(p.arena), arenaBytes) { // The series so far alias it, so a larger copy would free nothing.
+		p.arena = make([]byte, 0, max(size, arenaBytes))
 	}
 	scope, help := takeScope(options.Metadata.Help)
 	ended := value.IsStaleNaN(v)
@@ -231,6 +238,7 @@ func (a *otlpAppender) Append(_ storage.SeriesRef, set labels.Labels, since, t i
 	from := len(p.samples.Times)
 	set.Range(func(l labels.Label) { p.arena = appendLabel(p.arena, l.Name, l.Value) })
 	wire := p.arena[start:]
+	p.labelBytes += len(wire)
 	if !ended && hasStartZero(options.Metadata.Type, set, since, t) {
 		if err := p.addStartZero(wire, since, h); err != nil {
 			return 0, err

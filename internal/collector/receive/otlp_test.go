@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -133,4 +134,30 @@ func TestAnOTLPPointThatSwellsInTranslationIsRefused(t *testing.T) {
 	f(http.StatusBadRequest, "more than 1048576 buckets", func(_ pmetric.ResourceMetrics, p pmetric.ExponentialHistogramDataPoint) {
 		p.Positive().BucketCounts().FromRaw(make([]uint64, maxHistogramBytes+1))
 	})
+}
+
+func TestJavaScriptsNumbersCostNoOtherPoint(t *testing.T) {
+	g := newGateway(t)
+	g.export(http.StatusOK, "no value", exportOf(gaugeOf("x", pointOf(g.now, "nan", `, "asDouble": null`), pointOf(g.now, "large", `, "asInt": 1e+21`))))
+	g.expect(`{__name__="target_info", instance="a", zone="z"} 1`, `{__name__="x", instance="a", large="v"} 1e+21`)
+}
+
+func TestTheLabelsOfAnExportsBucketsMayOutgrowItsBody(t *testing.T) {
+	g := newGateway(t)
+	const buckets = 4000
+	bounds := make([]string, buckets)
+	for i := range bounds {
+		bounds[i] = fmt.Sprint(i)
+	}
+	point := pointOf(g.now, strings.Repeat("k", 10_000), fmt.Sprintf(`, "explicitBounds": [%s], "bucketCounts": [0%s]`, strings.Join(bounds, ","), strings.Repeat(",0", buckets)))
+	g.export(http.StatusOK, "{}", exportOf(fmt.Sprintf(`{"name": "h", "histogram": {"aggregationTemporality": 2, "dataPoints": [%s]}}`, point)))
+}
+
+func TestAPushThatIsSavedInPartIsNotForbidden(t *testing.T) {
+	for saved, want := range []int{http.StatusForbidden, http.StatusBadRequest} {
+		r := result{refusals: refusals{reasons: []string{"another host's"}, samples: 1, forbidden: true}, saved: counts{floats: saved}}
+		if got, _ := errors.AsType[statusError](r.err()); got.status != want {
+			t.Errorf("with %d samples saved, the status is %d", saved, got.status)
+		}
+	}
 }

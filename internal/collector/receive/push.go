@@ -80,7 +80,7 @@ type push struct {
 }
 
 // amounts are how much a push has of the things that have limits.
-type amounts struct{ histograms, buckets, series, points, exemplars, exemplarBytes int }
+type amounts struct{ histograms, buckets, series, points, labelBytes, exemplars, exemplarBytes int }
 
 func newPush() *push { return &push{} }
 
