@@ -151,9 +151,13 @@ func (f *follower) convert(ctx context.Context) error {
 	return nil
 }
 
-// loosened returns the limits for records that were acknowledged under other rules. These rules may count
-// more series as active, and must still refuse no sample that those took.
-func loosened(limits shard.Limits) shard.Limits {
+// limitsOf returns the limits that a tick sets. Formats 4 and 5 counted fewer series as active than
+// these rules may, which must still refuse no sample that those took.
+func limitsOf(tick *logrecord.Record) shard.Limits {
+	limits := tick.Limits
+	if tick.OlderFormat != 4 && tick.OlderFormat != 5 {
+		return limits
+	}
 	const factor = 4
 	limits.MaxSeries = max(limits.MaxSeries, limits.MaxSeries*factor) // The product may overflow.
 	limits.MaxLabelBytes = max(limits.MaxLabelBytes, limits.MaxLabelBytes*factor)

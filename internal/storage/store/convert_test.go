@@ -36,7 +36,7 @@ func stopAsOlderFormat(t *testing.T) (nodes []*node, saved []sample) {
 }
 
 func (n *node) appendOlder(batches ...[]byte) {
-	_, err := n.cfg.Log.Append(n.t.Context(), Streams(1)[0], (&logrecord.Record{Older: true, Time: time.Now().UnixMilli(), Batches: batches}).Encode())
+	_, err := n.cfg.Log.Append(n.t.Context(), Streams(1)[0], (&logrecord.Record{OlderFormat: 5, Time: time.Now().UnixMilli(), Batches: batches}).Encode())
 	must(n.t, err)
 }
 

@@ -157,7 +157,7 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 	if errors.Is(err, format.ErrNewer) || errors.Is(err, logrecord.ErrUnreleased) {
 		return err
 	}
-	if err == nil && (r.Older || r.Has(logrecord.IsConversion)) && !f.converting {
+	if err == nil && (r.OlderFormat != 0 || r.Has(logrecord.IsConversion)) && !f.converting {
 		return errUnconverted
 	}
 	if r.Has(logrecord.IsConversion) {
@@ -209,10 +209,7 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 	}
 	if r.Has(logrecord.IsTick) {
 		f.store.retention.Saw(r.Limits.Keep)
-		if f.converting {
-			r.Limits = loosened(r.Limits)
-		}
-		f.core.Tick(r.Limits, r.Has(logrecord.IsRefusing))
+		f.core.Tick(limitsOf(r), r.Has(logrecord.IsRefusing))
 		f.reportDue = true
 	}
 	if r.Has(logrecord.ClaimsLease) && !ours {

@@ -23,6 +23,7 @@ import (
 	"vouch/internal/storage/store/logwriter"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 	"vouch/internal/wire/refusal"
 )
 
@@ -70,7 +71,7 @@ func TestOneNode(t *testing.T) {
 
 	// Nonsense in the log is skipped, and a restart needs none of the log that was trimmed.
 	for _, stream := range Streams(n.cfg.Shards) {
-		_, err := n.cfg.Log.Append(t.Context(), stream, []byte("nonsense"))
+		_, err := n.cfg.Log.Append(t.Context(), stream, append([]byte{format.Current}, "nonsense"...))
 		must(t, err)
 	}
 	saved = append(saved, n.save("later-", 8)...)

@@ -42,7 +42,10 @@ const (
 	oldFailsElsewhere  = " (another sender finds a target of this producer failing)"
 )
 
-// AppendOldVerdicts is AppendVerdicts for a collector of format 5 or before.
+// LastWithOldVerdicts is the last format whose collectors need AppendOldVerdicts.
+const LastWithOldVerdicts = 5
+
+// AppendOldVerdicts is AppendVerdicts for such a collector.
 func AppendOldVerdicts(dst []byte, verdicts []Verdict) []byte {
 	dst = appendCount(append(dst, oldVerdictsVersion), len(verdicts))
 	for _, v := range verdicts {

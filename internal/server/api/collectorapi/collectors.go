@@ -52,7 +52,7 @@ func (a *handler) batches(c *call.Call) error {
 	a.noteSkew(c, encoded, verdicts)
 	a.tellTime(c)
 	appendVerdicts := batch.AppendVerdicts
-	if written < format.Current {
+	if written <= batch.LastWithOldVerdicts {
 		appendVerdicts = batch.AppendOldVerdicts
 	}
 	c.Send(http.StatusOK, call.BinaryType, appendVerdicts(nil, verdicts))

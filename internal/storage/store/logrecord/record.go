@@ -2,11 +2,11 @@
 package logrecord
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -23,9 +23,9 @@ import (
 //	1 byte   1      8      8     1           field   field, JSON       a field each, to the end
 //
 // A record with no batches that is not a tick is a barrier. A deletion or a loss has a field of JSON in place of the limits.
-// Records of older formats have one byte of flags.
+// Records of formats 4 and 5 have one byte of flags.
 type Record struct {
-	Older            bool // it was written before the current format, and first applied by other rules
+	OlderFormat      int // if not 0, it was written in that format, and first applied by its rules
 	Flags            RecordFlags
 	Nonce            uint64 // random; by it a writer knows its own records from an earlier incarnation's
 	Time             int64  // when it was sent, by the cluster's clock
@@ -55,10 +55,10 @@ const (
 )
 
 const (
-	recordVersion                    = format.Current
-	recordOfFormat4, recordOfFormat5 = 2, 5
-	fixedHeader                      = 18
-	HeaderRoom                       = 4 << 10 // what a record leaves free for all that precedes its batches
+	versionOfFormat4   = 2 // Since then, a record's version is its format.
+	firstWithMoreFlags = 6
+	fixedHeader        = 18
+	HeaderRoom         = 4 << 10 // what a record leaves free for all that precedes its batches
 )
 
 var errBadRecord = errors.New("not a record of this version")
@@ -72,14 +72,14 @@ func IsOverQuota(src []byte) bool {
 
 // AppendHeader appends all but the batches, each of which follows as a codec.AppendField.
 func (r *Record) AppendHeader(dst []byte) []byte {
-	version := byte(recordVersion)
-	if r.Older { // Only tests write those.
-		version = recordOfFormat5
+	version := cmp.Or(r.OlderFormat, format.Current) // Only tests write older ones.
+	if version == 4 {
+		version = versionOfFormat4
 	}
-	dst = append(dst, version, byte(r.Flags))
+	dst = append(dst, byte(version), byte(r.Flags))
 	dst = binary.BigEndian.AppendUint64(dst, r.Nonce)
 	dst = binary.BigEndian.AppendUint64(dst, uint64(r.Time))
-	if !r.Older {
+	if version >= firstWithMoreFlags {
 		dst = append(dst, byte(r.Flags>>8))
 	}
 	dst = codec.AppendField(dst, []byte(r.Writer))
@@ -101,25 +101,32 @@ func (r *Record) AppendHeader(dst []byte) []byte {
 }
 
 // ErrUnreleased stops a replica, since to skip such a record would lose its samples.
-var ErrUnreleased = errors.New("an unreleased build between 0.2 and 0.3 wrote it; keep to that build")
+var ErrUnreleased = errors.New("an unreleased build wrote it; keep to that build")
 
 // Decode reuses r's memory. The batches alias src.
 func (r *Record) Decode(src []byte) error {
 	*r = Record{Batches: r.Batches[:0]}
-	if len(src) > 0 && src[0] == recordVersion+1 {
-		return fmt.Errorf("it has version %d and this program reads %d; %w", src[0], recordVersion, format.ErrNewer)
+	if len(src) == 0 {
+		return errBadRecord
 	}
-	if len(src) > 0 && recordOfFormat4 < src[0] && src[0] < recordOfFormat5 {
+	version := int(src[0])
+	switch {
+	case version > format.Current:
+		return fmt.Errorf("it has version %d and this program reads %d; %w", version, format.Current, format.ErrNewer)
+	case version == versionOfFormat4:
+		r.OlderFormat = 4
+	case version <= 4:
 		return ErrUnreleased
+	case version < format.Current:
+		r.OlderFormat = version
 	}
-	if len(src) < fixedHeader || !slices.Contains([]byte{recordVersion, recordOfFormat5, recordOfFormat4}, src[0]) {
+	if len(src) < fixedHeader {
 		return errBadRecord
 	}
 	r.Flags, r.Nonce = RecordFlags(src[1]), binary.BigEndian.Uint64(src[2:])
-	r.Older = src[0] != recordVersion
 	r.Time = int64(binary.BigEndian.Uint64(src[10:]))
 	d := codec.NewDecoder(src[fixedHeader:])
-	if !r.Older {
+	if version >= firstWithMoreFlags {
 		r.Flags |= RecordFlags(d.Byte()) << 8
 	}
 	r.Writer = d.Text()

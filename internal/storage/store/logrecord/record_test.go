@@ -1,14 +1,19 @@
 package logrecord
 
 import (
+	"errors"
 	"reflect"
 	"testing"
 
 	"vouch/internal/storage/roster"
+	"vouch/internal/wire/format"
 )
 
 var sampleRecords = []Record{
 	{Nonce: 1, Writer: "barrier"},
+	{OlderFormat: 4, Flags: FromMirror, Writer: "four"},
+	{OlderFormat: 5, Flags: FromMirror, Writer: "five"},
+	{OlderFormat: 6, Flags: IsExpiry, Writer: "six", Floor: 7, WholeFrom: 8},
 	{Flags: IsTick | IsRefusing | ClaimsLease, Nonce: 1 << 63, Writer: "a", Limits: roster.DefaultLimits()},
 	{Flags: IsTick, Writer: "b", Limits: roster.DefaultLimits(), Batches: [][]byte{[]byte("one"), {}, make([]byte, 300)}},
 }
@@ -39,10 +44,21 @@ func FuzzRecordDecodesOrFails(f *testing.F) {
 	})
 }
 
+func TestNoUnknownVersionIsTakenForDamage(t *testing.T) {
+	var r Record
+	data := r.AppendHeader(nil)
+	for version := format.Current + 1; version < 256; version++ {
+		data[0] = byte(version)
+		if err := r.Decode(data); !errors.Is(err, format.ErrNewer) {
+			t.Errorf("version %d gives %v", version, err)
+		}
+	}
+}
+
 func TestARecordOfAnUnreleasedBuildIsNotTakenForDamage(t *testing.T) {
 	var r Record
 	data := r.AppendHeader(nil)
-	for _, data[0] = range []byte{3, 4} {
+	for _, data[0] = range []byte{0, 1, 3, 4} {
 		if err := r.Decode(data); err != ErrUnreleased {
 			t.Errorf("version %d gives %v", data[0], err)
 		}
