@@ -426,6 +426,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A series that only one of a pair has ended is clean and absent until the other's next scrape arrives](one-of-a-pair-ends-a-series.md)
 - [When one of a pair let go of a target, it was a clean zero for good until the other's next scrape](one-of-a-pair-left-a-clean-zero.md)
 - [A series that one of a pair had ended stayed a clean zero if the other was behind, or restarted](one-of-a-pair-was-behind-the-others-ending.md)
+- [One import crashed every server, or ended the wrong series](one-import-crashed-every-server.md)
 - [In a fleet of one or two collectors, one that was paused with the servers can keep them refusing](one-paused-host-holds-up-a-tiny-fleet.md)
 - [A pushed series that stops after its first sample is named, and not withheld](one-sample-withholds-nothing.md)
 - [One sender could keep a dead host from being named, and so stop all answers](one-sender-pauses-absence.md)
@@ -514,6 +515,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [An import after a raised retention was acknowledged and thrown away](samples-below-the-floor-were-acknowledged.md)
 - [Samples that were lost just after a failure were clean, if its first zero was lost too](samples-lost-after-a-lost-zero.md)
 - [A collector that starts without the cluster can save its first scrapes at the wrong times](scrapes-before-the-first-contact.md)
+- [A second import crashed every server](second-import-crashed-every-server.md)
 - [A collector whose servers were of two clusters sent to either](seeds-of-two-clusters.md)
 - [Some simulated runs named or withheld too much](seeds-that-name-too-much.md)
 - [Selectors with no name and lookups by a pattern lacked recorded series, and a rule's `@ end()` meant the query's](selectors-without-a-name-lacked-recorded-series.md)
@@ -575,6 +577,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [Two tests of views failed on a busy machine](two-tests-met-the-limit-on-an-evaluation.md)
 - [A replica of an unreleased build could make something else of the same log](unreleased-builds-could-diverge.md)
 - [`vouch up` could not resume a cluster from which a server had been drained](up-failed-after-a-drain.md)
+- [An upgrade crashed on a host with two senders](upgrade-crashed-on-two-senders.md)
 - [`vouch verify` passed a sum that was off](verify-passed-a-sum-that-was-off.md)
 - [Views that make long labels took gigabytes together](views-that-grow-labels-took-gigabytes.md)
 - [Planned queries with long windows made a small server refuse new series](window-caches-refused-series.md)

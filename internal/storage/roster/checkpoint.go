@@ -300,7 +300,7 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 	p.origins = decodeOrigins(d, len(names))
 	p.Shared = len(p.senders) > 1
 	if p.Shared {
-		p.splice = publish.Decode(d, spliceSource{r, p}, &r.rivals)
+		p.splice = publish.Decode(d, spliceSource{r, p}, p.columns.size, &r.rivals)
 		p.late.kept = []keptMark{{through: d.Varint64()}}
 	}
 	p.decodePast(d)

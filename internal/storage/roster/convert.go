@@ -171,7 +171,7 @@ func (p *Producer) batchOf(replica batch.HAReplica, samples []Sample) batch.Batc
 	return b
 }
 
-// divide gives a producer its lanes.
+// divide gives a producer its lanes. There is no store to read yet.
 func (r *Roster) divide(p *Producer, merged *lane.Merged) {
 	r.setAbsences(p, merged.Divide(func(who evidence.Sender) *lane.Lane {
 		if p.senderOf(who) == nil && len(p.senders) >= publish.MaxLanes-1 {
@@ -194,7 +194,7 @@ func (r *Roster) divide(p *Producer, merged *lane.Merged) {
 	}
 	p.shownUntil = p.Through
 	if p.Shared {
-		p.splice = publish.New(spliceSource{r, p}, numbers[0], p.columns.size, &r.rivals, numbers[1:]...)
+		p.splice = publish.Merged(spliceSource{r, p}, numbers, p.columns.size, &r.rivals)
 	}
 	p.verdict = p.judgeLanes()
 }

@@ -88,6 +88,9 @@ func newProducer(id string, index int, shapes *shape.Pool) *Producer {
 
 func (p *Producer) addColumn(l labels.Labels, c column) int32 {
 	p.columns.add(c)
+	if p.splice != nil {
+		p.splice.AddColumn()
+	}
 	p.bytes += labelBytes(l)
 	p.generation++
 	p.recatalog = true
@@ -160,6 +163,9 @@ func (r *Roster) tidy(p *Producer) {
 			r.review(p, s, false)
 		}
 	}
+	if p.hasEndings() { // Their markers must be stored before their series can be forgotten.
+		r.conclude(p)
+	}
 	p.settleExcuses(r.clock - cutLife.Milliseconds())
 	p.settleAbsences(r.clock - cutLife.Milliseconds())
 	if p.splice != nil {
@@ -181,7 +187,7 @@ func (r *Roster) tidy(p *Producer) {
 	r.releaseIdle(p)
 	r.releaseDeparted(p)
 	r.account(p)
-	if p.Changed || r.change.reviewed {
+	if p.Changed || r.change.reviewed || p.hasEndings() {
 		r.conclude(p)
 	}
 	p.dropSplice()
@@ -196,6 +202,8 @@ func (r *Roster) tidy(p *Producer) {
 		}
 	}
 }
+
+func (p *Producer) hasEndings() bool { return slices.ContainsFunc(p.Lanes, (*lane.Lane).HasEndings) }
 
 // expireAbsences drops those that lie well beyond the retention. The samples around one can outlast it, since a file goes
 // only with its newest sample. So Horizon passes it first, and early enough for every server to hear of that.

@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"slices"
 	"testing"
@@ -10,6 +11,8 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/storage/rawstore"
+	"vouch/internal/storage/roster"
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
@@ -173,5 +176,30 @@ func TestABacklogInPiecesIsAddedUpSeldomAndItsLossIsNeverClean(t *testing.T) {
 	}
 	if !bytes.Equal(run(false), run(true)) {
 		t.Error("a replica that restarts differs from one that does not")
+	}
+}
+
+// The folder was saved by 58391f9b, after replica a had sent x, and an anonymous sender y, at 0, 10 and 20 s.
+func TestAHostWithTwoSendersIsConverted(t *testing.T) {
+	r := &replica{dir: t.TempDir()}
+	must(0, os.CopyFS(r.dir, os.DirFS("testdata/two-senders-in-format-5")))
+	db, state, err := rawstore.Open(rawstore.Config{Dir: r.dir, ProducerLabel: label})
+	must(0, errors.Join(err, db.Close()))
+	if _, err := roster.Narrow(label, state.Data, func(string) bool { return true }, ""); err != nil {
+		t.Fatal(err)
+	}
+	r.open(t)
+	defer r.db.Close()
+	for second := int64(21); second <= 40; second++ {
+		r.Begin(r.Position()+1, start+1000*second)
+		if second%10 == 0 {
+			r.sendAs(t, "a", second)
+		}
+		must(0, r.Publish())
+	}
+	for _, sender := range []string{"", "a"} {
+		if got, want := r.secondsOf(t, sender), []int64{0, 10, 20, 30, 40}; !slices.Equal(got, want) {
+			t.Errorf("sender %q has %v, want %v", sender, got, want)
+		}
 	}
 }

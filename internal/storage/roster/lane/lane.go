@@ -262,6 +262,9 @@ func (l *Lane) endAt(column int32, t int64) {
 	l.endings = append(l.endings, Ending{column, t})
 }
 
+// HasEndings reports whether TakeEndings would return any.
+func (l *Lane) HasEndings() bool { return len(l.endings) > 0 }
+
 // TakeEndings returns those since the last call.
 func (l *Lane) TakeEndings() []Ending {
 	endings := l.endings

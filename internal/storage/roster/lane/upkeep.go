@@ -138,6 +138,11 @@ func (l *Lane) Renumber(places []int32, old shape.List) {
 	for i, a := range l.omissions {
 		l.omissions[i] = &absence.Absence{Extent: a.Extent, Series: a.Renumber(places, old).Series}
 	}
+	for _, e := range l.TakeEndings() {
+		if places[e.Column] >= 0 {
+			l.endings = append(l.endings, Ending{places[e.Column], e.T})
+		}
+	}
 	l.renumberAway(places)
 	l.scrapes.Renumber(places)
 	l.derived = nil

@@ -12,9 +12,6 @@ import (
 
 // Breaks returns those of a column, in order. The list is shared. Any that ended before the last ForgetBreaks may be left out.
 func (s *Splice) Breaks(i int32) []batch.Span {
-	if int(i) >= len(s.columns) {
-		return nil
-	}
 	return s.columns[i].breaks
 }
 

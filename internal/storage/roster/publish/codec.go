@@ -69,8 +69,8 @@ func (s *Splice) Encode(e *encoding.Encbuf) {
 }
 
 // Decode reads a Splice, and leaves any error in d. It asks nothing of source.
-func Decode(d *codec.Decoder, source Source, shared *Rivals) *Splice {
-	s := newSplice(source, shared, DecodeSchedule(d))
+func Decode(d *codec.Decoder, source Source, columns int, shared *Rivals) *Splice {
+	s := newSplice(source, shared, DecodeSchedule(d), columns)
 	due := d.Varint64()
 	for range d.UpTo(MaxLanes) {
 		s.rivals = append(s.rivals, laneSet(d.Uvarint64()))
@@ -81,8 +81,7 @@ func Decode(d *codec.Decoder, source Source, shared *Rivals) *Splice {
 		groups = append(groups, g)
 		s.groups[g.key] = g
 	}
-	s.columns = make([]column, d.Count())
-	for i := range int32(len(s.columns)) {
+	for i := range int32(d.UpTo(uint64(columns))) { // Format 6 left out the last ones if they were unsent.
 		if place := d.UpTo(uint64(len(groups))); place > 0 {
 			s.enter(i, groups[place-1].key)
 			s.decodeColumn(d, i)

@@ -138,7 +138,7 @@ func (set laneSet) list() (lanes []Lane) {
 
 // EndedAt returns the time of the End that has followed a lane's last sample of a column, or batch.Forever.
 func (s *Splice) EndedAt(lane Lane, i int32) int64 {
-	if int(i) >= len(s.columns) || !s.WasEnded(lane, i) {
+	if !s.WasEnded(lane, i) {
 		return batch.Forever
 	}
 	return s.columns[i].track(lane).closed

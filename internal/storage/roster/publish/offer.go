@@ -130,9 +130,6 @@ func (s *Splice) noteBirth(b birth) {
 
 // End says that a lane has not had a series since t, though it may have sent no marker. If no other lane has it, a marker is published.
 func (s *Splice) End(lane Lane, i int32, t, now int64) {
-	if int(i) >= len(s.columns) {
-		return
-	}
 	if own := s.columns[i].track(lane); own != nil {
 		own.closed = max(own.closed, t)
 		s.await(i, wait{t: t, arrived: now, lane: lane, marker: true}, 0)
@@ -252,22 +249,18 @@ func (s *Splice) Hold() int64 {
 // Waits reports whether a column has samples that are not decided. It must not be forgotten until they are.
 func (s *Splice) Waits(i int32) bool {
 	_, open := s.open[i]
-	return open || int(i) < len(s.columns) && len(s.columns[i].waiting) > 0
+	return open || len(s.columns[i].waiting) > 0
 }
 
 // Prefetch asks for the memory that offers of the first few hundred of some columns will need.
 func (s *Splice) Prefetch(columns []int32) {
 	columns = columns[:min(len(columns), 256)]
 	for _, i := range columns {
-		if int(i) < len(s.columns) {
-			prefetch.Of(&s.columns[i])
-		}
+		prefetch.Of(&s.columns[i])
 	}
 	for _, i := range columns {
-		if int(i) < len(s.columns) {
-			prefetch.Slice(s.columns[i].tracks)
-			prefetch.Tail(s.columns[i].waiting, 1)
-			prefetch.Of(s.columns[i].group)
-		}
+		prefetch.Slice(s.columns[i].tracks)
+		prefetch.Tail(s.columns[i].waiting, 1)
+		prefetch.Of(s.columns[i].group)
 	}
 }

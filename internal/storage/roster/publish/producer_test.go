@@ -64,7 +64,7 @@ type producer struct {
 func newProducer(series ...labels.Labels) *producer {
 	p := &producer{names: series, stored: map[storedKey][]publish.Sample{}, sealed: batch.Never,
 		senders: []publish.Sender{{Name: "a", Scrapes: true}, {Name: "b", Scrapes: true}, {Name: "c", Scrapes: true}}}
-	p.splice = publish.New(p, 0, 0, &p.rivals)
+	p.splice = publish.New(p, 0, len(series), &p.rivals)
 	return p
 }
 
@@ -188,7 +188,7 @@ func (p *producer) restore() {
 	d := codec.NewDecoder(saved)
 	p.rivals = publish.Rivals{}
 	p.rivals.Decode(&d)
-	p.splice = publish.Decode(&d, p, &p.rivals)
+	p.splice = publish.Decode(&d, p, len(p.names), &p.rivals)
 	if err := d.End(); err != nil || !bytes.Equal(saved, p.checkpoint()) {
 		panic(fmt.Sprint("a checkpoint does not come back as it was: ", err))
 	}

@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -14,7 +15,7 @@ type Splice struct {
 	shared   *Rivals
 	schedule *Schedule
 	rivals   []laneSet // by lane
-	columns  []column
+	columns  []column  // one for each of the producer's series
 	groups   map[uint64]*group
 	due      int64 // no wait runs out before this
 
@@ -66,23 +67,59 @@ type writer struct {
 	interval    int64 // of any of its series there, for those that have yet to show theirs
 }
 
-// New returns the Splice of a producer that is about to get another lane. All that first has sent is published, and so is all
-// that any others have, which only a roster of an older format has. shared is the same for all producers of a shard.
-func New(source Source, first Lane, columns int, shared *Rivals, others ...Lane) *Splice {
-	s := newSplice(source, shared, newSchedule(source.Sender(first).Name))
-	s.columns = make([]column, columns)
-	for _, lane := range append([]Lane{first}, others...) {
-		for i := range int32(columns) {
-			if standing := source.Standing(lane, i); standing.Last != batch.Never {
-				s.adopt(lane, i, standing)
-			}
+// unsent is a column that no lane has sent.
+var unsent = column{first: batch.Forever, last: batch.Never, former: batch.Forever, owner: nobody}
+
+// New returns the Splice of a producer that is about to get another lane. All that first has sent is published.
+// shared is the same for all producers of a shard.
+func New(source Source, first Lane, columns int, shared *Rivals) *Splice {
+	s := newSplice(source, shared, newSchedule(source.Sender(first).Name), columns)
+	for i, standing := range s.standings(first) {
+		s.readBreaks(i, standing)
+		s.adopt(first, i, standing)
+	}
+	return s
+}
+
+// Merged returns the Splice of a producer from an older format, in which all that any lane has sent is published.
+// It reads no samples, and so knows no break that has ended.
+func Merged(source Source, lanes []Lane, columns int, shared *Rivals) *Splice {
+	s := newSplice(source, shared, newSchedule(source.Sender(lanes[0]).Name), columns)
+	for _, lane := range lanes {
+		for i, standing := range s.standings(lane) {
+			s.adopt(lane, i, standing)
 		}
 	}
 	return s
 }
 
-func newSplice(source Source, shared *Rivals, schedule *Schedule) *Splice {
-	return &Splice{source: source, shared: shared, schedule: schedule, groups: map[uint64]*group{}, due: batch.Forever, holds: map[int64]int32{}, open: map[int32]batch.Span{}}
+func newSplice(source Source, shared *Rivals, schedule *Schedule, columns int) *Splice {
+	return &Splice{source: source, shared: shared, schedule: schedule, columns: slices.Repeat([]column{unsent}, columns),
+		groups: map[uint64]*group{}, due: batch.Forever, holds: map[int64]int32{}, open: map[int32]batch.Span{}}
+}
+
+// AddColumn must follow each new series of the producer, whether or not any sample of it is ever offered.
+func (s *Splice) AddColumn() { s.columns = append(s.columns, unsent) }
+
+// standings yields the columns of which a lane has sent samples.
+func (s *Splice) standings(lane Lane) iter.Seq2[int32, Standing] {
+	return func(yield func(int32, Standing) bool) {
+		for i := range int32(len(s.columns)) {
+			if standing := s.source.Standing(lane, i); standing.Last != batch.Never && !yield(i, standing) {
+				return
+			}
+		}
+	}
+}
+
+// readBreaks finds those that came shortly before a lane's last sample.
+func (s *Splice) readBreaks(i int32, standing Standing) {
+	if standing.First >= standing.Last {
+		return
+	}
+	for _, earlier := range s.source.Read(i, "", batch.Span{From: standing.Last - apart, To: standing.Last - 1}) {
+		s.column(i).noteSample(earlier.T, earlier.IsMarker())
+	}
 }
 
 // adopt takes note of what a lane has published before there was a Splice.
@@ -95,11 +132,6 @@ func (s *Splice) adopt(lane Lane, i int32, standing Standing) {
 	c.first = min(c.first, first)
 	t.claimed = batch.Never
 	s.claim(lane, i, batch.Never, batch.Forever)
-	if first < standing.Last {
-		for _, earlier := range s.source.Read(i, "", batch.Span{From: max(c.last, standing.Last-apart), To: standing.Last - 1}) {
-			c.noteSample(earlier.T, earlier.IsMarker())
-		}
-	}
 	c.extend(lane, standing.Last, standing.Marker, 0)
 	s.noteTurn(c.group, lane, first, standing.Interval)
 	s.noteTurn(c.group, lane, standing.Last, standing.Interval)
@@ -124,15 +156,9 @@ func (s *Splice) Recall(i int32, t, forgotten int64) {
 
 // column returns a column that a lane is about to send.
 func (s *Splice) column(i int32) *column {
-	if more := int(i) + 1 - len(s.columns); more > 0 {
-		s.columns = append(s.columns, make([]column, more)...)
-	}
 	c := &s.columns[i]
 	if c.group == nil {
-		c.first = batch.Forever
-		c.last = batch.Never
-		c.former = batch.Forever
-		c.owner = nobody
+		*c = unsent
 		s.enter(i, s.source.Group(i))
 	}
 	return c
@@ -274,9 +300,6 @@ func (s *Splice) Schedule() *Schedule { return s.schedule }
 
 // Owners is Schedule.Of for a column. It spares putting the labels together each time.
 func (s *Splice) Owners(i int32) Owners {
-	if int(i) >= len(s.columns) {
-		return s.schedule.Of(s.source.Labels(i))
-	}
 	c := &s.columns[i]
 	if c.key == 0 {
 		c.key = labels.StableHash(s.source.Labels(i))
@@ -286,9 +309,6 @@ func (s *Splice) Owners(i int32) Owners {
 
 // Newest describes the newest sample of a published series. Its time is batch.Never if there is none.
 func (s *Splice) Newest(i int32) (t int64, lane Lane, marker bool) {
-	if int(i) >= len(s.columns) || s.columns[i].group == nil {
-		return batch.Never, 0, false
-	}
 	c := &s.columns[i]
 	return c.last, c.owner, c.ended
 }
@@ -296,7 +316,7 @@ func (s *Splice) Newest(i int32) (t int64, lane Lane, marker bool) {
 // LastRun returns the lane whose values a published series ends with, and the time from which it has only those, or batch.Forever.
 // It also returns the time of any lane's oldest sample.
 func (s *Splice) LastRun(i int32) (owner Lane, since, sentFrom int64) {
-	if int(i) >= len(s.columns) || s.columns[i].group == nil || s.columns[i].ended {
+	if s.columns[i].group == nil || s.columns[i].ended {
 		return nobody, batch.Forever, batch.Never
 	}
 	c := &s.columns[i]

@@ -41,7 +41,7 @@ func (r *round) targetOf(i int32) int32 {
 		return target
 	}
 	target = r.source.Target(i)
-	if int(target) >= len(r.columns) {
+	if r.columns[target].group == nil {
 		target = i
 	}
 	if r.targets == nil {

@@ -11,7 +11,7 @@ import (
 // Renumber moves each column i to places[i], or forgets it if that is negative. old gives the labels by the former numbers.
 func (s *Splice) Renumber(places []int32, old func(int) labels.Labels) {
 	columns := s.columns
-	s.columns = make([]column, slices.Max(append(slices.Clip(places), -1))+1)
+	s.columns = slices.Repeat([]column{unsent}, int(slices.Max(append(slices.Clip(places), -1)))+1)
 	for _, g := range s.groups {
 		g.columns = g.columns[:0]
 	}

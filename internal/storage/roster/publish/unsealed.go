@@ -26,9 +26,6 @@ func (s *Splice) endsForAllReplicas(lane Lane, i int32) bool {
 // Unsealed returns the time of a column's first value that answers lack while it waits, though it does not hold the seal.
 // That is so if it came late. The time is batch.Forever if there is none.
 func (s *Splice) Unsealed(i int32) int64 {
-	if int(i) >= len(s.columns) {
-		return batch.Forever
-	}
 	c := &s.columns[i]
 	for _, w := range c.waiting {
 		mayFillHole := w.t < c.since
@@ -44,5 +41,5 @@ func (s *Splice) Unsealed(i int32) int64 {
 func (s *Splice) MayBeUnsealed(i int32) bool {
 	isUntimed := func(w wait) bool { return !w.marker && !w.holds && s.source.Standing(w.lane, i).Interval == 0 }
 	c := &s.columns[i]
-	return s.Unsealed(i) != batch.Forever || c.group.interval() == 0 && slices.ContainsFunc(c.waiting, isUntimed)
+	return s.Unsealed(i) != batch.Forever || slices.ContainsFunc(c.waiting, isUntimed) && c.group.interval() == 0
 }
