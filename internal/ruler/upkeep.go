@@ -91,6 +91,7 @@ func (r *Ruler) declare(ctx context.Context) (err error) {
 func planned(rules *rule.Set, book *rulebook.Book, sets map[string][]plan.Query) (queries []plan.Query) {
 	seen := map[plan.Query]bool{}
 	add := func(q plan.Query) {
+		q = q.Bounded() // An earlier release may have saved any interval.
 		if !seen[q] {
 			queries = append(queries, q)
 			seen[q] = true
@@ -102,7 +103,7 @@ func planned(rules *rule.Set, book *rulebook.Book, sets map[string][]plan.Query)
 		}
 		for _, need := range book.Needs(r.Expr) {
 			if need.Interval == 0 {
-				add(plan.Query{Expr: need.Expr, Step: millis(r.Group.Interval), Range: alertingHistory + millis(r.Group.Offset), Urgent: true})
+				add(plan.Query{Expr: need.Expr, Step: millis(r.Group.Interval), Range: alertingHistory + min(millis(r.Group.Offset), plan.MaxSpan), Urgent: true})
 			}
 		}
 	}

@@ -15,6 +15,10 @@ const (
 	BaseStep = 15 * time.Second
 	// MinStep is the finest grid. Finer ones cost more than the raw samples they would stand for.
 	MinStep = time.Second
+	// MaxSpan is the longest step, range and history. Sums of a few are far from what a Duration and the engine can count.
+	MaxSpan = 10 * 365 * 24 * time.Hour
+	// mostSteps bounds a view's history, which a server that starts must fill. It is 90 days at BaseStep, and a little more.
+	mostSteps = 1 << 19
 	// slack is history kept beyond the declared range, for clients whose "now" is a little old.
 	slack = 3 * time.Minute
 	// MostLearnedSteps is more than one request can have. A learned query that needs more is a question about the past, and
@@ -29,6 +33,12 @@ type Query struct {
 	Variant     Variant `json:",omitzero"`
 	Urgent      bool    `json:",omitzero"` // a rule waits for it
 	Learned     bool    `json:"-"`         // nobody has declared it
+}
+
+// Bounded returns the query with a step and a range of at most MaxSpan.
+func (q Query) Bounded() Query {
+	q.Step, q.Range = min(q.Step, MaxSpan), min(q.Range, MaxSpan)
+	return q
 }
 
 // An Entry is a view with the history that is kept of it.
@@ -93,6 +103,9 @@ func (p *Plan) Find(view ID) (_ Entry, found bool) {
 func (p *Plan) Has(text string) bool { return p.texts.get(text) > 0 }
 
 func needsOf(q Query, producerLabel string, shared map[ID]*Definition) (needs []need) {
+	if q != q.Bounded() { // An earlier release has saved it.
+		return nil
+	}
 	if len(q.Expr) > MaxLiteral {
 		q.Expr = ReplaceLists(q.Expr, func(string) string { return AnyValue })
 	}
@@ -105,7 +118,11 @@ func needsOf(q Query, producerLabel string, shared map[ID]*Definition) (needs []
 		return nil
 	}
 	for _, h := range split.Placeholders {
-		needs = append(needs, need{h.Entry(q, shared), h.Part.Key})
+		e := h.Entry(q, shared)
+		if e.Def.Step > MaxSpan.Milliseconds() { // A subquery has a step of its own.
+			return nil
+		}
+		needs = append(needs, need{e, h.Part.Key})
 	}
 	return needs
 }
@@ -126,8 +143,9 @@ func (h *Placeholder) Entry(q Query, shared map[ID]*Definition) Entry {
 	history := (reach + slack).Milliseconds()
 	for _, sq := range h.subqueries {
 		step = max(cmp.Or(sq.Step, engine.SubqueryStep), MinStep)
-		history += (sq.Range + sq.OriginalOffset + step).Milliseconds()
+		history += sq.Range.Milliseconds() + sq.OriginalOffset.Milliseconds() + step.Milliseconds()
 	}
+	history = min(history, MaxSpan.Milliseconds(), mostSteps*min(step, MaxSpan).Milliseconds())
 	return Entry{View: h.Part.On(step.Milliseconds(), shared), History: history, Urgent: q.Urgent, Learned: q.Learned}
 }
 

@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"unicode/utf8"
 
+	"github.com/prometheus/common/model"
+
 	"vouch/internal/log/shardlog"
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/engine"
@@ -78,6 +80,9 @@ func validate(queries []plan.Query, known *plan.Plan) ([]plan.Query, error) {
 		}
 		if q.Step < 0 || q.Range < 0 {
 			return nil, invalid("query %d (%.200s) has a negative step or range", i+1, q.Expr)
+		}
+		if q != q.Bounded() {
+			return nil, invalid("query %d (%.200s) has a step or range of more than %s", i+1, q.Expr, model.Duration(plan.MaxSpan))
 		}
 		q.Step = cmp.Or(q.Step, plan.BaseStep)
 		valid[i] = q

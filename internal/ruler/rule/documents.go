@@ -24,7 +24,7 @@ func Parse(content []byte) (File, error) { return Defaults{}.Parse(content) }
 // Its error has a line for each mistake, which starts with where it is.
 func (d Defaults) Parse(content []byte) (File, error) {
 	roots, unreadable := yamlfile.Documents(content)
-	if err := checkAliases(roots); err != nil {
+	if err := settleAliases(roots); err != nil {
 		return File{}, err
 	}
 	if len(roots) == 0 {

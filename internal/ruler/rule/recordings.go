@@ -35,6 +35,18 @@ func DefinitionsOf(files map[string]File) (all []pinned.Definition) {
 	return all
 }
 
+// Recorders returns what DefinitionsOf needs of some files, so that the rest can be freed.
+func Recorders(files map[string]File) map[string]File {
+	records := func(g Group) bool { return slices.ContainsFunc(g.Rules, func(s Spec) bool { return s.Records }) }
+	kept := map[string]File{}
+	for name, f := range files {
+		if slices.ContainsFunc(f.Groups, records) {
+			kept[name] = File{Groups: f.Groups}
+		}
+	}
+	return kept
+}
+
 // Retention is the longest that the rules of a recorded name ask for, or 0.
 func (s *Set) Retention(name string) (longest int64) {
 	for _, r := range s.Recording[name] {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -77,6 +78,9 @@ func (d *fileReader) add(content []byte, root *yaml.Node) error {
 		return err
 	}
 	places := locations.Groups
+	if !slices.EqualFunc(parsed.Groups, places, func(g rulefmt.RuleGroup, p placed[groupLocations]) bool { return len(g.Rules) == len(p.has.Rules) }) {
+		return fmt.Errorf("%sthe rules cannot be matched to their lines; write them without YAML's tags and aliases", at(root))
+	}
 	for i, g := range parsed.Groups {
 		if d.named[g.Name] {
 			return fmt.Errorf("%sthe file has another group named %q", at(&places[i].has.Name), g.Name)
@@ -96,10 +100,16 @@ func (d *fileReader) add(content []byte, root *yaml.Node) error {
 		if group.Interval < plan.MinStep.Milliseconds() {
 			errs = append(errs, fmt.Errorf("%sgroup %q: the interval must be at least %s", at(&places[i].has.Name), g.Name, plan.MinStep))
 		}
+		if max(group.Interval, group.Offset) > plan.MaxSpan.Milliseconds() {
+			errs = append(errs, fmt.Errorf("%sgroup %q: the interval and query_offset may be at most %s", at(&places[i].has.Name), g.Name, model.Duration(plan.MaxSpan)))
+		}
 		for j, r := range g.Rules {
 			all := map[string]string{}
 			maps.Copy(all, g.Labels)
 			maps.Copy(all, r.Labels)
+			if err := checkLengths(g.Name, cmp.Or(r.Alert, r.Record), all, r.Annotations); err != nil {
+				return fmt.Errorf("%s%w", at(places[i].has.Rules[j].node), err)
+			}
 			retention, err := takeRetention(all)
 			if err != nil {
 				errs = append(errs, fmt.Errorf("%s%w", at(places[i].has.Rules[j].node), err))
