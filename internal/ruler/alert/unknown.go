@@ -123,9 +123,10 @@ func Unready(server, externalURL string) Alert {
 
 // Alert returns the one alert that stands for all the unknown rules.
 func (b UnknownRules) Alert(externalURL string) Alert {
+	const longestName = 500
 	var names []string
 	for _, r := range b.Rules {
-		names = append(names, r.Name)
+		names = append(names, fmt.Sprintf("%.*s", longestName, r.Name))
 	}
 	after := int64(UnknownAfter)
 	summary := fmt.Sprintf("Rules that cannot be decided: %d.", b.Count)

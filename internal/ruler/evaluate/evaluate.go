@@ -136,6 +136,9 @@ func (e *Evaluator) observeAll(ctx context.Context, r *rule.Rule, s *alert.State
 	if limit := min(cmp.Or(max(r.Group.Limit, 0), MaxInstances), MaxInstances); len(at.True) > limit {
 		return fmt.Errorf("the rule has %d results, and its limit is %d; aggregate further", len(at.True), limit)
 	}
+	if len(r.Name) > maxTemplateText { // An earlier release has saved it.
+		return ErrTooLarge
+	}
 	seen := make(map[string]bool, len(at.True))
 	bytes := 0
 	known := map[string]bool{}

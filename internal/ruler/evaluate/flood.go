@@ -3,6 +3,7 @@ package evaluate
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -22,13 +23,18 @@ const (
 )
 
 // Observe fills in a decision.
-func (e *Evaluator) Observe(ctx context.Context, r *rule.Rule, s *alert.State, at Observation, d *alert.Decision) error {
+func (e *Evaluator) Observe(ctx context.Context, r *rule.Rule, s *alert.State, at Observation, d *alert.Decision) (err error) {
+	defer func() { // Every server would meet the same bug in turn.
+		if bug := recover(); bug != nil {
+			err = fmt.Errorf("the rule's alerts cannot be made; report this as a bug: %.*v", longestError, bug)
+		}
+	}()
 	blank, bytes := *d, 0
 	for i := range s.Alerts {
 		bytes += s.Alerts[i].Size()
 	}
 	at.full = bytes > maxStateBytes
-	err := e.observeAll(ctx, r, s, at, d)
+	err = e.observeAll(ctx, r, s, at, d)
 	if !errors.Is(err, ErrTooLarge) && len(at.True) <= MaxInstances && bytes <= maxDecisionBytes {
 		return err
 	}

@@ -3,11 +3,7 @@ package evaluate
 import (
 	"context"
 	"errors"
-	"maps"
-	"slices"
-	"strings"
 	"text/template"
-	"text/template/parse"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
@@ -25,14 +21,13 @@ const (
 	leastRounds, bytesPerRound = 200, 16
 	// It may also go so many times through the largest result of its queries. That costs about as much as the query did.
 	passes = 3
-
-	// These trim the space before them, of which there is some only if the action after them has trimmed it.
-	askInLoop     = "{{- if vouchOutOfRounds}}{{break}}{{end}}"
-	askInTemplate = "{{- vouchTakeRound}}"
+	// stackPerLevel is the bytes that a call of a template may take for each level of its nesting.
+	stackPerLevel = 2 << 10
 )
 
 // rounds are what is left to one expansion.
 type rounds struct {
+	texts
 	ctx     context.Context
 	left    int // negative once one has been refused
 	largest int // of its queries' results
@@ -62,51 +57,16 @@ func (r *rounds) funcs() template.FuncMap {
 		}
 		return r.left < 0
 	}
-	return template.FuncMap{"vouchOutOfRounds": spent, "vouchTakeRound": func() (string, error) {
-		if spent() {
-			return "", errors.New("it takes too long")
-		}
-		return "", nil
-	}}
-}
-
-// countRounds returns a template that means the same as text while it has rounds left.
-func countRounds(text string) string {
-	if !strings.Contains(text, "range") && !strings.Contains(text, "template") {
-		return text
-	}
-	main := parse.New("\x00")
-	trees := map[string]*parse.Tree{}
-	main.Mode = parse.SkipFuncCheck
-	if _, err := main.Parse(text, "", "", trees); err != nil {
-		return text // Its expansion says so.
-	}
-	asks := map[int]string{}
-	var visit func(*parse.ListNode)
-	visit = func(list *parse.ListNode) {
-		for i := 0; list != nil && i < len(list.Nodes); i++ {
-			var branch parse.BranchNode
-			switch n := list.Nodes[i].(type) {
-			case *parse.RangeNode:
-				branch = n.BranchNode
-				asks[int(n.List.Pos)] = askInLoop
-			case *parse.IfNode:
-				branch = n.BranchNode
-			case *parse.WithNode:
-				branch = n.BranchNode
+	return template.FuncMap{
+		"vouchOutOfRounds": spent,
+		"vouchTakeRound": func(depth uint32) (string, error) {
+			if spent() || r.take(int(depth)*stackPerLevel) != nil {
+				return "", errors.New("it takes too long")
 			}
-			visit(branch.List)
-			visit(branch.ElseList)
-		}
+			return "", nil
+		},
+		"vouchWriteBytes": func(bytes uint32) (string, error) { return "", r.write(int(bytes)) },
+		"vouchWrite":      func(v any) (any, error) { return v, r.write(sizeOf(v).bytes) },
+		"vouchKeep":       func(v any) (any, error) { return v, r.take(sizeOf(v).bytes) },
 	}
-	for _, tree := range trees {
-		visit(tree.Root)
-		if tree != main {
-			asks[int(tree.Root.Pos)] = askInTemplate
-		}
-	}
-	for _, at := range slices.Backward(slices.Sorted(maps.Keys(asks))) {
-		text = text[:at] + asks[at] + text[at:]
-	}
-	return text
 }

@@ -15,7 +15,6 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
-	"vouch/tools/testkit"
 )
 
 const epoch = querytest.Epoch
@@ -56,7 +55,7 @@ func TestATemplateCannotDoubleATextWithoutEnd(t *testing.T) {
 
 func TestBoundingItsTextsChangesNoTemplate(t *testing.T) {
 	data := template.AlertTemplateData(map[string]string{"x": "1", "y": "2"}, nil, "", promql.Sample{})
-	for name := range boundedTexts {
+	for name := range new(texts).funcs() {
 		for _, args := range []string{
 			``, `"a <b> & 'é'"`, `1 2.5`, `nil`, `$labels`, `$labels.none`, `$value`, `(safeHtml "<")`, `(toTime 0)`, `(args 1).none`,
 			`"%5.1f %s %d" $value $labels.x`, `"(a)(b)" "$2$1" "cabab"`, `"(" "" ""`,
@@ -75,15 +74,36 @@ func TestBoundingItsTextsChangesNoTemplate(t *testing.T) {
 }
 
 func TestATemplateCannotWriteALongTextAgainAndAgain(t *testing.T) {
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	expanded(t, `{{$a := printf "%1000000d" 0}}{{range 40}}{{$a}}{{end}}`)
-	runtime.ReadMemStats(&after)
-	var symptom error
-	if took := after.TotalAlloc - before.TotalAlloc; took > 8*maxTemplateText {
-		symptom = fmt.Errorf("it took %d MiB", took>>20)
+	const long = `{{$a := printf "%1000000d" 0}}`
+	for _, text := range []string{
+		long + `{{range 40}}{{$a}}{{end}}`,
+		`{{range 1000}}` + strings.Repeat("x", 100_000) + `{{end}}`,
+		long + `{{print` + strings.Repeat(" $a", 100) + `}}`,
+		long + `{{printf "` + strings.Repeat("%[1]s", 100) + `" $a}}`,
+		`{{printf "` + strings.Repeat("%1000000[1]d", 100) + `" 0}}`,
+		long + `{{reReplaceAll "" $a (printf "%100d" 0)}}`,
+		long + `{{range 7}}{{$a = args $a $a}}{{end}}{{$a}}`,
+	} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		got := expanded(t, text)
+		runtime.ReadMemStats(&after)
+		if took := after.TotalAlloc - before.TotalAlloc; took > 8*maxTemplateText || !strings.HasSuffix(got, "more than 4 MiB>") {
+			t.Errorf("%.80s took %d MiB, and gives %.200q", text, took>>20, got)
+		}
 	}
-	testkit.KnownIssue(t, "a-rule-file-made-to-swell", symptom)
+}
+
+func TestNoNameOrNestingLetsATemplateEscapeItsCount(t *testing.T) {
+	const deep = 200
+	for text, want := range map[string]string{
+		`{{define "\x00"}}x{{end}}{{range 100000000}}{{end}}`:                                     "…",
+		strings.Repeat("{{if 1}}", deep) + `{{template "A" $}}` + strings.Repeat("{{end}}", deep): "it takes too long>",
+	} {
+		if got := expanded(t, text); !strings.HasSuffix(got, want) {
+			t.Errorf("%.80s gives %q", text, got)
+		}
+	}
 }
 
 func TestCountingItsRoundsChangesNoTemplate(t *testing.T) {
@@ -93,6 +113,8 @@ func TestCountingItsRoundsChangesNoTemplate(t *testing.T) {
 		`{{range 2}}{{/* c */}} {{.}}{{end}}|{{range 2}} {{- /* c */}} {{.}}{{end}}`:              " 0 1| 0 1",
 		`{{range 2}}}{ {{- .}}{{end}}{{range 2}}{{end}}{{range 0}}a{{else}}b{{end}}`:              "}{0}{1b",
 		`{{define "t"}} é{{range .}}{{.}}{{end}}{{end}}{{block "u" 2}} {{template "t" .}}{{end}}`: "  é01",
+		"{{`}}`}}{{\"\\\"}}\" -}} {{'}'}}{{1|}}{{-1}}{{(args 1).none}}{{toDuration 1}}":           `}}"}}1251-1<no value>1s`,
+		`{{if 0}}a{{else if (args 1).none}}b{{else}}{{with $x := $labels.x}}{{$x}}{{end}}{{end}}`: "1",
 		`{{define "empty"}}{{end}}{{template "empty"}}a range`:                                    "a range",
 	} {
 		if got := expanded(t, text); got != want {

@@ -17,7 +17,7 @@ var (
 	percentage     = regexp.MustCompile(`^\$value *\| *humanizePercentage$`)
 )
 
-// expandSimply reports false unless it knows each of a template's actions.
+// expandSimply reports false unless it knows each of a template's actions, and the result is not too long.
 func expandSimply(text string, result promql.Sample) (_ string, ok bool) {
 	var expanded strings.Builder
 	for {
@@ -28,7 +28,7 @@ func expandSimply(text string, result promql.Sample) (_ string, ok bool) {
 		}
 		action, after, closes := strings.Cut(rest, "}}")
 		output, known := simpleAction(strings.Trim(action, " "), result)
-		if !closes || !known {
+		if !closes || !known || expanded.Len()+len(output) > maxTemplateText {
 			return "", false
 		}
 		expanded.WriteString(output)

@@ -19,6 +19,9 @@ import (
 
 const watermarkNote = "vouch_watermark"
 
+// longestLinked is the longest expression that a notification links to. Escaping may triple it, and a server takes a URL of 1 MiB.
+const longestLinked = 320 << 10
+
 // body writes a message out, as of a time.
 func (c *Config) body(m *message, now int64) notifier.Alert {
 	if m.own {
@@ -37,17 +40,21 @@ func (c *Config) body(m *message, now int64) notifier.Alert {
 	// The ledger of an earlier release may have lost an alert's evidence.
 	evidence := cmp.Or(e.Evidence, &alert.Evidence{Step: e.FiredAt})
 	step := strconv.FormatFloat(certificate.Seconds(evidence.Step), 'f', -1, 64)
-	view := url.Values{"expr": {e.Expr}, "end": {step}, "view": {"table"}}
-	if e.Partial != nil {
-		view.Set("min_coverage", "0")
+	page, query := "alerts", ""
+	if len(e.Expr) <= longestLinked {
+		view := url.Values{"expr": {e.Expr}, "end": {step}, "view": {"table"}}
+		if e.Partial != nil {
+			view.Set("min_coverage", "0")
+		}
+		page = "query?" + view.Encode()
+		query = c.ExternalURL + "/api/v1/query?" + url.Values{"query": {e.Expr}, "time": {step}}.Encode()
 	}
-	a := notifier.Alert{Labels: e.Labels, StartsAt: time.UnixMilli(e.FiredAt), GeneratorURL: c.link("query?" + view.Encode())}
+	a := notifier.Alert{Labels: e.Labels, StartsAt: time.UnixMilli(e.FiredAt), GeneratorURL: c.link(page)}
 	if c.Plain {
 		a.Annotations = e.Annotations
 		a.EndsAt = time.UnixMilli(cmp.Or(m.endsAt, now+max(plainValidFor, 4*e.Interval)))
 	} else {
-		ask := url.Values{"query": {e.Expr}, "time": {step}}
-		a.Annotations = withEvidence(e, evidence, c.ExternalURL+"/api/v1/query?"+ask.Encode())
+		a.Annotations = withEvidence(e, evidence, query)
 		a.EndsAt = time.UnixMilli(cmp.Or(m.endsAt, now+validFor))
 		if replayed := e.EndedAt != 0 && m.endsAt > e.EndedAt; replayed {
 			a.Annotations = labels.NewBuilder(a.Annotations).Set("vouch_ended", timeText(e.EndedAt)).Labels()
@@ -76,7 +83,9 @@ func withEvidence(e *alert.Occurrence, v *alert.Evidence, query string) labels.L
 	notes.Set("vouch_source", string(v.Source))
 	notes.Set(watermarkNote, timeText(int64(v.Watermark*1000)))
 	notes.Set("vouch_absent", cmp.Or(absent, "none"))
-	notes.Set("vouch_answer", answer)
+	if query != "" {
+		notes.Set("vouch_answer", answer)
+	}
 	if e.UnknownSince != 0 {
 		notes.Set("vouch_unknown_since", timeText(e.UnknownSince))
 	}
