@@ -1,9 +1,9 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"maps"
-	"slices"
 
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
@@ -29,16 +29,27 @@ func (r *Ruler) checkTeamsRoom(t *team.Team, put map[string]rule.File, remove []
 	if t == nil {
 		return nil
 	}
-	files := map[string]rule.File{}
-	maps.Copy(files, r.Ledger().Files)
-	maps.Copy(files, put)
-	rules := 0
-	for name, f := range files {
-		for _, g := range f.Groups {
-			if f.IsSeenBy(t) && !slices.Contains(remove, name) {
+	before := r.Ledger().Files
+	after := map[string]rule.File{}
+	maps.Copy(after, before)
+	maps.Copy(after, put)
+	for _, name := range remove {
+		delete(after, name)
+	}
+	_, had := shareOf(t, before)
+	rules, bytes := shareOf(t, after)
+	return cmp.Or(t.CheckRules(rules, "rules"), t.CheckBytes(had, bytes, "rule files"))
+}
+
+func shareOf(t *team.Team, files map[string]rule.File) (rules, bytes int) {
+	const fileBytes = 512 // even if it is empty
+	for _, f := range files {
+		if f.IsSeenBy(t) {
+			bytes += fileBytes + f.TextBytes()
+			for _, g := range f.Groups {
 				rules += len(g.Rules)
 			}
 		}
 	}
-	return t.CheckRules(rules, "rules")
+	return rules, bytes
 }

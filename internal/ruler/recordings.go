@@ -89,6 +89,7 @@ func (r *Ruler) prepareBook(position uint64, e *entry) {
 
 // lazyBook makes a book only if it is asked for, as most are not while the log is replayed. An old one lasts only while it is in use.
 func (all *recordings) lazyBook(files map[string]rule.File, of *recorded) func() *rulebook.Book {
+	files = rule.Recorders(files)
 	var mu sync.Mutex
 	var made weak.Pointer[rulebook.Book]
 	var id atomic.Uint64

@@ -54,9 +54,11 @@ func (p *Policy) With(c Change) (*Policy, error) {
 	next := &Policy{teams: map[string]*Team{}, drops: p.Drops()}
 	maps.Copy(next.teams, p.teams)
 	delete(next.teams, c.Delete)
-	next.drops = slices.DeleteFunc(next.drops, func(d apiv1.Drop) bool { return d.Selector == c.Undrop })
-	if c.Drop != nil && !p.HasDrop(c.Drop.Selector) {
-		next.drops = append(next.drops, *c.Drop)
+	next.drops = slices.DeleteFunc(next.drops, func(d apiv1.Drop) bool { return d.Selector == readable(c.Undrop) })
+	if c.Drop != nil && !p.HasDrop(readable(c.Drop.Selector)) {
+		drop := *c.Drop
+		drop.Selector = readable(drop.Selector) // Format 6 did not see to that.
+		next.drops = append(next.drops, drop)
 	}
 	if c.Put != nil {
 		if err := next.put(*c.Put); err != nil {
@@ -105,8 +107,11 @@ func (p *Policy) UnmarshalJSON(text []byte) error {
 		return err
 	}
 	*p = Policy{drops: saved.Drops}
+	for i := range p.drops {
+		p.drops[i].Selector = readable(p.drops[i].Selector)
+	}
 	for _, definition := range saved.Teams {
-		t, err := New(definition)
+		t, err := restored(definition)
 		if err != nil {
 			return err
 		}

@@ -1,7 +1,6 @@
 package team
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,6 +58,13 @@ func New(definition apiv1.Team) (*Team, error) {
 	return &Team{Team: definition, Matchers: matchers}, nil
 }
 
+// restored reads a definition that New has returned, in any release. It does not judge it again.
+func restored(definition apiv1.Team) (*Team, error) {
+	definition.Selector = readable(definition.Selector)
+	matchers, err := engine.ParseSelector(definition.Selector)
+	return &Team{Team: definition, Matchers: matchers}, err
+}
+
 // ParseSelector reads that of a team or of a drop.
 func ParseSelector(text string) ([]*labels.Matcher, error) {
 	matchers, err := engine.ParseSelector(text)
@@ -86,8 +92,11 @@ func Selector(matchers []*labels.Matcher) string {
 		each = append(each, m.String())
 	}
 	slices.Sort(each)
-	return "{" + strings.Join(each, ",") + "}"
+	return readable("{" + strings.Join(each, ",") + "}")
 }
+
+// readable escapes the replacement character in printed matchers. Prometheus prints it as it is, and then refuses to read it.
+func readable(printed string) string { return strings.ReplaceAll(printed, "\ufffd", `\ufffd`) }
 
 // Owns reports whether a series is the team's. Given the labels that several series share, it says so only if all are.
 func (t *Team) Owns(series labels.Labels) bool { return t == nil || engine.Matches(t.Matchers, series) }
@@ -156,13 +165,4 @@ func With(ctx context.Context, t *Team) context.Context {
 func Of(ctx context.Context) *Team {
 	t, _ := ctx.Value(contextKey{}).(*Team)
 	return t
-}
-
-// CheckRules says whether the team may have so many rules, or so many declared queries.
-func (t *Team) CheckRules(count int, kind string) error {
-	const usual = 10_000
-	if t == nil || count <= cmp.Or(t.MaxRules, usual) {
-		return nil
-	}
-	return fmt.Errorf("that would give team %s %d %s, and its limit is %d; delete some, or raise its --max-rules", t.Name, count, kind, cmp.Or(t.MaxRules, usual))
 }

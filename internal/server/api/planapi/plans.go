@@ -81,13 +81,7 @@ func putSet(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 	if err = cmp.Or(checkSetName(c), err); err != nil {
 		return err
 	}
-	total := len(queries)
-	for name, others := range b.Sets(c) {
-		if name != c.R.PathValue("name") {
-			total += len(others)
-		}
-	}
-	if err := c.Team().CheckRules(total, "declared queries"); err != nil {
+	if err := checkTeamsRoom(c.Team(), b.Sets(c), c.R.PathValue("name"), queries); err != nil {
 		return call.BadRequest("%v", err)
 	}
 	version, err := b.Control.Put(ctx, c.StoredName(), queries)

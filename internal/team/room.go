@@ -1,0 +1,30 @@
+package team
+
+import (
+	"cmp"
+	"fmt"
+)
+
+// A team's rule files may take usualBytes, and so may its declared queries. That grows with a limit of more than usualRules.
+const usualRules, usualBytes = 10_000, 32 << 20
+
+// CheckRules says whether the team may have so many rules, or so many declared queries.
+func (t *Team) CheckRules(count int, kind string) error {
+	if t == nil || count <= cmp.Or(t.MaxRules, usualRules) {
+		return nil
+	}
+	return fmt.Errorf("that would give team %s %d %s, and its limit is %d; delete some, or raise its --max-rules", t.Name, count, kind, cmp.Or(t.MaxRules, usualRules))
+}
+
+// CheckBytes says whether the team's rule files, or its declared queries, may go from one size to another. They may always shrink.
+func (t *Team) CheckBytes(before, after int, kind string) error {
+	if t == nil {
+		return nil
+	}
+	most := usualBytes * max(1, float64(t.MaxRules)/usualRules)
+	if after <= before || float64(after) <= most {
+		return nil
+	}
+	return fmt.Errorf("that would give team %s more than %.0f MiB of %s, which is its limit; delete some, or raise its --max-rules above %d",
+		t.Name, most/(1<<20), kind, max(t.MaxRules, usualRules))
+}
