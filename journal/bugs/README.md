@@ -170,7 +170,13 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A pusher that jitters was absent, or had a clean loss, just after a late sample](a-rhythm-left-a-late-sample-without-an-interval.md)
 - [A rollback that no server and no collector remembers is silent](a-rollback-that-nobody-remembers.md)
 - [A rollback of all volumes is not named as lost time if the servers are back within a second](a-rollback-within-a-second.md)
-- [A rule file that is made to swell can exhaust a server's memory](a-rule-file-made-to-swell.md)
+- [A rule file that was made to swell crashed each server in turn](a-rule-file-made-to-swell.md)
+- [One team's files filled every server, and its sets locked the others out](a-teams-files-and-sets-had-no-size.md)
+- [One team's template muted all alerts](a-template-escaped-its-count.md)
+- [An interval or offset of centuries kept servers unready, or failed all changes of rules](centuries-in-a-rule.md)
+- [A selector with U+FFFD kept servers down, or dropped nothing](a-selector-did-not-read-back.md)
+- [YAML's anchors crashed the reader of rule files](yaml-anchors-crashed-the-reader.md)
+- [An alert with a long expression crashed every server that notified](a-long-expression-crashed-the-notifier.md)
 - [A recording rule that has `end()` inside a subquery and keeps its own results always fails](a-rule-with-end-cannot-keep-its-results.md)
 - [While 1,600 dashboards open at once, answers from summaries take over 100 ms](a-rush-of-dashboards-slows-summaries.md)
 - [Where two senders of one series meet, a sample that got a 2xx can be left out](a-sample-between-two-senders-is-left-out.md)

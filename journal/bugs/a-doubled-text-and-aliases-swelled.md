@@ -6,7 +6,7 @@
 
 **Cause.** A template's [rounds](a-template-could-run-for-ever.md) and [result](templates-disturb-alerts.md) were bounded, but not its variables. YAML's own limit on aliases counts values, and not their bytes.
 
-**Fix.** The ten functions that can lengthen a text again and again fail at a result of over 4 MiB, and the alert fires with that error in the template's place. A file's aliases are measured before it is read, and may stand for 16 MiB together. [Other ways are left](a-rule-file-made-to-swell.md).
+**Fix.** The ten functions that can lengthen a text again and again fail at a result of over 4 MiB, and the alert fires with that error in the template's place. A file's aliases are measured before it is read, and may stand for 16 MiB together. [Other ways were closed later](a-rule-file-made-to-swell.md).
 
 **Test.** `TestATemplateCannotDoubleATextWithoutEnd` and `TestBoundingItsTextsChangesNoTemplate` in `internal/ruler`, and `TestAFileThatItsAliasesWouldSwellIsRefused` in `internal/ruler/rule`.
 

@@ -1,11 +1,13 @@
-# A rule file that is made to swell can exhaust a server's memory (open)
+# A rule file that was made to swell crashed each server in turn
 
-**How it showed.** In an attack on the bounds of [variables and aliases](a-doubled-text-and-aliases-swelled.md). A template can still write a long text in each round of a loop, have one call of `printf` or `reReplaceAll` multiply a text, or print maps that it has nested with `args`. A group's labels were copied for each of its rules.
+**How it showed.** A template wrote a long text in each round of a loop, or had `printf`, `reReplaceAll` or `args` multiply one. That took any amount of memory, and a result of 16 MiB panicked as it became a label. So did a rule's name of that length. A team's admin token was enough.
 
 **Found by.** A reviewer of an earlier fix.
 
-**Cause.** A template's [result](templates-disturb-alerts.md) is cut only once it is whole, and a function's is measured only once it is made.
+**Cause.** A template's result was cut only once it was whole, a label's never, and a function's was measured only once it was made.
 
-**Fix.** A part: the two ways that a slip could take are closed, and a file is refused if its groups' labels repeat more than 16 MiB. Prometheus's expander writes to a buffer of its own, so nothing can count the output, and `fmt` makes a whole text before it writes any. The rest would take an expander and a `printf` of our own. Even they would not do, since a loop can chain texts of 4 MiB with `args` and write none. A bound on all that one expansion makes would refuse an honest one that builds a list of hosts with `print`. Only an admin can load rules, who can as well delete every sample.
+**Fix.** We first thought that this took an expander of our own, and left it open. But each action can pass its value through a function that counts it. A template may write 4 MiB and make 256 MiB, and functions estimate their results first. Names, labels and annotations are bounded when a file is read. A panic while alerts are made fails only that rule's step.
 
-**Test.** `TestATemplateCannotWriteALongTextAgainAndAgain` in `internal/ruler`, which is expected to fail. `TestAFileThatItsGroupsLabelsWouldSwellIsRefused` in `internal/ruler/rule` shows the bound on labels.
+**Test.** `TestATemplateCannotWriteALongTextAgainAndAgain` in `internal/ruler/evaluate`, and `FuzzWhatIsLoadedRunsAndReadsBack` in `internal/ruler`.
+
+**Cost.** One more call for each action and text of a template that is not simple. The columns in a template's errors count those calls too.

@@ -31,6 +31,9 @@ func TestABadFileIsRefusedWithItsLine(t *testing.T) {
 	f("- name: h\n  labels: {'': c}", "7:16: ")
 	f("- name: h\n  labels:\n    a: !!binary /w==\n  rules: []", "8:1: invalid label value")
 	f("- name: h\n  query_offset: -1m", "7:17: ")
+	f("- name: h\n  interval: 290y", "at most 10y")
+	f("- name: h\n  query_offset: 290y", "at most 10y")
+	f("  - {expr: up, alert: "+strings.Repeat("A", maxNameBytes+1)+"}", "6:5: the name")
 	f("- name: h\n  limit: few", "line 7")
 	f("- name: h\n  name: i", "line 7")
 	// a rule,
