@@ -59,5 +59,5 @@ The second run of both failed: the encoding of a cut had changed, and one from b
 ## What it costs, and what is not covered
 
 - Every shard crosses the network twice. That has not been timed with large shards. By arithmetic, a terabyte at 100 MB/s takes three hours, in which one replica does all of a shard's work, and the log is not trimmed until the first copy is whole.
-- If the converter has a damaged segment, the others cannot copy it, and cannot lend to it while they are closed. So another converts in its place. If all three are damaged, one serves and the others keep waiting.
+- If the converter has a damaged segment, the others cannot copy it, and cannot lend to it while they are closed. So another converts in its place. If all three were damaged, one served and the others kept waiting, until [they learned to lend](bugs/the-upgrade-stalled-on-three-damaged-replicas.md).
 - The ledger of alerts needs no conversion: its snapshots are in its log, so every server starts from the same one. A decision of format 4 that is void by the new rules is made again.

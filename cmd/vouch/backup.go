@@ -183,9 +183,15 @@ func (j backupJob) readThrough(b *backup.Backup) error {
 
 // report says what a backup has. Checked is how many of its bytes this command has seen.
 func (j backupJob) report(b *backup.Backup, checked int64) error {
-	lost, err := store.LostSpans(b)
+	shortfalls, err := store.Shortfalls(b)
 	if err != nil {
 		return err
+	}
+	var lost int
+	var lacksBefore int64
+	for _, s := range shortfalls {
+		lost += s.LostSpans
+		lacksBefore = max(lacksBefore, s.LacksBefore)
 	}
 	return show(j.cmd, j.remote, b.Manifest, func(w io.Writer, m backup.Manifest) {
 		fmt.Fprintf(w, "The backup in %s is whole: %s, with all that was acknowledged before %s", b.Location(), render.Bytes(m.Bytes()), m.Began.Format(time.RFC3339))
@@ -193,6 +199,9 @@ func (j backupJob) report(b *backup.Backup, checked int64) error {
 			fmt.Fprintf(w, ", except for %s of samples that the cluster had already lost; see VouchDataLost in the runbook", render.Count(lost, "span"))
 		}
 		fmt.Fprintln(w, ".")
+		if lacksBefore > 0 {
+			fmt.Fprintf(w, "It comes from servers that had dropped samples from before %s. If one that keeps more is down, take another backup once that is back.\n", time.UnixMilli(lacksBefore).UTC().Format(time.RFC3339))
+		}
 		if checked < m.Bytes() {
 			fmt.Fprintf(w, "%s is new. The rest is in files of earlier backups, of which only the sizes were checked; --check reads them.\n", render.Bytes(checked))
 		}

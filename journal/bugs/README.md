@@ -451,6 +451,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A pair's dropped series left a gap](a-pairs-dropped-series-leaves-a-gap.md)
 - [Three pushed scrapes were missing during an import](a-scrape-was-missing-during-an-import.md)
 - [A Pushgateway that is not bound yet fails cleanly until its up comes](a-pushgateway-that-is-not-bound-yet.md)
+- [A backup with `--keep` stayed with a replica that had dropped history](a-series-of-backups-stayed-with-the-smallest-replica.md)
 - [A team's failing rule showed its series to other teams](a-teams-rule-error-reached-other-teams.md)
 - [A relabelled target's dated series counted twice](relabelled-dated-series-before-their-up.md)
 - [The cluster's own outage counted as a host's downtime](own-outage-pages-host-down.md)
@@ -562,6 +563,8 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [The simulation's collector never said that it had yet to reach a target](the-simulated-collector-told-of-no-unreached-target.md)
 - [The limit on size dropped newer samples before imported history](the-size-limit-dropped-newer-samples-first.md)
 - [`count(up)` as the size of a fleet forgot the dead, and true alerts resolved](the-size-of-a-fleet-forgot-its-dead.md)
+- [The upgrade copied the replica that had dropped most over the others](the-upgrade-copied-the-smallest-replica.md)
+- [The upgrade never ended if each replica had some damage](the-upgrade-stalled-on-three-damaged-replicas.md)
 - [The collector's tests now and then crashed the race detector](timer-of-no-length-crashed-the-race-detector.md)
 - [A series whose timestamps went back ended, and one dated ahead kept others from ending](timestamps-that-go-back-ended-a-series.md)
 - [One request of tiny batches stopped a server's writes to a shard](tiny-batches-stopped-a-writer.md)

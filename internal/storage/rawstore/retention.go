@@ -36,9 +36,13 @@ func (db *DB) WholeFrom() int64 { return db.wholeFrom.Load() }
 func (db *DB) RaiseWholeFrom(t int64) { db.wholeFrom.Store(max(db.WholeFrom(), t)) }
 
 // DueWholeFrom returns what WholeFrom must be for all the samples to go that this replica means to drop.
-func (db *DB) DueWholeFrom() (due int64) {
+func (db *DB) DueWholeFrom() int64 {
 	db.mu.RLock()
 	defer db.mu.RUnlock()
+	return db.dueWholeFrom()
+}
+
+func (db *DB) dueWholeFrom() (due int64) {
 	for _, s := range db.segments {
 		due = max(due, s.trimmedBefore)
 		if s.obsolete() {
@@ -88,6 +92,8 @@ type Usage struct {
 	Dropped int64 `json:"dropped,omitempty"` // it has dropped a segment that ended just before this time
 	Full    bool  `json:"full,omitempty"`    // it is within one large segment of its limit on size
 	Damaged bool  `json:"damaged,omitempty"` // a segment waits for repair
+	// LacksBefore is the time before which it has dropped, or is about to drop, samples that other replicas may still show. Otherwise it is zero.
+	LacksBefore int64 `json:"lacks_before,omitempty"`
 }
 
 // Usage never waits for the disk.
@@ -95,11 +101,15 @@ func (db *DB) Usage() Usage {
 	db.mu.RLock()
 	defer db.mu.RUnlock()
 	limit := db.cfg.RetentionBytes
-	return Usage{
+	u := Usage{
 		Dropped: max(0, db.dropped),
 		Full:    limit > 0 && db.keptBytes() >= limit-limit/segmentsInLimit,
 		Damaged: slices.ContainsFunc(db.segments, func(s *stored) bool { return s.damaged.Load() }),
 	}
+	if from := db.dueWholeFrom(); from > db.Floor() {
+		u.LacksBefore = from
+	}
+	return u
 }
 
 // keptBytes is the size of the segments that are to stay as they are. The caller holds the lock.

@@ -145,13 +145,22 @@ func SnapshotPosition(snapshot io.Reader) (uint64, error) {
 	return m.Position, err
 }
 
-// SnapshotLosses counts the spans of series that were damaged on every replica before a snapshot was taken. It reads only its start.
-func SnapshotLosses(snapshot io.Reader) (spans int, _ error) {
+// A Shortfall is what a snapshot lacks of the samples that its shard should have.
+type Shortfall struct {
+	LostSpans   int   // of series, which were damaged on every replica
+	LacksBefore int64 // as in Usage
+}
+
+// SnapshotShortfall reads only a snapshot's start.
+func SnapshotShortfall(snapshot io.Reader) (s Shortfall, _ error) {
 	m, _, err := receiveManifest(snapshot)
 	for _, f := range m.Files {
-		spans += f.lostFrom(m.Horizon)
+		s.LostSpans += f.lostFrom(m.Horizon)
 	}
-	return spans, err
+	if dropped := slices.Max(append(m.Dropped, 0)); dropped > m.Floor {
+		s.LacksBefore = dropped
+	}
+	return s, err
 }
 
 func install(dir string, snapshot io.Reader, has []uint64) error {

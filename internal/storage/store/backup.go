@@ -32,7 +32,7 @@ type backupRequest struct {
 var errUnrelated = errors.New("it has no segment of the last backup")
 
 // Backup sends a snapshot of a shard with all that was acknowledged before the call, but for the segments that the caller has. It
-// comes from a replica that has some of those, or else from the one that has dropped least, or else from any, so another call
+// comes from a replica that has dropped least, and that has some of those if it can. Failing that, it comes from any, so another call
 // may do better. After an error nothing has been sent; a snapshot that breaks off is no error, as its receiver can tell.
 func (s *Store) Backup(ctx context.Context, stream string, w http.ResponseWriter, has ...uint64) error {
 	index := slices.Index(Streams(len(s.handles)), stream)
@@ -41,9 +41,9 @@ func (s *Store) Backup(ctx context.Context, stream string, w http.ResponseWriter
 	}
 	owners := slices.Clone(s.cfg.Log.Owners(stream))
 	rand.Shuffle(len(owners), func(i, j int) { owners[i], owners[j] = owners[j], owners[i] })
-	s.directory.KeepingMostFirst(owners, index)
-	fromAny := func(want backupRequest) (failures error) {
-		for _, name := range owners {
+	best := owners[:s.directory.KeepingMostFirst(owners, index)]
+	fromAny := func(names []string, want backupRequest) (failures error) {
+		for _, name := range names {
 			err := s.backupFrom(ctx, name, index, want, w)
 			if err == nil {
 				return nil
@@ -52,10 +52,10 @@ func (s *Store) Backup(ctx context.Context, stream string, w http.ResponseWriter
 		}
 		return failures
 	}
-	if len(has) > 0 && fromAny(backupRequest{has: has, related: true}) == nil {
+	if len(has) > 0 && fromAny(best, backupRequest{has: has, related: true}) == nil {
 		return nil
 	}
-	return fromAny(backupRequest{has: has})
+	return fromAny(owners, backupRequest{has: has})
 }
 
 func (s *Store) backupFrom(ctx context.Context, name string, index int, want backupRequest, w http.ResponseWriter) error {
@@ -159,14 +159,14 @@ func CheckPosition(b *backup.Backup, piece backup.Piece) error {
 	})
 }
 
-// LostSpans counts the spans of series that a backup lacks, because they were already damaged on every replica.
-func LostSpans(b *backup.Backup) (spans int, err error) {
+// Shortfalls returns what a backup lacks of each shard.
+func Shortfalls(b *backup.Backup) (all []rawstore.Shortfall, err error) {
 	for _, stream := range Streams(b.Shards) {
 		err = errors.Join(err, b.Read(b.Piece(stream), func(snapshot io.Reader) error {
-			n, err := rawstore.SnapshotLosses(snapshot)
-			spans += n
+			s, err := rawstore.SnapshotShortfall(snapshot)
+			all = append(all, s)
 			return err
 		}))
 	}
-	return spans, err
+	return all, err
 }

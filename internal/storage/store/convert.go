@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -29,7 +30,8 @@ import (
 //
 // If no replica has the shard open, because the one that converted it is lost, another converts it again, from its own checkpoint.
 // That stops the first, should it come back, which then copies in its turn. So it is safe for any replica to convert at any
-// time, and the choice of one only saves work.
+// time. But the others get only what it has. So one that keeps more than the converted ones converts again, and copies none of them.
+// A damaged one cannot be copied, so those that wait lend to it until it is repaired.
 
 const (
 	// conversionWait is how long nobody must have had a shard before it is converted. The others may still be starting.
@@ -50,32 +52,45 @@ func (r *replica) awaitConversion(ctx context.Context) (mustConvert bool) {
 	s := r.store
 	defer r.copying.Store(false)
 	r.setState(apiv1.ShardUnconverted, nil)
+	survey := func() inventory.Survey {
+		return s.directory.Survey(s.cfg.Log.Owners(r.stream), r.handle.index, s.cfg.Name, r.asClosed())
+	}
+	isNeeded := func() bool { return survey().MustLend(s.cfg.Name) }
 	for unattendedSince := now(); pause.For(ctx, inventory.Every/4); {
-		owners := s.cfg.Log.Owners(r.stream)
-		found := s.directory.Survey(owners, r.handle.index)
-		sources := slices.DeleteFunc(found.Open, func(name string) bool { return name == s.cfg.Name })
-		// A damaged replica can neither be copied, nor be repaired from closed ones. Each of those tries once to take its place.
-		if len(sources) == 1 && found.Damaged && !r.hasConverted {
-			sources = nil
-		}
-		if len(sources) > 0 && r.copyConverted(ctx, sources) {
-			return false
-		}
-		isAttended := len(sources) > 0 || found.Opening
-		if isAttended || found.Best != s.cfg.Name || r.handle.lacksMajority() {
-			unattendedSince = now()
+		found := survey()
+		rank := slices.Index(found.Converters, s.cfg.Name)
+		switch {
+		case rank == 0 && !found.Opening && !r.handle.lacksMajority():
+			wait := conversionWait
+			if len(found.Converters) == len(s.cfg.Log.Owners(r.stream)) {
+				wait = shortConversionWait
+			}
+			if now()-unattendedSince >= wait {
+				return true
+			}
 			continue
+		case rank < 0 && len(found.Sources) > 0:
+			if r.copyConverted(ctx, found.Sources) {
+				return false
+			}
+		case found.MustLend(s.cfg.Name):
+			if err := r.lendWhile(ctx, isNeeded); err != nil {
+				r.logger.Warn("cannot lend to a damaged replica; still trying", "err", err)
+				pause.For(ctx, conversionWait)
+			}
 		}
-		wait := conversionWait
-		if found.Waiting == len(owners) {
-			wait = shortConversionWait
-		}
-		if now()-unattendedSince >= wait {
-			r.hasConverted = true
-			return true
-		}
+		unattendedSince = now()
 	}
 	return false
+}
+
+func (r *replica) noteAttempt(outcome error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.attempt = inventory.Failed
+	if outcome == nil || errors.Is(outcome, errConvertedAgain) {
+		r.attempt = inventory.Converted
+	}
 }
 
 // copyConverted copies one shard at a time, since each is on the disk twice until its copy is whole.
@@ -119,24 +134,8 @@ func (f *follower) convert(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("cannot begin the conversion: %w", err)
 	}
-
-	f.converting = true
-	f.lists = newListMemory(f.core.WorkingRoster())
-	f.core.Summaries().UnloadAfter(f.core.Position())
-	for next := f.core.Position() + 1; next <= end; {
-		entries, err := cfg.Log.Read(ctx, f.stream, next)
-		if err != nil {
-			return err
-		}
-		for _, e := range entries[:min(uint64(len(entries)), end+1-next)] {
-			if err := f.applyRecord(e); err != nil {
-				return fmt.Errorf("cannot apply record %d: %w", e.Position, err)
-			}
-			next = e.Position + 1
-		}
-	}
-	if err := f.core.Publish(); err != nil {
-		return fmt.Errorf("cannot publish: %w", err)
+	if err := f.replay(ctx, end); err != nil {
+		return err
 	}
 	if f.conversions > 1 { // The summaries are older than what the reopened shard can bring up to date.
 		err = os.RemoveAll(filepath.Join(f.dir, summariesFile))
@@ -147,6 +146,34 @@ func (f *follower) convert(ctx context.Context) error {
 	f.logger.Info("converted the shard", "position", end, "took", now()-began)
 	if f.conversions > 1 {
 		return errConvertedAgain
+	}
+	return nil
+}
+
+// noEnd is a position that no log reaches.
+const noEnd = math.MaxInt64
+
+// replay applies the log through a position, whatever the formats of its records.
+func (f *follower) replay(ctx context.Context, end uint64) error {
+	f.replaying.Store(&replay{f.checkpointer.db, f.core})
+	defer f.replaying.Store(nil)
+	f.converting = true
+	f.lists = newListMemory(f.core.WorkingRoster())
+	f.core.Summaries().UnloadAfter(f.core.Position())
+	for next := f.core.Position() + 1; next <= end; {
+		entries, err := f.store.cfg.Log.Read(ctx, f.stream, next)
+		if err != nil {
+			return err
+		}
+		for _, e := range entries[:min(uint64(len(entries)), end+1-next)] {
+			if err := f.applyRecord(e); err != nil {
+				return fmt.Errorf("cannot apply record %d: %w", e.Position, err)
+			}
+			next = e.Position + 1
+		}
+		if err := f.core.Publish(); err != nil {
+			return fmt.Errorf("cannot publish: %w", err)
+		}
 	}
 	return nil
 }

@@ -73,15 +73,23 @@ func (r *replica) send(snapshot *rawstore.Snapshot, w http.ResponseWriter, has .
 // repairPeers are a replica's rawstore.Peers.
 type repairPeers struct{ *replica }
 
+// applying returns the core that the log is being applied to, or nil.
+func (l repairPeers) applying() *shard.Shard {
+	if replay := l.replaying.Load(); replay != nil {
+		return replay.core
+	}
+	return l.core.Load()
+}
+
 func (l repairPeers) Position() uint64 {
-	if core := l.core.Load(); core != nil {
+	if core := l.applying(); core != nil {
 		return core.Position()
 	}
 	return 0
 }
 
 func (l repairPeers) Through(series labels.Labels, position uint64) (int64, error) {
-	core := l.core.Load()
+	core := l.applying()
 	if core == nil || core.Position() < position {
 		return 0, errNotHere
 	}
@@ -133,6 +141,9 @@ func serveRepair(w http.ResponseWriter, req *http.Request, r *replica) {
 		position, err := strconv.ParseUint(req.URL.Query().Get("position"), 10, 64)
 		if err != nil {
 			return nil, errors.New("want position=POSITION")
+		}
+		if replay := r.replaying.Load(); replay != nil && replay.core.Position() >= position {
+			return replay.db.ServeRepair(request, replay.core.MaskAt(position))
 		}
 		core := r.store.replicaAt(ctx, shard.Place{Shard: r.handle.index, Position: position}, rawWait)
 		db := r.db.Load()

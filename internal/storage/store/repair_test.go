@@ -149,9 +149,13 @@ func shown(t *testing.T, core *shard.Shard, position uint64) int {
 // flip changes a bit of a shard's only segment in place.
 func flip(t *testing.T, dir string, where float64) {
 	paths, _ := filepath.Glob(filepath.Join(dir, "segment-*"))
-	data, err := os.ReadFile(paths[0])
+	flipIn(t, paths[0], where)
+}
+
+func flipIn(t *testing.T, path string, where float64) {
+	data, err := os.ReadFile(path)
 	must(t, err)
-	f, err := os.OpenFile(paths[0], os.O_WRONLY, 0)
+	f, err := os.OpenFile(path, os.O_WRONLY, 0)
 	must(t, err)
 	defer f.Close()
 	at := int(float64(len(data)) * where)

@@ -47,8 +47,10 @@ type replica struct {
 	notices     rawstore.Notices
 	othersTime  atomic.Int64 // that of the last record that another server has written while this one was following
 	planChanged chan struct{}
-	mayServe    atomic.Bool // when it is opened; otherwise a mirror has it
-	copying     atomic.Bool // another replica has converted the shard, and this one has yet to copy that
+	mayServe    atomic.Bool            // when it is opened; otherwise a mirror has it
+	copying     atomic.Bool            // another replica has converted the shard, and this one has yet to copy that
+	replaying   atomic.Pointer[replay] // or nil
+	lacksBefore atomic.Int64           // as in rawstore.Usage, when it was last opened or closed
 
 	// These are nil or false while it is closed.
 	db        atomic.Pointer[rawstore.DB]
@@ -65,10 +67,9 @@ type replica struct {
 	samples, refused   atomic.Uint64 // for operators
 	wanted             atomic.Uint64 // a backup waits for a checkpoint of this position
 
-	trimmed      atomic.Uint64 // the log is known to be trimmed behind this position
-	source       string        // the peer that gave the last snapshot; belongs to run
-	hasFailed    bool          // at some time; likewise
-	hasConverted bool          // the shard, or has tried to; likewise
+	trimmed   atomic.Uint64 // the log is known to be trimmed behind this position
+	source    string        // the peer that gave the last snapshot; belongs to run
+	hasFailed bool          // at some time; likewise
 
 	telling sync.Mutex          // guards the next
 	closed  shardlog.Checkpoint // what the log is told while there is no core
@@ -76,7 +77,8 @@ type replica struct {
 	mu          sync.Mutex // guards the rest
 	state       apiv1.ShardState
 	trouble     error
-	checkpoints []uint64 // the positions of the last few, oldest first; the newest is on disk
+	attempt     inventory.Attempt // to convert the shard
+	checkpoints []uint64          // the positions of the last few, oldest first; the newest is on disk
 }
 
 func newReplica(t *handle) *replica {
@@ -121,7 +123,7 @@ func (r *replica) asClosed() inventory.ClosedReplica {
 	checkpoint := r.checkpointed()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return inventory.ClosedReplica{State: r.state, Checkpoint: checkpoint}
+	return inventory.ClosedReplica{State: r.state, Checkpoint: checkpoint, LacksBefore: r.lacksBefore.Load(), Attempt: r.attempt}
 }
 
 // run keeps the shard open until ctx ends.
@@ -135,6 +137,8 @@ func (r *replica) run(ctx context.Context) {
 		if ctx.Err() == nil {
 			r.noteClosed()
 		}
+		// One that meets damage while it converts may keep more than its peers. They lend to its next attempt.
+		isDamaged := errors.Is(err, rawstore.ErrDamaged) && (!convert || r.asClosed().Attempt != inventory.Failed)
 		convert = errors.Is(err, errUnconverted) && r.awaitConversion(ctx)
 		if ctx.Err() == nil && (errors.Is(err, errUnconverted) || errors.Is(err, errConvertedAgain)) {
 			r.noteClosed()
@@ -142,7 +146,7 @@ func (r *replica) run(ctx context.Context) {
 		}
 		// A replica that is far behind cannot borrow what it needs to apply the log, so it skips ahead. One that cannot
 		// read its checkpoint tries for a while first, as the disk may come back.
-		if errors.Is(err, shardlog.ErrTrimmed) || errors.Is(err, rawstore.ErrDamaged) && (r.checkpointed() > 0 || backoff == maxReopenBackoff) {
+		if errors.Is(err, shardlog.ErrTrimmed) || isDamaged && (r.checkpointed() > 0 || backoff == maxReopenBackoff) {
 			r.setState(apiv1.ShardFetching, nil)
 			unfetched := r.fetchSnapshot(ctx)
 			if unfetched == nil {
@@ -180,6 +184,7 @@ func (r *replica) serve(ctx context.Context, convert bool) error {
 		return err
 	}
 	defer func() {
+		r.lacksBefore.Store(db.Usage().LacksBefore)
 		if err := db.Close(); err != nil {
 			r.logger.Warn("cannot close the raw store; nothing is lost, but check the disk", "err", err)
 		}
@@ -201,7 +206,9 @@ func (r *replica) serve(ctx context.Context, convert bool) error {
 	if convert {
 		r.setState(apiv1.ShardConverting, nil)
 		r.noteOpening()
-		if err := newFollower(r, db, core).convert(ctx); err != nil {
+		err := newFollower(r, db, core).convert(ctx)
+		r.noteAttempt(err)
+		if err != nil {
 			return err
 		}
 	}
@@ -250,6 +257,7 @@ func (r *replica) open(convert bool) (*rawstore.DB, *shard.Shard, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	r.lacksBefore.Store(db.Usage().LacksBefore)
 	if saved.Position == 0 {
 		core := shard.New(cfg.ProducerLabel, db)
 		core.Summaries().SetBudget(cfg.Budget)

@@ -72,8 +72,8 @@ func (r *replica) fetchSnapshot(ctx context.Context) error {
 		r.awaitInventories(ctx)
 	}
 	names := slices.Clone(s.route(r.handle.index))
-	s.directory.KeepingMostFirst(names, r.handle.index)
-	slices.SortStableFunc(names, func(a, b string) int { return trueFirst(a == r.source, b == r.source) })
+	best := names[:s.directory.KeepingMostFirst(names, r.handle.index)]
+	slices.SortStableFunc(best, func(a, b string) int { return trueFirst(a == r.source, b == r.source) })
 	if err := r.downloadFromAny(ctx, names, first); err != nil {
 		return errors.Join(append(errs, err)...)
 	}

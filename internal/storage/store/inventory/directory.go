@@ -2,12 +2,9 @@ package inventory
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"maps"
-	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,7 +12,6 @@ import (
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/storage/store/retention"
-	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/codec"
 )
 
@@ -99,19 +95,6 @@ func (d *Directory) ReplicaOf(name string, index int) (c ReplicaInfo, ok bool) {
 		ok = ok && l.alive.Err() == nil
 	}
 	return c, ok
-}
-
-// KeepingMostFirst sorts the stores from which a shard may be copied. Each has its own limit on size, and
-// a copy never gets back what its source had dropped.
-func (d *Directory) KeepingMostFirst(names []string, index int) {
-	horizons := map[string]int64{}
-	for _, name := range names {
-		horizons[name] = math.MaxInt64
-		if c, fresh := d.ReplicaOf(name, index); fresh {
-			horizons[name] = c.Status.Horizon
-		}
-	}
-	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(horizons[a], horizons[b]) })
 }
 
 // InTouch returns the replicas of a shard that their stores have lately said are open.
@@ -198,40 +181,4 @@ func (d *Directory) RetentionOf(name string) *retention.Flags {
 		return l.Retention
 	}
 	return nil
-}
-
-// A conversionSurvey is what a shard's owners have lately said that they have of it.
-type conversionSurvey struct {
-	Open    []string
-	Damaged bool   // one of those has a segment that waits for repair
-	Opening bool   // one is loading the shard, or converting it
-	Best    string // of those that wait. It has the newest checkpoint, and so leaves the fewest records to the new rules
-	Waiting int
-}
-
-func (d *Directory) Survey(owners []string, index int) (s conversionSurvey) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	var newest uint64
-	for _, name := range owners {
-		l := d.stores[name]
-		if l == nil || l.alive.Err() != nil {
-			continue
-		}
-		if c, open := l.Replicas[index]; open {
-			s.Damaged = s.Damaged || c.Usage.Damaged
-			s.Open = append(s.Open, name)
-		}
-		switch closed := l.Closed[index]; closed.State {
-		case apiv1.ShardLoading, apiv1.ShardConverting:
-			s.Opening = true
-		case apiv1.ShardUnconverted:
-			s.Waiting++
-			if s.Best == "" || closed.Checkpoint > newest {
-				s.Best = name
-				newest = closed.Checkpoint
-			}
-		}
-	}
-	return s
 }

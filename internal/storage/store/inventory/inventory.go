@@ -48,9 +48,20 @@ func (c ReplicaInfo) Whole() bool { return c.Serving && c.Filled }
 
 // A ClosedReplica is what an inventory says of a replica that is running, and is not open.
 type ClosedReplica struct {
-	State      apiv1.ShardState `json:"state"`
-	Checkpoint uint64           `json:"checkpoint"`
+	State       apiv1.ShardState `json:"state"`
+	Checkpoint  uint64           `json:"checkpoint"`
+	LacksBefore int64            `json:"lacks_before,omitempty"` // as in rawstore.Usage
+	Attempt     Attempt          `json:"attempt,omitempty"`
 }
+
+// An Attempt is how a replica's last conversion of its shard has ended.
+type Attempt int
+
+const (
+	Untried Attempt = iota
+	Converted
+	Failed
+)
 
 func (own Inventory) Encode() []byte {
 	text, _ := json.Marshal(own) // Plain values cannot fail.

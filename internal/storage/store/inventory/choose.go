@@ -1,0 +1,110 @@
+package inventory
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"vouch/internal/wire/apiv1"
+)
+
+// Each store has its own limit on size, and a copy never gets back what its source had dropped. So whatever makes one
+// replica stand for the shard, be it a refill, a backup or a conversion, chooses among those that keep most.
+
+// KeepingMostFirst sorts the stores from which a shard may be copied, and returns how many of them keep as much as the first.
+func (d *Directory) KeepingMostFirst(names []string, index int) (equal int) {
+	return keepingMostFirst(d.fresh(), names, index)
+}
+
+func keepingMostFirst(heard map[string]Inventory, names []string, index int) (equal int) {
+	lacks := func(name string) int64 { return heard[name].lacksBefore(index) }
+	horizon := func(name string) int64 { // A copy takes it along, and warns of the times before it.
+		if c, open := heard[name].Replicas[index]; open {
+			return c.Status.Horizon
+		}
+		return math.MaxInt64
+	}
+	slices.SortStableFunc(names, func(a, b string) int {
+		return cmp.Or(cmp.Compare(lacks(a), lacks(b)), cmp.Compare(horizon(a), horizon(b)))
+	})
+	for equal < len(names) && lacks(names[equal]) == lacks(names[0]) {
+		equal++
+	}
+	return equal
+}
+
+// lacksBefore is as in rawstore.Usage. A store that has nothing of the shard lacks all.
+func (own Inventory) lacksBefore(index int) int64 {
+	if c, open := own.Replicas[index]; open {
+		return c.Usage.LacksBefore
+	}
+	if c := own.Closed[index]; c.Checkpoint > 0 {
+		return c.LacksBefore
+	}
+	return math.MaxInt64
+}
+
+// fresh returns the inventories that are still believed, by store.
+func (d *Directory) fresh() map[string]Inventory {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	heard := map[string]Inventory{}
+	for name, l := range d.stores {
+		if l.alive.Err() == nil {
+			heard[name] = l.Inventory
+		}
+	}
+	return heard
+}
+
+// A Survey tells a replica that waits for a shard's conversion what the owners have lately said that they have of it.
+type Survey struct {
+	Sources    []string // the open replicas that keep most, less those that are damaged, and so cannot be copied
+	Converters []string // those that wait and have cause to convert the shard, best first
+	inNeed     bool     // one is damaged, and only those that wait may have what it lacks
+	Opening    bool     // one is loading the shard, or converting it
+}
+
+// Survey takes the asking store's own replica as it is now, and not as it was last announced.
+func (d *Directory) Survey(owners []string, index int, self string, own ClosedReplica) Survey {
+	heard := d.fresh()
+	heard[self] = Inventory{Closed: map[int]ClosedReplica{index: own}}
+	var s Survey
+	var open []string
+	closed := func(name string) ClosedReplica { return heard[name].Closed[index] }
+	isDamaged := func(name string) bool { return heard[name].Replicas[index].Usage.Damaged }
+	for _, name := range owners {
+		if _, isOpen := heard[name].Replicas[index]; isOpen {
+			open = append(open, name)
+			s.inNeed = s.inNeed || isDamaged(name)
+		}
+		switch closed(name).State {
+		case apiv1.ShardLoading, apiv1.ShardConverting:
+			s.Opening = true
+			s.inNeed = s.inNeed || closed(name).Attempt == Failed
+		case apiv1.ShardUnconverted:
+			s.Converters = append(s.Converters, name)
+		}
+	}
+	// The newest checkpoint leaves the fewest records to the new rules.
+	slices.SortStableFunc(s.Converters, func(a, b string) int { return cmp.Compare(closed(b).Checkpoint, closed(a).Checkpoint) })
+	keepingMostFirst(heard, s.Converters, index)
+	if len(open) == 0 {
+		return s
+	}
+	open = open[:keepingMostFirst(heard, open, index)]
+	theirs := heard[open[0]].lacksBefore(index)
+	s.Sources = slices.DeleteFunc(open, isDamaged)
+	s.Converters = slices.DeleteFunc(s.Converters, func(name string) bool {
+		its, attempt := heard[name].lacksBefore(index), closed(name).Attempt
+		keepsMore := its < theirs && attempt != Failed
+		mayBeSounder := its == theirs && len(s.Sources) == 0 && attempt == Untried // Not all damage can be repaired.
+		return !keepsMore && !mayBeSounder
+	})
+	return s
+}
+
+// MustLend reports whether a replica that waits can do nothing better than to help a damaged one.
+func (s Survey) MustLend(name string) bool {
+	return s.inNeed && len(s.Sources) == 0 && (s.Opening || !slices.Contains(s.Converters, name))
+}
