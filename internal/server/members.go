@@ -89,6 +89,18 @@ func (m *members) otherURLs() (urls []string) {
 	return urls
 }
 
+// urlsInOtherZones leaves out the servers that have been given up.
+func (m *members) urlsInOtherZones() (urls []string) {
+	all := placement.Map{Members: m.all()}
+	self := all.Member(m.cfg.Name)
+	for _, p := range m.others() {
+		if other := all.Member(p.Name); self != nil && other != nil && other.Zone != self.Zone && !other.Dead {
+			urls = append(urls, p.url)
+		}
+	}
+	return urls
+}
+
 func (m *members) otherNames() (names []string) {
 	for _, p := range m.others() {
 		names = append(names, p.Name)

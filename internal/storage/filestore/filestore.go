@@ -50,6 +50,8 @@ type Store struct {
 	Dir    string
 	Peers  func() []string // the other servers' URLs
 	Client *http.Client
+	// OtherZones returns those of the peers that would outlast the loss of this server's zone. It may be nil.
+	OtherZones func() []string
 
 	upkeep
 }
@@ -74,13 +76,18 @@ func sound(name string, data []byte) bool {
 	return deadline != 0 && sum == crc32.Checksum(data, castagnoli)
 }
 
-// Put returns the name of a new file once two servers have it, or the only one.
+// Put returns the name of a new file once two servers have it, or the only one. They are in two zones, if there are two.
 func (s *Store) Put(ctx context.Context, deadline int64, data []byte) (name string, err error) {
 	name = fmt.Sprintf(nameFormat, deadline, rand.Uint64(), crc32.Checksum(data, castagnoli))
 	if err := s.Install(name, data); err != nil {
 		return "", err
 	}
 	peers := s.Peers()
+	if s.OtherZones != nil {
+		if apart := s.OtherZones(); len(apart) > 0 {
+			peers = apart
+		}
+	}
 	for _, i := range rand.Perm(len(peers)) {
 		if _, err = s.ask(ctx, http.MethodPut, peers[i], name, data); err == nil {
 			break

@@ -106,3 +106,15 @@ func TestAFileGoesOnlyWhenItCanNeverBeListed(t *testing.T) {
 	f([]string{"200-0000000000000000-00000000"}, 101, 1) // Its successor has yet to come.
 	f(nil, 101, 0)
 }
+
+func TestAFileIsSavedOnlyOnceASecondZoneHasIt(t *testing.T) {
+	stores, servers := cluster(t)
+	stores[0].OtherZones = func() []string { return []string{servers[2].URL} }
+	if name, err := stores[0].Put(t.Context(), 1, []byte("steps")); err != nil || copies(stores[2:], name) != 1 {
+		t.Errorf("the other zone has no copy: %v", err)
+	}
+	servers[2].Close()
+	if _, err := stores[0].Put(t.Context(), 1, []byte("steps")); err == nil {
+		t.Error("one zone was enough")
+	}
+}
