@@ -449,9 +449,11 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [Hostile OTLP exports can take a gateway to a gigabyte](otlp-swells-in-a-gateway.md)
 - [A kubelet's lost sample can be clean among other faults](a-dated-loss-among-other-faults.md)
 - [A lost zone took archives with it](a-lost-zone-took-archives-with-it.md)
+- [Deleting a rule gave its archive a namesake's shorter retention](a-namesake-shortened-a-deleted-archive.md)
 - [A pair's dropped series left a gap](a-pairs-dropped-series-leaves-a-gap.md)
 - [Three pushed scrapes were missing during an import](a-scrape-was-missing-during-an-import.md)
 - [A Pushgateway that is not bound yet fails cleanly until its up comes](a-pushgateway-that-is-not-bound-yet.md)
+- [Deleting a rule emptied its steps since the deletion of its input](a-second-deletion-emptied-the-past.md)
 - [A backup with `--keep` stayed with a replica that had dropped history](a-series-of-backups-stayed-with-the-smallest-replica.md)
 - [A team's failing rule showed its series to other teams](a-teams-rule-error-reached-other-teams.md)
 - [A relabelled target's dated series counted twice](relabelled-dated-series-before-their-up.md)

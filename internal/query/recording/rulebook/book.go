@@ -170,7 +170,7 @@ func (b *Book) endedNodes(terms pinned.Terms, earlier *Book) (all []*node) {
 	serials := slices.SortedFunc(maps.Keys(terms), func(x, y pinned.Serial) int {
 		return cmp.Or(cmp.Compare(terms[x].Until, terms[y].Until), cmp.Compare(x, y))
 	})
-	byID, byName, archived := map[uint64][]pinned.Serial{}, map[string][]*node{}, terms.Archived()
+	byID, archived := map[uint64][]pinned.Serial{}, terms.Archived()
 	for _, serial := range serials {
 		byID[terms[serial].ID()] = append(byID[terms[serial].ID()], serial)
 	}
@@ -192,10 +192,9 @@ func (b *Book) endedNodes(terms pinned.Terms, earlier *Book) (all []*node) {
 			n.term = terms[n.serial]
 			then = append(then, n)
 		}
-		past := newIndex(slices.Concat(endedBefore(t.Until, then, byName), then))
+		past := newIndex(slices.Concat(endedBefore(t.Until, then, all), then))
 		link(then, past)
 		all = append(all, own)
-		byName[t.Name] = append(byName[t.Name], own)
 	}
 	return all
 }
@@ -210,16 +209,18 @@ func servingAt(time int64, serials []pinned.Serial, terms pinned.Terms) pinned.S
 	return 0
 }
 
-// endedBefore returns the earlier namesakes of some rules.
-func endedBefore(time int64, rules []*node, ended map[string][]*node) (found []*node) {
-	seen := map[string]bool{}
+// endedBefore returns the terms that had ended by a time, and whose names some rules may read.
+func endedBefore(time int64, rules, ended []*node) (found []*node) {
+	read := map[string]bool{} // The empty name stands for a pattern.
 	for _, r := range rules {
-		for _, n := range ended[r.Name] {
-			if !seen[r.Name] && n.term.Until < time {
-				found = append(found, n)
-			}
+		for i := 0; r.parsed != nil && i < len(r.selectors); i++ {
+			read[engine.MetricName(r.selectors[i])] = true
 		}
-		seen[r.Name] = true
+	}
+	for _, n := range ended {
+		if n.term.Until < time && (read[n.Name] || read[""]) {
+			found = append(found, n)
+		}
 	}
 	return found
 }

@@ -67,12 +67,30 @@ func (e *edit) retain(serial pinned.Serial, n *node) {
 	if was := e.terms[serial].Retention; retention == was || n.Retention == 0 && retention < was {
 		return
 	}
-	for _, other := range e.byName[n.Name] {
+	e.Retention[serial] = retention
+	alike := slices.DeleteFunc(slices.Clone(e.byName[n.Name]), func(other pinned.Serial) bool {
 		t := e.terms[other]
-		isVersion := t.Sent == n.Sent && t.Within == n.Within && labels.Equal(t.Labels, n.Labels)
-		if other == serial || isVersion && t.HasPast() {
+		return t.Sent != n.Sent || t.Within != n.Within || !labels.Equal(t.Labels, n.Labels) || !t.HasPast()
+	})
+	own := e.earlierVersions(serial, alike)
+	for _, other := range alike {
+		if retention > e.terms[other].Retention || slices.Contains(own, other) {
 			e.Retention[other] = retention
 		}
+	}
+}
+
+// earlierVersions returns those of some terms that a term has surely succeeded. The rest may be of another rule with the same name and labels.
+func (e *edit) earlierVersions(serial pinned.Serial, among []pinned.Serial) (found []pinned.Serial) {
+	for {
+		ended := slices.DeleteFunc(slices.Clone(among), func(other pinned.Serial) bool {
+			return other >= serial || e.terms[other].Until != e.terms[serial].Began
+		})
+		if len(ended) != 1 {
+			return found
+		}
+		serial = ended[0]
+		found = append(found, serial)
 	}
 }
 
