@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"vouch/internal/query/querytest"
+	"vouch/internal/wire/batch"
 )
 
 func (d *desk) loadRetained(file, name, expr, retention string) {
@@ -37,4 +40,14 @@ func TestADeletedRuleStillReadsOneThatWasDeletedBeforeIt(t *testing.T) {
 	if got := outcome(d.Ask(`mean`, minutes(62, 62, 0))); got != want {
 		t.Errorf("a step was %s, and is %s", want, got)
 	}
+}
+
+func TestALargeImportDoesNotMakeUpForADeletion(t *testing.T) {
+	d := newArchiveDesk(t)
+	d.load("rules", retainedRule("1m", "sum by (depot) (parcels)"))
+	d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, `parcels{instance="n",depot="north"} 5x5 stale`)...)
+	d.archiveAll()
+	d.Rig.Delete(`parcels`, batch.Span{From: 0, To: batch.Forever})
+	d.importAndRedo(`parcels{instance="w",depot="west"}`)
+	d.wantValues(`sum(r)`, epoch+8*archiveMinute, "archive", 47)
 }

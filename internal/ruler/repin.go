@@ -119,8 +119,6 @@ func (p *pinning) redoBlock(ctx context.Context, old pinned.Block) (pinned.Block
 	origin, err := p.originOf(ctx, g) // Afterwards, so that it shows a deletion that came meanwhile.
 	if err != nil {
 		return old, err
-	} else if origin.Covers(old.Origin) {
-		return blockOf(c, g, origin)
 	}
 	was, err := pinned.Decode(old.Data)
 	if err != nil {
@@ -128,6 +126,10 @@ func (p *pinning) redoBlock(ctx context.Context, old pinned.Block) (pinned.Block
 	}
 	points := was.Series.TotalSamples()
 	was.Series = rulebook.Complement(was.Series, c.Series)
+	// An import can make up for a deletion in the counts, so the new block must also have every point of the old.
+	if origin.Covers(old.Origin) && was.Series.TotalSamples() == c.Series.TotalSamples() {
+		return blockOf(c, g, origin)
+	}
 	if was.Series.TotalSamples() == points {
 		return old, nil
 	}
