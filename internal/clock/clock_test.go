@@ -538,3 +538,20 @@ func TestAServerMayHaveSleptUntilItHasAskedTheOthers(t *testing.T) {
 		t.Error("one wrong clock keeps it in doubt")
 	}
 }
+
+func TestTimeOffIsALeapWithoutARebootAndAfterARestore(t *testing.T) {
+	c := newCluster(t, 1)
+	m := c.machines[0]
+	c.stop(m)
+	c.now += 2 * day
+	c.start(m)
+	c.run(time.Second)
+	restored := NewServer("restored", Machine())
+	restored.Restored(time.Now().Add(-2 * day))
+	restored.Steer(1)
+	for _, leapt := range []time.Duration{m.Leapt(day), restored.Leapt(day)} {
+		if leapt.Round(time.Hour) != 2*day {
+			t.Errorf("it has leapt %s", leapt)
+		}
+	}
+}

@@ -57,5 +57,22 @@ func (c *Clock) Resume(s Saved, now Uptime) {
 	if now.Boot != "" && now.Boot == s.Uptime.Boot && now.Elapsed >= s.Uptime.Elapsed {
 		_, monotonic := c.source()
 		c.origin = s.Time + now.Elapsed - s.Uptime.Elapsed - monotonic
+		c.wasOff(s.Time, c.origin+monotonic)
+	}
+}
+
+// Restored is for a server that is given a backup of some time. Only its first start counts. It must follow Resume, and precede Steer.
+func (c *Clock) Restored(taken time.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if wall, _ := c.source(); c.floor == 0 && c.leaps == (Leaps{}) {
+		c.wasOff(time.Duration(taken.UnixNano()), wall)
+	}
+}
+
+// wasOff keeps this server from counting some time against the retention. If others have run meanwhile, they count it.
+func (c *Clock) wasOff(from, until time.Duration) {
+	if until-from > longestWait {
+		c.leaps.add(Leap{End: until, By: until - from})
 	}
 }

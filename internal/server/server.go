@@ -108,6 +108,9 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 	if s.restore, s.bases, err = cfg.openBackup(ctx); err != nil {
 		return err
 	}
+	if s.restore != nil {
+		s.clock.Restored(s.restore.Began)
+	}
 	if err := s.meetPeers(ctx, folderFormat); err != nil || ctx.Err() != nil {
 		return err
 	}

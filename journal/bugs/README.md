@@ -569,6 +569,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [`count(up)` as the size of a fleet forgot the dead, and true alerts resolved](the-size-of-a-fleet-forgot-its-dead.md)
 - [The upgrade copied the replica that had dropped most over the others](the-upgrade-copied-the-smallest-replica.md)
 - [The upgrade never ended if each replica had some damage](the-upgrade-stalled-on-three-damaged-replicas.md)
+- [Time in which all servers were off counted against the retention](time-off-counted-against-the-retention.md)
 - [The collector's tests now and then crashed the race detector](timer-of-no-length-crashed-the-race-detector.md)
 - [A series whose timestamps went back ended, and one dated ahead kept others from ending](timestamps-that-go-back-ended-a-series.md)
 - [One request of tiny batches stopped a server's writes to a shard](tiny-batches-stopped-a-writer.md)
