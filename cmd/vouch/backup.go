@@ -105,6 +105,9 @@ func (j backupJob) addToSeries(keep int) error {
 	if err != nil {
 		return err
 	}
+	if err := backup.CheckSeries(status.Format); err != nil {
+		return err
+	}
 	series, err := backup.OpenSeries(j.cmd.Context(), j.dir)
 	if err != nil {
 		return err

@@ -113,6 +113,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A pair that differed in its labels, and also faltered, could be miscounted for an interval](a-pair-that-differs-and-falters.md)
 - [A pair is counted twice while a change of labels has reached only one of the two](a-pair-whose-labels-differ.md)
 - [A second sender's backlog of forgotten series counted twice](a-backlog-of-forgotten-series-counted-twice.md)
+- [Version 0.3 could not restore a backup that was taken of it with `--keep`](a-backup-before-the-upgrade-was-no-way-back.md)
 - [A second value from one of a pair gets a 2xx, and not a 400](a-pairs-second-value.md)
 - [Targets that a reload removed never ended if a pattern of their job matched no file](a-pattern-with-no-file-kept-removed-targets.md)
 - [A node that was paused while it waited for a client's close carried out a deletion when it woke](a-pause-in-the-wait-for-a-close.md)

@@ -24,6 +24,15 @@ const (
 // A Series is a folder of backups that share their segments.
 type Series struct{ at place.Place }
 
+// CheckSeries fails unless servers of a format can restore a backup of a series. One from before an upgrade is the only way back.
+func CheckSeries(format int) error {
+	const firstWithSeries = 6
+	if format < firstWithSeries {
+		return fmt.Errorf("the cluster has format %d, and its version of Vouch cannot restore an incremental backup; leave out --keep until the servers are upgraded", format)
+	}
+	return nil
+}
+
 // OpenSeries returns the series in a folder or at an s3:// URL. It need have no backup yet.
 func OpenSeries(ctx context.Context, location string) (Series, error) {
 	at, err := place.Of(ctx, location)

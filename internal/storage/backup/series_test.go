@@ -226,3 +226,9 @@ func TestADamagedSegmentIsNamedAndCopiedAgainOnceItIsDeleted(t *testing.T) {
 		s.want(3, "[1 2 3]: 1 2 3")
 	}
 }
+
+func TestASeriesIsOnlyForServersThatCanRestoreIt(t *testing.T) {
+	if older, first := CheckSeries(5), CheckSeries(6); older == nil || first != nil {
+		t.Errorf("format 5 gets %v, and format 6 %v", older, first)
+	}
+}
