@@ -65,7 +65,8 @@ func (c *Clock) Resume(s Saved, now Uptime) {
 func (c *Clock) Restored(taken time.Time) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if wall, _ := c.source(); c.floor == 0 && c.leaps == (Leaps{}) {
+	wall, _ := c.source()
+	if c.floor == 0 && c.leaps == (Leaps{}) {
 		c.wasOff(time.Duration(taken.UnixNano()), wall)
 	}
 }

@@ -84,7 +84,8 @@ func (e *edit) retain(serial pinned.Serial, n *node) {
 func (e *edit) earlierVersions(serial pinned.Serial, among []pinned.Serial) (found []pinned.Serial) {
 	for {
 		ended := slices.DeleteFunc(slices.Clone(among), func(other pinned.Serial) bool {
-			return other >= serial || e.terms[other].Until != e.terms[serial].Began
+			t, until := e.terms[serial], e.terms[other].Until
+			return other >= serial || until != t.Began || until != t.After
 		})
 		if len(ended) != 1 {
 			return found
