@@ -457,6 +457,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [Deleting a rule emptied its steps since the deletion of its input](a-second-deletion-emptied-the-past.md)
 - [A backup with `--keep` stayed with a replica that had dropped history](a-series-of-backups-stayed-with-the-smallest-replica.md)
 - [A team's failing rule showed its series to other teams](a-teams-rule-error-reached-other-teams.md)
+- [Founders that had lost their disks served as a second cluster](an-emptied-zone-founded-a-second-cluster.md)
 - [An import erased archived steps whose samples had been deleted](an-import-made-up-for-a-deletion.md)
 - [A relabelled target's dated series counted twice](relabelled-dated-series-before-their-up.md)
 - [The cluster's own outage counted as a host's downtime](own-outage-pages-host-down.md)
