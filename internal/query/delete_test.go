@@ -203,10 +203,10 @@ func TestSummariesThatADeletionOvertakesAreNotGiven(t *testing.T) {
 		r.SetPlan(q)
 		summaries, before := r.Shards[0].Summaries(), r.Shards[0].Position()
 		job := summaries.History().Start()
-		job.Step()
+		job.Step(t.Context())
 		r.Delete(selector, batch.Span{From: batch.Never, To: batch.Forever})
 		steps := 1
-		for job.Step() {
+		for job.Step(t.Context()) {
 			steps++
 		}
 		ask := slabs.ReadRequest{View: plan.Build(1, []plan.Query{q}, querytest.Label, nil).Entries[0].ID,

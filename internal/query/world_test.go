@@ -129,13 +129,13 @@ func (w *world) backfillSlowly(t testing.TB) {
 	var jobs []*slabs.Job
 	for _, s := range w.Shards {
 		s.Summaries().NewSteps()
-		if job := s.Summaries().History().Start(); job.Step() {
+		if job := s.Summaries().History().Start(); job.Step(t.Context()) {
 			jobs = append(jobs, job)
 		}
 	}
 	w.step()
 	for _, job := range jobs {
-		for job.Step() {
+		for job.Step(t.Context()) {
 		}
 		if job.Err() != nil {
 			t.Fatal(job.Err())

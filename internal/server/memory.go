@@ -69,5 +69,6 @@ func (t Tuning) planBudget(servers int) slabs.Budget {
 	b := t.PlanBudget
 	b.ShardBytes = min(b.ShardBytes, t.Memory.Summaries()/int64(t.shardsHeld(servers)))
 	b.ViewBytes = min(b.ViewBytes, b.ShardBytes)
+	b.WorkBytes = t.Memory.Work()
 	return b
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 
@@ -32,7 +33,7 @@ func (r *replica) summarize() {
 		switch {
 		case r.jobs[i] != nil:
 			for r.jobs[i] != nil && chance(0.5) {
-				if !r.jobs[i].Step() {
+				if !r.jobs[i].Step(context.Background()) {
 					if err := r.jobs[i].Err(); !errors.Is(err, rosterview.ErrExpired) { // Time may have leapt.
 						s.must(err)
 					}

@@ -62,9 +62,21 @@ func TestAViewDoesNotGetThePatchOfAnotherWithItsNumber(t *testing.T) {
 	}
 }
 
+type room struct{ left int64 }
+
+func (r *room) Take(bytes int64) bool {
+	r.left -= bytes
+	return r.left >= 0
+}
+
 func TestAPatchThatOutgrowsALimitTakesNoMoreMemory(t *testing.T) {
 	const plenty = 1 << 30
-	for want, limits := range map[error]Limits{ErrTooWide: {300, plenty, plenty}, ErrTooLarge: {plenty, 1500, plenty}, ErrFull: {plenty, 16_000, 1500}} {
+	for want, limits := range map[error]Limits{
+		ErrTooWide:  {&room{300 * PlainBytes}, plenty, plenty, plenty},
+		ErrTooHeavy: {&room{plenty}, 100 * PlainBytes, plenty, plenty},
+		ErrTooLarge: {&room{plenty}, plenty, 1500, plenty},
+		ErrFull:     {&room{plenty}, plenty, 16_000, 1500},
+	} {
 		s, view := Sheet{Limits: limits}, viewOf(summary.Sum, 0)
 		p := s.Add(view, threeSteps)
 		for i := range 1000 {

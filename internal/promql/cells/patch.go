@@ -22,15 +22,22 @@ type Patch struct {
 	Fragile bool
 	Took    time.Duration
 	Notes   []Note
+	// Expected is the memory that has been set aside for it.
+	Expected int64
+	// SampleBytes is the most that the histograms took which one producer read for it.
+	SampleBytes int64
 
-	sheet    *Sheet
-	groups   int // that have a row
-	keyBytes int
+	sheet      *Sheet
+	groups     int // that have a row
+	keyBytes   int
+	extraBytes int64 // as in summary.ExtraBytes
 }
 
-// States returns a group's, one for each step of the grid.
+// States returns a group's, one for each step of the grid. They may be added to until the sheet is asked for others.
 func (p *Patch) States(group int32) []summary.State {
-	if int(group) < len(p.rows) && p.rows[group] != nil {
+	p.sheet.weigh()
+	if int(group) < len(p.rows) && p.rows[group] != nil && p.err == nil {
+		p.sheet.lent = lentRow{p, p.rows[group], summary.ExtraBytes(p.rows[group])}
 		return p.rows[group]
 	}
 	return p.addRow(group)
@@ -39,7 +46,7 @@ func (p *Patch) States(group int32) []summary.State {
 func (p *Patch) addRow(group int32) []summary.State {
 	s, steps, kind := p.sheet, p.Grid.Len(), p.View.Def.Merge.Kind
 	if p.err == nil {
-		p.err = s.checkRoom(p, steps)
+		p.err = s.checkStorable(p, steps)
 	}
 	if p.err != nil {
 		return s.discarded(steps, kind)
@@ -53,8 +60,10 @@ func (p *Patch) addRow(group int32) []summary.State {
 	p.rows[group] = emptied(s.states.take(steps, &stateChunks), kind)
 	p.groups++
 	p.keyBytes += len(keys[group])
-	s.cells += steps
-	s.leastSize += leastSize(len(keys[group]), steps)
+	stored := leastSize(len(keys[group]), steps)
+	s.leastSize += stored
+	s.lent = lentRow{patch: p, states: p.rows[group]}
+	p.err = s.take(p, PlainBytes*int64(steps)+2*stored)
 	return p.rows[group]
 }
 
@@ -108,6 +117,8 @@ func (p *Patch) Include(other *Patch) {
 	p.Failure = cmp.Or(p.Failure, other.Failure)
 	p.Fragile = p.Fragile || other.Fragile
 	p.Took += other.Took
+	p.SampleBytes = max(p.SampleBytes, other.SampleBytes)
+	p.extraBytes = max(p.extraBytes, other.extraBytes) // It is what one core takes that counts.
 	for _, n := range other.Notes {
 		p.Notes = AddNote(p.Notes, n)
 	}

@@ -9,49 +9,48 @@ import (
 	"vouch/internal/promql/summary"
 )
 
-// These are reasons to give a patch up.
-var (
-	ErrOverrun  = errors.New("evaluating it for one producer was given up")
-	ErrTooWide  = errors.New("the view has too many groups for so many steps")
-	ErrTooLarge = errors.New("the view has more groups than it could store")
-	ErrFull     = errors.New("the views have more groups than they could store together")
-)
-
-// Limits bound a sheet's memory. How many groups a view has cannot be told from its text: count_values may make new ones at every step.
-// The zero value sets none.
-type Limits struct {
-	Cells      int   // of the sheet. Beyond it, wide patches of several steps get ErrTooWide
-	PatchBytes int64 // as in LeastSize. Beyond it, a patch gets ErrTooLarge
-	SheetBytes int64 // beyond which the large patches get ErrFull
-}
+// ErrOverrun is a reason to give a patch up.
+var ErrOverrun = errors.New("evaluating it for one producer was given up")
 
 // A Sheet has a patch for each of some views. The zero value is empty. It is for one goroutine.
 type Sheet struct {
 	Limits Limits
 
-	patches   []*Patch // those beyond its length are used again
-	byNumber  []*Patch
-	states    arena[summary.State]
-	rows      arena[[]summary.State]
-	spare     []summary.State
-	cells     int
-	leastSize int64
+	patches  []*Patch // those beyond its length are used again
+	byNumber []*Patch
+	states   arena[summary.State]
+	rows     arena[[]summary.State]
+	spare    []summary.State
+
+	lent                          lentRow
+	bytes, leastSize, sampleBytes int64
 }
 
 // Reset empties the sheet. Its states go to other sheets.
 func (s *Sheet) Reset() {
+	s.weigh()
+	hasExtras := false
 	for _, p := range s.patches {
+		hasExtras = hasExtras || p.extraBytes > 0
 		s.byNumber[p.View.Number] = nil
 		*p = Patch{}
 	}
 	s.patches = s.patches[:0]
+	if hasExtras { // They would stay in the pool, where nobody counts them.
+		for _, chunk := range s.states.chunks {
+			clear(chunk[:])
+		}
+	}
 	s.states.release(&stateChunks)
 	for _, chunk := range s.rows.chunks {
 		clear(chunk[:])
 	}
 	s.rows.release(&rowChunks)
-	s.cells = 0
+	s.spare = nil
+	s.lent = lentRow{}
+	s.bytes = 0
 	s.leastSize = 0
+	s.sampleBytes = 0
 }
 
 // Add gives a view an empty patch on a range grid.
@@ -92,28 +91,6 @@ func (s *Sheet) Numbered(number int32) *Patch {
 
 // Patches returns them in the order in which they were added.
 func (s *Sheet) Patches() []*Patch { return s.patches }
-
-// Bytes is about the memory that the cells take, and will take to be stored.
-func (s *Sheet) Bytes() int64 {
-	const stateBytes = 150
-	return stateBytes*int64(s.cells) + 2*s.leastSize
-}
-
-// checkRoom says why a patch may not have another row, if so.
-func (s *Sheet) checkRoom(p *Patch, steps int) error {
-	size := leastSize(p.keyBytes, p.groups*steps)
-	switch l := s.Limits; {
-	case l == Limits{}:
-		return nil
-	case size > l.PatchBytes:
-		return ErrTooLarge
-	case s.leastSize > l.SheetBytes && size > l.PatchBytes/16:
-		return ErrFull
-	case steps > 1 && s.cells > l.Cells && p.groups*steps > l.Cells/128:
-		return ErrTooWide
-	}
-	return nil
-}
 
 // discarded returns states whose values nobody will read.
 func (s *Sheet) discarded(steps int, kind summary.Kind) []summary.State {

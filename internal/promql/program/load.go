@@ -45,6 +45,9 @@ type loader struct {
 	recent  recent.Reader
 	far     window.Call
 
+	piece      []promql.Series
+	pieceAfter []int64
+
 	points []promql.FPoint
 	resets []int32
 	matrix [1]promql.Series

@@ -125,7 +125,8 @@ func (f *Frame) RunOver(p *Program, names shape.List, samples []promql.Series, s
 // Heavy reports whether the frame holds more memory than is worth keeping for the next piece of work.
 func (f *Frame) Heavy() bool {
 	const mostBytes = 16 << 20
-	bytes := 8 * cap(f.machine.values)
+	const pieceBytes = 72
+	bytes := 8*cap(f.machine.values) + pieceBytes*cap(f.machine.piece)
 	for _, s := range f.owned[:cap(f.owned)] {
 		bytes += 16 * cap(s.Floats)
 	}
@@ -270,7 +271,7 @@ func (f *Frame) readAndRun(tasks []*task, through int64) {
 	for n := range f.passes {
 		m.source = f.passes[n].Source
 		if n == 0 {
-			err = unread(m.source.Read(m.samples, m.after, through))
+			err = f.readWithin(tasks, through)
 		} else if err == nil {
 			err = unread(m.source.Hide(m.samples))
 		}
@@ -285,6 +286,10 @@ func (f *Frame) readAndRun(tasks []*task, through int64) {
 	}
 	if len(m.samples) > 8*fragmentSeries { // Or the frame would come to hold all of a large producer's.
 		clear(m.samples)
+		return
+	}
+	for i := range m.samples { // No later read can use their memory.
+		m.samples[i].Histograms = nil
 	}
 }
 

@@ -61,6 +61,9 @@ func (s Size) Tiles() int64 { return s.heap() / 10 }
 // Summaries is their share, in all shards together.
 func (s Size) Summaries() int64 { return s.heap() / 5 }
 
+// Work is the share of summaries while they are being made, in all shards together.
+func (s Size) Work() int64 { return s.heap() / 100 * 16 }
+
 // Windows is the share of what long windows remember from one step to the next, in all shards together.
 func (s Size) Windows() int64 { return s.heap() / 10 }
 

@@ -75,9 +75,9 @@ func (f *Feeds) NewEvaluator(t *Task, limits cells.Limits) *Evaluator {
 	e.Old.Limits = limits
 	for i := range t.Targets {
 		target := &t.Targets[i]
-		e.Fresh.Add(target.View, target.Grid)
+		e.Fresh.Add(target.View, target.Grid).Expected = target.Bytes
 		if target.Repair != nil {
-			e.Old.Add(target.View, target.Grid)
+			e.Old.Add(target.View, target.Grid).Expected = target.Bytes
 			e.repairs = append(e.repairs, make([]repair, max(0, int(target.View.Number)+1-len(e.repairs)))...)
 		}
 	}

@@ -36,6 +36,8 @@ type Target struct {
 	Repair Stretches
 	// Probe has the view given up as Costly, if its first producers show that.
 	Probe bool
+	// Bytes is the memory that each evaluator has set aside for it.
+	Bytes int64
 }
 
 // A briefTarget is what is looked up for every producer. Those of a whole task fit in the processor's cache.

@@ -214,12 +214,12 @@ func TestALargeProducersHistoryIsWholeThoughItIsBoundAnewBetweenItsParts(t *test
 	s.Summaries().SetPlan(first)
 
 	job, parts := s.Summaries().History().Start(), 1
-	job.Step()
+	job.Step(t.Context())
 	s.Summaries().SetPlan(plan.Build(2, queries, label, first))
 	other := s.Summaries().History().Start()
-	other.Step()
+	other.Step(t.Context())
 	other.Abandon()
-	for job.Step() {
+	for job.Step(t.Context()) {
 		parts++
 	}
 	for _, e := range first.Entries {

@@ -17,6 +17,7 @@ type Budget struct {
 	CollectorSeries int   // that a collector evaluates for all its views; the shard repairs the rest
 	ViewBytes       int64 // of one view's summaries in this shard
 	ShardBytes      int64 // of all of them
+	WorkBytes       int64 // for making them, in all of a server's shards together; 0 is the default
 }
 
 // DefaultBudget suits a shard with 4 GiB of memory to itself.
@@ -42,6 +43,14 @@ func (s *Summaries) Budget() Budget {
 // CheckProducer says how a producer that feeds a definition so many series is over budget, if it is.
 func (b Budget) CheckProducer(id string, def *plan.Definition, series int) string {
 	return b.limits().CheckProducer(id, def, series)
+}
+
+func (b Budget) workBytes() int64 { return cmp.Or(b.WorkBytes, 4<<30) }
+
+// jobBytes is what one core of a job is meant to hold. The most is enough for a whole step of a large shard.
+func (b Budget) jobBytes() int64 {
+	const most, atOnce = 64 << 20, 4
+	return min(most, b.workBytes()/workroomParts/atOnce)
 }
 
 func (b Budget) limits() feeds.Limits {

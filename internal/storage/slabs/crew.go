@@ -20,6 +20,7 @@ type crew struct {
 	kind  Kind
 	items int
 	do    func(_ *hand, item int)
+	admit func(hand int) bool // if not nil, says whether a further one may begin
 
 	elapsed func() time.Duration
 	taken   atomic.Int64 // items
@@ -35,9 +36,9 @@ type hand struct {
 }
 
 // spread returns once do has been called for each item.
-func (w *Work) spread(ctx context.Context, items int, do func(_ *hand, item int)) {
+func (w *Work) spread(ctx context.Context, items int, admit func(hand int) bool, do func(_ *hand, item int)) {
 	began := w.s.Stopwatch()
-	c := &crew{ctx: ctx, help: w.s.help.Load(), kind: w.kind, items: items, do: do, elapsed: func() time.Duration { return w.s.Stopwatch() - began }}
+	c := &crew{ctx: ctx, help: w.s.help.Load(), kind: w.kind, items: items, do: do, admit: admit, elapsed: func() time.Duration { return w.s.Stopwatch() - began }}
 	c.hands.Store(1)
 	c.run(0)
 	c.others.Wait()
@@ -68,7 +69,9 @@ func (c *crew) grow(task *turns.Task) {
 	hands := c.hands.Load()
 	isDue := c.help.Turns != nil && c.anyLeft() && c.elapsed() > time.Duration(hands)*c.growEvery()
 	if isDue && int(hands) < min(mostCores, c.help.Turns.CoresFor(task)) && c.hands.CompareAndSwap(hands, hands+1) {
-		c.others.Go(func() { c.run(int(hands)) })
+		if c.admit == nil || c.admit(int(hands)) {
+			c.others.Go(func() { c.run(int(hands)) })
+		}
 	}
 }
 

@@ -91,6 +91,9 @@ func (j *Job) blockOf(i int, f *finisher) (block.Block, error) {
 	for _, e := range j.evaluators[1:] {
 		old.Include(e.Old.Of(target.View))
 	}
+	if old.Err() == cells.ErrTooWide {
+		return block.Block{}, old.Err()
+	}
 	if old.Failed() || old.Failure != nil || old.Fragile || s.deleted(n.view, n.grid, n.base) {
 		return block.Block{}, errNoRepair
 	}
@@ -142,7 +145,7 @@ func (j *Job) settleFailure(n *need, p *cells.Patch) {
 		again.changed = len(n.feeders)
 		j.work.needs = append(j.work.needs, again)
 	case err == cells.ErrTooWide:
-		v.groups = max(4*v.groups, 4*p.Groups(), 2*mostCells/n.grid.Len())
+		v.outgrow(p)
 		v.forgetGroups()
 		j.work.needs = append(j.work.needs, *n) // It comes again in shorter parts.
 	case costly:
@@ -160,7 +163,7 @@ func (j *Job) settleFailure(n *need, p *cells.Patch) {
 func (j *Job) overBudget(err error) (why string) {
 	_, over := errors.AsType[feeds.OverBudget](err)
 	switch {
-	case over || errors.Is(err, cells.ErrOverrun):
+	case over || err == cells.ErrTooHeavy || errors.Is(err, cells.ErrOverrun):
 		return err.Error()
 	case err == cells.ErrTooLarge:
 		return j.budget.CheckView(j.budget.ViewBytes + 1)
@@ -173,8 +176,8 @@ func (j *Job) overBudget(err error) (why string) {
 // measure learns from a patch that all the view's feeders have gone into.
 func (v *view) measure(n *need, p *cells.Patch) {
 	const spareGroups = 64
-	v.groups = max(1, p.Groups())
-	if len(p.View.Keys()) > 2*v.groups+spareGroups && v.cells == p.View {
+	v.weight = v.weightOf(p)
+	if len(p.View.Keys()) > 2*max(1, p.Groups())+spareGroups && v.cells == p.View {
 		v.forgetGroups()
 	}
 	v.plainCost = feeds.PlainCost(v.Def, n.feeders...)

@@ -8,12 +8,8 @@ import (
 	"vouch/internal/storage/feeds"
 )
 
-const (
-	// mostCells is what a job is meant to hold. That is enough for a whole step of a large shard.
-	mostCells = 400_000
-	// slabViews bounds the views of one slab, which is what one core encodes at a time.
-	slabViews = 256
-)
+// slabViews bounds the views of one slab, which is what one core encodes at a time.
+const slabViews = 256
 
 // A Job meets some needs, as of one position. It goes producer by producer, so that each series is read
 // once, however many views use it. It then turns the cells into slabs.
@@ -22,6 +18,8 @@ type Job struct {
 	task       feeds.Task
 	needs      []need // one for each of the task's targets
 	budget     Budget
+	expected   int64 // bytes, for each core
+	reserved   [mostCores]reservation
 	producers  []int32
 	evaluators []*feeds.Evaluator
 	err        error // guarded by Summaries.mu while the job runs, like the work's needs
@@ -44,13 +42,13 @@ func (j *Job) takeNeeds() {
 	w, s := j.work, j.work.s
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	all, taken, room := w.needs, make([]bool, len(s.views.byID)+len(s.views.free)), mostCells
+	all, taken := w.needs, make([]bool, len(s.views.byID)+len(s.views.free))
 	unasked := w.kind == NewSteps || w.kind == History
 	mayProbe := w.kind != forReader && s.schedule.cores > 0
 	j.needs, w.needs = all[:0], nil
 	j.task.Targets = make([]feeds.Target, 0, len(all))
 	for i, n := range all {
-		if room <= 0 {
+		if j.expected >= j.budget.jobBytes() {
 			w.needs = append(w.needs, all[i:]...)
 			break
 		}
@@ -66,7 +64,7 @@ func (j *Job) takeNeeds() {
 		if n.repairable() && n.retractable(s.Feeds, w.now.Position) {
 			repair = n.stretches()
 		}
-		groups, steps := n.jobSize(s.Feeds)
+		steps, bytes := n.jobSize(s.Feeds, j.budget.jobBytes())
 		if first := n.grid.End - int64(steps-1)*v.step; first > n.grid.Start {
 			earlier := n
 			earlier.grid.End = first - v.step
@@ -77,10 +75,13 @@ func (j *Job) takeNeeds() {
 			v.cells = &cells.View{View: v.View, Number: v.number}
 		}
 		probe := mayProbe && v.class != forRule && v.cost == 0 && repair == nil
-		j.task.Targets = append(j.task.Targets, feeds.Target{View: v.cells, Input: v.input, Feeders: n.feeders, Grid: n.grid, Repair: repair, Probe: probe})
+		j.task.Targets = append(j.task.Targets, feeds.Target{View: v.cells, Input: v.input, Feeders: n.feeders, Grid: n.grid, Repair: repair, Probe: probe, Bytes: bytes})
 		j.needs = append(j.needs, n)
 		taken[v.number] = true
-		room -= groups * n.grid.Len()
+		j.expected += bytes
+		if repair != nil { // It also has the steps as they were.
+			j.expected += bytes
+		}
 	}
 }
 
@@ -99,15 +100,18 @@ func (j *Job) findChanges() {
 	}
 }
 
-func (j *Job) newEvaluator() *feeds.Evaluator {
-	limits := cells.Limits{Cells: mostCells * 3 / 2, PatchBytes: j.budget.ViewBytes, SheetBytes: 2 * j.budget.ShardBytes}
+func (j *Job) newEvaluator(core int) *feeds.Evaluator {
+	limits := cells.Limits{Room: &j.reserved[core], StepBytes: j.budget.workBytes(), PatchBytes: j.budget.ViewBytes, SheetBytes: 2 * j.budget.ShardBytes}
 	return j.work.s.NewEvaluator(&j.task, limits)
 }
 
 // Step does one producer's work, or stores the results and reports that there is no more. It is Run in pieces, on one goroutine.
-func (j *Job) Step() (more bool) {
+func (j *Job) Step(ctx context.Context) (more bool) {
 	if j.evaluators == nil {
-		j.evaluators = append(j.evaluators, j.newEvaluator())
+		if j.err = j.await(ctx); j.err != nil {
+			return false
+		}
+		j.evaluators = append(j.evaluators, j.newEvaluator(0))
 	}
 	if len(j.producers) > 0 {
 		j.evaluators[0].Evaluate(j.producers[0])
@@ -125,16 +129,19 @@ func (j *Job) slabs() int { return (len(j.needs) + slabViews - 1) / slabViews }
 
 // Run does the whole job on as many cores as are worth it, and returns Err.
 func (j *Job) Run(ctx context.Context) error {
+	if j.await(ctx) != nil {
+		return j.err
+	}
 	defer j.Abandon()
 	j.evaluators = make([]*feeds.Evaluator, mostCores)
-	j.evaluators[0] = j.newEvaluator()
+	j.evaluators[0] = j.newEvaluator(0)
 	givenUp := j.probe(ctx)
 	// Producers that are next to each other feed the same cells, so each core takes some at a time.
 	together := min(max(1, len(j.producers)/(8*mostCores)), 32)
 	batches := slices.Collect(slices.Chunk(j.producers, together))
-	j.work.spread(ctx, len(batches), func(h *hand, n int) {
+	j.work.spread(ctx, len(batches), j.admit, func(h *hand, n int) {
 		if j.evaluators[h.number] == nil {
-			j.evaluators[h.number] = j.newEvaluator()
+			j.evaluators[h.number] = j.newEvaluator(h.number)
 			for i, why := range givenUp {
 				j.evaluators[h.number].Fresh.Patches()[i].GiveUp(why)
 			}
@@ -144,7 +151,7 @@ func (j *Job) Run(ctx context.Context) error {
 		}
 	})
 	j.evaluators = slices.DeleteFunc(j.evaluators, func(e *feeds.Evaluator) bool { return e == nil })
-	j.work.spread(ctx, j.slabs(), func(h *hand, n int) {
+	j.work.spread(ctx, j.slabs(), nil, func(h *hand, n int) {
 		h.inTurn(func() { j.finishSlab(n) })
 	})
 	return j.err
@@ -158,7 +165,7 @@ func (j *Job) probe(ctx context.Context) map[int]error {
 	}
 	first := j.producers[:min(len(j.producers), feeds.Probed)]
 	j.producers = j.producers[len(first):]
-	j.work.spread(ctx, 1, func(h *hand, _ int) {
+	j.work.spread(ctx, 1, nil, func(h *hand, _ int) {
 		for _, producer := range first {
 			h.inTurn(func() { j.evaluators[0].Evaluate(producer) })
 		}
@@ -181,4 +188,7 @@ func (j *Job) Abandon() {
 		e.Release()
 	}
 	j.evaluators = nil
+	for i := range j.reserved {
+		j.reserved[i].release()
+	}
 }

@@ -113,28 +113,3 @@ func workOf(f *feeds.Feeds, needs []need) (work int64) {
 	}
 	return work
 }
-
-// jobSize returns the groups that the view is expected to have, and the most steps of it that one job should take. A job's
-// cells are all in memory at once, and so are one producer's samples. The caller holds the lock.
-func (n *need) jobSize(f *feeds.Feeds) (groups, steps int) {
-	const mostValues, mostSteps, mostViewCells = 1 << 20, 256, 200_000
-	// A long view reads aggregates, but may have to fall back on samples: about ten million in seriesTime.
-	const usualTime, seriesTime = 6 * 3600_000, 1000 * 24 * 3600_000
-	groups = max(n.view.groups, 2)
-	if n.grid.Start == n.grid.End {
-		return groups, 1
-	}
-	series := 1
-	for _, feeder := range n.feeders {
-		series = max(series, int(feeder.Series))
-	}
-	if n.view.groups == 0 { // It has yet to show how many it has.
-		groups = max(4, series*len(n.feeders)/8)
-	}
-	longest := int64(usualTime)
-	if n.view.Def.Long() { // Each job looks up all the series, even those that have ended.
-		alive := float64(series) * max(f.ShareAlive(n.view.input, n.grid), 1.0/8)
-		longest = max(longest, int64(seriesTime/alive))
-	}
-	return groups, max(1, min(mostSteps, mostViewCells/groups, mostValues/series, int(longest/n.grid.Step)))
-}

@@ -61,7 +61,7 @@ func (s *Summaries) Supply(ctx context.Context, req *ReadRequest, position uint6
 	s.counts.onDemand.Add(1)
 	for !w.Empty() {
 		j := w.Start()
-		for more := true; more; more = j.Step() {
+		for more := true; more; more = j.Step(ctx) {
 			if ctx.Err() != nil {
 				j.Abandon()
 				return ctx.Err()

@@ -59,7 +59,7 @@ type view struct {
 	why        string // it is over budget
 
 	cells     *cells.View   // nil until this replica computes it
-	groups    int           // when it was last computed
+	weight    weight        // when it was last computed
 	cost      time.Duration // of one step
 	plainCost time.Duration // what that may be before the view counts as costly
 	busy      chan struct{} // held by a query that supplies it, so that others use the result; nil until then

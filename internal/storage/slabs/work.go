@@ -34,6 +34,8 @@ func (s *Summaries) wake(kind Kind) { pause.Nudge(s.woken[kind]) }
 type Help struct {
 	// Turns is shared by all the server's shards.
 	Turns *turns.Queue
+	// Room is too.
+	Room *Workroom
 	// Delegate gives the writer a message for Compute, followed by the work's Request, and has the work Adopt the reply.
 	Delegate func(_ context.Context, _ *Work, message []byte)
 }

@@ -115,6 +115,7 @@ type Store struct {
 	lock    fileutil.Releaser
 
 	plan               atomic.Pointer[plan.Plan]
+	workroom           *slabs.Workroom
 	overQuotaTurns     chan struct{} // held while a record with over-quota batches is applied
 	delegated          chan struct{} // has one for each job that is being done for another server
 	relays, prefetches atomic.Int32  // under way
@@ -178,6 +179,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	s.loggedRetention = cfg.Retention
 	s.losses, s.letterhead = make(chan batch.Span, 1), letterheadOf(&cfg)
 	s.unsavedLosses.load(cfg.Dir)
+	s.workroom = slabs.NewWorkroom(s.cfg.Budget)
 	s.delegated = make(chan struct{}, s.cfg.Turns.Cores())
 	s.closing, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	for i, stream := range Streams(cfg.Shards) {

@@ -35,7 +35,7 @@ func (s *summarizer) run(ctx context.Context) {
 		}
 	}
 	kept, began := s.store.plan.Load(), now()
-	s.summaries.SetHelp(slabs.Help{Delegate: s.delegate, Turns: s.store.cfg.Turns})
+	s.summaries.SetHelp(slabs.Help{Delegate: s.delegate, Turns: s.store.cfg.Turns, Room: s.store.workroom})
 	s.setWriting(s.order()[0] == s.store.cfg.Name)
 	s.summaries.SetPlan(kept)
 	s.summaries.Resuming(true)
