@@ -2,31 +2,54 @@ package results
 
 import (
 	"slices"
+	"sort"
 	"sync"
 )
 
-// A track has a piece of text for each step, which may be empty.
+// A track has a piece of text for some steps. The others take no memory.
 type track struct {
 	text []byte
-	ends []uint32 // of each step's text; it stops short where no text follows
+	ends []uint32 // of each piece
+	gaps []gap    // in order
 }
+
+// A gap is steps without text. It is known by the step and the piece that follow it.
+type gap struct{ step, piece int32 }
 
 // spareTracks have room for a whole range.
 var spareTracks = sync.Pool{New: func() any { return new(track) }}
 
-// end returns the length of the first steps.
-func (t *track) end(steps int) uint32 {
-	steps = min(steps, len(t.ends))
-	if steps == 0 {
+// run returns the first step of the pieces that follow so many gaps, and those pieces.
+func (t *track) run(gaps int) (step, first, end int) {
+	end = len(t.ends)
+	if gaps < len(t.gaps) {
+		end = int(t.gaps[gaps].piece)
+	}
+	if gaps == 0 {
+		return 0, 0, end
+	}
+	return int(t.gaps[gaps-1].step), int(t.gaps[gaps-1].piece), end
+}
+
+// before counts the pieces before a step, and the gaps that end at it or earlier.
+func (t *track) before(step int) (pieces, gaps int) {
+	gaps = sort.Search(len(t.gaps), func(i int) bool { return int(t.gaps[i].step) > step })
+	from, first, end := t.run(gaps)
+	return min(first+step-from, end), gaps
+}
+
+// length is that of the first pieces.
+func (t *track) length(pieces int) uint32 {
+	if pieces == 0 {
 		return 0
 	}
-	return t.ends[steps-1]
+	return t.ends[pieces-1]
 }
 
 // add appends a step's text.
 func (t *track) add(step int, text []byte) {
-	for len(t.ends) < step {
-		t.ends = append(t.ends, uint32(len(t.text)))
+	if from, first, end := t.run(len(t.gaps)); step > from+end-first {
+		t.gaps = append(t.gaps, gap{int32(step), int32(end)})
 	}
 	if need := len(t.text) + len(text); need > cap(t.text) { // It slides more than it grows.
 		t.text = append(make([]byte, 0, need+need/8+len(text)), t.text...)
@@ -44,37 +67,46 @@ func (t *track) clone() track {
 	return track{
 		text: append(make([]byte, 0, len(t.text)+points*pointBytes), t.text...),
 		ends: append(make([]uint32, 0, len(t.ends)+points), t.ends...),
+		gaps: append([]gap(nil), t.gaps...),
 	}
 }
 
 // keep drops all but the steps from first up to end.
 func (t *track) keep(first, end int) {
-	from := t.end(first)
-	t.text = t.text[:t.end(end)]
-	t.ends = t.ends[:min(end, len(t.ends))]
+	dropped, passed := t.before(first)
+	kept, _ := t.before(end)
+	from := t.length(dropped)
+	t.text = slices.Delete(t.text[:t.length(kept)], 0, int(from))
+	t.ends = slices.Delete(t.ends[:kept], 0, dropped)
+	t.gaps = slices.DeleteFunc(slices.Delete(t.gaps, 0, passed), func(g gap) bool { return int(g.piece) >= kept })
 	if first == 0 {
 		return
 	}
-	t.text = slices.Delete(t.text, 0, int(from))
-	t.ends = slices.Delete(t.ends, 0, min(first, len(t.ends)))
 	for i := range t.ends {
 		t.ends[i] -= from
 	}
+	for i, g := range t.gaps {
+		t.gaps[i] = gap{g.step - int32(first), g.piece - int32(dropped)}
+	}
 }
 
-func (t *track) bytes() int { return cap(t.text) + 4*cap(t.ends) }
+func (t *track) bytes() int { return cap(t.text) + 4*cap(t.ends) + 8*cap(t.gaps) }
 
-// appendSteps appends the texts of the steps from first up to end, each behind that step's text in another track.
-func (t *track) appendSteps(dst []byte, before *track, first, end int) []byte {
-	own := t.end(first)
-	other := before.end(first)
-	for step := first; step < min(end, len(t.ends)); step++ {
-		if t.ends[step] > own {
-			dst = append(dst, before.text[other:before.ends[step]]...)
-			dst = append(dst, t.text[own:t.ends[step]]...)
+// appendSteps appends the texts of the steps from first up to end, each behind that step's text in a track that has no gaps.
+func (t *track) appendSteps(dst []byte, times *track, first, end int) []byte {
+	piece, gaps := t.before(first)
+	last, _ := t.before(max(first, end))
+	for ; piece < last; gaps++ {
+		step, runFirst, runEnd := t.run(gaps)
+		step += piece - runFirst
+		own := t.length(piece)
+		other := times.length(step)
+		for ; piece < min(last, runEnd); piece, step = piece+1, step+1 {
+			dst = append(dst, times.text[other:times.ends[step]]...)
+			dst = append(dst, t.text[own:t.ends[piece]]...)
+			own = t.ends[piece]
+			other = times.ends[step]
 		}
-		own = t.ends[step]
-		other = before.ends[step]
 	}
 	return dst
 }
