@@ -19,6 +19,10 @@ type Merger struct {
 	groups []int32 // each block's, one list after another
 	cells  []cell
 	newest []int32 // by step: its last cell, plus one
+
+	// For Block, states has only the groups that are present at the step in hand.
+	present []int32
+	places  []int32 // by group: its place among those, plus one
 }
 
 type cell struct {
@@ -79,30 +83,51 @@ func (m *Merger) Step(i int) ([]summary.State, error) {
 	for group := range m.states {
 		m.states[group].Reset(m.kind)
 	}
-	merge := func(group int32, state []byte) error {
-		if group == leftOut {
-			return nil
-		}
-		return m.states[group].Merge(state)
-	}
-	for at := m.newest[i]; at > 0; at = m.cells[at-1].previous {
-		c := &m.cells[at-1]
-		if err := eachRow(c.rows, m.groups[c.from:c.to], merge); err != nil {
-			return nil, err
-		}
+	if err := m.merge(i, func(group int32) *summary.State { return &m.states[group] }); err != nil {
+		return nil, err
 	}
 	return m.states, nil
 }
 
-// Block returns all the steps merged, without the notes.
+// merge adds each row of the i-th step to its group's state.
+func (m *Merger) merge(i int, stateOf func(group int32) *summary.State) error {
+	add := func(group int32, state []byte) error {
+		if group == leftOut {
+			return nil
+		}
+		return stateOf(group).Merge(state)
+	}
+	for at := m.newest[i]; at > 0; at = m.cells[at-1].previous {
+		c := &m.cells[at-1]
+		if err := eachRow(c.rows, m.groups[c.from:c.to], add); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Block returns all the steps merged, without the notes. Its work follows the rows that the blocks have, and not their groups times their steps.
 func (m *Merger) Block() (b Block, err error) {
+	m.places = append(m.places[:0], make([]int32, len(m.keys))...)
 	for i := 0; i < len(m.newest) && err == nil; i++ {
-		var states []summary.State
-		states, err = m.Step(i)
-		for group := range states {
-			m.writer.stateRow(int32(group), &states[group])
+		m.states, m.present = m.states[:0], m.present[:0]
+		err = m.merge(i, m.presentState)
+		slices.Sort(m.present)
+		for _, group := range m.present {
+			m.writer.stateRow(group, &m.states[m.places[group]-1])
+			m.places[group] = 0
 		}
 		m.writer.endCell()
 	}
 	return m.writer.finish(m.grid, nil, m.keys), err
+}
+
+func (m *Merger) presentState(group int32) *summary.State {
+	if m.places[group] == 0 {
+		m.present = append(m.present, group)
+		m.states = slices.Grow(m.states, 1)[:len(m.present)]
+		m.states[len(m.states)-1].Reset(m.kind)
+		m.places[group] = int32(len(m.states))
+	}
+	return &m.states[m.places[group]-1]
 }
