@@ -49,3 +49,6 @@ func (e *Engine) FillWithWaiters() {
 
 // ForgetExchanges drops those that queries share.
 func (e *Engine) ForgetExchanges() { e.shares.sweep(e.Now() + 2*sharesLife) }
+
+// ShrinkRoom leaves so much memory to all requests together.
+func ShrinkRoom(e *Engine, bytes int64) { e.room.Bytes = bytes }

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/cut"
+	"vouch/internal/wire/refusal"
 )
 
 // farAhead is how far in the future an instant query must be for its time to be meant, and not to be a fast clock's "now".
@@ -25,8 +27,12 @@ func KeepingStarts(ctx context.Context, e *Engine, req Request) (*Answer, error)
 	if req.Grid.Step != 0 || millis(req.Grid.End-presentOf(e, req)) <= farAhead {
 		return e.Query(ctx, req)
 	}
-	expr, err := engine.Parse(req.Expr)
-	if err != nil {
+	metered, done := e.Metered(ctx)
+	expr, err := engine.ParseFor(metered, req.Expr)
+	done() // The queries below may need its turn.
+	if _, refused := errors.AsType[*refusal.Error](err); refused || err != nil && ctx.Err() != nil {
+		return Unanswered(req.Options), err
+	} else if err != nil {
 		return e.Query(ctx, req)
 	}
 	// A query with the same selectors and no windows to speak of finds the watermark cheaply.

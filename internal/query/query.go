@@ -128,6 +128,11 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
 	return answer, err
 }
 
+// Unanswered goes with a query that never reached the engine. Its certificate vouches for nothing.
+func Unanswered(o Options) *Answer {
+	return &Answer{Certificate: certificate.Certificate{MaxStaleness: o.MaxStaleness.Seconds(), Error: certificate.NoError}}
+}
+
 func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 	a, err := e.attemptUntilServed(ctx, req)
 	c := &a.answer.Certificate

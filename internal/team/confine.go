@@ -1,6 +1,7 @@
 package team
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/function"
+	"vouch/internal/sched/meter"
 )
 
 // maxConfinedBytes bounds the texts that are remembered for one team.
@@ -35,6 +37,22 @@ func (t *Team) Confine(query string) (string, error) {
 	}
 	t.confined.put(query, confined)
 	return confined, nil
+}
+
+// ConfineFor is Confine for a request, whose meter it charges before it parses anything.
+func (t *Team) ConfineFor(ctx context.Context, query string) (string, error) {
+	if t == nil {
+		return query, nil
+	}
+	if confined, known := t.confined.get(query); known {
+		return confined, nil
+	}
+	cost, err := engine.ChargeParse(ctx, query)
+	if err != nil {
+		return "", err
+	}
+	defer meter.Of(ctx).Refund(cost.Bytes)
+	return t.Confine(query)
 }
 
 // rewrite inserts into the text, since not every expression means the same once it is printed.

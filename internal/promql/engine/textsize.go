@@ -107,6 +107,14 @@ func ChargeParse(ctx context.Context, text string) (meter.Cost, error) {
 	return cost, err
 }
 
+// ParseFor is Parse for a request, whose meter it charges first.
+func ParseFor(ctx context.Context, text string) (parser.Expr, error) {
+	if _, err := ChargeParse(ctx, text); err != nil {
+		return nil, err
+	}
+	return Parse(text)
+}
+
 // Costly reports whether a regular expression takes more to compile or to match than a plain list of its length would.
 func Costly(pattern string) bool {
 	return PatternSize(pattern) > len(pattern) || liveWildcards(pattern) > maxLiveWildcards

@@ -18,6 +18,7 @@ import (
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/refusal"
 )
 
 func variantOf(d apiv1.Declared) (_ plan.Variant, valid bool) {
@@ -64,7 +65,9 @@ func readQueries(ctx context.Context, c *call.Call, subqueryStep time.Duration) 
 			return nil, call.BadRequest("query %d: the step must be at least 1ms", i+1)
 		}
 		var err error
-		if queries[i].Expr, err = c.Team().Confine(queries[i].Expr); err != nil {
+		if queries[i].Expr, err = c.Team().ConfineFor(ctx, queries[i].Expr); call.IsA[*refusal.Error](err) {
+			return nil, err
+		} else if err != nil {
 			return nil, call.BadRequest("query %d (%.200s): %v", i+1, d.Expr, err)
 		}
 		var valid bool

@@ -30,7 +30,7 @@ func FuzzQueryForm(f *testing.F) {
 			engine.ParseSelector(c.Params().Get("match[]"))
 			if err != nil {
 				w := c.W.(*httptest.ResponseRecorder)
-				a.Fail(c, call.Classify(err), blankCertificate(req.Options))
+				a.Fail(c, call.Classify(err), query.Unanswered(req.Options).Certificate)
 				if w.Code != 400 || !json.Valid(w.Body.Bytes()) {
 					t.Fatalf("%d %s", w.Code, w.Body)
 				}
@@ -40,7 +40,7 @@ func FuzzQueryForm(f *testing.F) {
 			if n := req.Grid.Len(); n < 1 || n > maxPoints+1 || timeout <= 0 || timeout > a.Timeout {
 				t.Fatalf("%+v has %d points and %s", req.Grid, n, timeout)
 			}
-			if _, err := json.Marshal(blankCertificate(req.Options)); err != nil {
+			if _, err := json.Marshal(query.Unanswered(req.Options).Certificate); err != nil {
 				t.Fatal(err)
 			}
 		}

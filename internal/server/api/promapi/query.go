@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"vouch/internal/certificate"
 	"vouch/internal/clock"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
@@ -26,7 +25,7 @@ func (a *handler) queries(grid func(*call.Params) engine.Grid) http.HandlerFunc 
 		early := !a.Node.Ready()
 		req, timeout, err := a.readQuery(c, grid)
 		if err != nil {
-			a.Fail(c, call.Classify(err), blankCertificate(req.Options))
+			a.Fail(c, call.Classify(err), query.Unanswered(req.Options).Certificate)
 			return
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), timeout)
@@ -104,12 +103,12 @@ func (a *handler) misdated(c *call.Call) bool {
 func (a *handler) answer(ctx context.Context, c *call.Call, req query.Request) (*query.Answer, error) {
 	b := a.Node.Backend()
 	if b == nil {
-		return &query.Answer{Certificate: blankCertificate(req.Options)}, call.ErrStarting
+		return query.Unanswered(req.Options), call.ErrStarting
 	}
 	req.Expr = engine.WithSubqueryStep(req.Expr, b.Ruler.Defaults().Interval)
 	var err error
-	if req.Expr, err = c.Team().Confine(req.Expr); err != nil {
-		return &query.Answer{Certificate: blankCertificate(req.Options)}, call.BadRequest("%v", err)
+	if req.Expr, err = confine(ctx, b.Engine, c, req.Expr); err != nil {
+		return query.Unanswered(req.Options), err
 	}
 	ctx = a.QueryLog.Begin(ctx, &c.Logged, c.R, req.Expr)
 	defer a.QueryLog.End(&c.Logged)
@@ -120,7 +119,16 @@ func (a *handler) answer(ctx context.Context, c *call.Call, req query.Request) (
 	return answer, err
 }
 
-// blankCertificate goes with a query that never reached the engine. It vouches for nothing.
-func blankCertificate(o query.Options) certificate.Certificate {
-	return certificate.Certificate{MaxStaleness: o.MaxStaleness.Seconds(), Error: certificate.NoError}
+// confine keeps a query to the caller's team, if it has one.
+func confine(ctx context.Context, e *query.Engine, c *call.Call, expr string) (string, error) {
+	if c.Team() == nil {
+		return expr, nil
+	}
+	ctx, done := e.Metered(ctx)
+	defer done()
+	expr, err := c.Team().ConfineFor(ctx, expr)
+	if err != nil && ctx.Err() == nil && !call.IsA[*refusal.Error](err) {
+		err = call.BadRequest("%v", err)
+	}
+	return expr, err
 }
