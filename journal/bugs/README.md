@@ -27,6 +27,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [Two stray samples of a dead pusher held every answer back by up to 50 s](a-dead-pushers-turns-held-answers-back.md)
 - [A declared query was refused as `unplanned` just after `backfilling` had turned false](a-declared-query-was-briefly-unplanned.md)
 - [A rolling deploy paged on the last values of the replaced pods](a-deploy-paged-on-the-old-pods-last-values.md)
+- [A long graph of new series took a server far past its memory](empty-steps-took-memory.md)
 - [Full disks could take minutes to be freed](full-disks-are-freed-late.md)
 - [A disk that is lost in a new cluster's first seconds can take a recovery](a-disk-lost-during-the-founding.md)
 - [A template that doubled a text, or YAML's aliases, exhausted a server's memory](a-doubled-text-and-aliases-swelled.md)
@@ -403,6 +404,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [Time that one shard has lost held back the alerts of hosts in the others](lost-time-holds-the-alerts-of-other-shards.md)
 - [Time that a restore or a recovery had lost was a clean zero](lost-time-was-clean.md)
 - [Time that was lost in format 4 was clean again after a restart](lost-time-was-forgotten-in-format-4.md)
+- [One dashboard of native histograms could kill every server](making-summaries-had-no-bound.md)
 - [Many failing targets of one producer stopped its shard](many-failing-targets.md)
 - [An overload, or a write token, can keep a dead host from being named](many-senders-pause-absence.md)
 - [Descriptions of metrics filled servers and gateways, and only one of each metric was kept](metadata-fills-memory.md)
@@ -459,6 +461,8 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A team's failing rule showed its series to other teams](a-teams-rule-error-reached-other-teams.md)
 - [Founders that had lost their disks served as a second cluster](an-emptied-zone-founded-a-second-cluster.md)
 - [An import erased archived steps whose samples had been deleted](an-import-made-up-for-a-deletion.md)
+- [Owners went on merging after the query had ended](owners-merged-after-the-query-had-ended.md)
+- [A team's query, or one for the future, was parsed outside the budget](queries-were-parsed-outside-the-budget.md)
 - [A relabelled target's dated series counted twice](relabelled-dated-series-before-their-up.md)
 - [The cluster's own outage counted as a host's downtime](own-outage-pages-host-down.md)
 - [The packages and the advice for 0.1 did not do what the documents said](packages-and-advice-that-failed.md)
