@@ -8,7 +8,7 @@
 
 **Fix.** Sheets weigh their cells, and the histograms that they read for several steps. A view remembers what a step weighed. Each core of a job reserves that from a share of `--memory` before it begins.
 A patch that outgrows its reservation, and gets no more, comes again in shorter parts. The share is in four parts, so that new steps never wait for a backfill.
-The declared dashboard then took a server to 245 MiB, and the undeclared one to 853 MiB, in one run each.
+A first try took a read that did not fit for a failed evaluation. Memory held, but only because those steps had no summaries. Comparing the values showed that.
 
 **Test.** `TestHeavyCellsAreMadeInJobsThatFitTheirRoom` in `internal/storage/shard`.
 

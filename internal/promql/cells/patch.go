@@ -86,9 +86,9 @@ func (p *Patch) Note(text Annotation, g engine.Grid) {
 	p.Notes = AddNote(p.Notes, Note{text, g.Start, g.End})
 }
 
-// Fail records that a producer's evaluation has failed on some steps. An ErrOverrun gives the whole patch up.
+// Fail records that a producer's evaluation has failed on some steps. An ErrOverrun or ErrTooWide gives the whole patch up.
 func (p *Patch) Fail(err error, g engine.Grid) {
-	if errors.Is(err, ErrOverrun) {
+	if errors.Is(err, ErrOverrun) || errors.Is(err, ErrTooWide) {
 		p.GiveUp(err)
 		return
 	}
