@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"math"
 	"runtime"
@@ -175,7 +176,7 @@ func (r *race) step() {
 func (r *race) compute(s *side) {
 	for work := s.first.Summaries().NewSteps(); !work.Empty(); work = s.first.Summaries().NewSteps() {
 		job := work.Start()
-		for job.Step() {
+		for job.Step(context.Background()) {
 		}
 		r.check(job.Err())
 	}
