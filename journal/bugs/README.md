@@ -27,6 +27,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [Two stray samples of a dead pusher held every answer back by up to 50 s](a-dead-pushers-turns-held-answers-back.md)
 - [A declared query was refused as `unplanned` just after `backfilling` had turned false](a-declared-query-was-briefly-unplanned.md)
 - [A rolling deploy paged on the last values of the replaced pods](a-deploy-paged-on-the-old-pods-last-values.md)
+- [A long graph of new series took a server far past its memory](empty-steps-took-memory.md)
 - [Full disks could take minutes to be freed](full-disks-are-freed-late.md)
 - [A disk that is lost in a new cluster's first seconds can take a recovery](a-disk-lost-during-the-founding.md)
 - [A template that doubled a text, or YAML's aliases, exhausted a server's memory](a-doubled-text-and-aliases-swelled.md)
@@ -113,6 +114,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A pair that differed in its labels, and also faltered, could be miscounted for an interval](a-pair-that-differs-and-falters.md)
 - [A pair is counted twice while a change of labels has reached only one of the two](a-pair-whose-labels-differ.md)
 - [A second sender's backlog of forgotten series counted twice](a-backlog-of-forgotten-series-counted-twice.md)
+- [Version 0.3 could not restore a backup that was taken of it with `--keep`](a-backup-before-the-upgrade-was-no-way-back.md)
 - [A second value from one of a pair gets a 2xx, and not a 400](a-pairs-second-value.md)
 - [Targets that a reload removed never ended if a pattern of their job matched no file](a-pattern-with-no-file-kept-removed-targets.md)
 - [A node that was paused while it waited for a client's close carried out a deletion when it woke](a-pause-in-the-wait-for-a-close.md)
@@ -402,6 +404,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [Time that one shard has lost held back the alerts of hosts in the others](lost-time-holds-the-alerts-of-other-shards.md)
 - [Time that a restore or a recovery had lost was a clean zero](lost-time-was-clean.md)
 - [Time that was lost in format 4 was clean again after a restart](lost-time-was-forgotten-in-format-4.md)
+- [One dashboard of native histograms could kill every server](making-summaries-had-no-bound.md)
 - [Many failing targets of one producer stopped its shard](many-failing-targets.md)
 - [An overload, or a write token, can keep a dead host from being named](many-senders-pause-absence.md)
 - [Descriptions of metrics filled servers and gateways, and only one of each metric was kept](metadata-fills-memory.md)
@@ -448,10 +451,18 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [An OTLP point without a value was saved as 0, and a second export in a body was dropped](otlp-point-without-a-value.md)
 - [Hostile OTLP exports can take a gateway to a gigabyte](otlp-swells-in-a-gateway.md)
 - [A kubelet's lost sample can be clean among other faults](a-dated-loss-among-other-faults.md)
+- [A lost zone took archives with it](a-lost-zone-took-archives-with-it.md)
+- [Deleting a rule gave its archive a namesake's shorter retention](a-namesake-shortened-a-deleted-archive.md)
 - [A pair's dropped series left a gap](a-pairs-dropped-series-leaves-a-gap.md)
 - [Three pushed scrapes were missing during an import](a-scrape-was-missing-during-an-import.md)
 - [A Pushgateway that is not bound yet fails cleanly until its up comes](a-pushgateway-that-is-not-bound-yet.md)
+- [Deleting a rule emptied its steps since the deletion of its input](a-second-deletion-emptied-the-past.md)
+- [A backup with `--keep` stayed with a replica that had dropped history](a-series-of-backups-stayed-with-the-smallest-replica.md)
 - [A team's failing rule showed its series to other teams](a-teams-rule-error-reached-other-teams.md)
+- [Founders that had lost their disks served as a second cluster](an-emptied-zone-founded-a-second-cluster.md)
+- [An import erased archived steps whose samples had been deleted](an-import-made-up-for-a-deletion.md)
+- [Owners went on merging after the query had ended](owners-merged-after-the-query-had-ended.md)
+- [A team's query, or one for the future, was parsed outside the budget](queries-were-parsed-outside-the-budget.md)
 - [A relabelled target's dated series counted twice](relabelled-dated-series-before-their-up.md)
 - [The cluster's own outage counted as a host's downtime](own-outage-pages-host-down.md)
 - [The packages and the advice for 0.1 did not do what the documents said](packages-and-advice-that-failed.md)
@@ -562,6 +573,9 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [The simulation's collector never said that it had yet to reach a target](the-simulated-collector-told-of-no-unreached-target.md)
 - [The limit on size dropped newer samples before imported history](the-size-limit-dropped-newer-samples-first.md)
 - [`count(up)` as the size of a fleet forgot the dead, and true alerts resolved](the-size-of-a-fleet-forgot-its-dead.md)
+- [The upgrade copied the replica that had dropped most over the others](the-upgrade-copied-the-smallest-replica.md)
+- [The upgrade never ended if each replica had some damage](the-upgrade-stalled-on-three-damaged-replicas.md)
+- [Time in which all servers were off counted against the retention](time-off-counted-against-the-retention.md)
 - [The collector's tests now and then crashed the race detector](timer-of-no-length-crashed-the-race-detector.md)
 - [A series whose timestamps went back ended, and one dated ahead kept others from ending](timestamps-that-go-back-ended-a-series.md)
 - [One request of tiny batches stopped a server's writes to a shard](tiny-batches-stopped-a-writer.md)
