@@ -459,7 +459,6 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [Deleting a rule emptied its steps since the deletion of its input](a-second-deletion-emptied-the-past.md)
 - [A backup with `--keep` stayed with a replica that had dropped history](a-series-of-backups-stayed-with-the-smallest-replica.md)
 - [A team's failing rule showed its series to other teams](a-teams-rule-error-reached-other-teams.md)
-- [Founders that had lost their disks served as a second cluster](an-emptied-zone-founded-a-second-cluster.md)
 - [An import erased archived steps whose samples had been deleted](an-import-made-up-for-a-deletion.md)
 - [Owners went on merging after the query had ended](owners-merged-after-the-query-had-ended.md)
 - [A team's query, or one for the future, was parsed outside the budget](queries-were-parsed-outside-the-budget.md)

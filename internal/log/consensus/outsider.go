@@ -24,12 +24,11 @@ func (n *Node) absentees() []placement.Member {
 	})
 }
 
-// OutsidersToAsk returns those whose Standing is wanted after this tick. The callers are strangers that take this member for one of theirs.
-func (n *Node) OutsidersToAsk(callers ...placement.Member) (outsiders []placement.Member) {
+// OutsidersToAsk returns those whose Standing is wanted after this tick.
+func (n *Node) OutsidersToAsk() (outsiders []placement.Member) {
 	if n.ticks%askTicks != 1 {
 		return nil
 	}
-	outsiders = callers
 	for _, s := range n.clusterMetadata.Steps {
 		for _, m := range s.Absent {
 			if n.Placement().HasRemoved(m.Name) && !slices.Contains(outsiders, m) {
@@ -62,23 +61,15 @@ func (n *Node) Standing() []byte {
 func (n *Node) HearOutsider(name string, standing []byte) {
 	own := &n.clusterMetadata
 	theirs := new(clusterMetadata)
-	if json.Unmarshal(standing, theirs) != nil {
+	if json.Unmarshal(standing, theirs) != nil || own.shared(theirs) == 0 {
 		return
 	}
-	hasParted := own.shared(theirs) > 0 && (own.rivals(theirs) || slices.ContainsFunc(own.Placement.Names(), theirs.Placement.HasRemoved))
-	if !hasParted && !n.isClaimedBy(theirs) {
+	if !own.rivals(theirs) && !slices.ContainsFunc(own.Placement.Names(), theirs.Placement.HasRemoved) {
 		return
 	}
 	if n.ticks >= n.outsiderUntil {
-		n.cfg.Logger.Error("a server that is no member here is at work in another history of this cluster; stop the servers of one side, and empty their folders", "peer", name)
+		n.cfg.Logger.Error("a removed server is at work in another history of this cluster; stop the servers of one side, and empty their folders", "peer", name)
 	}
 	n.outsider = name
 	n.outsiderUntil = n.ticks + standingLife
-}
-
-// isClaimedBy reports whether an older cluster has this member. Then the founders have lost their disks, and founded another while they were cut off.
-func (n *Node) isClaimedBy(theirs *clusterMetadata) bool {
-	own := &n.clusterMetadata
-	here, there := own.Placement.Member(n.cfg.Name), theirs.Placement.Member(n.cfg.Name)
-	return theirs.Cluster != own.Cluster && theirs.Born < own.Born && here != nil && there != nil && here.Addr == there.Addr
 }

@@ -173,22 +173,3 @@ func TestAnotherClusterAtTheAddressesOfRemovedMembersStopsNobody(t *testing.T) {
 		}
 	})
 }
-
-func TestFoundersOfASecondClusterStopOnceTheFirstCalls(t *testing.T) {
-	eachSeed(t, 3, func(w *world, m []*member) {
-		caller := w.join(m[0])
-		w.settle()
-		standing := slices.Clone(caller.Node.Standing())
-		w.cutOff(new(m[:3]))
-		w.stop(m[:3]...)
-		w.wipe(m[:3]...)
-		w.start(m[:3]...)
-		w.idle(5 * second)
-		for _, founder := range m[:3] {
-			founder.Node.HearOutsider(caller.String(), standing)
-			if founder.Node.Rival() != caller.String() {
-				w.t.Fatalf("%s goes on in %s", founder, founder.Node.History())
-			}
-		}
-	})
-}

@@ -54,11 +54,7 @@ func (l *Log) askOutsiders() {
 	if l.mesh == nil {
 		return
 	}
-	var callers []Member
-	for name, addr := range l.callers {
-		callers = append(callers, Member{Name: name, Addr: addr})
-	}
-	for _, m := range l.node.OutsidersToAsk(callers...) {
+	for _, m := range l.node.OutsidersToAsk() {
 		l.mesh.Ask(m.Name, l.cfg.addrOf(m), func(name string, standing []byte) {
 			l.do(func() { l.node.HearOutsider(name, standing) })
 		})
