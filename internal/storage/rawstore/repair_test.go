@@ -315,7 +315,7 @@ func TestTheLimitOnSizeDropsNothingUntilTheLogAllows(t *testing.T) {
 	due := f.db.DueWholeFrom()
 	f.db.RaiseWholeFrom(due)
 	f.db.expire(time.Now().Add(notice))
-	if got := f.db.Usage(); due == 0 || got != (Usage{Dropped: due, Full: true}) {
+	if got := f.db.Usage(); due == 0 || got != (Usage{Dropped: due, LacksBefore: due, Full: true}) {
 		t.Errorf("once it may drop all before %d, its usage is %+v", due, got)
 	}
 }
