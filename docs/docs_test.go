@@ -55,12 +55,12 @@ func TestTheJournalsIndexHasEveryEntry(t *testing.T) {
 }
 
 func TestEveryOpenBugIsAKnownIssue(t *testing.T) {
-	issues, _, _ := strings.Cut(read(t, "known-issues.md"), "\n## Limits")
+	_, issues, _ := strings.Cut(read(t, "../README.md"), "\n## Known issues\n")
 	entries, _ := filepath.Glob("../journal/bugs/*.md")
 	for _, entry := range entries {
 		title, _, _ := strings.Cut(read(t, entry), "\n")
-		if open, listed := strings.HasSuffix(title, "(open)"), strings.Contains(issues, entry); open != listed {
-			t.Errorf("%s: its title says open: %t; known-issues.md lists it above its limits: %t", entry, open, listed)
+		if open, listed := strings.HasSuffix(title, "(open)"), strings.Contains(issues, strings.TrimPrefix(entry, "../")); open != listed {
+			t.Errorf("%s: its title says open: %t; the README's known issues list it: %t", entry, open, listed)
 		}
 	}
 }

@@ -1,11 +1,15 @@
 # Bugs since version 0.2
 
 Each entry says how a bug showed, who found it, what caused it, how it was fixed, which test shows it, and what the fix cost.
-An entry's title says whether it is still open, and [the known issues](../../docs/known-issues.md) list those that are.
+An entry's title says whether it is still open, and [the known issues](../../README.md#known-issues) list those that are.
 
+- [A busy cluster may never make up a short gap in pushes](a-backlog-sustains-itself.md)
+- [A replacement or a drain can stall, or fill a server](a-change-of-servers-does-not-end.md)
 - [A deletion that the network had held up deleted samples that came after its second attempt](a-change-that-the-network-held-up.md)
 - [A browser test's click could miss the button that verifies](a-click-missed-the-verify-button.md)
+- [A machine whose clock is outside its certificates' validity is as good as down](a-clock-outside-its-certificates.md)
 - [A change was made though its client had closed its TLS, and `/-/reload` did not look for its client at all](a-close-of-tls-alone-did-not-stop-a-change.md)
+- [A query that was once over budget stays without summaries](a-closed-view-stays-closed.md)
 - [A panel with a coarse step moved instant queries back, and delayed pages](a-coarse-panel-moved-instant-queries.md)
 - [A target that a collector and only one of a pair let go is clean and absent for up to an interval](a-collector-and-one-of-a-pair-let-a-target-go.md)
 - [A collector that took over from one of a pair saved its replica label](a-collector-saved-the-replica-label.md)
@@ -27,6 +31,14 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [Two stray samples of a dead pusher held every answer back by up to 50 s](a-dead-pushers-turns-held-answers-back.md)
 - [A declared query was refused as `unplanned` just after `backfilling` had turned false](a-declared-query-was-briefly-unplanned.md)
 - [A rolling deploy paged on the last values of the replaced pods](a-deploy-paged-on-the-old-pods-last-values.md)
+- [A gateway without credentials passes on changes of rules, drops and retirements](a-gateway-passes-on-changes.md)
+- [A failure or a hole can be clean](a-guess-is-kept-as-proof.md)
+- [A move or a drop can mute an alert without a word](a-move-or-a-drop-mutes-alerts.md)
+- [A move or an upgrade can page for healthy hosts](a-move-or-an-upgrade-pages.md)
+- [Some spellings of a rule do not page for a dead host](a-spelling-holds-a-dead-hosts-page.md)
+- [An edit can resolve another rule's alert, or page for the past](an-edit-disturbs-other-alerts.md)
+- [A page can repeat, linger or resolve falsely](delivered-pages-are-repeated.md)
+- [A page can be lost on its way to Alertmanager](delivery-is-booked-by-the-post.md)
 - [A long graph of new series took a server far past its memory](empty-steps-took-memory.md)
 - [Full disks could take minutes to be freed](full-disks-are-freed-late.md)
 - [A disk that is lost in a new cluster's first seconds can take a recovery](a-disk-lost-during-the-founding.md)
@@ -350,15 +362,21 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A series' first gap was judged by the pace of other series](first-gap.md)
 - [Three fixes could be taken out without a test failing](fixes-had-no-test-that-failed.md)
 - [Missing hosts still sway some rules on a share, or on a load per live host](forms-of-rule-that-a-lack-still-sways.md)
+- [Four of 2,000 seeds of the simulation name too little, or end a series without cause](four-seeds-fail-unsafely.md)
 - [Lowering the retention did not free full disks](full-disks-not-freed.md)
 - [A server that stayed full under churn grew past `--memory`](full-server-keeps-growing.md)
+- [A query for the future, or for an old cut with no `time`, can be misread](future-instants-are-misread.md)
 - [The time between an import and a self-dated series' first scrape was not named](gap-before-a-stamped-series-first-scrape.md)
 - [`changes` of a gauge histogram rose after a checkpoint](gauge-histogram-changes-too-high.md)
+- [Gone producers keep memory, and replaced archives keep disk](gone-producers-and-archives-take-room.md)
 - [Half of the servers kept their old rules if the members changed while they were cut off](half-keep-old-rules-as-members-change.md)
 - [URLs and headers that never ended took a server to four times its memory](heads-outside-memory.md)
 - [The pods of `TestAHealthyFleet` were not always healthy](healthy-pods-lost-an-export.md)
+- [Healthy senders can be named or withheld](healthy-senders-are-withheld.md)
+- [An undecided alert pages late or never](held-pages-come-late-or-never.md)
 - [A histogram could have buckets that no float falls into](histogram-indexes.md)
 - [A sum of histograms in several schemas was rounded twice](histogram-sums-were-rounded-twice.md)
+- [A sum of native histograms can hold an observation twice](histograms-with-different-zero-buckets.md)
 - [A series with one live sample learned no interval from its imported history](history-gave-a-young-series-no-interval.md)
 - [The two sources could differ with nothing wrong, and the canary would page](honest-sources-differed.md)
 - [Hosts whose samples waited behind a few refused ones could page](hosts-behind-a-few-refused-ones-paged.md)
@@ -404,6 +422,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [Time that one shard has lost held back the alerts of hosts in the others](lost-time-holds-the-alerts-of-other-shards.md)
 - [Time that a restore or a recovery had lost was a clean zero](lost-time-was-clean.md)
 - [Time that was lost in format 4 was clean again after a restart](lost-time-was-forgotten-in-format-4.md)
+- [Samples that Vouch made up pass for real ones](made-up-samples-pass-for-real-ones.md)
 - [One dashboard of native histograms could kill every server](making-summaries-had-no-bound.md)
 - [Many failing targets of one producer stopped its shard](many-failing-targets.md)
 - [An overload, or a write token, can keep a dead host from being named](many-senders-pause-absence.md)
@@ -430,6 +449,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [One host could fail a rule for the whole fleet](one-host-failed-a-rule-for-the-fleet.md)
 - [One host could fill the memory with held samples, or with what old cuts need](one-host-multiplied-what-is-kept.md)
 - [A few missing hosts raised and resolved alerts](one-hosts-gap-sways-a-minimum.md)
+- [One server that thinks it is isolated stops dead hosts' pages, and then answers](one-isolated-server-mutes-pages.md)
 - [After one odd gap, a pusher's losses were clean and its new interval was a gap for good](one-odd-gap-unsettled-a-pace.md)
 - [If one of several rules of an archived name is deleted, its last steps are left out of clean answers](one-of-a-names-rules-is-deleted.md)
 - [A series that only one of a pair has ended is clean and absent until the other's next scrape arrives](one-of-a-pair-ends-a-series.md)
@@ -441,11 +461,13 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [One sender could keep a dead host from being named, and so stop all answers](one-sender-pauses-absence.md)
 - [One server of this build made the log of an unreleased build useless to both](one-server-ruined-a-drafts-cluster.md)
 - [After a restart, a slow Consul service or Kubernetes namespace had its healthy targets ended](one-slow-service-ended-its-targets.md)
+- [One source can count twice](one-source-counts-twice.md)
 - [One collector with a wrong clock kept a large cluster from starting, for good](one-witness-spoke-for-a-whole-fleet.md)
 - [The chart let anybody in the cluster reload a collector and list its targets](open-status-port.md)
 - [The simulation's oracle blamed two right answers on wrong clocks](oracle-and-wrong-clocks.md)
 - [The simulation's oracle did not know that a slow scrape is waited for](oracle-did-not-know-that-slow-scrapes-are-waited-for.md)
 - [Two oracles asked for series that had ended](oracles-asked-for-series-that-had-ended.md)
+- [Some ordinary files are refused](ordinary-files-are-refused.md)
 - [One bad OTLP point dropped the rest of its metric, which then became a clean 0](otlp-bad-point-drops-good-ones.md)
 - [An OTLP point without a time cost half a second, and the whole push](otlp-point-without-a-time.md)
 - [An OTLP point without a value was saved as 0, and a second export in a body was dropped](otlp-point-without-a-value.md)
@@ -460,6 +482,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A backup with `--keep` stayed with a replica that had dropped history](a-series-of-backups-stayed-with-the-smallest-replica.md)
 - [A team's failing rule showed its series to other teams](a-teams-rule-error-reached-other-teams.md)
 - [An import erased archived steps whose samples had been deleted](an-import-made-up-for-a-deletion.md)
+- [Vouch's own trouble can page for healthy hosts](own-trouble-pages-healthy-hosts.md)
 - [Owners went on merging after the query had ended](owners-merged-after-the-query-had-ended.md)
 - [A team's query, or one for the future, was parsed outside the budget](queries-were-parsed-outside-the-budget.md)
 - [A relabelled target's dated series counted twice](relabelled-dated-series-before-their-up.md)
@@ -516,6 +539,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A removed target ended series that were still being scraped](removed-target-ended-anothers-series.md)
 - [A renewed certificate lacked the address that it was given](renewal-ignored-a-new-address.md)
 - [Deleted samples stayed on a replica that had repaired their file](repair-kept-deleted-samples.md)
+- [Servers can differ under `--retention-bytes`, or call a planned query `unplanned`](replicas-differ-at-the-edges.md)
 - [Replicas diverged after one had dropped an old file](replicas-diverge-after-retention.md)
 - [Three requests that Prometheus takes got a 400](requests-that-prometheus-takes-were-refused.md)
 - [Small requests swelled a hundredfold as they were decoded, and lists as they were encoded](requests-that-swelled.md)
@@ -527,6 +551,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [Two sides that had recovered and removed each other both went on](rivals-that-removed-each-other.md)
 - [A rolled-back volume, an emptied disk and a lagging third server forked the log in silence](rolled-back-volume-and-emptied-witness.md)
 - [Rules misjudged a failing namesake, a young archive and samples dropped for room](rules-ignore-what-no-producer-lacks.md)
+- [A rule can page falsely around a gap](rules-misread-a-gap.md)
 - [A change to the set `vouch-rules` was acknowledged and then undone](rules-set-silently-undone.md)
 - [An import after a raised retention was acknowledged and thrown away](samples-below-the-floor-were-acknowledged.md)
 - [Samples that were lost just after a failure were clean, if its first zero was lost too](samples-lost-after-a-lost-zero.md)
@@ -547,9 +572,12 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [A metric that only some OTLP exports have was never missed](slow-otlp-metric.md)
 - [A series with a long interval was absent between its pushes](slow-series-were-absent-between-pushes.md)
 - [A small push made every replica read whole histories into memory](small-push-reads-all-history.md)
+- [Some reads are clean and too short](some-reads-are-clean-and-short.md)
 - [Archives, `vouch_server_up` and remote read are outside cuts](some-reads-are-outside-cuts.md)
+- [Some refused samples name nobody](some-refusals-name-nobody.md)
 - [One push of histograms with no bucket in common stalled a shard](sparse-histograms-stalled-shard.md)
 - [`vouch status` said only "catching up" of a shard that waited for a dead server](status-hid-the-source-of-a-move.md)
+- [Some steps of the manual and the chart fail](steps-of-the-manual-fail.md)
 - [A server passed queries to whoever answered at a peer's address](stranger-at-a-peers-address.md)
 - [Any newcomer could be taken for the successor of a dead host](stranger-replaces-a-dead-host.md)
 - [After a restart, summaries lacked dropped samples and no longer warned of the retention](summaries-lost-retention-warning.md)
@@ -557,6 +585,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [Beyond the retention, summaries count samples that the exact answer lacks](summaries-outlive-the-retention.md)
 - [A server whose machine had been suspended answered without acknowledged samples](suspended-server-outstayed-lease.md)
 - [A target that discovery dropped while its collector was down paged as dead](target-removed-while-collector-was-down-paged.md)
+- [One team can affect another](teams-reach-each-other.md)
 - [A template could resolve its alert, or grow without bound](templates-disturb-alerts.md)
 - [Two tests passed or failed by the phase of the clock](tests-that-depended-on-the-grid.md)
 - [Five tests could fail though Vouch was right](tests-that-failed-by-luck.md)
@@ -565,6 +594,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [The ledger did not know the marker that a shard had written for a dated series](the-ledger-lacked-a-shards-marker.md)
 - [A dark host on the left of `or ignoring` withheld nothing](the-left-of-or-fed-no-group.md)
 - [The lost half of the first OTLP export that its sender splits is clean for a while](the-lost-half-of-a-first-split-export.md)
+- [A rollback or an eviction can lose samples](the-only-witness-is-gone.md)
 - [The simulation's oracle did not know that a sign-off names a scrape that was due](the-oracle-knew-no-scrape-missed-at-a-sign-off.md)
 - [The simulation's oracle overlooked a producer whose only sample was refused](the-oracle-overlooked-a-producer-with-nothing-saved.md)
 - [A failing job whose runs are new pods never paged](the-runs-of-a-failing-job-never-paged.md)
@@ -593,6 +623,7 @@ An entry's title says whether it is still open, and [the known issues](../../doc
 - [Two senders could keep a dead host from being named](two-senders-pause-absence.md)
 - [Two collectors that signed off left no stale markers, and a clean sum counted hosts twice](two-sign-offs-left-hosts-counted-twice.md)
 - [Two simulated probes wrote one series](two-simulated-probes-wrote-one-series.md)
+- [Two sources can become one series](two-sources-become-one.md)
 - [Two tests of views failed on a busy machine](two-tests-met-the-limit-on-an-evaluation.md)
 - [A replica of an unreleased build could make something else of the same log](unreleased-builds-could-diverge.md)
 - [`vouch up` could not resume a cluster from which a server had been drained](up-failed-after-a-drain.md)

@@ -1,4 +1,4 @@
-# A known conflict lapsed while one sender's request was ahead of the others'
+# A known conflict lapsed while one sender's request was ahead of the others' (open)
 
 **How it showed.** Three agents behind one address each pushed `localhost:9102` with a value of 10. The sum was refused as a conflict, and a few seconds later was a clean 10.
 
@@ -16,3 +16,5 @@ Five minutes for every name would withhold a whole fleet for that long whenever 
 **Tests.** `internal/query/conflictlapse_test.go`. Without the fix about a dozen of its cases lapse. With it none does, nor did any of 3,000 further triples of agents. The test with real agents passed 12 times in a row.
 
 **Cost.** A conflict outlasts its second sender by those times. One that stalls for longer sends what one that was stopped does, which is a limit.
+
+**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.

@@ -1,4 +1,4 @@
-# A kubelet's lost sample can be clean among other faults
+# A kubelet's lost sample can be clean among other faults (open)
 
 **How it showed.** A simulated Prometheus lost one request in ten, sent one in six again, stalled one in twenty, and replaced containers meanwhile. In 180 runs, 17 of 14,031 lost samples were in no gap.
 
@@ -39,3 +39,5 @@ If one request in 30 is lost, a server is named in 18% of answers where it was i
 And one run on other seeds lost a request of two samples, one of them a new container's first, that no series showed to be missing. A container that begins a scrape later sends the same.
 
 **Test.** `TestALossBesideAnotherFaultIsNamed`, `TestEveryLossAmongOtherFaultsIsNamed`, `TestALossThatOutlastsItsSeriesIsNamedToItsEnd`, and the twins of `TestAContainersLostFirstSampleIsCleanLikeALaterStartIfNothingElseIsLost`.
+
+**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.

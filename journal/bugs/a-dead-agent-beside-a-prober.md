@@ -1,4 +1,4 @@
-# The `up` of a dead agent is 0 for only five minutes if somebody else pushes for its host (a limit)
+# The `up` of a dead agent is 0 for only five minutes if somebody else pushes for its host (open)
 
 **How it showed.** A host's agent pushed, and died. A prober went on sending under the same `instance`. Rules saw the agent's `up` as 0 for under five minutes, and then not at all. So `up == 0` resolves, and with `for: 5m` never fires.
 
@@ -12,3 +12,5 @@
 **Why it stays.** A silent target now [lapses only if its own sender carries on](../ending-on-proof.md), which a gateway tells by the requests' origin. Behind one proxy, two senders can have the same.
 
 **Test.** `TestASilentTargetLapsesOnlyIfItsOwnSenderCarriesOn`. `TestAnAgentThatDiesBehindAProbersProxyEndsLikeADroppedJob` has the twins, and `TestADeadAgentsUpIsZeroForFiveMinutesBesideAProber` what rules see.
+
+**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.

@@ -1,4 +1,4 @@
-# A change can take effect late if its server does not see the client hang up (a limit)
+# A change can take effect late if its server does not see the client hang up (open)
 
 **How it showed.** By reading, after [the fix for paused servers](abandoned-changes-took-effect-late.md). A server reads an edit, and is cut off from the log and from the client. The client gives up, and makes a later edit elsewhere. The network heals within the request's 30 s, and the log is back before the close of the connection has been sent again.
 The network can also deliver a request late, a deletion too, and then lose the close that follows it.
@@ -16,3 +16,5 @@ A gateway or a forwarding server can also be paused between its look at the conn
 **Closed for Vouch's own commands,** which now send that word. It stays a limit for a client that does not. [The options](../witnesses.md).
 
 **Test.** `TestAnEditThatWasGivenUpDoesNotUndoTheNext` in `query/control`.
+
+**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.

@@ -1,4 +1,4 @@
-# A host that dies as another of its kind is added pages nobody
+# A host that dies as another of its kind is added pages nobody (open)
 
 **How it showed.** A host was added, and a minute later another with the same jobs and labels died. `up == 0` stayed quiet. Answers named the dead one.
 
@@ -11,3 +11,5 @@
 We tried paging for a collector's host unless it had signed off, and undid that before any release. Neither the packages nor the chart run collectors with `--sign-off`, and they cannot, since a host that is rebooted and never comes back must page. So each machine of a rolling replacement paged as dead.
 
 **Test.** `TestADeathBesideANewcomerSendsWhatARolloutDoes` in `internal/ruler` plays both worlds, and compares their bytes. `TestWhoPagesThoughAnotherHasJustStarted` shows which newcomers excuse a silence.
+
+**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.

@@ -1,4 +1,4 @@
-# A healthy target that dates its own samples irregularly is named if a Prometheus pushes it (a limit)
+# A healthy target that dates its own samples irregularly is named if a Prometheus pushes it (open)
 
 **How it showed.** A simulated Prometheus pushes a punctual `up` and 24 containers of a cAdvisor, each of which is measured every 10 to 20 s, as in a kubelet. It has three queues, and batches for up to 5 s.
 The host was named, or `sum(x)` over it refused, in many answers, and yet a third of the samples that it lost were clean. Most of that is fixed. These are eight runs of 50 scrapes:
@@ -43,3 +43,5 @@ Of those lost samples, 2,874 are clean where 16,689 were. They include 58 that u
 | A container ends beside series that the sender drops. | A dropped one ends, and the container's queue stalls. | named for 5 minutes | `TestAContainerThatEndsBesideDroppedSeriesIsNamedLikeAStalledOne` |
 
 **Test.** `internal/query/datedpush_test.go`, above all `TestAHealthyKubeletIsCleanWhoeverPushesIt`, `TestTheLostSamplesOfAKubeletAreNamedThoughAnAgentPushesIt` and `TestAPushedTargetWhoseClockIsBehindIsNotCertifiedTooSoon`.
+
+**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.

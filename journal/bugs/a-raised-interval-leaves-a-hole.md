@@ -1,4 +1,4 @@
-# A reload that raises the interval of a pushing Prometheus leaves some targets a clean hole (a limit)
+# A reload that raises the interval of a pushing Prometheus leaves some targets a clean hole (open)
 
 **How it showed.** Prometheus 2.42 pushed 120 targets, and a reload raised their `scrape_interval`. For 27 of them, clean answers lacked the series for less than one new interval. Prometheus's own answers had the same holes. In a run that differed in the moment of the reload, there were none.
 Many targets were also named as `gap`, as [any pusher that slows down](../../docs/absence.md) is for its first ten intervals.
@@ -13,3 +13,5 @@ Naming the hole afterwards would come after any page. A marker that closely foll
 **Why it stays.** The hole is now [named once the target is back](../ending-on-proof.md). Until then nothing tells it from a removal, and the answer is that Prometheus's own.
 
 **Test.** `TestTheHoleOfARaisedIntervalIsNamedOnceTheTargetIsBack`. `TestARaisedIntervalIsCleanLikeARemovalUntilItsNextScrape` has the twins.
+
+**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.

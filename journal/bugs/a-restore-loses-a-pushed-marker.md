@@ -1,4 +1,4 @@
-# A pushed series whose stale marker a restore has lost is named for five minutes (a limit)
+# A pushed series whose stale marker a restore has lost is named for five minutes (open)
 
 **How it showed.** A backup was restored under load. The pushed series that had ended since the backup were named as absent for five minutes, and a count of series that churn had every group withheld for as long.
 
@@ -12,3 +12,5 @@ Calling the state `gap` in place of `absent` was tried. It changed only the word
 **Why it stays.** A Prometheus states how many samples each scrape had, so its next whole scrape now [ends the series](../ending-on-proof.md). Other pushers state nothing.
 
 **Test.** `TestAWholeScrapeEndsAPushedSeriesWhoseMarkerARestoreHasLost`. `TestWithoutACountAMarkerThatARestoreHasLostIsNamedLikeAStalledQueue` has the twins.
+
+**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.

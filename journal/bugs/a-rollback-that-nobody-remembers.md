@@ -1,4 +1,4 @@
-# A rollback that no server and no collector remembers is silent (a limit)
+# A rollback that no server and no collector remembers is silent (open)
 
 **How it showed.** In simulation. C is down while A and B acknowledge. Both volumes are rolled back, both machines reboot, and all three start. They go on, and nothing marks the place. It is the same if all founders are emptied, or if A is resumed with its memory and its wall clock while B is away. **This is still open** where no collector that had an acknowledgement from that time still runs or has its `--dir`.
 
@@ -9,3 +9,5 @@
 **Fix.** None is possible without a witness, and [the collectors now are](disks-that-fail-together-said-nothing.md). To wait or to warn in both runs would do so whenever all servers are restarted on machines that have rebooted, and at every first start. That would name a healthy fleet after each power cut. Where a second sign makes the harmless run rare, [the servers do warn](rolled-back-volume-and-emptied-witness.md) or [wait](a-machine-rolled-back-with-its-memory.md).
 
 **Test.** `TestTwoVolumesThatAreRolledBackTogetherLeaveTheDisksOfAPowerCut` in `log/consensus`.
+
+**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.

@@ -1,4 +1,4 @@
-# Rules ignore an edge's results if its external labels are on the rule's inputs too
+# Rules ignore an edge's results if its external labels are on the rule's inputs too (open)
 
 **How it showed.** The hosts had `region="eu"`, and the rule `r = sum(x)`. An edge with just that external label sent its own `r`, of other hosts. `r > 10` did not page for it. Answers warned that it was left out.
 
@@ -17,3 +17,5 @@ Different write tokens could tell two senders behind one address apart, but a ga
 **Test.** `TestAnEdgeThatSharesTheLabelsOfARulesInputsPages` and `TestAnEdgeBehindTheProxyOfARulesInputsIsIgnoredLikeACopy` in `internal/ruler`.
 
 **Cost.** One test of a bit for each series of a batch, which is 1.3% of admission in a profile. A host keeps 8 origins, and the producer with no name up to 1,024. The results of any further ones are judged by their labels, as before.
+
+**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.

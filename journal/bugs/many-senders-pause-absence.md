@@ -1,4 +1,4 @@
-# An overload could keep a dead host from being named
+# An overload could keep a dead host from being named (open)
 
 **How it showed.** In a review of [the bound on a few senders](two-senders-pause-absence.md). While more than eight hosts were refused, their shard declared nobody absent, however long that lasted. A gateway whose queue was full, or that held up over 64 senders, paused every shard.
 
@@ -13,3 +13,5 @@
 A write token can say that any sender is held up, or make up [a receipt](disks-that-fail-together-said-nothing.md) and so have time named as lost. It needs neither, since it may send the dead host's samples itself.
 
 **Test.** `TestManyHostsThatAreRefusedAllTheTimePauseAbsenceOnlyForThemselves` in `internal/storage/store`, `TestAStormHoldsUpNobodyElseAndIsTurnedAway` in `internal/collector/uplink`, and `TestAHostThatDiesWhileManyAreRefusedPages` in `internal/ruler`. `TestAHostThatDiesBehindARefusedPushSendsWhatAHealthyOneDoes` has the limit's two worlds.
+
+**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.

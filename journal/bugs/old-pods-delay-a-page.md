@@ -1,4 +1,4 @@
-# The last values of replaced pods can delay a page or a resolution by five minutes (a limit)
+# The last values of replaced pods can delay a page or a resolution by five minutes (open)
 
 **How it showed.** In simulated time. Pods were replaced, without stale markers, by ones that took no connections. `sum(connections) < 350` paged only once the old values had left the lookback, as it would in a Prometheus that is pushed to.
 
@@ -13,3 +13,5 @@ Nor can a job's report always be told from a pod's state. A series that lasted u
 **Fix.** [Every reading](../two-readings.md) has the markers, on top of summaries, so no page is delayed. What stays is a limit: a pod's state and a job's report can send the same samples.
 
 **Test.** `TestTheLastValuesOfReplacedPodsDelayNoPage` in `internal/ruler`. `TestABriefSeriesIsTakenForAReportAndALongOneForAState` has the twins.
+
+**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.

@@ -1,4 +1,4 @@
-# A pair gains or loses a few scrapes as its interval changes
+# A pair gains or loses a few scrapes as its interval changes (open)
 
 **How it showed.** In random runs in which both replicas raised their interval, over a third had one sample more than either had sent. One in twelve had more where the replicas changed minutes apart or one was cut off, and mostly two. Where they lowered it and the followed one died just then, one in twenty lost a scrape or two. Until the followed replica has lowered its interval, the other's extra scrapes are dropped.
 
@@ -15,3 +15,5 @@ Only the scrape at which the interval changes can still be passed over, since it
 
 **Test.** In `tools/worlds`, `TestAPairThatLowersItsIntervalLacksNoScrapeInACleanWindow` and `TestAPairThatRaisesItsIntervalGainsOnlyTheScrapeOfAFailover`.
 `TestAReplicaThatSlowsDownIsFailedOverLikeOneThatDied` and `TestAPairThatLosesEveryOtherScrapeSendsWhatOneThatHasSlowedDownDoes` each play two worlds, and compare what they sent.
+
+**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.

@@ -1,4 +1,4 @@
-# A Pushgateway's failure is clean until its up has arrived
+# A Pushgateway's failure is clean until its up has arrived (open)
 
 **How it showed.** A Prometheus sends the stale markers of a failed scrape by one queue and its `up` by another, mostly up to 5 s apart. If the markers come first and their series have another `instance` than the `up`, a sum without them is clean until the `up` has come, and for a fraction of a second more. Later answers about that time [name them](pushgateway-failure-through-two-gateways.md).
 
@@ -17,3 +17,5 @@ To hold every marker without an `up` for 10 s was tried, and undone: each ending
 **What is left.** If no `up` of the target has come, the series' sender looks like one that has none. Short intervals and whole seconds [took a second fix](a-pushgateway-that-is-not-bound-yet.md), and whole seconds without a count are a limit.
 
 **Test.** `TestAFailureIsNamedBeforeAnothersUpHasCome` and `TestAPushgatewaysFailureIsNotCleanFromItsFirstScrapeOn`. `TestAPushgatewayWhoseUpHasNeverComeEndsLikeASenderWithoutOne` has the twins.
+
+**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.

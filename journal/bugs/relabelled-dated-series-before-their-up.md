@@ -1,4 +1,4 @@
-# A relabelled target's dated series counted twice
+# A relabelled target's dated series counted twice (open)
 
 **How it showed.** It is what [the fix for other series](../one-view.md#one-sender-that-relabels) left, and was found by reading. The test showed more than the reading had.
 At 15 s a clean count was double for 24 s, long after the new `up` had come. The history stayed double for good, from each new series' first sample to the first new scrape.
@@ -22,3 +22,5 @@ If they arrive within 10 s of the last old scrape, with new measurements, they a
 A relabelling also leaves a warning on the half minute around it, for good.
 
 **Test.** `TestADatedSeriesIsNeverCleanBesideItsSuccessor`, `TestAContainerWhoseLabelsAreItsPodsAndMoreNamesNobody`, and for what is left `TestALabelThatSiblingsHaveLooksLikeANewContainer`.
+
+**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.

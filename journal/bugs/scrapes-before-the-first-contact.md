@@ -1,4 +1,4 @@
-# A collector that starts without the cluster can save its first scrapes at the wrong times (a limit)
+# A collector that starts without the cluster can save its first scrapes at the wrong times (open)
 
 **How it showed.** By reading, in two ways. Its machine is paused for over 10 s, with all clocks standing still, before it has reached the cluster: the scrapes from before the pause are moved later by as much. Or its clock is wrong until the machine reboots, and right from then on, all within the outage: the scrapes of the first boot are sent as they were dated.
 
@@ -10,3 +10,5 @@
 The cluster knows no more, since it has heard nothing from the collector in that time, and a second server's word is the same as the first's. Naming the time in both would leave the misdated samples in place, and name those same hosts.
 
 **Test.** `TestAPauseBeforeTheFirstContactIsCorrectedLikeASlowClock` and `TestTheSpoolOfAClockThatWasSlowUntilARebootIsSentLikeAnyOther` show that the readings are the same, and pin what is done.
+
+**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.

@@ -1,4 +1,4 @@
-# Two senders of one counter can still fake a reset, if the shard cannot tell that there are two
+# Two senders of one counter can still fake a reset, if the shard cannot tell that there are two (open)
 
 **How it showed.** Two Prometheus servers without a replica label push one target, and their scrapes overlap. The later sample has the older value, and a clean `rate` adds the counter's whole value.
 
@@ -21,3 +21,5 @@ Now [those prove a second sender](../sources.md#senders), and its whole target i
 | are replicas on two hosts behind one address, with no counter | is a pair on one host | clean |
 | have two addresses, and are half an interval apart | alternates between two addresses | named |
 | the second has a delay | has its clock set back | named |
+
+**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.

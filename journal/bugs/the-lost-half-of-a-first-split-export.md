@@ -1,4 +1,4 @@
-# The lost half of the first OTLP export that its sender splits is clean for a while (a limit)
+# The lost half of the first OTLP export that its sender splits is clean for a while (open)
 
 **How it showed.** A sender began to split its exports over two requests, and one request of the first such export was lost. Its series seemed to have ended and come back, and a count over that time was short and clean for good.
 
@@ -11,3 +11,5 @@
 **Test.** `TestTheLostHalfOfAFirstSplitExportIsCleanLikeAnEnding` shows that both histories send the same bytes, and pins the answer. `TestTheLostHalfOfAFirstSplitExportIsNamed` has the time after that.
 
 **Cost.** The rule is part of format 5.
+
+**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.

@@ -1,0 +1,11 @@
+# An undecided alert pages late or never (open)
+
+**How it showed.** A held alert waits a second `for`. A host that is steadily behind never pages. Steps in a gap, or in time that a restore may have lost, are not decided again.
+
+**Found by.** Independent tests on real processes.
+
+**Cause,** as read from the code. `State.next` and `raisedByStillness` ignore what was already true, or is saved.
+
+**Fix.** None yet.
+
+**Test.** None yet.

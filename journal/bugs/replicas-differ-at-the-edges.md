@@ -1,0 +1,11 @@
+# Servers can differ under `--retention-bytes`, or call a planned query `unplanned` (open)
+
+**How it showed.** The first warns, and the second takes replicas that are out of reach.
+
+**Found by.** A review of what the documents and tests admit.
+
+**Cause,** as read from the code. Each answers by what its own replicas have.
+
+**Fix.** None yet.
+
+**Test.** None yet.

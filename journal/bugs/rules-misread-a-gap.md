@@ -1,0 +1,11 @@
+# A rule can page falsely around a gap (open)
+
+**How it showed.** Such are rules that read themselves, another group's `ALERTS` or rare events, and labels from a template's query. After 15 minutes rules do without dark hosts.
+
+**Found by.** Independent tests on real processes.
+
+**Cause,** as read from the code. Those inputs are not read both ways.
+
+**Fix.** None yet.
+
+**Test.** None yet.

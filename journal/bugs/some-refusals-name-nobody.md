@@ -1,0 +1,11 @@
+# Some refused samples name nobody (open)
+
+**How it showed.** Sums are clean without a scraped series that has `__sender__`, a target whose clock was always ahead, or the new series of a team's oversized push.
+
+**Found by.** Independent tests on real processes.
+
+**Cause,** as read from the code. Those refusals are logged, or told only for series that are known already.
+
+**Fix.** None yet.
+
+**Test.** None yet.
