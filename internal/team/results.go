@@ -58,7 +58,7 @@ func keeps(expr parser.Expr, label string) bool {
 		groups := slices.Contains(e.Grouping, label) != e.Without
 		return (chooses || groups) && !function.Names(e.Param, label) && keeps(e.Expr, label)
 	case *parser.Call:
-		return keeps(function.Passes(e, label), label)
+		return isSeries(e) && keeps(function.Passes(e, label), label)
 	case *parser.BinaryExpr:
 		return binaryKeeps(e, label)
 	}

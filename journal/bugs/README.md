@@ -188,6 +188,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [One team's files filled every server, and its sets locked the others out](a-teams-files-and-sets-had-no-size.md)
 - [One team's template muted all alerts](a-template-escaped-its-count.md)
 - [An interval or offset of centuries kept servers unready, or failed all changes of rules](centuries-in-a-rule.md)
+- [A team could page and record as another by way of `scalar`](a-scalar-lent-its-labels.md)
 - [A selector with U+FFFD kept servers down, or dropped nothing](a-selector-did-not-read-back.md)
 - [YAML's anchors crashed the reader of rule files](yaml-anchors-crashed-the-reader.md)
 - [An alert with a long expression crashed every server that notified](a-long-expression-crashed-the-notifier.md)
