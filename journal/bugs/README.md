@@ -339,6 +339,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A deletion missed the summaries whose samples the retention had dropped](deletion-missed-summaries-past-retention.md)
 - [A deploy that changed an image tag, a chart or a zone was withheld, and paged](deploys-that-change-labels.md)
 - [A dark group was shown if its label was derived, and one host could blank a join](derived-labels-hide-a-dark-group.md)
+- [A pair's deleted time could not be filled](deleted-time-of-a-pair.md)
 - [Servers whose disks were all emptied, or rolled back together, gave clean answers](disks-that-fail-together-said-nothing.md)
 - [Once the last founder was drained, one joined server's flag shortened the retention for all](draining-the-last-founder-shortened-the-retention.md)
 - [A series whose samples had been dropped for room paged as absent](dropped-samples-paged-as-absent.md)
@@ -365,6 +366,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Missing hosts still sway some rules on a share, or on a load per live host](forms-of-rule-that-a-lack-still-sways.md)
 - [Four of 2,000 seeds of the simulation name too little, or end a series without cause](four-seeds-fail-unsafely.md)
 - [Lowering the retention did not free full disks](full-disks-not-freed.md)
+- [A second sender's first scrape can count twice (open)](first-piece-before-its-up.md)
 - [A server that stayed full under churn grew past `--memory`](full-server-keeps-growing.md)
 - [A query for the future, or for an old cut with no `time`, can be misread](future-instants-are-misread.md)
 - [The time between an import and a self-dated series' first scrape was not named](gap-before-a-stamped-series-first-scrape.md)
@@ -493,10 +495,13 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A pair's backlog was counted twice for ten scrapes after its interval was raised](pair-backlog-doubled-after-a-longer-interval.md)
 - [A pair whose interval was raised was counted twice from then on](pair-doubled-by-a-longer-interval.md)
 - [A sample that was held for a failover was dropped if nothing followed it](pair-drops-held-samples.md)
+- [A pair faked a reset after two restarts](pair-faked-a-reset-after-two-restarts.md)
 - [Scrapes of one replica got a 2xx, though the cluster had them from neither](pair-drops-scrapes.md)
 - [A pair's first scrape after a hole was saved twice if its replicas were nearly half an interval apart](pair-half-an-interval-apart-after-a-hole.md)
+- [A pair hid a counter after a reset](pair-hid-a-counter-after-a-reset.md)
 - [A pair's first scrape was saved twice if its replicas were nearly half an interval apart](pair-half-an-interval-apart.md)
 - [Importing one of a pair doubled the time in which both had pushed](pair-import-doubles.md)
+- [A pair was clean without a late scrape](pair-was-clean-without-a-late-scrape.md)
 - [The advice for a pair of Prometheus servers doubled every page](pair-pages-twice.md)
 - [Two pairs with the same replica names are taken for one pair that disagrees](pairs-that-share-their-names.md)
 - [A producer's name could have any length, and a port any number of leading zeros](producers-names.md)
@@ -572,6 +577,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Signing off left no stale markers, so a clean sum counted hosts twice](signing-off-left-no-stale-markers.md)
 - [A metric that only some OTLP exports have was never missed](slow-otlp-metric.md)
 - [A series with a long interval was absent between its pushes](slow-series-were-absent-between-pushes.md)
+- [A pair's slow target began twice](slow-target-of-a-pair-began-twice.md)
 - [A small push made every replica read whole histories into memory](small-push-reads-all-history.md)
 - [Some reads are clean and too short](some-reads-are-clean-and-short.md)
 - [Archives, `vouch_server_up` and remote read are outside cuts](some-reads-are-outside-cuts.md)

@@ -172,7 +172,7 @@ func TestADisturbedHostIsNamedOnlyForWhatItLacks(t *testing.T) {
 	t.Parallel()
 	const needless = "is said to have a gap, but lacks nothing"
 	for n, symptom := range map[uint64]string{
-		36: needless, 96: needless, 310: needless, 328: needless, 339: needless, 688: needless,
+		36: needless, 96: needless, 310: needless, 339: needless, 688: needless,
 		44: "is called absent, 1280341 ms after", 458: "producers should be required", 543: "shown is false", 689: "is held back by more",
 	} {
 		_, err := runSeed(t, 40000000+n)
@@ -182,6 +182,8 @@ func TestADisturbedHostIsNamedOnlyForWhatItLacks(t *testing.T) {
 		testkit.KnownIssue(t, "a-disturbed-host-is-named-for-too-long", err)
 	}
 }
+
+func TestADisturbedHostThatLacksNothingIsNotNamed(t *testing.T) { passes(t, 40000328) }
 
 func TestAStraySampleInALaterGapNamesNobody(t *testing.T) { passes(t, 17700090) }
 

@@ -116,6 +116,18 @@ func (r *Roster) DeleteMatching(matchers []*labels.Matcher, span batch.Span) {
 	r.noteDeletion(absence.Matching(matchers), span)
 }
 
+// Vacate follows a deletion, so that any sender can fill its time again.
+func (r *Roster) Vacate(matchers []*labels.Matcher, span batch.Span) {
+	for _, p := range r.producers {
+		if p.splice == nil {
+			continue
+		}
+		for i := range p.matching(matchers).All {
+			p.splice.Delete(i, span)
+		}
+	}
+}
+
 func (r *Roster) noteDeletion(series *absence.Unlisted, span batch.Span) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/rosterview"
@@ -201,7 +202,7 @@ func (p *Producer) moveSeal() {
 		p.untimed = p.untimed && g.Untimed
 	}
 	if p.splice != nil {
-		complete = min(complete, p.splice.Hold())
+		complete = min(complete, p.splice.Hold(), p.beforeOpenTurn())
 	}
 	if complete != batch.Forever {
 		p.complete = complete
@@ -212,6 +213,32 @@ func (p *Producer) moveSeal() {
 	// No answer has covered the future, so that part of a seal can be taken back when a pusher
 	// turns out to be quicker than its first gap suggested.
 	p.seal = max(min(p.seal, p.Clock), p.complete)
+}
+
+// beforeOpenTurn is just short of a turn that a silent leader has missed, and that its standby has yet to supply, or else batch.Forever.
+// The leader's backlog would still be published there, so the standby's later turn cannot vouch for it.
+func (p *Producer) beforeOpenTurn() int64 {
+	const longestHold = 20_000 // Every answer is older by as much.
+	before := batch.Forever
+	for leader := range p.lanes {
+		own := leader.Progress()
+		if own.State != lane.Absent || own.Open == 0 || own.Interval == 0 || leader.published != own.Newest {
+			continue
+		}
+		missed := absence.ShortOf(own.Newest, own.Interval)
+		standsBy, supplied := false, false
+		for other := range p.lanes {
+			g := other.Progress()
+			if p.splice.AreRivals(leader.number, other.number) {
+				standsBy = standsBy || g.Open > 0 && g.Newest > own.Newest && g.Newest+g.Interval <= missed+longestHold
+				supplied = supplied || g.Newest > missed || other.published > leader.published
+			}
+		}
+		if standsBy && !supplied {
+			before = min(before, missed)
+		}
+	}
+	return before
 }
 
 // sealRetired has the producer retire with the last of its lanes.

@@ -213,6 +213,7 @@ func (s *Shard) Delete(matchers []*labels.Matcher, span batch.Span) error {
 			s.roster.DeleteMatching(matchers, span)
 		}
 		s.err = s.raw.store.Delete(matchers, span.From+1, span.To, func(series []labels.Labels) { s.roster.Delete(series, span) })
+		s.roster.Vacate(matchers, span)
 		s.roster.ForgetDeleted(matchers, span)
 	}
 	return s.err

@@ -27,7 +27,7 @@ func (r *round) decidePushed(q queued, sample Sample) (due int64) {
 		return decided
 	}
 	// It is acknowledged, so it may wait only while it keeps answers from covering its time.
-	mayBeScraped := q.holds && r.meetsScraper(q.column) && KindOf(r.source, q.column, sample) == model.MetricTypeCounter
+	mayBeScraped := q.holds && r.meetsScraper(q.column) && KindOf(r.source, q.column, sample) != model.MetricTypeGauge
 	if due := min(q.arrived, q.t) + upWait; mayBeScraped && r.mayWait(q, due) && !r.fits(q, sample, interval) {
 		return due
 	}
@@ -42,6 +42,12 @@ func (r *round) decidePushed(q queued, sample Sample) (due int64) {
 	}
 	r.queueEndings(q.column, q.t)
 	return decided
+}
+
+// isOfFirstScrape reports whether a sample has the time of its lane's first up. Then it is no stray, though it may have come before that.
+func (r *round) isOfFirstScrape(q queued) bool {
+	up := r.source.Standing(q.lane, r.targetOf(q.column))
+	return up.First == q.t && !up.Stray
 }
 
 func (r *round) meetsScraper(i int32) bool {

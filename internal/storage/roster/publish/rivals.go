@@ -34,6 +34,9 @@ type laneSet uint64
 
 func (s *Splice) areRivals(a, b Lane) bool { return int(a) < len(s.rivals) && s.rivals[a]&(1<<b) != 0 }
 
+// AreRivals reports whether two lanes scrape the same targets.
+func (s *Splice) AreRivals(a, b Lane) bool { return s.areRivals(a, b) }
+
 func (s *Splice) hasRivals(a Lane) bool { return int(a) < len(s.rivals) && s.rivals[a] != 0 }
 
 // meet finds a lane's rivals among those that send a column, or publish in its group.

@@ -16,8 +16,8 @@ import (
 const (
 	// slowestClock bounds how far behind a sender's clock is taken to be.
 	slowestClock = 5 * 60_000
-	// A series of no declared type is a gauge if it has fallen leastFalls times within either lane's last gaugeSamples.
-	leastFalls, gaugeSamples = 2, 16
+	// A series of no declared type is judged by at least each lane's last gaugeSamples.
+	gaugeSamples = 16
 )
 
 // A reading is a value, and who sent it.
@@ -58,16 +58,24 @@ func (r *round) joins(i int32, old, next reading, doubt, interval int64) bool {
 	if old.sender == next.sender || kind == model.MetricTypeGauge || r.areBothImported(i, old, next) {
 		return true
 	}
-	if kind == model.MetricTypeUnknown && (r.isSuccession(i, old, next) || !r.actsLikeCounter(i, old, next, max(gaugeSamples*interval, doubt))) {
-		return true
-	}
 	fell := func(of reading, after int64) bool {
 		falls, _ := r.countSteps(of.sender, i, batch.Span{From: after, To: of.T}, doubt)
 		return falls > 0
 	}
+	if kind == model.MetricTypeUnknown {
+		if r.isSuccession(i, old, next) {
+			return true
+		}
+		switch r.conductOf(i, old, next, max(gaugeSamples*interval, doubt)) {
+		case wanders:
+			return true
+		case mostlyRises: // If it is a gauge, the lanes need not have the same falls.
+			return !isFall(old.Sample, next.Sample) || fell(next, old.T)
+		}
+	}
 	// A fall of the new lane within doubt may be one that the old lane saw up to doubt before that, and an interval.
 	if fell(old, old.T-3*doubt) {
-		return false
+		return r.joinsAfterReset(i, old, next, doubt)
 	}
 	return !isFall(old.Sample, next.Sample) || fell(next, old.T-doubt)
 }
@@ -100,17 +108,26 @@ func (r *round) isSuccession(i int32, old, next reading) bool {
 	return true
 }
 
-// actsLikeCounter reports whether a series has risen within reach of a seam, and neither lane has seen it fall more than a reset explains.
-func (r *round) actsLikeCounter(i int32, old, next reading, reach int64) bool {
-	risen := false
-	for _, of := range []reading{old, next} {
-		falls, rises := r.countSteps(of.sender, i, around(of.T, reach), 0)
-		if falls >= leastFalls {
-			return false
-		}
-		risen = risen || rises > 0
+// A conduct is how a series of no declared type has moved.
+type conduct uint8
+
+const (
+	wanders     conduct = iota // as only a gauge does
+	mostlyRises                // as a gauge may, or a counter whose target keeps restarting
+	counts                     // it has risen, and fallen once at most
+)
+
+// conductOf goes by what both lanes have within reach of a seam.
+func (r *round) conductOf(i int32, old, next reading, reach int64) conduct {
+	oldFalls, oldRises := r.countSteps(old.sender, i, around(old.T, reach), 0)
+	nextFalls, nextRises := r.countSteps(next.sender, i, around(next.T, reach), 0)
+	switch rises := oldRises + nextRises; {
+	case rises > 0 && max(oldFalls, nextFalls) <= 1:
+		return counts
+	case rises > 2*(oldFalls+nextFalls):
+		return mostlyRises
 	}
-	return risen
+	return wanders
 }
 
 // KindOf says whether a column, of which s is a value, is a counter, a gauge or of unknown type.

@@ -3,6 +3,7 @@ package publish_test
 import (
 	"flag"
 	"iter"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/common/model"
@@ -41,6 +42,7 @@ type failover struct {
 	step      int64    // from one increment to the next
 	outage    int      // see scrapes
 	histogram bool
+	earlier   int64 // a reset before the other, or 0
 }
 
 func (w failover) scrapes(lane int, t int64) bool {
@@ -55,8 +57,10 @@ func (w failover) scrapes(lane int, t int64) bool {
 
 func (w failover) read(t int64) (s publish.Sample) {
 	s.F = float64(1e6 + t/w.step)
-	if w.reset != 0 && t >= w.reset {
-		s.F = float64((t - w.reset) / w.step)
+	for _, reset := range []int64{w.earlier, w.reset} {
+		if reset != 0 && t >= reset {
+			s.F = float64((t - reset) / w.step)
+		}
 	}
 	if w.histogram {
 		low := float64(int64(s.F) / 2)
@@ -92,7 +96,7 @@ func TestNoFailoverFakesAReset(t *testing.T) {
 	slow, skews := []int64{0, 4, 9}, []int64{-60, -23, -3, 0, 3, 23, 60}
 	var worlds, gaps, failed int
 	for c := range choices(10, 3, 3, 7, 34, 2, 3, 2) {
-		w := failover{int64(c[0]), [2]int64{slow[c[1]], slow[c[2]]}, skews[c[3]], int64(min(c[4], 1) * (143 + 7*c[4])), int64(1 + 44*c[5]), c[6], c[7] == 1}
+		w := failover{int64(c[0]), [2]int64{slow[c[1]], slow[c[2]]}, skews[c[3]], int64(min(c[4], 1) * (143 + 7*c[4])), int64(1 + 44*c[5]), c[6], c[7] == 1, 0}
 		p := newProducer(named("x_total"))
 		p.play(w.messages())
 		faults := p.faults()
@@ -114,6 +118,41 @@ func TestNoFailoverFakesAReset(t *testing.T) {
 		}
 	}
 	t.Logf("%d worlds, %d with a named gap, %d failed", worlds, gaps, failed)
+}
+
+func TestAFailoverAfterResetsFakesNoneAndHidesNothingThatIsInOrder(t *testing.T) {
+	t.Parallel()
+	skews, between := []int64{0, 0, -23, -3, 3, 23, 60}, []int64{0, 25, 40, 70, 100, 140}
+	for c := range choices(10, 7, 33, 6, 2, 16) { // The last only makes the choice denser.
+		w := failover{phase: int64(c[0]), skew: skews[c[1]], reset: int64(150 + 7*c[2]), step: 1, outage: c[4]}
+		w.earlier = w.reset - between[c[3]]
+		p := newProducer(named("x_total"))
+		p.play(w.messages())
+		if faults := p.faults(); faults != nil || countFalls(p.published(0)) > 1+min(c[3], 1) {
+			t.Errorf("%+v: %d falls, and the faults %v", w, countFalls(p.published(0)), faults)
+		}
+		if w.skew == 0 && len(p.named[0]) > 0 {
+			t.Errorf("%+v is named for %v", w, p.named[0])
+		}
+	}
+}
+
+func TestAnUntypedCounterIsNoGaugeAfterSomeRestarts(t *testing.T) {
+	w := failover{phase: 8, skew: 9, earlier: 200, reset: 250, step: 1}
+	p := newProducer(named("x"))
+	p.play(w.messages())
+	if falls := countFalls(p.published(0)); falls != 2 {
+		t.Errorf("two resets show as %d", falls)
+	}
+}
+
+func TestAReplicaThatJoinsAfterAResetCanTakeOver(t *testing.T) {
+	all := failover{reset: 250, step: 1}.messages()
+	p := newProducer(named("x_total"))
+	p.play(slices.DeleteFunc(all, func(m message) bool { return m.lane == 1 && m.T < 300*second }))
+	if len(p.published(0)) != 60 || len(p.named[0]) > 0 {
+		t.Errorf("%d of 60 scrapes are published, and %v is named", len(p.published(0)), p.named[0])
+	}
 }
 
 func TestOnlyWhatMayBeACounterIsHeldToItsSeam(t *testing.T) {

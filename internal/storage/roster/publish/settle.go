@@ -139,7 +139,7 @@ func (r *round) run() {
 }
 
 func (r *round) decide(q queued) (due int64) {
-	scrapes := r.source.Sender(q.lane).Scrapes && !r.source.Standing(q.lane, q.column).Stray
+	scrapes := r.source.Sender(q.lane).Scrapes && (!r.source.Standing(q.lane, q.column).Stray || r.isOfFirstScrape(q))
 	if q.marker && !r.source.Standing(q.lane, q.column).Stray {
 		return r.decideMarker(q)
 	}

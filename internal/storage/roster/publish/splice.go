@@ -220,7 +220,7 @@ func (c *column) extend(lane Lane, t int64, marker bool, interval int64) {
 	}
 	c.noteSample(t, marker)
 	widest := max(t-c.last, int64(c.widest))
-	unbroken := lane == c.owner && !c.ended && widest < apart && (interval == 0 || widest <= widestGap(interval))
+	unbroken := lane == c.owner && !c.ended && c.since <= c.last && widest < apart && (interval == 0 || widest <= widestGap(interval))
 	if marker || !unbroken {
 		c.since = t
 		widest = 0

@@ -34,6 +34,35 @@ func (r *round) areApart(i, j int32) bool {
 	return parted && r.coexist(i, j)
 }
 
+// orPresumed returns a series' interval, or else its group's. It returns 0 for a new target that has begun beside
+// another of the group, since that one's interval says nothing of its own.
+func (s *Splice) orPresumed(interval int64, i int32) int64 {
+	if interval != 0 {
+		return interval
+	}
+	interval = s.columns[i].group.interval()
+	if interval == 0 {
+		return 0
+	}
+	target := s.source.Target(i)
+	up := &s.columns[target]
+	if up.group == nil || s.source.Metric(target) != "up" {
+		return interval
+	}
+	var own int64
+	beside := false
+	for _, t := range up.tracks {
+		own = shorter(own, s.source.Standing(t.lane, target).Interval)
+		beside = beside || slices.ContainsFunc(up.group.columns, func(j int32) bool {
+			return s.surelyHas(t.lane, j, t.first-1) && s.surelyHas(t.lane, j, t.first+1)
+		})
+	}
+	if beside {
+		return own
+	}
+	return interval
+}
+
 // targetOf returns a series' up, or else the series itself.
 func (r *round) targetOf(i int32) int32 {
 	target, known := r.targets[i]

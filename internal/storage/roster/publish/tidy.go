@@ -50,6 +50,17 @@ func (s *Splice) Renumber(places []int32, old func(int) labels.Labels) {
 	}
 }
 
+// Delete says that a column's samples in a span are gone, so that they no longer stand for any other lane's.
+func (s *Splice) Delete(i int32, span batch.Span) {
+	switch c := &s.columns[i]; {
+	case span.From >= c.last:
+	case span.To >= c.last:
+		c.since = batch.Forever
+	default:
+		c.since = max(c.since, span.To+1)
+	}
+}
+
 // Release forgets a lane, whose number may then be given to another. What it has sent can still be read.
 func (s *Splice) Release(lane Lane) {
 	for i := range s.columns {

@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"cmp"
 	"slices"
 
 	"vouch/internal/wire/batch"
@@ -29,7 +28,7 @@ func (s *Splice) Unsealed(i int32) int64 {
 	c := &s.columns[i]
 	for _, w := range c.waiting {
 		mayFillHole := w.t < c.since
-		if !w.marker && !w.holds && (mayFillHole || c.isTurn(w.t, cmp.Or(s.source.Standing(w.lane, i).Interval, c.group.interval()))) {
+		if !w.marker && !w.holds && (mayFillHole || c.isTurn(w.t, s.orPresumed(s.source.Standing(w.lane, i).Interval, i))) {
 			return w.t
 		}
 	}
@@ -41,5 +40,5 @@ func (s *Splice) Unsealed(i int32) int64 {
 func (s *Splice) MayBeUnsealed(i int32) bool {
 	isUntimed := func(w wait) bool { return !w.marker && !w.holds && s.source.Standing(w.lane, i).Interval == 0 }
 	c := &s.columns[i]
-	return s.Unsealed(i) != batch.Forever || slices.ContainsFunc(c.waiting, isUntimed) && c.group.interval() == 0
+	return s.Unsealed(i) != batch.Forever || slices.ContainsFunc(c.waiting, isUntimed) && s.orPresumed(0, i) == 0
 }

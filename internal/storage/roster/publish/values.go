@@ -93,7 +93,7 @@ func (r *round) sharedInterval(q queued) int64 {
 			interval = shorter(interval, rivals)
 		}
 	}
-	return cmp.Or(interval, r.group.interval())
+	return r.orPresumed(interval, q.column)
 }
 
 // raisedInterval returns the gap before a value if it is long, and each rival has had one like it. Then the interval has been raised for
