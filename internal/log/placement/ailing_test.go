@@ -95,3 +95,61 @@ func TestADeadMembersReplicasGoOnlyWhereThereIsRoom(t *testing.T) {
 		t.Fatalf("with room for two: %v", load)
 	}
 }
+
+func TestEvenSharesWaitForRoom(t *testing.T) {
+	l := founded(5, 8)
+	room := map[string]int{"m0": 9, "m2": 9, "m4": 9}
+	had := l.survey(Health{}).load["m1"]
+	l.outlive(Vigil{}, 60, room, "m3")
+	if has := l.survey(Health{}).load["m1"]; has > had || l.Uses("m3") {
+		t.Fatalf("m1 had %d streams and no room, and has %d: %+v", had, has, l.Streams)
+	}
+	l = founded(4, 24)
+	l.outlive(Vigil{}, 60, nil, "m3")
+	l.outlive(Vigil{}, 1, map[string]int{"m3": 1})
+	l.outlive(Vigil{}, 60, room)
+	h := l.allWell()
+	h.Room = room
+	if load := l.survey(h).load; load["m3"] != 1 || l.Unsettled(h) != "" || l.Cramped(h) != "" {
+		t.Errorf("m3 is back with room for one: %v; %q; %q", load, l.Unsettled(h), l.Cramped(h))
+	}
+}
+
+func TestTwoOwnersThatAreGivenUpAreReplacedAfterARecovery(t *testing.T) {
+	l := foundedIn(8, 2, 2, 2)
+	gone := slices.Clone(l.Streams[0].Owners[:2])
+	l.outlive(Vigil{}, 60, nil, gone...)
+	if slices.ContainsFunc(gone, l.Uses) {
+		t.Errorf("%v are still used: %+v", gone, l.Streams)
+	}
+}
+
+func TestMovesThatCannotEndHoldUpNoDrainAndNoReplacement(t *testing.T) {
+	l := founded(6, 24)
+	if err := l.Join("small", "small", ""); err != nil {
+		t.Fatal(err)
+	}
+	pass := func(room map[string]int, dead ...string) {
+		for range 60 {
+			h := l.allWell().without(dead...)
+			h.Whole, h.Overdue, h.Room = h.without("small").Whole, dead, room
+			l.Advance(h, func(string) bool { return true })
+		}
+	}
+	room := map[string]int{"m1": 9, "m2": 9, "m3": 9, "m4": 9, "m5": 9, "small": 1}
+	pass(room)
+	pass(room, "m0")
+	for _, s := range l.Streams {
+		if slices.Contains(s.Group(), "m0") && s.To != "small" {
+			t.Errorf("%+v keeps a dead owner", s)
+		}
+	}
+	pass(nil)
+	if err := l.Leave("small"); err != nil {
+		t.Fatal(err)
+	}
+	pass(nil)
+	if why := l.Unsettled(l.allWell()); why != "" {
+		t.Errorf("after the drain, %s: %+v", why, l.Streams)
+	}
+}

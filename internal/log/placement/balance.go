@@ -13,8 +13,8 @@ type Health struct {
 	Up      []string            // The members that could take a replica.
 	Whole   map[string][]string // By stream, the members whose replica lacks nothing.
 	Overdue []string            // Those that have been away for so long that they should be replaced. See Vigil.
-	// Room is how many more streams fit on each member, or nil for no limit. It holds back only the moves that replace
-	// a dead member or spread a stream: a drain is the operator's word, and evening out two members relieves the fuller.
+	// Room is how many more streams fit on each member, or nil for no limit. It holds back all moves but those of a drain,
+	// which is the operator's word.
 	Room map[string]int
 }
 
@@ -57,7 +57,7 @@ func (l *Map) Plan(h Health) {
 		if !due {
 			break
 		}
-		l.start(move)
+		l.start(move.Move)
 	}
 	l.demoteSlow()
 	if !slices.ContainsFunc(l.Streams, Stream.Moving) {
@@ -85,7 +85,7 @@ func (l Map) keepSource(s *Stream, h Health) {
 }
 
 // isLost says whether a member has been given up.
-func (l Map) isLost(name string, h Health) bool { return l.Member(name).Leaving && !h.isUp(name) }
+func (l Map) isLost(name string, h Health) bool { return l.Member(name).isEmptying() && !h.isUp(name) }
 
 // maySpare says whether an owner's replica may move: all the others must be whole.
 // A move under way gives way only if its destination is being emptied.
@@ -179,7 +179,7 @@ func byUrgency(a, b candidate) int {
 }
 
 // best returns the most urgent move. Of several, it is the one that leaves the fewest distinct sets of owners.
-func (v survey) best() (_ Move, due bool) {
+func (v survey) best() (_ candidate, due bool) {
 	var takers []string
 	for _, m := range v.Members {
 		if !m.Joining && !m.isEmptying() && v.health.isUp(m.Name) {
@@ -189,16 +189,20 @@ func (v survey) best() (_ Move, due bool) {
 	slices.SortStableFunc(takers, func(a, b string) int { return v.load[a] - v.load[b] })
 	var best candidate
 	for _, s := range v.Streams {
-		if v.busy >= maxMoves && !s.Light {
-			continue
-		}
 		for _, from := range s.Owners {
-			if v.maySpare(s, from, v.health) {
+			if !v.mustQueue(s, from) && v.maySpare(s, from, v.health) {
 				best = v.improve(best, s, *v.Member(from), takers)
 			}
 		}
 	}
-	return best.Move, best.reason != noReason
+	return best, best.reason != noReason
+}
+
+// mustQueue says whether a replica has to wait for the moves under way. Those may never end, as on a full disk,
+// so each can always be turned elsewhere.
+func (v survey) mustQueue(s Stream, from string) bool {
+	isUnderWay := from == s.To && v.health.isUp(from)
+	return v.busy >= maxMoves && !s.Light && !isUnderWay
 }
 
 // improve returns a move of one replica if that is better than the best so far. The emptiest takers come first.
@@ -220,8 +224,7 @@ func (v survey) improve(best candidate, s Stream, from Member, takers []string) 
 		if c.reason == noReason || byUrgency(c, best) > 0 {
 			break
 		}
-		needsRoom := c.reason > toBalance && !from.Leaving
-		if slices.Contains(s.Owners, to) || needsRoom && !v.fits(s, to) {
+		if slices.Contains(s.Owners, to) || !from.Leaving && !v.fits(s, to) {
 			continue
 		}
 		after := replaced(s.Owners, c.Move)

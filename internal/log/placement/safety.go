@@ -78,7 +78,7 @@ func (l Map) Unsettled(h Health) string {
 			return m.Name + " is out of touch"
 		}
 	}
-	if l.Due() > 0 {
+	if l.Due() > 0 && !l.isAsEvenAsFits(h) {
 		return "replicas are moving"
 	}
 	for _, s := range l.Streams {
@@ -89,14 +89,26 @@ func (l Map) Unsettled(h Health) string {
 	return ""
 }
 
-// Cramped names a move that waits only for room, or is "" if there is none.
-func (l Map) Cramped(h Health) string {
+// awaitingRoom returns a move that waits only for room. It has no reason if there is none, or if others can go on.
+func (l Map) awaitingRoom(h Health) candidate {
 	if _, due := l.survey(h).best(); due || slices.ContainsFunc(l.Streams, Stream.Moving) {
-		return ""
+		return candidate{}
 	}
 	h.Room = nil
-	m, due := l.survey(h).best()
-	if !due {
+	m, _ := l.survey(h).best()
+	return m
+}
+
+// isAsEvenAsFits says whether all that is left is to even out members that are full. One without a stream is only yet to tell its room.
+func (l Map) isAsEvenAsFits(h Health) bool {
+	m := l.awaitingRoom(h)
+	return m.reason == toBalance && m.load > 0
+}
+
+// Cramped names a move that the cluster needs and that waits only for room, or is "" if there is none.
+func (l Map) Cramped(h Health) string {
+	m := l.awaitingRoom(h)
+	if m.reason <= toBalance {
 		return ""
 	}
 	return fmt.Sprintf("%s has no room in memory or on disk to take %s from %s; add a server", m.To, m.Stream, m.From)

@@ -22,6 +22,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/tsdb/fileutil"
@@ -53,6 +54,7 @@ type Store struct {
 	// OtherZones returns those of the peers that would outlast the loss of this server's zone. It may be nil.
 	OtherZones func() []string
 
+	silent sync.Map // by URL; see likeliestFirst
 	upkeep
 }
 
@@ -88,8 +90,8 @@ func (s *Store) Put(ctx context.Context, deadline int64, data []byte) (name stri
 			peers = apart
 		}
 	}
-	for _, i := range rand.Perm(len(peers)) {
-		if _, err = s.ask(ctx, http.MethodPut, peers[i], name, data); err == nil {
+	for _, peer := range s.likeliestFirst(peers) {
+		if _, err = s.ask(ctx, http.MethodPut, peer, name, data); err == nil {
 			break
 		}
 	}
@@ -141,12 +143,11 @@ func (s *Store) read(name string) ([]byte, error) {
 }
 
 func (s *Store) fetch(ctx context.Context, name string) ([]byte, error) {
-	peers := s.Peers()
 	failure := ErrLost
-	for _, i := range rand.Perm(len(peers)) {
-		data, err := s.ask(ctx, http.MethodGet, peers[i], name, nil)
+	for _, peer := range s.likeliestFirst(s.Peers()) {
+		data, err := s.ask(ctx, http.MethodGet, peer, name, nil)
 		if err == nil && !sound(name, data) {
-			err = fmt.Errorf("what %s sent fails its checksum", peers[i])
+			err = fmt.Errorf("what %s sent fails its checksum", peer)
 		}
 		if err == nil {
 			return data, nil
@@ -155,6 +156,19 @@ func (s *Store) fetch(ctx context.Context, name string) ([]byte, error) {
 		}
 	}
 	return nil, failure
+}
+
+// likeliestFirst shuffles peers, but puts those last that gave no reply when last asked: each call to a dead machine takes peerTimeout.
+func (s *Store) likeliestFirst(peers []string) []string {
+	var replying, silent []string
+	for _, i := range rand.Perm(len(peers)) {
+		if _, is := s.silent.Load(peers[i]); is {
+			silent = append(silent, peers[i])
+		} else {
+			replying = append(replying, peers[i])
+		}
+	}
+	return append(replying, silent...)
 }
 
 func (s *Store) ask(ctx context.Context, method, peer, name string, body []byte) ([]byte, error) {
@@ -166,8 +180,10 @@ func (s *Store) ask(ctx context.Context, method, peer, name string, body []byte)
 	}
 	resp, err := s.Client.Do(req)
 	if err != nil {
+		s.silent.Store(peer, nil)
 		return nil, err
 	}
+	s.silent.Delete(peer)
 	defer resp.Body.Close()
 	reply, err := codec.ReadAll(resp.Body, resp.ContentLength, MaxBytes)
 	switch resp.StatusCode {

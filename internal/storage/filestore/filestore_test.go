@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 )
 
@@ -116,5 +117,27 @@ func TestAFileIsSavedOnlyOnceASecondZoneHasIt(t *testing.T) {
 	servers[2].Close()
 	if _, err := stores[0].Put(t.Context(), 1, []byte("steps")); err == nil {
 		t.Error("one zone was enough")
+	}
+}
+
+// Each call to a machine that is gone takes peerTimeout.
+func TestAServerThatGivesNoReplyIsAskedLast(t *testing.T) {
+	stores, servers := cluster(t)
+	var calls atomic.Int32
+	servers[1] = httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		calls.Add(1)
+		panic(http.ErrAbortHandler)
+	}))
+	defer servers[1].Close()
+	var names []string
+	for range 30 {
+		name, err := stores[0].Put(t.Context(), 1, []byte("steps"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		names = append(names, name)
+	}
+	if err := errors.Join(os.RemoveAll(stores[0].Dir), stores[0].Tend(t.Context(), names, 2)); err != nil || calls.Load() > 1 {
+		t.Errorf("it was asked %d times: %v", calls.Load(), err)
 	}
 }
