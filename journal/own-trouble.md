@@ -18,7 +18,7 @@ A sender's timers count from when the cluster last stood in its way, and then fr
 | --- | --- | --- |
 | the shard's log stood still, or it takes nobody's batches | the shard, as before | all its producers |
 | a shard or a collector's queue leaves some batches waiting | whoever has the queue | the producers of those batches |
-| a server reaches no majority of all servers | that server | the same |
+| no owner of a shard reaches a majority of all servers | those owners | all its producers |
 | a push is refused for now, or has waited 3 s | the gateway, which tells every server each second | the lanes with that push's origin |
 
 A gateway also says at what time the stuck push's samples are. A host that had stopped before then is not behind it, and pages on time. So does a host of any other origin.
@@ -44,4 +44,4 @@ It now lets the watermark lie as far back as a producer that has sent news witho
 
 - An origin is an address, with any `X-Forwarded-For`. Senders behind a proxy that hides both are one origin, and a host that dies while any of them is stuck pages only afterwards.
 - A gateway that reaches no server cannot say so. The cluster sees what it would if that site had died, and pages.
-- A server that takes nobody's batches still [pauses absence for everybody](bugs/many-senders-pause-absence.md).
+- A server whose relays are all in use still [pauses absence for everybody](bugs/many-senders-pause-absence.md).

@@ -56,17 +56,17 @@ func (s *server) lacksMajority(name string) bool {
 	return false
 }
 
-// isolated reports whether the server reaches no majority of all servers. Two in a zone that has lost its uplink are a majority
+// isolated reports whether the server reaches no majority of those that have joined. Two in a zone that has lost its uplink are a majority
 // of the shards that they share, and those would otherwise take the silence for the death of all their hosts.
 func (s *server) isolated() bool {
-	peers := s.members.others()
+	voters := placement.Map{Members: s.members.all()}.Voters()
 	unreachable := 0
-	for _, p := range peers {
-		if p.isUnreachable() {
+	for _, name := range voters {
+		if p := s.members.peer(name); p != nil && p.isUnreachable() {
 			unreachable++
 		}
 	}
-	return 2*unreachable > len(peers)
+	return unreachable > 0 && 2*unreachable >= len(voters)
 }
 
 // outageOf needs nobody if the log has its majority. A peer that is still starting when this server has started is being held back.

@@ -2,10 +2,12 @@ package server
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"vouch/internal/log/consensus"
 	"vouch/internal/log/placement"
+	"vouch/internal/wire/apiv1"
 )
 
 func TestAnOutageInMidMoveNamesTheServerThatIsBeingLeft(t *testing.T) {
@@ -25,4 +27,28 @@ func TestAnOutageInMidMoveNamesTheServerThatIsBeingLeft(t *testing.T) {
 			t.Errorf("%s: %+v", name, o)
 		}
 	}
+}
+
+func TestAServerIsIsolatedOnlyWithoutAMajorityOfThoseThatHaveJoined(t *testing.T) {
+	f := func(joined, joining, away string, want bool) {
+		t.Helper()
+		var in placement.Map
+		for name := range strings.SplitSeq(joined+joining, "") {
+			in.Members = append(in.Members, placement.Member{Name: name, Joining: strings.Contains(joining, name)})
+		}
+		s := &server{members: newMembers(Config{Name: "a", Joined: &in})}
+		for _, p := range s.members.others() {
+			if !strings.Contains(away, p.Name) {
+				p.seen.Store(&probeResult{state: apiv1.Ready})
+			}
+		}
+		if got := s.isolated(); got != want {
+			t.Errorf("of %q, with %q joining and %q away, a is isolated: %t", joined, joining, away, got)
+		}
+	}
+	f("abc", "", "b", false)
+	f("abc", "", "bc", true)
+	f("abcd", "", "cd", true)
+	f("abc", "x", "bx", false)
+	f("abc", "xy", "bc", true)
 }

@@ -452,7 +452,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [One host could fail a rule for the whole fleet](one-host-failed-a-rule-for-the-fleet.md)
 - [One host could fill the memory with held samples, or with what old cuts need](one-host-multiplied-what-is-kept.md)
 - [A few missing hosts raised and resolved alerts](one-hosts-gap-sways-a-minimum.md)
-- [One server that thinks it is isolated stops dead hosts' pages, and then answers](one-isolated-server-mutes-pages.md)
+- [One server that thought it was isolated stopped dead hosts' pages, and then answers](one-isolated-server-mutes-pages.md)
 - [After one odd gap, a pusher's losses were clean and its new interval was a gap for good](one-odd-gap-unsettled-a-pace.md)
 - [If one of several rules of an archived name is deleted, its last steps are left out of clean answers](one-of-a-names-rules-is-deleted.md)
 - [A series that only one of a pair has ended is clean and absent until the other's next scrape arrives](one-of-a-pair-ends-a-series.md)

@@ -8,7 +8,7 @@
 
 **Fix.** A tick now lists all who are kept waiting, in 12 bytes each, and the roster pauses only those. Answers wait for them for three minutes at most, since a rule over the whole fleet is not decided meanwhile. Then they are named, and still page nobody. A gateway tells 2,048 senders apart. Beyond that it speaks for all pushers, or for all producers if they are its own targets. It used to drop those beyond 1,024, and to list a random 64 in each tick, so a healthy one could page.
 
-**Limit.** A host whose samples wait behind a refused push has sent the cluster nothing, dead or not. It pages 30 s after its sender gets through. The same goes for every host while a server takes nobody's batches, since its usual ones have waited for 2 s or its relays are all in use: a request that is not read looks like one that was not sent. To page for all that are silent would page for healthy hosts in every such outage. `VouchRulesUnknown` pages instead.
+**Limit.** A host whose samples wait behind a refused push has sent the cluster nothing, dead or not. It pages 30 s after its sender gets through. The same goes for every host while [no owner of its shard](one-isolated-server-mutes-pages.md) takes batches, or a server's relays are all in use: a request that is not read looks like one that was not sent. To page for all that are silent would page for healthy hosts in every such outage. `VouchRulesUnknown` pages instead.
 
 A write token can say that any sender is held up, or make up [a receipt](disks-that-fail-together-said-nothing.md) and so have time named as lost. It needs neither, since it may send the dead host's samples itself.
 

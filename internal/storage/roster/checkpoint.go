@@ -51,6 +51,7 @@ func (r *Roster) DraftCheckpoint() *CheckpointDraft {
 	e.PutUvarint64(r.position)
 	e.PutVarint64(r.clock)
 	e.PutVarint64(r.listening)
+	e.PutVarint64(r.attended)
 	for _, d := range r.limits.durations() {
 		e.PutVarint64(int64(*d))
 	}
@@ -114,6 +115,9 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 		return nil, fmt.Errorf("the data was saved with producer label %q, which cannot change to %q", had, label)
 	}
 	r.position, r.clock, r.listening = d.Uvarint64(), d.Varint64(), d.Varint64()
+	if format > checkpointOfFormat6 {
+		r.attended = d.Varint64()
+	}
 	limits := DefaultLimits()
 	for _, field := range limits.durations() {
 		*field = time.Duration(d.Varint64())

@@ -41,6 +41,7 @@ type Roster struct {
 	clock        int64
 	pressedUntil [PressureCritical + 1]int64 // by pressure
 	listening    int64                       // timers count from here at the earliest
+	attended     int64                       // when an owner that could hear senders last ticked
 	outages      []batch.Span                // the last few times that it was not listening; replaced, never changed
 	minutes      []rosterview.RevisedMinute
 	floor        int64             // see SetRetained
@@ -156,8 +157,8 @@ func (r *Roster) freeScratch() {
 	r.kept = nil
 }
 
-// Tick adopts a server's limits. A refusing server has turned batches away whoever sent them, which is nobody's silence.
-func (r *Roster) Tick(limits Limits, refusing bool) {
+// Tick adopts a server's limits. With pauses, it has turned senders away and cannot say which, so nobody's silence counts.
+func (r *Roster) Tick(limits Limits, pauses bool) {
 	for level := PressureHigh; level <= min(limits.Pressure, PressureCritical); level++ {
 		r.pressedUntil[level] = r.clock + pressureLife
 	}
@@ -169,10 +170,8 @@ func (r *Roster) Tick(limits Limits, refusing bool) {
 	limits.Pressure = PressureNone
 	limits.FullHosts = FullHosts{}
 	r.setLimits(limits)
-	if refusing {
-		r.listening = r.clock
-		r.noteOutage(r.clock - outageGap)
-		r.tellLanes()
+	if pauses {
+		r.pauseAbsence()
 	}
 }
 

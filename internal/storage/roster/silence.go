@@ -58,6 +58,22 @@ func (p *Producer) hadLast(s *sender, column int32) bool {
 	return true
 }
 
+// Attend takes a tick's word on whether its writer can hear senders. They try every server, so their silence counts while any owner can.
+func (r *Roster) Attend(hears bool) {
+	if hears {
+		r.attended = r.clock
+	} else if r.clock > r.attended+outageGap {
+		r.pauseAbsence()
+	}
+}
+
+// pauseAbsence restarts every producer's timers.
+func (r *Roster) pauseAbsence() {
+	r.listening = r.clock
+	r.noteOutage(r.clock - outageGap)
+	r.tellLanes()
+}
+
 // noteOutage records that the shard has taken no samples from a time until now.
 func (r *Roster) noteOutage(from int64) {
 	earlier := r.outages

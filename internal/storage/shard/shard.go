@@ -141,7 +141,10 @@ func (s *Shard) Doubt(logTime int64) {
 func (s *Shard) Lose(span batch.Span) { s.roster.Lose(span) }
 
 // Tick applies a server's tick. A refusing server has lately turned producers away.
-func (s *Shard) Tick(limits Limits, refusing bool) { s.roster.Tick(limits, refusing) }
+func (s *Shard) Tick(limits Limits, pauses bool) { s.roster.Tick(limits, pauses) }
+
+// Attend is [roster.Roster.Attend].
+func (s *Shard) Attend(hears bool) { s.roster.Attend(hears) }
 
 // Admit decides on a batch of the current record. The verdict may be given only once every query
 // node has published the position after, or has lost its lease.

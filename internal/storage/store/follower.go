@@ -209,7 +209,9 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 	}
 	if r.Has(logrecord.IsTick) {
 		f.store.retention.Saw(r.Limits.Keep)
-		f.core.Tick(limitsOf(r), r.Has(logrecord.IsRefusing))
+		refusing := r.Has(logrecord.IsRefusing)
+		f.core.Tick(limitsOf(r), r.Has(logrecord.PausesAbsence) || refusing && r.OlderFormat != 0) // Those had one flag for both.
+		f.core.Attend(!refusing)
 		f.reportDue = true
 	}
 	if r.Has(logrecord.ClaimsLease) && !ours {

@@ -56,7 +56,9 @@ func (s *Store) count(ctx context.Context, encodedBatches [][]byte, how submitOp
 // submit relays the batches of shards that are only mirrored here, unless they have had their one hop.
 func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitOptions) ([]batch.Verdict, error) {
 	if err := cmp.Or(s.checkClock(), s.checkRival()); err != nil {
-		s.pauseAbsence()
+		for _, t := range s.handles {
+			t.replica.writer.Refuse()
+		}
 		return nil, err
 	}
 	room := newSubmission(len(encodedBatches), len(s.handles))

@@ -42,7 +42,7 @@ type RecordFlags uint16
 
 const (
 	IsTick       RecordFlags = 1 << iota
-	IsRefusing               // the tick's writer has lately turned producers away
+	IsRefusing               // the tick's writer has lately taken nobody's batches, or senders may not reach it
 	ClaimsLease              // the tick's writer will answer queries on the strength of it
 	HasOverQuota             // some of the batches are beyond their producers' usual shares
 	FromMirror               // its writer has no replica of the shard, and only wants to know that its mirror is current
@@ -52,6 +52,7 @@ const (
 	IsConversion  // see the store's convert.go
 	IsExpiry      // the retention hides the samples before a time
 	EndsGathering // see AdmitGathered
+	PausesAbsence // the tick's writer knows that senders were turned away, and not which
 )
 
 const (

@@ -114,6 +114,7 @@ type Writer struct {
 	lastSent, lastData, lastTick time.Duration // when such a record was last sent
 	tickedUntil                  time.Duration // were the ticks barrierEvery apart
 	nextList                     time.Duration // of the senders that are held up
+	pausesUntil                  time.Duration // see PauseAbsence
 	waitingSince                 time.Duration // when the write queue was last found empty
 	barrierAfter                 time.Duration // a query waits for a record sent after this
 	tickAfter                    time.Duration // or for a tick
@@ -136,6 +137,9 @@ func (w *Writer) Enqueue(batches []*PendingBatch) bool {
 	w.writeQueue.expire(t)
 	if !w.active || w.failed || w.lagging() || w.writeQueue.stalled(t) {
 		w.writeQueue.closed = t
+		for _, k := range batches {
+			w.writeQueue.excuse(k, t)
+		}
 		return false
 	}
 	idle := w.writeQueue.queue.Len() == 0
@@ -207,18 +211,26 @@ func (w *Writer) Measure(bytes int, took time.Duration) {
 	w.window.resize(bytes, took)
 }
 
-// IsRefusing reports whether its ticks say that any producer's silence may be the server's doing.
+// IsRefusing reports whether its ticks say that the server takes nobody's batches.
 func (w *Writer) IsRefusing() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.writeQueue.refusing(uptime.Now())
 }
 
-// PauseAbsence has them say so for the next few seconds.
+// Refuse has them say so for the next few seconds.
+func (w *Writer) Refuse() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.writeQueue.closed = uptime.Now()
+}
+
+// PauseAbsence has them also say that no producer's silence counts, whatever the other owners hear.
 func (w *Writer) PauseAbsence() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.writeQueue.closed = uptime.Now()
+	w.pausesUntil = w.writeQueue.closed + RefusingFor
 }
 
 // Producers is about how many have lately sent batches.
@@ -347,6 +359,9 @@ func (w *Writer) tickFlags(t time.Duration) logrecord.RecordFlags {
 	isolated := w.cfg.Isolated != nil && w.cfg.Isolated()
 	if isolated || w.writeQueue.refusing(t) {
 		flags |= logrecord.IsRefusing
+	}
+	if t < w.pausesUntil {
+		flags |= logrecord.PausesAbsence
 	}
 	// A replica that has just opened or woken may have much to replay, and its lease would hold up revisions meanwhile.
 	if !w.cfg.BarrierReads && t < w.writeQueue.settled+lease.Term {
