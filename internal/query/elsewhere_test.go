@@ -297,17 +297,22 @@ func TestAnothersFailureIsHeldAgainstAMarkerUntilAllOfItsTimeHaveRecovered(t *te
 }
 
 // A scrape that fails marks all of its series.
-func TestAMarkerBesideValuesOfItsJobIsNoFailureOfAnother(t *testing.T) {
-	for job, want := range map[string]int{"same": 0, "other": 1} {
-		t.Run(job, func(t *testing.T) {
-			s, stays := newScene(t), "y{instance='a',job='"+job+"'} 1\n"
-			s.pushAt(stays+"x{instance='a',job='same'} 1", 45, 50, 55)
-			s.pushAt(stays+"x{instance='a',job='same'} stale", 60)
-			s.pushUp(batch.Batch{}, 60, "0")
-			if sent := s.MatchFailures(); sent != want {
-				t.Errorf("the shards were told %d times", sent)
-			}
-		})
+// A sender may add values to a scrape that has failed, as an OpenTelemetry Collector does with target_info.
+func TestAValueBesideAMarkerDoesNotProveThatItsScrapeSucceeded(t *testing.T) {
+	for _, job := range []string{"same", "other"} {
+		for up, failed := range map[string]bool{"0": true, "1": false} {
+			t.Run(job+up, func(t *testing.T) {
+				s, stays := newScene(t), "y{instance='a',job='"+job+"'} 1\n"
+				s.pushAt(stays+"x{instance='a',job='same'} 1", 45, 50, 55)
+				s.pushAt(stays+"x{instance='a',job='same'} stale", 60)
+				s.pushUp(batch.Batch{}, 60, up)
+				if sent := s.MatchFailures(); sent > 1 || (sent == 1) != failed {
+					t.Errorf("the shards were told %d times", sent)
+				}
+				s.pushAt(stays, 65)
+				s.wantNamed(`sum(x)`, 60, failed)
+			})
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package batch
 
 import (
 	"encoding/binary"
+	"math"
 
 	"vouch/internal/wire/codec"
 )
@@ -22,7 +23,14 @@ type Turn struct {
 	At      int64
 	Outcome ScrapeOutcome
 	Binds   bool // every turn of the target can be had, so stale markers may wait for theirs
+
+	// A turn may stand for earlier ones too. So many lie evenly between the one at Since and this, and all have its outcome.
+	Between int32
+	Since   int64
 }
+
+// The first byte of a turn's encoding has these, and the outcome.
+const turnBinds, turnHasOthers, turnOutcome = 1, 8, 6
 
 // AppendTurns appends the encoding of a list.
 func AppendTurns(dst []byte, turns []Turn) []byte {
@@ -31,10 +39,16 @@ func AppendTurns(dst []byte, turns []Turn) []byte {
 	for _, t := range turns {
 		head := byte(t.Outcome) << 1
 		if t.Binds {
-			head |= 1
+			head |= turnBinds
+		}
+		if t.Between > 0 {
+			head |= turnHasOthers
 		}
 		dst = binary.LittleEndian.AppendUint64(append(dst, head), t.Target)
 		dst = binary.AppendVarint(dst, t.At-last)
+		if t.Between > 0 {
+			dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(t.Between)), uint64(t.At-t.Since))
+		}
 		last = t.At
 	}
 	return dst
@@ -45,8 +59,13 @@ func ReadTurns(r *codec.Decoder) (turns []Turn) {
 	const leastBytes = 10
 	var last int64
 	for range r.CountOf(leastBytes) {
-		head := r.UpTo(uint64(ScrapeRemoved)<<1 | 1)
-		t := Turn{Target: r.Le64(), At: last + r.Varint64(), Outcome: ScrapeOutcome(head >> 1), Binds: head&1 != 0}
+		head := r.UpTo(turnHasOthers | turnOutcome | turnBinds)
+		t := Turn{Target: r.Le64(), At: last + r.Varint64(), Outcome: ScrapeOutcome(head & turnOutcome >> 1), Binds: head&turnBinds != 0}
+		r.Require(t.Outcome <= ScrapeRemoved)
+		if head&turnHasOthers != 0 {
+			t.Between = int32(r.UpTo(math.MaxInt32))
+			t.Since = t.At - int64(r.UpTo(math.MaxInt64))
+		}
 		turns = append(turns, t)
 		last = t.At
 	}

@@ -101,6 +101,12 @@ func (h *Hearing) mayOnlySkipRepeats() bool {
 	return true
 }
 
+// bearsOutCount is for a series' first hearing, whose count fits only because it began there. It reports whether the samples themselves
+// leave no room for a scrape that is missing.
+func (h *Hearing) bearsOutCount() bool {
+	return h.mayOnlySkipRepeats() || h.newest()-h.oldest()-Oldest < int64(h.Times)*h.Interval
+}
+
 // A Finding is what a hearing has shown.
 type Finding struct {
 	Judged    bool       // the series' timestamps have no say on the gaps before its new samples
@@ -213,7 +219,7 @@ func (c *Count) Take(h *Hearing, habits *Habits) (f Finding) {
 		if c.behind > 0 {
 			c.gap = batch.Span{}
 		}
-		f.Judged = c.strays == 0
+		f.Judged = c.strays == 0 && (h.Previous != batch.Never || h.bearsOutCount())
 		c.strays -= min(c.strays, 1)
 		c.learn(h)
 		c.level(h)

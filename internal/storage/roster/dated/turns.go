@@ -11,9 +11,17 @@ type Turns struct {
 
 // MayHave reports whether a time may be that of a scrape. The newest is known to the millisecond.
 func (u Turns) MayHave(at int64) bool {
+	return at == u.Last || u.MayPart(at, u.Last)
+}
+
+// MayPart reports whether some whole intervals may lie between two times. Interval is measured, and its error would add up over many,
+// so the whole seconds that it probably stands for are tried too.
+func (u Turns) MayPart(a, b int64) bool {
 	const within = 50
-	apart := distance(at, u.Last)
-	return apart == 0 || apart > u.Interval/2 && (apart+within)%u.Interval <= 2*within
+	apart := distance(a, b)
+	fits := func(interval int64) bool { return apart > interval/2 && (apart+within)%interval <= 2*within }
+	stated := max((u.Interval+500)/1000, 1) * 1000
+	return fits(u.Interval) || distance(stated, u.Interval) <= u.jitter() && fits(stated)
 }
 
 // floor is the last turn that is not after a time.

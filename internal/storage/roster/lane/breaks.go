@@ -82,6 +82,9 @@ func (in *Intake) hearUps() {
 			in.reopened = true
 		}
 	}
+	if len(in.batch.Turns) > 0 {
+		in.bare = slices.DeleteFunc(in.bare, in.isAnswered)
+	}
 	if in.batch.Kind != batch.Push {
 		in.hearWhole()
 		return
@@ -233,28 +236,8 @@ func (in *Intake) hearMarker(marker *Sample, follows int64) {
 	if marker.T <= in.at(i).last {
 		b = in.around(marker)
 	}
-	// Notes judge a stamped series. And a scrape that fails leaves no values.
-	b.Proven = in.stamped.Has(i) || !in.HasUp() && in.isRemoteWrite() && in.hasValueBeside(marker)
+	b.Proven = in.stamped.Has(i) // Its collector's notes judge it.
 	in.scrapes.Stop(i, b)
-}
-
-// A jobScrape is the time of a sample, and its series' job.
-type jobScrape struct {
-	at  int64
-	job string
-}
-
-// hasValueBeside reports whether the batch has a value of a marker's job and time.
-func (in *Intake) hasValueBeside(marker *Sample) bool {
-	if in.valued == nil {
-		in.valued = map[jobScrape]bool{}
-		for _, s := range in.Samples {
-			if !s.IsMarker() {
-				in.valued[jobScrape{s.T, in.job(s.Series)}] = true
-			}
-		}
-	}
-	return in.valued[jobScrape{marker.T, in.job(marker.Series)}]
 }
 
 // around finds the samples on either side of a late marker, by the hole that it falls into.

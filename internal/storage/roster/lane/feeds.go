@@ -17,7 +17,7 @@ import (
 // the times of its own series that have no up. None of that bears on what the lane decides.
 
 const (
-	// maxBare bounds the markers for which a lane listens. The oldest go.
+	// maxBare bounds the markers for which a lane listens at once. The oldest wait until others have been answered.
 	maxBare = 64
 	// bindEvery is how often a steady lane without an up offers its timestamps again.
 	bindEvery = 10 * 60_000
@@ -33,10 +33,12 @@ type shown struct {
 
 // speaksOfOthers reports whether a batch may be a part of a scrape that had other producers' series too. Nothing that a
 // host's token sends is, or it could have others named.
-func (in *Intake) speaksOfOthers() bool { return in.isRemoteWrite() && !in.batch.Confined }
+func (in *Intake) speaksOfOthers() bool {
+	return in.batch.Kind == batch.Push && !in.batch.Imported && !in.batch.Confined
+}
 
 func (l *Lane) isRelayed() bool {
-	return !l.confined && l.Sender.Kind != evidence.Export && l.Sender.Kind != evidence.Import
+	return !l.confined && l.Sender.Kind != evidence.Import
 }
 
 // feedOf is the same for a target under any labels.
@@ -89,8 +91,9 @@ func (v *review) showShortOpening(at int64) {
 
 func (l *Lane) showTurns(up int32, since int64) {
 	target := l.feedOf(up)
-	l.scrapes.Turns(up, since, func(at int64, outcome scrapes.Outcome) {
-		l.turns = append(l.turns, batch.Turn{Target: target, At: at, Outcome: outcome})
+	l.scrapes.Turns(up, since, func(t batch.Turn) {
+		t.Target = target
+		l.turns = append(l.turns, t)
 	})
 	l.turns = slices.Compact(l.turns)
 }
@@ -124,7 +127,7 @@ func (l *Lane) giveUpTarget(i int32, at int64) {
 }
 
 func (l *Lane) address() via.Address {
-	return via.Address{Producer: l.Producer, Collector: l.collector() != nil, Sender: l.Sender.ID}
+	return via.Address{Producer: l.Producer, Collector: l.collector() != nil, Exporter: l.Sender.Kind == evidence.Export, Sender: l.Sender.ID}
 }
 
 // showAllTurns is for a lane from a checkpoint.
@@ -148,12 +151,14 @@ func (l *Lane) noteBare(b scrapes.Break) {
 	i, known := slices.BinarySearchFunc(l.bare, marker, func(a, b via.Pair) int {
 		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Follows, b.Follows))
 	})
-	if !known && l.isRelayed() && (i > 0 || len(l.bare) < maxBare) {
+	if !known && l.isRelayed() && (i > 0 || len(l.bare) < maxBare) && !l.isAnswered(marker) {
 		l.bare = slices.Insert(l.bare, i, marker)
 		l.bare = l.bare[max(0, len(l.bare)-maxBare):]
 		l.listens = true
 	}
 }
+
+func (l *Lane) isAnswered(marker via.Pair) bool { return l.scrapes.SucceededElsewhere(marker.At) }
 
 // offerTimes lets a lane be bound by a series that has no up, when that is new or has moved to other times. It comes before the samples extend their series.
 func (in *Intake) offerTimes() {
@@ -180,7 +185,7 @@ func (in *Intake) offerTimes() {
 // awaitBinding is for a stale marker that no up speaks for. It reports whether the lane is so new that it may yet be bound,
 // since a target shows its first scrape only once that has had time to come whole.
 func (v *review) awaitBinding(s *series) bool {
-	if !s.has(stale) || !s.remoteWritten() || !v.isRelayed() || v.scrapes.IsBound() {
+	if !s.has(stale) || v.collector() != nil || !v.isRelayed() || v.scrapes.IsBound() {
 		return false
 	}
 	const shortestInterval = 100

@@ -113,8 +113,7 @@ type Intake struct {
 	proven     map[int32]provenPace       // by series
 	verdicts   map[int32][]verdict        // by series, in order
 	resumed    map[int32][]absence.Extent // what stamped series have missed, until their next samples
-	valued     map[jobScrape]bool         // nil until needed; see hasValueBeside
-	judged     *scrapes.Judge             // likewise; see wasLacked
+	judged     *scrapes.Judge             // nil until needed; see wasLacked
 	awayOf     map[int32][]awayTime       // likewise
 	exportPace int64                      // the interval of an OTLP export's series: 0 until it is needed, and -1 if they have none
 
@@ -214,7 +213,7 @@ func (in *Intake) Finish() Outcome {
 	case in.batch.Kind == batch.Sequenced:
 		in.advance()
 		in.news = true
-	case in.Sender.Kind == evidence.Export:
+	case in.Sender.Kind == evidence.Export && len(in.batch.Turns) == 0: // Those come from a server.
 		in.stream.heard = in.Clock
 		in.leaveOut()
 	}

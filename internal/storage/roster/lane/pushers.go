@@ -69,7 +69,7 @@ func (l *Lane) HasFinished() bool {
 		if s.has(early) && s.last > l.newest-oneRound {
 			return true
 		}
-		established = established || s.gaps[1] != 0
+		established = established || s.gaps[1] != 0 || s.status == failing
 	}
 	return !established
 }

@@ -191,7 +191,7 @@ func (in *Intake) pacemaker(h *hearing) int32 {
 	if !up.goesOn() && !mayBeHeldUp || turns.Interval < 2*oneRound || turns.Interval > MaxInterval {
 		return -1
 	}
-	onTurn := turns.MayHave(h.newest)
+	onTurn := turns.MayHave(h.newest) || in.isInStep(h, column)
 	switch {
 	case in.countOf(h.series) != nil:
 		return column
@@ -207,6 +207,18 @@ func (in *Intake) pacemaker(h *hearing) int32 {
 		return -1
 	}
 	return column
+}
+
+// isInStep reports whether a backlog shows that a series has its scrapes' timestamps, however those jitter: its newest sample has the
+// very time of one, or its last few are whole intervals apart.
+func (in *Intake) isInStep(h *hearing, up int32) bool {
+	const enough = 3
+	if in.scrapes.ScrapedIn(up, batch.Span{From: h.newest - 1, To: h.newest}) {
+		return true
+	}
+	turns := in.at(up).turns()
+	fresh := in.between(h.series, in.at(h.series).last, batch.Forever)
+	return len(fresh) >= enough && !slices.ContainsFunc(fresh[len(fresh)-enough:len(fresh)-1], func(s Sample) bool { return !turns.MayPart(s.T, h.newest) })
 }
 
 // noteMissedScrapes finds what a batch's other series show to have been lost or to have failed, since a count can be misled.

@@ -29,6 +29,14 @@ func (l *Lane) IsBound() bool {
 	return slices.ContainsFunc(l.targets[:len(l.targets)-len(l.own())], func(t target) bool { return t.bound })
 }
 
+// SucceededElsewhere reports whether the lane is bound, and each of those targets has had a good scrape at just some time.
+func (l *Lane) SucceededElsewhere(at int64) bool {
+	return l.IsBound() && !slices.ContainsFunc(l.targets[:len(l.targets)-len(l.own())], func(t target) bool {
+		outcome, found := t.turns.at(at)
+		return t.bound && (!found || outcome != OK)
+	})
+}
+
 // Hear takes a turn of another producer's target.
 func (l *Lane) Hear(turn batch.Turn) {
 	others := l.targets[:len(l.targets)-len(l.own())]
@@ -94,18 +102,23 @@ func (l *Lane) trimElsewhere(now int64) {
 }
 
 // Turns yields the first and the last turn of each of an up's runs that reach a time, and of the run before those.
-func (l *Lane) Turns(up Column, since int64, yield func(at int64, outcome Outcome)) {
+func (l *Lane) Turns(up Column, since int64, yield func(batch.Turn)) {
 	i, known := l.find(up)
 	if !known {
 		return
 	}
 	turns := l.targets[i].turns
 	for _, r := range turns[max(turns.search(since)-1, len(turns)-2*exactRuns, 0):] {
-		if r.value != forgotten {
-			yield(r.first, r.value)
-			yield(r.time(max(int64(r.gaps)-1, 0)), r.value) // It shows the interval.
-			yield(r.last, r.value)
+		if r.value == forgotten {
+			continue
 		}
+		beforeLast := batch.Turn{At: r.time(max(int64(r.gaps)-1, 0)), Outcome: r.value} // It shows the interval.
+		if r.gaps > 2 {
+			beforeLast.Since, beforeLast.Between = r.first, r.gaps-2
+		}
+		yield(batch.Turn{At: r.first, Outcome: r.value})
+		yield(beforeLast)
+		yield(batch.Turn{At: r.last, Outcome: r.value})
 	}
 }
 

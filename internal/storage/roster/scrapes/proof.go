@@ -103,7 +103,10 @@ func (j *Judge) Lacks(c Column, last int64, wasBeside func(Column) bool) (lack L
 	lack.Dated = true
 	for _, place := range own.all() {
 		turns := j.lane.targets[place].turns
-		at := j.firstProof(place, last)
+		at := j.firstAttested(place, last)
+		if !IsReport(j.src.Label(c, model.MetricNameLabel)) { // A scrape meets its count without those.
+			at = j.firstProof(place, last)
+		}
 		if at == batch.Forever {
 			return Lack{}, false
 		}
@@ -144,8 +147,8 @@ func (j *Judge) agreeing(c Column, last int64) (own targetList) {
 	return own
 }
 
-// firstProof returns a target's first turn after a time that is whole or a removal, or else batch.Forever.
-func (j *Judge) firstProof(place int32, after int64) int64 {
+// firstAttested returns a target's first turn after a time that its sender calls whole or a removal, or else batch.Forever.
+func (j *Judge) firstAttested(place int32, after int64) int64 {
 	turns := j.lane.targets[place].turns
 	first := batch.Forever
 	for _, r := range turns[turns.search(after+1):] {
@@ -162,6 +165,12 @@ func (j *Judge) firstProof(place int32, after int64) int64 {
 			first = min(first, at)
 		}
 	}
+	return first
+}
+
+// firstProof also takes a turn that meets its count.
+func (j *Judge) firstProof(place int32, after int64) int64 {
+	first := j.firstAttested(place, after)
 	if len(j.lane.counts) == 0 {
 		return first
 	}

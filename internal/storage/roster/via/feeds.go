@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -14,11 +15,14 @@ const (
 	life = 2 * 3600_000
 	// maxTurns bounds a feed, of which the newest recentTurns are always kept.
 	maxTurns, recentTurns = 24, 6
+	// mostFolded bounds those that one turn stands for, so that a slow drift leaves none far from its place.
+	mostFolded = 1024
 	// maxFeeds bounds a shard's. The stalest go.
 	maxFeeds = 1 << 15
 )
 
 // A feed is some turns of one target, in order. It has the first and the last of each run of one outcome.
+// Those in between are folded into the next if they keep a schedule, so that a late marker can still be told of its own.
 type feed []batch.Turn
 
 // Feeds are the targets of one shard that may have other producers' series: those that state more samples than they
@@ -79,20 +83,93 @@ func (f feed) last() batch.Turn { return f[len(f)-1] }
 
 func (f feed) with(t batch.Turn) feed {
 	i, known := f.search(t.At)
-	if known {
+	switch {
+	case known:
 		f[i].Binds = f[i].Binds || t.Binds
+		if t.Between > f[i].Between && t.Outcome == f[i].Outcome {
+			f[i].Since, f[i].Between = t.Since, t.Between
+		}
+		return f
+	case i < len(f) && t.Between == 0 && t.Outcome == f[i].Outcome && standsFor(f[i], t.At):
 		return f
 	}
 	f = slices.Insert(f, i, t)
 	if len(f) <= maxTurns {
 		return f
 	}
+	least := 0 // the turn that is missed least
 	for i := 1; i < len(f)-recentTurns; i++ {
-		if f[i-1].Outcome == f[i].Outcome && f[i].Outcome == f[i+1].Outcome {
+		if f[i-1].Outcome != f[i].Outcome || f[i].Outcome != f[i+1].Outcome {
+			continue
+		}
+		if f.fold(i) {
 			return slices.Delete(f, i, i+1)
 		}
+		least = cmp.Or(least, i)
 	}
-	return slices.Delete(f, 0, 1)
+	return slices.Delete(f, least, least+1)
+}
+
+// fold has the next turn stand for one too, and reports true, if no scrape around that one is missing or out of step.
+func (f feed) fold(i int) bool {
+	both := f[i+1]
+	both.Since = cmp.Or(f[i].Since, f[i-1].At)
+	both.Between += f[i].Between + 1
+	step := stepOf(both)
+	for n := max(i-1, 1); n <= i+2; n++ {
+		gap := f[n].At - f[n-1].At
+		if f[n].Between > 0 {
+			gap = stepOf(f[n])
+		}
+		if own := n == i || n == i+1; own && max(gap-step, step-gap) > absence.Jitter(step) || gap < step*2/3 {
+			return false
+		}
+	}
+	if !standsFor(both, f[i].At) || both.Between > mostFolded {
+		return false
+	}
+	f[i+1] = both
+	return true
+}
+
+func stepOf(t batch.Turn) int64 { return (t.At - t.Since) / int64(t.Between+1) }
+
+// nearest counts the steps up to the scrape that is nearest to a time, among those that a turn stands for.
+func nearest(t batch.Turn, at int64) int64 {
+	return ((at-t.Since)*int64(t.Between+1) + (t.At-t.Since)/2) / (t.At - t.Since)
+}
+
+func timeOf(t batch.Turn, n int64) int64 { return t.Since + n*(t.At-t.Since)/int64(t.Between+1) }
+
+func reaches(t batch.Turn, at int64) bool { return t.Between > 0 && t.Since < at && at < t.At }
+
+// standsFor reports whether a scrape that is folded into a turn may have had just some time.
+func standsFor(t batch.Turn, at int64) bool {
+	if !reaches(t, at) {
+		return false
+	}
+	n := nearest(t, at)
+	off := at - timeOf(t, n)
+	return 0 < n && n <= int64(t.Between) && max(off, -off) <= absence.Jitter(stepOf(t))
+}
+
+// unfolded returns the feed with those of its folded turns that are next to a marker.
+func (f feed) unfolded(marker int64) feed {
+	i, _ := f.search(marker)
+	if i == len(f) || !reaches(f[i], marker) {
+		return f
+	}
+	t := f[i]
+	if standsFor(t, marker) {
+		return slices.Concat(f[:i], feed{{Target: t.Target, At: marker, Outcome: t.Outcome}}, f[i:])
+	}
+	var near feed
+	for n := max(nearest(t, marker)-2, 1); n <= min(nearest(t, marker)+1, int64(t.Between)); n++ {
+		if at := timeOf(t, n); i == 0 || at > f[i-1].At {
+			near = append(near, batch.Turn{Target: t.Target, At: at, Outcome: t.Outcome})
+		}
+	}
+	return slices.Concat(f[:i], near, f[i:])
 }
 
 func (f *Feeds) dropStalest() {

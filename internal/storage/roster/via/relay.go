@@ -15,8 +15,9 @@ const maxBound, maxTargets = 4, 32
 // An Address is that of a lane.
 type Address struct {
 	Producer  string
-	Collector bool   // or else it is one of remote write
-	Sender    uint32 // the collector's stream, or the replica
+	Collector bool
+	Exporter  bool   // by OTLP. If it is neither, it is one of remote write
+	Sender    uint32 // the stream, or the replica
 }
 
 // Target makes a batch.Turn.Target of a hash. A collector's has its stream in the upper half, so that only its own lanes hear of it.
@@ -38,6 +39,9 @@ func (a Address) mayHave(target uint64) bool {
 func (a Address) batch(turns []batch.Turn) batch.Batch {
 	if a.Collector {
 		return batch.Batch{Producer: a.Producer, Kind: batch.Resend, Stream: batch.Stream(a.Sender), Turns: turns}
+	}
+	if a.Exporter {
+		return batch.Batch{Producer: a.Producer, Kind: batch.Push, Stream: batch.Stream(a.Sender), Turns: turns}
 	}
 	return batch.Batch{Producer: a.Producer, Kind: batch.Push, HAReplica: batch.HAReplica(a.Sender), Turns: turns}
 }
@@ -242,7 +246,7 @@ func (l *Listener) needs(f feed) (turns []batch.Turn) {
 		}
 		_, marked := f.search(m.At)
 		_, followed := f.search(m.Follows)
-		around := f.around(m.At)
+		around := f.unfolded(m.At).around(m.At)
 		failed := slices.ContainsFunc(around, func(t batch.Turn) bool { return t.Outcome == batch.ScrapeFailed })
 		if bound || failed && (marked || followed) {
 			turns = append(turns, around...)
@@ -251,8 +255,8 @@ func (l *Listener) needs(f feed) (turns []batch.Turn) {
 	if bound && f.last().Outcome == batch.ScrapeRemoved { // Or its later markers would wait for a target that is gone.
 		turns = append(turns, f.last())
 	}
-	for i := range turns {
-		turns[i].Binds = bound
+	for i, t := range turns {
+		turns[i] = batch.Turn{Target: t.Target, At: t.At, Outcome: t.Outcome, Binds: bound}
 	}
 	return turns
 }
