@@ -208,6 +208,9 @@ func (in *Intake) hearValue(sample *Sample, j *scrapes.Judge) {
 			j.Confirm(i, recovered)
 		}
 	}
+	if s := in.at(i); s.status == ended && s.last != batch.Never && in.isRemoteWrite() && !s.has(stray) {
+		in.scrapes.Lacked(i, s.last+int64(bit(!s.has(stale))), sample.T)
+	}
 	in.scrapes.Sample(i, sample.T)
 	isNew := in.at(i).last == batch.Never
 	if isNew || in.at(i).status > overdue {

@@ -131,6 +131,7 @@ func (in *Intake) wasLacked(sample *Sample) bool {
 	in.noteMissedBefore(i, lack.At)
 	in.endings = append(in.endings, Ending{i, lack.At})
 	in.noteAway(i, lack.At, sample.T, 0)
+	in.scrapes.Lacked(i, lack.At, sample.T)
 	return true
 }
 

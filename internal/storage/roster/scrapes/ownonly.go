@@ -13,5 +13,5 @@ func (j *Judge) HadOnlyOwnSeries(up Column, before int64) bool {
 	reached := turns.lastWith(OK, before)
 	interval := turns.stepBefore(reached)
 	lostNone := interval != batch.Forever && turns.after(reached) <= reached+interval*3/2
-	return lostNone && j.meetsCount(scrape{int32(place), reached})
+	return lostNone && j.meetsCount(scrape{int32(place), reached}, batch.Never)
 }

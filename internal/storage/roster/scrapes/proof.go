@@ -66,6 +66,22 @@ func (l *Lane) Counted(c Column, at int64, samples int32) {
 	}
 }
 
+// Lacked comes before the sample with which a series is back, if nothing may be left of its break. The counts of that time were without it.
+func (l *Lane) Lacked(c Column, from, next int64) {
+	if _, kept := l.BreakAfter(c, from); len(l.counts) > 0 && !kept && l.open(c) == nil && from < next {
+		l.Stop(c, Break{Follows: batch.Never, At: from, Next: next, Proven: true})
+	}
+}
+
+// forgetCounts drops those of the times, by job, for which it is no longer known which series the scrapes had.
+func (l *Lane) forgetCounts(src Source, unknown map[string]batch.Span) {
+	for i := 0; len(unknown) > 0 && i < len(l.counts); i++ {
+		if span, found := unknown[src.Label(l.counts[i].column, model.JobLabel)]; found {
+			l.counts[i].stated.remove(span)
+		}
+	}
+}
+
 // Whole takes an attesting sender's word that the lane has all of every scrape in a span.
 func (l *Lane) Whole(span batch.Span) {
 	if span.From >= span.To {
@@ -189,7 +205,7 @@ func (j *Judge) firstProof(place int32, after int64) int64 {
 func (j *Judge) firstMet(place int32, after, first int64) int64 {
 	stated := j.statedBy(place)
 	for n, at := 0, stated.after(after); n < maxCounts && at < first; n, at = n+1, stated.after(at) {
-		if j.meetsCount(scrape{place, at}) {
+		if j.meetsCount(scrape{place, at}, stated.before(after+1)) {
 			return at
 		}
 	}
@@ -215,10 +231,18 @@ func targetKey(l labels.Labels) uint64 {
 	return key
 }
 
-// meetsCount reports whether a scrape has succeeded, and the lane has as many of its samples as it states.
-func (j *Judge) meetsCount(s scrape) bool {
+// meetsCount reports whether a scrape has succeeded, and the lane has as many of its samples as it states, and those that its sender
+// leaves out of its counts. An earlier scrape shows how many those are. Failing that, any target_info is taken for one, since an
+// OpenTelemetry Collector adds its own.
+func (j *Judge) meetsCount(s scrape, earlier int64) bool {
 	short, known := j.shortBy(s)
-	return known && short == 0
+	if !known || short > 0 {
+		return false
+	}
+	if usual, known := j.shortBy(scrape{s.place, earlier}); known && usual <= 0 {
+		return short == usual
+	}
+	return -short == j.sizes[s].infos
 }
 
 // IsShort reports whether a scrape has succeeded, and its count or some of its samples have not come.
@@ -237,15 +261,17 @@ func (j *Judge) shortBy(s scrape) (_ int, known bool) {
 		return 0, false
 	}
 	size, known := j.size(s)
-	return int(stated) - size, known
+	return int(stated) - size.series, known
 }
 
 // maxSized bounds the scrapes that one Judge counts the series of, since each is a pass over the lane.
 const maxSized = 16
 
-// size counts the series that a scrape had, as far as their first and last samples and their breaks show. One whose sample of that
-// scrape was lost counts too, and is named for its gap.
-func (j *Judge) size(s scrape) (size int, known bool) {
+// A scrapeSize counts some series, and those among them that are a target_info.
+type scrapeSize struct{ series, infos int }
+
+// size counts the series that a scrape had, as far as their first and last samples, their breaks and their holes show.
+func (j *Judge) size(s scrape) (size scrapeSize, known bool) {
 	size, known = j.sizes[s]
 	if known || len(j.sizes) == maxSized {
 		return size, known
@@ -263,12 +289,16 @@ func (j *Judge) size(s scrape) (size int, known bool) {
 		if life.First > s.at || !had || endsThere || j.lane.PausedAt(c, s.at) {
 			continue
 		}
-		if j.isCountedBy(s.place, c) && !j.fitsOtherBetter(s.place, c, life) {
-			size++
+		if _, missed := j.src.MissedUntil(c, s.at); missed && life.Heard == 0 || !j.isCountedBy(s.place, c) || j.fitsOtherBetter(s.place, c, life) {
+			continue
+		}
+		size.series++
+		if j.src.Label(c, model.MetricNameLabel) == "target_info" {
+			size.infos++
 		}
 	}
 	if j.sizes == nil {
-		j.sizes = map[scrape]int{}
+		j.sizes = map[scrape]scrapeSize{}
 	}
 	j.sizes[s] = size
 	return size, true
@@ -317,7 +347,7 @@ func (j *Judge) Confirm(c Column, recovered int64) bool {
 		return false
 	}
 	for _, place := range own.all() {
-		if !j.meetsCount(scrape{place, recovered}) {
+		if !j.meetsCount(scrape{place, recovered}, p.Follows) {
 			return false
 		}
 	}

@@ -189,6 +189,27 @@ func (r run[V]) split(t int64) (earlier, later run[V]) {
 	return earlier, later
 }
 
+// remove drops the times in a span.
+func (l *timeline[V]) remove(span batch.Span) {
+	var rest timeline[V]
+	for _, r := range *l {
+		before, after := r, r
+		if r.first <= span.From && span.From < r.last {
+			before, _ = r.split(span.From)
+		}
+		if r.first <= span.To && span.To < r.last {
+			_, after = r.split(span.To)
+		}
+		if r.first <= span.From {
+			rest = append(rest, before)
+		}
+		if r.last > span.To {
+			rest = append(rest, after)
+		}
+	}
+	*l = rest
+}
+
 // loosen merges the older runs that differ only by jitter.
 func (l *timeline[V]) loosen() {
 	older := len(*l) - exactRuns

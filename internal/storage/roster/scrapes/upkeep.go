@@ -1,7 +1,10 @@
 package scrapes
 
 import (
+	"cmp"
 	"slices"
+
+	"github.com/prometheus/common/model"
 
 	"vouch/internal/storage/prefetch"
 	"vouch/internal/wire/batch"
@@ -54,11 +57,17 @@ func (t *target) runsToKeep(now int64) int {
 func (l *Lane) trimPauses(src Source, now, blurred int64, keep func(Column, Absence)) {
 	j := l.Judge(src)
 	crowdedOut := l.endOfOldest(l.kept - leastBreaks - 2*src.Columns())
+	unknown := map[string]batch.Span{}
+	defer l.forgetCounts(src, unknown)
 	for _, c := range l.pauses.columns() {
 		l.pauses.drop(c, func(p pause) bool {
 			v := j.verdict(c, p)
+			counted := len(l.counts) > 0 && p.At < p.Next && p.Next != batch.Forever
 			switch {
-			case j.isSettled(c, p), p.Next <= max(now-breakLife, blurred, crowdedOut):
+			case p.Next <= max(now-breakLife, blurred, crowdedOut):
+			case counted && p.Next > now-lookback: // A count of that time may soon be needed.
+				return false
+			case j.isSettled(c, p):
 			case p.At > max(now-breakLife, blurred) || v.Member || v.State != Ended || v.Recovered > now-backlogLife:
 				return false
 			case len(v.Missing) == 0 && p.At > blurred: // An up may yet turn up.
@@ -66,6 +75,10 @@ func (l *Lane) trimPauses(src Source, now, blurred int64, keep func(Column, Abse
 			}
 			for _, a := range v.Missing {
 				keep(c, a)
+			}
+			if counted {
+				job := src.Label(c, model.JobLabel)
+				unknown[job] = batch.Span{From: min(cmp.Or(unknown[job].From, batch.Forever), p.At-1), To: max(unknown[job].To, p.Next-1)}
 			}
 			l.kept--
 			l.changed = append(l.changed, c)

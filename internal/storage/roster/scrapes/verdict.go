@@ -68,7 +68,7 @@ type Judge struct {
 	began         map[int64][]int32          // the targets, by the times at which their failures began
 	down          []int32                    // see failing
 	stated        map[uint64]timeline[int32] // by targetKey
-	sizes         map[scrape]int
+	sizes         map[scrape]scrapeSize
 	proofs        map[scrape]int64 // see firstProof
 	countedSeries countedSeries
 	witnesses     map[int64]Lack // by the time of the series' last sample
