@@ -15,6 +15,9 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A collector that took over from one of a pair saved its replica label](a-collector-saved-the-replica-label.md)
 - [A collector's failed scrape could be a clean zero](a-collectors-failed-scrape-was-a-clean-zero.md)
 - [A collector's receipt could go unheeded, so that a loss was not named](a-collectors-receipt-went-unheeded.md)
+- [`vouch drop up` said that nothing would change, and made failures clean](a-drop-of-up-hid-failures.md)
+- [A group that was deleted during an outage stayed failing](a-feed-forgot-its-good-turns.md)
+- [A failure was a clean ending if its up came last, or a Collector sent it](a-guess-is-kept-as-proof.md)
 - [The receipt for a held verdict could show a loss that never was](a-held-verdicts-receipt-showed-a-false-loss.md)
 - [A known conflict lapsed while one sender's request was ahead of the others'](a-conflict-lapsed-between-requests.md)
 - [`count(up == 0 or ok == 0) > 0` did not page for dead hosts for five minutes](a-count-of-alternatives-missed-dead-hosts.md)
@@ -32,10 +35,12 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A declared query was refused as `unplanned` just after `backfilling` had turned false](a-declared-query-was-briefly-unplanned.md)
 - [A rolling deploy paged on the last values of the replaced pods](a-deploy-paged-on-the-old-pods-last-values.md)
 - [A gateway without credentials passes on changes of rules, drops and retirements](a-gateway-passes-on-changes.md)
-- [A failure or a hole can be clean](a-guess-is-kept-as-proof.md)
+- [A hole in a new series' first request was clean](a-hole-in-a-first-backlog.md)
+- [A stalled series was ended by a scrape that only seemed whole](a-miscounted-scrape-ended-a-stalled-series.md)
 - [A move or a drop can mute an alert without a word](a-move-or-a-drop-mutes-alerts.md)
 - [A move or an upgrade can page for healthy hosts](a-move-or-an-upgrade-pages.md)
 - [Some spellings of a rule do not page for a dead host](a-spelling-holds-a-dead-hosts-page.md)
+- [A target is missing from clean answers between two senders](a-target-between-two-senders.md)
 - [An edit can resolve another rule's alert, or page for the past](an-edit-disturbs-other-alerts.md)
 - [A page can repeat, linger or resolve falsely](delivered-pages-are-repeated.md)
 - [A page can be lost on its way to Alertmanager](delivery-is-booked-by-the-post.md)
@@ -190,6 +195,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [An interval or offset of centuries kept servers unready, or failed all changes of rules](centuries-in-a-rule.md)
 - [A team could page and record as another by way of `scalar`](a-scalar-lent-its-labels.md)
 - [A selector with U+FFFD kept servers down, or dropped nothing](a-selector-did-not-read-back.md)
+- [The Prometheus Operator's shards passed for a pair](operator-shards-passed-for-a-pair.md)
 - [YAML's anchors crashed the reader of rule files](yaml-anchors-crashed-the-reader.md)
 - [An alert with a long expression crashed every server that notified](a-long-expression-crashed-the-notifier.md)
 - [A recording rule that has `end()` inside a subquery and keeps its own results always fails](a-rule-with-end-cannot-keep-its-results.md)

@@ -1,10 +1,10 @@
 # Two sources can become one series (open)
 
-**How it showed.** The Operator's shards pass for a pair. An import merges the blocks of two Thanos sites. OTLP resources with equal values merge.
+**How it showed.** An import merges the blocks of two Thanos sites. OTLP resources with equal values merge.
 
 **Found by.** Independent tests on real processes.
 
-**Cause,** as read from the code. Any replica label makes rivals, nothing reads `thanos.labels`, and only different values are a conflict.
+**Cause,** as read from the code. Nothing reads `thanos.labels`, and only different values are a conflict.
 
 **Fix.** None yet.
 

@@ -64,9 +64,15 @@ func (p *labelParser) check(wire []byte, scope string) ([]batch.Label, error) {
 	if len(wire) > maxLabelBytes {
 		return nil, fmt.Errorf("its labels take more than %d bytes", maxLabelBytes)
 	}
+	var shard []byte
 	p.list = slices.DeleteFunc(listLabels(p.list[:0], wire), func(l batch.Label) bool {
-		return len(l.Value) == 0 || p.drop.has(l.Name) || scope != "" && bytes.Equal(l.Name, scopeLabel)
+		ofReplica := p.drop.has(l.Name)
+		if ofReplica && shard == nil {
+			shard = shardOfPod(l.Value)
+		}
+		return len(l.Value) == 0 || ofReplica || scope != "" && bytes.Equal(l.Name, scopeLabel)
 	})
+	p.list = withShard(p.list, shard)
 	if scope != "" {
 		p.list = append(p.list, batch.Label{Name: scopeLabel, Value: []byte(scope)})
 	}

@@ -123,13 +123,15 @@ func (v *View) leavesOut(rd *read, one, mark labels.Labels) bool {
 
 // sendsInputs reports whether a sender sends, with its mark, all that the rules behind a selector read. Its results are then surely copies.
 func (v *View) sendsInputs(rd *read, sends Sent, mark labels.Labels) bool {
+	hasMark := !mark.IsEmpty()
+	mark = labels.NewBuilder(mark).Del(batch.SenderShardLabel).Labels() // A gateway gives it only to results.
 	inputs := rd.RawInputs()
 	from := v.query.Reads(batch.Span{From: rd.oldest(), To: tile.Forever}).From
 	sendsSome := len(inputs) == 0
 	for _, input := range inputs {
 		marked := slices.Clip(input)
 		mark.Range(func(l labels.Label) { marked = append(marked, rulebook.Equal(l.Name, l.Value)) })
-		if !mark.IsEmpty() && sends(marked, from) {
+		if hasMark && sends(marked, from) {
 			sendsSome = true
 		} else if v.sent(input, from) { // One that nobody has, like an error that has yet to happen, shows nothing.
 			return false

@@ -83,6 +83,9 @@ func Effect(producers []rosterview.Member, matchers []*labels.Matcher, readers R
 	for _, metric := range slices.Sorted(maps.Keys(byMetric)) {
 		losses = append(losses, byMetric[metric])
 	}
+	if blinds, now := hidesFailures(producers, matchers); blinds {
+		effect.Changed = append(effect.Changed, apiv1.Changed{Reader: failureCheck, Later: !now})
+	}
 	changed := follow(losses, index)
 	for _, later := range []bool{false, true} {
 		for _, place := range slices.Sorted(maps.Keys(changed)) {

@@ -96,6 +96,10 @@ func eachActive(c *rosterview.Catalog, matchers []*labels.Matcher, visit func(sh
 // addReaders counts a query's work in full for each metric that it reads.
 func addReaders(use *apiv1.Use, index readerIndex) {
 	use.Readers = map[apiv1.ReaderKind]int{}
+	if use.Name == failureCheck.Expr {
+		use.Readers[failureCheck.Kind]++
+		use.ReadBy = append(use.ReadBy, failureCheck)
+	}
 	var previous apiv1.Reader
 	for _, i := range index.of(use.Name) {
 		r := index.all[i]

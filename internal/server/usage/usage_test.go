@@ -75,3 +75,27 @@ func TestEachTeamAndMetricHasItsShare(t *testing.T) {
 		t.Errorf("got  %s\nwant %s", got.String(), want)
 	}
 }
+
+func TestADropThatWouldHideFailuresSaysSo(t *testing.T) {
+	rig := querytest.New(t, 1, 1_800_000_000_000)
+	rig.Push(querytest.Series(t, rig.Now(), 0, `up{instance="a",job="j"} 1
+calls{instance="a",job="j",code="200"} 1
+up{instance="a",job="k"} 1
+idle{instance="a",job="k"} 1`)...)
+	producers := rig.Shards[0].Roster().Members(nil)
+	for selector, hides := range map[string]bool{
+		`up`: true, `up{job="later"}`: true, `{__name__=~"u.*"}`: true, `{job="j",code!="200"}`: true,
+		`{job="j"}`: false, `{instance="a"}`: false, `calls`: false,
+	} {
+		matchers, _ := team.ParseSelector(selector)
+		if effect := Effect(producers, matchers, nil); (effect.ChangedCount > 0) != hides {
+			t.Errorf("%s changes %v", selector, effect.Changed)
+		}
+	}
+	_, metrics := Measure(Survey{Producers: producers})
+	for _, use := range metrics {
+		if (len(use.ReadBy) > 0) != (use.Name == "up") {
+			t.Errorf("%s is read by %v", use.Name, use.ReadBy)
+		}
+	}
+}

@@ -41,6 +41,7 @@ type ReaderKind string
 
 // The kinds of reader.
 const (
+	CheckReader     ReaderKind = "check" // one that Vouch makes of every answer
 	AlertReader     ReaderKind = "alert"
 	RecordingReader ReaderKind = "recording"
 	DashboardReader ReaderKind = "dashboard" // a plan set, or one that Grafana has named in a request
@@ -48,7 +49,7 @@ const (
 )
 
 // ReaderKinds has them all, the weightiest first.
-var ReaderKinds = []ReaderKind{AlertReader, RecordingReader, DashboardReader, QueryReader}
+var ReaderKinds = []ReaderKind{CheckReader, AlertReader, RecordingReader, DashboardReader, QueryReader}
 
 // A Reader is something that reads series.
 type Reader struct {

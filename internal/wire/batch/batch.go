@@ -84,6 +84,9 @@ type Batch struct {
 // started, and whose series may be any producer's. Nothing that it sends then shows that a series has gone.
 const UnknownTarget = Forever
 
+// SenderShardLabel keeps apart the totals of Prometheus servers that divide their targets, and differ only in their replica label.
+const SenderShardLabel = "prometheus_shard"
+
 // UnreadPush is the producer of an Oversized batch whose samples may have been anybody's. Answers show this name.
 const UnreadPush = "the sender of a push that was too large"
 
