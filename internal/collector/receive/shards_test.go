@@ -24,7 +24,9 @@ func TestTheTotalsOfAnOperatorsShardsStayApart(t *testing.T) {
 		got := map[string]float64{}
 		for name, series := range g.cluster.Saved() {
 			for _, p := range series.Floats {
-				got[name] += p.F
+				if !series.Metric.Has("__sender__") {
+					got[name] += p.F
+				}
 			}
 		}
 		want := map[string]float64{

@@ -30,7 +30,7 @@ func (s spliceSource) Labels(column int32) labels.Labels { return s.producer.nam
 
 func (s spliceSource) Group(column int32) uint64 {
 	l := s.producer.name(column)
-	hash, _ := l.HashForLabels(nil, model.MetricNameLabel, model.JobLabel)
+	hash, _ := l.HashForLabels(nil, model.MetricNameLabel, model.JobLabel, batch.SenderShardLabel)
 	return hash + s.producer.Members.Key(l)
 }
 

@@ -11,6 +11,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/wire/batch"
 )
 
 // Labels names the labels whose values make a member, with commas between them.
@@ -27,7 +29,7 @@ func For(producer string, always, hosts Labels) Labels {
 	if producer != "" {
 		return always
 	}
-	return always + "," + hosts
+	return always + "," + hosts + "," + batch.SenderShardLabel
 }
 
 func (m Labels) names(yield func(string) bool) {

@@ -205,7 +205,7 @@ func (j *Judge) firstProof(place int32, after int64) int64 {
 func (j *Judge) firstMet(place int32, after, first int64) int64 {
 	stated := j.statedBy(place)
 	for n, at := 0, stated.after(after); n < maxCounts && at < first; n, at = n+1, stated.after(at) {
-		if j.meetsCount(scrape{place, at}, stated.before(after+1)) {
+		if j.meetsCount(scrape{place, at}, after) {
 			return at
 		}
 	}
