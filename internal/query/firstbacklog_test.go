@@ -75,7 +75,8 @@ func (w backlogWorld) play(s *scene, rng *rand.Rand) (times []int64) {
 					queueOf[name] = rng.IntN(len(sent))
 				}
 				series := querytest.Series(s.t, times[sent[queue]], 0, name+" "+values[name])[0]
-				if id := series.Metric.Get("instance"); queueOf[name] == queue {
+				id := series.Metric.Get("instance")
+				if queueOf[name] == queue {
 					b := &batch.Batch{Producer: id}
 					b.Samples.Add(series.Metric, series.Floats, nil)
 					if batches[id] != nil {
