@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"vouch/internal/cli/render"
+	"vouch/internal/query/cut"
 	"vouch/internal/wire/apiv1"
 )
 
@@ -57,7 +58,7 @@ func (q *question) params(expr string) (url.Values, error) {
 	if q.full {
 		params.Set("certificate", "full")
 	}
-	end := model.Now()
+	end := model.Time(cut.Present(params.Get("cut"), int64(model.Now())))
 	switch {
 	case q.step < time.Millisecond:
 		return nil, errors.New("--step must be at least 1ms")

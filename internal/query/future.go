@@ -19,12 +19,12 @@ import (
 // farAhead is how far in the future an instant query must be for its time to be meant, and not to be a fast clock's "now".
 const farAhead = time.Minute
 
-const emptyWindowWarning = "A window of this query begins after the newest complete time, and so is empty. Ask for a range that ends now, such as \"Today so far\"."
+const emptyWindowWarning = "A window or an offset of this query begins after the newest complete time, and so is empty. Ask for a range that ends now, such as \"Today so far\"."
 
 // KeepingStarts is Engine.Query for a client. Grafana asks for "Today" as increase(x[1d]) at the coming midnight. That is
 // answered at the watermark like any later time, but its windows must not move back with it, into yesterday.
 func KeepingStarts(ctx context.Context, e *Engine, req Request) (*Answer, error) {
-	if req.Grid.Step != 0 || millis(req.Grid.End-presentOf(e, req)) <= farAhead {
+	if req.Grid.Step != 0 || millis(req.Grid.End-cut.Present(req.Cut, e.cfg.Now().UnixMilli())) <= farAhead {
 		return e.Query(ctx, req)
 	}
 	metered, done := e.Metered(ctx)
@@ -35,9 +35,12 @@ func KeepingStarts(ctx context.Context, e *Engine, req Request) (*Answer, error)
 	} else if err != nil {
 		return e.Query(ctx, req)
 	}
+	if expr, err = engine.Resolve(expr, req.Grid); err != nil {
+		return e.Query(ctx, req)
+	}
 	// A query with the same selectors and no windows to speak of finds the watermark cheaply.
 	probe := req
-	cutting := windowCut{by: math.MaxInt64 / 2}
+	cutting := windowCut{asked: req.Grid.End, by: math.MaxInt64 / 2}
 	probe.Expr = cutting.text(expr)
 	if !cutting.changed || len(parser.ExtractSelectors(expr)) == 0 {
 		return e.Query(ctx, req)
@@ -51,7 +54,7 @@ func KeepingStarts(ctx context.Context, e *Engine, req Request) (*Answer, error)
 		return found, err
 	}
 	at := min(req.Grid.End, int64(math.Round(found.Certificate.Watermark*1000)))
-	cutting = windowCut{by: millis(req.Grid.End - at), blank: true}
+	cutting = windowCut{asked: req.Grid.End, by: millis(req.Grid.End - at), blank: true}
 	req.Expr = cutting.text(expr)
 	req.Grid = engine.Grid{Start: at, End: at}
 	req.Cut = found.Certificate.Cut
@@ -67,19 +70,10 @@ func KeepingStarts(ctx context.Context, e *Engine, req Request) (*Answer, error)
 	return answer, err
 }
 
-// presentOf returns when the request's cut was taken, so that it gives the same answer later.
-func presentOf(e *Engine, req Request) int64 {
-	if req.Cut != "" {
-		c, _ := cut.Parse(req.Cut, 0) // Its time comes before its positions. Query checks the whole.
-		if c.Taken != 0 {
-			return c.Taken
-		}
-	}
-	return e.cfg.Now().UnixMilli()
-}
-
 // A windowCut rewrites an instant query for an earlier time, so that each selector reads what it would have, up to that time.
+// Only the instant that was asked for stands for "so far". Any other that has yet to come has no samples.
 type windowCut struct {
+	asked int64         // the query's own time
 	by    time.Duration // how much earlier
 	blank bool          // a window of which nothing is left is to select no series
 
@@ -89,40 +83,58 @@ type windowCut struct {
 
 func (c *windowCut) text(expr parser.Expr) string {
 	expr = engine.Clone(expr)
-	c.rewrite(&expr)
+	c.rewrite(expr, false)
 	return engine.Print(expr)
 }
 
-func (c *windowCut) rewrite(expr *parser.Expr) {
-	switch n := (*expr).(type) {
-	case *parser.VectorSelector:
-		if n.Timestamp == nil {
-			c.shorten(&n.OriginalOffset, nil)
-		}
-	case *parser.MatrixSelector:
-		s := n.VectorSelector.(*parser.VectorSelector)
-		if s.Timestamp == nil && c.shorten(&s.OriginalOffset, &n.Range) {
+// rewrite changes a resolved expression in place. The steps of a subquery stay where they are, and so does what is read at them.
+func (c *windowCut) rewrite(expr parser.Expr, stepped bool) {
+	selector := func(s *parser.VectorSelector, window *time.Duration) {
+		if c.follows(&s.Timestamp, &s.StartOrEnd, stepped) && c.shorten(&s.OriginalOffset, window) {
 			s.LabelMatchers = append(s.LabelMatchers, labels.MustNewMatcher(labels.MatchNotEqual, "__future__", ""))
 		}
-	case *parser.SubqueryExpr: // Its steps stay where they are, and so do the windows within it.
-		if n.Timestamp == nil && c.shorten(&n.OriginalOffset, &n.Range) {
+	}
+	switch n := expr.(type) {
+	case *parser.VectorSelector:
+		selector(n, nil)
+	case *parser.MatrixSelector:
+		selector(n.VectorSelector.(*parser.VectorSelector), &n.Range)
+	case *parser.SubqueryExpr:
+		c.rewrite(n.Expr, true)
+		if c.follows(&n.Timestamp, &n.StartOrEnd, stepped) && c.shorten(&n.OriginalOffset, &n.Range) {
 			n.Expr = &parser.AggregateExpr{Op: parser.TOPK, Param: &parser.NumberLiteral{}, Expr: n.Expr}
 		}
 	default:
-		engine.EachChild(n, c.rewrite)
+		engine.EachChild(n, func(child *parser.Expr) { c.rewrite(*child, stepped) })
 	}
 }
 
-// shorten takes the time out of an offset, and what is left of it out of a window. It reports whether the window is to be blanked.
-func (c *windowCut) shorten(offset, window *time.Duration) bool {
-	c.changed = c.changed || *offset != 0 || window != nil
-	beyond := max(0, c.by-*offset)
-	*offset = max(0, *offset-c.by)
-	if window == nil {
+// follows reports whether a node is evaluated at the query's time. If its @ names that time, it becomes `@ end()`, to move with it.
+func (c *windowCut) follows(at **int64, edge *parser.ItemType, stepped bool) bool {
+	if *at == nil {
+		return !stepped
+	}
+	if **at != c.asked {
 		return false
 	}
-	empty := *window <= beyond
-	*window = max(time.Millisecond, *window-beyond)
+	*at, *edge = nil, parser.END
+	c.changed = true
+	return true
+}
+
+// shorten takes the time out of an offset, and what is left of it out of a window. It reports whether the node is to be blanked.
+func (c *windowCut) shorten(offset, window *time.Duration) bool {
+	if *offset == 0 && window == nil {
+		return false
+	}
+	c.changed = true
+	beyond := max(0, c.by-*offset)
+	*offset = max(0, *offset-c.by)
+	empty := beyond > 0
+	if window != nil {
+		empty = *window <= beyond
+		*window = max(time.Millisecond, *window-beyond)
+	}
 	c.emptied = c.emptied || empty
 	return empty && c.blank
 }

@@ -40,7 +40,7 @@ func (a *attempt) admitSent(ctx context.Context) (err error) {
 	if sent.err != nil || !admitted {
 		return sent.err
 	}
-	a.req.Expr = expr.String()
+	a.req.Expr = engine.Print(expr)
 	a.query, err = a.cache.get(ctx, a.req.Expr, a.cfg.ProducerLabel, a.now, nil)
 	return err
 }

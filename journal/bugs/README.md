@@ -374,7 +374,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Lowering the retention did not free full disks](full-disks-not-freed.md)
 - [A second sender's first scrape can count twice (open)](first-piece-before-its-up.md)
 - [A server that stayed full under churn grew past `--memory`](full-server-keeps-growing.md)
-- [A query for the future, or for an old cut with no `time`, can be misread](future-instants-are-misread.md)
+- [A query for the future, or for an old cut with no `time`, was misread](future-instants-are-misread.md)
 - [The time between an import and a self-dated series' first scrape was not named](gap-before-a-stamped-series-first-scrape.md)
 - [`changes` of a gauge histogram rose after a checkpoint](gauge-histogram-changes-too-high.md)
 - [Gone producers keep memory, and replaced archives keep disk](gone-producers-and-archives-take-room.md)

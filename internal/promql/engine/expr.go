@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -36,9 +35,6 @@ func Parse(text string) (parser.Expr, error) {
 	}
 	return expr, nil
 }
-
-// Print returns a text for Parse. Prometheus prints the replacement character as it is, and then refuses to read it.
-func Print(expr parser.Expr) string { return strings.ReplaceAll(expr.String(), "\ufffd", `\ufffd`) }
 
 // ParseSelector parses the match[] parameter of a lookup.
 func ParseSelector(text string) ([]*labels.Matcher, error) {

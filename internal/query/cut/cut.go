@@ -71,3 +71,14 @@ func ParseAny(text string) (c Cut, err error) {
 	}
 	return c, nil
 }
+
+// Present returns the time that is "now" to a request. With a cut that is when the cut was taken, so that it gives the same answer later.
+func Present(token string, now int64) int64 {
+	if token != "" {
+		c, _ := Parse(token, 0) // Its time comes before its positions. Whoever answers checks the whole.
+		if c.Taken != 0 {
+			return c.Taken
+		}
+	}
+	return now
+}

@@ -21,7 +21,7 @@ func shiftRanks(query string, by float64) (shifted []string, err error) {
 			if rank, ok := engine.Unwrap(a.Param).(*parser.NumberLiteral); ok {
 				asked := rank.Val
 				for _, rank.Val = range []float64{max(0, asked-by), min(1, asked+by)} {
-					shifted = append(shifted, expr.String())
+					shifted = append(shifted, engine.Print(expr))
 				}
 				rank.Val = asked
 			}

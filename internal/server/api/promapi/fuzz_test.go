@@ -10,6 +10,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
+	"vouch/internal/query/cut"
 	"vouch/internal/server/api/apitest"
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
@@ -45,4 +46,14 @@ func FuzzQueryForm(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestTheDefaultTimeOfACutIsWhenItWasTaken(t *testing.T) {
+	const taken = 1_700_000_000_000
+	d := dispatch.New(dispatch.Config{Timeout: 30 * time.Second}, access.Port{}, prometheus.NewRegistry())
+	a := &handler{Dispatcher: d, defaults: query.Defaults()}
+	req, _, err := a.readQuery(apitest.Posted("query=up&cut="+cut.Cut{Taken: taken}.String()), instantGrid)
+	if err != nil || req.Grid.End != taken {
+		t.Errorf("the time is %d, want %d: %v", req.Grid.End, taken, err)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
+	"vouch/internal/query/cut"
 	"vouch/internal/server/api/call"
 	"vouch/internal/wire/apiv1"
 )
@@ -33,7 +34,7 @@ func readOptions(p *call.Params, o query.Options) query.Options {
 }
 
 func instantGrid(p *call.Params) engine.Grid {
-	at := call.Param(p, "time", p.Now, apiv1.ParseTime)
+	at := call.Param(p, "time", cut.Present(p.Get("cut"), p.Now), apiv1.ParseTime)
 	return engine.Grid{Start: at, End: at}
 }
 
