@@ -21,7 +21,7 @@ import (
 func (a *attempt) standsAlone(e parser.Expr) bool {
 	needsContext := func(matchers []*labels.Matcher) bool { // A reading treats these by what is around them.
 		own, _ := a.req.Reading.For(matchers)
-		return a.overlay != nil && (own.Kind == reading.None || own.At != 0 || engine.MetricName(matchers) == "up")
+		return a.overlay != nil && (own.Kind == reading.None || own.At != 0 || reading.MayBeUp(matchers))
 	}
 	isOwn := func(matchers []*labels.Matcher) bool {
 		return ownseries.SelectsBuiltin(matchers) || a.query.seesAlerts && ownseries.AlertsByPattern(matchers) != nil

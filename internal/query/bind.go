@@ -10,6 +10,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/forms"
 	"vouch/internal/query/ownseries"
+	"vouch/internal/query/reading"
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/scopes"
@@ -114,11 +115,19 @@ func (e *Engine) bind(written *prepared, rules *rulebook.Query, alerts [][]*labe
 		if ownseries.SelectsBuiltin(matchers) {
 			q.builtins++
 			q.Unplannable = ownseries.ErrBuiltin
-		} else if engine.MetricName(matchers) == "up" {
-			q.up = append(q.up, matchers)
 		}
 	}
+	q.up = mayBeUp(q.inputs)
 	return q
+}
+
+func mayBeUp(selectors [][]*labels.Matcher) (up [][]*labels.Matcher) {
+	for _, matchers := range selectors {
+		if reading.MayBeUp(matchers) {
+			up = append(up, matchers)
+		}
+	}
+	return up
 }
 
 func (e *Engine) stateOf(inputs [][]*labels.Matcher) *scopes.State {

@@ -18,7 +18,6 @@ import (
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/forms"
 	"vouch/internal/query/ownseries"
-	"vouch/internal/query/reading"
 	"vouch/internal/query/recall"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/scopes"
@@ -88,7 +87,7 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 		return nil, err
 	}
 	expr := parsed.Expr
-	q := &prepared{Query: parsed, up: reading.UpSelectors(expr)}
+	q := &prepared{Query: parsed, up: mayBeUp(parser.ExtractSelectors(expr))}
 	q.need = needOfExpr(expr, producerLabel)
 	q.stepwise = isStepwise(expr)
 	q.bytes.Store(q.Bytes)

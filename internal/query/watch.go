@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/reading"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/scopes"
 	"vouch/internal/storage/roster/rosterview"
@@ -156,12 +157,13 @@ func (w *Watch) FirstAdded(shards []shard.Reader, after []uint64) int64 {
 	return first
 }
 
-// ReadsUp reports whether the query selects `up` by its name.
+// ReadsUp reports whether the query can select `up`.
 func (w *Watch) ReadsUp() bool { return len(w.query().up) > 0 }
 
 // ReadsOnlyUp reports whether it selects nothing else.
 func (w *Watch) ReadsOnlyUp() bool {
-	return w.ReadsUp() && len(w.query().up) == len(w.query().selectors)
+	return w.ReadsUp() && len(w.query().up) == len(w.query().selectors) &&
+		!slices.ContainsFunc(w.query().up, func(matchers []*labels.Matcher) bool { return !reading.IsUp(matchers) })
 }
 
 // Builtin reports whether any, and whether all, of what the query reads is the cluster's own state.

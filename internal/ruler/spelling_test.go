@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -177,4 +178,65 @@ func FuzzAbsencesAloneChangeNoAlert(f *testing.F) {
 			}
 		}
 	})
+}
+
+// Each family's rules are true at the same times.
+func TestSpellingsAboutADeadHostPageAlike(t *testing.T) {
+	t.Parallel()
+	records := []string{
+		`record: down_steps, expr: '((down_steps + 1) and up == 0) or 1 - up'`,
+		`record: bad_steps, expr: '((bad_before + 1) and (open > 50 or up == 0)) or (open > 50 or up == 0) * 0 + 1'`,
+		`record: bad_before, expr: bad_steps`,
+		`record: traffic, expr: 'sum(rate(served[20s])) and sum(served offset 1m)'`,
+		`record: lowest, expr: 'traffic < lowest or lowest or traffic'`,
+	}
+	families := [][]string{
+		{`up == 0`, `{__name__=~"up|probe_success"} == 0`, `{__name__=~"up|open"} == 0`, `{__name__=~"u.*"} == 0`, `{depot="d",__name__!~".*_.*"} == 0`, `down_steps > 0`},
+		{`count(up == 0) > 1`, `count({__name__=~"up|open"} == 0) > 1`},
+		{`up == 0 or open > 50`, `open > 50 or up == 0`, `open - 50 > 0 or up == 0`, `max_over_time(open[1m]) > 50 or up == 0`, `bad_steps > 0`},
+		{`min_over_time(traffic[30m]) < 50`, `lowest < 50`},
+	}
+	for _, fails := range []bool{false, true} {
+		rules := slices.Clone(records)
+		for i, family := range families {
+			for j, expr := range family {
+				rules = append(rules, fmt.Sprintf("alert: R%d_%d_, for: 30s, expr: '%s'", i, j, expr))
+			}
+		}
+		const back, drops = 120, 240
+		_, told := watchScript(t, 330, func(second int64, say func(string, ...any)) {
+			for h := range 6 {
+				const text = "up{instance='h%d',depot='d'} %d\nopen{instance='h%[1]d',depot='d'} %[3]v\nserved{instance='h%[1]d'} %[4]v"
+				open := 10
+				if h < 2 && (span{-15, 0}).has(second) {
+					open = 90
+				}
+				switch {
+				case h >= 2 || second < 0 || second >= back:
+					say(text, h, 1, open, 10_000+10*min(second, drops))
+				case fails && second == 0:
+					say(text, h, 0, "stale", "stale")
+				case fails:
+					say("up{instance='h%d',depot='d'} 0", h)
+				}
+			}
+		}, rules...)
+		for i, family := range families {
+			for j, expr := range family {
+				var fired []int
+				for _, page := range told {
+					if strings.HasPrefix(page, fmt.Sprintf("firing R%d_%d_", i, j)) {
+						at, _ := strconv.Atoi(page[strings.LastIndex(page, " ")+1:])
+						fired = append(fired, at)
+					}
+				}
+				if len(fired) != 2-i%2 || i < 3 && slices.Max(fired) >= back || i == 3 && fired[0] < drops {
+					t.Errorf("failing %v: %s fired at %v", fails, expr, fired)
+				}
+			}
+		}
+		if t.Failed() {
+			t.Log(told)
+		}
+	}
 }

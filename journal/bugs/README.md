@@ -41,6 +41,8 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A move or an upgrade can page for healthy hosts](a-move-or-an-upgrade-pages.md)
 - [Some spellings of a rule do not page for a dead host](a-spelling-holds-a-dead-hosts-page.md)
 - [A target is missing from clean answers between two senders](a-target-between-two-senders.md)
+- [Some spellings of a rule did not page for a dead host](a-spelling-holds-a-dead-hosts-page.md)
+- [A rule that reads itself had no readings](a-cycle-had-no-readings.md)
 - [An edit can resolve another rule's alert, or page for the past](an-edit-disturbs-other-alerts.md)
 - [A page can repeat, linger or resolve falsely](delivered-pages-are-repeated.md)
 - [A page can be lost on its way to Alertmanager](delivery-is-booked-by-the-post.md)

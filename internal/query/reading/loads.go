@@ -27,8 +27,8 @@ func (r Reading) Loads(selectors [][]*labels.Matcher, reads batch.Span, f *Fleet
 	}
 	var others []rosterview.Selector
 	for _, matchers := range selectors {
-		if !isUp(matchers) {
-			others = append(others, rosterview.NewSelector(matchers))
+		if _, rest := splitUp(matchers); rest != nil {
+			others = append(others, rosterview.NewSelector(rest))
 		}
 	}
 	var unloaded []Load // these gaps have no such series, but may have an `up`

@@ -101,22 +101,28 @@ func usesOf(expr parser.Expr, f *Fleet) (ups, others []use) {
 			return nil
 		}
 		u := use{
-			matchers: s.LabelMatchers,
-			selector: rosterview.NewSelector(s.LabelMatchers),
-			marked:   slices.ContainsFunc(s.LabelMatchers, isMark),
-			ranged:   slices.ContainsFunc(path, isRange),
-			counter:  slices.ContainsFunc(path, function.OfCounter.In),
-			varies:   slices.ContainsFunc(path, function.OfVariation.In),
-			sloped:   slices.ContainsFunc(path, function.OfSlope.In) || s.OriginalOffset != 0,
+			marked:  slices.ContainsFunc(s.LabelMatchers, isMark),
+			ranged:  slices.ContainsFunc(path, isRange),
+			counter: slices.ContainsFunc(path, function.OfCounter.In),
+			varies:  slices.ContainsFunc(path, function.OfVariation.In),
+			sloped:  slices.ContainsFunc(path, function.OfSlope.In) || s.OriginalOffset != 0,
 		}
-		if isUp(s.LabelMatchers) {
-			ups = append(ups, u)
-		} else {
-			others = append(others, u)
+		up, rest := splitUp(s.LabelMatchers)
+		if up != nil {
+			ups = append(ups, u.of(up))
+		}
+		if rest != nil {
+			others = append(others, u.of(rest))
 		}
 		return nil
 	})
 	return ups, others
+}
+
+func (u use) of(matchers []*labels.Matcher) use {
+	u.matchers = matchers
+	u.selector = rosterview.NewSelector(matchers)
+	return u
 }
 
 func isRange(n parser.Node) bool {

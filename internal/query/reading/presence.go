@@ -24,7 +24,7 @@ func Mark(expr parser.Expr, counts func([]*labels.Matcher) bool) (marked parser.
 	parser.Inspect(marked, func(n parser.Node, path []parser.Node) error {
 		s, ok := n.(*parser.VectorSelector)
 		switch {
-		case !ok || isUp(s.LabelMatchers):
+		case !ok || IsUp(s.LabelMatchers) || slices.Contains(asking, s):
 		case slices.ContainsFunc(path, function.AsksPresence.In), isQuorum(s, path, counts(s.LabelMatchers)), lendsLabels(s, path):
 			asking = append(asking, s)
 		default:
@@ -37,8 +37,6 @@ func Mark(expr parser.Expr, counts func([]*labels.Matcher) bool) (marked parser.
 	}
 	return marked, onlyPresence
 }
-
-func isUp(matchers []*labels.Matcher) bool { return engine.MetricName(matchers) == "up" }
 
 // isQuorum reports whether a selector's series are counted, and that count is compared, as in count(x) < 3.
 // Compared with the series' own values, as in sum(x) / 10 > count(x), it is half of a mean.
@@ -88,7 +86,7 @@ func lendsLabels(s *parser.VectorSelector, path []parser.Node) bool {
 		if b.VectorMatching.Card == parser.CardOneToMany {
 			many, one = one, many
 		}
-		return len(UpSelectors(many)) > 0 && (one == s || slices.Contains(path, parser.Node(one)))
+		return len(namingUp(many)) > 0 && (one == s || slices.Contains(path, parser.Node(one)))
 	})
 }
 
@@ -101,7 +99,7 @@ func upsWithoutZeros(expr parser.Expr) []*parser.VectorSelector {
 	}
 	asked := map[question][]*parser.VectorSelector{}
 	parser.Inspect(expr, func(n parser.Node, path []parser.Node) error {
-		if s, ok := n.(*parser.VectorSelector); ok && isUp(s.LabelMatchers) {
+		if s, ok := n.(*parser.VectorSelector); ok && namesUp(s.LabelMatchers) {
 			q := questionOf(s, path)
 			asked[q] = append(asked[q], s)
 		}
@@ -117,7 +115,7 @@ func upsWithoutZeros(expr parser.Expr) []*parser.VectorSelector {
 func dividesAnother(path []parser.Node) bool {
 	return !slices.ContainsFunc(path, function.AsksPresence.In) && slices.ContainsFunc(path, func(n parser.Node) bool {
 		b, ok := n.(*parser.BinaryExpr)
-		return ok && b.Op == parser.DIV && len(parser.ExtractSelectors(b.LHS)) > 0 && len(UpSelectors(b.LHS)) == 0
+		return ok && b.Op == parser.DIV && len(parser.ExtractSelectors(b.LHS)) > 0 && len(namingUp(b.LHS)) == 0
 	})
 }
 
@@ -201,7 +199,7 @@ func pull(s *parser.VectorSelector, path []parser.Node) int {
 		case *parser.BinaryExpr:
 			if filters && n.Op != parser.LUNLESS {
 				break
-			} else if n.Op.IsComparisonOperator() && len(UpSelectors(n)) > 1 {
+			} else if n.Op.IsComparisonOperator() && len(namingUp(n)) > 1 {
 				return 0
 			} else if n.Op.IsComparisonOperator() {
 				compared = true
@@ -229,7 +227,7 @@ func pull(s *parser.VectorSelector, path []parser.Node) int {
 	return sign
 }
 
-// UpSelectors returns the selectors of an expression that name `up`.
-func UpSelectors(expr parser.Expr) [][]*labels.Matcher {
-	return slices.DeleteFunc(parser.ExtractSelectors(expr), func(matchers []*labels.Matcher) bool { return engine.MetricName(matchers) != "up" })
+// namingUp returns the selectors of an expression that name `up`.
+func namingUp(expr parser.Expr) [][]*labels.Matcher {
+	return slices.DeleteFunc(parser.ExtractSelectors(expr), func(matchers []*labels.Matcher) bool { return !namesUp(matchers) })
 }

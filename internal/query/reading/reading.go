@@ -61,6 +61,14 @@ func (r Reading) Lasting() Reading {
 	return Reading{Kind: r.Kind}
 }
 
+// About returns the reading of the same kind for a step.
+func (r Reading) About(step int64) Reading {
+	if r.Kind >= Unreachable {
+		r.At = step
+	}
+	return r
+}
+
 // OfUp returns the reading for a recording rule that selects `up`. Which hosts that counts depends on what else the query reads.
 func (r Reading) OfUp() Reading {
 	if r.Kind == CarriedOn {

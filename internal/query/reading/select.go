@@ -85,7 +85,7 @@ func (q querier) Select(ctx context.Context, sorted bool, hints *storage.SelectH
 	reading, _ := o.reading.For(matchers)
 	patched := &patchedSet{overlay: o, kind: reading.Kind, reads: batch.Span{From: hints.Start - 1, To: hints.End}}
 	var silent []storage.Series // so that a target is found even if it has no saved sample here
-	if isUp(matchers) && reading.Kind != None && !engine.SelectsSentOnly(matchers) {
+	if MayBeUp(matchers) && reading.Kind != None && !engine.SelectsSentOnly(matchers) {
 		patched.zeros = true
 		silent = o.silent(matchers)
 	}

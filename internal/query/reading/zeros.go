@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
@@ -15,7 +14,7 @@ import (
 
 // A target that dies with its collector has no `up`, where a Prometheus would have recorded 0. What is here makes up those zeros.
 
-var selectsUp = rosterview.NewSelector([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "up")})
+var selectsUp = rosterview.NewSelector([]*labels.Matcher{onlyUp})
 
 // A silence is a time in which an `up` is 0.
 type silence struct {

@@ -47,10 +47,14 @@ func (s *Session) exhausted() bool {
 // evaluate makes tiles of g's steps. A failure costs only the steps at which it happens, as in Prometheus.
 func (s *Session) evaluate(ctx context.Context, h *held, g engine.Grid, basis tile.Basis) (points int, _ error) {
 	r := h.rule
+	lens := h.lens
+	if r.ReadsItself() {
+		lens.Reading = lens.Reading.About(g.End)
+	}
 	var result *Result
 	err := Fail(errors.New("each of its steps is a query of its own"))
 	if g.Len() == 1 || !engine.DependsOnGrid(r.Query.Expr) {
-		result, err = s.Source.Evaluate(ctx, r, g, h.lens)
+		result, err = s.Source.Evaluate(ctx, r, g, lens)
 	}
 	if err == nil {
 		if result.Series, err = r.Relabel(result.Series); err != nil {

@@ -17,7 +17,7 @@ import (
 // request and never kept, so it is right whatever has become of an absence.
 type Evidence struct {
 	Withheld []coverage.Withheld // they lack too many producers
-	Frozen   []coverage.Withheld // the part of that which is the same in every reading, as it is pinned or of a cycle
+	Frozen   []coverage.Withheld // the part of that which is the same in every reading, as it is pinned
 	Lacking  []coverage.Withheld // they are, or are computed from, steps that are lost
 	Notes    []tile.Noted
 	RawFrom  int64 // the oldest time of the samples that they need
@@ -93,9 +93,6 @@ func (s *Session) judge(ctx context.Context, p *part, lens Lens) (*Evidence, err
 		own, err := s.Source.Judge(ctx, r, engine.Grid{Start: steps.From, End: steps.To, Step: r.Interval}, lens)
 		if err != nil {
 			return nil, err
-		}
-		if r.ReadsItself() {
-			own.Frozen = own.Withheld
 		}
 		e.Withheld, e.Frozen = r.AppendPatterns(e.Withheld, own.Withheld), r.AppendPatterns(e.Frozen, own.Frozen)
 		e.Lacking = r.AppendPatterns(e.Lacking, own.Lacking)

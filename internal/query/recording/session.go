@@ -106,6 +106,7 @@ type held struct {
 	row      tile.Row
 	looked   bool
 	diverged bool // the row has steps that the shelf may not
+	fork     fork // if it is of a cycle
 }
 
 func (s *Session) shelf(key shelfKey) *shelf {

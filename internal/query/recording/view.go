@@ -252,10 +252,10 @@ func (v *View) fillSteps(ctx context.Context, rd *read, p *part, w tile.Wanted, 
 	case w.Len() > maxSteps:
 		return nil, meter.Exceeded("it reads %d steps of the recording rule %s, and the limit is %d; shorten its range", w.Len(), r.Name, maxSteps)
 	case v.reader.InCycleWith(r): // Its caller has the lock, and has evaluated all that it may see.
-		pieces, _ = s.heldOf(r, false, Lens{}).row.Collect(p.pieces, w, nil)
-		return pieces, nil
+		h := s.heldInCycle(r, cycleLens(v.lens))
+		return h.fork.collect(p.pieces, r, h.row, w), nil
 	case r.ReadsItself():
-		return s.fillCycle(ctx, p.pieces, r, w, mayEvaluate)
+		return s.fillCycle(ctx, p.pieces, r, w, cycleLens(rd.lens), mayEvaluate)
 	case p.evidence == nil:
 		return s.fill(ctx, p.pieces, s.heldOf(r, false, Lens{}), w, nil, mayEvaluate)
 	}

@@ -57,10 +57,10 @@ func Step(q Question, gone *View) (o Outcome, _ error) {
 	for i := 0; gone.Short.Len() > 0 && i < len(q.Alerts); i++ {
 		a := &q.Alerts[i]
 		if a.FiredAt != 0 {
-			s.firing.Add(a.Series)
+			s.firing.Add(gone.alertOf(a.Series))
 		}
 		if a.FiredAt != 0 && a.TrueSince != 0 {
-			s.confirmed.Add(a.Series)
+			s.confirmed.Add(gone.alertOf(a.Series))
 		}
 	}
 	for _, result := range gone.Results {
@@ -139,7 +139,7 @@ func (s *step) verdict(series labels.Labels, ifGone bool) verdict {
 		return unknown
 	case s.gone.Settled:
 		return verdictOf(ifGone)
-	case short && ifGone && s.confirmed.Has(series):
+	case short && ifGone && s.confirmed.Has(s.gone.alertOf(series)):
 		return isTrue // No reading below could end it, and they cost most just when many hosts are missing.
 	case short && ifGone && s.carriedOn().has(series) && s.raisedByStillness(series):
 		return unknown
@@ -158,7 +158,7 @@ func (s *step) verdict(series labels.Labels, ifGone bool) verdict {
 // raisedByStillness reports whether an alert would fire for what the missing series do not do, as in changes(x[5m]) == 0.
 // Both readings have that, since nothing new happens to a series that is carried on.
 func (s *step) raisedByStillness(series labels.Labels) bool {
-	return !s.firing.Has(series) && !s.now(reading.LeftOut).has(series) && !s.tooHighAlready(series)
+	return !s.firing.Has(s.gone.alertOf(series)) && !s.now(reading.LeftOut).has(series) && !s.tooHighAlready(series)
 }
 
 // presenceDecides reports whether the missing hosts' being down gives an outcome, whatever is assumed of their other series.

@@ -23,6 +23,8 @@ type View struct {
 	Away      []reading.Lack
 	// Settled says that every reading has these results.
 	Settled bool
+	// Named says that results which differ only in their metric's name may be different alerts.
+	Named bool
 
 	// These are worked out when first asked for.
 	results   Set
@@ -44,13 +46,21 @@ func (s *Set) Add(series labels.Labels) {
 // Has reports whether a series is in the set.
 func (s Set) Has(series labels.Labels) bool { return len(s) > 0 && s[string(series.Bytes(nil))] }
 
+// alertOf returns what tells a result's alert from others. Both sides of `load > 50 or up == 0` give the same one.
+func (v *View) alertOf(series labels.Labels) labels.Labels {
+	if v.Named {
+		return series
+	}
+	return engine.DropName(series)
+}
+
 func (v *View) has(series labels.Labels) bool {
 	if v.results == nil {
 		for _, result := range v.Results {
-			v.results.Add(result.Metric)
+			v.results.Add(v.alertOf(result.Metric))
 		}
 	}
-	return v.results.Has(series)
+	return v.results.Has(v.alertOf(series))
 }
 
 // Disputed returns the results that only one of two views has.

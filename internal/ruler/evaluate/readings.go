@@ -50,7 +50,7 @@ func (e *Evaluator) see(ctx context.Context, task *Task, s *alert.State, g engin
 	if err != nil {
 		return answer, nil, err
 	}
-	return answer, &sight{Evaluator: e, rule: task.Rule, grid: g, gone: answer, views: viewsOf(answer, g)}, nil
+	return answer, &sight{Evaluator: e, rule: task.Rule, grid: g, gone: answer, views: viewsOf(task.Rule, answer, g)}, nil
 }
 
 // takesOneReading reports whether a rule is to decide on the samples that there are, as Prometheus does.
@@ -115,7 +115,7 @@ func (v *sight) reread(ctx context.Context, r reading.Reading, g engine.Grid) ([
 	case answer.Certificate.Watermark < min(v.gone.Certificate.Watermark, certificate.Seconds(g.End)):
 		return nil, refusal.New(refusal.Stale, "a further reading is not complete yet; the step will be tried again")
 	}
-	return viewsOf(answer, g), nil
+	return viewsOf(v.rule, answer, g), nil
 }
 
 // disputed returns the results that only one of the two readings has, on some of the steps. They prove no decision wrong.
@@ -181,8 +181,9 @@ func waitsForNobody(a *query.Answer) bool {
 func positionOf(step int64, g engine.Grid) int { return int((step - g.Start) / max(g.Step, 1)) }
 
 // viewsOf takes an answer apart into its steps.
-func viewsOf(answer *query.Answer, g engine.Grid) []decide.View {
+func viewsOf(r *rule.Rule, answer *query.Answer, g engine.Grid) []decide.View {
 	views := make([]decide.View, g.Len())
+	named := r.LabelsMayReadName()
 	for i := range views {
 		views[i] = decide.View{
 			Short:     groupsAt(answer.Withheld, g.At(i)),
@@ -190,6 +191,7 @@ func viewsOf(answer *query.Answer, g engine.Grid) []decide.View {
 			OneWindow: answer.OneWindow,
 			Away:      answer.Away,
 			Settled:   answer.Settled,
+			Named:     named,
 		}
 	}
 	for _, w := range answer.Undecided {

@@ -121,7 +121,7 @@ func newQuery(expr parser.Expr, reads [][]*Rule) *Query {
 		q.aggregates = q.aggregates || ok && coverage.IsOperand(a)
 		return nil
 	})
-	q.ReadsUp = len(reading.UpSelectors(expr)) > 0
+	q.ReadsUp = slices.ContainsFunc(parser.ExtractSelectors(expr), reading.MayBeUp)
 	for r := range q.Rules {
 		q.HasTerms = q.HasTerms || r.Term != 0
 		var behind Reach
