@@ -482,6 +482,16 @@ func TestWhatIsSentUnderAnArchivedNameGetsIntoTheArchive(t *testing.T) {
 	d.wantValues(`r{depot="edge"}`, epoch+8*archiveMinute, "archive", 42)
 }
 
+func TestAnArchiveNeitherRepeatsNorSkipsWhatIsStillSaved(t *testing.T) {
+	d := newArchiveDesk(t)
+	d.Push(querytest.Series(t, epoch+1000, 3*time.Minute, `r{depot="slow",instance="slow"} 1x5`)...)
+	d.Push(querytest.Series(t, epoch+1000, 20*time.Second, `r{depot="fast",instance="fast"} 1x45`)...)
+	d.archiveAll()
+	d.wantValues(`count_over_time(r{depot="slow"}[6m])`, epoch+10*archiveMinute, "archive", 2)
+	d.wantValues(`count_over_time(r{depot="slow"}[2m])`, epoch+9*archiveMinute, "archive")
+	d.wantValues(`count_over_time(r{depot="fast"}[6m])`, epoch+10*archiveMinute, "archive", 18)
+}
+
 func TestAnArchiveTakesInAnImportThatCameJustBeforeARestart(t *testing.T) {
 	d := newArchiveDesk(t)
 	d.archiveAll()

@@ -433,7 +433,10 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Time that one shard has lost held back the alerts of hosts in the others](lost-time-holds-the-alerts-of-other-shards.md)
 - [Time that a restore or a recovery had lost was a clean zero](lost-time-was-clean.md)
 - [Time that was lost in format 4 was clean again after a restart](lost-time-was-forgotten-in-format-4.md)
-- [Samples that Vouch made up pass for real ones](made-up-samples-pass-for-real-ones.md)
+- [Samples that Vouch made up displaced real ones, and faked spikes](made-up-samples-pass-for-real-ones.md)
+- [A refused second value was stored if its producer had several senders](a-refused-second-value-was-stored.md)
+- [An archive repeated or skipped samples that were still saved](an-archive-resampled-sent-series.md)
+- [A removed OTLP target paged as dead, and a team's export was never whole](target-info-was-owed.md)
 - [One dashboard of native histograms could kill every server](making-summaries-had-no-bound.md)
 - [Many failing targets of one producer stopped its shard](many-failing-targets.md)
 - [An overload, or a write token, can keep a dead host from being named](many-senders-pause-absence.md)

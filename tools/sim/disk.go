@@ -108,6 +108,15 @@ func (*memory) Delete([]*labels.Matcher, int64, int64, func([]labels.Labels)) er
 	return errors.ErrUnsupported
 }
 
+func (m *memory) DeleteSamples(series []labels.Labels, times []int64) error {
+	for i, l := range series {
+		s := &m.series[m.index[l.Hash()]]
+		s.Floats = slices.DeleteFunc(s.Floats, func(p promql.FPoint) bool { return p.T == times[i] })
+		s.Histograms = slices.DeleteFunc(s.Histograms, func(p promql.HPoint) bool { return p.T == times[i] })
+	}
+	return nil
+}
+
 func (*memory) Horizon() int64 { return 0 }
 
 func (*memory) WholeFrom() int64 { return 0 }

@@ -135,3 +135,6 @@ func (*otlpDialect) labelsOf(s *series) []byte { return s.wire }
 func (d *otlpDialect) scopeOf(s *series) string { return d.metrics[s.about].scope }
 
 func (d *otlpDialect) metadataOf(s *series) batch.Metadata { return d.metrics[s.about].metadata }
+
+// isOwnInfo reports whether an entry is the target_info that the gateway has made for a resource.
+func (p *push) isOwnInfo(s *series) bool { return p.dialect == &p.otlp && p.otlp.scopeOf(s) == "" }

@@ -7,6 +7,8 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"go.opentelemetry.io/collector/pdata/pmetric"
+
+	"vouch/internal/wire/batch"
 )
 
 // A cumulative point says when it began to count. If that was lately, a zero at that time goes with it. Otherwise the
@@ -34,11 +36,14 @@ func hasStartZero(of model.MetricType, set labels.Labels, start, t int64) bool {
 
 // addStartZero adds the zero of a number or, if h is not nil, of a histogram like it.
 func (p *push) addStartZero(wire []byte, start int64, h *histogram.Histogram) error {
+	if h != nil {
+		if _, err := batch.Storable(h, nil); err != nil {
+			return nil // It is about to be refused.
+		}
+	}
+	p.samples.Starts = append(p.samples.Starts, uint32(len(p.samples.Times)))
 	if h == nil {
 		return p.addFloat(start, 0)
-	}
-	if h.Validate() != nil {
-		return nil // It is about to be refused.
 	}
 	empty := &histogram.Histogram{CounterResetHint: histogram.CounterReset, Schema: h.Schema, ZeroThreshold: h.ZeroThreshold, CustomValues: h.CustomValues}
 	return p.addHistogram(wire, start, empty, nil)
@@ -62,4 +67,12 @@ func takeThreshold(set labels.Labels, h *histogram.Histogram) labels.Labels {
 	}
 	h.ZeroThreshold = threshold
 	return labels.NewBuilder(set).Del(thresholdLabel).Labels()
+}
+
+// countSent counts an entry's samples, but for a start zero.
+func (p *push) countSent(s *series) int {
+	if p.samples.IsStart(int(s.from)) {
+		return int(s.to-s.from) - 1
+	}
+	return int(s.to - s.from)
 }

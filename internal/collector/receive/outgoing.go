@@ -176,6 +176,7 @@ func (p *push) newBatch(g *piece) *batch.Batch {
 	b.Kind = batch.Push
 	b.HAReplica = g.replica
 	b.Stream = g.stream
+	b.MarksStarts = p.dialect == &p.otlp
 	b.Metadata = g.metadata
 	b.Exemplars = g.exemplars
 	b.Sender = g.sender
@@ -211,6 +212,9 @@ func (p *push) aliasSamples(dst *batch.Samples, g *piece) bool {
 	}
 	p.copied.Ends = ends
 	*dst = batch.Samples{Ends: ends, Times: p.samples.Times[from:to:to], Floats: p.samples.Floats[from:to:to]}
+	if p.samples.Starts != nil {
+		dst.Starts = p.samples.AppendStarts(nil, int(from), int(to), 0)
+	}
 	if p.samples.Histograms != nil {
 		dst.Histograms = p.samples.Histograms[from:to:to]
 	}
@@ -223,12 +227,16 @@ func (p *push) copySamples(dst *batch.Samples, g *piece) {
 	times := dst.Times[:0]
 	floats := dst.Floats[:0]
 	histograms := dst.Histograms[:0]
+	var starts []uint32
 	all := &p.samples
 	for i := range g.series {
 		if g.series[i].skipped {
 			continue
 		}
 		for s := &g.series[i]; s != nil; s = g.nextInChain(s) {
+			if all.Starts != nil {
+				starts = all.AppendStarts(starts, int(s.from), int(s.to), len(times))
+			}
 			for n := s.from; n < s.to; n++ {
 				times = append(times, all.Times[n])
 				floats = append(floats, all.Floats[n])
@@ -239,7 +247,7 @@ func (p *push) copySamples(dst *batch.Samples, g *piece) {
 		}
 		ends = append(ends, uint32(len(times)))
 	}
-	*dst = batch.Samples{Ends: ends, Times: times, Floats: floats}
+	*dst = batch.Samples{Ends: ends, Times: times, Floats: floats, Starts: starts}
 	if len(histograms) > 0 {
 		dst.Histograms = histograms
 	}

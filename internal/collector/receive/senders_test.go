@@ -165,3 +165,15 @@ func TestSendersKeepTheirSamplesWhileATokenIsExpired(t *testing.T) {
 		}
 	}
 }
+
+func TestAStartZeroGivesWayToAPointOfTheSameExport(t *testing.T) {
+	g := newGateway(t)
+	start := g.now - 15_000
+	point := func(at int64, key string) string {
+		return pointOf(at, key, fmt.Sprintf(`, "asInt": 7, "startTimeUnixNano": "%d"`, start*1e6))
+	}
+	points := strings.Join([]string{point(g.now, "k"), point(g.now, "other"), point(start, "k")}, ",")
+	g.export(http.StatusOK, "{}", exportOf(`{"name": "x_total", "sum": {"aggregationTemporality": 2, "isMonotonic": true, "dataPoints": [`+points+`]}}`))
+	g.expectValues(`{__name__="x_total", instance="a", k="v"}`, "[7 7]")
+	g.expectValues(`{__name__="x_total", instance="a", other="v"}`, "[0 7]")
+}

@@ -128,11 +128,13 @@ func (p *push) refuseOthersSeries(g *piece, t *pushingTeam) {
 			g.fingerprint = fold(g.fingerprint, s.hash)
 			return false
 		}
-		if err == nil {
+		if p.isOwnInfo(&s) {
+			return true
+		} else if err == nil {
 			err = fmt.Errorf("this token writes only team %s's series, which match %s", t.Name, t.Selector)
 			p.refusals.forbidden = true
 		}
-		p.refusals.addMany(int(s.to-s.from), "%s: %v", seriesName{p.dialect, s.wire}, err)
+		p.refusals.addMany(p.countSent(&s), "%s: %v", seriesName{p.dialect, s.wire}, err)
 		p.incomplete[g.stream] = true
 		return true
 	})

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"unique"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/promql/engine"
@@ -52,7 +54,40 @@ func (q *querier) selectSaved(ctx context.Context, sorted bool, hints *storage.S
 		}
 		q.saved = saved
 	}
-	return q.saved.Select(ctx, sorted, hints, slices.DeleteFunc(slices.Clone(matchers), func(m *labels.Matcher) bool { return m.Name == coverage.Recorded })...)
+	return q.saved.Select(ctx, sorted, hints, ofSaved(matchers)...)
+}
+
+func ofSaved(matchers []*labels.Matcher) []*labels.Matcher {
+	return slices.DeleteFunc(slices.Clone(matchers), func(m *labels.Matcher) bool { return m.Name == coverage.Recorded })
+}
+
+// findEarlier gives each series that has archived points of what was sent the time of its last saved sample in the lookback before a time.
+func (q *querier) findEarlier(ctx context.Context, own []*selected, before int64, matchers []*labels.Matcher) error {
+	archived := map[tile.SeriesID]*selected{}
+	for _, s := range own {
+		if slices.ContainsFunc(s.runs, func(r run) bool { return r.part.rule.Sent }) {
+			archived[s.id] = s
+		}
+	}
+	if len(archived) == 0 {
+		return nil
+	}
+	saved, err := q.store.Querier(before-orLookback(0), before-1)
+	if err != nil {
+		return err
+	}
+	defer saved.Close()
+	set := saved.Select(ctx, false, nil, ofSaved(matchers)...)
+	for set.Next() {
+		if s := archived[unique.Make(set.At().Labels())]; s != nil {
+			it := set.At().Iterator(nil)
+			for it.Next() != chunkenc.ValNone {
+				s.earlier = it.AtT()
+			}
+			err = cmp.Or(err, it.Err())
+		}
+	}
+	return cmp.Or(err, set.Err())
 }
 
 func (q *querier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
@@ -68,6 +103,9 @@ func (q *querier) Select(ctx context.Context, sorted bool, hints *storage.Select
 		times = tile.Span{From: hints.Start, To: hints.End}
 	}
 	own := rd.selected(matchers, times)
+	if err := q.findEarlier(ctx, own, times.From, matchers); err != nil {
+		return storage.ErrSeriesSet(err)
+	}
 	set := &seriesList{}
 	if rd.sent {
 		var err error

@@ -20,11 +20,12 @@ import (
 
 // A selected is a recorded series, as the engine reads it. Its samples are put together only when the engine comes to them.
 type selected struct {
-	id    tile.SeriesID
-	read  *read
-	from  int64          // no earlier time is looked at
-	runs  []run          // in order for each rule
-	saved storage.Series // nil unless samples were sent with the same labels
+	id      tile.SeriesID
+	read    *read
+	from    int64          // no earlier time is looked at
+	runs    []run          // in order for each rule
+	saved   storage.Series // nil unless samples were sent with the same labels
+	earlier int64          // see findEarlier; 0 if it has none
 }
 
 // A run is a series' points in one piece.
@@ -123,15 +124,34 @@ func (s *selected) Iterator(chunkenc.Iterator) chunkenc.Iterator {
 		}
 	}
 	own, sent = inOrder(own), inOrder(sent)
+	var saved []point
 	if s.saved != nil {
 		it := s.saved.Iterator(nil)
-		saved := pointsOf(engine.AppendSamples(promql.Series{}, it))
+		saved = pointsOf(engine.AppendSamples(promql.Series{}, it))
 		if it.Err() != nil {
 			return it
 		}
-		sent = s.read.prefer(sent, saved)
 	}
-	return iterate(s.read.prefer(own, sent))
+	return iterate(s.read.prefer(own, s.read.prefer(s.withoutRepeats(sent, saved), saved)))
+}
+
+// withoutRepeats leaves out the archived points that only repeat a sample which is still saved. An archive has one at each step of its rule,
+// however often samples came.
+func (s *selected) withoutRepeats(archived, saved []point) []point {
+	last := s.earlier
+	kept := archived[:0]
+	for _, p := range archived {
+		for ; len(saved) > 0 && saved[0].t <= p.t; saved = saved[1:] {
+			last = saved[0].t
+		}
+		if len(saved) > 0 {
+			p.until = min(p.until, saved[0].t)
+		}
+		if last == 0 || last <= p.t-orLookback(0) {
+			kept = append(kept, p)
+		}
+	}
+	return kept
 }
 
 // inOrder sorts points by their times, and keeps the first of those that have the same.
@@ -234,5 +254,5 @@ func (s *selected) isPlain() bool {
 			return false
 		}
 	}
-	return s.saved == nil
+	return s.saved == nil && s.earlier == 0
 }

@@ -7,8 +7,10 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/storage/rawstore/bundle"
+	"vouch/internal/storage/rawstore/catalog"
 )
 
 // A tombstone hides deleted samples until their segments have been written anew. It holds only for what had
@@ -34,32 +36,75 @@ type tombstones []tombstone
 // Delete removes the samples of the matching series from one time to another. If there are any such
 // series, it first shows them to announce. The appending goroutine must call it, between commits.
 func (db *DB) Delete(matchers []*labels.Matcher, first, last int64, announce func([]labels.Labels)) error {
-	t, n := tombstone{Span: bundle.Span{First: first, Last: last}, Series: map[bundle.ID]bundle.Slots{}}, db.names.Load()
-	found, _, err := n.selectRefs(context.Background(), t.Span, matchers)
+	span := bundle.Span{First: first, Last: last}
+	found, err := db.refsToDelete(span, matchers)
 	if err != nil || len(found) == 0 {
 		return err
 	}
-	if len(n.coldIndexes) > 0 { // A repair borrows by labels, so it may have put these times under a series' other references too.
-		if found, _, err = n.selectRefs(context.Background(), bundle.Always, matchers); err != nil {
-			return err
-		}
-	}
 	names := make([]labels.Labels, len(found))
+	refs := make([]storage.SeriesRef, len(found))
 	for i, s := range found {
-		id, slot := bundle.Of(s.Ref)
-		t.Series[id] |= 1 << slot
-		names[i] = s.Labels
+		names[i], refs[i] = s.Labels, s.Ref
 	}
 	announce(names)
-	db.mu.Lock()
-	t.LastHead = db.freeze()
-	db.tombstones = append(slices.Clip(db.tombstones), t)
-	db.mu.Unlock()
-	db.windowCaches.spoilAll()
-	for _, s := range found {
-		n.live.Unlist(s.Ref, t.Span)
+	db.bury(map[bundle.Span][]storage.SeriesRef{span: refs})
+	for _, ref := range refs {
+		db.names.Load().live.Unlist(ref, span)
 	}
 	return nil
+}
+
+// DeleteSamples removes one sample of each of some series, by its time. The appending goroutine must call it, between commits.
+func (db *DB) DeleteSamples(series []labels.Labels, times []int64) error {
+	refs := map[bundle.Span][]storage.SeriesRef{}
+	for i, name := range series {
+		var matchers []*labels.Matcher
+		name.Range(func(l labels.Label) {
+			matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
+		})
+		span := bundle.Span{First: times[i], Last: times[i]}
+		found, err := db.refsToDelete(span, matchers)
+		if err != nil {
+			return err
+		}
+		for _, s := range found {
+			if labels.Equal(s.Labels, name) {
+				refs[span] = append(refs[span], s.Ref)
+			}
+		}
+	}
+	db.bury(refs)
+	return nil
+}
+
+func (db *DB) refsToDelete(span bundle.Span, matchers []*labels.Matcher) ([]catalog.Series, error) {
+	n := db.names.Load()
+	found, _, err := n.selectRefs(context.Background(), span, matchers)
+	if err == nil && len(found) > 0 && len(n.coldIndexes) > 0 { // A repair borrows by labels, so it may have put these times under a series' other references too.
+		found, _, err = n.selectRefs(context.Background(), bundle.Always, matchers)
+	}
+	return found, err
+}
+
+// bury makes a tombstone for each span.
+func (db *DB) bury(refs map[bundle.Span][]storage.SeriesRef) {
+	var made tombstones
+	for span, some := range refs {
+		t := tombstone{Span: span, Series: map[bundle.ID]bundle.Slots{}}
+		for _, ref := range some {
+			id, slot := bundle.Of(ref)
+			t.Series[id] |= 1 << slot
+		}
+		made = append(made, t)
+	}
+	db.mu.Lock()
+	lastHead := db.freeze()
+	for i := range made {
+		made[i].LastHead = lastHead
+	}
+	db.tombstones = slices.Concat(db.tombstones, made)
+	db.mu.Unlock()
+	db.windowCaches.spoilAll()
 }
 
 // LowerFloor lets the store take samples from a time on again, or from any if that is zero. WholeFrom must be at the floor, and goes along.

@@ -180,6 +180,7 @@ func (in *intake) passToLane() {
 		p.lastCollector = b.Stream
 		p.Foreign = max(p.Foreign, p.Through)
 	}
+	in.weighMadeUp()
 	r.recallPast(p, in.samples)
 	learner.Begin(in.sender.Lane, b, in.columns, in.samples, in.carried)
 	in.hearAddresses()

@@ -86,6 +86,9 @@ func (r *Roster) DraftCheckpoint() *CheckpointDraft {
 		e.PutUvarintBytes(b.AppendTo(nil))
 	}
 	r.encodeReleased(&e.Encbuf)
+	for _, p := range r.producers {
+		p.madeUp.encode(&e.Encbuf)
+	}
 	draft.rest = e.Get()
 	return draft
 }
@@ -150,6 +153,9 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	}
 	r.decodeReleased(&d.Decoder, format)
 	for _, p := range r.producers {
+		if format > checkpointOfFormat6 {
+			p.madeUp.decode(&d.Decoder, p.columns.size)
+		}
 		r.classify(p, p.Labels.List)
 		r.account(p)
 		p.Changed = p.postponed != nil

@@ -61,8 +61,9 @@ func (in *intake) dropReplays() (unsure bool) {
 				in.nameSecondValue(s)
 			}
 		}
+		surelyConflicts := s.Found == lane.Conflicts && p.splice != nil // sentBy then reads only what every replica has.
 		// An import repeats an up for the stale markers in its batch.
-		if repeated || s.Found != lane.Vacant && !old && !(in.batch.Imported && in.sender.IsUp(s.Series)) {
+		if repeated || surelyConflicts || s.Found != lane.Vacant && !old && !(in.batch.Imported && in.sender.IsUp(s.Series)) {
 			if mayBeForgotten {
 				replayed.Add(s.Series)
 			}

@@ -36,6 +36,7 @@ func (p *Producer) lifeOf(i int) life {
 // producer with many labels loses them as soon as no cut or cached point can depend on them, and so does
 // everybody while memory is short. For one that is retired, far fewer count as many.
 func (r *Roster) forget(p *Producer) {
+	p.madeUp.expire(r.clock-r.limits.Late.Milliseconds(), mostMadeUp(p.columns.size))
 	if p.Active() == p.columns.size {
 		return
 	}
@@ -101,6 +102,7 @@ func (r *Roster) dropColumns(p *Producer, old absence.Set) {
 	p.endGatherings()
 	p.scopes = p.scopes.Renumbered(places)
 	p.origins.renumber(places)
+	p.madeUp.renumber(places)
 	p.Common.Renumber(places)
 	for s := range p.lanes {
 		s.Renumber(places, names)

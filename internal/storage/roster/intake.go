@@ -38,8 +38,9 @@ type intake struct {
 	at      int64   // see timeOfPiece
 	steady  []int32 // the places in the batch of the series that takeSteady has taken, in order
 	carried lane.Carried
-	samples []Sample // the others
-	unsaved []Sample // those that the store has refused
+	samples []Sample    // the others
+	zeros   []startZero // apart from those, until weighMadeUp
+	unsaved []Sample    // those that the store has refused
 
 	doubtful                    bool // some sample may have been sent before
 	notedPublished, notedHidden bool // see notePiece
@@ -123,7 +124,12 @@ func (in *intake) sift() {
 				limited = true
 			}
 			s.Series = in.columns[i]
-			if why == "" {
+			if s.Start = all.IsStart(next) && s.IsEmpty(); s.Start { // Nobody sent it, so to leave it out is no refusal.
+				if why == "" && next+1 < int(end) {
+					in.zeros = append(in.zeros, startZero{s, all.Times[next+1]})
+				}
+				continue
+			} else if why == "" {
 				in.samples = append(in.samples, s)
 				continue
 			}

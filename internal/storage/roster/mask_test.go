@@ -54,7 +54,7 @@ func (d dated) record(clock int64, producer string, times ...[]int64) {
 		d.came[l.String()][s.T] = d.Position()
 		return 0, nil
 	}
-	admit(d.Roster, &b, testStore{put, saved})
+	admit(d.Roster, &b, testStore{put: put, saved: saved})
 	d.Publish()
 }
 

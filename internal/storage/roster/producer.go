@@ -44,6 +44,7 @@ type Producer struct {
 	past    *sharedPast // or nil; see alone.go
 	scopes  sources.Scopes
 	origins origins
+	madeUp  madeUpLedger
 
 	postponed *postponement // nil unless it waits to be added up
 

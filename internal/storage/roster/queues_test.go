@@ -133,8 +133,11 @@ func (s *queuedShard) open(r *Roster) {
 		s.saved[l] = append(s.saved[l], promql.FPoint{T: x.T, F: x.F})
 		return 0, nil
 	}
+	remove := func(l labels.Labels, t int64) {
+		s.saved[l] = slices.DeleteFunc(s.saved[l], func(p promql.FPoint) bool { return p.T == t })
+	}
 	s.Roster = r
-	s.Attach(testStore{put: put, saved: func(l labels.Labels) []promql.FPoint { return s.saved[l] }}, nil)
+	s.Attach(testStore{put: put, remove: remove, saved: func(l labels.Labels) []promql.FPoint { return s.saved[l] }}, nil)
 	s.Publish()
 }
 

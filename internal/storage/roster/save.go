@@ -24,6 +24,8 @@ type Store interface {
 	// Read returns the samples of up to LookUpSeries series, with all that have been put: for each, those after its own time
 	// and through a common one. They last until the next call. It may fill in the references that are zero.
 	Read(names shape.List, refs []storage.SeriesRef, after []int64, through int64) ([]promql.Series, error)
+	// DeleteSamples removes one sample of each of some series, by its time. Another may then be put there.
+	DeleteSamples(series []labels.Labels, times []int64) error
 }
 
 // A RowStore is a Store that can also take many floats of one time at once.
@@ -82,7 +84,7 @@ func (in *intake) save() {
 		in.unsaved = append(in.unsaved, *s)
 	}
 	if p.splice == nil {
-		in.roster.findOwnMarkers(p, in.samples, refuse)
+		in.roster.displaceMarkers(p, in.samples, refuse)
 		in.roster.publishSamples(p, in.sender, in.samples, refuse)
 	} else {
 		in.offer(refuse)
@@ -202,6 +204,11 @@ func (r *Roster) publishOwn(p *Producer, samples []Sample) {
 		p.endGatherings()
 	}
 	r.lookUpPublished(p, samples)
+	if p.splice == nil {
+		p.madeUp.addMarkers(samples)
+	} else { // It knows its own markers, and publishes over no others.
+		r.makeWay(p, samples)
+	}
 	r.publishSamples(p, nil, samples, func(s *Sample, _ error) { r.noteEpisode(s.T, s.T+rosterview.Lookback).Series.Add(s.Series) })
 }
 

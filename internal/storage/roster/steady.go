@@ -63,9 +63,9 @@ func (in *intake) steadyTurns() (at lane.Turns, ok bool) {
 		at, ok = turnsOf(&b.Samples)
 	}
 	timely := r.isTimely(b, at.First, at.Last)
-	plain := b.Samples.Histograms == nil && b.Machine == 0 && !in.hasRepeats()
+	plain := b.Samples.Histograms == nil && b.Samples.Starts == nil && b.Machine == 0 && !in.hasRepeats()
 	trusted := at.First > in.sender.mixedUntil && !in.sender.contested
-	isNew := at.First > in.sender.unrecorded() && (p.past == nil || at.First > p.past.through)
+	isNew := at.First > max(in.sender.unrecorded(), p.madeUp.through) && (p.past == nil || at.First > p.past.through)
 	mayEndRefusals := at.First <= p.missingUntil
 	return at, ok && timely && plain && trusted && isNew && !mayEndRefusals
 }

@@ -26,8 +26,9 @@ func push(r *Roster, t int64, series ...labels.Labels) {
 
 // A testStore keeps and has nothing, but for what its functions do.
 type testStore struct {
-	put   func(storage.SeriesRef, labels.Labels, *Sample) (storage.SeriesRef, error)
-	saved func(labels.Labels) []promql.FPoint
+	put    func(storage.SeriesRef, labels.Labels, *Sample) (storage.SeriesRef, error)
+	saved  func(labels.Labels) []promql.FPoint
+	remove func(labels.Labels, int64)
 }
 
 func (s testStore) Put(ref storage.SeriesRef, l labels.Labels, sample *Sample) (storage.SeriesRef, error) {
@@ -44,6 +45,13 @@ func (s testStore) Read(names shape.List, _ []storage.SeriesRef, after []int64, 
 		slices.SortFunc(found[i].Floats, func(a, b promql.FPoint) int { return cmp.Compare(a.T, b.T) })
 	}
 	return found, nil
+}
+
+func (s testStore) DeleteSamples(series []labels.Labels, times []int64) error {
+	for i := 0; s.remove != nil && i < len(series); i++ {
+		s.remove(series[i], times[i])
+	}
+	return nil
 }
 
 func admit(r *Roster, b *batch.Batch, store testStore) batch.Verdict {

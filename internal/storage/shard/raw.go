@@ -86,6 +86,14 @@ func (r *rawSamples) Read(names shape.List, refs []storage.SeriesRef, after []in
 	return series, nil
 }
 
+// DeleteSamples implements roster.Store.
+func (r *rawSamples) DeleteSamples(series []labels.Labels, times []int64) error {
+	if err := r.flush(); err != nil {
+		return err
+	}
+	return r.store.DeleteSamples(series, times)
+}
+
 func room(series []promql.Series) (points int) {
 	for i := range series {
 		points += cap(series[i].Floats)

@@ -28,6 +28,8 @@ type Raw interface {
 	Read(into []promql.Series, names shape.List, refs []storage.SeriesRef, after []int64, through int64) error
 	// Delete removes the matching series' samples from one time to another. If there are such series, it first shows them to announce.
 	Delete(matchers []*labels.Matcher, first, last int64, announce func([]labels.Labels)) error
+	// DeleteSamples removes one sample of each of some series, by its time.
+	DeleteSamples(series []labels.Labels, times []int64) error
 	// Horizon is the time before which retention may have dropped samples, and moves well before it does.
 	Horizon() int64
 	// WholeFrom is the time from which on no replica drops a sample, or zero. Unlike Horizon, it comes from the log.

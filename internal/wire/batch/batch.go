@@ -59,6 +59,8 @@ type Batch struct {
 	Oversized bool      // Push: it has no samples, and stands for some that a gateway has refused for their size
 	Partial   bool      // Resend: it may lack some series of its scrapes, as one that was divided does
 
+	MarksStarts bool // Push: Samples.Starts has all the zeros that its gateway made up
+
 	Origin  uint32  // Push: a hash of the token and the address that it came from, or 0. It is only a hint at who sent it
 	Machine Machine // Sequenced or Push: if the producer's name is one like localhost, what its sender means by that. Otherwise 0
 	Turns   []Turn  // Push, from a server: scrapes of other producers' targets that may have series of this one
@@ -127,6 +129,9 @@ type Samples struct {
 	Times      []int64
 	Floats     []float64
 	Histograms []*histogram.FloatHistogram // nil, or as long as Times with nil for each float
+	// Starts has the places in the columns, in order, of the zeros that a gateway has made up for the times at which counters began.
+	// Each is followed by the point that gave that time.
+	Starts []uint32
 
 	Notes []Note // from a collector or an import; those on one series are in order of time
 }

@@ -17,7 +17,7 @@ const maxSenderBytes = 256
 
 // version leads every batch. Batches outlive the program that wrote them, in logs and spools, so
 // any change of format needs a new one.
-const version = 6
+const version = 7
 
 // The bits of a batch's flags.
 const (
@@ -44,6 +44,7 @@ func flagIf(set bool, flag byte) byte {
 //	digest | any sublists, and block(series list) | runs of times | numbers | histograms
 //	block(metadata) | seal | lost | failing | plan | since
 //	held | nonce | block(notes)
+//	starts, from version 7 on
 //	origin | machine | turns, if a flag says so
 //	sender | interval, each likewise
 //	import's beginning | whether that is a cut, likewise
@@ -57,7 +58,7 @@ func (b *Batch) AppendTo(dst []byte) []byte {
 	flags |= flagIf(b.Sender != "" && len(b.Sender) <= maxSenderBytes, senderFlag) | flagIf(b.Interval != 0, intervalFlag)
 	flags |= flagIf(b.Oversized, oversizedFlag)
 	flags |= flagIf(b.Import.From != 0, importFlag)
-	dst = appendBytes(append(dst, version), b.Producer)
+	dst = appendBytes(append(dst, b.version()), b.Producer)
 	dst = binary.AppendUvarint(append(dst, byte(b.Kind), flags), uint64(b.HAReplica))
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, b.Epoch), b.Seq)
 	dst = binary.AppendUvarint(dst, uint64(b.Stream))
@@ -74,6 +75,9 @@ func (b *Batch) AppendTo(dst []byte) []byte {
 	dst = binary.AppendVarint(binary.AppendUvarint(dst, b.Plan), b.Since)
 	dst = binary.AppendUvarint(binary.AppendVarint(dst, b.Held), b.Nonce)
 	dst = appendNotes(dst, b.Samples.Notes)
+	if b.MarksStarts {
+		dst = b.Samples.encodeStarts(dst)
+	}
 	if flags&sourceFlag != 0 {
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(b.Origin)), uint64(b.Machine))
 		dst = AppendTurns(dst, b.Turns)
@@ -132,6 +136,10 @@ func (b *Batch) Decode(src []byte) error {
 	if h.version > thirdVersion {
 		b.Held, b.Nonce = r.Varint64(), r.Uvarint64()
 		b.Samples.Notes = readNotes(&r, len(b.Samples.Ends))
+	}
+	b.Samples.Starts = nil
+	if b.MarksStarts = h.version > sixthVersion; b.MarksStarts {
+		b.Samples.readStarts(&r)
 	}
 	b.Origin = 0
 	b.Machine = 0

@@ -8,8 +8,16 @@ import (
 
 // Earlier versions of a batch are still read: logs and spools have them, and older collectors send them.
 // The first had no streams. It and the second had one block of partials, which is passed over. The third lacks Held, Nonce
-// and the notes. The fourth was in no release. The fifth was the last without flags.
-const firstVersion, secondVersion, thirdVersion, fifthVersion = 1, 2, 3, 5
+// and the notes. The fourth was in no release. The fifth was the last without flags. The sixth lacks only the starts.
+const firstVersion, secondVersion, thirdVersion, fifthVersion, sixthVersion = 1, 2, 3, 5, 6
+
+// version is the oldest that can say all of a batch.
+func (b *Batch) version() byte {
+	if b.MarksStarts {
+		return version
+	}
+	return sixthVersion
+}
 
 // readOldKind reads the two kinds that stood for a Push with a replica, and for an imported one.
 func (h *Header) readOldKind(r *codec.Decoder) {

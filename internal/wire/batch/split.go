@@ -10,6 +10,9 @@ import (
 // order and share the columns' memory. A series that straddles the middle is in both, and so are its notes.
 func (s *Samples) Halves() (first, second Samples) {
 	middle := len(s.Times) / 2
+	if s.IsStart(middle-1) && middle+1 < len(s.Times) { // It stays with its point.
+		middle++
+	}
 	last, _ := slices.BinarySearch(s.Ends, uint32(middle)) // the last series of the first half
 	if middle == 0 {
 		last = len(s.Ends)/2 - 1
@@ -32,6 +35,7 @@ func (s *Samples) Halves() (first, second Samples) {
 	if s.Histograms != nil {
 		first.Histograms, second.Histograms = s.Histograms[:middle], s.Histograms[middle:]
 	}
+	first.Starts, second.Starts = s.AppendStarts(nil, 0, middle, 0), s.AppendStarts(nil, middle, len(s.Times), 0)
 	for _, n := range s.Notes {
 		if int(n.Series) <= last {
 			first.Notes = append(first.Notes, n)

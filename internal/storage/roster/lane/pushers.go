@@ -26,7 +26,7 @@ func (in *Intake) markStarts() {
 		return
 	}
 	for i := range in.Samples {
-		if s := &in.Samples[i]; s.IsEmpty() && (i == 0 || in.Samples[i-1].Series != s.Series) && in.isStart(in.Samples[i:min(i+3, len(in.Samples))]) {
+		if s := &in.Samples[i]; s.Start || s.IsEmpty() && (i == 0 || in.Samples[i-1].Series != s.Series) && in.isStart(in.Samples[i:min(i+3, len(in.Samples))]) {
 			s.Start = true
 			in.starts = true
 		}
@@ -47,8 +47,8 @@ func (in *Intake) isStart(samples []Sample) bool {
 	case zero.T < s.first:
 		return true
 	}
-	// The gateway gives an OTLP counter one too when its process has restarted.
-	return in.Sender.Kind == evidence.Export && (zero.T <= s.last || !Similar(zero.T-s.last, s.interval()))
+	// An older gateway does not mark the one that it gives an OTLP counter whose process has restarted.
+	return in.Sender.Kind == evidence.Export && !in.batch.MarksStarts && (zero.T <= s.last || !Similar(zero.T-s.last, s.interval()))
 }
 
 // takeHint gives a new target the interval that the gateway has seen others of its job keep. So its second scrape is waited for, and not missed.

@@ -57,3 +57,13 @@ func (c *column) noteSample(t int64, marker bool) {
 		c.beginBreak(t, batch.Forever)
 	}
 }
+
+// undoBreak takes the time of a published value, which may have replaced a marker.
+func (c *column) undoBreak(t int64) {
+	if c.breaks == nil || t > c.last {
+		return
+	}
+	if n := c.breaksBefore(t); n < len(c.breaks) && c.breaks[n].From == t-1 {
+		c.breaks = slices.Concat(c.breaks[:n], c.breaks[n+1:])
+	}
+}

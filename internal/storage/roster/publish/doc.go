@@ -27,7 +27,7 @@
 // # What must hold
 //
 //  1. Every sample is in its sender's hidden series, or in the published one at a time that the Schedule gives to its sender.
-//  2. A published series has each scrape from one sender, and only grows.
+//  2. A published series has each scrape from one sender, and only grows, but that a value replaces a marker which the splice has made up.
 //  3. The published series of one metric and target are all series that some one sender has. Where that fails, the
 //     roster finds it from the Breaks and Comparisons, and names the time.
 //  4. A published counter falls no more often than it was reset.

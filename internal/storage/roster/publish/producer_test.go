@@ -124,6 +124,17 @@ func (p *producer) store(i int32, sender string, s publish.Sample) {
 	}
 }
 
+// makeWay removes a marker from a value's place, if no lane has sent that marker.
+func (p *producer) makeWay(d publish.Decision) {
+	isThere := func(s publish.Sample) bool { return s.T == d.T && s.IsMarker() }
+	for _, sent := range p.sent {
+		if d.IsMarker() || slices.ContainsFunc(sent[d.Column], isThere) {
+			return
+		}
+	}
+	p.stored[storedKey{d.Column, ""}] = slices.DeleteFunc(slices.Clone(p.published(d.Column)), isThere)
+}
+
 func (p *producer) published(i int32) []publish.Sample { return p.stored[storedKey{i, ""}] }
 
 // play delivers each message as a batch of its own, and runs the timers until nothing waits.
@@ -160,6 +171,7 @@ func (p *producer) settle(now int64) {
 	for _, d := range p.splice.Settle(now, ahead, nil) {
 		switch d.Action {
 		case publish.Publish:
+			p.makeWay(d)
 			p.store(d.Column, "", d.Sample)
 		case publish.Withhold:
 			p.named[d.Column] = append(p.named[d.Column], d.Span)

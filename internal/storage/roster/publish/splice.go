@@ -211,6 +211,9 @@ func (t *track) extend(at int64, marker bool, interval int64) {
 // extend takes a sample that is published.
 func (c *column) extend(lane Lane, t int64, marker bool, interval int64) {
 	c.first = min(c.first, t)
+	if !marker {
+		c.undoBreak(t)
+	}
 	if t < c.last {
 		if t > c.since && (marker || lane != c.owner) {
 			c.since = c.last

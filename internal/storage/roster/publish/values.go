@@ -30,7 +30,7 @@ func (r *round) decideScraped(q queued, sample Sample) (due int64) {
 	}
 	interval = cmp.Or(interval, guessedInterval)
 	reach := around(q.t, 2*interval)
-	published := r.published(q.column, reach)
+	published := r.publishedBeside(q, reach)
 	if r.isSupplied(q, published, interval) {
 		r.nameHoles(q, interval, wasSupplied)
 		return decided

@@ -68,8 +68,10 @@ func valuesOf(samples []Sample) []Sample {
 
 // with returns samples and one more. Those before stay as they are for whoever holds them.
 func with(samples []Sample, s Sample) []Sample {
-	i, _ := placeOf(samples, s.T)
-	if i < len(samples) {
+	i, replaces := placeOf(samples, s.T)
+	if replaces {
+		return slices.Concat(samples[:i], []Sample{s}, samples[i+1:])
+	} else if i < len(samples) {
 		samples = slices.Clip(samples)
 	}
 	return slices.Insert(samples, i, s)
@@ -92,6 +94,22 @@ func (r *round) stored(i int32, sender string, span batch.Span) []Sample {
 }
 
 func (r *round) published(i int32, span batch.Span) []Sample { return r.stored(i, "", span) }
+
+// publishedBeside is published, without a marker that the splice has made up for a waiting value's own scrape. That gives way if the value is published.
+func (r *round) publishedBeside(q queued, span batch.Span) []Sample {
+	all := r.published(q.column, span)
+	if i, taken := placeOf(all, q.t); taken && !q.marker && all[i].IsMarker() && r.isMadeUp(q.column, q.t) && r.publishesTurn(q.lane, q.t, r.group.columns) {
+		return slices.Concat(all[:i], all[i+1:])
+	}
+	return all
+}
+
+// isMadeUp reports whether no lane has sent a marker that is published.
+func (r *round) isMadeUp(i int32, t int64) bool {
+	return r.publisher(i, t) == "" && !slices.ContainsFunc(r.columns[i].tracks, func(own track) bool {
+		return slices.ContainsFunc(r.stored(i, r.name(own.lane), around(t, 0)), Sample.IsMarker)
+	})
+}
 
 // overlay lets the rest of the round read a sample that it has published.
 func (r *round) overlay(i int32, s Sample) {

@@ -49,6 +49,9 @@ func (NoStore) Read(names shape.List, _ []storage.SeriesRef, _ []int64, _ int64)
 	return make([]promql.Series, names.Len()), nil
 }
 
+// DeleteSamples implements roster.Store.
+func (NoStore) DeleteSamples([]labels.Labels, []int64) error { return nil }
+
 // One is the value of a healthy series.
 func One(labels.Labels) float64 { return 1 }
 

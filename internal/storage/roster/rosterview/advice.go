@@ -9,10 +9,11 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/lane"
 	"vouch/internal/wire/batch"
 )
 
-const InfoName = "target_info"
+const InfoName = lane.InfoName
 
 var infoMetric = absence.MetricHash(InfoName)
 
