@@ -103,7 +103,7 @@ func TestMakeArchives(t *testing.T) {
 
 func TestTheArchivesOfEachFormatAnswerAsTheyDidAndAreCarriedOn(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"e4d012a", "58391f9b", "e4d012a/backup", "58391f9b/backup"} {
+	for _, name := range []string{"e4d012a", "58391f9b", "7b64f192", "e4d012a/backup", "58391f9b/backup", "7b64f192/backup"} {
 		t.Run(name, func(t *testing.T) {
 			commit, _, fromBackup := strings.Cut(name, "/")
 			s, flags := unpack(t, "testdata/archives-of-"+commit+".zip"), archiveFlags
