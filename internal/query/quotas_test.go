@@ -18,7 +18,7 @@ var allTime = batch.Span{From: batch.Never, To: batch.Forever}
 func TestAQuotaRefusesAndNamesOnlyItsOwnNewSeries(t *testing.T) {
 	r := newBoundsRig(t, 1)
 	r.Send(r.one("known", "x", "job", "leaky"))
-	r.Limits.Quotas = quota.Encode([]quota.Quota{{Selector: `{job="leaky"}`, Why: "it has leaked"}})
+	r.Limits.Quotas = quota.Encode(quota.Basis{}, []quota.Quota{{Selector: `{job="leaky"}`, Why: "it has leaked"}})
 	r.Advance(time.Second)
 	for i := range 1100 { // More than a full shard keeps.
 		if i == 500 {
@@ -71,7 +71,7 @@ func eachKindOfSender(t *testing.T, play func(*scene)) {
 func TestADroppedSeriesEndsAndNobodyIsNamed(t *testing.T) {
 	for _, selector := range []string{`x{job="j"}`, `{instance="a"}`} {
 		eachKindOfSender(t, func(s *scene) {
-			s.Limits.Quotas = quota.Encode([]quota.Quota{{Kind: quota.Drop, Selector: selector}})
+			s.Limits.Quotas = quota.Encode(quota.Basis{}, []quota.Quota{{Kind: quota.Drop, Selector: selector}})
 			s.until(120)
 			s.Restart()
 			s.until(500)
@@ -82,7 +82,7 @@ func TestADroppedSeriesEndsAndNobodyIsNamed(t *testing.T) {
 			if refused := s.send(&sender{}, 500, "x{instance='a',job='j',new='1'} 5"); refused > 0 {
 				s.t.Error("a dropped sample is an error to its sender")
 			}
-			s.Limits.Quotas = quota.Encode(nil)
+			s.Limits.Quotas = quota.Encode(quota.Basis{}, nil)
 			s.until(600)
 			s.want(`sum(x)`, 500, "10")
 			s.want(`sum(x)`, 595, "11")
@@ -104,7 +104,7 @@ func TestAPairsDroppedSeriesNamesNobody(t *testing.T) {
 			s.Send(b)
 		}
 		if at == 90 {
-			s.Limits.Quotas = quota.Encode([]quota.Quota{{Kind: quota.Drop, Selector: "x"}})
+			s.Limits.Quotas = quota.Encode(quota.Basis{}, []quota.Quota{{Kind: quota.Drop, Selector: "x"}})
 		}
 	}
 	s.wantNamed(`sum(count_over_time(x[5m]))`, 150, false)
@@ -144,7 +144,7 @@ func TestDeletedSeriesLeaveAShardThatIsShortOfRoom(t *testing.T) {
 
 func TestDroppingUpEndsNoOtherSeries(t *testing.T) {
 	eachKindOfSender(t, func(s *scene) {
-		s.Limits.Quotas = quota.Encode([]quota.Quota{{Kind: quota.Drop, Selector: "up"}})
+		s.Limits.Quotas = quota.Encode(quota.Basis{}, []quota.Quota{{Kind: quota.Drop, Selector: "up"}})
 		s.until(500)
 		for _, at := range []int{90, 95, 120, 495} {
 			s.want(`sum(x)`, at, "11")

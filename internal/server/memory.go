@@ -8,6 +8,7 @@ import (
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/server/capacity"
 	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/quota"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/team"
 )
@@ -24,11 +25,11 @@ func (s *server) keepCapacity(ctx context.Context, b *dispatch.Backend) {
 	const reserveShare = 12 // of the hard limit
 	s.capacity.Run(ctx, capacity.Config{
 		Rosters: b.Store.Rosters,
-		Policy: func() *team.Policy {
+		Policy: func() (*team.Policy, quota.Basis) {
 			if !b.Control.Ready() {
-				return nil
+				return nil, quota.Basis{}
 			}
-			return b.Control.Policy()
+			return b.Control.DatedPolicy()
 		},
 		Excess:  func() int64 { return s.memory.Pressing() - s.cfg.Memory.HardLimit() },
 		Reserve: s.cfg.Memory.HardLimit() / reserveShare,

@@ -656,3 +656,5 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [The zeros of `up` hid a host that was up but had lost samples](zeros-of-up-hid-a-lossy-host.md)
 - [The zeros of `up` muted the usual rules for a pushing host that has vanished](zeros-of-up-muted-rules-for-a-vanished-host.md)
 - [The zeros of `up` came too often, vanished too soon, and had no end](zeros-of-up-outweigh.md)
+- [A thawed server dropped samples again](a-thawed-server-dropped-samples-again.md)
+- [The test of old archives outlasted its hosts](the-test-of-old-archives-outlasted-its-hosts.md)

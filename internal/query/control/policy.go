@@ -3,11 +3,19 @@ package control
 import (
 	"context"
 
+	"vouch/internal/storage/roster/quota"
 	"vouch/internal/team"
 )
 
 // Policy returns the cluster's teams and drops, as far as this node has applied the stream. It may lack any until Ready.
 func (c *Control) Policy() *team.Policy { return c.policy.Load() }
+
+// DatedPolicy is Policy, with what lets a shard tell whether another node knows better.
+func (c *Control) DatedPolicy() (*team.Policy, quota.Basis) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.state.Policy, c.state.Stamps
+}
 
 // ChangePolicy returns as Put does.
 func (c *Control) ChangePolicy(ctx context.Context, change team.Change) error {
@@ -23,6 +31,7 @@ func (s *state) changePolicy(e *edit) bool {
 	}
 	s.Policy = next
 	s.PolicyWritten = s.Position
+	s.Stamps.Changed = s.Stamps.Known
 	return true
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/plan"
+	"vouch/internal/storage/roster/quota"
 	"vouch/internal/team"
 )
 
@@ -21,7 +22,8 @@ type state struct {
 	Learned map[keyID]learned
 
 	Policy        *team.Policy
-	PolicyWritten uint64 // the position of its last change
+	PolicyWritten uint64      // the position of its last change
+	Stamps        quota.Basis `json:",omitzero"`
 
 	owners       map[plan.Query]owners // its keys are the plan's content
 	learnedBytes int
@@ -63,7 +65,7 @@ func restore(snapshot []byte) (*state, error) {
 func (s *state) clone() *state {
 	return &state{
 		Position: s.Position, Now: s.Now, Swept: s.Swept, Version: s.Version, Doubt: s.Doubt,
-		Sets: maps.Clone(s.Sets), Deleted: s.Deleted, Learned: maps.Clone(s.Learned), Policy: s.Policy, PolicyWritten: s.PolicyWritten,
+		Sets: maps.Clone(s.Sets), Deleted: s.Deleted, Learned: maps.Clone(s.Learned), Policy: s.Policy, PolicyWritten: s.PolicyWritten, Stamps: s.Stamps,
 	}
 }
 
@@ -71,6 +73,7 @@ func (s *state) clone() *state {
 func (s *state) apply(position uint64, logTime int64, r record) (edited bool) {
 	s.Position = position
 	s.Now = max(s.Now, logTime)
+	s.Stamps.Known = max(s.Stamps.Known+1, logTime)
 	s.before = map[plan.Query]bool{}
 	switch {
 	case r.Edit != nil && r.Edit.Policy != nil:

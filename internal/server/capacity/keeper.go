@@ -18,10 +18,10 @@ const countEvery = 250 * time.Millisecond
 
 // Config ties a keeper to its server.
 type Config struct {
-	Rosters func() []*rosterview.View // by shard; nil where the server has none yet
-	Policy  func() *team.Policy       // nil until the server knows it
-	Excess  func() int64              // bytes by which its memory is over the limit; positive while it is full
-	Reserve int64                     // bytes that new series may take even then
+	Rosters func() []*rosterview.View          // by shard; nil where the server has none yet
+	Policy  func() (*team.Policy, quota.Basis) // nil until the server knows it
+	Excess  func() int64                       // bytes by which its memory is over the limit; positive while it is full
+	Reserve int64                              // bytes that new series may take even then
 }
 
 // A Keeper makes one server's quotas. The zero value has no opinion until Run. It is safe for concurrent use.
@@ -61,7 +61,7 @@ func (k *Keeper) Run(ctx context.Context, cfg Config) {
 	var heap backstop
 	spare := reserve{size: cfg.Reserve}
 	for starting := true; pause.For(ctx, countEvery); {
-		policy := cfg.Policy()
+		policy, basis := cfg.Policy()
 		rosters := cfg.Rosters()
 		if policy == nil { // A list without its limits and drops would lift them.
 			continue
@@ -87,6 +87,6 @@ func (k *Keeper) Run(ctx context.Context, cfg Config) {
 			why := fmt.Sprintf("a server's memory is full, and %.300s has grown most, so it gets no new series; drop or delete some, raise --memory or add servers", o)
 			quotas = append(quotas, quota.Quota{Kind: quota.Memory, Selector: o.selector(), Why: why})
 		}
-		k.latest.Store(&verdict{quotas: quota.Encode(quotas), exhausted: exhausted, series: maps.Clone(count.series)})
+		k.latest.Store(&verdict{quotas: quota.Encode(basis, quotas), exhausted: exhausted, series: maps.Clone(count.series)})
 	}
 }

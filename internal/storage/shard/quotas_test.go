@@ -26,7 +26,7 @@ func (a *restlessAdmin) act(t *testing.T, r *replica, now int64) {
 	}
 	limits := roster.DefaultLimits()
 	limits.Pressure = roster.PressureHigh
-	limits.Quotas = quota.Encode(a.quotas)
+	limits.Quotas = quota.Encode(quota.Basis{}, a.quotas)
 	r.Begin(r.Position()+1, now)
 	r.Tick(limits, false)
 	if a.rng.IntN(60) == 0 {

@@ -1,6 +1,9 @@
 package quota
 
-import "encoding/json"
+import (
+	"encoding/json"
+	"strings"
+)
 
 // A Kind is what a quota is for.
 type Kind uint8
@@ -21,11 +24,32 @@ type Quota struct {
 }
 
 // A List is all of one server's quotas, encoded. It is empty if the server has nothing to say, which is not
-// the same as Encode(nil): that lifts its quotas.
+// the same as a list of none: that lifts its quotas.
 type List string
 
+// A Basis dates the teams and drops that a server goes by. Both times are stamps of records in the log that keeps
+// those. They are no positions, which a recovery of that log would use again.
+type Basis struct {
+	Changed int64 `json:",omitempty"` // of the last change
+	Known   int64 `json:",omitempty"` // of the last record that the server has applied
+}
+
+type contents struct {
+	Basis  *Basis // nil in format 6
+	Quotas []Quota
+}
+
 // Encode makes a list.
-func Encode(quotas []Quota) List {
-	text, _ := json.Marshal(quotas) // Strings and numbers cannot fail.
+func Encode(basis Basis, quotas []Quota) List {
+	text, _ := json.Marshal(contents{&basis, quotas}) // Strings and numbers cannot fail.
 	return List(text)
+}
+
+func (l List) decode() (c contents, err error) {
+	if strings.HasPrefix(string(l), "{") {
+		err = json.Unmarshal([]byte(l), &c)
+	} else {
+		err = json.Unmarshal([]byte(l), &c.Quotas)
+	}
+	return c, err
 }

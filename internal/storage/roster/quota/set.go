@@ -11,7 +11,7 @@ import (
 
 // These are in milliseconds of the log's time.
 const (
-	// life is how long a quota outlasts the last list that had it. Of a shard's owners, perhaps only one is full.
+	// life is how long a server's own quota outlasts the last list that had it. Of a shard's owners, perhaps only one is full.
 	life = 5000
 	// countingLag is how long a server may take to learn of a new series. Until then its lists offer that room again.
 	countingLag = 3000
@@ -21,6 +21,7 @@ const (
 type Set struct {
 	entries []entry
 	drops   bool
+	changed int64 // the latest of any list's basis
 }
 
 type entry struct {
@@ -31,15 +32,22 @@ type entry struct {
 }
 
 // Hear takes in a server's list, and reports whether it has a new drop.
+// Teams' limits and drops are just those of the last list whose server had seen every change that the set has heard of.
 // What cannot be read is passed over, as it is by every replica.
 func (s *Set) Hear(list List, now int64) (hasNewDrop bool) {
-	var quotas []Quota
-	if list == "" || json.Unmarshal([]byte(list), &quotas) != nil {
+	c, err := list.decode()
+	if err != nil {
 		return false
 	}
-	for _, q := range quotas {
-		same := func(e entry) bool { return e.Kind == q.Kind && e.Selector == q.Selector }
-		if i := slices.IndexFunc(s.entries, same); i >= 0 {
+	isClusters := func(q Quota) bool { return q.Kind != Memory && c.Basis != nil }
+	if c.Basis != nil && c.Basis.Known >= s.changed {
+		s.changed = max(s.changed, c.Basis.Changed)
+		s.entries = slices.DeleteFunc(s.entries, func(e entry) bool { return isClusters(e.Quota) && !slices.ContainsFunc(c.Quotas, e.is) })
+	} else {
+		c.Quotas = slices.DeleteFunc(c.Quotas, isClusters)
+	}
+	for _, q := range c.Quotas {
+		if i := slices.IndexFunc(s.entries, func(e entry) bool { return e.is(q) }); i >= 0 {
 			s.entries[i].renew(q, now)
 			continue
 		}
@@ -50,10 +58,12 @@ func (s *Set) Hear(list List, now int64) (hasNewDrop bool) {
 		s.entries = append(s.entries, entry{Quota: q, Heard: now, Refilled: now, matchers: matchers})
 		hasNewDrop = hasNewDrop || q.Kind == Drop
 	}
-	s.entries = slices.DeleteFunc(s.entries, func(e entry) bool { return e.Heard+life <= now })
+	s.entries = slices.DeleteFunc(s.entries, func(e entry) bool { return !isClusters(e.Quota) && e.Heard+life <= now })
 	s.drops = s.Has(Drop)
 	return hasNewDrop
 }
+
+func (e *entry) is(q Quota) bool { return e.Kind == q.Kind && e.Selector == q.Selector }
 
 func (e *entry) renew(q Quota, now int64) {
 	if now < e.Refilled+countingLag {
@@ -120,12 +130,17 @@ func (s *Set) Take(series labels.Labels, now int64) (why string) {
 	return ""
 }
 
+type savedSet struct {
+	Entries []entry
+	Changed int64
+}
+
 // Checkpoint encodes the set.
 func (s *Set) Checkpoint() []byte {
-	if len(s.entries) == 0 {
+	if len(s.entries) == 0 && s.changed == 0 {
 		return nil
 	}
-	text, _ := json.Marshal(s.entries) // Strings and numbers cannot fail.
+	text, _ := json.Marshal(savedSet{append([]entry{}, s.entries...), s.changed}) // Strings and numbers cannot fail.
 	return text
 }
 
@@ -134,9 +149,15 @@ func (s *Set) Restore(checkpoint []byte) (err error) {
 	if len(checkpoint) == 0 {
 		return nil
 	}
-	if err = json.Unmarshal(checkpoint, &s.entries); err != nil {
+	var saved savedSet
+	var into any = &saved
+	if checkpoint[0] == '[' { // format 6
+		into = &saved.Entries
+	}
+	if err = json.Unmarshal(checkpoint, into); err != nil {
 		return err
 	}
+	s.entries, s.changed = saved.Entries, saved.Changed
 	for i := range s.entries {
 		if s.entries[i].matchers, err = engine.ParseSelector(s.entries[i].Selector); err != nil {
 			return err

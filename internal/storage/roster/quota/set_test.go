@@ -9,7 +9,7 @@ import (
 var ours = labels.FromStrings("team", "a")
 
 func listWithRoom(room int) List {
-	return Encode([]Quota{{Kind: Team, Selector: `{team="a"}`, Room: room, Why: "full"}})
+	return Encode(Basis{}, []Quota{{Kind: Team, Selector: `{team="a"}`, Room: room, Why: "full"}})
 }
 
 // roomOf uses the room up, or ten places of it.
@@ -38,17 +38,60 @@ func TestRoomIsNotOfferedAgainByAServerThatHasYetToCountIt(t *testing.T) {
 
 func TestAQuotaLapsesOnlyByLaterLists(t *testing.T) {
 	var before, s Set
-	before.Hear(listWithRoom(0), 0)
+	before.Hear(Encode(Basis{}, []Quota{{Kind: Memory, Selector: `{team="a"}`, Why: "full"}}), 0)
 	if err := s.Restore(before.Checkpoint()); err != nil {
 		t.Fatal(err)
 	}
-	s.Hear(Encode(nil), 1000) // from another owner
+	s.Hear(Encode(Basis{}, nil), 1000) // from another owner
 	s.Hear("", 60_000)
 	if roomOf(&s, 60_000) > 0 {
 		t.Error("it has lapsed")
 	}
-	s.Hear(Encode(nil), 61_000)
+	s.Hear(Encode(Basis{}, nil), 61_000)
 	if roomOf(&s, 61_000) < 10 {
 		t.Error("it is still in force")
+	}
+}
+
+func TestAServerThatHasMissedAChangeOfPolicyDoesNotUndoIt(t *testing.T) {
+	for _, kind := range []Kind{Drop, Team} {
+		var s Set
+		for i, step := range []struct {
+			why             string
+			basis           Basis
+			listed, inForce bool
+		}{
+			{"it is set", Basis{10, 10}, true, true},
+			{"a server has yet to see that", Basis{0, 9}, false, true},
+			{"it is undone", Basis{20, 20}, false, false},
+			{"a server thaws", Basis{10, 19}, true, false},
+			{"a recovery has lost the undoing", Basis{10, 30}, true, true},
+		} {
+			var quotas []Quota
+			if step.listed {
+				quotas = []Quota{{Kind: kind, Selector: `{team="a"}`}}
+			}
+			s.Hear(Encode(step.basis, quotas), int64(i)*60_000)
+			saved := s.Checkpoint()
+			if s = (Set{}); s.Restore(saved) != nil || (s.Find(kind, ours) != nil) != step.inForce {
+				t.Errorf("kind %d, %+v: the set is %s", kind, step, saved)
+			}
+		}
+	}
+}
+
+func TestTheQuotasOfFormat6LapseAsTheyDid(t *testing.T) {
+	var s Set
+	if err := s.Restore([]byte(`[{"Kind":2,"Selector":"{team=\"a\"}","Heard":1000,"Refilled":1000}]`)); err != nil {
+		t.Fatal(err)
+	}
+	for _, step := range []struct {
+		list  List
+		now   int64
+		drops bool
+	}{{"null", 5000, true}, {"null", 6000, false}, {`[{"Kind":2,"Selector":"x"}]`, 7000, true}} {
+		if s.Hear(step.list, step.now); s.HasDrops() != step.drops {
+			t.Errorf("%+v does not hold", step)
+		}
 	}
 }
