@@ -60,7 +60,8 @@ With --listen it is a gateway, which takes remote write at /api/v1/write and OTL
 		strings.Join(receive.DefaultInstanceFrom, ",")+", but none in a cluster that was founded before 0.4)")
 	// This gives scripts one URL for deletions too. Nothing was measured. It is off because any viewer of Grafana can post to its data
 	// source's URL. Turn it on for a gateway that is no data source: journal/real-senders.md.
-	f.BoolVar(&cfg.AllowDeletion, "allow-deletion", false, "without --credentials: pass on requests that delete series, remove servers or recover")
+	f.BoolVar(&cfg.AllowChanges, "allow-changes", false, "without --credentials: pass on changes of rules, the plan, teams and drops, and retirements")
+	f.BoolVar(&cfg.AllowDeletion, "allow-deletion", false, "without --credentials: pass on all changes, also those that delete series, remove servers or recover")
 	f.StringVar(&cfg.ConfigFile, "config", "", "`file` with scrape_configs, as in prometheus.yml; SIGHUP reloads it")
 	f.StringToStringVar(&cfg.ConfigVars, "config-var", nil, "`name=value` to put in place of each ${name} in --config")
 	// With a folder, scrapes outlive a restart during an outage, and series that go meanwhile get their stale markers. How many that saves was

@@ -49,7 +49,8 @@ type Config struct {
 	Reload     <-chan os.Signal  // has ConfigFile read again
 
 	receive.Settings      // without ReplicaLabels, it has the default ones
-	AllowDeletion    bool // a gateway without credentials passes on requests that delete data
+	AllowChanges     bool // a gateway without credentials passes on more than reads
+	AllowDeletion    bool // it passes on everything, also requests that delete data
 }
 
 // DefaultSpoolLimit holds days of a typical host's samples.

@@ -22,9 +22,35 @@ func TestAnOpenGatewayPassesOnNoDeletionUnlessAllowed(t *testing.T) {
 		for _, allowed := range []bool{false, true} {
 			passed := false
 			servers := http.HandlerFunc(func(http.ResponseWriter, *http.Request) { passed = true })
-			withAPI(Config{AllowDeletion: allowed}, servers, nil).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(method, "/api/v1/"+path, nil))
+			withAPI(Config{AllowChanges: true, AllowDeletion: allowed}, servers, nil).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(method, "/api/v1/"+path, nil))
 			if passed != (allowed || !deletes) {
 				t.Errorf("%s, with deletion allowed: %t, was passed on: %t", request, allowed, passed)
+			}
+		}
+	}
+}
+
+func TestAnOpenGatewayPassesOnOnlyReadsUnlessAllowed(t *testing.T) {
+	for request, reads := range map[string]bool{
+		"GET rules/files":               true,
+		"OPTIONS query":                 true,
+		"POST query":                    true,
+		"POST label/job/values":         true,
+		"POST rules/diff":               true,
+		"POST rules/files":              false,
+		"POST label/../rules/files":     false,
+		"POST producers/retire":         false,
+		"PUT drops":                     false,
+		"PUT plan/sets/..%2f..%2fquery": false,
+		"DELETE teams/a":                false,
+	} {
+		method, path, _ := strings.Cut(request, " ")
+		for i, cfg := range []Config{{}, {AllowChanges: true}, {AllowDeletion: true}} {
+			passed := false
+			servers := http.HandlerFunc(func(http.ResponseWriter, *http.Request) { passed = true })
+			withAPI(cfg, servers, nil).ServeHTTP(httptest.NewRecorder(), httptest.NewRequest(method, "/api/v1/"+path, nil))
+			if passed != (reads || i > 0) {
+				t.Errorf("%s, with configuration %d, was passed on: %t", request, i, passed)
 			}
 		}
 	}

@@ -112,16 +112,22 @@ func toOwnCluster(link *uplink.Uplink, api http.Handler) http.Handler {
 }
 
 // Grafana passes any path on to its data source, for any viewer.
-var errNoDeletion = errors.New("a gateway without credentials passes on no request that deletes data; send it to a server, or give the gateway --allow-deletion")
+var (
+	errNoDeletion = errors.New("a gateway without credentials passes on no request that deletes data; send it to a server, or give the gateway --allow-deletion")
+	errNoChange   = errors.New("a gateway without credentials passes on only reads; send this to a server, or give the gateway --allow-changes")
+)
 
 // withAPI leaves to the servers the requests that are theirs.
 func withAPI(cfg Config, api, own http.Handler) http.Handler {
+	isGuarded := cfg.Port.Credentials == nil && !cfg.AllowDeletion
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case !cfg.passesOn(r):
 			own.ServeHTTP(w, r)
-		case cfg.Port.Credentials == nil && !cfg.AllowDeletion && proxy.DeletesData(r):
+		case isGuarded && proxy.DeletesData(r):
 			proxy.Refuse(w, http.StatusForbidden, errNoDeletion)
+		case isGuarded && !cfg.AllowChanges && !proxy.IsRead(r):
+			proxy.Refuse(w, http.StatusForbidden, errNoChange)
 		default:
 			api.ServeHTTP(w, r)
 		}

@@ -1,11 +1,13 @@
-# A gateway without credentials passes on changes of rules, drops and retirements (open)
+# A gateway without credentials passes on changes of rules, drops and retirements
 
-**How it showed.** Grafana lets any viewer send those. Use tokens.
+**How it showed.** Grafana passes any viewer's request on to its data source. So a viewer could delete a rule file, set a drop, or end a dead host's page.
 
 **Found by.** A review of what the documents and tests admit.
 
-**Cause,** as read from the code. Only deletions are refused.
+**Cause.** The gateway listed what to refuse, and only deletions of samples and servers were on the list.
 
-**Fix.** None yet.
+**Fix.** It passes on only what is known to be a read, unless it has `--allow-changes` or `--allow-deletion`. A POST to a path with dots in it is no read.
 
-**Test.** None yet.
+**Cost.** Scripts that change something through such a gateway need a server's URL or the flag.
+
+**Test.** `TestAnOpenGatewayPassesOnOnlyReadsUnlessAllowed`.

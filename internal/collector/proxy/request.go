@@ -36,11 +36,14 @@ func Serves(r *http.Request) bool {
 
 // IsRead reports whether a request is known to change nothing, so that it may be sent twice.
 func IsRead(r *http.Request) bool {
+	if r.Method != http.MethodPost || r.URL.Path != path.Clean(r.URL.Path) {
+		return r.Method == http.MethodGet || r.Method == http.MethodHead || r.Method == http.MethodOptions
+	}
 	switch route := strings.TrimPrefix(r.URL.Path, "/api/v1/"); route {
 	case "query", "query_range", "query_exemplars", "format_query", "series", "labels", "plan/explain", "rules/diff", "read":
 		return true
 	default:
-		return r.Method == http.MethodGet || strings.HasPrefix(route, "label/")
+		return strings.HasPrefix(route, "label/")
 	}
 }
 
