@@ -658,3 +658,4 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [The zeros of `up` came too often, vanished too soon, and had no end](zeros-of-up-outweigh.md)
 - [A thawed server dropped samples again](a-thawed-server-dropped-samples-again.md)
 - [The test of old archives outlasted its hosts](the-test-of-old-archives-outlasted-its-hosts.md)
+- [Repeated YAML keys and a template's arguments exhausted memory](repeated-keys-and-arguments-swelled.md)

@@ -1,6 +1,7 @@
 package evaluate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"text/template"
@@ -23,6 +24,8 @@ const (
 	passes = 3
 	// stackPerLevel is the bytes that a call of a template may take for each level of its nesting.
 	stackPerLevel = 2 << 10
+	// bytesPerLabel is what a map takes for one. A template gets a map for each series of a query.
+	bytesPerLabel = 64
 )
 
 // rounds are what is left to one expansion.
@@ -45,7 +48,11 @@ func (r *rounds) query(e *Evaluator, within string) promtemplate.QueryFunc {
 			r.left += passes * (len(result) - r.largest)
 			r.largest = len(result)
 		}
-		return result, err
+		bytes := 0
+		for _, s := range result {
+			bytes += bytesPerLabel*(1+s.Metric.Len()) + int(s.Metric.ByteSize())
+		}
+		return result, cmp.Or(err, r.take(bytes))
 	}
 }
 

@@ -1,15 +1,20 @@
 package evaluate
 
 import (
+	"errors"
 	"fmt"
+	"net"
 	"net/url"
 	"reflect"
 	"regexp"
+	"regexp/syntax"
 	"strconv"
 	"strings"
 	"text/template"
 
 	"github.com/prometheus/prometheus/util/strutil"
+	"golang.org/x/text/cases"
+	"golang.org/x/text/language"
 )
 
 const (
@@ -20,14 +25,15 @@ const (
 )
 
 var (
-	errLongText  = fmt.Errorf("it makes a text of more than %d MiB", maxTemplateText>>20)
-	errManyTexts = fmt.Errorf("it takes more than %d MiB in all", maxTemplateBytes>>20)
+	errLongText     = fmt.Errorf("it makes a text of more than %d MiB", maxTemplateText>>20)
+	errLargePattern = errors.New("its regular expression is too large")
+	errManyTexts    = fmt.Errorf("it takes more than %d MiB in all", maxTemplateBytes>>20)
 )
 
 // texts counts the bytes of one expansion.
 type texts struct{ made, written int }
 
-// funcs replace the functions of Go and Prometheus that can lengthen a text again and again.
+// funcs replace the functions of Go and Prometheus that make a text as long as the one they are given.
 // A loop that doubles a variable would otherwise exhaust the memory long before its rounds.
 func (t *texts) funcs() template.FuncMap {
 	ofAny := func(f func(...any) string) any {
@@ -41,13 +47,17 @@ func (t *texts) funcs() template.FuncMap {
 	return template.FuncMap{
 		"print": ofAny(fmt.Sprint), "println": ofAny(fmt.Sprintln),
 		"html": ofAny(template.HTMLEscaper), "js": ofAny(template.JSEscaper), "urlquery": ofAny(template.URLQueryEscaper),
+		"toUpper": ofText(strings.ToUpper), "toLower": ofText(strings.ToLower), "title": ofText(title), "stripDomain": ofText(withoutDomain),
 		"urlQueryEscape": ofText(url.QueryEscape),
 		"graphLink":      ofText(strutil.GraphLinkForExpression), "tableLink": ofText(strutil.TableLinkForExpression),
 		"printf": func(format string, args ...any) (string, error) {
-			return t.make(formattedBytes(format, sizeOf(args...)), func() string { return fmt.Sprintf(format, args...) })
+			return t.make(formattedBytes(format, args), func() string { return fmt.Sprintf(format, args...) })
 		},
 		"reReplaceAll": func(pattern, with, text string) (string, error) {
 			re := regexp.MustCompile(pattern) // A template makes an error of a panic.
+			if matchingBytes(re) > 4*maxTemplateText {
+				return "", errLargePattern
+			}
 			bytes, references := 0, strings.Count(with, "$")
 			rest := re.ReplaceAllStringFunc(text, func(match string) string {
 				bytes += len(with) + references*len(match)
@@ -56,6 +66,33 @@ func (t *texts) funcs() template.FuncMap {
 			return t.make(bytes+len(rest), func() string { return re.ReplaceAllString(text, with) })
 		},
 	}
+}
+
+func title(text string) string {
+	return cases.Title(language.AmericanEnglish, cases.NoLower).String(text)
+}
+
+// withoutDomain cuts the host of an address at its first dot, unless it is an IP address.
+func withoutDomain(address string) string {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		host = address
+	}
+	switch name, _, _ := strings.Cut(host, "."); {
+	case net.ParseIP(host) != nil:
+		return address
+	case port == "":
+		return name
+	default:
+		return net.JoinHostPort(name, port)
+	}
+}
+
+// matchingBytes is the most that a match takes: each instruction may have a thread, with the bounds of every group.
+func matchingBytes(re *regexp.Regexp) int {
+	tree, _ := syntax.Parse(re.String(), syntax.Perl) // It has compiled before.
+	program, _ := syntax.Compile(tree.Simplify())
+	return len(program.Inst) * program.NumCap * 8
 }
 
 // make refuses a text beforehand if an estimate, which may be a few times too high, is far beyond the limit.
@@ -123,8 +160,16 @@ func (s *size) add(v reflect.Value) {
 var formatVerb, formatWidth = regexp.MustCompile(`%[^a-zA-Z%]*.?`), regexp.MustCompile(`\d+|\*`)
 
 // formattedBytes estimates the result of Sprintf.
-func formattedBytes(format string, args size) int {
-	const widestArgument = 1_000_000 // in fmt
+func formattedBytes(format string, values []any) int {
+	args := sizeOf(values...)
+	var widestArgument int64
+	for _, value := range values {
+		if v := reflect.ValueOf(value); v.CanInt() || v.CanUint() {
+			if width := v.Convert(reflect.TypeFor[int64]()).Int(); max(width, -width) <= 1_000_000 { // fmt takes no other.
+				widestArgument = max(widestArgument, width, -width)
+			}
+		}
+	}
 	bytes := len(format) + args.bytes
 	for _, verb := range formatVerb.FindAllString(format, -1) {
 		if strings.Contains(verb, "[") { // It may go back to any argument.

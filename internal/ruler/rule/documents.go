@@ -24,6 +24,9 @@ func Parse(content []byte) (File, error) { return Defaults{}.Parse(content) }
 // Its error has a line for each mistake, which starts with where it is.
 func (d Defaults) Parse(content []byte) (File, error) {
 	roots, unreadable := yamlfile.Documents(content)
+	if err := checkKeys(roots); err != nil {
+		return File{}, err
+	}
 	if err := settleAliases(roots); err != nil {
 		return File{}, err
 	}
