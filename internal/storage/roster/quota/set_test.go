@@ -73,7 +73,8 @@ func TestAServerThatHasMissedAChangeOfPolicyDoesNotUndoIt(t *testing.T) {
 			}
 			s.Hear(Encode(step.basis, quotas), int64(i)*60_000)
 			saved := s.Checkpoint()
-			if s = (Set{}); s.Restore(saved) != nil || (s.Find(kind, ours) != nil) != step.inForce {
+			s = Set{}
+			if s.Restore(saved) != nil || (s.Find(kind, ours) != nil) != step.inForce {
 				t.Errorf("kind %d, %+v: the set is %s", kind, step, saved)
 			}
 		}
