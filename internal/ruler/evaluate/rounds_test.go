@@ -195,13 +195,13 @@ func BenchmarkATemplate(b *testing.B) {
 
 func TestWhatATemplateMakesForArgumentsCounts(t *testing.T) {
 	for _, f := range []string{"toUpper", "toLower", "title", "stripDomain"} {
-		text := `{{$a := printf "%1000000s:80" "aB"}}{{eq ""` + strings.Repeat(" ("+f+" $a)", 300) + `}}`
+		text := `{{$a := printf "%1000000s:80" "aB"}}{{range 260}}{{$kept := $a}}{{end}}{{eq ""` + strings.Repeat(" ("+f+" $a)", 10) + `}}`
 		if got := expanded(t, text); !strings.HasSuffix(got, "256 MiB in all>") {
 			t.Errorf("%s gives %.200q", f, got)
 		}
 	}
 	for text, want := range map[string]string{
-		`{{reReplaceAll "` + strings.Repeat("(a?)", 2000) + `" "$1" "aaa"}}`:                           "is too large>",
+		`{{$p := "` + strings.Repeat("(a?)", 2000) + `"}}{{reReplaceAll $p "$1" "aaa"}}`:               "is too large>",
 		`{{printf "%.*f / %.*f (%*d)" 2 1.0 2 2.0 3 4}}`:                                               "1.00 / 2.00 (  4)",
 		`{{stripDomain "a.b:80"}} {{stripDomain "a.b"}} {{stripDomain "1.2.3.4:80"}} {{title "aB c"}}`: "a:80 a 1.2.3.4:80 AB C",
 	} {
