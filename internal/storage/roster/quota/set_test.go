@@ -91,7 +91,8 @@ func TestTheQuotasOfFormat6LapseAsTheyDid(t *testing.T) {
 		now   int64
 		drops bool
 	}{{"null", 5000, true}, {"null", 6000, false}, {`[{"Kind":2,"Selector":"x"}]`, 7000, true}} {
-		if s.Hear(step.list, step.now); s.HasDrops() != step.drops {
+		s.Hear(step.list, step.now)
+		if s.HasDrops() != step.drops {
 			t.Errorf("%+v does not hold", step)
 		}
 	}
