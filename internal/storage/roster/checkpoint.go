@@ -88,6 +88,7 @@ func (r *Roster) DraftCheckpoint() *CheckpointDraft {
 	r.encodeReleased(&e.Encbuf)
 	for _, p := range r.producers {
 		p.madeUp.encode(&e.Encbuf)
+		e.PutVarint64(p.excusedFrom)
 	}
 	draft.rest = e.Get()
 	return draft
@@ -155,6 +156,7 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	for _, p := range r.producers {
 		if format > checkpointOfFormat6 {
 			p.madeUp.decode(&d.Decoder, p.columns.size)
+			p.excusedFrom = d.Varint64()
 		}
 		r.classify(p, p.Labels.List)
 		r.account(p)

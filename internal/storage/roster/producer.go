@@ -36,6 +36,7 @@ type Producer struct {
 
 	refusedUntil  int64        // see sealRetired
 	shownUntil    int64        // what was unshown up to here is among its absences
+	excusedFrom   int64        // from then until
 	excusedUntil  int64        // its silence may be a server's doing; see trouble.go
 	lastCollector batch.Stream // the collector that sent its last sealed batch
 

@@ -23,7 +23,7 @@ func (p *Producer) progress(position uint64) rosterview.Progress {
 	}
 	if g.State == Absent {
 		g.Excuse = p.currentExcuse()
-		g.Excuse.Until = max(g.Excuse.Until, uint32(p.excusedUntil/1000))
+		g.Excuse.Held = p.hold()
 	}
 	return g
 }

@@ -79,11 +79,18 @@ func (r *Roster) isExcused(p *Producer) bool {
 		return false
 	}
 	silentFrom := p.seal + rosterview.SilentAfter
-	cleared := rosterview.ClearOf(r.outages, silentFrom)
+	cleared := rosterview.CountsFrom(silentFrom, r.outages, p.hold())
 	return cleared > silentFrom && r.clock < cleared
 }
 
+func (p *Producer) hold() rosterview.Hold {
+	return rosterview.Hold{From: uint32(p.excusedFrom / 1000), Until: uint32(p.excusedUntil / 1000)}
+}
+
 func (r *Roster) excuse(p *Producer) {
+	if !r.isExcused(p) {
+		p.excusedFrom = r.clock
+	}
 	shown := p.excusedUntil / 1000
 	p.excusedUntil = r.clock + rosterview.SilentAfter
 	if isShown := p.state == Absent || p.partly; isShown && shown != p.excusedUntil/1000 {

@@ -119,6 +119,7 @@ func (b *Update) encode(after uint64, has []Row) Delta {
 		}
 		if item.State == Absent {
 			e.PutUvarint64(uint64(item.Excuse.Until)<<1 | uint64(bit(item.Excuse.Fresh)))
+			e.PutVarint64(item.Excuse.Held.packed())
 		}
 		e.putCatalog(old, item.Catalog)
 	}

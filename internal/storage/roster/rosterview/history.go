@@ -13,13 +13,14 @@ type history struct {
 
 func (g *Progress) fields() [8]int64 {
 	flags := byte(g.State)<<3 | bit(g.Waited)<<2 | bit(g.Untimed)<<1 | bit(g.Repaired)
-	return [...]int64{g.Seal, g.Through, g.Forgotten, int64(uint32(g.Interval)) | int64(g.Excuse.Until)<<32, int64(g.LateLag),
-		int64(g.Delay) | int64(bit(g.Excuse.Fresh))<<16, int64(g.LateDelay), int64(flags)}
+	return [...]int64{g.Seal, g.Through, g.Forgotten, int64(uint32(g.Interval)) | int64(g.Excuse.Until)<<32,
+		int64(uint32(g.LateLag)) | int64(g.Excuse.Held.From)<<32,
+		int64(g.Delay) | int64(bit(g.Excuse.Fresh))<<16, int64(g.LateDelay) | int64(g.Excuse.Held.Until)<<16, int64(flags)}
 }
 
 func progressOf(position uint64, f [8]int64) Progress {
 	return Progress{Position: position, Seal: f[0], Through: f[1], Forgotten: f[2], Interval: int32(f[3]), LateLag: int32(f[4]),
-		Excuse: Excuse{Until: uint32(f[3] >> 32), Fresh: f[5]>>16 != 0},
+		Excuse: Excuse{Until: uint32(f[3] >> 32), Fresh: f[5]>>16 != 0, Held: Hold{uint32(f[4] >> 32), uint32(f[6] >> 16)}},
 		Delay:  Centis(f[5]), LateDelay: Centis(f[6]), State: State(f[7] >> 3), Waited: f[7]&4 != 0, Untimed: f[7]&2 != 0, Repaired: f[7]&1 != 0}
 }
 

@@ -20,7 +20,8 @@ func (r *View) appendMemberChanges(changes []Change, m *Catalog, producer *Progr
 		} else if absentees { // It may have been removed, and its markers be on their way.
 			wait = max(wait, lane.RemovalWait(e.Interval))
 		}
-		if from := r.clearOfOutages(e.From + absence.Jitter(e.Interval) + producer.longestDelay() + wait); from < e.To {
+		due := e.From + absence.Jitter(e.Interval) + producer.longestDelay()
+		if from := CountsFrom(due+wait, r.shownOutages, producer.Excuse.Held); from < e.To {
 			away = append(away, batch.Span{From: from, To: e.To})
 		}
 	}
@@ -38,7 +39,7 @@ func (r *View) appendMemberChanges(changes []Change, m *Catalog, producer *Progr
 	switch {
 	case last != nil:
 		note(last.Extent)
-	case !producer.Waited && m.hasActive() && producer.Excuse != EverExcused:
+	case !producer.Waited && m.hasActive() && producer.Excuse.Until != EverExcused.Until:
 		note(absence.Extent{Span: batch.Span{From: producer.Seal, To: batch.Forever}, Interval: int64(producer.Interval), Untimed: producer.Untimed})
 	}
 	slices.SortFunc(away, func(a, b batch.Span) int { return cmp.Compare(a.From, b.From) })

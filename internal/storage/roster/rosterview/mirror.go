@@ -109,7 +109,7 @@ func (d *LabelDecoder) update(has []Row) (b Update) {
 		item.Excuse = Excuse{}
 		if item.State == Absent {
 			packed := d.Uvarint64()
-			item.Excuse = Excuse{Until: uint32(packed >> 1), Fresh: packed&1 != 0}
+			item.Excuse = Excuse{Until: uint32(packed >> 1), Fresh: packed&1 != 0, Held: unpackHold(d.Varint64())}
 		}
 		item.Catalog = d.catalog(item.Producer.ID, item.Earliest, item.Forgotten, item.Catalog)
 		if !d.Require(item.State < Down && item.Catalog != nil) {

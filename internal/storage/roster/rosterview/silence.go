@@ -21,11 +21,19 @@ const (
 	MaxOutages  = 64
 )
 
-// An Excuse says until when a producer's silence may be innocent. A collector says what it has done, and has one only if it was turned away.
+// An Excuse says until when a producer's silence may be innocent. A collector says what it has done, and so has only Held.
 type Excuse struct {
 	Until uint32 // in seconds
 	Fresh bool   // it has sent only one sample. Otherwise it may have been removed
+	Held  Hold
 }
+
+// A Hold is the last time for which the cluster kept a producer's sender waiting, with the time to try again. It is in seconds.
+type Hold struct{ From, Until uint32 }
+
+func (h Hold) packed() int64 { return int64(h.Until-h.From)<<32 | int64(h.From) }
+
+func unpackHold(packed int64) Hold { return Hold{uint32(packed), uint32(packed) + uint32(packed>>32)} }
 
 // EverExcused is the excuse of a producer of which only imported series are silent, or those of jobs that have finished.
 var EverExcused = Excuse{Until: math.MaxUint32, Fresh: true}
@@ -33,7 +41,10 @@ var EverExcused = Excuse{Until: math.MaxUint32, Fresh: true}
 func (e Excuse) millis() int64 { return int64(e.Until) * 1000 }
 
 // A Silence is the times at which a target is taken to be down: one each interval, from one time up to another.
-type Silence struct{ From, To, Interval int64 }
+type Silence struct {
+	From, To, Interval int64
+	Unheard            bool // the sender could not have been heard before From
+}
 
 // Silence returns the scrapes that an absentee has surely missed, of those that it lacks.
 func (r *View) Silence(p Absentee, m Missing) Silence {
@@ -63,15 +74,23 @@ func (r *View) Silence(p Absentee, m Missing) Silence {
 	s.Interval = min(max(cmp.Or(s.Interval, lane.FirstInterval), 1000), engine.Lookback.Milliseconds())
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	s.From = r.clearOfOutages(s.From)
+	if from := CountsFrom(s.From, r.shownOutages, p.excuse.Held); from > s.From {
+		s.From, s.Unheard = from, true
+	}
 	return s
 }
 
-// clearOfOutages moves the start of a silence to when senders have had time to try again. So an outage of
-// the shard makes no host down, and brings none back that was down before. The caller holds the lock.
-func (r *View) clearOfOutages(from int64) int64 { return ClearOf(r.shownOutages, from) }
+// CountsFrom says whose silence it is. One that would count from some time counts only once its sender could have been heard,
+// and has had time to try again. So the cluster's own trouble makes no host down, and brings none back that was down before.
+func CountsFrom(from int64, outages []batch.Span, held Hold) int64 {
+	from = clearOf(outages, from)
+	if int64(held.From)*1000 <= from {
+		from = clearOf(outages, max(from, int64(held.Until)*1000))
+	}
+	return from
+}
 
-func ClearOf(outages []batch.Span, from int64) int64 {
+func clearOf(outages []batch.Span, from int64) int64 {
 	for _, outage := range outages {
 		if outage.From < from {
 			from = max(from, outage.To+SilentAfter)

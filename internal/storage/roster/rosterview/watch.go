@@ -205,7 +205,7 @@ func (r *View) changeTo(arrived int64, first, last Progress, wasLive bool, overd
 		c.At = max(c.At, last.Excuse.millis())
 	}
 	if c.State == Absent {
-		c.At = r.clearOfOutages(c.At)
+		c.At = CountsFrom(c.At, r.shownOutages, last.Excuse.Held)
 	}
 	return c
 }
