@@ -124,6 +124,7 @@ func (a *attempt) describeReading() {
 		a.answer.Away = append(a.answer.Away, a.source.away...)
 	}
 	a.answer.Settled = a.answer.Certificate.Producers.AbsentCount == 0 || a.query.forReadings().onlyPresence
+	a.answer.Unheard = a.req.Reading.Kind == reading.Gone && a.completeness.Count() > 0 && a.fleet().HasUnheard(a.readSoFar(), a.grid.Start)
 	holes := a.holes()
 	if (a.evidence.Missing == 0 && holes == nil) || a.grid.Len() == 0 {
 		return

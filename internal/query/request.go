@@ -86,6 +86,8 @@ type Answer struct {
 	OneWindow bool
 	// Away has the selected series that are missing at the At of the reading.
 	Away []reading.Lack
+	// Unheard says that some of the missing senders could not have been heard.
+	Unheard bool
 	// Settled says that no reading from Gone on can have another value.
 	Settled bool
 	// Missed has, in a reading, the absent producers that have no successor and are not yet presumed down.

@@ -110,6 +110,7 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 	}
 	sender, err := r.admitTeam(ctx, only != nil)
 	if err != nil {
+		r.heldUp(ctx, 0, false)
 		return nil, err
 	}
 	if r.seriesLists.age(r.cluster.Clock().Now().UnixMilli()) {

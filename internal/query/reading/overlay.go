@@ -60,11 +60,15 @@ type use struct {
 // Lay returns the overlay for an expression that has been through [Mark], or nil if the reading changes nothing that it reads.
 // If the expression is one of several that make up a query, loads has those of them all.
 func (r Reading) Lay(marked parser.Expr, reads batch.Span, f *Fleet, loads []Load) *Overlay {
-	if r.Kind == Fuller || r.Kind == Emptied {
+	heard := r.Kind == Heard
+	if r.Kind == Fuller || r.Kind == Emptied || heard {
 		r.Kind = Gone
 	}
 	o := &Overlay{reading: r, reads: reads, label: f.ProducerLabel, readsBackTo: batch.Forever, readsOnTo: batch.Never}
 	ups, others := usesOf(marked, f)
+	if heard {
+		o.addUnheard(slices.Concat(ups, others), f)
+	}
 	if r.Kind == Gone {
 		o.addMarkers(others, f)
 	} else if r.Kind != Saved {
@@ -176,18 +180,22 @@ func (o *Overlay) addCarried(others []use, f *Fleet) (selectors [][]*labels.Matc
 	others = slices.DeleteFunc(slices.Clone(others), func(u use) bool { return u.marked })
 	f.eachGap(o.reads, func(p rosterview.Absentee, m rosterview.Missing) {
 		for _, u := range others {
-			u.selector.Missing(p.Catalog, m.Of, func(l labels.Labels) {
-				series := o.carry(p.ID, m, l)
-				series.counter = series.counter || u.counter
-				series.sloped = series.sloped || u.sloped
-				series.varies = series.varies || u.varies
-			})
+			u.selector.Missing(p.Catalog, m.Of, func(l labels.Labels) { o.carryFor(u, p.ID, m, l) })
 		}
 	})
 	for _, u := range others {
 		selectors = append(selectors, u.matchers)
 	}
 	return selectors
+}
+
+// carryFor is carry, in the way that a selector needs.
+func (o *Overlay) carryFor(u use, producer string, m rosterview.Missing, l labels.Labels) *patch {
+	series := o.carry(producer, m, l)
+	series.counter = series.counter || u.counter
+	series.sloped = series.sloped || u.sloped
+	series.varies = series.varies || u.varies
+	return series
 }
 
 func (o *Overlay) carry(producer string, m rosterview.Missing, l labels.Labels) *patch {

@@ -22,6 +22,7 @@ type patch struct {
 	silences  []silence // it is an `up`, which lacks its zeros
 	endsAt    int64     // when it gets the marker that its replaced producer left out, or 0
 	awaySince int64     // batch.Forever unless it is missing at the reading's At
+	unheard   bool      // it goes on for every selector; see [Heard]
 	longAway  bool      // it is no survivor
 }
 
@@ -42,7 +43,7 @@ func (p *patch) fate(kind Kind) Kind {
 	switch {
 	case len(p.gaps) == 0:
 		return None
-	case kind == Unreachable, kind == LeftOut && p.awaySince == batch.Forever, kind == Survivors && !p.longAway:
+	case p.unheard, kind == Unreachable, kind == LeftOut && p.awaySince == batch.Forever, kind == Survivors && !p.longAway:
 		return CarriedOn
 	}
 	return kind

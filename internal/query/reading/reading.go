@@ -29,6 +29,8 @@ const (
 	Fuller
 	// Emptied is Gone, with nothing to add up in any window.
 	Emptied
+	// Heard is Gone, except that the series of senders that the cluster could not have heard go on, even in questions of presence.
+	Heard
 )
 
 // SurvivorsAfter is how long a host must have been missing to be no survivor. Most that are merely late are back by then.
@@ -53,7 +55,7 @@ func (r Reading) For(matchers []*labels.Matcher) (Reading, []*labels.Matcher) {
 // Lasting returns the nearest reading whose steps are the same for any query, so that they can be kept.
 func (r Reading) Lasting() Reading {
 	switch r.Kind {
-	case Unreachable, LeftOut, Survivors:
+	case Unreachable, LeftOut, Survivors, Heard:
 		return Reading{Kind: CarriedOn}
 	case Fuller, Emptied:
 		return Reading{Kind: Gone}

@@ -109,7 +109,9 @@ func orLookback(width int64) int64 {
 func (v *View) newRead(u *rulebook.Use, at rulebook.Site) *read {
 	rd := &read{Use: u, Site: at, lens: v.lens, parts: make([]part, 0, len(u.Rules))}
 	rd.Site.Matchers, rd.Path = nil, slices.Clone(at.Path)
-	rd.lens.Reading, _ = v.lens.Reading.For(at.Matchers)
+	if v.lens.Reading.Kind != reading.Heard {
+		rd.lens.Reading, _ = v.lens.Reading.For(at.Matchers)
+	}
 	if rd.lens.Reading != v.lens.Reading && at.IsCompared() { // In absent(job:up > 0), dead targets must count as down.
 		rd.lens.Reading.Kind = reading.Saved
 	}

@@ -54,7 +54,7 @@ func verdictOf(holds bool) verdict {
 // A series that is no result there, and has no alert, stays false whatever the other readings say. So it needs none.
 func Step(q Question, gone *View) (o Outcome, _ error) {
 	s := step{Question: q, gone: gone}
-	for i := 0; gone.Short.Len() > 0 && i < len(q.Alerts); i++ {
+	for i := 0; (gone.Short.Len() > 0 || gone.Unheard) && i < len(q.Alerts); i++ {
 		a := &q.Alerts[i]
 		if a.FiredAt != 0 {
 			s.firing.Add(gone.alertOf(a.Series))
@@ -64,7 +64,11 @@ func Step(q Question, gone *View) (o Outcome, _ error) {
 		}
 	}
 	for _, result := range gone.Results {
-		switch s.verdict(result.Metric, true) {
+		v := s.verdict(result.Metric, true)
+		if v == isTrue && s.raisedByOwnTrouble(result.Metric) {
+			v = unknown
+		}
+		switch v {
 		case isTrue:
 			o.True = append(o.True, Result{result, gone.partial(result.Metric)})
 		case trueOfSurvivors:
@@ -92,7 +96,7 @@ func Step(q Question, gone *View) (o Outcome, _ error) {
 type step struct {
 	Question
 	gone      *View
-	firing    Set // empty unless some group falls short
+	firing    Set // empty unless some group falls short, or some sender is unheard
 	confirmed Set // those of them that were true at the last step
 	views     map[viewKey]*View
 	err       error // the first of Read. The verdicts are then of no use
@@ -123,7 +127,7 @@ func (s *step) now(kind reading.Kind) *View {
 	return s.view(reading.Reading{Kind: kind, At: s.Step}, s.Step)
 }
 
-// verdict is the whole policy. ifGone says whether the series is a result with the missing hosts gone.
+// verdict is the policy. ifGone says whether the series is a result with the missing hosts gone.
 func (s *step) verdict(series labels.Labels, ifGone bool) verdict {
 	share, short := s.gone.share(series)
 	nobodyLeft := share == 0
@@ -159,6 +163,11 @@ func (s *step) verdict(series labels.Labels, ifGone bool) verdict {
 // Both readings have that, since nothing new happens to a series that is carried on.
 func (s *step) raisedByStillness(series labels.Labels) bool {
 	return !s.firing.Has(s.gone.alertOf(series)) && !s.now(reading.LeftOut).has(series) && !s.tooHighAlready(series)
+}
+
+// raisedByOwnTrouble reports whether an alert would fire only for lack of samples that the cluster could not have heard.
+func (s *step) raisedByOwnTrouble(series labels.Labels) bool {
+	return s.gone.Unheard && s.Policy != rule.Fire && !s.firing.Has(series) && !s.now(reading.Heard).has(series)
 }
 
 // presenceDecides reports whether the missing hosts' being down gives an outcome, whatever is assumed of their other series.

@@ -21,7 +21,8 @@ type View struct {
 	OneWindow bool           // and that is the same share of all the rule's windows
 	Undecided Set            // the results that depend on whether some sent series are copies
 	Away      []reading.Lack
-	// Settled says that every reading has these results.
+	Unheard   bool // some of the missing senders could not have been heard
+	// Settled says that every reading but Heard has these results.
 	Settled bool
 	// Named says that results which differ only in their metric's name may be different alerts.
 	Named bool

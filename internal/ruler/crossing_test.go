@@ -1,0 +1,153 @@
+package ruler
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/holdup"
+)
+
+// Each kind of rule on presence, and the seconds within which it pages for a dead host whose sender can be heard. HOST is the host's name.
+var presenceRules = []struct {
+	name, expr string
+	within     int64
+}{
+	{"Down", `up{depot="HOST"} == 0`, 45},
+	{"FewUp", `sum(up{depot="HOST"}) < 1`, 45},
+	{"Dead", `vouch_producer_absent{depot="HOST"}`, 45},
+	{"Dark", `max by (depot) (vouch_producer_up{depot="HOST"}) == 0`, 45},
+	{"NoData", `absent_over_time(requests{depot="HOST"}[1m])`, 70},
+	{"NoRate", `absent(rate(requests{depot="HOST"}[1m]))`, 70},
+	{"NotScraped", `time() - timestamp(up{depot="HOST"}) > 60`, 70},
+	{"FewScrapes", `count_over_time(up{depot="HOST"}[4m]) < 38 and count_over_time(up{depot="HOST"}[1h]) > 48`, 70},
+	{"NoQuorum", `(count(last_over_time(requests{depot="HOST"}[1m])) < 1) or absent_over_time(up{depot="HOST"}[1m])`, 70},
+}
+
+// A trouble keeps one sender's pushes out for some time. during is called for each of its seconds that is a multiple of five.
+type trouble struct {
+	during      func(s *story, since int64)
+	stopsOthers bool
+}
+
+const (
+	troubledOrigin, otherOrigin = 1, 3
+	troubleFrom, troubleTo      = 300, 390
+)
+
+func refusing(sender holdup.Sender) func(*story, int64) {
+	return func(s *story, _ int64) { s.Limits.HeldUp = holdup.ListOf(sender) }
+}
+
+func (s *story) stopFor(seconds int64) {
+	s.second += seconds
+	s.Jump(s.Now() + seconds*1000)
+}
+
+var troubles = map[string]trouble{
+	"all servers are down, and the sender is slow to try again": {stopsOthers: true, during: func(s *story, since int64) {
+		if since == 0 {
+			s.stopFor(65)
+		}
+	}},
+	"another shard is lost": {during: func(s *story, since int64) {
+		refusing(holdup.Sender{Origin: troubledOrigin, StuckAt: uint32(s.Now()/1000 - since)})(s, since)
+	}},
+	"its team is over its limit": {during: refusing(holdup.Sender{Origin: troubledOrigin})},
+	"a gateway is overloaded":    {during: refusing(holdup.Sender{Origin: troubledOrigin, Awaited: true})},
+	"all servers restart while it is refused": {stopsOthers: true, during: func(s *story, since int64) {
+		refusing(holdup.Sender{Origin: troubledOrigin})(s, since)
+		if since == 40 {
+			s.stopFor(35)
+		}
+	}},
+}
+
+// Two hosts are behind the troubled sender, and one of them dies in the trouble. So does a host of another sender.
+func TestNoTroubleOfTheClusterPagesAHealthyHostOrHidesADeadOne(t *testing.T) {
+	for name, trouble := range troubles {
+		for _, sharesName := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/members=%t", name, sharesName), func(t *testing.T) { crossTrouble(t, trouble, sharesName) })
+		}
+	}
+}
+
+type crossedHost struct {
+	name     string
+	instance string
+	origin   uint32
+	diesAt   int64 // in seconds, or 0
+	sent     int64 // likewise
+}
+
+// push sends the scrapes that the host has had since its last push.
+func (h *crossedHost) push(s *story) {
+	for ; h.sent < s.second && (h.diesAt == 0 || h.sent < h.diesAt); h.sent += 5 {
+		b := batch.Batch{Producer: h.instance, Kind: batch.Push, Origin: h.origin}
+		at := s.Now() - (s.second-h.sent-5)*1000
+		add := func(metric string, value int64) {
+			b.Samples.Add(labels.FromStrings("__name__", metric, "instance", h.instance, "depot", h.name, "cluster", h.name), []promql.FPoint{{T: at, F: float64(value)}}, nil)
+		}
+		add("requests", h.sent)
+		add("up", 1)
+		s.Send(&b)
+	}
+}
+
+func crossTrouble(t *testing.T, trouble trouble, sharesName bool) {
+	hosts := []*crossedHost{
+		{name: "healthy", instance: "a", origin: troubledOrigin},
+		{name: "behind", instance: "b", origin: troubledOrigin, diesAt: troubleFrom + 20},
+		{name: "elsewhere", instance: "c", origin: otherOrigin, diesAt: troubleFrom},
+	}
+	if sharesName {
+		hosts[2].instance = "a"
+	}
+	var rules []string
+	for _, h := range hosts {
+		for _, r := range presenceRules {
+			rules = append(rules, fmt.Sprintf("alert: %s_%s, expr: '%s'", r.name, h.name, strings.ReplaceAll(r.expr, "HOST", h.name)))
+		}
+	}
+	s := newStory(t, rules...)
+	for _, h := range hosts {
+		h.sent = -20
+		h.push(s)
+	}
+	for s.second < troubleTo+120 {
+		s.until(s.second+5, 5, hostUp)
+		troubled := s.second >= troubleFrom && s.second < troubleTo
+		for _, h := range hosts {
+			if !troubled || h.origin != troubledOrigin {
+				h.push(s)
+			}
+		}
+		s.Limits.HeldUp = ""
+		if troubled {
+			trouble.during(s, s.second-troubleFrom)
+		}
+	}
+	for _, h := range hosts {
+		heardFrom := h.diesAt
+		if h.origin == troubledOrigin || trouble.stopsOthers || sharesName {
+			heardFrom = troubleTo
+		}
+		for _, r := range presenceRules {
+			i := slices.IndexFunc(s.heard, func(told string) bool { return strings.HasPrefix(told, "firing "+r.name+"_"+h.name+" ") })
+			var at int64
+			if i >= 0 {
+				must(fmt.Sscan(s.heard[i][strings.LastIndex(s.heard[i], " "):], &at))
+			}
+			if h.diesAt == 0 && i >= 0 {
+				t.Errorf("%s paged for the healthy host at %d", r.name, at)
+			} else if h.diesAt != 0 && (at < h.diesAt || at > heardFrom+r.within) {
+				t.Errorf("%s paged at %d for the host %q, which died at %d", r.name, at, h.name, h.diesAt)
+			}
+		}
+	}
+}
