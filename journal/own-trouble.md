@@ -43,5 +43,5 @@ It now lets the watermark lie as far back as a producer that has sent news witho
 ## What remains
 
 - An origin is an address, with any `X-Forwarded-For`. Senders behind a proxy that hides both are one origin, and a host that dies while any of them is stuck pages only afterwards.
-- A gateway that reaches no server cannot say so. The cluster sees what it would if that site had died, and pages.
+- A gateway that reaches no server looks like a dead site. It [pages once](bugs/own-trouble-pages-healthy-hosts.md), and its hosts do after two minutes.
 - A server whose relays are all in use still [pauses absence for everybody](bugs/many-senders-pause-absence.md).

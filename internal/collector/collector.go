@@ -103,6 +103,10 @@ func Run(ctx context.Context, cfg Config) error {
 		pushes := receive.Handler(link, cfg.Settings)
 		api := proxy.New(link.Servers, cfg.Port.Credentials, status.registry)
 		wg.Go(func() { api.Run(linkCtx) })
+		if cfg.servesOthers() {
+			machine, _ := os.Hostname() // Without it, the address must do.
+			wg.Go(func() { link.ReportServed(linkCtx, machine+"/"+cfg.Listen) })
+		}
 		gateway := guard(cfg, withAPI(cfg, toOwnCluster(link, api), status.routes(pushes, cfg.Pages)))
 		group.Go(func() error { return listen(ctx, cfg, cfg.Listen, gateway) })
 		if cfg.OTLPGRPC != "" {
@@ -121,6 +125,11 @@ func Run(ctx context.Context, cfg Config) error {
 		group.Go(func() error { return scrapeUntilDelivered(ctx, cfg, link, status) })
 	}
 	return group.Wait()
+}
+
+// servesOthers is false for a host's own collector, whose silence is the host's even if it also takes pushes.
+func (c Config) servesOthers() bool {
+	return c.ConfigFile == "" && (c.Port.Credentials == nil || c.Port.Credentials.Grant().Has(access.Write))
 }
 
 // checkAccess catches at once what the servers would refuse for ever.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
@@ -57,6 +58,9 @@ var troubles = map[string]trouble{
 	}},
 	"another shard is lost": {during: func(s *story, since int64) {
 		refusing(holdup.Sender{Origin: troubledOrigin, StuckAt: uint32(s.Now()/1000 - since)})(s, since)
+	}},
+	"its gateway is dead": {during: func(s *story, since int64) {
+		refusing(holdup.Sender{Origin: troubledOrigin, StuckAt: uint32(s.Now()/1000 - since), Stranded: true})(s, since)
 	}},
 	"its team is over its limit": {during: refusing(holdup.Sender{Origin: troubledOrigin})},
 	"a gateway is overloaded":    {during: refusing(holdup.Sender{Origin: troubledOrigin, Awaited: true})},
@@ -150,4 +154,28 @@ func crossTrouble(t *testing.T, trouble trouble, sharesName bool) {
 			}
 		}
 	}
+}
+
+func TestADeadGatewayPagesAndExcusesOnlyHostsThatFellSilentWithIt(t *testing.T) {
+	f := func(silentFrom int64, wantAlerts int, wantPages ...string) {
+		t.Run(fmt.Sprint(silentFrom), func(t *testing.T) {
+			s := newStory(t, hostDown)
+			gone := holdup.Gateway{Name: "g", Heard: uint32(s.Now()/1000 + 100), Missed: time.Minute}
+			host := crossedHost{name: "h", instance: "h", origin: troubledOrigin, diesAt: silentFrom}
+			for s.second < 180 {
+				s.until(s.second+5, 5, hostUp)
+				host.push(s)
+				if s.second == 105 {
+					s.Limits.HeldUp = holdup.ListOf(holdup.Sender{Origin: troubledOrigin, StuckAt: gone.Heard, Stranded: true})
+				}
+			}
+			wantTold(t, s.heard, wantPages...)
+			if got := gatewayAlerts([]holdup.Gateway{gone}, s.Readers(), ""); len(got) != wantAlerts {
+				t.Errorf("the gateway's alerts are %+v", got)
+			}
+		})
+	}
+	f(100, 1)
+	f(60, 0, "firing Down h at 95")
+	f(115, 0, "firing Down h at 150") // It had found another gateway, or only one server misses this one.
 }

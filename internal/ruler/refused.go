@@ -20,16 +20,21 @@ const (
 
 // ownAlerts returns the built-in alerts that this server raises by itself.
 func (r *Ruler) ownAlerts() []alert.Alert {
+	all := r.clockAlerts()
 	if refused := r.refused.Load(); refused != nil {
-		return append(r.clockAlerts(), *refused)
+		all = append(all, *refused)
 	}
-	return r.clockAlerts()
+	if down := r.gatewaysDown.Load(); down != nil {
+		all = append(all, *down...)
+	}
+	return all
 }
 
 func (r *Ruler) watchRefusals(ctx context.Context) {
 	for pause.For(ctx, refusalsEvery) {
 		if shards, err := r.cfg.Engine.Shards(ctx); err == nil {
 			r.noteRefusals(shards, r.now())
+			r.noteGateways(shards)
 		}
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"vouch/internal/ruler/notify"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/storage/filestore"
+	"vouch/internal/wire/holdup"
 	"vouch/internal/wire/refusal"
 )
 
@@ -49,6 +50,8 @@ type Config struct {
 	Peers        func() []string
 	Ask          func(peer string)
 	BarrierReads bool // queries hold no lease on the rules
+	// GoneGateways, if not nil, lists those that have stopped reporting to this server.
+	GoneGateways func() []holdup.Gateway
 	// Awake, if not nil, says after when a lease must have begun, for no pause of this machine to have ended it.
 	Awake        func(ctx context.Context, term time.Duration) time.Time
 	Log          statelog.Log
@@ -88,8 +91,11 @@ type Ruler struct {
 	share     atomic.Pointer[[]*slot]   // the rules that it owns
 	stoodIn   atomic.Pointer[time.Time] // when it last logged that it stands in for another
 
-	refused    atomic.Pointer[alert.Alert] // nil unless samples were refused lately
-	health     sync.Map                    // of recording rules: a Health by *recording.Rule
+	refused atomic.Pointer[alert.Alert] // nil unless samples were refused lately
+
+	gatewaysDown atomic.Pointer[[]alert.Alert]
+
+	health     sync.Map // of recording rules: a Health by *recording.Rule
 	recordings recordings
 	tended     atomic.Bool
 	unarchived sync.Map // by the serial of a term, why its steps are not being archived

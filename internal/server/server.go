@@ -269,7 +269,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		Settings: cfg.Alerting, Name: cfg.Name, Log: b.Log, Control: b.Control,
 		Members: s.members.voters, Peers: s.members.otherNames, Ask: s.members.probeSoon, BarrierReads: cfg.BarrierReads, Awake: b.Store.Awake, ArchiveFiles: s.archives,
 		Engine: b.Engine, Options: cfg.Defaults, Overdue: cfg.Limits.Overdue, Late: cfg.Limits.Late, Retention: b.Store.Retention, Horizon: b.Store.Horizon,
-		Able: s.ableForRules, Clock: s.clock, Registry: s.registry, Logger: s.log,
+		Able: s.ableForRules, GoneGateways: b.HoldUps.Gone, Clock: s.clock, Registry: s.registry, Logger: s.log,
 	})
 	if err != nil {
 		return err

@@ -496,7 +496,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A backup with `--keep` stayed with a replica that had dropped history](a-series-of-backups-stayed-with-the-smallest-replica.md)
 - [A team's failing rule showed its series to other teams](a-teams-rule-error-reached-other-teams.md)
 - [An import erased archived steps whose samples had been deleted](an-import-made-up-for-a-deletion.md)
-- [Vouch's own trouble can page for healthy hosts](own-trouble-pages-healthy-hosts.md)
+- [Vouch's own trouble paged for healthy hosts](own-trouble-pages-healthy-hosts.md)
 - [Owners went on merging after the query had ended](owners-merged-after-the-query-had-ended.md)
 - [A team's query, or one for the future, was parsed outside the budget](queries-were-parsed-outside-the-budget.md)
 - [A relabelled target's dated series counted twice](relabelled-dated-series-before-their-up.md)

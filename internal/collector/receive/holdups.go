@@ -18,6 +18,15 @@ func (r *receiver) heldUp(ctx context.Context, newest int64, awaited bool) {
 	r.cluster.HeldUp(holdup.Sender{Origin: originOf(ctx).hash, StuckAt: uint32(stuckAt), Awaited: awaited})
 }
 
+// A SenderTracker is a Cluster that wants to know who pushes here, for when this gateway has gone.
+type SenderTracker interface{ Serves(origin uint32) }
+
+func (r *receiver) noteServed(ctx context.Context) {
+	if tracker, ok := r.cluster.(SenderTracker); ok {
+		tracker.Serves(originOf(ctx).hash)
+	}
+}
+
 // waitingPushes are those that have been decoded, and have no verdicts yet. One timer serves them all.
 type waitingPushes struct {
 	mu      sync.Mutex // guards the rest

@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"sync"
@@ -9,6 +10,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/prometheus/prompb"
+
+	"vouch/internal/wire/access"
+	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/holdup"
 )
@@ -51,4 +56,40 @@ func TestAnswersWaitForSendersInLineOnlyAfterTheClustersOwnOutage(t *testing.T) 
 			}
 		})
 	}
+}
+
+type throttlingCluster struct {
+	clusterFunc
+	served, held atomic.Uint32
+}
+
+func (c *throttlingCluster) Serves(origin uint32)   { c.served.Store(origin) }
+func (c *throttlingCluster) HeldUp(s holdup.Sender) { c.held.Store(s.Origin) }
+
+func (*throttlingCluster) Teams(context.Context) ([]apiv1.Team, error) {
+	team := apiv1.Team{Name: "a", Selector: `{team="a"}`}
+	team.MaxSamples = 1
+	return []apiv1.Team{team}, nil
+}
+
+func TestTheClusterHearsOfASenderWhoseTeamIsOverItsLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := &throttlingCluster{clusterFunc: saveAll}
+		open := Handler(cluster, defaults)
+		g := &gateway{T: t, now: time.Now().UnixMilli(), handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			open.ServeHTTP(w, access.WithGrant(r, access.Grant{Role: access.TeamWrite, Producer: "a"}))
+		})}
+		var burst []prompb.TimeSeries
+		for i := range 100 {
+			burst = append(burst, sample(g.now, 1, "__name__", "m", "instance", "h", "part", fmt.Sprint(i), "team", "a"))
+		}
+		g.write(http.StatusNoContent, "", burst...)
+		if cluster.held.Load() != 0 || cluster.served.Load() == 0 {
+			t.Error("a sender whose push was saved is held up, or is not known")
+		}
+		g.write(http.StatusServiceUnavailable, "--max-samples", burst[0])
+		if cluster.held.Load() != cluster.served.Load() {
+			t.Error("the refused sender is not held up")
+		}
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -197,7 +198,7 @@ func (r *route) call(ctx context.Context, s *server, path string, body []byte) (
 	if err := r.hearCluster(s.url, clusterOf(resp.Header, path, reply)); err != nil {
 		return nil, err
 	}
-	if path != holdup.Path { // A host's token may not report those, and is none the worse for it.
+	if !strings.HasPrefix(path, holdup.Path) { // A host's token may not report those, and is none the worse for it.
 		r.hearStatus(resp.StatusCode, reply)
 	}
 	switch {

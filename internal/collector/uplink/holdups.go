@@ -2,6 +2,7 @@ package uplink
 
 import (
 	"context"
+	"net/url"
 	"sync"
 	"time"
 
@@ -47,15 +48,32 @@ func (u *Uplink) reportHoldUps(ctx context.Context) {
 				return
 			}
 		}
-		for _, s := range u.first.servers.fromOwn() {
-			calls.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, 3*holdUpsEvery)
-				defer cancel()
-				_, _ = u.first.call(ctx, s, holdup.Path, []byte(list)) // It is told again in a moment.
-			})
-		}
+		u.tellAll(ctx, &calls, holdup.Path, list)
 		if !pause.For(ctx, holdUpsEvery) {
 			return
 		}
+	}
+}
+
+// Serves notes that a sender has pushed to this gateway.
+func (u *Uplink) Serves(origin uint32) { u.served.Note(holdup.Sender{Origin: origin}) }
+
+// ReportServed tells every server whose pushes this gateway takes, until ctx ends.
+func (u *Uplink) ReportServed(ctx context.Context, gateway string) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	path := holdup.Path + "?" + url.Values{holdup.GatewayParam: {gateway}}.Encode()
+	for pause.For(ctx, holdUpsEvery) {
+		u.tellAll(ctx, &calls, path, u.served.List())
+	}
+}
+
+func (u *Uplink) tellAll(ctx context.Context, calls *sync.WaitGroup, path string, list holdup.List) {
+	for _, s := range u.first.servers.fromOwn() {
+		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, 3*holdUpsEvery)
+			defer cancel()
+			_, _ = u.first.call(ctx, s, path, []byte(list)) // It is told again in a moment.
+		})
 	}
 }

@@ -40,6 +40,7 @@ var errStopped = errors.New("the collector is shutting down; send to another")
 // An Uplink sends batches for as long as Run runs. It is safe for concurrent use.
 type Uplink struct {
 	holdUps holdup.Set
+	served  holdup.Set
 	heldUp  chan struct{}
 
 	client     *http.Client
@@ -87,7 +88,7 @@ func New(seeds []string, client *http.Client, logger *slog.Logger) (*Uplink, err
 		client = &http.Client{Transport: transport}
 	}
 	u := &Uplink{
-		heldUp: make(chan struct{}, 1),
+		heldUp: make(chan struct{}, 1), served: holdup.Set{KeptFor: holdup.ServedFor},
 		client: client, logger: logger, clock: clock.NewCollector(clock.Machine()), misdated: make(chan struct{}, 1),
 		servers: newServers(seeds), allegiance: newAllegiance(seeds), label: &label{known: make(chan struct{})},
 		opened: make(chan *route, 1), stopped: make(chan struct{}), started: time.Now(),

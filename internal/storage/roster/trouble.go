@@ -30,11 +30,17 @@ func (r *Roster) noteHoldUps(list holdup.List) {
 			continue
 		}
 		for s := range p.lanes {
-			r.holdUp(p, s, byProducer[holdup.HashOf(p.ID)])
-			r.holdUp(p, s, byProducer[holdup.Any])
+			heard := s.Progress().Heard
+			r.holdUp(p, s, heard, byProducer[holdup.HashOf(p.ID)])
+			r.holdUp(p, s, heard, byProducer[holdup.Any])
 			if pushes := s.Origin() != 0; pushes {
-				r.holdUp(p, s, byOrigin[s.Origin()])
-				r.holdUp(p, s, byOrigin[holdup.Any])
+				r.holdUp(p, s, heard, byOrigin[s.Origin()])
+				r.holdUp(p, s, heard, byOrigin[holdup.Any])
+				for _, o := range p.origins.all { // Pushers without a replica label share the lane.
+					if o.heard > r.clock-originIdle || r.isExcused(p) {
+						r.holdUp(p, s, o.heard, byOrigin[o.id])
+					}
+				}
 			}
 		}
 	}
@@ -43,7 +49,7 @@ func (r *Roster) noteHoldUps(list holdup.List) {
 // withStuck keeps the earliest of those that are awaited, and of those that are not. A later one holds up no other lane.
 func withStuck(all []holdup.Sender, stuck holdup.Sender) []holdup.Sender {
 	for i := range all {
-		if all[i].Awaited == stuck.Awaited {
+		if all[i].Awaited == stuck.Awaited && !all[i].Stranded && !stuck.Stranded {
 			all[i].StuckAt = min(all[i].StuckAt, stuck.StuckAt)
 			return all
 		}
@@ -51,8 +57,13 @@ func withStuck(all []holdup.Sender, stuck holdup.Sender) []holdup.Sender {
 	return append(all, stuck)
 }
 
-func (r *Roster) holdUp(p *Producer, s *sender, behind []holdup.Sender) {
+func (r *Roster) holdUp(p *Producer, s *sender, heard int64, behind []holdup.Sender) {
 	for _, stuck := range behind {
+		if stuck.Stranded && heard > int64(stuck.StuckAt)*1000+outageGap {
+			continue
+		} else if stuck.Stranded && r.clock < p.excusedUntil { // It may have been waiting already when its gateway went.
+			stuck.StuckAt = 0
+		}
 		stuck.Awaited = stuck.Awaited && !s.IsTooFarBehind()
 		if s.HoldUp(stuck) {
 			r.excuse(p)

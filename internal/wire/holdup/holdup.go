@@ -7,6 +7,7 @@
 package holdup
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"maps"
@@ -39,6 +40,8 @@ type Sender struct {
 	StuckAt uint32
 	// Awaited says that answers are to wait for its hosts, as in an overload. Otherwise they name them, and only pages wait.
 	Awaited bool
+	// Stranded says that its gateway went at StuckAt. A host that has been heard since has found another way.
+	Stranded bool
 }
 
 // HashOf returns the Producer of whoever sends for a producer. It is never 0.
@@ -53,6 +56,7 @@ const entryBytes = 4 + 4 + 1
 const (
 	ofProducer = 1 << iota
 	isAwaited
+	isStranded
 )
 
 // ListOf encodes senders.
@@ -66,6 +70,9 @@ func ListOf(senders ...Sender) List {
 		if s.Awaited {
 			flags |= isAwaited
 		}
+		if s.Stranded {
+			flags |= isStranded
+		}
 		encoded = binary.BigEndian.AppendUint32(encoded, s.Origin|s.Producer)
 		encoded = binary.BigEndian.AppendUint32(encoded, s.StuckAt)
 		encoded = append(encoded, flags)
@@ -78,7 +85,7 @@ func (l List) All(yield func(Sender) bool) {
 	encoded, _ := base64.StdEncoding.DecodeString(string(l))
 	for ; len(encoded) >= entryBytes; encoded = encoded[entryBytes:] {
 		flags := encoded[entryBytes-1]
-		s := Sender{StuckAt: binary.BigEndian.Uint32(encoded[4:]), Awaited: flags&isAwaited != 0}
+		s := Sender{StuckAt: binary.BigEndian.Uint32(encoded[4:]), Awaited: flags&isAwaited != 0, Stranded: flags&isStranded != 0}
 		id := binary.BigEndian.Uint32(encoded)
 		if flags&ofProducer != 0 {
 			s.Producer = id
@@ -93,8 +100,11 @@ func (l List) All(yield func(Sender) bool) {
 
 // A Set has the senders that have lately been held up. The zero value is ready. It is safe for concurrent use.
 type Set struct {
-	mu      sync.Mutex
-	senders map[Sender]note // by all but StuckAt
+	KeptFor time.Duration // if not 0, how long a note lasts
+
+	mu       sync.Mutex
+	senders  map[Sender]note     // by all but StuckAt
+	gateways map[string]*Gateway // by name
 }
 
 type note struct {
@@ -102,7 +112,7 @@ type note struct {
 	made    time.Time
 }
 
-func (n note) expired() bool { return time.Since(n.made) > keptFor }
+func (s *Set) expired(n note) bool { return time.Since(n.made) > cmp.Or(s.KeptFor, keptFor) }
 
 // Note adds a sender, or all of its kind if there is no room. Of a sender's pushes, the oldest counts while it is being retried.
 func (s *Set) Note(sender Sender) {
@@ -116,7 +126,7 @@ func (s *Set) Note(sender Sender) {
 	if _, known := s.senders[key]; !known && len(s.senders) >= Most {
 		key = key.widened()
 	}
-	if old, known := s.senders[key]; !known || old.expired() || sender.StuckAt <= old.stuckAt {
+	if old, known := s.senders[key]; !known || s.expired(old) || sender.StuckAt <= old.stuckAt {
 		s.senders[key] = note{sender.StuckAt, time.Now()}
 	}
 }
@@ -132,12 +142,13 @@ func (s Sender) widened() Sender {
 
 // List returns those that are still held up.
 func (s *Set) List() List {
+	stranded := s.behindGone()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.senders, func(_ Sender, n note) bool { return n.expired() })
+	maps.DeleteFunc(s.senders, func(_ Sender, n note) bool { return s.expired(n) })
 	all := slices.Collect(maps.Keys(s.senders))
 	for i, key := range all {
 		all[i].StuckAt = s.senders[key].stuckAt
 	}
-	return ListOf(all...)
+	return ListOf(append(all, stranded...)...)
 }

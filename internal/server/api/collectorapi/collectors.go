@@ -67,8 +67,14 @@ func (a *handler) holdUps(c *call.Call) error {
 		return call.ErrStarting
 	}
 	const mostBytes = 32 * holdup.Most
-	for sender := range holdup.List(c.Body[:min(len(c.Body), mostBytes)]).All {
-		b.HoldUps.Note(sender)
+	list := holdup.List(c.Body[:min(len(c.Body), mostBytes)])
+	if gateway := c.R.URL.Query().Get(holdup.GatewayParam); gateway != "" {
+		const longestName = 300
+		b.HoldUps.HearGateway(strings.Clone(strings.ToValidUTF8(gateway[:min(len(gateway), longestName)], "")), list, a.Clock.Now())
+	} else {
+		for sender := range list.All {
+			b.HoldUps.Note(sender)
+		}
 	}
 	c.Send(http.StatusOK, call.BinaryType, nil)
 	return nil

@@ -99,6 +99,20 @@ func clearOf(outages []batch.Span, from int64) int64 {
 	return from
 }
 
+// LacksAnyHeldSince reports whether a producer is absent that was being excused just after a time, in seconds.
+func (r *View) LacksAnyHeldSince(since uint32) bool {
+	const noticedWithin = 10
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for p := range r.unsteady {
+		row := &r.published[p.Index]
+		if at := since + noticedWithin; row.Excuse.Held.From <= at && at < row.Excuse.Held.Until && (row.Waited || row.Through < int64(at)*1000) {
+			return true
+		}
+	}
+	return false
+}
+
 // mayBePause reports whether a gap may be only the time between two scrapes of a slow job, or of one that has slowed down.
 func (c *Catalog) mayBePause(gap *Absence) bool {
 	return gap.Untimed || gap.Interval == 0 || slices.ContainsFunc(c.absences, func(next *Absence) bool {
