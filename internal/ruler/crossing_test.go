@@ -160,12 +160,13 @@ func TestADeadGatewayPagesAndExcusesOnlyHostsThatFellSilentWithIt(t *testing.T) 
 	f := func(silentFrom int64, wantAlerts int, wantPages ...string) {
 		t.Run(fmt.Sprint(silentFrom), func(t *testing.T) {
 			s := newStory(t, hostDown)
-			gone := holdup.Gateway{Name: "g", Heard: uint32(s.Now()/1000 + 100), Missed: time.Minute}
-			host := crossedHost{name: "h", instance: "h", origin: troubledOrigin, diesAt: silentFrom}
+			gone := holdup.Gateway{Name: "g", Missed: time.Minute}
+			host := crossedHost{name: "d", instance: "h", origin: troubledOrigin, diesAt: silentFrom}
 			for s.second < 180 {
 				s.until(s.second+5, 5, hostUp)
 				host.push(s)
 				if s.second == 105 {
+					gone.Heard = uint32(s.Now()/1000 - 5)
 					s.Limits.HeldUp = holdup.ListOf(holdup.Sender{Origin: troubledOrigin, StuckAt: gone.Heard, Stranded: true})
 				}
 			}
@@ -176,6 +177,6 @@ func TestADeadGatewayPagesAndExcusesOnlyHostsThatFellSilentWithIt(t *testing.T) 
 		})
 	}
 	f(100, 1)
-	f(60, 0, "firing Down h at 95")
-	f(115, 0, "firing Down h at 150") // It had found another gateway, or only one server misses this one.
+	f(60, 0, "firing Down dh at 95")
+	f(115, 0, "firing Down dh at 150") // It had found another gateway, or only one server misses this one.
 }
