@@ -161,7 +161,7 @@ func TestADeadGatewayPagesAndExcusesOnlyHostsThatFellSilentWithIt(t *testing.T) 
 		t.Run(fmt.Sprint(silentFrom), func(t *testing.T) {
 			s := newStory(t, hostDown)
 			gone := holdup.Gateway{Name: "g", Missed: time.Minute}
-			host := crossedHost{name: "d", instance: "h", origin: troubledOrigin, diesAt: silentFrom}
+			host := crossedHost{name: "d", instance: "a", origin: troubledOrigin, diesAt: silentFrom}
 			for s.second < 180 {
 				s.until(s.second+5, 5, hostUp)
 				host.push(s)
@@ -177,6 +177,6 @@ func TestADeadGatewayPagesAndExcusesOnlyHostsThatFellSilentWithIt(t *testing.T) 
 		})
 	}
 	f(100, 1)
-	f(60, 0, "firing Down dh at 95")
-	f(115, 0, "firing Down dh at 150") // It had found another gateway, or only one server misses this one.
+	f(60, 0, "firing Down da at 95")
+	f(115, 0, "firing Down da at 150") // It had found another gateway, or only one server misses this one.
 }
