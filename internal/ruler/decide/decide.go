@@ -167,7 +167,7 @@ func (s *step) raisedByStillness(series labels.Labels) bool {
 
 // raisedByOwnTrouble reports whether an alert would fire only for lack of samples that the cluster could not have heard.
 func (s *step) raisedByOwnTrouble(series labels.Labels) bool {
-	return s.gone.Unheard && s.Policy != rule.Fire && !s.firing.Has(series) && !s.now(reading.Heard).has(series)
+	return s.gone.Unheard && s.Policy != rule.Fire && !s.firing.Has(s.gone.alertOf(series)) && !s.now(reading.Heard).has(series)
 }
 
 // presenceDecides reports whether the missing hosts' being down gives an outcome, whatever is assumed of their other series.
