@@ -51,7 +51,7 @@ type (
 	repairReply struct {
 		Chunks  []byte
 		Holes   []bundle.Span // where the peer's own copy is damaged, or past retention
-		Horizon int64
+		Horizon int64         // see keptFrom
 		// Unreadable says that the peer may have more on another try.
 		Unreadable bool
 	}
@@ -69,12 +69,13 @@ func (db *DB) borrow(ctx context.Context, r *bundle.ReadBuffer, through uint64) 
 	var wants []want
 	var open [][]bundle.Span // for each want
 	r.JoinLostSpans()
+	shown := cmp.Or(db.Floor(), math.MinInt64)
 	asked := slices.DeleteFunc(r.LostSpans, func(h bundle.LostSpan) bool {
 		_, slot := bundle.Of(h.Ref)
 		l, known, err := db.names.Load().labels(h.Ref, h.Span)
 		newest, unknown := db.cfg.Peers.Through(l, position)
 		unnamed = cmp.Or(unnamed, err, unknown)
-		span := h.Span.Within(bundle.Span{First: db.Horizon(), Last: newest})
+		span := h.Span.Within(bundle.Span{First: shown, Last: newest})
 		if !known || span.Empty() || !r.Wanted.Has(slot) {
 			return true
 		}
@@ -85,7 +86,7 @@ func (db *DB) borrow(ctx context.Context, r *bundle.ReadBuffer, through uint64) 
 	if len(asked) == 0 || unnamed != nil {
 		return unnamed
 	}
-	horizon := int64(math.MinInt64) // the latest of the peers'
+	horizon := db.keptFrom() // the latest of any replica's
 	err := db.cfg.Peers.Ask(ctx, position, pack(wants), func(reply []byte) (bool, error) {
 		err := takeReplies(r, asked, open, &horizon, reply)
 		return len(slices.Concat(open...)) == 0, err
@@ -98,7 +99,7 @@ func (db *DB) borrow(ctx context.Context, r *bundle.ReadBuffer, through uint64) 
 			return fmt.Errorf("%w in %s, or its disk fails reads just now, and no other replica can stand in", ErrDamaged, db.cfg.Dir)
 		}
 		for _, span := range spans {
-			if span.First < horizon { // A peer has dropped this for the retention, so it is not lost, and answers already warn of it.
+			if span.First < horizon { // Some replica has dropped this for the retention, so it is not lost, and answers already warn of it.
 				db.RaiseHorizon(min(span.Last+1, horizon))
 				span.First = horizon
 			}
@@ -184,7 +185,7 @@ func (db *DB) serveRepair(into *repairReply, r *bundle.ReadBuffer, w want, mask 
 	if err != nil {
 		return err
 	}
-	into.Horizon = db.Horizon()
+	into.Horizon = db.keptFrom()
 	if into.Horizon > w.Span.First {
 		into.Holes = append(into.Holes, bundle.Span{First: w.Span.First, Last: into.Horizon - 1})
 	}

@@ -35,6 +35,7 @@ type manifest struct {
 	Horizon    int64
 	Floor      int64
 	WholeFrom  int64
+	Thinned    int64
 	Dropped    []int64 // as in names; a list of one, since gob cannot tell zero from missing
 	Files      []file  // oldest written first
 	Tombstones tombstones
@@ -61,10 +62,10 @@ func (f file) in(dir string) string {
 	return filepath.Join(dir, fmt.Sprintf("%s%016x", segmentPrefix, f.ID))
 }
 
-// lostFrom counts the lost spans that the retention would have kept, given its horizon.
-func (f *file) lostFrom(horizon int64) (n int) {
+// lostFrom counts the lost spans that the retention would have kept; see keptFrom.
+func (f *file) lostFrom(kept int64) (n int) {
 	for _, lost := range f.Lost {
-		if lost.Span.Last >= horizon {
+		if lost.Span.Last >= kept {
 			n++
 		}
 	}

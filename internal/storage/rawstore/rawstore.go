@@ -81,6 +81,7 @@ type DB struct {
 	heads      []*head.Head // likewise, and never changed in place; the last takes the commits
 	spilled    int          // counts the heads that have become segments
 	dropped    int64        // the horizon of the segments that have gone
+	thinned    int64        // what dropped was when the floor was last lowered, if that lay above the floor
 	scrubbed   uint64       // the ID of the segment that Scrub took last
 	tombstones tombstones   // never changed in place
 	marked     bool
@@ -126,6 +127,7 @@ func (db *DB) restore() (State, error) {
 	db.floor.Store(m.Floor)
 	db.wholeFrom.Store(m.WholeFrom)
 	db.tombstones = m.Tombstones
+	db.thinned = m.Thinned
 	db.dropped = slices.Max(append(m.Dropped, math.MinInt64))
 	n := &names{live: series, dropped: db.dropped, earlier: new(sync.Map)}
 	for _, f := range m.Files {

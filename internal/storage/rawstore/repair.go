@@ -26,13 +26,14 @@ func (db *DB) files() []*stored {
 
 // Damage counts the segments that wait for repair, and the spans of series that no replica has left.
 func (db *DB) Damage() (segments, lost int) {
+	kept := db.keptFrom()
 	db.mu.RLock()
 	defer db.mu.RUnlock()
 	for _, s := range db.files() {
 		if s.damaged.Load() {
 			segments++
 		}
-		lost += s.lostFrom(db.Horizon())
+		lost += s.lostFrom(kept)
 	}
 	return segments, lost
 }

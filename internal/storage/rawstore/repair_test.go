@@ -305,6 +305,67 @@ func TestDamageToWhatThePeersHaveExpiredIsNoLoss(t *testing.T) {
 	r.check("after the repair")
 }
 
+// withHistoryBelowTheHorizon has the retention drop all samples, and then brings them again.
+func withHistoryBelowTheHorizon(t *testing.T) *replicaSet {
+	s := newReplicaSet(t, rand.New(rand.NewPCG(1, 0)))
+	for _, r := range s.replicas {
+		r.db.RaiseFloor(24 * hour)
+		r.db.LowerFloor(0)
+		for r.position = 0; r.position < uint64(len(s.log)); {
+			r.apply()
+		}
+		r.save()
+	}
+	return s
+}
+
+func (r *testReplica) loseSegmentsAndRepair() (lost int) {
+	r.must(r.db.Close())
+	paths, err := listSegments(r.dir)
+	r.must(err)
+	for _, path := range paths {
+		r.must(os.Truncate(path, 10))
+	}
+	r.open()
+	_, _ = readAll(r.db, math.MinInt64) // It meets the damage.
+	_, err = r.db.Repair(r.set.Context())
+	r.must(err)
+	_, lost = r.db.Damage()
+	return lost
+}
+
+func TestHistoryBelowTheHorizonIsRepairedOrCountedAsLost(t *testing.T) {
+	s := withHistoryBelowTheHorizon(t)
+	r := s.replicas[0]
+	if lost := r.loseSegmentsAndRepair(); lost > 0 {
+		t.Errorf("beside whole peers, %d spans are lost", lost)
+	}
+	s.replicas = s.replicas[:1]
+	r.check("repaired, and alone")
+	if r.loseSegmentsAndRepair() == 0 {
+		t.Error("the last copy has gone, and nothing counts as lost")
+	}
+}
+
+func TestAReplicaStillLacksWhatItAloneDroppedOnceTheFloorIsLowered(t *testing.T) {
+	f := withEverything(t)
+	f.db.RaiseFloor(1)
+	f.db.SetRetention(0, 1)
+	f.db.expire(time.Now())
+	due := f.db.DueWholeFrom()
+	f.db.RaiseWholeFrom(due)
+	f.db.expire(time.Now().Add(notice))
+	f.db.LowerFloor(0)
+	f.save()
+	f.close()
+	db, _, err := Open(configFor(f.dir))
+	f.must(err)
+	defer db.Close()
+	if got := db.Usage(); due <= 1 || got != (Usage{LacksBefore: due}) || db.WholeFrom() != due {
+		t.Errorf("having dropped all before %d, its usage is %+v, and all are whole from %d", due, got, db.WholeFrom())
+	}
+}
+
 func TestTheLimitOnSizeDropsNothingUntilTheLogAllows(t *testing.T) {
 	f := withEverything(t)
 	f.db.cfg.Peers = &testReplica{}

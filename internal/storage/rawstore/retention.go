@@ -49,8 +49,19 @@ func (db *DB) dueWholeFrom() (due int64) {
 			due = max(due, s.Span.Last+1)
 		}
 	}
-	return max(due, db.dropped)
+	return max(due, db.dropped, db.thinned)
 }
+
+// keptFrom is the time from which on a missing sample has been lost, and not dropped. The horizon alone
+// does not tell, since it stays where it is when the floor is lowered for older history.
+func keptFrom(horizon, droppedBefore int64) int64 {
+	if droppedBefore <= 0 {
+		return math.MinInt64
+	}
+	return min(horizon, droppedBefore)
+}
+
+func (db *DB) keptFrom() int64 { return keptFrom(db.Horizon(), max(db.WholeFrom(), db.DueWholeFrom())) }
 
 // mayDropBefore reports whether the log allows that. A DB that has no log needs no leave.
 func (db *DB) mayDropBefore(t int64) bool { return t <= db.WholeFrom() || db.cfg.Peers == alone{} }

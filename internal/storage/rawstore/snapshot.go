@@ -154,10 +154,11 @@ type Shortfall struct {
 // SnapshotShortfall reads only a snapshot's start.
 func SnapshotShortfall(snapshot io.Reader) (s Shortfall, _ error) {
 	m, _, err := receiveManifest(snapshot)
+	dropped := slices.Max(append(m.Dropped, m.Thinned))
 	for _, f := range m.Files {
-		s.LostSpans += f.lostFrom(m.Horizon)
+		s.LostSpans += f.lostFrom(keptFrom(m.Horizon, max(m.WholeFrom, m.Floor, dropped)))
 	}
-	if dropped := slices.Max(append(m.Dropped, 0)); dropped > m.Floor {
+	if dropped > m.Floor {
 		s.LacksBefore = dropped
 	}
 	return s, err

@@ -107,7 +107,7 @@ func (db *DB) bury(refs map[bundle.Span][]storage.SeriesRef) {
 	db.windowCaches.spoilAll()
 }
 
-// LowerFloor lets the store take samples from a time on again, or from any if that is zero. WholeFrom must be at the floor, and goes along.
+// LowerFloor lets the store take samples from a time on again, or from any if that is zero. WholeFrom goes along if it is at the floor.
 // What the floor has hidden is deleted, since another replica may have dropped it. The appending goroutine must call it, between commits.
 func (db *DB) LowerFloor(to int64) {
 	db.mu.Lock()
@@ -121,9 +121,14 @@ func (db *DB) LowerFloor(to int64) {
 			s.trimsAt, s.trimmedBefore = time.Time{}, 0
 		}
 	}
+	if db.thinned = max(db.thinned, db.dropped); db.thinned <= db.Floor() {
+		db.thinned = 0
+	}
+	if db.WholeFrom() <= db.Floor() {
+		db.wholeFrom.Store(to)
+	}
 	db.dropped = min(db.dropped, to)
 	db.floor.Store(to)
-	db.wholeFrom.Store(to)
 	db.mu.Unlock()
 	db.windowCaches.spoilAll()
 }

@@ -194,6 +194,12 @@ func (r *Roster) LogTime() int64 { return r.clock }
 // Keep is the retention of the last tick, or zero for ever.
 func (r *Roster) Keep() time.Duration { return r.limits.Keep }
 
+// OldestTaken is the time before which a batch's samples are refused for their age.
+func (r *Roster) OldestTaken(b *batch.Batch) int64 {
+	oldest, _, _ := r.timesTaken(b)
+	return oldest
+}
+
 // Clock is the log's time.
 func (r *Roster) Clock() int64 { return r.clock }
 

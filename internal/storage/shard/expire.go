@@ -42,26 +42,25 @@ func (s *Shard) floor() int64 {
 	return 0
 }
 
-// makeWayForHistory lowers the floor if it would hide imported samples that are within the retention, as it does once that has been raised.
-// It cannot while some replica may have dropped more than the floor hides. The roster then refuses those samples.
+// makeWayForHistory lowers the floor if it would hide samples that are young enough to be taken, as it does once the retention has been raised.
 func (s *Shard) makeWayForHistory(b *batch.Batch) error {
 	db, stored := s.raw.store.(*rawstore.DB)
-	if !stored || db.WholeFrom() > db.Floor() {
+	if !stored {
+		return nil
+	}
+	oldest, floor := max(0, s.roster.OldestTaken(b)), db.Floor()
+	if oldest >= floor || !slices.ContainsFunc(b.Samples.Times, func(t int64) bool { return oldest <= t && t < floor }) {
 		return nil
 	}
 	var due int64
 	if keep := s.roster.Keep(); keep > 0 {
 		due = max(0, s.roster.Clock()-keep.Milliseconds())
 	}
-	floor := db.Floor()
-	if !slices.ContainsFunc(b.Samples.Times, func(t int64) bool { return due <= t && t < floor }) {
-		return nil
-	}
 	if err := s.raw.flush(); err != nil {
 		return err
 	}
 	s.noteExpired(batch.Span{From: batch.Never, To: floor - 1}) // A read that is under way may miss both the floor and its tombstone.
 	db.LowerFloor(due)
-	s.roster.SetRetained(due, due)
+	s.roster.SetRetained(due, db.WholeFrom())
 	return nil
 }

@@ -151,7 +151,7 @@ func (s *Shard) Attend(hears bool) { s.roster.Attend(hears) }
 // Admit decides on a batch of the current record. The verdict may be given only once every query
 // node has published the position after, or has lost its lease.
 func (s *Shard) Admit(b *batch.Batch) (v batch.Verdict, after uint64, err error) {
-	if s.err == nil && b.Imported {
+	if s.err == nil {
 		s.err = s.makeWayForHistory(b)
 	}
 	if s.err != nil {

@@ -156,8 +156,26 @@ func TestASampleThatTheRetentionWouldHideIsRefused(t *testing.T) {
 	b := pushOf(0, valueAt(1, start-3*3600_000, start))
 	r.refusals(t, start, limits, b)
 	r.expire(start - 3600_000)
+	limits.Keep = time.Hour
 	if refused := r.refusals(t, start, limits, b); refused != 1 {
 		t.Errorf("%d samples are refused", refused)
+	}
+}
+
+func TestHistoryIsTakenOnceTheRetentionHasBeenRaised(t *testing.T) {
+	const old, floor = start - 3*3600_000, start - 2*3600_000
+	for _, imported := range []bool{false, true} {
+		for _, wholeFrom := range []int64{floor, floor + 60_000} { // The limit on size leaves the second.
+			r, limits := openReplica(t), roster.DefaultLimits()
+			b := pushOf(0, valueAt(1, old, floor, start))
+			b.Imported = imported
+			r.refusals(t, start, limits, b)
+			r.Begin(r.Position()+1, 0)
+			r.Expire(floor, wholeFrom)
+			if refused, got := r.refusals(t, start, limits, b), r.readable(); refused != 0 || len(got) != 3 {
+				t.Errorf("imported %t, whole from %d: %d samples are refused, and these are readable: %v", imported, wholeFrom, refused, got)
+			}
+		}
 	}
 }
 
