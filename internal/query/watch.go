@@ -157,6 +157,16 @@ func (w *Watch) FirstAdded(shards []shard.Reader, after []uint64) int64 {
 	return first
 }
 
+// Deleted bounds the times of the samples behind the query that the shards have seen go after a position of each. From is after To if there are none.
+func (w *Watch) Deleted(shards []shard.Reader, after []uint64) batch.Span {
+	all := batch.Span{From: batch.Forever, To: batch.Never}
+	for i, scope := range w.query().awaitedScopes(len(shards)) {
+		gone := shards[i].Roster().SeenDeleted(scope, after[i])
+		all = batch.Span{From: min(all.From, gone.From), To: max(all.To, gone.To)}
+	}
+	return all
+}
+
 // ReadsUp reports whether the query can select `up`.
 func (w *Watch) ReadsUp() bool { return len(w.query().up) > 0 }
 

@@ -51,3 +51,55 @@ func TestALargeImportDoesNotMakeUpForADeletion(t *testing.T) {
 	d.importAndRedo(`parcels{instance="w",depot="west"}`)
 	d.wantValues(`sum(r)`, epoch+8*archiveMinute, "archive", 47)
 }
+
+func TestAnImportDoesNotRewriteASumOfDeletedSamples(t *testing.T) {
+	for name, between := range map[string]func(*desk){"at once": func(*desk) {}, "later": (*desk).redoAll} {
+		for _, imports := range []int{1, 2} {
+			t.Run(fmt.Sprint(name, imports), func(t *testing.T) {
+				t.Parallel()
+				d := newArchiveDesk(t)
+				d.load("rules", retainedRule("1m", "sum(parcels)"))
+				d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, `parcels{instance="n"} 1000x5 stale`)...)
+				d.archiveAll()
+				d.Rig.Delete(`parcels`, batch.Span{From: 0, To: batch.Forever})
+				between(d)
+				for i := range imports {
+					d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, fmt.Sprintf(`parcels{instance="w%d"} 1x5 stale`, i))...)
+				}
+				d.redoAll()
+				d.importAndRedo(`parcels{instance="last"}`)
+				d.wantValues(`r`, epoch+8*archiveMinute, "archive", 1000)
+			})
+		}
+	}
+}
+
+func TestAnImportTakesPointsFromAnArchiveThatHasLostNoSample(t *testing.T) {
+	for expr, want := range map[string]float64{
+		`topk(1, parcels)`:                                  42,
+		`parcels{instance="w"} or on () vector(0)`:          42,
+		`sum by (depot) (parcels) < 18 or on () vector(-1)`: -1,
+	} {
+		t.Run(expr, func(t *testing.T) {
+			t.Parallel()
+			d := newArchiveDesk(t)
+			d.loadRetained("rules", "r", expr, "400d")
+			d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, `parcels{instance="n",depot="d"} 5x5 stale`)...)
+			d.archiveAll()
+			d.Rig.Delete(`{instance="h0"}`, batch.Span{From: 0, To: batch.Forever})
+			d.redoAll()
+			d.importAndRedo(`parcels{instance="w",depot="d"}`)
+			d.wantValues(`r`, epoch+8*archiveMinute, "archive", want)
+		})
+	}
+}
+
+func TestADeletionAddsNoPointToAnArchive(t *testing.T) {
+	d := newArchiveDesk(t)
+	d.loadRetained("rules", "r", `parcels or on () vector(0)`, "400d")
+	d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, `parcels{instance="n"} 5x5 stale`)...)
+	d.archiveAll()
+	d.Rig.Delete(`parcels`, batch.Span{From: 0, To: batch.Forever})
+	d.redoAll()
+	d.wantValues(`r`, epoch+8*archiveMinute, "archive", 5)
+}

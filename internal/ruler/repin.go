@@ -21,6 +21,7 @@ import (
 // has been raised. Every server watches for those, and evaluates the blocks that they bear on again. The first to change a file wins.
 // What is to be done is noted in the ledger, so that it outlasts the servers that have seen it. The watch goes by producers or by
 // minutes, and so finds more than has come for the rule. That must take nothing from a block whose samples have been deleted since.
+// So deletions are noted too, and a block that has fewer samples after one gives up its origin, before an import can make up for them.
 
 // settleFor is how long such samples must have stopped coming, in milliseconds, so that an import is followed only once.
 const settleFor = 5000
@@ -53,10 +54,18 @@ func (p *pinning) reportRevisions(ctx context.Context) error {
 	} else if len(term.Blocks) > 0 {
 		copy(after, term.Watched)
 	}
-	_, ahead, _ := p.rule.Raw()
+	back, ahead := p.reach()
 	final := max(term.Through(), p.cfg.Engine.Now()-p.cfg.Late.Milliseconds()-inFlight) // Some server may be evaluating the steps up to there.
+	revision := pinned.Revision{Term: p.rule.Term, Watched: newest}
 	if from := watch.FirstAdded(shards, after) - ahead; from <= final {
-		err = p.submit(ctx, alert.Record{Repin: &pinned.Revision{Term: p.rule.Term, From: max(1, from), Watched: newest}})
+		revision.From = max(1, from)
+	}
+	gone := watch.Deleted(shards, after)
+	if from := max(gone.From+1, p.cfg.Horizon()); from <= min(gone.To, final+ahead) { // What goes before the horizon has expired.
+		revision.Erased = pinned.Steps{From: max(1, from-ahead), To: min(gone.To, final) + back}
+	}
+	if revision.From != 0 || revision.Erased.From != 0 {
+		err = p.submit(ctx, alert.Record{Repin: &revision})
 	}
 	if err == nil {
 		p.positions = newest
@@ -73,29 +82,34 @@ func (p *pinning) redo(ctx context.Context) error {
 		p.seenAt = now
 	}
 	first, _, err := p.final()
-	if term.Revised == 0 || now-p.seenAt < settleFor || err != nil {
+	if term.Revised == 0 && term.Erased.From == 0 || now-p.seenAt < settleFor || err != nil {
 		return nil
 	}
 	for _, file := range term.Blocks {
 		// Each step of a rule that reads itself rests on all before it, whose samples may be gone. So it stays as it was pinned.
-		if file.To < max(term.Revised, first) || p.rule.ReadsItself() {
+		if file.To < first || !term.IsRevised(file) && !term.Erased.Touch(file) || p.rule.ReadsItself() {
 			continue
 		}
-		if done, err := p.redoFile(ctx, file, term.Revised, first); !done {
+		if done, err := p.redoFile(ctx, file, term, first); !done {
 			return err // If another server came first, the next round looks at what that has saved.
 		}
 	}
 	return p.submit(ctx, alert.Record{Repin: &pinned.Revision{Term: p.rule.Term, Done: term.RevisedAt}})
 }
 
-func (p *pinning) redoFile(ctx context.Context, file pinned.Block, revised, first int64) (done bool, _ error) {
+func (p *pinning) redoFile(ctx context.Context, file pinned.Block, term *pinned.Term, first int64) (done bool, _ error) {
 	blocks, err := pinned.Loader(p.ArchiveFile).Blocks(ctx, file.File)
 	changed := false
 	for i := 0; i < len(blocks) && err == nil; i++ {
-		if old := blocks[i]; old.To >= revised && old.From >= first {
-			blocks[i], err = p.redoBlock(ctx, old)
-			changed = changed || !slices.Equal(old.Data, blocks[i].Data) || !slices.Equal(old.Origin.Inputs, blocks[i].Origin.Inputs)
+		old := blocks[i]
+		switch {
+		case old.From < first:
+		case term.IsRevised(old):
+			blocks[i], err = p.redoBlock(ctx, old, term.Erased.Touch(old))
+		case term.Erased.Touch(old):
+			blocks[i], err = p.recount(ctx, old)
 		}
+		changed = changed || !slices.Equal(old.Data, blocks[i].Data) || !slices.Equal(old.Origin.Inputs, blocks[i].Origin.Inputs)
 	}
 	if err != nil || !changed {
 		return err == nil, err
@@ -110,7 +124,17 @@ func (p *pinning) redoFile(ctx context.Context, file pinned.Block, revised, firs
 	return slices.ContainsFunc(p.term().Blocks, func(b pinned.Block) bool { return b.From == file.From && b.Redone == file.Redone }), nil
 }
 
-func (p *pinning) redoBlock(ctx context.Context, old pinned.Block) (pinned.Block, error) {
+// recount follows a deletion. It takes a block's origin unless that is still right, and leaves its steps.
+func (p *pinning) recount(ctx context.Context, b pinned.Block) (pinned.Block, error) {
+	origin, err := p.originOf(ctx, engine.Grid{Start: b.From, End: b.To, Step: b.Step})
+	if !slices.Equal(origin.Inputs, b.Origin.Inputs) {
+		b.Origin = pinned.Origin{}
+	}
+	return b, err
+}
+
+// redoBlock is told whether there is a deletion that the block has not been checked for.
+func (p *pinning) redoBlock(ctx context.Context, old pinned.Block, erased bool) (pinned.Block, error) {
 	g := engine.Grid{Start: old.From, End: old.To, Step: old.Step}
 	c, err := p.evaluate(ctx, g)
 	if err != nil {
@@ -120,17 +144,22 @@ func (p *pinning) redoBlock(ctx context.Context, old pinned.Block) (pinned.Block
 	if err != nil {
 		return old, err
 	}
+	if err := p.reportRevisions(ctx); err != nil { // Likewise.
+		return old, err
+	}
+	erased = erased || p.term().Erased.Touch(old)
 	was, err := pinned.Decode(old.Data)
 	if err != nil {
 		return old, err
 	}
-	points := was.Series.TotalSamples()
-	was.Series = rulebook.Complement(was.Series, c.Series)
-	// An import can make up for a deletion in the counts, so the new block must also have every point of the old.
-	if origin.Covers(old.Origin) && was.Series.TotalSamples() == c.Series.TotalSamples() {
+	isAsItWas := slices.Equal(origin.Inputs, old.Origin.Inputs) && c.HasSameSeries(was)
+	if origin.Covers(old.Origin) && (!erased || isAsItWas) {
 		return blockOf(c, g, origin)
 	}
+	points := was.Series.TotalSamples()
+	was.Series = rulebook.Complement(was.Series, c.Series)
 	if was.Series.TotalSamples() == points {
+		old.Origin = pinned.Origin{}
 		return old, nil
 	}
 	was.Absent = append(was.Absent, c.Absent...)
@@ -139,10 +168,15 @@ func (p *pinning) redoBlock(ctx context.Context, old pinned.Block) (pinned.Block
 	return blockOf(was, g, pinned.Origin{}) // No samples can stand for all of it now.
 }
 
+// reach is how far before and after a step its samples may lie.
+func (p *pinning) reach() (back, ahead int64) {
+	back, ahead, _ = p.rule.Raw()
+	return max(back, engine.Lookback.Milliseconds()), ahead
+}
+
 // originOf tells what g's steps would be made of now.
 func (p *pinning) originOf(ctx context.Context, g engine.Grid) (pinned.Origin, error) {
-	back, ahead, _ := p.rule.Raw()
-	back = max(back, engine.Lookback.Milliseconds())
+	back, ahead := p.reach()
 	inputs := p.rule.Query.Inputs(false)
 	origin := pinned.Origin{Rule: xxhash.Sum64(fmt.Append(nil, inputs))}
 	for _, matchers := range inputs {

@@ -571,6 +571,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A rule can page falsely around a gap](rules-misread-a-gap.md)
 - [A change to the set `vouch-rules` was acknowledged and then undone](rules-set-silently-undone.md)
 - [An import after a raised retention was acknowledged and thrown away](samples-below-the-floor-were-acknowledged.md)
+- [An import left the archive of a rule with a filter wrong](an-import-left-a-filtering-archive-wrong.md)
 - [A repair deleted history that was imported after a raised retention](a-repair-deleted-history-below-the-horizon.md)
 - [History was refused after a raised retention](history-was-refused-after-a-raised-retention.md)
 - [Samples that were lost just after a failure were clean, if its first zero was lost too](samples-lost-after-a-lost-zero.md)

@@ -1,13 +1,15 @@
 # An import erased archived steps whose samples had been deleted
 
-**How it showed.** One depot's samples were deleted, and the import of another took its archived points away.
+**How it showed.** One depot's samples were deleted, and the import of another took its archived points away. An archived sum of 2,002 became 5.
 
 **Found by.** An independent test of backups and upgrades.
 
 **Cause.** A block was replaced if the new one was made of as many samples.
 
-**Fix.** The new one must also have every series and step of the old. Otherwise only the missing points are added.
+**Fix.** Servers note deletions in the ledger, as they do imports. A block whose counts have changed by one gives up its origin, and from then on only gains points. So does one that an import changes before it has been counted.
 
-**Test.** `TestALargeImportDoesNotMakeUpForADeletion` in `ruler`.
+The first fix asked only that the new block have every point of the old. That missed sums, and [broke rules with filters](an-import-left-a-filtering-archive-wrong.md). Counts for each series would be exact, but larger than the archive.
 
-**Cost.** An import no longer removes archived points, as of a rule with a filter or `absent`. A sum that keeps all its points is still made anew without the deleted samples, if as many are imported.
+**Test.** `TestALargeImportDoesNotMakeUpForADeletion` and `TestAnImportDoesNotRewriteASumOfDeletedSamples` in `ruler`.
+
+**Cost.** A deletion has the samples counted again behind the blocks that it may touch. It changes how the alerts' log is applied. If every server stops within a second of a deletion, only the counts tell of it.

@@ -51,7 +51,18 @@ type Term struct {
 	Revised   int64    `json:",omitempty"`
 	RevisedAt uint64   `json:",omitempty"`
 	Watched   []uint64 `json:",omitempty"`
+	// Erased are the steps whose samples a deletion may have taken, until their blocks have been checked. It moves RevisedAt too.
+	Erased Steps `json:",omitzero"`
 }
+
+// Steps are those from one time through another. The zero value has none.
+type Steps struct{ From, To int64 }
+
+// Touch reports whether a block has some of them.
+func (s Steps) Touch(b Block) bool { return s.From <= b.To && b.From <= s.To }
+
+// IsRevised reports whether samples may have come for a block.
+func (t *Term) IsRevised(b Block) bool { return t.Revised != 0 && t.Revised <= b.To }
 
 // Through is the last step that is pinned, or 0. The term may be nil.
 func (t *Term) Through() int64 {
@@ -177,11 +188,12 @@ func (all Terms) Add(add *Addition, now int64) Terms {
 	})
 }
 
-// A Revision says that samples have come for a term's pinned steps, or that those have been evaluated again, or that it is closed.
+// A Revision says that samples have come or gone for a term's pinned steps, or that those have been evaluated again, or that it is closed.
 type Revision struct {
 	Term    Serial
 	From    int64    `json:",omitempty"`
 	Watched []uint64 `json:",omitempty"`
+	Erased  Steps    `json:",omitzero"`
 	// Done is the term's RevisedAt when the work began. It is void if more samples have been reported since.
 	Done uint64 `json:",omitempty"`
 	// Closes is the term's Until. It is void if the term has been resumed since.
@@ -192,18 +204,22 @@ type Revision struct {
 func (all Terms) Revise(v *Revision, position uint64) Terms {
 	return all.with(v.Term, func(t *Term) {
 		switch {
-		case v.From != 0:
-			t.Revised = min(cmp.Or(t.Revised, v.From), v.From)
+		case v.From != 0 || v.Erased != Steps{}:
+			t.Revised = earliest(t.Revised, v.From)
+			t.Erased = Steps{earliest(t.Erased.From, v.Erased.From), max(t.Erased.To, v.Erased.To)}
 			t.RevisedAt = position
 			t.Watched = v.Watched
 		case v.Closes != 0 && v.Closes == t.Until:
 			t.Closed = true
 			t.Rules = nil
 		case v.Done == t.RevisedAt:
-			t.Revised = 0
+			t.Revised, t.Erased = 0, Steps{}
 		}
 	})
 }
+
+// earliest takes 0 for no time.
+func earliest(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // Expire drops what is older than its retention. oldest returns the first time that a retention still keeps.
 func (all Terms) Expire(oldest func(retention int64) int64) Terms {

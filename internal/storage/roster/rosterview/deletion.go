@@ -78,6 +78,14 @@ func (r *View) FirstDeleted(s *Scope, after uint64, readsAfter func() int64) int
 	return batch.Forever
 }
 
+// SeenDeleted is Deleted for a scope, but takes nothing to have gone before the view began.
+func (r *View) SeenDeleted(s *Scope, after uint64) batch.Span {
+	r.mu.RLock()
+	after = max(after, r.began)
+	r.mu.RUnlock()
+	return r.Deleted(s.selectors, after)
+}
+
 // A Guard tells a reader whether a deletion has taken some of what it reads. It is for one goroutine.
 type Guard struct {
 	roster    *View

@@ -87,6 +87,7 @@ func (r *View) show(b *Update, transitions []transition) {
 		r.unlisted = b.Position
 		// Anything may have been deleted before the roster was opened.
 		r.listDeletions([]deletion{{b.Position, batch.Span{From: batch.Never, To: batch.Forever}, absence.Matching(nil)}})
+		r.began = b.Position
 	}
 	r.listDeletions(b.deletions)
 	r.metadata.follow(b)

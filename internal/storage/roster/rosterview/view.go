@@ -51,6 +51,7 @@ type View struct {
 	orphans      []Revision // in no order: those that may be of series which have been forgotten since
 	unlisted     uint64     // the last position whose revisions may be missing there
 	deletions    []deletion // never empty once there is a publication
+	began        uint64     // the deletions up to this position are not known
 	shownOutages []batch.Span
 	shownMinutes []RevisedMinute
 	deltas       deltaLog
