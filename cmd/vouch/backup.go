@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"vouch/internal/cli/render"
+	"vouch/internal/ruler"
 	"vouch/internal/storage/backup"
 	"vouch/internal/storage/store"
 	"vouch/internal/wire/apiv1"
@@ -124,7 +126,7 @@ func (j backupJob) addToSeries(keep int) error {
 	if err := j.report(b, sent); err != nil {
 		return err
 	}
-	if err := series.Prune(b, keep, time.Now()); err != nil {
+	if err := series.Prune(b, keep, time.Now(), lossesOf); err != nil {
 		return fmt.Errorf("the backup was made, but older ones could not be deleted: %w", err)
 	}
 	return nil
@@ -190,6 +192,10 @@ func (j backupJob) report(b *backup.Backup, checked int64) error {
 	if err != nil {
 		return err
 	}
+	lostFiles, err := lostArchiveFiles(b)
+	if err != nil {
+		return err
+	}
 	var lost int
 	var lacksBefore int64
 	for _, s := range shortfalls {
@@ -198,8 +204,15 @@ func (j backupJob) report(b *backup.Backup, checked int64) error {
 	}
 	return show(j.cmd, j.remote, b.Manifest, func(w io.Writer, m backup.Manifest) {
 		fmt.Fprintf(w, "The backup in %s is whole: %s, with all that was acknowledged before %s", b.Location(), render.Bytes(m.Bytes()), m.Began.Format(time.RFC3339))
+		var except []string
 		if lost > 0 {
-			fmt.Fprintf(w, ", except for %s of samples that the cluster had already lost; see VouchDataLost in the runbook", render.Count(lost, "span"))
+			except = append(except, render.Count(lost, "span")+" of samples")
+		}
+		if lostFiles > 0 {
+			except = append(except, render.Count(lostFiles, "file")+" of recording rules' archives")
+		}
+		if except != nil {
+			fmt.Fprintf(w, ", except for %s that the cluster had already lost; see VouchDataLost in the runbook", strings.Join(except, " and "))
 		}
 		fmt.Fprintln(w, ".")
 		if lacksBefore > 0 {
@@ -209,4 +222,25 @@ func (j backupJob) report(b *backup.Backup, checked int64) error {
 			fmt.Fprintf(w, "%s is new. The rest is in files of earlier backups, of which only the sizes were checked; --check reads them.\n", render.Bytes(checked))
 		}
 	})
+}
+
+func lostArchiveFiles(b *backup.Backup) (lost int, err error) {
+	err = b.Read(b.Piece(ruler.Stream), func(piece io.Reader) (err error) {
+		lost, err = ruler.LostFiles(piece)
+		return err
+	})
+	return lost, err
+}
+
+func lossesOf(b *backup.Backup) (backup.Losses, error) {
+	files, err := lostArchiveFiles(b)
+	if err != nil {
+		return nil, err
+	}
+	losses := backup.Losses{files}
+	shortfalls, err := store.Shortfalls(b)
+	for _, s := range shortfalls {
+		losses = append(losses, s.LostSpans)
+	}
+	return losses, err
 }

@@ -28,7 +28,7 @@ const (
 func copyCluster(cmd *cobra.Command, r *remote, status apiv1.Status, began time.Time, w *backup.Writer) (_ *backup.Backup, sent int64, _ error) {
 	// The alerts come first, so that the backup has the samples behind each of their decisions.
 	streams := append([]string{ruler.Stream, control.Stream}, store.Streams(status.Shards)...)
-	m := backup.Manifest{Format: status.Format, History: status.History, Began: began.UTC().Truncate(time.Second),
+	m := backup.Manifest{Format: status.Format, History: status.History, Began: began.UTC().Truncate(time.Second), Leaps: status.Leaps,
 		Shards: status.Shards, ProducerLabel: status.ProducerLabel, Pieces: make([]backup.Piece, len(streams))}
 	meter := startProgress(cmd, "Copied", len(streams))
 	defer meter.stop()

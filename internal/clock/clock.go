@@ -53,6 +53,7 @@ type Clock struct {
 	proposed    time.Duration // at this origin
 	faults      map[WrongClock]observation
 	leaps       Leaps
+	ranSince    time.Duration // a time since which some server has always run, and the time has not leapt; zero if none is known
 	polled      time.Duration // the monotonic time since which the readings of most servers have gone into the estimate
 	shared      time.Duration // likewise, of readings that had the same estimate
 	own, gained time.Duration // our wall clock's origin when it was last read, and the monotonic time at which that was seen to rise

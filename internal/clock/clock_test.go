@@ -555,3 +555,34 @@ func TestTimeOffIsALeapWithoutARebootAndAfterARestore(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreKeepsEarlierTimeOff(t *testing.T) {
+	taken := time.Now().Add(-2 * day)
+	restored := NewServer("restored", Machine())
+	restored.Restored(taken, Leap{End: time.Duration(taken.UnixNano()) - time.Hour, By: 3 * day})
+	restored.Steer(1)
+	if leapt := restored.Leapt(day); leapt.Round(time.Hour) != 5*day {
+		t.Errorf("it has leapt %s", leapt)
+	}
+}
+
+func TestOnlyTimeInWhichAllServersWereOffIsALeap(t *testing.T) {
+	for _, allOff := range []time.Duration{0, time.Hour} {
+		c := newCluster(t, 3)
+		c.stop(c.machines[0])
+		c.run(5 * time.Minute)
+		c.stop(c.machines[1])
+		c.stop(c.machines[2])
+		c.now += allOff
+		c.start(c.machines[1])
+		c.start(c.machines[2])
+		c.run(5 * time.Minute)
+		c.start(c.machines[0])
+		c.run(10 * time.Second)
+		for i, m := range c.machines {
+			if leapt := m.Leapt(day); leapt.Round(time.Minute) != allOff {
+				t.Errorf("all were off for %s, and server %d has leapt %s", allOff, i, leapt)
+			}
+		}
+	}
+}

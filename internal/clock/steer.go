@@ -24,9 +24,10 @@ type Reading struct {
 	Time  int64 `json:"time,omitempty"` // the cluster's, if it has an estimate
 	Doubt bool  `json:"doubt,omitempty"`
 	// Passed stands for Time while it has no estimate: the latest time that it knows the cluster to have had.
-	Passed    int64     `json:"passed,omitempty"`
-	Leaps     Leaps     `json:"leaps,omitzero"`
-	Testimony Testimony `json:"testimony,omitzero"`
+	Passed    int64         `json:"passed,omitempty"`
+	Leaps     Leaps         `json:"leaps,omitzero"`
+	RanSince  time.Duration `json:"ran_since,omitzero"` // since 1970; no leap is later
+	Testimony Testimony     `json:"testimony,omitzero"`
 	// Hosts is its OwnHosts, for another server only. A collector reports to one server, and all should know.
 	Hosts []Fault `json:"hosts,omitempty"`
 }
@@ -39,6 +40,7 @@ type peer struct {
 	hosts          []Fault
 	passed         time.Duration // a time, and no origin
 	leaps          Leaps
+	ranSince       time.Duration
 	testimony      Testimony
 }
 
@@ -51,7 +53,7 @@ func (c *Clock) Read() Reading {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	wall, monotonic := c.source()
-	r := Reading{Wall: wall.Milliseconds(), Doubt: c.doubt != nil, Leaps: c.leaps, Testimony: c.testimony}
+	r := Reading{Wall: wall.Milliseconds(), Doubt: c.doubt != nil, Leaps: c.leaps, RanSince: c.ranSince, Testimony: c.testimony}
 	if c.origin != 0 {
 		r.Time = c.at(monotonic).Milliseconds()
 	} else {
@@ -69,7 +71,7 @@ func (c *Clock) Hear(server string, r Reading, roundTrip time.Duration) {
 	defer c.mu.Unlock()
 	_, monotonic := c.source()
 	taken := monotonic - roundTrip/2
-	p := peer{wall: millis(r.Wall) - taken, doubts: r.Doubt, asked: monotonic - roundTrip, heard: monotonic, hosts: r.Hosts, passed: millis(max(r.Time, r.Passed)), leaps: r.Leaps, testimony: r.Testimony}
+	p := peer{wall: millis(r.Wall) - taken, doubts: r.Doubt, asked: monotonic - roundTrip, heard: monotonic, hosts: r.Hosts, passed: millis(max(r.Time, r.Passed)), leaps: r.Leaps, ranSince: r.RanSince, testimony: r.Testimony}
 	if r.Time != 0 {
 		p.estimate = millis(r.Time) - taken
 	}
@@ -263,11 +265,7 @@ func (c *Clock) settled(origin, while, monotonic time.Duration) bool {
 
 // follow takes an origin that is so far ahead of the time that was last known.
 func (c *Clock) follow(origin, jump, monotonic time.Duration) {
-	if p := c.peerAt(origin); p != nil && p.leaps[0].End > c.leaps[0].End+longestWait {
-		c.leaps = p.leaps // We were away, and it knows whether the cluster's time ran on meanwhile.
-	} else if p == nil && jump > longestWait {
-		c.leaps.add(Leap{End: origin + monotonic, By: jump})
-	}
+	c.noteLeaps(c.peerAt(origin), origin+monotonic, jump)
 	c.origin = origin
 	c.outvoted = false
 }

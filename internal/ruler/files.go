@@ -100,6 +100,24 @@ func (r *Ruler) Export(ctx context.Context, l *alert.Ledger, to io.Writer) error
 
 // Import saves the files in what Export wrote, and returns the snapshot of the ledger.
 func Import(piece io.Reader, files *filestore.Store) (snapshot []byte, _ error) {
+	return readExport(piece, files.Install)
+}
+
+// LostFiles counts those that Export has left out.
+func LostFiles(piece io.Reader) (int, error) {
+	has := map[string]bool{}
+	snapshot, err := readExport(piece, func(name string, _ []byte) error { has[name] = true; return nil })
+	if err != nil {
+		return 0, err
+	}
+	var listed alert.Ledger
+	if err := statelog.DecodeSnapshot(snapshot, &listed); err != nil {
+		return 0, err
+	}
+	return len(slices.DeleteFunc(listed.Pinned().Files(), func(name string) bool { return has[name] })), nil
+}
+
+func readExport(piece io.Reader, take func(name string, data []byte) error) (snapshot []byte, _ error) {
 	buffered := bufio.NewReader(piece)
 	if start, _ := buffered.Peek(len(ledgerEntry)); !bytes.Equal(start, []byte(ledgerEntry)) { // Earlier releases wrote only the snapshot.
 		return io.ReadAll(buffered)
@@ -116,7 +134,7 @@ func Import(piece io.Reader, files *filestore.Store) (snapshot []byte, _ error) 
 		if h.Name == ledgerEntry {
 			snapshot = data
 		} else if err == nil {
-			err = files.Install(h.Name, data)
+			err = take(h.Name, data)
 		}
 		if err != nil {
 			return nil, err

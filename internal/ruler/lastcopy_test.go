@@ -1,7 +1,10 @@
 package ruler
 
 import (
+	"bytes"
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -102,4 +105,17 @@ func TestADeletionAddsNoPointToAnArchive(t *testing.T) {
 	d.Rig.Delete(`parcels`, batch.Span{From: 0, To: batch.Forever})
 	d.redoAll()
 	d.wantValues(`r`, epoch+8*archiveMinute, "archive", 5)
+}
+
+func TestABackupCountsTheFilesThatItLacks(t *testing.T) {
+	d := newArchiveDesk(t)
+	d.archiveAll()
+	for want, file := range d.ledger.Terms.Files() {
+		var piece bytes.Buffer
+		must(0, d.Export(t.Context(), d.ledger, &piece))
+		if got := must(LostFiles(&piece)); got != want {
+			t.Errorf("%d files are lost, and it counts %d", want, got)
+		}
+		must(0, os.Remove(filepath.Join(d.cfg.ArchiveFiles.Dir, file)))
+	}
 }

@@ -109,7 +109,7 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	if s.restore != nil {
-		s.clock.Restored(s.restore.Began)
+		s.clock.Restored(s.restore.Began, s.restore.Leaps[:]...)
 	}
 	if err := s.meetPeers(ctx, folderFormat); err != nil || ctx.Err() != nil {
 		return err

@@ -571,6 +571,9 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A rule can page falsely around a gap](rules-misread-a-gap.md)
 - [A change to the set `vouch-rules` was acknowledged and then undone](rules-set-silently-undone.md)
 - [An import after a raised retention was acknowledged and thrown away](samples-below-the-floor-were-acknowledged.md)
+- [Pruning deleted the last backup that had lost samples](pruning-deleted-the-last-whole-backup.md)
+- [A restore forgot earlier time off](a-restore-forgot-earlier-time-off.md)
+- [One server's absence halted the retention](one-servers-absence-halted-the-retention.md)
 - [An import left the archive of a rule with a filter wrong](an-import-left-a-filtering-archive-wrong.md)
 - [A repair deleted history that was imported after a raised retention](a-repair-deleted-history-below-the-horizon.md)
 - [History was refused after a raised retention](history-was-refused-after-a-raised-retention.md)

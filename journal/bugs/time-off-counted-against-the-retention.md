@@ -10,4 +10,4 @@
 
 **Test.** `TestTimeOffIsALeapWithoutARebootAndAfterARestore` in `clock`.
 
-**Cost.** If every owner of a shard has been away, each at another time, its samples stay longer by the shortest of those absences.
+**Cost.** It let [one server's absence halt the retention](one-servers-absence-halted-the-retention.md), and [missed time off before a backup](a-restore-forgot-earlier-time-off.md).

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/storage/backup/place"
 )
 
@@ -19,14 +20,15 @@ const (
 
 // A Manifest describes a whole backup.
 type Manifest struct {
-	Version       int       `json:"version"`
-	Format        int       `json:"format"`            // of the servers that made the pieces
-	History       string    `json:"history,omitempty"` // of the log, as cluster/id; every piece is from it
-	Began         time.Time `json:"began"`             // all that was acknowledged by then is in it
-	Shards        int       `json:"shards"`
-	ProducerLabel string    `json:"producer_label"`
-	Pieces        []Piece   `json:"pieces"`
-	SHA256        string    `json:"sha256,omitempty"` // of the rest; backups before version 0.3 have none
+	Version       int         `json:"version"`
+	Format        int         `json:"format"`            // of the servers that made the pieces
+	History       string      `json:"history,omitempty"` // of the log, as cluster/id; every piece is from it
+	Began         time.Time   `json:"began"`             // all that was acknowledged by then is in it
+	Leaps         clock.Leaps `json:"leaps,omitzero"`    // of the cluster's time, since format 7
+	Shards        int         `json:"shards"`
+	ProducerLabel string      `json:"producer_label"`
+	Pieces        []Piece     `json:"pieces"`
+	SHA256        string      `json:"sha256,omitempty"` // of the rest; backups before version 0.3 have none
 }
 
 func (m Manifest) checksum() string {

@@ -74,7 +74,18 @@ func (s *site) try(keep int, segments ...uint64) error {
 	if err != nil {
 		return err
 	}
-	return s.Prune(b, keep, s.now)
+	return s.Prune(b, keep, s.now, s.losses)
+}
+
+// losses takes a segment from 100 on to have lost something.
+func (s *site) losses(b *Backup) (Losses, error) {
+	lost := Losses{0}
+	for _, segment := range b.Pieces[0].Segments {
+		if segment.ID >= 100 {
+			lost[0]++
+		}
+	}
+	return lost, nil
 }
 
 func (s *site) take(keep int, segments ...uint64) {
@@ -199,7 +210,7 @@ func TestABackupThatIsOvertakenKeepsWhatItReliesOn(t *testing.T) {
 	s.take(1, 7)
 	b, err := s.finish(slow, 1, 3)
 	s.must(err)
-	s.must(s.Prune(b, 1, s.now))
+	s.must(s.Prune(b, 1, s.now, s.losses))
 	s.want(3, "[7]: 7", "[1 3]: 1 3")
 }
 
@@ -230,5 +241,19 @@ func TestADamagedSegmentIsNamedAndCopiedAgainOnceItIsDeleted(t *testing.T) {
 func TestASeriesIsOnlyForServersThatCanRestoreIt(t *testing.T) {
 	if older, first := CheckSeries(5), CheckSeries(6); older == nil || first != nil {
 		t.Errorf("format 5 gets %v, and format 6 %v", older, first)
+	}
+}
+
+func TestTheLastBackupFromBeforeALossStays(t *testing.T) {
+	s := newSite(t)
+	for _, segments := range [][]uint64{{1}, {1, 2}, {101, 2}, {101, 2, 3}, {101, 102, 3}, {101, 102, 4}} {
+		s.take(1, segments...)
+	}
+	if got := s.contents(); !slices.Equal(got, []string{"[101 102 4]: 101 102 4", "[101 2 3]: 101 2 3", "[1 2]: 1 2"}) {
+		t.Errorf("after two losses, the series has %q", got)
+	}
+	s.take(1, 4)
+	if got := s.contents(); len(got) != 1 {
+		t.Errorf("once the retention has passed them, it has %q", got)
 	}
 }

@@ -77,6 +77,10 @@ func (w *PieceWriter) Segment(id uint64, receive func(io.Writer) error) (err err
 // Finish makes the folder a backup, durably.
 func (w *Writer) Finish(m Manifest) (*Backup, error) {
 	m.Version = version
+	const firstWithLeaps = 7
+	if m.Format < firstWithLeaps { // The version that wrote the pieces would find the checksum wrong.
+		clear(m.Leaps[:])
+	}
 	m.SHA256 = m.checksum()
 	b := &Backup{m, w.at}
 	if err := b.checkSizes(); err != nil {

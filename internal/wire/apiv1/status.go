@@ -42,6 +42,7 @@ type Status struct {
 	History   string     `json:"history,omitempty"`   // likewise: that of the log, as cluster/id
 
 	WrongClocks []clock.Fault `json:"wrong_clocks,omitempty"` // that Self knows of
+	Leaps       clock.Leaps   `json:"leaps,omitzero"`         // of the cluster's time, for a backup
 	TimeUnknown string        `json:"time_unknown,omitempty"` // why Self is in doubt, if it is
 	MuteServers []string      `json:"mute_servers,omitempty"` // a sentence for each that cannot notify Alertmanager
 	LostEdits   []string      `json:"lost_edits,omitempty"`   // a sentence if changes of rules may have been lost, and one for declared queries

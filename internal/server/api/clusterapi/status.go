@@ -24,6 +24,7 @@ func (a *handler) status(c *call.Call) error {
 	}
 	status.RefusedLately = a.QueryLog.RefusedLately()
 	status.WrongClocks = a.Clock.Faults()
+	status.Leaps = a.Clock.Read().Leaps
 	if doubt := a.Clock.Doubt(); doubt != nil {
 		status.TimeUnknown = doubt.Error()
 	}
