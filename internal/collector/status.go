@@ -129,6 +129,7 @@ func withAPI(cfg Config, api, own http.Handler) http.Handler {
 		case isGuarded && !cfg.AllowChanges && !proxy.IsRead(r):
 			proxy.Refuse(w, http.StatusForbidden, errNoChange)
 		default:
+			r.Header[batch.ReplicaLabelHeader] = cfg.ReplicaLabels
 			api.ServeHTTP(w, r)
 		}
 	})

@@ -401,3 +401,12 @@ func TestAVersionThatReturnsWasNoUpgrade(t *testing.T) {
 	s.wantConflict(`sum(x)`, 55, 59, true)
 	s.want(`sum(x)`, 200, "3")
 }
+
+func TestTwoResourcesWithEqualPointsAreAConflict(t *testing.T) {
+	s := newScene(t)
+	const points = "x{instance='a'} 2\ntarget_info{instance='a'} 1"
+	s.senders["one"], s.senders["other"] = &sender{series: points, every: 10, stream: 1}, &sender{series: points, every: 10, stream: 3}
+	s.until(100)
+	s.want(`sum(x)`, 95, `incomplete; a conflict {__name__="x"}`)
+	s.want(`sum(target_info)`, 95, "1")
+}

@@ -372,7 +372,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A series' first gap was judged by the pace of other series](first-gap.md)
 - [Three fixes could be taken out without a test failing](fixes-had-no-test-that-failed.md)
 - [Missing hosts still sway some rules on a share, or on a load per live host](forms-of-rule-that-a-lack-still-sways.md)
-- [Four of 2,000 seeds of the simulation name too little, or end a series without cause](four-seeds-fail-unsafely.md)
+- [Three of 2,000 seeds of the simulation fail, where its oracle seems wrong](four-seeds-fail-unsafely.md)
 - [Lowering the retention did not free full disks](full-disks-not-freed.md)
 - [A second sender's first scrape can count twice (open)](first-piece-before-its-up.md)
 - [A server that stayed full under churn grew past `--memory`](full-server-keeps-growing.md)
@@ -434,6 +434,11 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Time that a restore or a recovery had lost was a clean zero](lost-time-was-clean.md)
 - [Time that was lost in format 4 was clean again after a restart](lost-time-was-forgotten-in-format-4.md)
 - [Samples that Vouch made up displaced real ones, and faked spikes](made-up-samples-pass-for-real-ones.md)
+- [One Prometheus of a pair read nothing by remote read](a-replica-read-nothing-back.md)
+- [A healthy cAdvisor behind an OpenTelemetry Collector was withheld](a-cadvisor-by-otlp-was-withheld.md)
+- [A new version of an OTLP library counted twice](a-new-library-version-counted-twice.md)
+- [A restart with new labels counted dated series twice](a-restart-with-new-labels-counted-dated-series-twice.md)
+- [A scraped target whose clock was ahead from the start was lost in silence](a-clock-that-was-always-ahead-named-nobody.md)
 - [A refused second value was stored if its producer had several senders](a-refused-second-value-was-stored.md)
 - [An archive repeated or skipped samples that were still saved](an-archive-resampled-sent-series.md)
 - [A removed OTLP target paged as dead, and a team's export was never whole](target-info-was-owed.md)
@@ -647,7 +652,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Two senders could keep a dead host from being named](two-senders-pause-absence.md)
 - [Two collectors that signed off left no stale markers, and a clean sum counted hosts twice](two-sign-offs-left-hosts-counted-twice.md)
 - [Two simulated probes wrote one series](two-simulated-probes-wrote-one-series.md)
-- [Two sources can become one series](two-sources-become-one.md)
+- [Two sources could become one series](two-sources-become-one.md)
 - [Two tests of views failed on a busy machine](two-tests-met-the-limit-on-an-evaluation.md)
 - [A replica of an unreleased build could make something else of the same log](unreleased-builds-could-diverge.md)
 - [`vouch up` could not resume a cluster from which a server had been drained](up-failed-after-a-drain.md)

@@ -1,6 +1,6 @@
 # One source can count twice (open)
 
-**How it showed.** That is so for a pair that a collector federates, dated series after a restart with new labels, and a new version of an OTLP library.
+**How it showed.** That is so for a pair that a collector federates.
 
 **Found by.** Independent tests on real processes.
 

@@ -1,6 +1,6 @@
 # Some refused samples name nobody (open)
 
-**How it showed.** Sums are clean without a scraped series that has `__sender__`, a target whose clock was always ahead, or the new series of a team's oversized push.
+**How it showed.** Sums are clean without a scraped series that has `__sender__`, or the new series of a team's oversized push.
 
 **Found by.** Independent tests on real processes.
 

@@ -187,6 +187,17 @@ func TestADisturbedHostThatLacksNothingIsNotNamed(t *testing.T) { passes(t, 4000
 
 func TestAStraySampleInALaterGapNamesNobody(t *testing.T) { passes(t, 17700090) }
 
+func TestAPartOfAScrapeEndsNoSeriesOfARetiredCollector(t *testing.T) { passes(t, 51000918) }
+
+func TestTheOracleAllowsForSecondSenders(t *testing.T) {
+	for _, seed := range []uint64{51000903, 51001049, 51001592} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			_, err := runSeed(t, seed)
+			testkit.KnownIssue(t, "four-seeds-fail-unsafely", err)
+		})
+	}
+}
+
 // The oracle knows what happened, and the cluster only what was sent. So these seeds end at a limit of docs/known-issues.md, and at nothing else.
 func TestSeedsThatEndAtALimit(t *testing.T) {
 	for seed, symptom := range map[uint64]string{

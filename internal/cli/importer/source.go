@@ -120,7 +120,7 @@ func (s *Source) open(dir string) error {
 		s.First = min(s.First, b.first)
 		s.Last = max(s.Last, b.last)
 	}
-	if err := s.checkBlocks(dir); err != nil {
+	if err := errors.Join(s.checkBlocks(dir), s.checkOneSource()); err != nil {
 		return err
 	}
 	if _, err := os.Stat(filepath.Join(dir, "wal")); err == nil {
@@ -150,6 +150,29 @@ func (s *Source) checkBlocks(dir string) error {
 		}
 	}
 	return err
+}
+
+// checkOneSource fails for blocks that Thanos has uploaded for different servers. Their external labels are only in each meta.json,
+// so their series would be merged.
+func (s *Source) checkOneSource() error {
+	var first labels.Labels
+	for _, b := range s.blocks {
+		var meta struct {
+			Thanos struct{ Labels map[string]string }
+		}
+		text, err := os.ReadFile(filepath.Join(b.dir(), "meta.json"))
+		if err := errors.Join(err, json.Unmarshal(text, &meta)); err != nil {
+			return err
+		}
+		own := labels.FromMap(meta.Thanos.Labels)
+		if first.IsEmpty() {
+			first = own
+		} else if !own.IsEmpty() && !labels.Equal(first, own) {
+			return fmt.Errorf("its blocks are from different servers, with the Thanos labels %s and %s; "+
+				"give each server's blocks a folder of their own, and import that with --label", first, own)
+		}
+	}
+	return nil
 }
 
 func (b block) dir() string { return b.BlockReader.(*tsdb.Block).Dir() }

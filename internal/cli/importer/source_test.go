@@ -188,3 +188,28 @@ func TestADamagedEndOfABlockBringsBackNoDeletedSample(t *testing.T) {
 		}
 	}
 }
+
+func TestBlocksOfDifferentServersAreNotMerged(t *testing.T) {
+	p := newPrometheus(t)
+	p.write(0, 5*hour+10*minute)
+	check(t, p.Compact(t.Context()))
+	blocks := p.Blocks()
+	check(t, p.Close())
+	for _, sites := range [][]string{{"north", "north"}, {"north", "south"}} {
+		for i, site := range sites {
+			meta, err := json.Marshal(struct {
+				tsdb.BlockMeta
+				Thanos any `json:"thanos"`
+			}{blocks[i].Meta(), map[string]any{"labels": map[string]string{"site": site}}})
+			check(t, err)
+			check(t, os.WriteFile(filepath.Join(blocks[i].Dir(), "meta.json"), meta, 0o600))
+		}
+		s, err := Open(p.Dir())
+		if err == nil {
+			check(t, s.Close())
+		}
+		if (err == nil) != (sites[0] == sites[1]) {
+			t.Errorf("%v: %v", sites, err)
+		}
+	}
+}

@@ -78,6 +78,7 @@ func TestScopesAreToldApartOnlyWhereTheyWouldShareASeries(t *testing.T) {
 
 func TestScopesInSeparateRequestsNeverShareASeries(t *testing.T) {
 	const plain, a1, a2 = `{__name__="x", k="v"} `, `"name": "a", "version": "1"`, `"name": "a", "version": "2"`
+	const b1, b2, second = `"name": "b", "version": "1"`, `"name": "b", "version": "2"`, `{__name__="x", k="v", otel_scope_name="b", `
 	type export struct {
 		scope string
 		at    int64
@@ -86,9 +87,15 @@ func TestScopesInSeparateRequestsNeverShareASeries(t *testing.T) {
 		exports []export
 		want    []string
 	}{
-		"two names":                     {[]export{{a1, 1}, {`"name": "b"`, 2}, {a1, 3}, {`"name": "b"`, 4}}, []string{`{__name__="x", k="v", otel_scope_name="b"} 2 4`, plain + "1 3"}},
-		"one has no name":               {[]export{{a1, 1}, {``, 2}}, []string{`{__name__="x", k="v", otel_scope_id="0"} 2`, plain + "1"}},
-		"two versions at one time":      {[]export{{a1, 1}, {a2, 1}, {a2, 2}, {a1, 2}}, []string{`{__name__="x", k="v", otel_scope_name="a", otel_scope_version="2"} 1 2`, plain + "1 2"}},
+		"two names":                {[]export{{a1, 1}, {`"name": "b"`, 2}, {a1, 3}, {`"name": "b"`, 4}}, []string{`{__name__="x", k="v", otel_scope_name="b"} 2 4`, plain + "1 3"}},
+		"one has no name":          {[]export{{a1, 1}, {``, 2}}, []string{`{__name__="x", k="v", otel_scope_id="0"} 2`, plain + "1"}},
+		"two versions at one time": {[]export{{a1, 1}, {a2, 1}, {a2, 2}, {a1, 2}}, []string{`{__name__="x", k="v", otel_scope_name="a", otel_scope_version="2"} 1 2`, plain + "1 2"}},
+		"a rollback":               {[]export{{a1, 1}, {a2, 2}, {a2, 3}, {a1, 4}, {a1, 5}}, []string{plain + "1 2 3 4 5"}},
+		"a second library's upgrade and rollback": {[]export{{a1, 1}, {b1, 1}, {b2, 2}, {b2, 3}, {b1, 4}}, []string{second + `otel_scope_version="1"} 1 2 3 4`, plain + "1"}},
+		"two versions of a second library at one time": {[]export{{a1, 1}, {b1, 1}, {b2, 1}, {b2, 2}, {b1, 2}},
+			[]string{second + `otel_scope_version="1"} 1 2`, second + `otel_scope_version="2"} 1 2`, plain + "1"}},
+		"two versions of a second library by turns": {[]export{{a1, 1}, {b1, 1}, {b2, 2}, {b1, 3}, {b2, 4}, {b1, 5}},
+			[]string{second + `otel_scope_name_="b", otel_scope_version="1", otel_scope_version_="1"} 3 5`, second + `otel_scope_version="1"} 1 2 4`, plain + "1"}},
 		"an upgrade, and a late replay": {[]export{{a1, 1}, {a2, 2}, {a1, 1}, {a2, 3}}, []string{plain + "1 2 3"}},
 	} {
 		for _, gateways := range []string{"one gateway", "a gateway for each"} {

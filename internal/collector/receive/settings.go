@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/wire/batch"
 )
 
 // Settings say which labels pushed series get. All of a cluster's gateways must have the same.
@@ -22,8 +24,8 @@ var DefaultInstanceFrom = []string{"k8s.pod.name", "container.id", "host.name"}
 // ReplicaLabels are external labels that tell apart the Prometheus servers of a pair. None of them is saved.
 type ReplicaLabels []string
 
-// DefaultReplicaLabels are those of Mimir's guides and of the Prometheus Operator.
-var DefaultReplicaLabels = ReplicaLabels{"__replica__", "prometheus_replica"}
+// DefaultReplicaLabels are also what a server takes them to be.
+var DefaultReplicaLabels = ReplicaLabels(batch.DefaultReplicaLabels)
 
 func (r ReplicaLabels) has(name []byte) bool {
 	return slices.ContainsFunc(r, func(label string) bool { return label == string(name) })

@@ -49,3 +49,20 @@ func TestScrapesThatAreMissedAreNamedAtTheTimesThatTheirSamplesWouldHave(t *test
 		}
 	}
 }
+
+func TestATargetWhoseClockHasAlwaysBeenFarAheadIsNamed(t *testing.T) {
+	for _, tracks := range []bool{false, true} {
+		withSite(t, func(s *site) {
+			s.job.TrackTimestampsStaleness = tracks
+			l := s.discover("10s", "/")
+			for range 60 {
+				l.scrape(1, stamped(-2*time.Minute, "x"))
+			}
+			s.expectNamedThroughout("h", ago(9*time.Minute), ago(20*time.Second))
+			for range 6 {
+				l.scrape(1, stamped(time.Second, "x"))
+			}
+			s.expectNamed("h", "")
+		})
+	}
+}

@@ -156,6 +156,27 @@ func TestATargetThatDatesItsSamplesIsNotCountedTwiceWhenItsLabelsChange(t *testi
 	}
 }
 
+func TestADatedSeriesEndsThoughItsNewLabelsHaveHadSeveralScrapesSinceARestart(t *testing.T) {
+	withSite(t, func(s *site) {
+		s.job.ServiceDiscoveryConfigs = discovery.Configs{discovery.StaticConfig{}}
+		run := func(team string) *loop {
+			l := s.loopOfTeam(team, 2*time.Second)
+			s.list(l.target)
+			for range 10 {
+				l.scrape(1, stamped(time.Second, "x"))
+			}
+			return l
+		}
+		old := run("a")
+		s.stop()
+		s.start()
+		run("b")
+		if all := s.cluster.Saved()[old.named("x").String()].Floats; !value.IsStaleNaN(all[len(all)-1].F) {
+			t.Error("the old series is still counted")
+		}
+	})
+}
+
 func TestADatedSeriesIsThereOnceItsLabelsHaveChangedBack(t *testing.T) {
 	withSite(t, func(s *site) {
 		s.job.ServiceDiscoveryConfigs = discovery.Configs{discovery.StaticConfig{}}

@@ -131,8 +131,8 @@ func (s *sink) review(configured []*config.ScrapeConfig, list func() map[string]
 		// If only its labels have changed, its series must end at the very scrape at which the new ones begin, or both would be counted.
 		removed := t.last != 0 || sure && t.unsure != 0 && s.streams.Clock().Now().UnixMilli() > t.unsure+leastWait
 		newcomers := others.newcomers[s.endpointOf(t)]
-		if newcomers == nil && t.last == 0 { // While we waited to be sure, its successor may have failed several times.
-			newcomers = others.unreached[s.endpointOf(t)]
+		if newcomers == nil && t.last == 0 { // While we waited to be sure, its successor may have been scraped several times.
+			newcomers = others.unsettled[s.endpointOf(t)]
 		}
 		if newcomers != nil && removed && t.waited == 0 {
 			successor := t.pickFrom(newcomers)
@@ -206,7 +206,7 @@ func (s *sink) passOn(t, successor *target) {
 	}
 	t.series = nil
 	t.ended = nil
-	successor.changed = true
+	successor.changed, successor.succeeds = true, true
 	successor.usuallyDropped, successor.droppedBefore = t.usuallyDropped, max(t.usuallyDropped, t.droppedBefore)
 	s.save(t) // The successor's file may have the same name, and so is written after this one is deleted.
 	switch {
@@ -231,7 +231,7 @@ func (s *sink) passOn(t, successor *target) {
 type survey struct {
 	successors map[identity]*target   // with no URL, for one whose own URL has changed
 	newcomers  map[endpoint][]*target // those that have had one scrape at most
-	unreached  map[endpoint][]*target // those that have had more, which all failed
+	unsettled  map[endpoint][]*target // those that have had more, which all failed or were under labels that are new in this run
 	byProducer map[string][]*target
 	unscraped  bool // one has yet to show its series
 }
@@ -245,15 +245,15 @@ type endpoint struct {
 func (s *sink) endpointOf(t *target) endpoint { return endpoint{t.labels.Get(s.ProducerLabel), t.url} }
 
 func (s *sink) surveyOf(active map[*target]bool) survey {
-	v := survey{successors: map[identity]*target{}, newcomers: map[endpoint][]*target{}, unreached: map[endpoint][]*target{}, byProducer: map[string][]*target{}}
+	v := survey{successors: map[identity]*target{}, newcomers: map[endpoint][]*target{}, unsettled: map[endpoint][]*target{}, byProducer: map[string][]*target{}}
 	for t := range active {
 		t.mu.Lock()
 		v.successors[t.identity], v.successors[identity{labels: t.labels}], v.unscraped = t, t, v.unscraped || t.last == 0
 		e := s.endpointOf(t)
 		if t.last == 0 || t.first {
 			v.newcomers[e] = append(v.newcomers[e], t)
-		} else if !t.reached {
-			v.unreached[e] = append(v.unreached[e], t)
+		} else if !t.reached || !t.succeeds {
+			v.unsettled[e] = append(v.unsettled[e], t)
 		}
 		for _, producer := range t.producers {
 			v.byProducer[producer] = append(v.byProducer[producer], t)

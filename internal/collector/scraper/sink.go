@@ -160,10 +160,13 @@ func (a *appender) Commit() error {
 	defer t.mu.Unlock()
 	t.first = t.last == 0
 	t.alignment = a.timestamper.follow(t.alignment)
-	a.timestamper.apply(a.scrapes, t.last)
+	ahead := a.timestamper.apply(a.scrapes, t.last)
 	t.failed, t.dropped = a.up == 0, int(a.offered)-a.beforeUp+a.appended-a.scrapes.samples()
 	t.reached = t.reached || !t.failed
 	t.see(a.scrapes)
+	for _, l := range ahead {
+		t.seeAhead(a.scrapes.of(l.Get(a.ProducerLabel)), l)
+	}
 	if producer := t.labels.Get(a.ProducerLabel); a.renames.Load().isLocal(producer) {
 		a.scrapes.of(producer).Machine = batch.MachineOf(a.machine, t.url)
 	}

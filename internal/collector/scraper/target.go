@@ -41,6 +41,7 @@ type target struct {
 	ended    map[labels.Labels]ending // lately, so that they are still saved
 	changed  bool                     // since it was saved
 	saved    bool
+	succeeds bool // an orphan has passed its series on to it
 
 	alignment      // whose last is the time of its last scrape in this run, or 0
 	first     bool // that scrape was
@@ -73,6 +74,7 @@ type series struct {
 	seen     int64 // the last scrape that had a sample of it that can be saved
 	failedAt int64 // the first that has lacked one since without its having ended, or 0
 	newest   int64 // of its samples in this run
+	ahead    int64 // the last scrape that dated it too far ahead
 	behind   *setback
 	becomes  labels.Labels // what it is called since its target's labels changed, if its target dates it
 	marked   bool          // this run has told of its failure
@@ -125,6 +127,23 @@ func (t *target) see(found scrapes) {
 	}
 }
 
+// seeAhead takes a series whose sample was dated too far ahead to be saved. It is failing, even if it has never had a good one.
+// The cluster names only series that it has, so such a one begins with a stale marker.
+func (t *target) seeAhead(scrape *stream.Scrape, l labels.Labels) {
+	if t.series[l] == nil {
+		t.series[l] = new(series)
+		delete(t.ended, l)
+		if !t.tracks { // Else lack adds it.
+			scrape.Samples = append(scrape.Samples, markerOf(l, t.last))
+		}
+	}
+	t.series[l].stamped, t.series[l].ahead = stampedFor, t.last
+}
+
+func markerOf(l labels.Labels, at int64) stream.Sample {
+	return stream.Sample{Labels: l, T: at, F: math.Float64frombits(value.StaleNaN)}
+}
+
 // isBehind reports whether a sample is lost for being older than its series' newest, or than the stale marker of its failure.
 // Nothing is lost for a timestamp that has stood still for so long that no query would see it.
 func (t *target) isBehind(s *series, stamp int64) bool {
@@ -151,7 +170,7 @@ func (s *sink) account(t *target, hold *stream.Hold, found scrapes) {
 		}
 		switch {
 		case state.seen == t.last:
-		case t.failed || state.doubted || state.behind != nil && state.behind.last == t.last:
+		case t.failed || state.doubted || state.ahead == t.last || state.behind != nil && state.behind.last == t.last:
 			if !state.marked {
 				state.failedAt = t.last
 				t.changed = true
@@ -181,7 +200,7 @@ func (t *target) giveWay(scrape *stream.Scrape, l labels.Labels) {
 		return
 	}
 	at := max(next.newest, cmp.Or(s.newest, next.newest)+1) // An earlier run may have had that very sample.
-	scrape.Samples = append(scrape.Samples, stream.Sample{Labels: l, T: at, F: math.Float64frombits(value.StaleNaN)})
+	scrape.Samples = append(scrape.Samples, markerOf(l, at))
 	s.marked = true
 }
 
@@ -189,7 +208,7 @@ func (t *target) giveWay(scrape *stream.Scrape, l labels.Labels) {
 func (t *target) lack(scrape *stream.Scrape, l labels.Labels, at int64, why batch.NoteKind) {
 	s := t.series[l]
 	if !s.marked && (s.stamped == 0 || t.tracks) {
-		scrape.Samples = append(scrape.Samples, stream.Sample{Labels: l, T: at, F: math.Float64frombits(value.StaleNaN)})
+		scrape.Samples = append(scrape.Samples, markerOf(l, at))
 	}
 	if s.stamped > 0 || why == batch.Removed || why == batch.Left {
 		scrape.Lacking = append(scrape.Lacking, stream.Lack{Labels: l, Why: why})

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/scrape"
 
 	"vouch/internal/clock"
@@ -69,8 +70,8 @@ func (d *timestamper) follow(r alignment) alignment {
 	return next
 }
 
-// apply puts date in place of the loop's timestamp. It flags the samples that the target has dated, and drops those that are too far ahead.
-func (d *timestamper) apply(scrapes map[string]*stream.Scrape, date int64) {
+// apply puts date in place of the loop's timestamp. It flags the samples that the target has dated, and drops those that are too far ahead, whose series it returns.
+func (d *timestamper) apply(scrapes map[string]*stream.Scrape, date int64) (ahead []labels.Labels) {
 	latest := d.clock.Now().UnixMilli() + maxAhead
 	for _, found := range scrapes {
 		for i := range found.Samples {
@@ -80,6 +81,12 @@ func (d *timestamper) apply(scrapes map[string]*stream.Scrape, date int64) {
 				found.Samples[i].Stamped = true
 			}
 		}
-		found.Samples = slices.DeleteFunc(found.Samples, func(s stream.Sample) bool { return s.T > latest })
+		found.Samples = slices.DeleteFunc(found.Samples, func(s stream.Sample) bool {
+			if s.T > latest {
+				ahead = append(ahead, s.Labels)
+			}
+			return s.T > latest
+		})
 	}
+	return ahead
 }

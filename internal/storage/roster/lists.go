@@ -159,7 +159,7 @@ func (r *Roster) resolveLabels(p *Producer, b *batch.Batch) (_ resolved, v batch
 		return resolved{}, invalid("bad series: %v", err)
 	}
 	if len(names) == len(b.Samples.Ends) {
-		r.separation = p.scopes.Separate(p, b, names)
+		r.separation = p.scopes.Separate(scopedProducer{p, r}, b, names)
 	}
 	columns := make([]int32, len(names))
 	for i := 0; i < len(names) && v.Outcome == 0; i++ {

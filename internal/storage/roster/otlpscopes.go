@@ -10,8 +10,21 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// Newest returns the time of a published series' newest sample.
-func (p *Producer) Newest(column int32) int64 { return p.columns.last(column) }
+// A scopedProducer is a sources.Producer.
+type scopedProducer struct {
+	*Producer
+	roster *Roster
+}
+
+func (p scopedProducer) Newest(column int32) int64 { return p.columns.last(column) }
+
+func (p scopedProducer) CountAfter(column int32, t int64) int {
+	return len(spliceSource{p.roster, p.Producer}.Read(column, "", batch.Span{From: t, To: t + sources.Reach}))
+}
+
+func (p scopedProducer) Label(column int32, name string) string {
+	return p.Labels.Get(int(column), name)
+}
 
 // Separated returns the name under which a series of the last batch is stored.
 func (p *Producer) Separated(series labels.Labels) labels.Labels {

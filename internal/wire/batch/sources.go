@@ -31,8 +31,20 @@ func MachineOf(host string, target uint64) Machine {
 // SharesHost reports whether two are on one host.
 func (m Machine) SharesHost(other Machine) bool { return m>>32 == other>>32 }
 
+// InfoName is the metric that has an OTLP resource's attributes.
+const InfoName = "target_info"
+
+// DefaultReplicaLabels are those of Mimir's guides and of the Prometheus Operator.
+var DefaultReplicaLabels = []string{"__replica__", "prometheus_replica"}
+
+// ReplicaLabelHeader has each of a gateway's replica labels, in a request that it passes on.
+const ReplicaLabelHeader = "Vouch-Replica-Label"
+
 // ScopeLabel carries a series' Scope from the gateway to the shard. It is never stored.
 const ScopeLabel = "__otel_scope__"
+
+// ScopeVersionLabel is among those that Scope.Label adds.
+const ScopeVersionLabel = "otel_scope_version"
 
 // A Scope is the library that an OTLP series is from.
 type Scope struct {
@@ -85,7 +97,7 @@ func (s Scope) Label(series labels.Labels) labels.Labels {
 		s.ID = "0"
 	}
 	add("otel_scope_name", s.Name)
-	add("otel_scope_version", s.Version)
+	add(ScopeVersionLabel, s.Version)
 	add("otel_scope_id", s.ID)
 	return b.Labels()
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -21,6 +22,7 @@ import (
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/batch"
 )
 
 const (
@@ -54,7 +56,7 @@ func remoteRead(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 	b.Store.AdmitGathered(ctx, through)
 	var reply prompb.ReadResponse
 	for _, q := range request.Queries {
-		result, err := readSelector(ctx, b, q)
+		result, err := readSelector(ctx, b, q, c.R.Header[batch.ReplicaLabelHeader])
 		if err != nil {
 			return err
 		}
@@ -116,7 +118,21 @@ func matchersOf(ctx context.Context, q *prompb.Query) ([]*labels.Matcher, error)
 	return call.ParseMatch(ctx, "{"+strings.Join(each, ",")+"}")
 }
 
-func readSelector(ctx context.Context, b *dispatch.Backend, q *prompb.Query) (*prompb.QueryResult, error) {
+// allowNoReplica lets a query that asks for one replica match series without that label. A Prometheus adds all its external labels
+// to each query, and gateways have left that one out of what it sent.
+func allowNoReplica(q *prompb.Query, replicaLabels []string) {
+	if replicaLabels == nil {
+		replicaLabels = batch.DefaultReplicaLabels
+	}
+	for _, m := range q.Matchers {
+		if m.Type == prompb.LabelMatcher_EQ && slices.Contains(replicaLabels, m.Name) {
+			m.Type, m.Value = prompb.LabelMatcher_RE, regexp.QuoteMeta(m.Value)+"|"
+		}
+	}
+}
+
+func readSelector(ctx context.Context, b *dispatch.Backend, q *prompb.Query, replicaLabels []string) (*prompb.QueryResult, error) {
+	allowNoReplica(q, replicaLabels)
 	matchers, err := matchersOf(ctx, q)
 	if err != nil {
 		return nil, err

@@ -4,8 +4,12 @@ import (
 	"slices"
 
 	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/wire/batch"
 )
+
+// exportsScrapes reports whether the lane is a target that an OpenTelemetry Collector scrapes. Such a target may date its own samples.
+func (l *Lane) exportsScrapes() bool { return l.Sender.Kind == evidence.Export && l.HasUp() }
 
 // leaveOut marks the series that an OTLP export does not have. They end a moment after they were due,
 // in case this request was only a part of the export.
@@ -22,14 +26,22 @@ func (in *Intake) leaveOut() {
 		every = quickest
 		first = max(first, min(quickest, MaxInterval))
 	}
-	var had absence.Set // A series whose sample was refused has not been left out.
-	for place := 0; in.Refused > 0 && place < len(in.columns); place++ {
+	var had absence.Set // A series whose sample was refused, or is a repeat, has not been left out.
+	for place := 0; (in.Refused > 0 || in.exportsScrapes()) && place < len(in.columns); place++ {
 		if from, to := in.batch.Samples.Bounds(place); in.columns[place] >= 0 && from < to {
 			had.Add(in.columns[place])
 		}
 	}
 	for i, s := range in.all {
-		if s.last > oldest || had.Has(i) || s.status == ended || s.has(leftOut) {
+		if had.Has(i) || s.status == ended || s.has(leftOut) {
+			continue
+		} else if in.countOf(i) != nil { // Its own timestamps do not show which scrapes had it.
+			if in.latestHeard > in.heardFor(i) {
+				in.noteMissedBefore(i, in.latestHeard)
+				s.flags |= leftOut
+			}
+			continue
+		} else if s.last > oldest {
 			continue
 		} else if usual := s.usual(0); usual*2/3 > every && oldest < shortOf(s.last, usual) { // It is slower, and not due yet.
 			continue

@@ -31,13 +31,16 @@ type hearing struct {
 
 // listen comes once a batch's samples are in order, and before any are dropped as repeats.
 func (in *Intake) listen() {
-	if !in.isRemoteWrite() {
+	if !in.isRemoteWrite() && !in.exportsScrapes() {
 		return
 	}
 	resent := false
 	for samples := range BySeries(in.Samples) {
 		i := samples[0].Series
 		s := in.at(i)
+		if in.isGatewaysInfo(i) {
+			continue
+		}
 		newest := samples[len(samples)-1].T
 		in.original = in.original || newest > s.last
 		in.latestHeard = max(in.latestHeard, newest)
@@ -235,7 +238,7 @@ func (in *Intake) noteMissedScrapes() {
 		}
 		before, interval := s.last, s.scrapeInterval()
 		wasAway := s.status > overdue && (!s.has(isUp) || samples[0].T-before > longestLoss)
-		if interval == 0 || s.has(stale) || wasAway || in.countOf(i) != nil {
+		if interval == 0 || s.has(stale) || wasAway || in.countOf(i) != nil || in.isGatewaysInfo(i) {
 			continue
 		}
 		for _, sample := range samples {

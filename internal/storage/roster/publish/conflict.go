@@ -2,6 +2,7 @@ package publish
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/prometheus/common/model"
 
@@ -21,7 +22,7 @@ func (r *round) decidePushed(q queued, sample Sample) (due int64) {
 	published := r.published(q.column, reach)
 	stray := r.source.Standing(q.lane, q.column).Stray
 	if there, taken := sampleAt(published, q.t); taken {
-		if !there.SameValue(sample) && !stray {
+		if (!there.SameValue(sample) || r.isOfTwoResources(q)) && !stray {
 			r.decideOn(q, Conflict, batch.Span{From: q.t - 1, To: q.t + widestGap(min(interval, r.interval()))})
 		}
 		return decided
@@ -48,6 +49,16 @@ func (r *round) decidePushed(q queued, sample Sample) (due int64) {
 func (r *round) isOfFirstScrape(q queued) bool {
 	up := r.source.Standing(q.lane, r.targetOf(q.column))
 	return up.First == q.t && !up.Stray
+}
+
+// isOfTwoResources reports whether an OTLP point's time has another resource's. Then they are two things, even if their values are equal.
+// A target_info only describes a resource, and those of two may well be the same.
+func (r *round) isOfTwoResources(q queued) bool {
+	publisher := r.publisher(q.column, q.t)
+	isOther := func(t track) bool {
+		return t.lane != q.lane && r.name(t.lane) == publisher && r.source.Sender(t.lane).Exports
+	}
+	return r.source.Sender(q.lane).Exports && r.source.Metric(q.column) != batch.InfoName && slices.ContainsFunc(r.columns[q.column].tracks, isOther)
 }
 
 func (r *round) meetsScraper(i int32) bool {

@@ -112,9 +112,9 @@ func (r *round) othersYield(q queued, proven bool) (_ bool, due int64) {
 				return false, decided
 			}
 			proven = true
-		case !state.holds():
-		case state == silent && !r.hasHad(q) && r.source.Sender(other.lane).Collects:
+		case !r.hasHad(q) && r.source.Sender(other.lane).Collects && (state == silent || r.hasOnlyStopped(other.lane, q.column, q.t)):
 			return false, decided // This may be a part of a scrape, whose rest is in a spool.
+		case !state.holds():
 		case state == silent && rival && r.hasHad(q) && r.source.EndedBy(q.lane, q.column, q.t):
 		case state == silent && rival && r.publishesTurn(q.lane, q.t, r.group.columns):
 		case state == has && rival && other.last <= q.t: // It may have sent its last.
@@ -126,6 +126,12 @@ func (r *round) othersYield(q queued, proven bool) (_ bool, due int64) {
 		}
 	}
 	return proven, decided
+}
+
+// hasOnlyStopped reports whether a collector had a series' last value before a time, and has not ended it. If it was retired, its spool may have more.
+func (r *round) hasOnlyStopped(lane Lane, i int32, t int64) bool {
+	own, standing := r.columns[i].track(lane), r.source.Standing(lane, i)
+	return own != nil && own.closed < own.last && own.last < t && !standing.Open && !standing.Marker && r.source.Sender(lane).Gone
 }
 
 // hasHad reports whether an ending's lane had the series before it.
@@ -147,7 +153,7 @@ func (r *round) lackedBy(other Lane, t int64) []int32 {
 		return lacking
 	}
 	for _, i := range r.doubtful(other, t) {
-		if state, _ := r.stateAt(other, i, t); !state.holds() {
+		if state, _ := r.stateAt(other, i, t); !state.holds() && !r.hasOnlyStopped(other, i, t) {
 			lacking = append(lacking, i)
 		}
 	}

@@ -34,6 +34,8 @@ type Sender struct {
 	Scrapes bool
 	// Replica says that it is one of several Prometheus servers with a replica label.
 	Replica bool
+	// Exports says that it is one OTLP resource, whose points are of no other.
+	Exports bool
 	// Collects says that it is a collector.
 	Collects bool
 	// Imports says that it brings the history of a Prometheus, which may be one of the other senders.

@@ -9,11 +9,10 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/storage/roster/absence"
-	"vouch/internal/storage/roster/lane"
 	"vouch/internal/wire/batch"
 )
 
-const InfoName = lane.InfoName
+const InfoName = batch.InfoName
 
 var infoMetric = absence.MetricHash(InfoName)
 

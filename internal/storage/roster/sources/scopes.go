@@ -1,6 +1,8 @@
 package sources
 
 import (
+	"slices"
+
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -25,6 +27,9 @@ type Producer interface {
 	Find(labels.Labels) (column int32, found bool)
 	// Newest returns the time of a series' newest sample.
 	Newest(column int32) int64
+	// CountAfter counts a series' samples in the Reach after a time.
+	CountAfter(column int32, t int64) int
+	Label(column int32, name string) string
 }
 
 // A Separation is what Scopes has decided about a batch's series.
@@ -39,8 +44,9 @@ type Separation struct {
 // Separate takes batch.ScopeLabel off the names of a batch's series. Those that another scope has get labels that tell them apart.
 func (s Scopes) Separate(p Producer, b *batch.Batch, names []labels.Labels) Separation {
 	var result Separation
-	var taken map[labels.Labels]bool // the plain names that some scope of the batch writes
+	var taken map[labels.Labels]bool // the names that some scope of the batch writes
 	var contenders []contender
+	versions := map[uint32][]string{} // by library; see labelledVersions
 	for place, name := range names {
 		scope, plain, scoped := batch.CutScope(name)
 		if !scoped {
@@ -50,39 +56,68 @@ func (s Scopes) Separate(p Producer, b *batch.Batch, names []labels.Labels) Sepa
 			result.claims = map[int]owner{}
 			result.Mixed = map[int32]batch.Span{}
 		}
-		c := contender{place: place, plain: plain, labelled: scope.Label(plain)}
+		c := contender{place: place, scope: scope, wanted: plain, labelled: scope.Label(plain)}
 		c.owner = owner{library: hashOf(scope.Name + "\xff" + scope.ID), version: hashOf(scope.Version), resource: b.Stream}
-		names[place] = plain
 		column, known := p.Find(plain)
-		if _, apart := p.Find(c.labelled); apart {
-			names[place] = c.labelled
-		} else if known && s.at(column).is(c.owner) {
-			taken[plain] = true
+		if apart, found := p.Find(c.labelled); found {
+			c.wanted, column, known = c.labelled, apart, true
+			if further, found := p.Find(scope.Label(c.labelled)); found {
+				c.wanted, column = scope.Label(c.labelled), further
+			}
+		} else if known && s.at(column).library != c.library {
+			for _, scope.Version = range s.labelledVersions(p, c.library, versions) {
+				if earlier, found := p.Find(scope.Label(plain)); found {
+					c.wanted, column = scope.Label(plain), earlier
+				}
+			}
+		}
+		names[place] = c.wanted
+		if known && s.at(column).is(c.owner) {
+			taken[c.wanted] = true
 			result.claims[place] = s.at(column).in(b.Stream)
 		} else {
 			contenders = append(contenders, c)
 		}
 	}
 	for _, c := range contenders {
-		if taken[c.plain] || !s.contend(p, b, c, &result) {
-			names[c.place] = c.labelled
-		} else {
-			taken[c.plain] = true
+		if !taken[c.wanted] && s.contend(p, b, c, &result) {
+			taken[c.wanted] = true
+			continue
 		}
+		if column, known := p.Find(c.labelled); known && !s.at(column).is(c.owner) { // A later version has taken that over.
+			c.labelled = c.scope.Label(c.labelled)
+		}
+		names[c.place], result.claims[c.place] = c.labelled, c.owner
 	}
 	return result
+}
+
+// labelledVersions returns those in the labels of a library's series, and remembers them. Each is the version that its series began with.
+func (s Scopes) labelledVersions(p Producer, library uint32, found map[uint32][]string) []string {
+	versions, known := found[library]
+	for column := 0; !known && column < len(s); column++ {
+		if s[column].library != library {
+			continue
+		} else if version := p.Label(int32(column), batch.ScopeVersionLabel); !slices.Contains(versions, version) {
+			versions = append(versions, version)
+		}
+	}
+	found[library] = versions
+	return versions
 }
 
 // A contender is a series of a batch whose scope has not had it before, or no longer has it.
 type contender struct {
 	owner
-	place           int
-	plain, labelled labels.Labels
+	place    int
+	scope    batch.Scope
+	wanted   labels.Labels // the plain name or, if another library has that, the one that this library has had
+	labelled labels.Labels
 }
 
-// contend reports whether a scope may write a series under its plain name. It may if nobody has, or if it is a library's next version.
+// contend reports whether a scope may write a series under the name that it wants. It may if nobody has, or if it is a library's next version.
 func (s Scopes) contend(p Producer, b *batch.Batch, c contender, result *Separation) bool {
-	column, known := p.Find(c.plain)
+	column, known := p.Find(c.wanted)
 	if !known || s.at(column).library == 0 {
 		result.claims[c.place] = c.owner
 		return true
@@ -93,7 +128,8 @@ func (s Scopes) contend(p Producer, b *batch.Batch, c contender, result *Separat
 	switch {
 	case c.library != present.library:
 		return false
-	case returns && present.formerUntil < newest && newest <= present.formerUntil+Reach: // It was no upgrade.
+	case returns && present.formerUntil < newest && newest <= present.formerUntil+Reach &&
+		(newest <= p.Newest(column) || p.CountAfter(column, present.formerUntil) < 2): // It was no upgrade: they take turns.
 		result.Mixed[column] = batch.Span{From: present.formerUntil, To: max(newest, p.Newest(column))}
 		return false
 	case newest <= p.Newest(column): // The version before may send a request again, or late.
