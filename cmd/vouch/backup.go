@@ -33,7 +33,7 @@ tools find them, such as AWS_ACCESS_KEY_ID, AWS_REGION and AWS_ENDPOINT_URL.`,
 		Example: `  vouch backup /backups/monday --server https://10.0.0.1:9090 --credentials certs/admin
   vouch backup /backups/monday --check
   vouch up --dir new --restore /backups/monday
-  vouch backup s3://backups/vouch --keep 24 --every 1h --status :9290`,
+  vouch backup s3://backups/vouch --keep 24 --every 1h --status :9390`,
 	}
 	r := newRemote(cmd)
 	f := cmd.Flags()

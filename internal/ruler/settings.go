@@ -24,7 +24,7 @@ func (s Settings) alertingConfig() (cfg *config.Config, err error) {
 	if s.ConfigFile == "" {
 		cfg, err = config.Load("", quiet)
 	} else {
-		cfg, err = config.LoadFile(s.ConfigFile, false, quiet)
+		cfg, err = loadForAlerting(s.ConfigFile, quiet)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("cannot use --alerting-config: %w", err)

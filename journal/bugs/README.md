@@ -623,7 +623,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [The ledger did not know the marker that a shard had written for a dated series](the-ledger-lacked-a-shards-marker.md)
 - [A dark host on the left of `or ignoring` withheld nothing](the-left-of-or-fed-no-group.md)
 - [The lost half of the first OTLP export that its sender splits is clean for a while](the-lost-half-of-a-first-split-export.md)
-- [A rollback or an eviction can lose samples](the-only-witness-is-gone.md)
+- [A rollback or a wrong clock can lose samples](the-only-witness-is-gone.md)
 - [The simulation's oracle did not know that a sign-off names a scrape that was due](the-oracle-knew-no-scrape-missed-at-a-sign-off.md)
 - [The simulation's oracle overlooked a producer whose only sample was refused](the-oracle-overlooked-a-producer-with-nothing-saved.md)
 - [A failing job whose runs are new pods never paged](the-runs-of-a-failing-job-never-paged.md)
@@ -670,3 +670,8 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A thawed server dropped samples again](a-thawed-server-dropped-samples-again.md)
 - [The test of old archives outlasted its hosts](the-test-of-old-archives-outlasted-its-hosts.md)
 - [Repeated YAML keys and a template's arguments exhausted memory](repeated-keys-and-arguments-swelled.md)
+- [Some steps of the manual and the chart fail](steps-of-the-manual-fail.md)
+- [An eviction lost a collector's spool](an-eviction-lost-the-spool.md)
+- [`helm upgrade` stopped all ingest](helm-upgrade-stopped-all-ingest.md)
+- [An external label muted a moved alert](an-external-label-muted-a-moved-alert.md)
+- [A server refused a configuration with Docker discovery](a-server-refused-docker-discovery.md)

@@ -1,11 +1,11 @@
-# Some steps of the manual and the chart fail (open)
+# Some steps of the manual and the chart fail
 
-**How it showed.** `servers.affinity` replaces the chart's, and added servers get `--restore`. The examples for renewal and the backup's port can fail. `vouch check` overlooks a local Alertmanager and targets with no Content-Type.
+**How it showed.** `servers.affinity` replaced the chart's, and added servers got `--restore`. The examples for renewal and the backup's port could fail. Nothing told of a local Alertmanager, or of targets with no Content-Type.
 
-**Found by.** Independent tests on real processes.
+**Found by.** An independent test of the manual.
 
-**Cause,** as read from the code. Each is a slip of its own, in a combination that no test ran.
+**Cause.** Each was a slip of its own, in a combination that no test ran.
 
-**Fix.** None yet.
+**Fix.** The chart adds its term to the user's, and gives `--restore` only to founders. The examples are corrected. `vouch check` reports an Alertmanager on loopback, and the guide names `fallback_scrape_protocol`.
 
-**Test.** None yet.
+**Test.** `TestValuesReachThePodsThatTheyAreFor`, `TestAnAlertmanagerOnLoopbackIsReported`. The examples have none.

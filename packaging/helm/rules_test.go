@@ -1,4 +1,4 @@
-// Package helm_test checks the part of the chart that decides which rules a cluster has.
+// Package helm_test checks the chart.
 package helm_test
 
 import (

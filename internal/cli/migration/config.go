@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/discovery"
+	"github.com/prometheus/prometheus/discovery/targetgroup"
 	"go.yaml.in/yaml/v3"
 
 	"vouch/internal/collector/scraper"
@@ -77,6 +78,15 @@ func (c *Check) checkConfig(path string, cfg *config.Config) {
 	if !cfg.GlobalConfig.ExternalLabels.IsEmpty() {
 		c.differs(path, "external_labels become labels of every scraped series, as with remote write. The replica label does not. Give the others to `vouch import --label`.")
 	}
+	for _, am := range cfg.AlertingConfig.AlertmanagerConfigs {
+		for _, source := range am.ServiceDiscoveryConfigs {
+			static, _ := source.(discovery.StaticConfig)
+			if slices.ContainsFunc(static, func(g *targetgroup.Group) bool { return slices.ContainsFunc(g.Targets, isLoopback) }) {
+				c.differs(path, "An Alertmanager is on loopback, so each server would look for it on its own machine. Give it an address that all servers can reach.")
+			}
+		}
+	}
+	c.external = cfg.GlobalConfig.ExternalLabels
 	c.defaults = ruler.DefaultsOf(cfg)
 	for _, job := range cfg.ScrapeConfigs {
 		c.report.Jobs++

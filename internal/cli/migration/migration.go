@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"go.yaml.in/yaml/v3"
 
 	"vouch/internal/cli/planfile"
@@ -38,8 +39,10 @@ type Check struct {
 
 	report    Report
 	defaults  rule.Defaults // of the prometheus.yml, if there is one
+	external  labels.Labels // likewise
 	ruleTexts []ruleText
 	ruleFiles map[string]rule.File
+	recorded  map[string]string // an expression for each recorded name
 	queries   []placedQuery
 }
 
@@ -100,6 +103,12 @@ func (c *Check) Report() Report {
 
 	rules := rule.NewSet(c.ruleFiles)
 	book := rulebook.New(rulebook.Contents{Rules: rules.Definitions(), Volatile: ownseries.SeesBuiltin}, nil)
+	c.recorded = map[string]string{}
+	for _, r := range rules.Rules {
+		if r.Records {
+			c.recorded[r.Name] = r.Expr
+		}
+	}
 	c.checkRules(rules, book)
 	for _, q := range c.queries {
 		c.checkQuery(q, book)

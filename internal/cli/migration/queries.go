@@ -91,6 +91,9 @@ func (c *Check) checkQuery(q placedQuery, book *rulebook.Book) {
 		if what := difference(node); what != "" {
 			c.differs(q.place, what)
 		}
+		if b, ok := node.(*parser.BinaryExpr); ok {
+			c.checkMatching(q.place, b)
+		}
 		if s, ok := node.(*parser.VectorSelector); ok && !strings.HasPrefix(s.Name, "ALERTS") {
 			selects = true
 		}

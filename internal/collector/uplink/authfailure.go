@@ -3,10 +3,12 @@ package uplink
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // deniedFor outlasts the wait between two tries of a stream that is being refused.
@@ -25,6 +27,9 @@ type authFailure struct {
 func (u *Uplink) Denied() error {
 	if d := u.authFailure.Load(); d != nil && (d.whole || time.Since(d.at) < deniedFor) {
 		return errors.New(d.why)
+	}
+	if theirs := u.clusterFormat.Load(); theirs != 0 && theirs < format.Current {
+		return fmt.Errorf("it writes format %d, and the cluster is in %d; upgrade the servers first", format.Current, theirs)
 	}
 	return nil
 }

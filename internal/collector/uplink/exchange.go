@@ -198,6 +198,9 @@ func (r *route) call(ctx context.Context, s *server, path string, body []byte) (
 	if err := r.hearCluster(s.url, clusterOf(resp.Header, path, reply)); err != nil {
 		return nil, err
 	}
+	if theirs, err := strconv.ParseInt(resp.Header.Get(format.Header), 10, 64); err == nil {
+		r.clusterFormat.Store(theirs)
+	}
 	if !strings.HasPrefix(path, holdup.Path) { // A host's token may not report those, and is none the worse for it.
 		r.hearStatus(resp.StatusCode, reply)
 	}

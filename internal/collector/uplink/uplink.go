@@ -54,6 +54,7 @@ type Uplink struct {
 	retention          atomic.Int64
 	history            atomic.Value // a string
 	loadedReceipt      atomic.Value // likewise
+	clusterFormat      atomic.Int64 // 0 until a server has told it
 	authFailure        atomic.Pointer[authFailure]
 	counters           counters
 	producersPerServer atomic.Int64

@@ -54,11 +54,11 @@ gateways:
 
 collectors:
   enabled: true
-  # With true, samples that wait for the servers are kept in a folder of the node, and outlast the collector's pod. It is off
-  # because that takes root and a hostPath, which only the privileged Pod Security standard allows. Turn it on where the
-  # namespace allows them: journal/zones.md. Left empty, an upgrade keeps what the release has.
+  # Samples that wait for the servers are kept in a folder of the node, and outlast the collector's pod. That takes root and a
+  # hostPath, so set it to false where the baseline or restricted Pod Security standard is enforced.
+  # Left empty, it is true for a new release, and an upgrade keeps what the release has.
   spoolOnNode:
-  # Otherwise, a pod that is deleted while the servers are away goes on scraping until they have its samples, for at most so long.
+  # With false, a pod that is deleted while the servers are away goes on scraping until they have its samples, for at most so long.
   lingerSeconds: 900
   resources: {requests: {cpu: 10m, memory: 64Mi}}
   tolerations: [{operator: Exists}]

@@ -5,8 +5,9 @@
 {{- /* An upgrade that took the spool off the node would leave the samples in it behind. */}}
 {{- $onNode := .Values.collectors.spoolOnNode }}
 {{- if not (kindIs "bool" $onNode) }}
+{{- $onNode = true }}
 {{- range lookup "apps/v1" "DaemonSet" .Release.Namespace $name | dig "spec" "template" "spec" "volumes" list }}
-{{- $onNode = or $onNode (and (eq .name "data") (hasKey . "hostPath")) }}
+{{- $onNode = and $onNode (or (ne .name "data") (hasKey . "hostPath")) }}
 {{- end }}
 {{- end }}
 {{- if $onNode }}

@@ -115,8 +115,10 @@ spec:
       terminationGracePeriodSeconds: 120
       {{- /* Two replicas on one node would fail together. */}}
       {{- $apart := dict "topologyKey" "kubernetes.io/hostname" "labelSelector" (dict "matchLabels" (fromYaml $labels)) }}
-      {{- $affinity := dict "podAntiAffinity" (dict "requiredDuringSchedulingIgnoredDuringExecution" (list $apart)) }}
-      affinity: {{ mergeOverwrite $affinity (.Values.servers.affinity | default dict) | toJson }}
+      {{- $given := deepCopy (.Values.servers.affinity | default dict) }}
+      {{- $required := "requiredDuringSchedulingIgnoredDuringExecution" }}
+      {{- $terms := append (dig "podAntiAffinity" $required list $given) $apart }}
+      affinity: {{ mergeOverwrite $given (dict "podAntiAffinity" (dict $required $terms)) | toJson }}
       containers:
         - name: server
           {{- include "vouch.container" (list . "server") | nindent 10 }}
@@ -144,7 +146,9 @@ spec:
             - --alerting-config=/etc/vouch/config/prometheus.yml
             {{- end }}
             {{- range .Values.servers.flags }}
+            {{- if or (eq $set "server") (not (hasPrefix "--restore=" (toString .))) }}
             - {{ quote . }}
+            {{- end }}
             {{- end }}
           ports: [{name: http, containerPort: 9090}, {name: log, containerPort: 9290}]
           readinessProbe: {httpGet: {path: /-/ready, port: http, scheme: {{ include "vouch.scheme" . }}}}

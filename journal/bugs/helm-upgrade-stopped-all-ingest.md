@@ -1,0 +1,11 @@
+# `helm upgrade` stopped all ingest
+
+**How it showed.** Every collector and gateway was replaced before the servers were. Pushes got a 503, and every pod paged as dead.
+
+**Found by.** An independent test of the manual.
+
+**Cause.** Readiness ignored the format that the servers tell, so each new pod let the rollout go on.
+
+**Fix.** A collector is not ready while the servers' format is older than its own. The first node's collector is still replaced, and its targets are silent until the servers are upgraded.
+
+**Test.** `TestACollectorIsDeniedWhileTheServersAreTooOld`.
