@@ -6,6 +6,6 @@
 
 **Cause.** Each was a slip of its own, in a combination that no test ran.
 
-**Fix.** The chart adds its term to the user's, and gives `--restore` only to founders. The examples are corrected. `vouch check` reports an Alertmanager on loopback, and the guide names `fallback_scrape_protocol`.
+**Fix.** The chart adds its term to the user's, and gives `--restore` only to founders. A renewal of all hosts or all gateways succeeds if there are none. The backup's example has another port. `vouch check` reports an Alertmanager on loopback, and the guide names `fallback_scrape_protocol`.
 
-**Test.** `TestValuesReachThePodsThatTheyAreFor`, `TestAnAlertmanagerOnLoopbackIsReported`. The examples have none.
+**Test.** `TestValuesReachThePodsThatTheyAreFor`, `TestAnAlertmanagerOnLoopbackIsReported`, `TestOnlyAMistakenPatternFailsARenewal`.

@@ -85,3 +85,9 @@ func TestStandInsFitWhereTheirVariablesStand(t *testing.T) {
 	]}]}`, Options{StandIns: true}),
 		`20s/6h topk(1, rate(a{j="job", filter="filter"}[5m] offset 5m))`, `20s/6h sum by (group) (b_unit_total{label=~"host:.*"})`)
 }
+
+func TestASwitchStandsForItsValue(t *testing.T) {
+	const file = `{"time": {"from": "now-1h"}, "templating": {"list": [{"name": "s", "type": "switch", "current": "off"}]},
+		"panels": [{"targets": [{"expr": "x{a=\"$s\"}"}]}]}`
+	expect(t, lines(t, file, Options{}), `15s/1h x{a="off"}`)
+}

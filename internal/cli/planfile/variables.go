@@ -19,8 +19,18 @@ type variable struct {
 	Multi, IncludeAll bool
 	AllValue          string
 	Query             texts // a constant's value
-	Current           struct{ Value texts }
+	Current           choice
 	Options           []struct{ Value texts }
+}
+
+// A choice is saved as an object, or by a switch as just its value.
+type choice struct{ Value texts }
+
+func (c *choice) UnmarshalJSON(text []byte) error {
+	if text[0] != '{' {
+		return c.Value.UnmarshalJSON(text)
+	}
+	return json.Unmarshal(text, (*struct{ Value texts })(c))
 }
 
 // texts is a string or a list of them. Any other JSON is none.

@@ -216,3 +216,12 @@ func TestOnlyAServerOfTheAuthorityCanSign(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAMistakenPatternFailsARenewal(t *testing.T) {
+	a := authorityIn(t, t.TempDir())
+	for pattern, fails := range map[string]bool{"hosts/*": false, "gateways/*": false, "host/*": true, "hosts/a": true} {
+		if _, err := a.Renew(pattern); (err != nil) != fails {
+			t.Errorf("%s gives %v", pattern, err)
+		}
+	}
+}

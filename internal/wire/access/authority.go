@@ -165,7 +165,8 @@ func (a *Authority) Renew(pattern string, given ...Holder) (renewed []string, _ 
 		}
 		renewed = append(renewed, filepath.Join(a.dir, h.Folder))
 	}
-	if err == nil && renewed == nil {
+	isWholeKind := pattern == "gateways/*" || pattern == "hosts/*" // A cluster need not have any.
+	if err == nil && renewed == nil && !isWholeKind {
 		err = fmt.Errorf("no holder's folder in %s matches %q; give one such as read, servers/a or hosts/*", a.dir, pattern)
 	}
 	return renewed, err
