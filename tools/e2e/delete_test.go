@@ -14,7 +14,7 @@ import (
 func TestDeletedSeriesStayDeletedOnEveryServer(t *testing.T) {
 	t.Parallel()
 	c := harness.Up(t, "--nodes", "4", "--shards", "4")
-	allowDeletion(t, c)
+	giveGateway(t, c, "--allow-deletion")
 	declareCounts(t, c)
 	tr := newTraffic(t, c)
 	stop := tr.run(t)
@@ -65,10 +65,10 @@ func TestDeletedSeriesStayDeletedOnEveryServer(t *testing.T) {
 	check()
 }
 
-func allowDeletion(t *testing.T, c *harness.Cluster) {
+func giveGateway(t *testing.T, c *harness.Cluster, flag string) {
 	c.Kill("gateway-0")
 	gateway := c.Process("gateway-0")
-	gateway.Argv = append(gateway.Argv, "--allow-deletion")
+	gateway.Argv = append(gateway.Argv, flag)
 	c.Restart("gateway-0")
 	harness.Eventually(t, func() error { return lacks(askRaw(t, c.Push[0], "labels"), "200 OK") })
 }
