@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"math"
 	"runtime"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -37,6 +38,13 @@ func (e *Engine) CacheBytes() int64 { return e.cache.bytes.Load() + e.TileBytes(
 // inside the same budget. The caller calls done when the work has ended.
 func (e *Engine) Metered(ctx context.Context) (_ context.Context, done func()) {
 	m := &meter.Context{Context: ctx, Meter: meter.Meter{Room: &e.room, Queue: (*firstTimers)(e.cfg.Budget)}}
+	return m, m.Meter.Close
+}
+
+// MeteredAtOnce is Metered for work that must not wait behind this server's queries: a change, or a part of what has its turn
+// already. Only its memory is bounded, and the context bounds its time.
+func (e *Engine) MeteredAtOnce(ctx context.Context) (_ context.Context, done func()) {
+	m := &meter.Context{Context: ctx, Meter: meter.Meter{Room: &e.room, Limit: meter.Cost{Bytes: meter.DefaultLimit.Bytes, Work: math.MaxInt64}}}
 	return m, m.Meter.Close
 }
 

@@ -21,6 +21,7 @@ import (
 	"vouch/internal/query/ownseries"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
+	"vouch/internal/sched/meter"
 	"vouch/internal/sched/pause"
 	"vouch/internal/team"
 	"vouch/internal/wire/access"
@@ -57,8 +58,10 @@ func (r *Ruler) ParseAll(ctx context.Context, contents map[string][]byte) (map[s
 		} else if err := ctx.Err(); err != nil {
 			return nil, fmt.Errorf("the rules were not changed; send the change again: %w", err)
 		}
-		file, err := r.Defaults().ParseFor(team.Of(ctx), contents[name])
-		if err != nil {
+		file, err := r.Defaults().ParseFor(ctx, team.Of(ctx), contents[name])
+		if meter.IsStopped(err) {
+			return nil, err
+		} else if err != nil {
 			errs = append(errs, inFile(name, err))
 			if len(errs) == maxBadFiles {
 				break

@@ -37,7 +37,7 @@ func FuzzWhatIsLoadedRunsAndReadsBack(f *testing.F) {
 		groups := fmt.Sprintf(`{groups: [{name: g, %s, rules: %s}]}`, pick("limit: 1", "limit: 0", "interval: 15s", "interval: 290y", "query_offset: 292y24w3d23h47m"), rules)
 		content := pick(groups, groups, groups, "{kind: PrometheusRule, spec: "+groups+"}", "{kind: List, items: &a [{kind: List, items: *a}]}",
 			"{kind: PrometheusRule, spec: {groups: [{name: z, rules: &r "+rules+"}, {name: p, partial_response_strategy: &r [], rules: *r}]}}")
-		file, err := rule.Defaults{}.ParseFor(policy.Team("a"), []byte(content))
+		file, err := rule.Defaults{}.ParseFor(t.Context(), policy.Team("a"), []byte(content))
 		if err != nil {
 			return
 		}

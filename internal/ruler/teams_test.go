@@ -14,7 +14,7 @@ func TestATeamsRetentionArchivesNoOtherTeamsRule(t *testing.T) {
 	d := newArchiveDesk(t)
 	load := func(depot, rest string) {
 		owner := must(team.New(apiv1.Team{Name: depot, Selector: fmt.Sprintf(`{depot=%q}`, depot)}))
-		file := must(rule.Defaults{}.ParseFor(owner, []byte(`groups: [{name: g, interval: 1m, rules: [{record: hosts, `+rest+`}]}]`)))
+		file := must(rule.Defaults{}.ParseFor(t.Context(), owner, []byte(`groups: [{name: g, interval: 1m, rules: [{record: hosts, `+rest+`}]}]`)))
 		d.record(alert.Record{Edit: &alert.Edit{Basis: d.ledger.Edited(), Put: map[string]rule.File{depot: file}}})
 	}
 	const then = epoch + 40*archiveMinute

@@ -12,7 +12,6 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/function"
-	"vouch/internal/sched/meter"
 )
 
 // maxConfinedBytes bounds the texts that are remembered for one team.
@@ -20,17 +19,17 @@ const maxConfinedBytes = 2 << 20
 
 var errInfo = errors.New("info() reads series that no selector names, so a team cannot use it; join with target_info instead")
 
-// Confine returns a query in which every selector also has the team's matchers.
-func (t *Team) Confine(query string) (string, error) {
+// ConfineFor returns a query in which every selector also has the team's matchers. It charges the context's meter.
+func (t *Team) ConfineFor(ctx context.Context, query string) (string, error) {
 	if t == nil {
 		return query, nil
 	}
 	if confined, known := t.confined.get(query); known {
 		return confined, nil
 	}
-	confined, err := t.rewrite(query)
+	confined, err := t.rewrite(ctx, query)
 	if err == nil {
-		err = t.check(confined)
+		err = t.check(ctx, confined)
 	}
 	if err != nil {
 		return "", err
@@ -39,25 +38,9 @@ func (t *Team) Confine(query string) (string, error) {
 	return confined, nil
 }
 
-// ConfineFor is Confine for a request, whose meter it charges before it parses anything.
-func (t *Team) ConfineFor(ctx context.Context, query string) (string, error) {
-	if t == nil {
-		return query, nil
-	}
-	if confined, known := t.confined.get(query); known {
-		return confined, nil
-	}
-	cost, err := engine.ChargeParse(ctx, query)
-	if err != nil {
-		return "", err
-	}
-	defer meter.Of(ctx).Refund(cost.Bytes)
-	return t.Confine(query)
-}
-
 // rewrite inserts into the text, since not every expression means the same once it is printed.
-func (t *Team) rewrite(query string) (string, error) {
-	expr, err := engine.Parse(query)
+func (t *Team) rewrite(ctx context.Context, query string) (string, error) {
+	expr, err := engine.Examine(ctx, query)
 	if err != nil {
 		return "", err
 	}
@@ -103,8 +86,8 @@ func beforeMatchers(text string) (length int, hasBraces bool) {
 }
 
 // check is what safety rests on, so that it does not rest on rewrite.
-func (t *Team) check(confined string) error {
-	expr, err := engine.Parse(confined)
+func (t *Team) check(ctx context.Context, confined string) error {
+	expr, err := engine.Examine(ctx, confined)
 	if err != nil {
 		return err
 	}
@@ -161,8 +144,8 @@ func (c *confinedTexts) put(query, confined string) {
 	c.bytes += size
 }
 
-// ConfineTo is Confine for a caller that has only the team's selector, or "" for no team.
-func ConfineTo(selector, query string) (string, error) {
+// ConfineTo is ConfineFor for a caller that has only the team's selector, or "" for no team.
+func ConfineTo(ctx context.Context, selector, query string) (string, error) {
 	if selector == "" {
 		return query, nil
 	}
@@ -172,5 +155,5 @@ func ConfineTo(selector, query string) (string, error) {
 	}
 	t := &Team{Matchers: matchers}
 	t.Selector = selector
-	return t.Confine(query)
+	return t.ConfineFor(ctx, query)
 }

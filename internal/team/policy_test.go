@@ -11,7 +11,7 @@ func TestAnUnreadableSelectorOfFormat6IsRestored(t *testing.T) {
 	if err := json.Unmarshal([]byte(saved), &p); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := p.Team("cafe").Confine("up"); err != nil {
+	if _, err := p.Team("cafe").ConfineFor(t.Context(), "up"); err != nil {
 		t.Error(err)
 	}
 	if matchers, err := ParseSelector(p.Drops()[0].Selector); err != nil || !p.HasDrop(Selector(matchers)) {

@@ -17,6 +17,8 @@ import (
 // maxSelectorBytes keeps the ticks small that carry selectors to the shards.
 const maxSelectorBytes = 1000
 
+var errLongSelector = fmt.Errorf("the selector is longer than %d bytes; shorten it", maxSelectorBytes)
+
 var validName = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9_.-]{0,62}$`)
 
 // A Team is a definition that has been checked. It never changes, and is safe for concurrent use.
@@ -67,12 +69,15 @@ func restored(definition apiv1.Team) (*Team, error) {
 
 // ParseSelector reads that of a team or of a drop.
 func ParseSelector(text string) ([]*labels.Matcher, error) {
+	if len(text) > maxSelectorBytes*len(`\U00000061`) { // That is the longest way to write a byte.
+		return nil, errLongSelector
+	}
 	matchers, err := engine.ParseSelector(text)
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf(`%.200q is not a selector such as {namespace="payments"}: %w`, text, err)
 	case len(Selector(matchers)) > maxSelectorBytes:
-		return nil, fmt.Errorf("the selector is longer than %d bytes; shorten it", maxSelectorBytes)
+		return nil, errLongSelector
 	case !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches("") }):
 		return nil, fmt.Errorf("%s matches every series; add a matcher that needs a value", text)
 	case slices.ContainsFunc(matchers, isCostly):

@@ -37,7 +37,7 @@ func TestEverySelectorIsConfined(t *testing.T) {
 		`x{`:                                       "",
 	} {
 		for range 2 {
-			if got, err := a.Confine(query); got != want || (err == nil) != (want != "") {
+			if got, err := a.ConfineFor(t.Context(), query); got != want || (err == nil) != (want != "") {
 				t.Errorf("%s gives %s, %v", query, got, err)
 			}
 		}
@@ -164,7 +164,7 @@ func BenchmarkAPanel(b *testing.B) {
 	a := teamOf(b, `{team="a"}`)
 	for b.Loop() {
 		visit, _ := l.Enter(With(b.Context(), a), a)
-		a.Confine(`sum by (code) (rate(http_requests_total{job="api"}[5m]))`)
+		a.ConfineFor(t.Context(), `sum by (code) (rate(http_requests_total{job="api"}[5m]))`)
 		visit.Leave()
 	}
 }

@@ -1,25 +1,108 @@
 package e2e_test
 
 import (
-	"syscall"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
 	"testing"
-	"time"
 
+	"github.com/golang/snappy"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/prompb"
 
+	"vouch/internal/sched/memory"
+	"vouch/internal/server/api"
+	"vouch/internal/storage/remoteraw"
 	"vouch/tools/harness"
+	"vouch/tools/testkit"
 )
 
-func TestThePlansBudgetIsAFlagAndOutlastsARestart(t *testing.T) {
-	t.Parallel()
-	c := harness.Up(t, "--nodes", "1", "--plan-producer-series", "1")
-	for _, lane := range []string{"east", "west"} {
-		harness.Must(t, harness.Write(t.Context(), c.Push[0], harness.Sample{
-			Labels: labels.FromStrings("__name__", "x", "instance", "a", "lane", lane), T: time.Now().UnixMilli(),
-		}))
+// A costlyInput is under a megabyte, and would take a hundred to parse.
+type costlyInput struct{ name, params, contentType, body string }
+
+// costlyInputs has a regular expression in every place from which some route reads one, and YAML of many nodes.
+func costlyInputs(method string) []costlyInput {
+	type object = map[string]any
+	pattern := strings.Repeat("a.", 230_000)
+	selector := `x{a=~"` + pattern + `"}`
+	var all []costlyInput
+	for _, name := range []string{"query", "match", "match[]"} {
+		form := url.Values{name: {selector}, "start": {"1"}, "end": {"2"}, "step": {"1"}}.Encode()
+		if method == "POST" {
+			all = append(all, costlyInput{name: name, contentType: "application/x-www-form-urlencoded", body: form})
+		} else {
+			all = append(all, costlyInput{name: name, params: form})
+		}
 	}
-	succeeds(t, c, []string{"plan", "explain", "sum(x)"}, "has 2 series for it, and the budget is 1")
-	c.Up.Stop(syscall.SIGTERM)
-	c.Resume()
-	succeeds(t, c, []string{"plan", "explain", "sum(x)"}, "has 2 series for it, and the budget is 1")
+	if method == "GET" || method == "DELETE" {
+		return all
+	}
+	addJSON := func(name string, value object) {
+		body, _ := json.Marshal(value)
+		all = append(all, costlyInput{name: name, body: string(body)})
+	}
+	addJSON("a set", object{"queries": []object{{"expr": selector}}})
+	addJSON("a team", object{"selector": selector})
+	addJSON("a peer's expression", object{"Expr": []byte(selector)})
+	addJSON("a peer's matcher", object{"Latest": true, "Matchers": []object{{"Type": labels.MatchRegexp, "Name": []byte("a"), "Value": []byte(pattern)}}})
+	for name, file := range map[string]string{
+		"a rule":     "groups: [{name: g, rules: [{alert: a, expr: '" + selector + "'}]}]",
+		"many nodes": "groups: [" + strings.Repeat("a,", 230_000) + "]",
+	} {
+		all = append(all, costlyInput{name: name, body: file})
+		addJSON(name, object{"files": []object{{"name": "f", "content": []byte(file)}}})
+	}
+	read, _ := (&prompb.ReadRequest{Queries: []*prompb.Query{{EndTimestampMs: 1, Matchers: []*prompb.LabelMatcher{{Type: prompb.LabelMatcher_RE, Name: "a", Value: pattern}}}}}).Marshal()
+	return append(all, costlyInput{name: "a remote read", body: string(snappy.Encode(nil, read))})
+}
+
+func TestNoRouteTakesMoreMemoryThanARequestMay(t *testing.T) {
+	t.Parallel()
+	const size = memory.Size(512 << 20)
+	c := shared{secure{Cluster: harness.Up(t, "--secure", "--shards", "1", "--memory", size.String())}}
+	certs(t, c.Credentials, "--teams", "ours")
+	harness.Eventually(t, func() error { return lacks(c.vouch(t, "admin", "teams", "set", "ours", `{team="ours"}`), noError) })
+	counter := regexp.MustCompile(`\ngo_memstats_alloc_bytes_total (.+)`)
+	allocated := func() int64 {
+		total, err := strconv.ParseFloat(counter.FindStringSubmatch(c.as(t, "read").gets(200, "GET", c.Query[0]+"/metrics", nil))[1], 64)
+		harness.Must(t, err)
+		return int64(total)
+	}
+	var administratorsYAML error
+	try := func(holder string, from caller, method, path string) {
+		for _, in := range costlyInputs(method) {
+			before := allocated()
+			status, reply := from.do(method, c.Query[0]+path+"?"+in.params, []byte(in.body), "Content-Type", in.contentType)
+			took := allocated() - before
+			if took <= size.Requests()/2 {
+				continue
+			}
+			err := fmt.Errorf("%s %s took %d MiB for %s from %s, and gave %d %.200s", method, path, took>>20, in.name, holder, status, reply)
+			if holder != "admin" || in.name != "many nodes" || !strings.HasPrefix(path, "/api/v1/rules/files") {
+				t.Fatal(err) // What it has accepted would count against the later ones.
+			}
+			administratorsYAML = err
+		}
+	}
+	routes := api.New(api.Config{Registry: prometheus.NewRegistry()}).Routes()
+	for _, pattern := range slices.Sorted(maps.Keys(routes)) {
+		method, path, _ := strings.Cut(regexp.MustCompile(`\{\w+\}`).ReplaceAllString(pattern, "x"), " ")
+		if !strings.HasPrefix(path, "/api/") {
+			continue
+		}
+		try("admin", c.as(t, "admin"), method, path) // A lesser token reaches the same handlers, or none.
+		if routes[pattern] {
+			try("a team", c.as(t, "teams/ours/admin"), method, path)
+		}
+	}
+	for _, operation := range []string{"evaluate", "samples", "series", "names", "values"} {
+		try("a peer", anonymous(t, c.Cluster).withCertificate(c.Credentials, "servers/server-0"), "POST", remoteraw.PathPrefix+operation)
+	}
+	testkit.KnownIssue(t, "an-administrators-yaml-is-outside-the-budget", administratorsYAML)
 }

@@ -115,6 +115,19 @@ func ParseFor(ctx context.Context, text string) (parser.Expr, error) {
 	return Parse(text)
 }
 
+// Examine is ParseFor for a request that may have many texts, and keeps none of their trees. It ends with the request.
+func Examine(ctx context.Context, text string) (parser.Expr, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	cost, err := ChargeParse(ctx, text)
+	if err != nil {
+		return nil, err
+	}
+	defer meter.Of(ctx).Refund(cost.Bytes)
+	return Parse(text)
+}
+
 // Costly reports whether a regular expression takes more to compile or to match than a plain list of its length would.
 func Costly(pattern string) bool {
 	return PatternSize(pattern) > len(pattern) || liveWildcards(pattern) > maxLiveWildcards

@@ -14,6 +14,7 @@ import (
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/sched/meter"
 	"vouch/internal/wire/access"
 )
 
@@ -46,7 +47,7 @@ var errOvertaken = errors.New("this server fell behind the control stream and ca
 // queries, once Plan is at least that new. After an error other than Invalid, the set may or may
 // not be put, but never over a later Put or Delete.
 func (c *Control) Put(ctx context.Context, set string, queries []plan.Query) (version uint64, err error) {
-	if queries, err = validate(queries, c.Plan()); err != nil {
+	if queries, err = validate(ctx, queries, c.Plan()); err != nil {
 		return 0, err
 	}
 	if err := c.checkRoom(set, queries); err != nil {
@@ -68,14 +69,16 @@ func (c *Control) Basis() uint64 {
 }
 
 // validate returns a copy of queries with the defaults filled in. It does not parse again those that a plan has.
-func validate(queries []plan.Query, known *plan.Plan) ([]plan.Query, error) {
+func validate(ctx context.Context, queries []plan.Query, known *plan.Plan) ([]plan.Query, error) {
 	valid := make([]plan.Query, len(queries))
 	for i, q := range queries {
 		var err error
 		if !known.Has(q.Expr) {
-			_, err = engine.Parse(q.Expr)
+			_, err = engine.Examine(ctx, q.Expr)
 		}
-		if err != nil {
+		if meter.IsStopped(err) {
+			return nil, err
+		} else if err != nil {
 			return nil, invalid("query %d (%.200s) is not valid PromQL: %w", i+1, q.Expr, err)
 		}
 		if q.Step < 0 || q.Range < 0 {

@@ -39,7 +39,9 @@ type rounds struct {
 // query runs a template's query, and adds the rounds that it takes to look something up in the result.
 func (r *rounds) query(e *Evaluator, within string) promtemplate.QueryFunc {
 	return func(ctx context.Context, expr string, at time.Time) (promql.Vector, error) {
-		expr, err := team.ConfineTo(within, expr)
+		metered, done := e.engine.MeteredAtOnce(ctx)
+		expr, err := team.ConfineTo(metered, within, expr)
+		done()
 		if err != nil {
 			return nil, err
 		}

@@ -1,12 +1,14 @@
 package rule
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
 
+	"vouch/internal/sched/meter"
 	"vouch/internal/wire/yamlfile"
 )
 
@@ -22,7 +24,10 @@ func Parse(content []byte) (File, error) { return Defaults{}.Parse(content) }
 
 // Parse checks a rule file, and returns the groups of all its YAML documents.
 // Its error has a line for each mistake, which starts with where it is.
-func (d Defaults) Parse(content []byte) (File, error) {
+func (d Defaults) Parse(content []byte) (File, error) { return d.read(context.Background(), content) }
+
+// read is Parse, and charges the context's meter for each expression.
+func (d Defaults) read(ctx context.Context, content []byte) (File, error) {
 	roots, unreadable := yamlfile.Documents(content)
 	if err := checkKeys(roots); err != nil {
 		return File{}, err
@@ -40,16 +45,18 @@ func (d Defaults) Parse(content []byte) (File, error) {
 	}
 	for _, root := range documents {
 		if root == roots[0] { // Prometheus reads this one from the file itself, and so knows its lines.
-			if err := r.add(content, root); err != nil {
+			if err := r.add(ctx, content, root); err != nil {
 				return r.file, err
 			}
 			continue
 		}
 		text, err := yaml.Marshal(root)
 		if err == nil {
-			err = r.add(text, root)
+			err = r.add(ctx, text, root)
 		}
-		if err != nil {
+		if meter.IsStopped(err) {
+			return File{}, err
+		} else if err != nil {
 			place := at(root) + "in the YAML document that starts here: "
 			return File{}, fmt.Errorf("%s%s", place, strings.ReplaceAll(err.Error(), "\n", "\n"+place))
 		}

@@ -2,6 +2,7 @@ package rule
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -58,7 +59,7 @@ func at(n *yaml.Node) string { return fmt.Sprintf("%d:%d: ", n.Line, n.Column) }
 var positioned = regexp.MustCompile(`^[1-9]\d*:\d+: |^yaml: line \d|^yaml: unmarshal errors:\n  line \d`)
 
 // locate makes one error of a file's mistakes, in which each starts with where it is.
-func locate(content []byte, errs []error) error {
+func locate(ctx context.Context, content []byte, errs []error) error {
 	o := locationsOf(content)
 	if own := o.mistakes(); len(own) > 0 {
 		errs = own
@@ -67,13 +68,13 @@ func locate(content []byte, errs []error) error {
 	errs = slices.CompactFunc(errs[:min(len(errs), maxMistakes)], func(a, b error) bool { return a.Error() == b.Error() })
 	for i, err := range errs {
 		if !positioned.MatchString(err.Error()) {
-			errs[i] = errors.New(o.place(content, err) + strings.ReplaceAll(err.Error(), "0:0: ", ""))
+			errs[i] = errors.New(o.place(ctx, content, err) + strings.ReplaceAll(err.Error(), "0:0: ", ""))
 		}
 	}
 	return errors.Join(errs...)
 }
 
-func (o fileLocations) place(content []byte, err error) string {
+func (o fileLocations) place(ctx context.Context, content []byte, err error) string {
 	if in, ok := errors.AsType[*rulefmt.Error](err); ok {
 		for _, g := range o.Groups {
 			if g.has.Name.Value == in.Group && in.Rule <= len(g.has.Rules) {
@@ -81,15 +82,15 @@ func (o fileLocations) place(content []byte, err error) string {
 			}
 		}
 	}
-	return fmt.Sprintf("%d:1: ", firstLineWith(content, err))
+	return fmt.Sprintf("%d:1: ", firstLineWith(ctx, content, err))
 }
 
 // firstLineWith finds the shortest beginning of the file that has a mistake. That places any, even
 // those of YAML itself, such as an unknown anchor or a control character.
-func firstLineWith(content []byte, mistake error) int {
+func firstLineWith(ctx context.Context, content []byte, mistake error) int {
 	lines := slices.Collect(bytes.Lines(content))
 	return 1 + sort.Search(len(lines)-1, func(i int) bool {
-		_, errs := parse(slices.Concat(lines[:i+1]...))
+		_, errs := parse(ctx, slices.Concat(lines[:i+1]...))
 		return slices.ContainsFunc(errs, func(err error) bool { return err.Error() == mistake.Error() })
 	})
 }

@@ -5,6 +5,7 @@ package rule
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -20,6 +21,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/sched/meter"
 )
 
 // A File is a rule file that has been checked.
@@ -68,10 +70,12 @@ type Spec struct {
 }
 
 // add takes the groups of the first document in content. root is that document in its place in the file.
-func (d *fileReader) add(content []byte, root *yaml.Node) error {
-	parsed, errs := parse(content)
-	if len(errs) > 0 {
-		return locate(content, errs)
+func (d *fileReader) add(ctx context.Context, content []byte, root *yaml.Node) error {
+	parsed, errs := parse(ctx, content)
+	if i := slices.IndexFunc(errs, meter.IsStopped); i >= 0 {
+		return errs[i]
+	} else if len(errs) > 0 {
+		return locate(ctx, content, errs)
 	}
 	var locations fileLocations
 	if err := root.Decode(&locations); err != nil {
@@ -128,17 +132,20 @@ func (d *fileReader) add(content []byte, root *yaml.Node) error {
 	return errors.Join(errs[:min(len(errs), maxMistakes)]...)
 }
 
-func parse(content []byte) (*rulefmt.RuleGroups, []error) {
-	return rulefmt.Parse(content, false, model.UTF8Validation, vectorParser{}, slog.New(slog.DiscardHandler))
+func parse(ctx context.Context, content []byte) (*rulefmt.RuleGroups, []error) {
+	return rulefmt.Parse(content, false, model.UTF8Validation, vectorParser{ctx: ctx}, slog.New(slog.DiscardHandler))
 }
 
 func millis(d model.Duration) int64 { return time.Duration(d).Milliseconds() }
 
 // vectorParser accepts just what a server can evaluate as a rule. Rule files need no other method.
-type vectorParser struct{ parser.Parser }
+type vectorParser struct {
+	parser.Parser
+	ctx context.Context
+}
 
-func (vectorParser) ParseExpr(text string) (parser.Expr, error) {
-	expr, err := engine.Parse(text)
+func (p vectorParser) ParseExpr(text string) (parser.Expr, error) {
+	expr, err := engine.Examine(p.ctx, text)
 	if err == nil && expr.Type() != parser.ValueTypeVector && expr.Type() != parser.ValueTypeScalar {
 		err = fmt.Errorf("a rule must give an instant vector or a scalar, not a %s", parser.DocumentedType(expr.Type()))
 	}

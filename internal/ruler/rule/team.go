@@ -1,15 +1,18 @@
 package rule
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
+	"vouch/internal/sched/meter"
 	"vouch/internal/team"
 )
 
 // ParseFor is Parse for a team's file, whose rules then read and make only that team's series. The team may be nil.
-func (d Defaults) ParseFor(t *team.Team, content []byte) (File, error) {
-	file, err := d.Parse(content)
+// It charges the context's meter for each expression.
+func (d Defaults) ParseFor(ctx context.Context, t *team.Team, content []byte) (File, error) {
+	file, err := d.read(ctx, content)
 	if t == nil || err != nil {
 		return file, err
 	}
@@ -18,7 +21,9 @@ func (d Defaults) ParseFor(t *team.Team, content []byte) (File, error) {
 	var errs []error
 	for _, g := range file.Groups {
 		for i := range g.Rules {
-			if err := g.Rules[i].confine(t); err != nil && len(errs) < maxMistakes {
+			if err := g.Rules[i].confine(ctx, t); meter.IsStopped(err) {
+				return File{}, err
+			} else if err != nil && len(errs) < maxMistakes {
 				errs = append(errs, fmt.Errorf("%d:1: rule %q: %w", g.Rules[i].Line, g.Rules[i].Name, err))
 			}
 		}
@@ -26,9 +31,9 @@ func (d Defaults) ParseFor(t *team.Team, content []byte) (File, error) {
 	return file, errors.Join(errs...)
 }
 
-func (s *Spec) confine(t *team.Team) (err error) {
+func (s *Spec) confine(ctx context.Context, t *team.Team) (err error) {
 	s.Within = t.Selector
-	if s.Expr, err = t.Confine(s.Expr); err != nil {
+	if s.Expr, err = t.ConfineFor(ctx, s.Expr); err != nil {
 		return err
 	}
 	s.Labels, err = t.Stamp(s.Expr, s.Labels)

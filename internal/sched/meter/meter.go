@@ -53,6 +53,12 @@ type exceeded struct{ refused *refusal.Error }
 func (e exceeded) Error() string   { return e.refused.Message }
 func (e exceeded) Unwrap() []error { return []error{e.refused, ErrLimit} }
 
+// IsStopped reports whether work failed for want of budget or time, and not for a mistake in its input.
+func IsStopped(err error) bool {
+	_, refused := errors.AsType[*refusal.Error](err)
+	return refused || errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
+}
+
 // A Queue makes a request wait for a core, for about so much work.
 type Queue interface {
 	Wait(ctx context.Context, work int64) (release func(), err error)

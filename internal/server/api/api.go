@@ -80,13 +80,23 @@ func New(cfg Config) *API {
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	mux.Handle(filestore.PathPrefix, cfg.Files)
 	mux.HandleFunc(store.PathPrefix, a.store)
-	mux.HandleFunc(remoteraw.PathPrefix, a.store)
+	mux.HandleFunc(remoteraw.PathPrefix, a.rawReads)
 	for _, path := range []string{"/api/v1/write", "/v1/metrics"} {
 		mux.Handle(path, call.Handle(func(*call.Call) error {
 			return call.NotFound("this is a server, which takes no pushes; send them to a gateway (vouch collector)")
 		}))
 	}
 	return a
+}
+
+// rawReads charges the parts of other servers' queries to the same memory as this server's own.
+func (a *API) rawReads(w http.ResponseWriter, r *http.Request) {
+	if b := a.Node.Backend(); b != nil {
+		ctx, done := b.Engine.MeteredAtOnce(r.Context())
+		defer done()
+		r = r.WithContext(ctx)
+	}
+	a.store(w, r)
 }
 
 func (a *API) store(w http.ResponseWriter, r *http.Request) {

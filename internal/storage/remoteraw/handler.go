@@ -15,6 +15,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/sched/exact"
+	"vouch/internal/sched/meter"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/refusal"
 )
@@ -77,7 +78,7 @@ func (h *handler) serve(ctx context.Context, op operation, req *request, out *re
 
 func evaluate(ctx context.Context, s *shard.Shard, req *request, out *replyWriter) error {
 	text := string(req.Expr)
-	expr, err := engine.Parse(text)
+	expr, err := engine.ParseFor(ctx, text)
 	if err != nil {
 		return err
 	}
@@ -97,6 +98,11 @@ func evaluate(ctx context.Context, s *shard.Shard, req *request, out *replyWrite
 }
 
 func read(ctx context.Context, raw storage.Queryable, op operation, req *request, out *replyWriter) error {
+	for _, m := range req.Matchers {
+		if err := meter.Charge(ctx, engine.CompileCost(len(m.Value))); err != nil {
+			return err
+		}
+	}
 	matchers, err := decodeMatchers(req.Matchers)
 	if err != nil {
 		return err

@@ -12,6 +12,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/query"
 	"vouch/internal/query/control"
+	"vouch/internal/sched/meter"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/promjson"
@@ -118,6 +119,9 @@ func ChangeFailed(err error) error {
 	}
 	if IsA[control.Invalid](err) {
 		return BadRequest("%v", err)
+	}
+	if errors.Is(err, meter.ErrLimit) {
+		return BadRequest("the change takes more memory to read than this server gives a request; split its files, shorten its expressions, or raise --memory")
 	}
 	return refusal.New(refusal.Unavailable, "%v", err)
 }

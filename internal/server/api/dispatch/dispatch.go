@@ -118,6 +118,8 @@ func (d *Dispatcher) Once(serve func(context.Context, *call.Call, *Backend) erro
 			return refusal.New(refusal.Unavailable, "%s did not confirm the change; send it again", peers[0].URL)
 		}
 		if b := d.Node.Backend(); b != nil {
+			ctx, done := b.Engine.MeteredAtOnce(ctx)
+			defer done()
 			return d.Explain(serve(ctx, c, b))
 		}
 		return d.Explain(call.ErrStarting)

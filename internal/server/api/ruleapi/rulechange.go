@@ -48,12 +48,35 @@ func putRuleFiles(ctx context.Context, c *call.Call, b *dispatch.Backend) error 
 	if err != nil {
 		return err
 	}
+	if err := chargeTeamsYAML(ctx, c, contents); err != nil {
+		return err
+	}
 	return RulesChanged(c, b.Ruler.PutAll(ctx, contents, remove...))
+}
+
+// chargeTeamsYAML spares an administrator. The cost is that of the worst file, and would refuse a cluster's large, plain ones.
+func chargeTeamsYAML(ctx context.Context, c *call.Call, contents map[string][]byte) error {
+	if c.Team() == nil {
+		return nil
+	}
+	if err := meter.Charge(ctx, yamlCost(contents)); err != nil {
+		return call.ChangeFailed(err)
+	}
+	return nil
+}
+
+// yamlCost is for reading files one after another.
+func yamlCost(contents map[string][]byte) (cost meter.Cost) {
+	const parsedBytes, parsingWork = 100, 30 // for each byte of a file
+	for _, content := range contents {
+		cost.Bytes = max(cost.Bytes, parsedBytes*int64(len(content)))
+		cost.Work += parsingWork * int64(len(content))
+	}
+	return cost
 }
 
 // diffRuleFiles says what putRuleFiles would do. Any reader may ask, so it is metered.
 func diffRuleFiles(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
-	const parsedBytes, parsingWork = 100, 30 // for each byte of a file
 	contents, remove, err := ruleChange(c)
 	if err != nil {
 		return err
@@ -62,11 +85,7 @@ func diffRuleFiles(ctx context.Context, c *call.Call, b *dispatch.Backend) error
 	if err != nil {
 		return err
 	}
-	var cost meter.Cost
-	for _, content := range contents {
-		cost.Bytes = max(cost.Bytes, parsedBytes*int64(len(content)))
-		cost.Work += parsingWork * int64(len(content))
-	}
+	cost := yamlCost(contents)
 	if err := meter.Of(ctx).Admit(ctx, cost.Work); err != nil {
 		return err
 	} else if err := meter.Charge(ctx, cost); err != nil {
