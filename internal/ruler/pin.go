@@ -164,7 +164,9 @@ func (p *pinning) final() (first, last int64, _ error) {
 
 // due returns the steps of the next block, or none until they are all final. A block takes at most a
 // quarter of the time for which steps are final, which leaves the rest for outages.
-func (p *pinning) due() (engine.Grid, error) {
+func (p *pinning) due() (engine.Grid, error) { return p.dueAfter(p.term().Through()) }
+
+func (p *pinning) dueAfter(through int64) (engine.Grid, error) {
 	step := p.rule.Interval
 	none := engine.Grid{End: -1, Step: step}
 	first, last, err := p.final()
@@ -175,7 +177,7 @@ func (p *pinning) due() (engine.Grid, error) {
 	}
 	from := p.rule.Steps.From
 	until := p.rule.Steps.To
-	start := max(from, p.term().Through()+1)
+	start := max(from, through+1)
 	if start+step <= first { // The margin keeps it from growing too old while it is evaluated.
 		start = first + min((last-first)/8, time.Hour.Milliseconds())
 	}
@@ -198,25 +200,56 @@ func (p *pinning) close(ctx context.Context) error {
 
 // add evaluates some steps, and lists them in the term's last file or in a new one.
 func (p *pinning) add(ctx context.Context, g engine.Grid) error {
-	// A block without an origin is never replaced. That is better than losing it, so it waits for one only while there is time.
-	origin, err := p.originOf(ctx, g)
-	if first, last, _ := p.final(); err != nil && g.Start >= first+(last-first)/2 {
-		return err
-	}
-	c, err := p.evaluate(ctx, g)
-	if err != nil {
-		return err
-	}
-	b, err := blockOf(c, g, origin)
+	soon, cancel := context.WithTimeout(ctx, takeOverAfter/2)
+	defer cancel()
+	b, err := p.newBlock(ctx, g)
 	if err != nil {
 		return err
 	}
 	if open, ok := p.term().OpenFile(b); ok {
 		if earlier, _ := pinned.Loader(p.ArchiveFile).Blocks(ctx, open.File); earlier != nil { // Or else a new file does as well.
-			return p.list(ctx, append(earlier, b), open)
+			return p.list(ctx, append(earlier, p.backlogFrom(soon, b, len(earlier))...), open)
 		}
 	}
 	return p.list(ctx, []pinned.Block{b}, pinned.Block{})
+}
+
+// backlogFrom returns a block, and those after it that are due and fit the open file, up to so many in all. A replaced file
+// stays on disk for minutes, so one rewrite for each block of a backlog would take room by the square of their number.
+func (p *pinning) backlogFrom(ctx context.Context, first pinned.Block, most int) []pinned.Block {
+	blocks := []pinned.Block{first}
+	whole, _ := pinned.Pack(blocks)
+	for len(blocks) < most {
+		g, err := p.dueAfter(whole.To)
+		if err != nil || g.Len() == 0 || g.Start != whole.To+whole.Step {
+			break
+		}
+		whole.To = g.End
+		if _, fits := p.term().OpenFile(whole); !fits {
+			break
+		}
+		b, err := p.newBlock(ctx, g)
+		if err != nil || ctx.Err() != nil { // The next attempt begins with this block, and has all the time for it.
+			break
+		}
+		packed, _ := pinned.Pack([]pinned.Block{b})
+		whole.Size += packed.Size
+		blocks = append(blocks, b)
+	}
+	return blocks
+}
+
+func (p *pinning) newBlock(ctx context.Context, g engine.Grid) (pinned.Block, error) {
+	// A block without an origin is never replaced. That is better than losing it, so it waits for one only while there is time.
+	origin, err := p.originOf(ctx, g)
+	if first, last, _ := p.final(); err != nil && g.Start >= first+(last-first)/2 {
+		return pinned.Block{}, err
+	}
+	c, err := p.evaluate(ctx, g)
+	if err != nil {
+		return pinned.Block{}, err
+	}
+	return blockOf(c, g, origin)
 }
 
 func (p *pinning) evaluate(ctx context.Context, g engine.Grid) (*pinned.Contents, error) {

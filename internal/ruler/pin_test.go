@@ -229,6 +229,30 @@ func TestStepsThatWereNeverArchivedAreNotShownAsEmpty(t *testing.T) {
 	}
 }
 
+func TestABacklogIsArchivedWithFewRewrites(t *testing.T) {
+	d := newArchiveDesk(t)
+	d.load("fine", `groups: [{name: fine, interval: 5s, rules: [{record: target, expr: vector(1), labels: {vouch_retention: 30d}}]}]`)
+	p := d.pinningOf("target")
+	for g := must(p.due()); g.Len() > 0; g = must(p.due()) {
+		must(0, p.add(t.Context(), g))
+	}
+	var listed, written int64
+	for _, b := range p.term().Blocks {
+		listed += b.Size
+	}
+	for _, entry := range must(os.ReadDir(d.cfg.ArchiveFiles.Dir)) {
+		written += must(entry.Info()).Size()
+	}
+	if listed == 0 || written > 10*listed {
+		t.Errorf("it wrote %d bytes for an archive of %d", written, listed)
+	}
+	d.expire()
+	g := minutes(1, 45, 5*time.Second)
+	if m := engine.ToMatrix(must(d.Ask("target", g)).Value); len(m) != 1 || len(m[0].Floats) != g.Len() {
+		t.Errorf("the archive has %v", m)
+	}
+}
+
 // Archiving stops, before its first block or after some, and the samples of the next steps expire.
 func TestStepsThatExpireWhileArchivingIsStuckAreWithheld(t *testing.T) {
 	for _, begun := range []bool{false, true} {

@@ -114,6 +114,7 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 	if err := s.meetPeers(ctx, folderFormat); err != nil || ctx.Err() != nil {
 		return err
 	}
+	cfg.Port.ConnectionBytes = cfg.Memory.Connections()
 	listener, err := cfg.Port.Listen(cfg.Listen)
 	if err != nil {
 		return fmt.Errorf("%w; stop what uses the address, or choose another --listen", err)

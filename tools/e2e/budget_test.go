@@ -52,8 +52,11 @@ func costlyInputs(method string) []costlyInput {
 	addJSON("a peer's expression", object{"Expr": []byte(selector)})
 	addJSON("a peer's matcher", object{"Latest": true, "Matchers": []object{{"Type": labels.MatchRegexp, "Name": []byte("a"), "Value": []byte(pattern)}}})
 	for name, file := range map[string]string{
-		"a rule":     "groups: [{name: g, rules: [{alert: a, expr: '" + selector + "'}]}]",
-		"many nodes": "groups: [" + strings.Repeat("a,", 230_000) + "]",
+		"a rule":      "groups: [{name: g, rules: [{alert: a, expr: '" + selector + "'}]}]",
+		"many nodes":  "groups: [" + strings.Repeat("a,", 230_000) + "]",
+		"empty rules": "groups: [{name: g, rules: [" + strings.Repeat("{},", 45_000) + "]}]",
+		"equal keys":  "{" + strings.Repeat("a,", 1500) + "}",
+		"aliases":     "groups: [&g {name: g, rules: [" + strings.Repeat("{},", 1000) + "]}" + strings.Repeat(",*g", 50) + "]",
 	} {
 		all = append(all, costlyInput{name: name, body: file})
 		addJSON(name, object{"files": []object{{"name": "f", "content": []byte(file)}}})
@@ -65,7 +68,7 @@ func costlyInputs(method string) []costlyInput {
 func TestNoRouteTakesMoreMemoryThanARequestMay(t *testing.T) {
 	t.Parallel()
 	const size = memory.Size(512 << 20)
-	c := shared{secure{Cluster: harness.Up(t, "--secure", "--shards", "1", "--memory", size.String())}}
+	c := shared{secure{Cluster: harness.Up(t, "--secure", "--nodes", "1", "--shards", "1", "--memory", size.String())}}
 	certs(t, c.Credentials, "--teams", "ours")
 	harness.Eventually(t, func() error { return lacks(c.vouch(t, "admin", "teams", "set", "ours", `{team="ours"}`), noError) })
 	counter := regexp.MustCompile(`\ngo_memstats_alloc_bytes_total (.+)`)

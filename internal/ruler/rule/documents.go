@@ -35,6 +35,9 @@ func (d Defaults) read(ctx context.Context, content []byte) (File, error) {
 	if err := settleAliases(roots); err != nil {
 		return File{}, err
 	}
+	if err := chargeDecoding(ctx, roots); err != nil {
+		return File{}, err
+	}
 	if len(roots) == 0 {
 		roots = []*yaml.Node{{}} // It is empty, or Prometheus says what is wrong.
 	}

@@ -52,6 +52,9 @@ func (s Size) Replies() int64 { return s.heap() / 25 }
 // Bodies is the share of the requests that one role has sent, from their first byte until they are answered.
 func (s Size) Bodies() int64 { return s.heap() / 20 }
 
+// Connections is the share of those that are open, whether or not they have a request.
+func (s Size) Connections() int64 { return s.heap() / 4 }
+
 // Results is the share of prepared queries and their cached points.
 func (s Size) Results() int64 { return s.heap() / 10 }
 

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// anonymousCost is about what an open connection holds: a goroutine, and the buffers of TLS and HTTP.
-	anonymousCost = 32 << 10
+	// connectionCost is about what an open connection holds: a goroutine, and the buffers of TLS and HTTP.
+	connectionCost = 32 << 10
 	// maxAnonymous leaves room for the handshakes of a fleet that comes back all at once.
 	maxAnonymous = 4096
 	// leastIdle is how long a connection must have had no request before it makes way. Any sooner, the next may be on its way.
@@ -62,15 +62,19 @@ type connection struct {
 	since    time.Time // when it took its place
 }
 
-func newConnections(l *net.TCPListener) *connections {
+func newConnections(l *net.TCPListener, bytes int64) *connections {
 	limit := syscall.Rlimit{Cur: 1024}
 	syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit)
-	return connectionsFor(l, int(min(limit.Cur, 1<<30)))
+	return connectionsFor(l, int(min(limit.Cur, 1<<30)), bytes)
 }
 
 // connectionsFor leaves over a quarter of the process's descriptors for files and for calls to peers.
-func connectionsFor(l *net.TCPListener, files int) *connections {
-	return &connections{TCPListener: l, maxKnown: files / 2, leastIdle: leastIdle, maxAnonymousBytes: min(files/8, maxAnonymous) * anonymousCost}
+// Unless bytes is zero, it keeps both pools within that much memory too.
+func connectionsFor(l *net.TCPListener, files int, bytes int64) *connections {
+	if bytes > 0 {
+		files = min(files, int(bytes/connectionCost)/3*4)
+	}
+	return &connections{TCPListener: l, maxKnown: files / 2, leastIdle: leastIdle, maxAnonymousBytes: min(files/8, maxAnonymous) * connectionCost}
 }
 
 func (cs *connections) Accept() (net.Conn, error) {
@@ -85,7 +89,7 @@ func (cs *connections) Accept() (net.Conn, error) {
 	cs.mu.Lock()
 	c.place, c.since = cs.anonymous.PushBack(c), time.Now()
 	cs.mu.Unlock()
-	c.charge(anonymousCost)
+	c.charge(connectionCost)
 	return c, nil
 }
 
@@ -262,8 +266,8 @@ func (c *connection) note(state http.ConnState) {
 		cs.anonymous.MoveToBack(c.place)
 		c.since = time.Now()
 	case state == http.StateIdle:
-		cs.anonymousBytes -= c.bytes - anonymousCost
-		c.bytes, c.stranger = anonymousCost, c.holder == Grant{}
+		cs.anonymousBytes -= c.bytes - connectionCost
+		c.bytes, c.stranger = connectionCost, c.holder == Grant{}
 	}
 }
 

@@ -16,8 +16,8 @@ func anonymousPool(t *testing.T, room int) (*connections, func() <-chan *connect
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { l.Close() })
-	cs := newConnections(l)
-	cs.maxAnonymousBytes = room * anonymousCost
+	cs := newConnections(l, 0)
+	cs.maxAnonymousBytes = room * connectionCost
 	return cs, func() <-chan *connection {
 		client, err := net.Dial("tcp", l.Addr().String())
 		if err != nil {
@@ -51,7 +51,7 @@ func TestASilentConnectionMakesWayBeforeAnOlderRequest(t *testing.T) {
 	first.note(http.StateActive)
 	silent := <-open()
 	last := <-open()
-	last.charge(6 * anonymousCost)
+	last.charge(6 * connectionCost)
 	if first.closed || !silent.closed {
 		t.Errorf("closed: the request %v, the silent one %v", first.closed, silent.closed)
 	}

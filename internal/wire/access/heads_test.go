@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"vouch/internal/sched/memory"
 	"vouch/tools/testkit"
 )
 
@@ -104,10 +105,14 @@ func TestAnIdleConnectionIsNoArrivingHead(t *testing.T) {
 }
 
 func TestIdleConnectionsFitTheSmallestMemory(t *testing.T) {
-	const files, eachTakes, memory = 65536, 30 << 10, 512 << 20
-	var symptom error
-	if most := connectionsFor(nil, files).maxKnown; most*eachTakes > memory {
-		symptom = fmt.Errorf("with %d open files, there may be %d connections", files, most)
+	const eachTakes = 30 << 10
+	for _, files := range []int{1024, 65536, 1 << 30} {
+		for _, size := range []memory.Size{512 << 20, 2 << 30, 64 << 30} {
+			cs := connectionsFor(nil, files, size.Connections())
+			most := cs.maxKnown + cs.maxKnown/8 + cs.maxAnonymousBytes/connectionCost
+			if int64(most)*eachTakes > int64(size)/4 || most > files || cs.maxKnown < min(files/2, 2000) {
+				t.Errorf("with %d open files and %v, there may be %d connections, %d of them with a token", files, size, most, cs.maxKnown)
+			}
+		}
 	}
-	testkit.KnownIssue(t, "connections-are-outside-memory", symptom)
 }

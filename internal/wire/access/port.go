@@ -23,6 +23,8 @@ type Port struct {
 	Open        bool
 	HTTP2       bool     // it also speaks that, as gRPC needs
 	Hosts       []string // further names that it answers to without TLS; a leading * stands for anything
+	// ConnectionBytes is the memory for open connections. If it is zero, only the limit on open files bounds them.
+	ConnectionBytes int64
 }
 
 // Secure reports whether the port speaks TLS, without which nobody can show it a token.
@@ -53,7 +55,7 @@ func (p Port) Listen(addr string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p.withTLS(newConnections(listener.(*net.TCPListener))), nil
+	return p.withTLS(newConnections(listener.(*net.TCPListener), p.ConnectionBytes)), nil
 }
 
 func (p Port) withTLS(listener net.Listener) net.Listener {

@@ -37,7 +37,7 @@ func newSmallPort(t *testing.T) *smallPort {
 		t.Fatal(err)
 	}
 	p := &smallPort{t, tcp.Addr().String(), issued(t, dir, ForRole(Read)), issued(t, dir, ForRole(Admin)), make(chan struct{}),
-		&connections{TCPListener: tcp, maxKnown: 2, maxAnonymousBytes: 8 * anonymousCost}}
+		&connections{TCPListener: tcp, maxKnown: 2, maxAnonymousBytes: 8 * connectionCost}}
 	handler := port.Guard(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/hold" {
 			p.holding <- struct{}{}
@@ -111,7 +111,7 @@ func TestStrangersPushOutOnlyEachOther(t *testing.T) {
 	p.want(http.StatusOK, p.dial(), "/healthy", "", "")
 
 	wordy := p.dial()
-	io.WriteString(wordy, "GET /"+strings.Repeat("x", 9*anonymousCost))
+	io.WriteString(wordy, "GET /"+strings.Repeat("x", 9*connectionCost))
 	p.wantClosed(wordy, "a connection with endless headers")
 }
 
@@ -121,7 +121,7 @@ func TestNewcomersWaitWhileWeHaveYetToReadTheOldest(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer tcp.Close()
-	p := &smallPort{T: t, addr: tcp.Addr().String(), read: new(Credentials), pools: &connections{TCPListener: tcp, maxAnonymousBytes: anonymousCost + 100}}
+	p := &smallPort{T: t, addr: tcp.Addr().String(), read: new(Credentials), pools: &connections{TCPListener: tcp, maxAnonymousBytes: connectionCost + 100}}
 	client := p.dial().NetConn()
 	accepted, _ := p.pools.Accept()
 	defer accepted.Close()

@@ -52,13 +52,13 @@ func (load Loader) Blocks(ctx context.Context, file string) (blocks []Block, _ e
 	return blocks, err
 }
 
-// OpenFile returns the term's last file, if a new block is to be added to that.
+// OpenFile returns the term's last file, if a new block is to be added to that. It may stand for several, as from Pack.
 func (t *Term) OpenFile(b Block) (_ Block, open bool) {
 	if len(t.Blocks) == 0 {
 		return Block{}, false
 	}
 	last := t.Blocks[len(t.Blocks)-1]
-	hasRoom := last.Size < openFileBytes && b.To-last.From <= min(t.Retention/16, mostFileTime)
+	hasRoom := last.Size+b.Size < openFileBytes && b.To-last.From <= min(t.Retention/16, mostFileTime)
 	return last, hasRoom && b.From == last.To+last.Step
 }
 
