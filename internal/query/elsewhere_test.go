@@ -195,7 +195,7 @@ func TestAHostsFailuresExplainNoMarkersOfOthers(t *testing.T) {
 	ending(s, 60)
 	var confined batch.Batch
 	encoded := confined.AppendTo(nil)
-	batch.ConfineFor(t.Context(), encoded)
+	batch.Confine(encoded)
 	if err := confined.Decode(encoded); err != nil {
 		t.Fatal(err)
 	}

@@ -164,7 +164,7 @@ func BenchmarkAPanel(b *testing.B) {
 	a := teamOf(b, `{team="a"}`)
 	for b.Loop() {
 		visit, _ := l.Enter(With(b.Context(), a), a)
-		a.ConfineFor(t.Context(), `sum by (code) (rate(http_requests_total{job="api"}[5m]))`)
+		a.ConfineFor(b.Context(), `sum by (code) (rate(http_requests_total{job="api"}[5m]))`)
 		visit.Leave()
 	}
 }

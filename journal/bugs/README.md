@@ -328,7 +328,6 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Some checks could not fail in CI, and others had been loosened](checks-that-could-not-fail.md)
 - [Confirming alerts held true pages back for 15 minutes](confirming-held-true-pages.md)
 - [Confirming an alert read the whole fleet's samples, and was given up under load](confirming-read-the-whole-fleet.md)
-- [Connections are bounded by the limit on open files, and not by --memory](connections-are-outside-memory.md)
 - [A backup or a refill could come from the replica that had dropped most](copies-came-from-the-smallest-replica.md)
 - [Some results of a Prometheus with the same rules were counted twice](copies-of-recorded-series-count-twice.md)
 - [Copying a large result stalled every other query](copying-a-large-result-stalled-the-others.md)
@@ -379,7 +378,9 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A query for the future, or for an old cut with no `time`, was misread](future-instants-are-misread.md)
 - [The time between an import and a self-dated series' first scrape was not named](gap-before-a-stamped-series-first-scrape.md)
 - [`changes` of a gauge histogram rose after a checkpoint](gauge-histogram-changes-too-high.md)
-- [Gone producers keep memory, and replaced archives keep disk](gone-producers-and-archives-take-room.md)
+- [Gone producers keep memory](gone-producers-keep-memory.md)
+- [Teams share a producer's limits, and their rules have no budget](teams-share-a-producers-limits.md)
+- [An administrator's rule file is read into a tree outside the budget](an-administrators-yaml-is-outside-the-budget.md)
 - [Half of the servers kept their old rules if the members changed while they were cut off](half-keep-old-rules-as-members-change.md)
 - [URLs and headers that never ended took a server to four times its memory](heads-outside-memory.md)
 - [The pods of `TestAHealthyFleet` were not always healthy](healthy-pods-lost-an-export.md)
@@ -504,6 +505,9 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Vouch's own trouble paged for healthy hosts](own-trouble-pages-healthy-hosts.md)
 - [Owners went on merging after the query had ended](owners-merged-after-the-query-had-ended.md)
 - [A team's query, or one for the future, was parsed outside the budget](queries-were-parsed-outside-the-budget.md)
+- [Changes, templates and peers' reads were parsed outside the budget](changes-were-parsed-outside-the-budget.md)
+- [Connections were bounded by the limit on open files, and not by --memory](connections-are-outside-memory.md)
+- [Archiving a backlog wrote its file again for each block](a-backlog-rewrote-its-archive.md)
 - [A relabelled target's dated series counted twice](relabelled-dated-series-before-their-up.md)
 - [The cluster's own outage counted as a host's downtime](own-outage-pages-host-down.md)
 - [The packages and the advice for 0.1 did not do what the documents said](packages-and-advice-that-failed.md)

@@ -6,7 +6,7 @@
 
 **Cause.** Only an anonymous connection was charged for what it sent, and by its bytes on the wire. A short header takes sixteen times that once it is parsed.
 
-**Fix.** Heads of over 4 KiB that are still arriving have 6 MiB together, on any connection, and the oldest of the larger ones is closed to make way. Those of over 64 KiB first wait for each other, so that a dashboard's long URLs close none. Unusual heads that are being served have 32 MiB, and the next gets a 429. The same runs take 205 and 390 MiB. [Connections themselves](connections-are-outside-memory.md) are still outside `--memory`.
+**Fix.** Heads of over 4 KiB that are still arriving have 6 MiB together, on any connection, and the oldest of the larger ones is closed to make way. Those of over 64 KiB first wait for each other, so that a dashboard's long URLs close none. Unusual heads that are being served have 32 MiB, and the next gets a 429. The same runs take 205 and 390 MiB. [Connections themselves](connections-are-outside-memory.md) have a share of their own.
 
 **Test.** `TestHeadsThatNeverEndAreBoundedAndKeepOutNobody`, `TestADashboardsLongURLsWaitForEachOther` and `TestLargeHeadsThatAreBeingServedAreBounded` in `wire/access`.
 

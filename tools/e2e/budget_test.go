@@ -109,3 +109,20 @@ func TestNoRouteTakesMoreMemoryThanARequestMay(t *testing.T) {
 	}
 	testkit.KnownIssue(t, "an-administrators-yaml-is-outside-the-budget", administratorsYAML)
 }
+
+func TestATeamCannotUseUpTheLimitOfAnothersProducer(t *testing.T) {
+	t.Parallel()
+	c := shared{secure{Cluster: harness.Up(t, "--secure", "--nodes", "1", "--shards", "1", "--max-series", "3")}}
+	certs(t, c.Credentials, "--teams", "ours,zebra")
+	push := func(team, metric string) error {
+		return lacks(c.push(t, "teams/"+team+"/write", fmt.Sprintf(`%s{team=%q,instance="ours-host"}`, metric, team)), "HTTP 204")
+	}
+	for _, team := range []string{"ours", "zebra"} {
+		harness.Eventually(t, func() error {
+			return lacks(c.vouch(t, "admin", "teams", "set", team, fmt.Sprintf(`{team=%q}`, team)), noError)
+		})
+		harness.Eventually(t, func() error { return push(team, "first") })
+	}
+	harness.Must(t, push("zebra", "second"))
+	testkit.KnownIssue(t, "teams-share-a-producers-limits", push("ours", "second"))
+}
