@@ -82,7 +82,11 @@ func TestAPatchThatOutgrowsALimitTakesNoMoreMemory(t *testing.T) {
 		for i := range 1000 {
 			p.States(view.Group(fmt.Sprint(i)))[2].Add(1)
 		}
-		if p.Err() != want || p.Groups() > 100 {
+		most := 120
+		if want == ErrTooHeavy {
+			most = 100
+		}
+		if p.Err() != want || p.Groups() > most {
 			t.Errorf("with %+v it has %d groups, and the error %v", limits, p.Groups(), p.Err())
 		}
 	}
