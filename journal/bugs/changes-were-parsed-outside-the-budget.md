@@ -5,7 +5,7 @@
 **Found by.** A review of the causes of earlier bugs, and then the test below.
 
 **Cause.** Only reads had a meter. A change, a team's query in a template and a peer's raw read had none, so what they charged counted against nothing. A selector's length was checked after it was compiled.
-The YAML decoder takes kilobytes for each item of a list, and makes an error for each pair of equal keys.
+The YAML decoder takes kilobytes for each item of a list.
 
 **Fix.** `Engine.MeteredAtOnce` gives all three the memory of queries, without their queue. `engine.Examine` charges each expression, and stops once the request has ended. A rule file is charged for its items and keys before it is decoded. A selector's length is checked first.
 

@@ -10,22 +10,17 @@ import (
 )
 
 const (
-	// maxKeys bounds the time for a mapping. The decoder compares each key with every other, and cannot be interrupted.
-	maxKeys = 10_000
 	// An item of a list, however short, becomes a group or a rule, its place and its error.
 	itemBytes = 1 << 10
-	// A key becomes an entry or an error, and so does each pair of equal keys.
+	// A key becomes an entry or an error.
 	keyBytes = 128
 )
 
 // chargeDecoding charges the context's meter for making rules of the documents. Their aliases must be settled.
 func chargeDecoding(ctx context.Context, roots []*yaml.Node) error {
-	bytes, err := decodedBytes(roots)
-	if err != nil {
-		return err
-	}
+	bytes := decodedBytes(roots)
 	if bytes > meter.DefaultLimit.Bytes {
-		return fmt.Errorf("%sthe file has too many rules or repeated keys; split it, or give each key once", at(roots[0]))
+		return fmt.Errorf("%sthe file has too many rules; split it", at(roots[0]))
 	}
 	if err := meter.Charge(ctx, meter.Cost{Bytes: bytes}); err != nil {
 		return err
@@ -34,7 +29,7 @@ func chargeDecoding(ctx context.Context, roots []*yaml.Node) error {
 	return nil
 }
 
-func decodedBytes(nodes []*yaml.Node) (bytes int64, _ error) {
+func decodedBytes(nodes []*yaml.Node) (bytes int64) {
 	for _, n := range nodes {
 		if n.Kind == yaml.AliasNode {
 			n = n.Alias
@@ -43,20 +38,9 @@ func decodedBytes(nodes []*yaml.Node) (bytes int64, _ error) {
 		case yaml.SequenceNode:
 			bytes += itemBytes * int64(len(n.Content))
 		case yaml.MappingNode:
-			if len(n.Content) > 2*maxKeys {
-				return 0, fmt.Errorf("%sa mapping may have %d keys; give fewer", at(n), maxKeys)
-			}
-			seen := map[string]int64{}
-			for i := 0; i < len(n.Content); i += 2 {
-				seen[n.Content[i].Value]++
-				bytes += keyBytes * seen[n.Content[i].Value]
-			}
+			bytes += keyBytes * int64(len(n.Content)/2)
 		}
-		within, err := decodedBytes(n.Content)
-		if err != nil {
-			return 0, err
-		}
-		bytes += within
+		bytes += decodedBytes(n.Content)
 	}
-	return bytes, nil
+	return bytes
 }
