@@ -22,6 +22,7 @@ type Queue struct {
 	contention  func() float64
 	// How long tasks have run, and then waited for the process's other goroutines, since the turns were last adjusted.
 	ran, stoodBack atomic.Int64
+	wasCrowded     atomic.Bool // when they were
 
 	mu       sync.Mutex // guards the rest
 	afforded int        // the turns that short work and other processes leave room for
@@ -48,6 +49,9 @@ func ForProcess() *Queue {
 
 // Cores is how many tasks usually run at once.
 func (q *Queue) Cores() int { return q.usual }
+
+// IsCrowded reports whether work has lately had to wait for cores.
+func (q *Queue) IsCrowded() bool { return q.wasCrowded.Load() }
 
 // CoresFor is how many tasks like t are worth starting for one job now.
 func (q *Queue) CoresFor(t *Task) int {
@@ -176,7 +180,9 @@ func (q *Queue) measure() int {
 	}
 	q.adjusted = time.Now()
 	within := float64(q.stoodBack.Swap(0)) / float64(max(1, q.ran.Swap(0)))
-	switch contention := max(within, q.contention()); {
+	contention := max(within, q.contention())
+	q.wasCrowded.Store(contention > crowded)
+	switch {
 	case contention > crowded:
 		return -max(1, q.most/4)
 	case contention < uncrowded:

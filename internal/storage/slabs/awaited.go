@@ -26,41 +26,68 @@ func (o *Order) Position() uint64 { return o.position }
 
 type orders struct {
 	mu   sync.Mutex
-	open *Order // or nil
+	open [kinds]*Order
 }
 
 // Order asks for some views' recent steps to be repaired, as of the published position or a later one.
-func (s *Summaries) Order(views []plan.ID) *Order {
+// Those of rules are kept apart, so that no page waits for the dashboards.
+func (s *Summaries) Order(ids []plan.ID) *Order {
+	views, kind := s.toRepair(ids)
 	s.orders.mu.Lock()
 	defer s.orders.mu.Unlock()
-	if s.orders.open == nil {
-		s.orders.open = &Order{views: map[*view]bool{}, done: make(chan struct{})}
+	if s.orders.open[kind] == nil {
+		s.orders.open[kind] = &Order{views: map[*view]bool{}, done: make(chan struct{})}
 	}
-	for _, id := range views {
-		if v := s.open(id); v != nil {
-			s.orders.open.views[v] = true
-		}
+	for _, v := range views {
+		s.orders.open[kind].views[v] = true
 	}
-	s.wake(Awaited)
-	return s.orders.open
+	s.wake(kind)
+	return s.orders.open[kind]
 }
 
-func (all *orders) take() *Order {
+func (s *Summaries) toRepair(ids []plan.ID) (views []*view, kind Kind) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	kind = Awaited
+	for _, id := range ids {
+		if v := s.views.byID[id]; v != nil && !v.closed {
+			views = append(views, v)
+			if v.class == forRule {
+				kind = AwaitedByRules
+			}
+		}
+	}
+	return views, kind
+}
+
+// DeclineOrders ends those that are Awaited without a repair, and so with a Position of 0.
+func (s *Summaries) DeclineOrders() {
+	if order := s.orders.take(Awaited); order != nil {
+		close(order.done)
+	}
+}
+
+func (all *orders) take(kind Kind) *Order {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	taken := all.open
-	all.open = nil
+	taken := all.open[kind]
+	all.open[kind] = nil
 	return taken
 }
 
 // Awaited returns the repairs that have been ordered. The caller must finish the work.
-func (s *Summaries) Awaited() *Work {
-	order := s.orders.take()
+func (s *Summaries) Awaited() *Work { return s.ordered(Awaited) }
+
+// AwaitedByRules is the same for the orders that have a rule's view.
+func (s *Summaries) AwaitedByRules() *Work { return s.ordered(AwaitedByRules) }
+
+func (s *Summaries) ordered(kind Kind) *Work {
+	order := s.orders.take(kind)
 	var views []*view
 	if order != nil {
 		views = slices.SortedFunc(maps.Keys(order.views), inPriority)
 	}
-	work := s.newWork(Awaited, func(w *Work, x *validator) {
+	work := s.newWork(kind, func(w *Work, x *validator) {
 		for _, v := range views {
 			recent := span{v, w.now.Clock - repairedFor, w.now.Clock}
 			w.look(x, recent, func(needs []need) []need { return slices.DeleteFunc(needs, need.missing) })

@@ -31,7 +31,7 @@
 //
 // # What follows
 //
-//   - The writer has five kinds of Work: NewSteps, a Round of repairs, the repairs that readers have ordered because they are Awaited,
+//   - The writer has six kinds of Work: NewSteps, a Round of repairs, the repairs that were ordered because they are Awaited or AwaitedByRules,
 //     the few missing steps that they have Wanted, and History.
 //     A Job is the one way to make slabs for any of them, on as many cores as it can use.
 //   - A Read computes nothing, and locks only its own view. If it cannot have its steps, it says whether they are worth waiting for.

@@ -21,6 +21,7 @@ const (
 	Wanted
 	History
 	Awaited
+	AwaitedByRules
 	kinds
 	forReader // see Supply
 )
@@ -49,7 +50,7 @@ func (h *Help) taskFor(kind Kind) *turns.Task {
 		return h.Turns.Task(turns.NewSteps)
 	case Repairs:
 		return h.Turns.Task(turns.Repairs)
-	case Awaited:
+	case Awaited, AwaitedByRules:
 		return h.Turns.Task(turns.Awaited)
 	case History:
 		return h.Turns.Task(turns.History)

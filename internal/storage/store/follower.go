@@ -137,6 +137,7 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 	}
 	f.advanced.Raise()
 	if f.core.Roster().LastRevision() >= entries[0].Position {
+		f.store.noteRevision(f.record.Time)
 		f.revised.Raise()
 	}
 	if f.core.Roster().LastAwaited() >= entries[0].Position {

@@ -117,6 +117,7 @@ type Store struct {
 	plan               atomic.Pointer[plan.Plan]
 	workroom           *slabs.Workroom
 	overQuotaTurns     chan struct{} // held while a record with over-quota batches is applied
+	rightOfWay         rightOfWay
 	delegated          chan struct{} // has one for each job that is being done for another server
 	relays, prefetches atomic.Int32  // under way
 	unrelayed          share.Crowd   // the hosts for which there were too many relays

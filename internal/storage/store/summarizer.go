@@ -41,7 +41,7 @@ func (s *summarizer) run(ctx context.Context) {
 	s.summaries.Resuming(true)
 	var others sync.WaitGroup
 	defer others.Wait()
-	for _, keep := range []func(context.Context){s.followWriter, s.keepNewSteps, s.keepRounds, s.keepAwaited, s.keepWanted, s.keepHistory, s.watchReturns} {
+	for _, keep := range []func(context.Context){s.followWriter, s.keepNewSteps, s.keepRounds, s.keepAwaited, s.keepAwaitedByRules, s.keepWanted, s.keepHistory, s.watchReturns} {
 		others.Go(func() { keep(ctx) })
 	}
 	for pause.Until(ctx, s.planChanged, pause.ToBeat(longestRest)) {
@@ -81,8 +81,9 @@ func (s *summarizer) keepRounds(ctx context.Context) {
 			pause.Until(ctx, s.summaries.Woken(slabs.Repairs), time.Minute)
 			continue
 		}
+		s.giveWay(ctx, slabs.Repairs)
 		revised, began := s.revised.Next(), now()
-		s.warnOf(s.summaries.Round().Run(ctx))
+		s.compute(ctx, slabs.Repairs, s.summaries.Round().Run)
 		pause.For(ctx, restAfter(now()-began))
 		select {
 		case <-revised:
@@ -95,23 +96,35 @@ func (s *summarizer) keepRounds(ctx context.Context) {
 
 func (s *summarizer) keepAwaited(ctx context.Context) {
 	for pause.Until(ctx, s.summaries.Woken(slabs.Awaited), time.Minute) {
-		s.warnOf(s.summaries.Awaited().Run(ctx))
+		if s.giveWay(ctx, slabs.Awaited) > longestRest { // Most of their queries have given up. The others order again.
+			s.summaries.DeclineOrders()
+		}
+		s.compute(ctx, slabs.Awaited, s.summaries.Awaited().Run)
+	}
+}
+
+func (s *summarizer) keepAwaitedByRules(ctx context.Context) {
+	for pause.Until(ctx, s.summaries.Woken(slabs.AwaitedByRules), time.Minute) {
+		s.giveWay(ctx, slabs.AwaitedByRules)
+		s.compute(ctx, slabs.AwaitedByRules, s.summaries.AwaitedByRules().Run)
 	}
 }
 
 func (s *summarizer) keepWanted(ctx context.Context) {
 	for pause.Until(ctx, s.summaries.Woken(slabs.Wanted), time.Minute) {
+		s.giveWay(ctx, slabs.Wanted)
 		work := s.summaries.Wanted()
 		if s.summaries.Copying() && !work.Empty() {
 			s.askWriter(ctx, work)
 		}
-		s.warnOf(work.Run(ctx))
+		s.compute(ctx, slabs.Wanted, work.Run)
 	}
 }
 
 // keepHistory fills views' older steps.
 func (s *summarizer) keepHistory(ctx context.Context) {
 	for ctx.Err() == nil {
+		s.giveWay(ctx, slabs.History)
 		work := s.summaries.History()
 		if work.Empty() {
 			s.restFromHistory(ctx)
@@ -124,7 +137,7 @@ func (s *summarizer) keepHistory(ctx context.Context) {
 		}
 		began := now()
 		for !work.Empty() && now() < began+longestRest { // The rest comes up again, behind whatever is more urgent by then.
-			s.warnOf(work.Start().Run(ctx))
+			s.compute(ctx, slabs.History, work.Start().Run)
 		}
 	}
 }
