@@ -8,16 +8,14 @@ import (
 
 // changePlan applies the differences between the views' plan and another. Every few learned queries make a new plan.
 func (all *views) changePlan(p *plan.Plan) {
+	all.apply(p.Since(all.plan))
+	all.plan = p
+	all.loaded = nil
+}
+
+func (all *views) apply(changed []plan.Entry, gone []plan.ID) {
 	clock := all.feeds.Clock()
 	ordered := all.inOrder()
-	changed, gone := p.Since(all.plan)
-	for _, v := range ordered {
-		if v.closed || v.shortUntil != 0 { // It may be due another chance.
-			if e, planned := p.Find(v.ID); planned {
-				changed = append(changed, e)
-			}
-		}
-	}
 	all.ordered = nil
 	moved := map[*view]bool{}
 	var placed []*view
@@ -34,21 +32,19 @@ func (all *views) changePlan(p *plan.Plan) {
 	stayed := slices.DeleteFunc(slices.Clone(ordered), func(v *view) bool { return moved[v] })
 	all.ordered = mergeInPriority(stayed, slices.Compact(placed))
 	all.byStep = nil
-	all.plan = p
-	all.loaded = nil
 }
 
 // takeUp returns the view of a plan's entry, and has it keep what the entry asks for.
 func (all *views) takeUp(e plan.Entry, clock int64) *view {
 	v := all.byID[e.ID]
-	if v != nil && v.closed && (clock > v.closedAt+retryClosed || v.class >= learned && classOf(e) < learned) {
-		all.remove(v)
-		v = nil
-	}
-	if v == nil {
+	if v != nil && v.closed && (clock >= v.retryAt || classOf(e) < min(v.class, learned)) {
+		v = all.renew(v, clock)
+	} else if v == nil {
 		v = all.create(e.View)
 	}
-	if !e.Learned && clock < v.shortUntil {
+	if clock >= v.shortUntil {
+		v.shortUntil = 0
+	} else if !e.Learned {
 		e.History = e.Declared
 	}
 	v.behind = v.behind || e.History > v.history && !v.closed

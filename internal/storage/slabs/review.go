@@ -20,6 +20,7 @@ func (s *Summaries) review(clock int64) {
 		return
 	}
 	s.schedule.reviewAt = clock + every
+	s.views.reopen(clock)
 	s.shareCores(clock)
 	s.versions.expire(clock, s.views.budget)
 	s.outbox.expire(clock)

@@ -55,8 +55,7 @@ type view struct {
 	due        int64 // its newest step that has been found worth computing
 	unfedAt    int64 // the last step at which no producer fed it
 	askAfter   int64 // for its history
-	closedAt   int64
-	why        string // it is over budget
+	closure
 
 	cells     *cells.View   // nil until this replica computes it
 	weight    weight        // when it was last computed

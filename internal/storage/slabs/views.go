@@ -14,9 +14,6 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// retryClosed is when a view that was over budget gets another chance.
-const retryClosed = 30 * 60_000
-
 // views are those that a shard keeps. They are guarded by Summaries.mu.
 type views struct {
 	feeds  *feeds.Feeds
@@ -99,9 +96,10 @@ func (all *views) close(v *view, why string) {
 	v.closed = true
 	v.extents = nil
 	v.mu.Unlock()
+	v.hadBytes = v.bytes
 	all.grow(v, -v.bytes)
 	all.markFilled(v)
-	v.closedAt = all.feeds.Clock()
+	v.retryAt = all.feeds.Clock() + v.restAfterClosure()
 	v.why = why
 	v.forgetGroups()
 }
@@ -114,7 +112,7 @@ func (all *views) shorten(v *view) bool {
 	}
 	clock := all.feeds.Clock()
 	v.keep(v.declared, v.class)
-	v.shortUntil = clock + retryClosed
+	v.shortUntil = clock + latestRetry
 	all.setExtents(v, appendWithin(nil, v.extents, v.oldest(clock), batch.Forever))
 	return true
 }
@@ -151,6 +149,10 @@ func (all *views) markUnfilled(v *view) {
 func (all *views) markFilled(v *view) {
 	if v.unfilled {
 		all.unfilled--
+	}
+	if v.retriedAt != 0 {
+		v.retryTook = all.feeds.Clock() - v.retriedAt
+		v.retriedAt, v.why = 0, ""
 	}
 	v.unfilled = false
 	v.behind = false
