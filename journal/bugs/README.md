@@ -9,7 +9,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A browser test's click could miss the button that verifies](a-click-missed-the-verify-button.md)
 - [A machine whose clock is outside its certificates' validity is as good as down](a-clock-outside-its-certificates.md)
 - [A change was made though its client had closed its TLS, and `/-/reload` did not look for its client at all](a-close-of-tls-alone-did-not-stop-a-change.md)
-- [A query that was once over budget stays without summaries](a-closed-view-stays-closed.md)
+- [A query that was once over budget stayed without summaries](a-closed-view-stays-closed.md)
 - [A panel with a coarse step moved instant queries back, and delayed pages](a-coarse-panel-moved-instant-queries.md)
 - [A target that a collector and only one of a pair let go is clean and absent for up to an interval](a-collector-and-one-of-a-pair-let-a-target-go.md)
 - [A collector that took over from one of a pair saved its replica label](a-collector-saved-the-replica-label.md)

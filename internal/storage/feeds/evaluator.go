@@ -177,11 +177,35 @@ func (t *Task) unitsOf(inputs []feeding) iter.Seq[unit] {
 // isWithinBudget gives the patch up if it is not, and the producer has steps to add.
 func (e *Evaluator) isWithinBudget(u unit) bool {
 	patch := e.Fresh.Patches()[u.target]
-	why := e.task.Limits.CheckProducer(e.producer.id, patch.View.Def, int(u.series))
-	if g := e.stepsFed(patch, patch.Grid); why != "" && g.Start <= g.End {
-		patch.GiveUp(OverBudget(why))
+	if e.task.Limits.CheckProducer(e.producer.id, patch.View.Def, int(u.series)) == "" {
+		return true
 	}
-	return why == ""
+	g := e.stepsFed(patch, patch.Grid)
+	if g.Start > g.End || patch.Failed() {
+		return false
+	}
+	series, err := e.countSeriesRead(e.task.Targets[u.target].Input, g)
+	if why := e.task.Limits.CheckProducer(e.producer.id, patch.View.Def, series); why != "" {
+		err = OverBudget(why)
+	}
+	patch.GiveUp(err)
+	return err == nil
+}
+
+// countSeriesRead leaves out those of the producer's that some steps cannot see, as they had ended or have been deleted.
+func (e *Evaluator) countSeriesRead(in *Input, g engine.Grid) (int, error) {
+	span := batch.Span{From: g.Start - in.view.Def.Reach, To: g.End - in.view.Def.Lag}
+	read := map[uint64]bool{}
+	for _, selector := range in.view.Selectors() {
+		found, err := e.cfg.Series(e.producer.id, span, selector...)
+		if err != nil {
+			return 0, err
+		}
+		for _, name := range found {
+			read[name.Hash()] = true
+		}
+	}
+	return len(read), nil
 }
 
 // StepsReading returns the steps of g at which a definition reads samples from one time to another.
