@@ -53,6 +53,6 @@ All three passed, with 8,235 answers checked, none of which named an absent prod
 
 ## What is left
 
-- TLS checks certificates by the wall clock. A machine whose clock is outside their validity is as good as down until it is corrected.
+- A process [cannot start](bugs/a-clock-outside-its-certificates.md) while its clock is outside its certificate's validity.
 - A host that is suspended while the cluster is out of reach dates its scrapes too early until the next reply, since its monotonic clock stood still.
 - The scrape loop drops a target's own timestamps if they are ten minutes ahead of the host's wall clock, right or not.

@@ -7,7 +7,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A replacement or a drain could stall, or fill a server](a-change-of-servers-does-not-end.md)
 - [A deletion that the network had held up deleted samples that came after its second attempt](a-change-that-the-network-held-up.md)
 - [A browser test's click could miss the button that verifies](a-click-missed-the-verify-button.md)
-- [A machine whose clock is outside its certificates' validity is as good as down](a-clock-outside-its-certificates.md)
+- [A process cannot start while its clock is outside its certificate's validity](a-clock-outside-its-certificates.md)
 - [A change was made though its client had closed its TLS, and `/-/reload` did not look for its client at all](a-close-of-tls-alone-did-not-stop-a-change.md)
 - [A query that was once over budget stayed without summaries](a-closed-view-stays-closed.md)
 - [A panel with a coarse step moved instant queries back, and delayed pages](a-coarse-panel-moved-instant-queries.md)

@@ -43,6 +43,9 @@ type Credentials struct {
 	roots *x509.CertPool
 	key   *ecdsa.PublicKey // the authority's
 
+	founded, loaded time.Time // when the authority was made, and when these were first read
+	wallClock       func() time.Time
+
 	latest  atomic.Pointer[contents]
 	reading sync.Mutex // held by whoever reads the folder again
 	callers callers
@@ -63,7 +66,7 @@ func Load(dir string) (*Credentials, error) {
 	if dir == "" {
 		return nil, nil
 	}
-	c := &Credentials{dir: dir, roots: x509.NewCertPool()}
+	c := &Credentials{dir: dir, roots: x509.NewCertPool(), loaded: time.Now(), wallClock: time.Now}
 	if err := c.load(); err != nil {
 		return nil, fmt.Errorf("cannot use the credentials in %s (%w); give one holder's folder from `vouch certs`", dir, err)
 	}
@@ -76,6 +79,7 @@ func (c *Credentials) load() error {
 		return err
 	}
 	c.roots.AddCert(authority)
+	c.founded = authority.NotBefore
 	c.key, _ = authority.PublicKey.(*ecdsa.PublicKey)
 	if c.key == nil {
 		return fmt.Errorf("%s has no ECDSA key", AuthorityFile)
@@ -246,7 +250,7 @@ func (c *Credentials) WithMembers() *tls.Config {
 		return nil
 	}
 	settings := &tls.Config{
-		MinVersion: tls.VersionTLS13, RootCAs: c.roots, ClientCAs: c.roots, ClientAuth: tls.RequireAndVerifyClientCert,
+		MinVersion: tls.VersionTLS13, RootCAs: c.roots, ClientCAs: c.roots, ClientAuth: tls.RequireAndVerifyClientCert, Time: c.now,
 		VerifyConnection: func(s tls.ConnectionState) error {
 			if len(s.PeerCertificates) == 0 || !isMember(s.PeerCertificates[0]) {
 				return errors.New("the other end is not one of the cluster's servers")

@@ -62,7 +62,7 @@ func (p Port) withTLS(listener net.Listener) net.Listener {
 	if !p.Secure() {
 		return listener
 	}
-	settings := &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: p.Credentials.certificate}
+	settings := &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: p.Credentials.certificate, Time: p.Credentials.now}
 	if p.HTTP2 {
 		settings.NextProtos = []string{"h2", "http/1.1"}
 	}
@@ -181,7 +181,7 @@ func (v *verifier) identify(r *http.Request) (Grant, error) {
 		return Grant{}, err
 	case v.current().revoked[c.ID]:
 		return Grant{}, fmt.Errorf("token %s has been revoked; get another from `vouch certs`", c.ID)
-	case !time.Now().Before(c.ExpiresAt.Time):
+	case !v.now().Before(c.ExpiresAt.Time):
 		return Grant{}, fmt.Errorf("token %s %w at %s; get another from `vouch certs --renew`", c.ID, ErrExpired, c.ExpiresAt.UTC().Format(time.RFC3339))
 	}
 	v.callers.saw(c)
