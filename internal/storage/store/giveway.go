@@ -23,7 +23,7 @@ const (
 // restsFor is how many times as long as it has run a kind of work rests then.
 func restsFor(kind slabs.Kind) time.Duration {
 	if kind == slabs.AwaitedByRules {
-		return 1
+		return 3
 	}
 	return 9
 }

@@ -1,0 +1,34 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"vouch/internal/storage/slabs"
+)
+
+func TestRepairsRestOnlyWhileLateSamplesWaitForCores(t *testing.T) {
+	const job, span = 100 * time.Millisecond, 100 * time.Second
+	shareOf := func(kind slabs.Kind, pressedUntil time.Duration) float64 {
+		var r rightOfWay
+		var ran time.Duration
+		for at := time.Duration(0); at < span; at += job {
+			if at < pressedUntil {
+				r.press(at)
+				r.charge(slabs.History, at-job, at) // One kind's debts are not another's.
+			}
+			if r.restLeft(kind, at) <= 0 {
+				r.charge(kind, at, at+job)
+				ran += job
+			}
+		}
+		return float64(ran) / float64(span)
+	}
+	dashboards, rules := shareOf(slabs.Awaited, span), shareOf(slabs.AwaitedByRules, span)
+	if dashboards == 0 || dashboards > 0.1 || rules < 2*dashboards {
+		t.Errorf("in a backlog, dashboards have %.2f of the time, and rules %.2f", dashboards, rules)
+	}
+	if calm, after := shareOf(slabs.Awaited, 0), shareOf(slabs.History, 10*time.Second); calm != 1 || after < 0.87 {
+		t.Errorf("repairs have %.2f of the time in calm, and %.2f if the first tenth has a backlog", calm, after)
+	}
+}
