@@ -100,7 +100,7 @@ func (c *convoy) wait(ctx context.Context, l *laggard) {
 	}
 }
 
-// adjust lets half as many again go ahead for each round of prompt acks, and half as many for each of slow ones.
+// adjust lets a quarter more go ahead for each round of prompt acks, and half as many for each of slow ones.
 // Acks that are as slow for one sender alone count as prompt, since holding the others back does not help then.
 func (c *convoy) adjust(l *laggard, took time.Duration, saved, wasAlone bool) {
 	if saved && wasAlone {
@@ -112,7 +112,7 @@ func (c *convoy) adjust(l *laggard, took time.Duration, saved, wasAlone bool) {
 		return
 	}
 	had := len(c.leaders())
-	c.ahead += step
+	c.ahead += step / 2
 	c.dispatch(had)
 }
 

@@ -22,7 +22,7 @@ const (
 
 // restsFor is how many times as long as it has run a kind of work rests then.
 func restsFor(kind slabs.Kind) time.Duration {
-	if kind == slabs.AwaitedByRules {
+	if kind == slabs.AwaitedByRules || kind == slabs.NewSteps { // Pages wait for these.
 		return 3
 	}
 	return 9

@@ -56,12 +56,13 @@ func (s *summarizer) run(ctx context.Context) {
 // keepNewSteps rests for longer if looking through the views takes time, which must stay a small part of a core.
 func (s *summarizer) keepNewSteps(ctx context.Context) {
 	for ctx.Err() == nil {
+		s.giveWay(ctx, slabs.NewSteps)
 		began, work := now(), s.summaries.NewSteps()
 		rest := min(max(lookEvery, 8*(now()-began)), longestRest)
 		if s.summaries.Copying() {
 			rest = longestRest
 		} else if !work.Empty() {
-			s.warnOf(work.Run(ctx))
+			s.compute(ctx, slabs.NewSteps, work.Run)
 			rest = lookEvery
 		}
 		pause.Until(ctx, s.summaries.Woken(slabs.NewSteps), rest-lookEvery+pause.ToBeat(lookEvery))
