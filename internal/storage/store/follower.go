@@ -41,6 +41,7 @@ type follower struct {
 	reported  uint64 // the position that our peers were last told
 	reportDue bool
 	ours      []applied // since the last Publish
+	late      int       // batches, likewise
 
 	record logrecord.Record
 }
@@ -135,9 +136,10 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 	if err := f.core.Publish(); err != nil {
 		return fmt.Errorf("cannot publish: %w", err)
 	}
+	f.store.noteBacklog(f.late, f.record.Time)
+	f.late = 0
 	f.advanced.Raise()
 	if f.core.Roster().LastRevision() >= entries[0].Position {
-		f.store.noteRevision(f.record.Time)
 		f.revised.Raise()
 	}
 	if f.core.Roster().LastAwaited() >= entries[0].Position {
@@ -246,6 +248,9 @@ func (f *follower) admit(b *batch.Batch, undecoded error) (d logwriter.Decision,
 	}
 	if f.converting {
 		f.lists.complete(b)
+	}
+	if isOfBacklog(b, f.record.Time) {
+		f.late++
 	}
 	f.checkpointer.samples += len(b.Samples.Times)
 	d.Verdict, d.After, err = f.core.Admit(b)

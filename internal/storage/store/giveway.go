@@ -5,8 +5,10 @@ import (
 	"sync"
 	"time"
 
+	"vouch/internal/promql/plan"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/slabs"
+	"vouch/internal/wire/batch"
 )
 
 // A sender's queue has one push in flight, so it catches up only if acknowledgements are quick. Each late push also calls for
@@ -14,8 +16,10 @@ import (
 // So while late samples are kept waiting for cores, the summaries' work gives way. See journal/bugs/a-backlog-sustains-itself.md.
 
 const (
+	// mostStragglers is how many late batches may come together without being a backlog.
+	mostStragglers = 32
 	// pressedFor bridges the lulls in a backlog.
-	pressedFor = 3 * time.Second
+	pressedFor = 2 * time.Second
 	// longestGivingWay bounds a rest, so that a backlog which never ends starves nothing.
 	longestGivingWay = time.Minute
 )
@@ -61,10 +65,16 @@ func (r *rightOfWay) restLeft(kind slabs.Kind, t time.Duration) time.Duration {
 	return min(r.pressedUntil, r.restsUntil[kind]) - t
 }
 
-// noteRevision follows the publication of late samples, whose record was written at a time of the cluster's.
+// isOfBacklog reports whether a batch is, that was written at a time of the cluster's.
+func isOfBacklog(b *batch.Batch, written int64) bool {
+	return !b.Imported && len(b.Samples.Times) > 0 && b.Samples.Times[0] < written-plan.BaseStep.Milliseconds()
+}
+
+// noteBacklog follows the publication of so many such batches at once.
 // A slow disk or link is no reason to give way, since that would not help.
-func (s *Store) noteRevision(written int64) {
-	if s.cfg.Clock.Now().Sub(time.UnixMilli(written)) > promptWait && (s.cfg.Turns.IsCrowded() || s.cfg.Spare.Busy()) {
+func (s *Store) noteBacklog(batches int, written int64) {
+	haveWaited := batches > mostStragglers && s.cfg.Clock.Now().Sub(time.UnixMilli(written)) > promptWait/2
+	if haveWaited && (s.cfg.Turns.IsCrowded() || s.cfg.Spare.Busy()) {
 		s.rightOfWay.press(now())
 	}
 }
