@@ -36,7 +36,8 @@ func TestAViewComesBackOnceALeakIsDeleted(t *testing.T) {
 	}
 	f.Push(querytest.Series(t, f.Now(), time.Second, leak.String())...)
 	for range 6 {
-		if f.live(3); f.overBudget(expr) == "" {
+		f.live(3)
+		if f.overBudget(expr) == "" {
 			t.Fatal("the leak is within the budget")
 		}
 	}
