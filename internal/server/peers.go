@@ -33,6 +33,8 @@ type peer struct {
 	seen   atomic.Pointer[probeResult]
 	pace   *probePace
 	pulse  pulse
+	// strayed says that a server with its name has answered the last probe for another cluster.
+	strayed bool
 }
 
 // A probeResult's alive ends when the peer next fails to respond.
@@ -67,7 +69,9 @@ func (p *peer) answering() context.Context {
 func (p *peer) probe(ctx context.Context, ours apiv1.Settings, history string, c *clock.Clock) (err error) {
 	last := p.seen.Load()
 	asked := time.Now()
-	if d, ok := p.directory(ctx); ok && !p.isStranger(d, history) {
+	d, ok := p.directory(ctx)
+	p.strayed = ok && d.Self == p.Name && p.isStranger(d, history)
+	if ok && !p.isStranger(d, history) {
 		if err = cmp.Or(p.checkFormat(d.Formats), agree(ours, d.Settings, p.Name)); err == nil {
 			c.Hear(p.Name, d.Clock, time.Since(asked))
 			if d.History != history {
@@ -129,6 +133,9 @@ func (s *server) watch(ctx context.Context, p *peer) error {
 		}
 		err := p.probe(ctx, s.cfg.Settings, history, s.clock)
 		p.pulse.timeProbe(time.Since(asked))
+		if p.strayed {
+			p.claim(ctx, b.Log.Standing())
+		}
 		if edited := p.seen.Load().edited; edited != nil && b != nil {
 			b.Ruler.Hear(p.Name, *edited, asked)
 		}

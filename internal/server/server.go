@@ -49,16 +49,17 @@ import (
 )
 
 type server struct {
-	cfg      Config
-	log      *slog.Logger
-	members  *members
-	clock    *clock.Clock
-	memory   memory.HeapMonitor
-	capacity capacity.Keeper
-	registry *prometheus.Registry
-	archives *filestore.Store
-	restore  *backup.Backup    // nil without --restore, like the next
-	bases    map[string]uint64 // its position in each stream
+	cfg       Config
+	log       *slog.Logger
+	members   *members
+	clock     *clock.Clock
+	memory    memory.HeapMonitor
+	capacity  capacity.Keeper
+	registry  *prometheus.Registry
+	archives  *filestore.Store
+	restore   *backup.Backup    // nil without --restore, like the next
+	bases     map[string]uint64 // its position in each stream
+	abandoned string            // see giveWay
 
 	backend    atomic.Pointer[dispatch.Backend]
 	served     atomic.Bool // it has caught up with the log at least once
@@ -76,13 +77,13 @@ var errSuperseded = errors.New("the cluster has begun another history")
 // Mirrors, leases, caches, the plan and the alerts are all kept by position, and a new history of the log
 // uses positions again. So the server then starts afresh, and none of them has to know about histories.
 func Run(ctx context.Context, cfg Config, log *slog.Logger) error {
-	for {
-		s := &server{log: log}
+	for abandoned := ""; ; {
+		s := &server{log: log, abandoned: abandoned}
 		if err := s.run(ctx, cfg); !errors.Is(err, errSuperseded) {
 			return err
 		}
 		log.Warn("the cluster has begun another history; starting again by itself, as after every restore or recovery")
-		cfg.ForceJoin = false
+		cfg.ForceJoin, abandoned = false, s.abandoned
 		if s.served.Load() { // The restore is done, and the backup may have been deleted.
 			cfg.Restore = ""
 		}
@@ -155,6 +156,9 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 		group.Go(func() error { s.markFolderOnceServed(ctx); return nil })
 	}
 	err = group.Wait()
+	if errors.Is(err, errClaimed) {
+		return cmp.Or(s.giveWay(), errSuperseded)
+	}
 	if errors.Is(err, shardlog.ErrRemoved) && s.Backend() != nil {
 		log.Info("drained, and removed from the cluster; its folder can be deleted")
 		return nil
@@ -205,6 +209,13 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 
 func (s *server) runBackend(ctx context.Context) (err error) {
 	cfg, b := s.cfg, &dispatch.Backend{Clock: s.clock}
+	claimed, claim := context.WithCancel(context.Background())
+	defer claim()
+	b.Claimed = func() {
+		if s.served.Load() && b.Store.IsUnused() {
+			claim()
+		}
+	}
 	if b.Log, err = s.openLog(ctx); err != nil {
 		return fmt.Errorf("cannot open the log: %w", err)
 	}
@@ -310,6 +321,8 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		select {
 		case <-b.Log.Superseded():
 			stop(errSuperseded)
+		case <-claimed.Done():
+			stop(errClaimed)
 		case <-ctx.Done():
 		}
 	})
@@ -333,7 +346,7 @@ func (s *server) reloadOnSignal(ctx context.Context, r *ruler.Ruler) {
 
 func (s *server) openLog(ctx context.Context) (_ *shardlog.Log, err error) {
 	cfg := shardlog.Config{
-		Name: s.cfg.Name, Dir: filepath.Join(s.cfg.Dir, "log"), Streams: s.cfg.streams(), Bases: s.bases,
+		Name: s.cfg.Name, Dir: filepath.Join(s.cfg.Dir, "log"), Streams: s.cfg.streams(), Bases: s.bases, Abandoned: s.abandoned,
 		Light: []string{control.Stream, ruler.Stream}, Joined: s.cfg.Joined, OnPlacement: s.members.follow,
 		Checkpointed: store.Streams(s.cfg.Shards), Dispensable: s.dispensable,
 		TLS: s.cfg.Port.Credentials.WithMembers(), ConsentToRecovery: s.cfg.ForceJoin, TrustVolume: s.cfg.TrustVolume, UnsafeNoSync: s.cfg.UnsafeNoSync, Clock: s.clock, Logger: s.log,

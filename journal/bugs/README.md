@@ -580,6 +580,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A rule can page falsely around a gap](rules-misread-a-gap.md)
 - [A change to the set `vouch-rules` was acknowledged and then undone](rules-set-silently-undone.md)
 - [An import after a raised retention was acknowledged and thrown away](samples-below-the-floor-were-acknowledged.md)
+- [Founders that had lost their disks served as a second cluster (open)](an-emptied-zone-founded-a-second-cluster.md)
 - [Pruning deleted the last backup that had lost samples](pruning-deleted-the-last-whole-backup.md)
 - [A restore forgot earlier time off](a-restore-forgot-earlier-time-off.md)
 - [One server's absence halted the retention](one-servers-absence-halted-the-retention.md)

@@ -250,6 +250,9 @@ func (n *Node) betterClusterMetadata() (best *clusterMetadata) {
 		if !p.fresh() || theirs == nil || theirs.id() == 0 || theirs.id() == n.clusterMetadata.id() || !theirs.Placement.Knows(n.cfg.Name) {
 			continue
 		}
+		if n.cfg.Abandoned != "" && theirs.Cluster == n.cfg.Abandoned {
+			continue
+		}
 		if n.clusterMetadata.id() != 0 && !theirs.descendsFrom(n.clusterMetadata.id()) && !n.yieldsTo(theirs) {
 			continue
 		}
@@ -360,7 +363,7 @@ func (n *Node) isOutvoted(theirs *clusterMetadata) bool {
 // mayFound reports whether this member is the first of the founders, and all are here with nothing.
 func (n *Node) mayFound() bool {
 	own := n.Placement()
-	if n.clusterMetadata.id() != 0 || own.Version != 0 || own.Members[0].Name != n.cfg.Name || n.ticks < foundTicks && !n.alone() {
+	if n.clusterMetadata.id() != 0 || n.cfg.Abandoned != "" || own.Version != 0 || own.Members[0].Name != n.cfg.Name || n.ticks < foundTicks && !n.alone() {
 		return false
 	}
 	for _, m := range own.Members[1:] {

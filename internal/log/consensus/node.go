@@ -30,6 +30,8 @@ type Config struct {
 	Bases map[string]uint64
 	// Cluster is the one that the backup was made of, if it says.
 	Cluster string
+	// Abandoned is a cluster that this member has left for an older one; see HearClaim. It neither goes back, nor founds a third.
+	Abandoned string
 	// Consent lets a recovery give up, without an operator's command, what this member has lost.
 	Consent bool
 	// TrustVolume is the operator's word that the volume is never rolled back. See replica.verify.

@@ -47,6 +47,8 @@ type Config struct {
 	// that the disk gives errors for, and fetch what they hold. Otherwise Open waits for the disk.
 	Dispensable func() bool
 
+	// Abandoned is as in consensus.Config.
+	Abandoned string
 	// ConsentToRecovery says that what this member has lost may be given up without a call of Recover. That happens
 	// once all the owners of every stream without a majority are in touch, and those that lost their replicas consent.
 	ConsentToRecovery bool

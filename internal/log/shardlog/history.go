@@ -61,7 +61,17 @@ func (l *Log) askOutsiders() {
 	}
 }
 
-func (l *Log) standing() (standing []byte) {
+// HearClaim is [consensus.Node.HearClaim].
+func (l *Log) HearClaim(standing []byte) (holds bool) {
+	l.do(func() {
+		holds = l.node.HearClaim(standing)
+		l.rival.Store(l.node.Rival())
+	})
+	return holds
+}
+
+// Standing is [consensus.Node.Standing].
+func (l *Log) Standing() (standing []byte) {
 	l.do(func() { standing = l.node.Standing() })
 	return standing
 }

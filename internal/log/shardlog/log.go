@@ -140,14 +140,14 @@ func (l *Log) start() error {
 	}
 	l.wal, l.sleep = files, newSleepWatch(clock.Machine(), cfg.Clock)
 	l.node, err = consensus.New(consensus.Config{
-		Name: cfg.Name, Placement: first, Bases: cfg.Bases, Cluster: cfg.Cluster, Consent: cfg.ConsentToRecovery, Trusting: cfg.UnsafeNoSync,
+		Name: cfg.Name, Placement: first, Bases: cfg.Bases, Cluster: cfg.Cluster, Abandoned: cfg.Abandoned, Consent: cfg.ConsentToRecovery, Trusting: cfg.UnsafeNoSync,
 		Started: l.now(), Rand: rand.Uint64, Read: files.Read, Logger: cfg.Logger,
 		TrustVolume: cfg.TrustVolume, Checkpointed: cfg.Checkpointed,
 	}, saved)
 	if err == nil && !cfg.alone() {
 		l.mesh, err = mesh.Listen(mesh.Config{
 			Name: cfg.Name, Addr: cfg.self().Addr, Listen: cfg.Listen, TLS: cfg.TLS, Logger: cfg.Logger,
-			Receive: l.receive, Lost: l.lost, Listening: l.greet, Asked: l.standing,
+			Receive: l.receive, Lost: l.lost, Listening: l.greet, Asked: l.Standing,
 		})
 	}
 	if err != nil {

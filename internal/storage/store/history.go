@@ -28,9 +28,22 @@ func (s *Store) checkRival() error {
 		return nil
 	}
 	if rival := s.cfg.Rival(); rival != "" {
-		return refusal.New(refusal.Unavailable, "%s and %s are in different recoveries of the cluster; stop the servers of one side, and empty their folders", s.cfg.Name, rival)
+		return refusal.New(refusal.Unavailable, "%s and %s are in different recoveries or foundings of the cluster; stop the servers of one side, and empty their folders", s.cfg.Name, rival)
 	}
 	return nil
+}
+
+// IsUnused reports whether every replica here is open, and none has a producer.
+func (s *Store) IsUnused() bool {
+	for _, t := range s.handles {
+		if !t.kept.Load() {
+			continue
+		}
+		if core := t.replica.core.Load(); core == nil || len(core.Roster().AppendCatalogs(nil)) > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // tellLog says what the replica has, so that a recovery can go on from it.

@@ -27,6 +27,7 @@ func Register(mux dispatch.Routes, d *dispatch.Dispatcher, terms Terms) {
 	mux.Handle(BackupRoute, call.Handle(a.backup))
 	mux.Handle("GET "+JoinPath, call.Handle(a.joinTerms))
 	mux.Handle("POST "+JoinPath, a.Once(a.join))
+	mux.Handle("POST "+ClaimPath, call.Handle(a.claim))
 	mux.Handle("GET /-/healthy", call.Handle(healthy))
 	mux.Handle("GET /-/ready", call.Handle(a.ready))
 }
