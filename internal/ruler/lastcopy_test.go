@@ -119,3 +119,16 @@ func TestABackupCountsTheFilesThatItLacks(t *testing.T) {
 		must(0, os.Remove(filepath.Join(d.cfg.ArchiveFiles.Dir, file)))
 	}
 }
+
+func TestTheLedgerHasADeletionBeforeThatIsAcknowledged(t *testing.T) {
+	d := newArchiveDesk(t)
+	d.archiveAll()
+	p := d.pinningOf("r")
+	for _, selector := range []string{"latency", "load"} {
+		erase := func() error { d.Rig.Delete(selector, batch.Span{From: 0, To: batch.Forever}); return nil }
+		must(0, d.noteDeletion(t.Context(), erase, p.submit))
+		if term := p.term(); term.Erased.Touch(term.Blocks[0]) != (selector == "load") {
+			t.Errorf("after a deletion of %s, the steps to check are %+v", selector, term.Erased)
+		}
+	}
+}

@@ -51,10 +51,6 @@ type pinning struct {
 // pin saves the steps that are too old for late samples, on whichever server comes first.
 func (r *Ruler) pin(ctx context.Context) {
 	all := map[pinned.Serial]*pinning{}
-	submit := func(ctx context.Context, record alert.Record) error {
-		_, err := r.write(ctx, record)
-		return err
-	}
 	wanted := func(l *alert.Ledger) bool { return len(l.Rules().Recording)+len(l.Terms)+len(all) > 0 }
 	for busy := false; r.await(ctx, wanted) == nil && (busy || pause.For(ctx, pinEvery)); {
 		book := r.KnownRecordings().Book()
@@ -69,12 +65,17 @@ func (r *Ruler) pin(ctx context.Context) {
 		busy = false
 		for serial, each := range book.Terms {
 			if each.Query != nil && r.cfg.Clock.Doubt() == nil {
-				all[serial] = cmp.Or(all[serial], &pinning{Ruler: r, submit: submit, steps: tile.Steps})
+				all[serial] = cmp.Or(all[serial], &pinning{Ruler: r, submit: r.submit, steps: tile.Steps})
 				all[serial].rule = each
 				busy = all[serial].advance(ctx) || busy
 			}
 		}
 	}
+}
+
+func (r *Ruler) submit(ctx context.Context, record alert.Record) error {
+	_, err := r.write(ctx, record)
+	return err
 }
 
 // beginTerms is for the rules that need a term and were loaded in an earlier format.

@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"vouch/internal/query/recording/pinned"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/ruler/alert"
+	"vouch/internal/storage/shard"
 )
 
 // A step is pinned once it is older than --max-late. Samples may come for it all the same, by an import or after that limit
@@ -44,10 +46,7 @@ func (p *pinning) reportRevisions(ctx context.Context) error {
 		return nil // It fails whatever the samples.
 	}
 	term := p.term()
-	newest := make([]uint64, len(shards))
-	for i, s := range shards {
-		newest[i] = s.Position()
-	}
+	newest := positionsOf(shards)
 	after := slices.Clone(newest)
 	if p.positions != nil {
 		copy(after, p.positions)
@@ -69,6 +68,43 @@ func (p *pinning) reportRevisions(ctx context.Context) error {
 	}
 	if err == nil {
 		p.positions = newest
+	}
+	return err
+}
+
+func positionsOf(shards []shard.Reader) []uint64 {
+	positions := make([]uint64, len(shards))
+	for i, s := range shards {
+		positions[i] = s.Position()
+	}
+	return positions
+}
+
+// NoteDeletion runs a deletion of samples, and returns once the ledger has it for each archive that it may bear on.
+// The watch alone would miss one that all servers' restart follows at once, since the shards keep no record of it.
+func (r *Ruler) NoteDeletion(ctx context.Context, erase func() error) error {
+	return r.noteDeletion(ctx, erase, r.submit)
+}
+
+func (r *Ruler) noteDeletion(ctx context.Context, erase func() error, submit func(context.Context, alert.Record) error) error {
+	var all []*pinning
+	for _, each := range r.KnownRecordings().Book().Terms {
+		if each.Query != nil && each.IsPinned() {
+			all = append(all, &pinning{Ruler: r, rule: each, submit: submit})
+		}
+	}
+	if len(all) == 0 {
+		return erase()
+	}
+	shards, err := r.cfg.Engine.Shards(ctx)
+	if err != nil {
+		return err
+	}
+	before := positionsOf(shards)
+	err = erase()
+	for _, p := range all {
+		p.positions = before
+		err = cmp.Or(err, p.reportRevisions(ctx)) // One that has failed may have taken effect in part.
 	}
 	return err
 }

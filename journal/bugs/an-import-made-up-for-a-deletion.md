@@ -12,4 +12,4 @@ The first fix asked only that the new block have every point of the old. That mi
 
 **Test.** `TestALargeImportDoesNotMakeUpForADeletion` and `TestAnImportDoesNotRewriteASumOfDeletedSamples` in `ruler`.
 
-**Cost.** A deletion has the samples counted again behind the blocks that it may touch. It changes how the alerts' log is applied. If every server stops within a second of a deletion, only the counts tell of it.
+**Cost.** A deletion has the samples counted again behind the blocks that it may touch. It changes how the alerts' log is applied. Where rules have archives, a deletion is acknowledged only once that log has it too.

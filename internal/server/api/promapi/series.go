@@ -105,7 +105,10 @@ func (a *handler) deleteSeries(ctx context.Context, c *call.Call, b *dispatch.Ba
 		p.Reject("match[]", "a series is deleted for all of its senders, so leave out %s", engine.SenderLabel)
 		return p.Err
 	}
-	if err := b.Store.Delete(ctx, logrecord.Selection{Selectors: p.Values["match[]"], Span: span}); err != nil {
+	erase := func() error {
+		return b.Store.Delete(ctx, logrecord.Selection{Selectors: p.Values["match[]"], Span: span})
+	}
+	if err := b.Ruler.NoteDeletion(ctx, erase); err != nil {
 		return refusal.New(refusal.Unavailable, "the series may be deleted in part: %v; send the request again", err)
 	}
 	c.W.WriteHeader(http.StatusNoContent)
