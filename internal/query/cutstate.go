@@ -275,7 +275,7 @@ func (a *cutState) listAbsent() []certificate.Absent {
 	}
 	list := make([]certificate.Absent, 0, a.listed(a.evidence.Missing))
 	for p := range a.completeness.Absent {
-		list = append(list, entryOf(p))
+		list = append(list, a.entryFor(p))
 		if len(list) == cap(list) {
 			break
 		}

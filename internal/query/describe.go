@@ -12,7 +12,9 @@ func (a *attempt) describeMissing(failure *refusal.Error) {
 	}
 	c := &a.answer.Certificate
 	withheld := a.evidence.Blank && failure != nil && failure.Reason == refusal.Incomplete
-	a.missingGroup = a.query.selectorState.Wording.Group(a.completeness, c.Producers, withheld, &a.wordingBudget, a.now)
+	if !a.mayLackOthers() {
+		a.missingGroup = a.query.selectorState.Wording.Group(a.completeness, c.Producers, withheld, &a.wordingBudget, a.now)
+	}
 	if withheld {
 		failure.Message = wording.Withheld(a.missingGroup, c.Names(), a.quoted, a.now)
 	}

@@ -36,6 +36,11 @@ func (e *Engine) LookupNames(ctx context.Context, selectors [][]*labels.Matcher,
 	return e.lookup(ctx, selectors, slices.DeleteFunc(slices.Clone(selectors), isMerePattern), &batch.Span{From: start - 1, To: end})
 }
 
+// LookupSent is like Lookup, without the series that rules and the cluster make up.
+func (e *Engine) LookupSent(ctx context.Context, selectors [][]*labels.Matcher, _, _ int64) (storage.Queryable, error) {
+	return e.lookup(ctx, selectors, nil, nil)
+}
+
 // isMerePattern reports whether a selector asks nothing but that the name be one of several.
 func isMerePattern(matchers []*labels.Matcher) bool {
 	return engine.MetricName(matchers) == "" && !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name != model.MetricNameLabel })

@@ -25,6 +25,7 @@ import (
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
+	"vouch/internal/team"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
@@ -110,6 +111,7 @@ func New(cfg Config) *Engine {
 // which is a *refusal.Error, Invalid, or the engine's own.
 func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
 	ctx = lease.AskedAt(ctx, time.Now())
+	req.team = team.Of(ctx)
 	if req.isClients() {
 		e.cfg.Gate.Arrive()
 		defer e.cfg.Gate.Depart()

@@ -43,6 +43,7 @@ func (a *attempt) fromRaw(ctx context.Context) error {
 	}
 	refused := a.certify()
 	a.certifyPinned(refused)
+	a.hideOthersGroups()
 	c.Checks = append(failed, slices.DeleteFunc(c.Checks, func(check certificate.Check) bool {
 		return slices.ContainsFunc(failed, func(f certificate.Check) bool { return f.Name == check.Name })
 	})...)

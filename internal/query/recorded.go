@@ -237,22 +237,22 @@ func (a *attempt) certifyPinned(refused *refusal.Error) {
 	c := &a.answer.Certificate
 	named := map[string]certificate.Absent{}
 	c.Producers.Required = max(c.Producers.Required, a.viewed.Required)
-	name := func(p certificate.Absent) {
-		if old, twice := named[p.ID]; twice && !labels.Equal(old.Labels, p.Labels) {
+	name := func(id string, p certificate.Absent) {
+		if old, twice := named[id]; twice && !labels.Equal(old.Labels, p.Labels) {
 			p.Labels = labels.EmptyLabels()
 		}
-		named[p.ID] = p
+		named[id] = p
 	}
 	for _, n := range a.viewed.Notes {
 		if n.Kind == tile.Absent {
-			name(n.Absent)
+			name(n.Absent.ID, a.pinnedEntryFor(n.Absent))
 		}
 	}
 	if len(named) == 0 {
 		return
 	}
 	for p := range a.completeness.Absent {
-		name(entryOf(p))
+		name(p.ID, a.entryFor(p))
 	}
 	c.Producers.AbsentCount = len(named)
 	c.Producers.Absent = nil

@@ -16,6 +16,7 @@ import (
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/spread"
 	"vouch/internal/sched/exact"
+	"vouch/internal/team"
 )
 
 // A Request is an instant or a range query.
@@ -43,6 +44,8 @@ type Request struct {
 	late bool            // its client has been told to retry
 	// takeView, if not nil, is called in place of evaluating the query, once its rules have been.
 	takeView func(context.Context, *attempt) error
+
+	team *team.Team // that asks, if any
 }
 
 // Options are what a client may demand of an answer.

@@ -14,6 +14,9 @@ import (
 // file records. Between two edits that name could be missing, and an empty result would resolve alerts or be archived.
 // For the same reason it can remove files too. If the context has a team, the files are that team's.
 func (r *Ruler) PutAll(ctx context.Context, contents map[string][]byte, remove ...string) error {
+	if t := team.Of(ctx); t != nil { // Its selector may have changed while the files were on their way.
+		ctx = team.With(ctx, cmp.Or(r.cfg.Control.Policy().Team(t.Name), t))
+	}
 	files, err := r.ParseAll(ctx, contents)
 	if err != nil {
 		return err

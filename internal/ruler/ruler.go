@@ -129,6 +129,7 @@ func New(cfg Config) (*Ruler, error) {
 	r.lease.held.Store(new(holding))
 	r.breaks = r.stream.Breaks()
 	r.share.Store(new([]*slot))
+	r.evaluator.TeamOf = r.teamOf
 	r.metrics = newMetrics(r)
 	r.notifier = r.newNotifier()
 	r.takeAlerting(alerting)

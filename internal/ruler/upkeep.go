@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,7 +43,7 @@ func (r *Ruler) upkeep(ctx context.Context) {
 			continue
 		}
 		round, cancel := context.WithTimeout(ctx, editTimeout)
-		err := r.compact(round)
+		err := cmp.Or(r.followTeams(round), r.compact(round))
 		if err == nil && (rules != declaredRules || p != declaredPlan) {
 			if err = r.declare(round); err == nil {
 				declaredRules = rules

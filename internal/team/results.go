@@ -5,11 +5,13 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/function"
+	"vouch/internal/wire/apiv1"
 )
 
 // Stamp returns the labels for a rule, such that all its results are the team's. The query is from Confine.
@@ -91,4 +93,25 @@ func binaryKeeps(e *parser.BinaryExpr, label string) bool {
 
 func isSeries(e parser.Expr) bool {
 	return e.Type() == parser.ValueTypeVector || e.Type() == parser.ValueTypeMatrix
+}
+
+// Within returns a team that has only a selector, as a rule keeps it, or nil for none. One that cannot be read owns nothing.
+func Within(selector string) *Team {
+	if selector == "" {
+		return nil
+	}
+	t, err := restored(apiv1.Team{Selector: selector})
+	if err != nil {
+		t.Matchers = []*labels.Matcher{labels.MustNewMatcher(labels.MatchNotRegexp, model.MetricNameLabel, ".*")}
+	}
+	return t
+}
+
+// Others returns selectors that together match all the series that are not the team's.
+func (t *Team) Others() (selectors [][]*labels.Matcher) {
+	for _, m := range t.Matchers {
+		inverse, _ := m.Inverse() // Its pattern has been compiled before.
+		selectors = append(selectors, []*labels.Matcher{inverse})
+	}
+	return selectors
 }

@@ -43,6 +43,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A target is missing from clean answers between two senders](a-target-between-two-senders.md)
 - [Some spellings of a rule did not page for a dead host](a-spelling-holds-a-dead-hosts-page.md)
 - [A rule that reads itself had no readings](a-cycle-had-no-readings.md)
+- [`vouch drop` overlooked alerts on series that are yet to come](a-drop-overlooked-series-to-come.md)
 - [An edit can resolve another rule's alert, or page for the past](an-edit-disturbs-other-alerts.md)
 - [A page can repeat, linger or resolve falsely](delivered-pages-are-repeated.md)
 - [A page can be lost on its way to Alertmanager](delivery-is-booked-by-the-post.md)
@@ -620,6 +621,8 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A server whose machine had been suspended answered without acknowledged samples](suspended-server-outstayed-lease.md)
 - [A target that discovery dropped while its collector was down paged as dead](target-removed-while-collector-was-down-paged.md)
 - [One team can affect another](teams-reach-each-other.md)
+- [A team's rule was held to its selector only by its text](a-teams-rule-was-held-only-by-its-text.md)
+- [A team saw another's names in certificates and help texts](a-team-saw-anothers-names.md)
 - [A template could resolve its alert, or grow without bound](templates-disturb-alerts.md)
 - [Two tests passed or failed by the phase of the clock](tests-that-depended-on-the-grid.md)
 - [Five tests could fail though Vouch was right](tests-that-failed-by-luck.md)

@@ -13,6 +13,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/recording/tile"
+	"vouch/internal/team"
 	"vouch/internal/wire/batch"
 )
 
@@ -70,7 +71,17 @@ func (v *View) addSaved(rd *read, own []*selected, saved storage.SeriesSet) (_ [
 }
 
 func (s *selected) onlySent() bool {
-	return !slices.ContainsFunc(s.runs, func(r run) bool { return !r.part.rule.Sent })
+	return s.maker() == nil
+}
+
+// maker returns a rule of which the series is a result, if there is one.
+func (s *selected) maker() *rulebook.Rule {
+	for _, r := range s.runs {
+		if !r.part.rule.Sent {
+			return r.part.rule
+		}
+	}
+	return nil
 }
 
 // withoutCopies leaves out the sent series that may be copies of the others, and notes that.
@@ -78,11 +89,11 @@ func (v *View) withoutCopies(rd *read, all []*selected) []*selected {
 	if !slices.ContainsFunc(all, (*selected).onlySent) || engine.TakesAnyName(rd.Use.Matchers) {
 		return all
 	}
-	results := map[string][]labels.Labels{}
+	results := map[string][]result{}
 	for _, s := range all {
 		if !s.onlySent() {
 			name := s.Labels().Get(model.MetricNameLabel)
-			results[name] = append(results[name], s.Labels())
+			results[name] = append(results[name], result{s.Labels(), s.maker().Team()})
 		}
 	}
 	indexes := map[string]*resultIndex{}
@@ -146,23 +157,33 @@ type resultIndex struct {
 	lookups int
 }
 
+// A result is a series of a rule. Only what is its team's can be a copy of it.
+type result struct {
+	series labels.Labels
+	team   *team.Team
+}
+
 type shape struct {
+	team    *team.Team
 	names   []string
 	results []labels.Labels
 	values  map[string]map[string]bool // for some of the names, the labels that the results have of those
 }
 
-func newResultIndex(results []labels.Labels) *resultIndex {
+func newResultIndex(results []result) *resultIndex {
 	index := &resultIndex{}
 	byNames := map[string]*shape{}
 	for _, result := range results {
-		names := namesOf(result)
+		names := namesOf(result.series)
 		key := strings.Join(names, "\xff")
+		if result.team != nil {
+			key += "\xfe" + result.team.Selector
+		}
 		if byNames[key] == nil {
-			byNames[key] = &shape{names: names, values: map[string]map[string]bool{}}
+			byNames[key] = &shape{team: result.team, names: names, values: map[string]map[string]bool{}}
 			index.shapes = append(index.shapes, byNames[key])
 		}
-		byNames[key].results = append(byNames[key].results, result)
+		byNames[key].results = append(byNames[key].results, result.series)
 	}
 	return index
 }
@@ -181,6 +202,9 @@ func (index *resultIndex) copies(series labels.Labels) (mark labels.Labels, may 
 	names := namesOf(series)
 	before := unexported(series)
 	for _, s := range index.shapes {
+		if !s.team.Owns(series) && !s.team.Owns(before) {
+			continue
+		}
 		agrees := index.agrees(s, series)
 		if agrees && slices.Equal(s.names, names) {
 			return mark, false

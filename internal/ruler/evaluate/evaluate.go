@@ -23,6 +23,7 @@ import (
 	"vouch/internal/ruler/decide"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/exact"
+	"vouch/internal/team"
 	"vouch/internal/wire/refusal"
 )
 
@@ -48,6 +49,9 @@ var (
 
 // An Evaluator turns certified answers into decisions.
 type Evaluator struct {
+	// TeamOf returns the team whose alerts a rule may raise, or nil. It must be set before any step.
+	TeamOf func(*rule.Rule) *team.Team
+
 	engine         *query.Engine
 	options        query.Options
 	externalLabels *atomic.Pointer[map[string]string] // a reload changes them
@@ -60,6 +64,7 @@ func New(engine *query.Engine, options query.Options, externalURL string) *Evalu
 	parsed, _ := url.Parse(externalURL)
 	e := &Evaluator{engine: engine, options: options, externalLabels: new(atomic.Pointer[map[string]string]), externalURL: parsed}
 	e.SetExternalLabels(labels.EmptyLabels())
+	e.TeamOf = func(r *rule.Rule) *team.Team { return team.Within(r.Within) }
 	return e
 }
 
@@ -146,9 +151,13 @@ func (e *Evaluator) observeAll(ctx context.Context, r *rule.Rule, s *alert.State
 		known[s.Alerts[i].Key()] = true
 	}
 	d.HeldBack = holdsBackAPage(at.HeldBack, s) && (s.HeldBack || !at.recovering)
+	owner := e.TeamOf(r)
 	for _, result := range at.True {
 		instance := e.instance(ctx, r, s, result.Sample, d.Step, maxDecisionBytes/4/len(at.True))
 		instance.Partial = result.Partial
+		if !owner.Owns(instance.Labels) {
+			continue
+		}
 		if at.full && !known[instance.Key()] {
 			d.HeldBack = true
 			continue

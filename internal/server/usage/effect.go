@@ -18,7 +18,7 @@ const maxValues = 100
 
 // A loss is some series of one metric, which go or change.
 type loss struct {
-	metric   string
+	metric   string            // "" for any that the matchers take
 	matchers []*labels.Matcher // that hold for all of them, and for any that may yet come
 	recorded bool
 	later    bool // there are none now
@@ -57,7 +57,7 @@ func (l *loss) lacks(m *labels.Matcher) bool {
 // concerns reports whether a reader could ever read the series, and whether it may do so today.
 func (l *loss) concerns(r *Reader) (ever, now bool) {
 	for _, matchers := range r.selectors {
-		if takesName(matchers, l.metric) && !team.Apart(matchers, l.matchers) {
+		if (l.metric == "" || takesName(matchers, l.metric)) && !team.Apart(matchers, l.matchers) {
 			ever = true
 			now = now || !l.later && !slices.ContainsFunc(matchers, l.lacks)
 		}
@@ -74,11 +74,6 @@ func Effect(producers []rosterview.Member, matchers []*labels.Matcher, readers R
 	}
 	effect.Metrics = len(byMetric)
 	index := readers.index()
-	for metric := range index.byName { // A counter of errors may not exist until it matters.
-		if byMetric[metric] == nil && !engine.TakesAnyName(matchers) && takesName(matchers, metric) {
-			byMetric[metric] = &loss{metric: metric, matchers: matchers, later: true}
-		}
-	}
 	var losses []*loss
 	for _, metric := range slices.Sorted(maps.Keys(byMetric)) {
 		losses = append(losses, byMetric[metric])
@@ -86,6 +81,7 @@ func Effect(producers []rosterview.Member, matchers []*labels.Matcher, readers R
 	if blinds, now := hidesFailures(producers, matchers); blinds {
 		effect.Changed = append(effect.Changed, apiv1.Changed{Reader: failureCheck, Later: !now})
 	}
+	losses = append(losses, &loss{matchers: matchers, later: true}) // A counter of errors may not exist until it matters.
 	changed := follow(losses, index)
 	for _, later := range []bool{false, true} {
 		for _, place := range slices.Sorted(maps.Keys(changed)) {

@@ -2,6 +2,7 @@ package usage
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
@@ -69,7 +70,11 @@ func (all Readers) index() readerIndex {
 	return index
 }
 
+// of returns the places of those that may read a metric, or any metric if that is "".
 func (x readerIndex) of(metric string) []int {
+	if metric == "" {
+		return slices.Concat(append(slices.Collect(maps.Values(x.byName)), x.byPattern)...)
+	}
 	places := slices.Clone(x.byName[metric])
 	for _, i := range x.byPattern {
 		if slices.ContainsFunc(x.all[i].selectors, func(matchers []*labels.Matcher) bool { return takesName(matchers, metric) }) {

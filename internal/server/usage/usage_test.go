@@ -47,8 +47,10 @@ func TestWhatADropChanges(t *testing.T) {
 		`idle`:              "1:",
 		`panics`:            "0: Panics?",
 		`calls{code="404"}`: "1: Quiet<all:calls all:calls b?",
-		`{team="a"}`:        "2: Quiet<all:calls all:calls Errors?",
-		`{instance="b"}`:    "2: Quiet<all:calls all:calls b b Errors?",
+		`{team="a"}`:        "2: Quiet<all:calls all:calls Errors? Panics?",
+		`{instance="b"}`:    "2: Quiet<all:calls all:calls b b Errors? Panics?",
+		`calle`:             "0: b?",
+		`{job="new"}`:       "0: Errors? Panics? Quiet? all:calls? b? b?",
 	} {
 		matchers, _ := team.ParseSelector(selector)
 		effect := Effect(producers, matchers, readers())

@@ -21,11 +21,15 @@ func (r *Rule) labelled(l labels.Labels) labels.Labels {
 }
 
 // Relabel makes the rule's series of its query's results. It fails if two become the same at one step.
+// Whatever its expression, a team's rule makes no series of another's.
 func (r *Rule) Relabel(results promql.Matrix) (promql.Matrix, error) {
 	places := make(map[labels.Labels]int, len(results))
 	all := results[:0]
 	for _, s := range results {
 		s.Metric = r.labelled(s.Metric)
+		if !r.Team().Owns(s.Metric) {
+			continue
+		}
 		place, seen := places[s.Metric]
 		if !seen {
 			places[s.Metric] = len(all)

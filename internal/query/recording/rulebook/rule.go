@@ -6,6 +6,7 @@ import (
 
 	"vouch/internal/query/recording/pinned"
 	"vouch/internal/query/recording/tile"
+	"vouch/internal/team"
 )
 
 // A Rule is one version of a recording rule: its text, and the versions of the rules that it reads. Books share it.
@@ -24,6 +25,16 @@ type Rule struct {
 	Steps   tile.Span // that are its own
 	Order   int       // of its place in its cycle
 	Cycle   []*Rule   // all that read one another, in the order of their files; nil if it does not read itself
+
+	team atomic.Pointer[team.Team]
+}
+
+// Team returns the one whose series the rule may make, or nil if it is the cluster's.
+func (r *Rule) Team() *team.Team {
+	if r.Within != "" && r.team.Load() == nil {
+		r.team.Store(team.Within(r.Within))
+	}
+	return r.team.Load()
 }
 
 // ReadsItself reports whether the rule is in a cycle.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/plan"
 	"vouch/internal/ruler/alert"
@@ -46,13 +47,40 @@ func (b *Backend) Sets(c *call.Call) map[string][]plan.Query {
 // familySuffixes make the names of series from that of a described metric.
 var familySuffixes = []string{"", "_total", "_bucket", "_count", "_sum", "_info"}
 
+// Metadata is kept by the metric's name alone. So a team gets the help and unit only of a metric whose series are all its own.
 func (b *Backend) Metadata(ctx context.Context, c *call.Call) ([]batch.Metadata, error) {
 	all, err := b.Engine.Metadata(ctx)
 	t := c.Team()
 	if t == nil || err != nil {
 		return all, err
 	}
-	raw, err := b.Engine.LookupNames(ctx, [][]*labels.Matcher{t.Narrow(nil)}, -apiv1.Farthest, apiv1.Farthest)
+	own, err := metricsOf(ctx, b.Engine.LookupNames, t.Narrow(nil))
+	if err != nil {
+		return nil, err
+	}
+	shared, err := metricsOf(ctx, b.Engine.LookupSent, t.Others()...)
+	if err != nil {
+		return nil, err
+	}
+	var shown []batch.Metadata
+	for _, m := range all {
+		isIn := func(names map[string]bool) bool {
+			return slices.ContainsFunc(familySuffixes, func(suffix string) bool { return names[m.Metric+suffix] })
+		}
+		if isIn(shared) {
+			m = batch.Metadata{Metric: m.Metric, Type: m.Type}
+		}
+		if isIn(own) {
+			shown = append(shown, m)
+		}
+	}
+	slices.SortFunc(shown, rosterview.CompareMetadata)
+	return slices.Compact(shown), nil
+}
+
+// metricsOf returns the names of the series that some selectors match.
+func metricsOf(ctx context.Context, look func(context.Context, [][]*labels.Matcher, int64, int64) (storage.Queryable, error), selectors ...[]*labels.Matcher) (map[string]bool, error) {
+	raw, err := look(ctx, selectors, -apiv1.Farthest, apiv1.Farthest)
 	if err != nil {
 		return nil, err
 	}
@@ -61,11 +89,15 @@ func (b *Backend) Metadata(ctx context.Context, c *call.Call) ([]batch.Metadata,
 		return nil, err
 	}
 	defer q.Close()
-	names, _, err := q.LabelValues(ctx, model.MetricNameLabel, nil, t.Narrow(nil)...)
-	return slices.DeleteFunc(all, func(m batch.Metadata) bool {
-		return !slices.ContainsFunc(familySuffixes, func(suffix string) bool {
-			_, found := slices.BinarySearch(names, m.Metric+suffix)
-			return found
-		})
-	}), err
+	found := map[string]bool{}
+	for _, matchers := range selectors {
+		names, _, err := q.LabelValues(ctx, model.MetricNameLabel, nil, matchers...)
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			found[strings.Clone(name)] = true
+		}
+	}
+	return found, nil
 }

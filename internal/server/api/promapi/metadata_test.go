@@ -3,11 +3,13 @@ package promapi
 import (
 	"encoding/json"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
+	"vouch/internal/team"
 	"vouch/internal/wire/batch"
 )
 
@@ -29,5 +31,24 @@ func TestMetadataTakesMinusOneForNoLimit(t *testing.T) {
 		if err := json.Unmarshal(w.Body.Bytes(), &reply); err != nil || len(reply.Data["x"])+len(reply.Data["y"]) != want {
 			t.Errorf("%s: got %s, want %d entries", form, w.Body, want)
 		}
+	}
+}
+
+func TestATeamGetsNoHelpThatMayBeAnothers(t *testing.T) {
+	r := querytest.New(t, 1, querytest.Epoch)
+	for _, name := range []string{"ours", "zebra"} {
+		b := &batch.Batch{Producer: name, Kind: batch.Push}
+		for _, metric := range []string{"common", name} {
+			b.Metadata = append(b.Metadata, batch.Metadata{Metric: metric, Type: "gauge", Help: "Of " + name, Unit: name})
+			s := querytest.Series(t, r.Now(), 0, metric+`{instance="`+name+`",team="`+name+`"} 1`)[0]
+			b.Samples.Add(s.Metric, s.Floats, nil)
+		}
+		r.Send(b)
+	}
+	ctx := team.With(t.Context(), team.Within(`{team="ours"}`))
+	w := httptest.NewRecorder()
+	err := metadata(ctx, &call.Call{W: w, R: httptest.NewRequestWithContext(ctx, "GET", "/", nil)}, &dispatch.Backend{Engine: r.Engine})
+	if reply := w.Body.String(); err != nil || strings.Contains(reply, "zebra") || !strings.Contains(reply, "Of ours") || !strings.Contains(reply, "common") {
+		t.Errorf("%s: %v", reply, err)
 	}
 }
