@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/ownseries"
 	"vouch/internal/query/reading"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/scopes"
@@ -183,4 +184,9 @@ func (w *Watch) Builtin() (any, all bool) { return w.query().builtins > 0, w.que
 func (w *Watch) Reads(builtin string) bool {
 	q := w.query()
 	return q.builtins > 0 && slices.ContainsFunc(q.inputs, func(matchers []*labels.Matcher) bool { return engine.MetricName(matchers) == builtin })
+}
+
+// ReadsAlertsOf reports whether it may read the ALERTS of the rules with a name.
+func (w *Watch) ReadsAlertsOf(name string) bool {
+	return slices.ContainsFunc(w.query().inputs, func(matchers []*labels.Matcher) bool { return ownseries.SelectsAlertsOf(matchers, name) })
 }

@@ -73,7 +73,7 @@ func (r *Ruler) Undecided(selectors [][]*labels.Matcher, since int64) (timely, b
 		}
 		for id, each := range r.ledger.Rules().Alerting {
 			switch next := each.Next(r.ledger.States[id].Last); {
-			case slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name == labels.AlertName && !m.Matches(each.Name) }):
+			case !ownseries.SelectsAlertsOf(matchers, each.Name):
 			case next > since && !r.cfg.Plain: // Prometheus answers for the very time that is asked.
 				timely = min(timely, next)
 			default:

@@ -248,19 +248,26 @@ func (s *slot) moveTo(last int64) {
 }
 
 // inTurn lets a rule on ALERTS see what the rules before it in its group have made of the same step, as in Prometheus.
+// It also sees the earlier steps of any other rule that is catching up.
 func (r *Ruler) inTurn(s *slot, step int64) bool {
 	if !s.watch.Load().Reads(ownseries.Alerts) {
 		return true
 	}
 	r.mu.RLock()
 	defer r.mu.RUnlock()
+	passed := false
 	for _, other := range r.ledger.Rules().Rules {
-		if other.ID == s.rule.ID {
-			break
-		}
 		state := r.ledger.States[other.ID]
 		now := r.ledger.Now
-		if state == nil || other.File != s.rule.File || other.Group.Name != s.rule.Group.Name || state.Last >= step {
+		if other.ID == s.rule.ID {
+			passed = true
+			continue
+		} else if state == nil || state.Last >= step {
+			continue
+		}
+		goesFirst := !passed && other.File == s.rule.File && other.Group.Name == s.rule.Group.Name
+		isBehind := other.Next(state.Last)+max(0, other.Group.Offset-s.rule.Group.Offset) < step
+		if !goesFirst && !(isBehind && s.watch.Load().ReadsAlertsOf(other.Name)) {
 			continue
 		}
 		if s.before == nil {
@@ -271,7 +278,7 @@ func (r *Ruler) inTurn(s *slot, step int64) bool {
 		}
 		// One that is catching up is waited for. One that waits for late producers, or is stalled, must not keep the others waiting for as long.
 		catchingUp := state.StalenessBound == 0 && now-s.before[other.ID].seen < evaluate.BehindAfter
-		if catchingUp || now-step-s.rule.Group.Offset < evaluate.BehindAfter {
+		if catchingUp || goesFirst && now-step-s.rule.Group.Offset < evaluate.BehindAfter {
 			return false
 		}
 	}

@@ -37,7 +37,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A gateway without credentials passes on changes of rules, drops and retirements](a-gateway-passes-on-changes.md)
 - [A hole in a new series' first request was clean](a-hole-in-a-first-backlog.md)
 - [A stalled series was ended by a scrape that only seemed whole](a-miscounted-scrape-ended-a-stalled-series.md)
-- [A move or a drop can mute an alert without a word](a-move-or-a-drop-mutes-alerts.md)
+- [A move can mute an alert without a word](a-move-or-a-drop-mutes-alerts.md)
 - [A move or an upgrade can page for healthy hosts](a-move-or-an-upgrade-pages.md)
 - [Some spellings of a rule do not page for a dead host](a-spelling-holds-a-dead-hosts-page.md)
 - [A target is missing from clean answers between two senders](a-target-between-two-senders.md)
@@ -579,6 +579,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A rolled-back volume, an emptied disk and a lagging third server forked the log in silence](rolled-back-volume-and-emptied-witness.md)
 - [Rules misjudged a failing namesake, a young archive and samples dropped for room](rules-ignore-what-no-producer-lacks.md)
 - [A rule can page falsely around a gap](rules-misread-a-gap.md)
+- [A rule that caught up misread another group's `ALERTS`](a-catch-up-misread-another-groups-alerts.md)
 - [A change to the set `vouch-rules` was acknowledged and then undone](rules-set-silently-undone.md)
 - [An import after a raised retention was acknowledged and thrown away](samples-below-the-floor-were-acknowledged.md)
 - [Founders that had lost their disks served as a second cluster (open)](an-emptied-zone-founded-a-second-cluster.md)

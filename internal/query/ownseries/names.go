@@ -97,3 +97,9 @@ func SavedPart(matchers []*labels.Matcher) []*labels.Matcher {
 	}
 	return nil
 }
+
+// SelectsAlertsOf reports whether a selector may take the cluster's own ALERTS of the rules with a name.
+func SelectsAlertsOf(matchers []*labels.Matcher, name string) bool {
+	refuses := func(m *labels.Matcher) bool { return m.Name == labels.AlertName && !m.Matches(name) }
+	return engine.MetricName(matchers) == Alerts && SelectsBuiltin(matchers) && !slices.ContainsFunc(matchers, refuses)
+}
