@@ -1,9 +1,11 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/prometheus/common/model"
@@ -11,14 +13,18 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/gaps"
 	"vouch/internal/query/ownseries"
 	"vouch/internal/query/recall"
 	"vouch/internal/query/recording/rulebook"
+	"vouch/internal/query/recording/tile"
 	"vouch/internal/query/spread"
 	"vouch/internal/sched/meter"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
 )
 
 // smallLookup is the cost up to which a lookup is not worth queueing for again.
@@ -92,11 +98,7 @@ func (e *Engine) recorded(ctx context.Context, matchers []*labels.Matcher, start
 	if start > end || end < 0 {
 		return nil, nil
 	}
-	if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches("") }) { // PromQL has no such selector.
-		matchers = append(slices.Clip(matchers), labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, ""))
-	}
-	req := Request{Expr: fmt.Sprintf("%s[%dms]", rulebook.Selector(matchers), end-start+1), Grid: engine.Grid{Start: end, End: end}, Options: Defaults(), Quiet: true}
-	req.MinCoverage = 0
+	req := rangeOf(matchers, start, end, Defaults())
 	req.takeView = func(_ context.Context, a *attempt) error {
 		if a.view != nil {
 			over = a.view.Only
@@ -105,6 +107,62 @@ func (e *Engine) recorded(ctx context.Context, matchers []*labels.Matcher, start
 	}
 	_, err = e.Query(ctx, req)
 	return over, err
+}
+
+// rangeOf returns a request for all the samples of a selector from start to end.
+func rangeOf(matchers []*labels.Matcher, start, end int64, o Options) Request {
+	if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches("") }) { // PromQL has no such selector.
+		matchers = append(slices.Clip(matchers), labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, ""))
+	}
+	o.MinCoverage = 0
+	return Request{Expr: fmt.Sprintf("%s[%dms]", rulebook.Selector(matchers), end-start+1), Grid: engine.Grid{Start: end, End: end}, Options: o, Quiet: true}
+}
+
+// Certify says what the samples of a selector lack from start to end, and reads none. A later call of Samples has at least
+// what it vouches for. If a producer lacks any, or some of the time was lost, the error is a refusal.
+func (e *Engine) Certify(ctx context.Context, matchers []*labels.Matcher, start, end int64, o Options) (certificate.Certificate, error) {
+	end = max(0, min(end, e.Now()))
+	req := rangeOf(matchers, min(max(0, start), end), end, o)
+	var lack error
+	req.takeView = func(_ context.Context, a *attempt) error {
+		lack = a.lackIn(batch.Span{From: max(0, start) - 1, To: end})
+		return nil
+	}
+	answer, err := e.Query(ctx, req)
+	return answer.Certificate, cmp.Or(err, lack)
+}
+
+// lackIn returns a refusal if the attempt lacks samples in a span. A producer that went only later is named, but lacks none.
+func (a *attempt) lackIn(span batch.Span) error {
+	var missing certificate.Producers
+	add := func(entry certificate.Absent) {
+		missing.AbsentCount++
+		missing.Absent = append(missing.Absent, entry)[:a.listed(missing.AbsentCount)]
+	}
+	overlaps := func(m rosterview.Missing) bool { return lackOf(m).From < span.To && lackOf(m).To > span.From }
+	a.narrow()
+	for p := range a.completeness.Absent {
+		if slices.ContainsFunc(p.Missing, overlaps) {
+			add(a.entryFor(p))
+		}
+	}
+	a.warnOfLoss()
+	lost := a.answer.Warnings
+	if a.viewed != nil {
+		lost = slices.Concat(lost, a.lostSteps())
+		for _, n := range a.viewed.Notes {
+			if n.Kind == tile.Absent {
+				add(a.pinnedEntryFor(n.Absent))
+			}
+		}
+	}
+	switch {
+	case missing.AbsentCount > 0:
+		return refusal.New(refusal.Incomplete, "some producers lack samples in that time (%s)", (&certificate.Certificate{Producers: missing}).Names())
+	case len(lost) > 0:
+		return refusal.New(refusal.Incomplete, "%s", strings.TrimSuffix(lost[0], "."))
+	}
+	return nil
 }
 
 // listDerived returns the series that rules and the cluster make up.

@@ -609,6 +609,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A pair's slow target began twice](slow-target-of-a-pair-began-twice.md)
 - [A small push made every replica read whole histories into memory](small-push-reads-all-history.md)
 - [Some reads are clean and too short](some-reads-are-clean-and-short.md)
+- [Remote read was partial in silence](remote-read-was-partial-in-silence.md)
 - [Archives, `vouch_server_up` and remote read are outside cuts](some-reads-are-outside-cuts.md)
 - [Some refused samples name nobody](some-refusals-name-nobody.md)
 - [One push of histograms with no bucket in common stalled a shard](sparse-histograms-stalled-shard.md)

@@ -1,10 +1,10 @@
 # Some reads are clean and too short (open)
 
-**How it showed.** A relabelled recorded name is empty by its label. A rule that reads itself forgets under a short retention. A restarted server has no past of `vouch_producer_up`. Imports miss some archived steps.
+**How it showed.** A rule that reads itself forgets under a short retention. A restarted server has no past of `vouch_producer_up`. Imports miss some archived steps.
 
 **Found by.** Independent tests on real processes.
 
-**Cause,** as read from the code. Rules are pruned by their syntax, and lost history is not reported.
+**Cause,** as read from the code. Lost history is not reported.
 
 **Fix.** None yet.
 

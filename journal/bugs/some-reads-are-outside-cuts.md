@@ -7,6 +7,6 @@
 **Cause.** A cut has a position for each shard. Archives and the servers' heartbeats are in the alerts' log, of which no earlier state is kept, and an import can rewrite an archive's steps.
 
 **Fix.** Since [tiles](../tiles.md), a cut has a position in the alerts' log, and servers keep 15 minutes of the recording rules and their files. That fixes an answer from an archive. Nothing keeps the heartbeats as they were.
-For remote read none is possible. Its reply has only series, so a reader cannot be told who is missing. The one other outcome is an error whenever anybody is, and a large fleet could then never export its samples.
+Remote read [has a certificate](remote-read-was-partial-in-silence.md), but takes no cut.
 
 **Test.** `TestAnAnswerFromAnArchiveHasACut` in `internal/ruler`, and `TestACutFixesWhatIsSaidOfServers`, which is expected to fail.

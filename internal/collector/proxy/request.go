@@ -23,7 +23,7 @@ import (
 var (
 	requestHeaders = []string{"Authorization", "Content-Type", "Accept-Encoding", batch.ClusterHeader, apiv1.TeamHeader,
 		apiv1.AddressHeader, apiv1.AgentHeader, apiv1.UserHeader, apiv1.DashboardHeader, apiv1.PanelHeader}
-	replyHeaders = []string{"Content-Type", "Content-Encoding", "Content-Length", "Vary", "Retry-After", "Www-Authenticate"}
+	replyHeaders = []string{"Content-Type", "Content-Encoding", "Content-Length", "Vary", "Retry-After", "Www-Authenticate", apiv1.CertificateHeader}
 )
 
 var errNoRoom = errors.New("this gateway holds too many large requests and replies; retry shortly, or ask a server")

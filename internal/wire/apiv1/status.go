@@ -15,6 +15,9 @@ type Settings struct {
 // whether another server may do better.
 const RefusedHeader = "Vouch-Refused"
 
+// CertificateHeader has the certificate of a reply to remote read, whose body has no room for one.
+const CertificateHeader = "Vouch-Certificate"
+
 // State is how far a server is from answering well.
 type State string
 

@@ -7,6 +7,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/query"
+	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/promjson"
 )
 
@@ -15,6 +16,18 @@ func EndAnswer(answer *query.Answer) []byte {
 	body := OptionalTexts(certified(answer.Data, &answer.Certificate), "warnings", answer.Warnings)
 	body = OptionalTexts(body, "infos", answer.Infos)
 	return append(appendCertificate(Key(body, "certificate"), &answer.Certificate), '}')
+}
+
+// SetCertificate puts one in the reply's header. It lists fewer producers if a proxy might refuse it otherwise.
+func (c *Call) SetCertificate(whole *certificate.Certificate) {
+	const longest = 3000
+	brief := *whole
+	text := appendCertificate(nil, &brief)
+	for len(text) > longest && len(brief.Producers.Absent) > 0 {
+		brief.Producers.Absent = brief.Producers.Absent[:len(brief.Producers.Absent)/2]
+		text = appendCertificate(text[:0], &brief)
+	}
+	c.W.Header().Set(apiv1.CertificateHeader, string(text))
 }
 
 // appendCertificate appends what encoding/json would make of c, but with [] for an empty list.

@@ -90,7 +90,7 @@ func (d *Dispatcher) forwardTo(ctx context.Context, c *call.Call, peer Peer, nee
 	if !needsCut && resp.StatusCode == http.StatusServiceUnavailable && resp.Header.Get(apiv1.RefusedHeader) == string(refusal.Unplanned) {
 		return false
 	}
-	for _, name := range []string{"Retry-After", apiv1.RefusedHeader} {
+	for _, name := range []string{"Retry-After", apiv1.RefusedHeader, apiv1.CertificateHeader} {
 		if value, ok := resp.Header[name]; ok {
 			c.W.Header()[name] = value
 		}

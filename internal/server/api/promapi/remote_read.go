@@ -3,6 +3,7 @@ package promapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"regexp"
@@ -18,11 +19,13 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"vouch/internal/certificate"
 	"vouch/internal/sched/meter"
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
 )
 
 const (
@@ -36,8 +39,8 @@ const (
 
 var protobufType = []string{"application/x-protobuf"}
 
-// remoteRead gives every acknowledged sample, stale markers included. The protocol has no room for a certificate.
-func remoteRead(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
+// remoteRead gives every acknowledged sample, stale markers included.
+func (a *handler) remoteRead(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 	size, _ := snappy.DecodedLen(c.Body)
 	if err := meter.Charge(ctx, meter.Cost{Bytes: 8 * int64(min(size, maxReadRequest))}); err != nil {
 		return err
@@ -54,9 +57,13 @@ func remoteRead(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 		through = max(through, q.EndTimestampMs)
 	}
 	b.Store.AdmitGathered(ctx, through)
+	selectors, err := a.certifyRead(ctx, c, b, request.Queries) // That takes turns of its own, so it comes first.
+	if err != nil {
+		return err
+	}
 	var reply prompb.ReadResponse
-	for _, q := range request.Queries {
-		result, err := readSelector(ctx, b, q, c.R.Header[batch.ReplicaLabelHeader])
+	for i, q := range request.Queries {
+		result, err := readSelector(ctx, b, selectors[i], q)
 		if err != nil {
 			return err
 		}
@@ -70,6 +77,40 @@ func remoteRead(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 	c.W.Header().Set("Content-Encoding", "snappy")
 	c.Send(http.StatusOK, protobufType, snappy.Encode(nil, body))
 	return nil
+}
+
+// certifyRead returns the selectors of some queries. A Prometheus reads neither headers nor warnings, so what lacks samples is
+// refused unless the URL asks for what there is. The header has the certificate of the first query that lacks any, or else of the least fresh.
+func (a *handler) certifyRead(ctx context.Context, c *call.Call, b *dispatch.Backend, queries []*prompb.Query) (selectors [][]*labels.Matcher, _ error) {
+	p := call.Params{Values: c.R.URL.Query()} // The body is no form, whatever its type says.
+	options := a.defaults
+	options.MaxStaleness = call.Param(&p, "max_staleness", options.MaxStaleness, apiv1.ParseDuration)
+	options.MinCoverage = call.Param(&p, "min_coverage", options.MinCoverage, parseShare)
+	if p.Err != nil {
+		return nil, p.Err
+	}
+	var worst *certificate.Certificate
+	for _, q := range queries {
+		allowNoReplica(q, c.R.Header[batch.ReplicaLabelHeader])
+		matchers, err := matchersOf(ctx, q)
+		if err != nil {
+			return nil, err
+		}
+		selectors = append(selectors, matchers)
+		found, err := b.Engine.Certify(ctx, matchers, q.StartTimestampMs, q.EndTimestampMs, options)
+		if err != nil && options.MinCoverage > 0 {
+			return nil, fmt.Errorf("%w; add ?min_coverage=0 to the URL of remote read to get what there is", err)
+		} else if refused, ok := errors.AsType[*refusal.Error](err); ok {
+			found.Refused = refused.Reason
+		}
+		if worst == nil || worst.Refused == "" && (err != nil || found.Watermark < worst.Watermark) {
+			worst = &found
+		}
+	}
+	if worst != nil {
+		c.SetCertificate(worst)
+	}
+	return selectors, nil
 }
 
 func decodeRead(body []byte) (request prompb.ReadRequest, err error) {
@@ -131,12 +172,7 @@ func allowNoReplica(q *prompb.Query, replicaLabels []string) {
 	}
 }
 
-func readSelector(ctx context.Context, b *dispatch.Backend, q *prompb.Query, replicaLabels []string) (*prompb.QueryResult, error) {
-	allowNoReplica(q, replicaLabels)
-	matchers, err := matchersOf(ctx, q)
-	if err != nil {
-		return nil, err
-	}
+func readSelector(ctx context.Context, b *dispatch.Backend, matchers []*labels.Matcher, q *prompb.Query) (*prompb.QueryResult, error) {
 	result := &prompb.QueryResult{}
 	span := storage.SelectHints{Start: max(q.StartTimestampMs, -apiv1.Farthest), End: min(q.EndTimestampMs, apiv1.Farthest)}
 	return result, eachSeries(ctx, b, matchers, span, true, func(s storage.Series) error {

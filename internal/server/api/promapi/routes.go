@@ -35,7 +35,7 @@ func Register(mux dispatch.Routes, d *dispatch.Dispatcher, defaults query.Option
 		mux.HandleForTeams("GET /api/v1/"+path, h)
 		mux.HandleForTeams("POST /api/v1/"+path, h)
 	}
-	mux.HandleForTeams("POST /api/v1/read", a.Anywhere(remoteRead))
+	mux.HandleForTeams("POST /api/v1/read", a.Anywhere(a.remoteRead))
 	mux.HandleForTeams("GET /api/v1/status/cardinality", a.Anywhere(a.cardinality))
 	mux.HandleForTeams("GET /api/v1/metadata", a.Anywhere(metadata))
 	mux.HandleForTeams("GET /api/v1/status/config", a.Anywhere(statusConfig))
