@@ -115,3 +115,11 @@ func (t *Team) Others() (selectors [][]*labels.Matcher) {
 	}
 	return selectors
 }
+
+// OwnsAlert is Owns for labels that have been through the alerts' log, which replaces each byte that is not UTF-8.
+func (t *Team) OwnsAlert(alert labels.Labels) bool {
+	return t == nil || !slices.ContainsFunc(t.Matchers, func(m *labels.Matcher) bool {
+		value := alert.Get(m.Name)
+		return !m.Matches(value) && (m.Type != labels.MatchEqual || value != string([]rune(m.Value)))
+	})
+}

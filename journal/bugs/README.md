@@ -131,6 +131,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A target that moves can be clean and absent for a moment if its next sender fails just then](a-next-sender-that-fails-leaves-a-short-hole.md)
 - [The page for an alert of an outage was lost if the servers came back one after another](a-page-of-an-outage-was-cut-short.md)
 - [A healthy pair can be named while series come and go](a-healthy-pair-is-named.md)
+- [A stopped copy withheld a recorded name](a-stopped-copy-withheld-a-recorded-name.md)
 - [A pair that differed in its labels, and also faltered, could be miscounted for an interval](a-pair-that-differs-and-falters.md)
 - [A pair is counted twice while a change of labels has reached only one of the two](a-pair-whose-labels-differ.md)
 - [A second sender's backlog of forgotten series counted twice](a-backlog-of-forgotten-series-counted-twice.md)

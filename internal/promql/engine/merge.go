@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -168,22 +169,27 @@ func (ev *evaluation) withHistograms(agg *parser.AggregateExpr, floats promql.Ma
 // members up.
 func addHistograms(op parser.ItemType, members [][]promql.HPoint, results []promql.HPoint) {
 	var state summary.State
+	var terms []*histogram.FloatHistogram
 	finish := state.HistogramSum
 	if op == parser.AVG {
 		finish = state.HistogramAvg
 	}
 	for i, result := range results {
 		state.Reset(summary.Sum)
+		terms = terms[:0]
 		for m, points := range members {
 			for ; len(points) > 0 && points[0].T <= result.T; points = points[1:] {
 				if points[0].T == result.T {
 					state.AddHistogram(points[0].H)
+					terms = append(terms, points[0].H)
 				}
 			}
 			members[m] = points
 		}
 		if h, _ := finish(); h != nil {
 			results[i].H = h
+		} else {
+			results[i].H = countedOnce(op, result.H, terms)
 		}
 	}
 }

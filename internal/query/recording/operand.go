@@ -25,7 +25,7 @@ type operand struct {
 }
 
 // operand returns one of the view's. The query keeps it, unless it depends on the request.
-func (v *View) operand(e parser.Expr, producerLabel string) *operand {
+func (v *View) operand(e parser.Expr, producerLabel string, withSent bool) *operand {
 	type key struct {
 		start, end     int
 		through, asked bool
@@ -33,6 +33,7 @@ func (v *View) operand(e parser.Expr, producerLabel string) *operand {
 	at := e.PositionRange()
 	k := key{start: int(at.Start), end: int(at.End)}
 	k.through, k.asked = v.canSeeThrough(e)
+	k.asked = k.asked && withSent
 	if known, ok := v.query.Operands.Load(k); ok {
 		return known.(*operand)
 	}

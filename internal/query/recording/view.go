@@ -34,6 +34,8 @@ type View struct {
 	reads   []*read // by the places of their uses; nil where the query has no use
 	rawFrom int64   // of its other selectors
 
+	fillPart func(*read, *part) error // for a view that is only judged, within the request that opened it
+
 	sent      Sent
 	sentLike  SentLike
 	sentNotes []tile.Noted
@@ -71,6 +73,7 @@ const maxSteps = 1 << 23
 // reader is the rule whose query it is, if any. complete says that none of the producers behind it lacks anything.
 func (s *Session) Open(ctx context.Context, q *rulebook.Query, reader *rulebook.Rule, expr parser.Expr, g engine.Grid, lens Lens, complete bool) (*View, error) {
 	v := &View{session: s, query: q, reader: reader, expr: expr, grid: g, lens: lens, rawFrom: tile.Forever}
+	v.fillPart = func(rd *read, p *part) error { return v.fill(ctx, rd, p, true) }
 	rulebook.EachSelector(expr, g, func(at rulebook.Site) {
 		u := q.Uses[len(v.reads)]
 		if u == nil || engine.MetricName(u.Matchers) == "" {

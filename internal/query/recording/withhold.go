@@ -26,8 +26,15 @@ func (v *View) Withheld(producerLabel string, judge Judge) (withheld []coverage.
 		if !coverage.IsOperand(e) {
 			return nil, false
 		}
-		o := v.operand(e, producerLabel)
+		o := v.operand(e, producerLabel, true)
 		found, none := o.judge(judge, g)
+		if rd := v.readOf(e); rd != nil && len(found) > 0 {
+			found = v.unreplaced(rd, g, found)
+			none = none && len(found) > 0
+		} else if o.seesThrough && len(found) > 0 && v.missesOnlyReplaced(e, g, producerLabel, judge) {
+			o = v.operand(e, producerLabel, false)
+			found, none = o.judge(judge, g)
+		}
 		if !o.seesThrough {
 			carried := v.follow(e, g, false, func(e *Evidence) []coverage.Withheld { return e.Withheld })
 			found = append(found, carried...)

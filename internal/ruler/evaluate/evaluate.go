@@ -155,7 +155,7 @@ func (e *Evaluator) observeAll(ctx context.Context, r *rule.Rule, s *alert.State
 	for _, result := range at.True {
 		instance := e.instance(ctx, r, s, result.Sample, d.Step, maxDecisionBytes/4/len(at.True))
 		instance.Partial = result.Partial
-		if !owner.Owns(instance.Labels) {
+		if !owner.OwnsAlert(instance.Labels) {
 			continue
 		}
 		if at.full && !known[instance.Key()] {

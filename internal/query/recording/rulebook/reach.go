@@ -152,7 +152,7 @@ func (s Site) Width() (before, after int64) {
 
 // Ends returns those of a resolved selector's windows.
 func (s Site) Ends() engine.Grid {
-	g, offset := s.grid, s.Selector.OriginalOffset.Milliseconds()
+	g, offset := s.Grid, s.Selector.OriginalOffset.Milliseconds()
 	if at := s.Selector.Timestamp; at != nil && g.Len() > 0 {
 		g = engine.Grid{Start: *at, End: *at}
 	} else if g.Len() > 0 {

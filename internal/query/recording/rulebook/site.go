@@ -16,7 +16,7 @@ type Site struct {
 	Whole    parser.Expr // with its range, if it has one
 	Selector *parser.VectorSelector
 	Matchers []*labels.Matcher
-	grid     engine.Grid // on which it is evaluated
+	Grid     engine.Grid // on which it is evaluated
 	Path     []parser.Node
 	Info     bool // it stands for what info() looks up, and is not in the expression
 }
@@ -26,7 +26,7 @@ func EachSelector(expr parser.Expr, g engine.Grid, visit func(Site)) {
 	var descend func(e parser.Expr, g engine.Grid, path []parser.Node)
 	descend = func(e parser.Expr, g engine.Grid, path []parser.Node) {
 		if s := SelectorOf(e); s != nil {
-			visit(Site{Whole: e, Selector: s, Matchers: s.LabelMatchers, grid: g, Path: path})
+			visit(Site{Whole: e, Selector: s, Matchers: s.LabelMatchers, Grid: g, Path: path})
 			return
 		}
 		path = append(path, e)
@@ -38,7 +38,7 @@ func EachSelector(expr parser.Expr, g engine.Grid, visit func(Site)) {
 			if function.Selects.In(n) {
 				descend(n.Args[0], g, path)
 				s := infoSelector(n)
-				visit(Site{Whole: s, Selector: s, Matchers: s.LabelMatchers, grid: g, Path: path, Info: true})
+				visit(Site{Whole: s, Selector: s, Matchers: s.LabelMatchers, Grid: g, Path: path, Info: true})
 				return
 			}
 		}

@@ -1,0 +1,91 @@
+package ruler
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
+	"vouch/internal/query"
+	"vouch/internal/query/querytest"
+	"vouch/internal/query/reading"
+	"vouch/tools/testkit"
+)
+
+func symptomIf(shows bool, format string, args ...any) error {
+	if shows {
+		return fmt.Errorf(format, args...)
+	}
+	return nil
+}
+
+func TestAnEdgeBehindTheProxyOfARulesInputsPages(t *testing.T) {
+	t.Parallel()
+	_, fired := watchUpstreams(t, `sum(x)`, upstream{address: 7, external: atHQ, scrapes: `x{instance="h",region="eu"} 5`},
+		upstream{address: 7, external: inEurope, scrapes: "x{instance='e'} 40", records: `sum(x)`, onlyResults: true})
+	testkit.KnownIssue(t, "an-edge-that-looks-like-a-copy", symptomIf(fired == "Selected", "only the rule that selects the edge by its label fired"))
+}
+
+func TestAnImportIsInTheArchiveOfACycleOrIsNamed(t *testing.T) {
+	t.Parallel()
+	d := newArchiveDesk(t)
+	d.load("peak", `groups: [{name: g, interval: 1m, rules: [{record: peak, expr: max(load or peak)}]}]`)
+	d.archiveAll()
+	d.Push(querytest.Series(t, epoch+45*archiveMinute, time.Minute, `load{instance="imported"} 9000 stale`)...)
+	d.redoAll()
+	a := must(d.Ask("peak", querytest.At(d.Now()), querytest.MinCoverage(0)))
+	got := vectorOf(a)[0].F
+	named := slices.ContainsFunc(a.Certificate.Producers.Absent, func(p certificate.Absent) bool { return p.ID == "imported" })
+	testkit.KnownIssue(t, "some-reads-are-clean-and-short", symptomIf(got != 9000 && !named, "the peak is %v, and the import is not named", got))
+}
+
+func TestTheArchiveOfACycleKeepsNoDipThatAGapMade(t *testing.T) {
+	t.Parallel()
+	d := newArchiveDesk(t)
+	d.load("lowest", fmt.Sprintf(`groups: [{name: g, interval: 1m, rules: [{record: hosts, expr: 'sum(max_over_time(load[1m]) * 0 + 1) and vector(time()) > %d'},
+  {record: lowest, expr: hosts < lowest or lowest or hosts}]}]`, epoch/1000+120))
+	carriedOn := func() float64 {
+		req := query.Request{Expr: "lowest", Grid: querytest.At(d.Now()), Options: query.Defaults(), Quiet: true, Reading: reading.Reading{Kind: reading.CarriedOn}}
+		req.Source = certificate.Exact // as on a server that has kept no steps
+		return engine.ToMatrix(must(d.Engine.Query(t.Context(), req)).Value)[0].Floats[0].F
+	}
+	if got := carriedOn(); got != 9 {
+		t.Fatalf("with the hosts carried on, the lowest is %v", got)
+	}
+	d.archiveAll()
+	testkit.KnownIssue(t, "rules-misread-a-gap", symptomIf(carriedOn() != 9, "once the gap is archived, the lowest is %v", carriedOn()))
+}
+
+// A host is cut off for two minutes, and its counter then shows that it served nothing meanwhile.
+func TestAStepInAGapIsDecidedAgainOnceThatIsJoinedUp(t *testing.T) {
+	t.Parallel()
+	pages := func(decidesInTheGap bool) int {
+		d := newDesk(t, epoch)
+		for step := range 40 {
+			d.Advance(15 * time.Second)
+			inGap := 20 <= step && step < 28
+			for h := range 20 {
+				served := step
+				if h == 0 && step >= 20 {
+					served -= 7
+				}
+				if h > 0 || !inGap {
+					d.Push(querytest.Series(t, d.Now(), 0, fmt.Sprintf(`served{instance="h%d"} %d`, h, 10_000+150*served))...)
+				}
+			}
+			if step == 10 {
+				d.load("f", `groups: [{name: g, rules: [{alert: Dropped, for: 1m, expr: 'sum(rate(served[31s])) < 195'}]}]`)
+			}
+			if step >= 10 && (decidesInTheGap || !inGap) {
+				d.catchUp()
+			}
+		}
+		return len(d.told)
+	}
+	if pages(false) == 0 {
+		t.Fatal("a rule that catches up does not page either")
+	}
+	testkit.KnownIssue(t, "held-pages-come-late-or-never", symptomIf(pages(true) == 0, "only a rule that catches up pages"))
+}
