@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"strings"
@@ -22,7 +23,7 @@ func teamOfDepots(pattern string) *team.Team {
 }
 
 func teamsFile(t *team.Team, rules string) map[string]rule.File {
-	return map[string]rule.File{t.Prefix() + "f": must(rule.Defaults{}.ParseFor(t, []byte(`groups: [{name: g, rules: [`+rules+`]}]`)))}
+	return map[string]rule.File{t.Prefix() + "f": must(rule.Defaults{}.ParseFor(context.Background(), t, []byte(`groups: [{name: g, rules: [`+rules+`]}]`)))}
 }
 
 func (d *desk) pushSteps(steps int, text string) {
@@ -83,7 +84,7 @@ func TestATeamsAnswerNamesNothingOfAnothers(t *testing.T) {
 	owner := teamOfDepots("a")
 	for _, expr := range []string{"share", "owned", "sum by (instance) (owned)", "load"} {
 		for _, coverage := range []float64{0, 0.9} {
-			req := query.Request{Expr: must(owner.Confine(expr)), Grid: querytest.At(d.Now()), Options: query.Defaults()}
+			req := query.Request{Expr: must(owner.ConfineFor(t.Context(), expr)), Grid: querytest.At(d.Now()), Options: query.Defaults()}
 			req.MinCoverage = coverage
 			a, err := d.Engine.Query(team.With(t.Context(), owner), req)
 			reply := fmt.Sprint(string(must(json.Marshal(a.Certificate))), a.Warnings, err)

@@ -1,11 +1,13 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"strings"
 
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
+	"vouch/internal/sched/meter"
 	"vouch/internal/team"
 )
 
@@ -28,16 +30,19 @@ func (r *Ruler) followTeams(ctx context.Context) error {
 	if len(r.outdated(r.rules.Load())) == 0 {
 		return nil
 	}
-	var unconfirmed error
+	var putOff error
 	err := r.edit(ctx, func(old *rule.Set) alert.Edit {
 		e := alert.Edit{Put: map[string]rule.File{}}
-		if unconfirmed = r.cfg.Control.Confirm(ctx); unconfirmed != nil { // The files may be newer than this server's teams.
+		if putOff = r.cfg.Control.Confirm(ctx); putOff != nil { // The files may be newer than this server's teams.
 			return e
 		}
 		for name, t := range r.outdated(old) {
 			source := old.Files[name].Source
-			file, err := r.Defaults().ParseFor(t, source)
-			if err != nil {
+			file, err := r.Defaults().ParseFor(ctx, t, source)
+			if meter.IsStopped(err) {
+				putOff = err
+				continue
+			} else if err != nil {
 				r.cfg.Logger.Error("a rule file does not fit its team's new selector, and its rules are stopped; correct it and load it again", "file", name, "err", err)
 				file = rule.File{Team: t.Name, Source: source}
 			}
@@ -45,10 +50,7 @@ func (r *Ruler) followTeams(ctx context.Context) error {
 		}
 		return e
 	})
-	if unconfirmed != nil {
-		return unconfirmed
-	}
-	return err
+	return cmp.Or(putOff, err)
 }
 
 // outdated returns the teams of the files that were loaded under another selector, by the files' names.
