@@ -129,15 +129,18 @@ func TestAnAlertThatIsOverBeforeItIsRaisedIsSentAsFiringHoweverShortTheDelay(t *
 	}
 }
 
-func TestAnAlertThatWasRaisedALittleLateResolvesAtOnce(t *testing.T) {
-	d := newDesk(t, epoch)
-	d.briefly("2s", 8)
-	for _, wait := range []time.Duration{7 * time.Second, 4 * time.Second} {
-		d.Advance(wait)
-		d.catchUp()
-	}
-	if alerts := d.firstPost(); len(alerts) != 1 || alerts[0].EndsAt.UnixMilli() != epoch+10_000 {
-		t.Errorf("it is posted as %v", alerts)
+// It fires from 2 s to 10 s, and its end is decided at 11 s.
+func TestAnAlertResolvesAtOnceUnlessItWasRaisedLaterThanItWasEnded(t *testing.T) {
+	for raised, endsAt := range map[time.Duration]int64{3 * time.Second: 10_000, 4 * time.Second: 10_000, 7 * time.Second: 15_000} {
+		d := newDesk(t, epoch)
+		d.briefly("2s", 8)
+		for _, wait := range []time.Duration{raised, 11*time.Second - raised} {
+			d.Advance(wait)
+			d.catchUp()
+		}
+		if alerts := d.firstPost(); len(alerts) != 1 || alerts[0].EndsAt.UnixMilli() != epoch+endsAt {
+			t.Errorf("raised after %v, it is posted as %v", raised, alerts)
+		}
 	}
 }
 

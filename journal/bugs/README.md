@@ -45,8 +45,11 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A rule that reads itself had no readings](a-cycle-had-no-readings.md)
 - [`vouch drop` overlooked alerts on series that are yet to come](a-drop-overlooked-series-to-come.md)
 - [An edit can resolve another rule's alert, or page for the past](an-edit-disturbs-other-alerts.md)
-- [A page can repeat, linger or resolve falsely](delivered-pages-are-repeated.md)
-- [A page can be lost on its way to Alertmanager](delivery-is-booked-by-the-post.md)
+- [A relabelled page lingered, or resolved falsely](delivered-pages-are-repeated.md)
+- [A refused page counted as sent, or blocked all others](delivery-is-booked-by-the-post.md)
+- [With two sets of Alertmanagers, a page was lost or repeated](receipts-were-not-by-destination.md)
+- [A late episode paged nobody, paged twice, or was only a ticket](a-late-episode-was-cut-short.md)
+- [A server does not know all that the one before it has sent (open)](a-successor-does-not-know-what-was-said.md)
 - [A long graph of new series took a server far past its memory](empty-steps-took-memory.md)
 - [Full disks could take minutes to be freed](full-disks-are-freed-late.md)
 - [A disk that is lost in a new cluster's first seconds can take a recovery](a-disk-lost-during-the-founding.md)

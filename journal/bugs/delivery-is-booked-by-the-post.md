@@ -1,11 +1,16 @@
-# A page can be lost on its way to Alertmanager (open)
+# A refused page counted as sent, or blocked all others
 
-**How it showed.** One that gets a 400 counts as sent, and a 413 blocks the others. So is one lost whose Alertmanagers discovery has emptied, or that a short outage cuts below `group_wait`.
+**How it showed.** Alertmanager 0.25 refused an alert with the label `service.name`. Vouch counted it as accepted, and reported nothing. A proxy answered 413 to an alert of over 1 MiB, which was in every later post, so nobody was paged any more.
 
 **Found by.** Independent tests on real processes.
 
-**Cause,** as read from the code. Receipts are kept for posts, and not for each episode and destination. Only episodes over 15 s late are prolonged.
+**Cause.** A post succeeded or failed as a whole. One kind of 400 passed for a success, and any other refusal for an outage.
 
-**Fix.** None yet.
+**Fix.** If a post is refused and an empty one is not, the post is halved until the alert is alone. That alert is then sent trimmed, and then without its annotations, since a report alone pages nobody.
+If it is still refused, the server is mute: `vouch status` names the alert, the next server tries too, and it is tried again every 30 s.
 
-**Test.** None yet.
+**Not chosen.** Keeping a refused episode owed. A receipt is a position, so every later episode would be owed, and shown as firing, for ever.
+
+**Cost.** About six more posts for each refused alert, once. An ended episode that is refused in every form is not replayed later.
+
+**Tests.** `TestARefusedAlertPagesInALesserFormAndHoldsUpNoOther`, `TestAnAlertThatIsRefusedInEveryFormIsReportedAndTriedAgain` and `FuzzNoAlertOrDestinationHoldsUpAnother`.

@@ -31,6 +31,8 @@ type Record struct {
 	// Notifies is set if the server has an Alertmanager. Receipts say what that has accepted from it.
 	Notifies bool     `json:",omitempty"`
 	Receipts Receipts `json:",omitempty"`
+	// ReceiptsOf is as in the Outbox. Before format 7 there are none.
+	ReceiptsOf map[Destination]Receipts `json:",omitempty"`
 	// Leaps are those of the writer's clock. They make no archived step older.
 	Leaps clock.Leaps `json:",omitzero"`
 
@@ -181,7 +183,7 @@ func (l *Ledger) Apply(position uint64, logTime int64, r *Record) (e Effects) {
 	for _, c := range r.Corrections {
 		l.correct(c, &e)
 	}
-	l.noteReceipts(r.Receipts)
+	l.noteReceipts(r)
 	l.trimEnded()
 	return e
 }

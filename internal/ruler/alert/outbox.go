@@ -2,6 +2,7 @@ package alert
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -13,7 +14,7 @@ const MissedName = "VouchAlertsMissed"
 // keepReceipts outlasts everything that depends on when an episode was sent.
 const keepReceipts = 30 * 60_000
 
-// A Receipt says that Alertmanager has accepted every episode that was raised up to a position of the stream.
+// A Receipt says that Alertmanager has accepted every episode that was raised up to a position of the stream, but for those that were reported as refused.
 type Receipt struct {
 	Position uint64
 	At       int64
@@ -58,11 +59,16 @@ func (rs Receipts) With(r Receipt) Receipts {
 	return append(rs, r)
 }
 
+// A Destination names the Alertmanagers that are sent the same alerts.
+type Destination uint64
+
 // An Outbox says which firing episodes Alertmanager has yet to accept: those whose Alert.Raised is after the last receipt.
 // The episodes themselves are in the ledger's States and Ended.
 type Outbox struct {
 	Raised   uint64   `json:",omitempty"` // the position of the newest episode
-	Receipts Receipts `json:",omitempty"`
+	Receipts Receipts `json:",omitempty"` // of the slowest destination
+	// ReceiptsOf has each destination's own, if there are several.
+	ReceiptsOf map[Destination]Receipts `json:",omitempty"`
 	// Overflow counts unsent episodes for which Ended had no room, and OverflowAt is the position at which it last rose.
 	Overflow   int    `json:",omitempty"`
 	OverflowAt uint64 `json:",omitempty"`
@@ -80,16 +86,59 @@ func (o *Outbox) overflow(position uint64) {
 	o.Raised = position
 }
 
-// noteReceipts comes after a record's decisions. A cluster without an Alertmanager owes nothing to one that it is given later.
-func (l *Ledger) noteReceipts(receipts Receipts) {
-	if !l.HasAlertmanager() {
-		receipts = Receipts{{l.Outbox.Raised, l.Now}}
-	}
-	for _, r := range receipts {
-		if r.Position <= l.Outbox.Raised {
-			l.Outbox.Receipts = l.Outbox.Receipts.With(r)
+// News returns what a heartbeat has to add to the outbox, given a server's receipts for each of its destinations.
+func (o *Outbox) News(each map[Destination]Receipts) (slowest Receipts, of map[Destination]Receipts) {
+	slowest = slices.MinFunc(slices.Collect(maps.Values(each)), func(a, b Receipts) int { return cmp.Compare(a.Through(), b.Through()) })
+	if len(each) > 1 {
+		of = map[Destination]Receipts{}
+		for d, receipts := range each {
+			if news := receipts.After(o.For(d).Through()); len(news) > 0 {
+				of[d] = news
+			}
 		}
 	}
+	return slowest.After(o.Receipts.Through()), of
+}
+
+// For returns what a destination has accepted. None is owed more than the slowest is.
+func (o *Outbox) For(d Destination) Receipts {
+	own := o.ReceiptsOf[d]
+	if own == nil {
+		return o.Receipts
+	}
+	return append(slices.Clip(own), o.Receipts.After(own.Through())...)
+}
+
+// noteReceipts comes after a record's decisions. A cluster without an Alertmanager owes nothing to one that it is given later.
+func (l *Ledger) noteReceipts(r *Record) {
+	o := &l.Outbox
+	ofAll := r.Receipts
+	if !l.HasAlertmanager() {
+		ofAll = Receipts{{o.Raised, l.Now}}
+	}
+	if len(r.ReceiptsOf) > 0 || (len(ofAll) > 0 && len(o.ReceiptsOf) > 0) {
+		next := map[Destination]Receipts{}
+		for d, own := range o.ReceiptsOf {
+			// A destination that the servers no longer have is forgotten once the others' receipts say as much.
+			if at, sent := o.Receipts.SentAt(own.Through()); !sent || at >= l.Now-keepReceipts {
+				next[d] = own
+			}
+		}
+		for d, news := range r.ReceiptsOf {
+			next[d] = o.extend(slices.Clip(o.For(d)), news)
+		}
+		o.ReceiptsOf = next
+	}
+	o.Receipts = o.extend(o.Receipts, ofAll)
+}
+
+func (o *Outbox) extend(receipts, news Receipts) Receipts {
+	for _, r := range news {
+		if r.Position <= o.Raised {
+			receipts = receipts.With(r)
+		}
+	}
+	return receipts
 }
 
 // HasAlertmanager reports whether any server is meant to notify, be it live or not.

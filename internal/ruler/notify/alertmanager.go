@@ -31,12 +31,16 @@ import (
 )
 
 const (
-	alertsInPost = 256       // as in Prometheus
-	bytesInPost  = 512 << 10 // but for its last alert; proxies often take 1 MiB
-	longestReply = 4096      // bytes that are read of the reply to a post
+	alertsInPost  = 256       // as in Prometheus
+	bytesInPost   = 512 << 10 // but for its last alert; proxies often take 1 MiB
+	longestReply  = 4096      // bytes that are read of the reply to a post
+	longestReason = 200       // and that are quoted
 )
 
 var emptyPost = []byte("[]")
+
+// objections are the statuses with which Alertmanager, or a proxy before it, answers a post for what is in it.
+var objections = []int{http.StatusBadRequest, http.StatusForbidden, http.StatusNotAcceptable, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity}
 
 // An alertmanager is one address in the configuration.
 type alertmanager struct {
@@ -88,10 +92,12 @@ func urlsOf(cfg *config.AlertmanagerConfig, found discovery.StaticConfig) (all [
 
 const pathLabel = "__alerts_path__"
 
-// destination is equal for Alertmanagers that are sent the same alerts.
-func (a *alertmanager) destination() string {
-	text, _ := json.Marshal(a.cfg.AlertRelabelConfigs) // It is plain data.
-	return string(text)
+// labelsOf gives an alert the external labels that it lacks, and relabels it. Relabelling may drop it.
+func (a *alertmanager) labelsOf(own labels.Labels) (sent labels.Labels, kept bool) {
+	b := labels.NewBuilder(a.external)
+	own.Range(func(l labels.Label) { b.Set(l.Name, l.Value) })
+	kept = relabel.ProcessBuilder(b, a.relabel...)
+	return b.Labels(), kept
 }
 
 // newClient fails while a file that the configuration names cannot be read.
@@ -115,7 +121,7 @@ func dialToReset(ctx context.Context, network, address string) (net.Conn, error)
 	return conn, err
 }
 
-// post fails unless Alertmanager has taken the alerts, or never will.
+// post fails unless Alertmanager has taken all the alerts.
 func (a *alertmanager) post(ctx context.Context, client *http.Client, body []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(a.cfg.Timeout))
 	defer cancel()
@@ -139,12 +145,9 @@ func (a *alertmanager) post(ctx context.Context, client *http.Client, body []byt
 	}
 	reply, _ := io.ReadAll(io.LimitReader(resp.Body, longestReply)) // The status says enough without it.
 	resp.Body.Close()
-	// Alertmanager answers a list that it has taken in part with a 400 and a JSON string. For a list that it cannot parse it
-	// has an object, and a proxy has that or a page. Whatever else answers like that mostly does so to an empty post too.
-	blamesSomeAlert := resp.StatusCode == http.StatusBadRequest && bytes.HasPrefix(reply, []byte(`"`))
 	switch {
-	case blamesSomeAlert && !bytes.Equal(body, emptyPost):
-		return a.post(ctx, client, emptyPost)
+	case slices.Contains(objections, resp.StatusCode):
+		return refusal{fmt.Errorf("%s answers %s: %s", a.url.Host, resp.Status, cut(strings.Join(strings.Fields(string(reply)), " "), longestReason))}
 	case resp.StatusCode/100 != 2:
 		return fmt.Errorf("%s answers %s", a.url.Host, resp.Status)
 	case resp.Request != nil && resp.Request.Method != req.Method: // After most redirects, the client merely reads the page.
@@ -161,20 +164,10 @@ type payload struct {
 
 func (p *payload) full() bool { return len(p.alerts) >= alertsInPost || p.bytes >= bytesInPost }
 
-// add gives an alert the external labels that it lacks, and leaves it out if relabelling drops it.
-// The name of an episode, if any, comes after that. Without it, the episode's end would resolve the next one.
-func (p *payload) add(to *alertmanager, a notifier.Alert, episode string) {
-	b := labels.NewBuilder(to.external)
-	a.Labels.Range(func(l labels.Label) { b.Set(l.Name, l.Value) })
-	if !relabel.ProcessBuilder(b, to.relabel...) {
-		return
-	}
-	if episode != "" {
-		b.Set(episodeLabel, episode)
-	}
+func (p *payload) add(a notifier.Alert) {
 	p.bytes += a.Labels.ByteSize() + a.Annotations.ByteSize() + uint64(len(a.GeneratorURL))
 	p.alerts = append(p.alerts, &models.PostableAlert{
-		Alert:       models.Alert{Labels: b.Labels().Map(), GeneratorURL: strfmt.URI(a.GeneratorURL)},
+		Alert:       models.Alert{Labels: a.Labels.Map(), GeneratorURL: strfmt.URI(a.GeneratorURL)},
 		Annotations: a.Annotations.Map(),
 		StartsAt:    strfmt.DateTime(a.StartsAt),
 		EndsAt:      strfmt.DateTime(a.EndsAt),

@@ -19,7 +19,6 @@ import (
 
 	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/notifier"
 
 	"vouch/internal/ruler/alert"
 )
@@ -44,11 +43,10 @@ alerting:
 	if len(all) != 1 || all[0].url.String() != "http://a:9093/am/api/v2/alerts" {
 		t.Fatalf("the Alertmanagers are %+v", all)
 	}
-	var p payload
-	p.add(all[0], notifier.Alert{Labels: labels.FromStrings("alertname", "Quiet")}, "")
-	p.add(all[0], notifier.Alert{Labels: labels.FromStrings("alertname", "A", "team", "db")}, "")
-	if len(p.alerts) != 1 || labels.FromMap(p.alerts[0].Labels).String() != `{alertname="A", site="north", team="db", zone="north"}` {
-		t.Errorf("the post is %s", p.encode())
+	_, keepsQuiet := all[0].labelsOf(labels.FromStrings("alertname", "Quiet"))
+	sent, kept := all[0].labelsOf(labels.FromStrings("alertname", "A", "team", "db"))
+	if keepsQuiet || !kept || sent.String() != `{alertname="A", site="north", team="db", zone="north"}` {
+		t.Errorf("it keeps Quiet: %v, and %s: %v", keepsQuiet, sent, kept)
 	}
 }
 
@@ -150,7 +148,7 @@ func TestOnlyAnAlertmanagersAnswerCountsAsADelivery(t *testing.T) {
 		says      string
 		delivered bool
 	}{
-		"an invalid alert":                {refusesAlerts, `"invalid label set: invalid name \"a.b\""`, true},
+		"an invalid alert":                {refusesAlerts, `"invalid label set: invalid name \"a.b\""`, false},
 		"a list that cannot be parsed":    {refusesAlerts, `{"code":400,"message":"parsing alerts body"}`, false},
 		"a proxy that dislikes some text": {refusesAlerts, "<html>400 Bad Request</html>", false},
 		"one that does not say why":       {refusesAlerts, "", false},

@@ -17,7 +17,10 @@ import (
 	"vouch/internal/ruler/rule"
 )
 
-const watermarkNote = "vouch_watermark"
+const (
+	watermarkNote = "vouch_watermark"
+	answerNote    = "vouch_answer"
+)
 
 // longestLinked is the longest expression that a notification links to. Escaping may triple it, and a server takes a URL of 1 MiB.
 const longestLinked = 320 << 10
@@ -25,11 +28,11 @@ const longestLinked = 320 << 10
 // body writes a message out, as of a time.
 func (c *Config) body(m *message, now int64) notifier.Alert {
 	if m.own {
-		return notifier.Alert{Labels: m.builtin.Labels, Annotations: m.builtin.Annotations, GeneratorURL: c.link("alerts")}
+		return notifier.Alert{Labels: m.labels, Annotations: m.builtin.Annotations, GeneratorURL: c.link("alerts")}
 	}
 	if a := m.builtin; a != nil {
 		return notifier.Alert{
-			Labels:       a.Labels,
+			Labels:       m.labels,
 			Annotations:  labels.NewBuilder(a.Annotations).Set("vouch_reported_by", c.Name).Labels(),
 			StartsAt:     time.UnixMilli(a.FiredAt),
 			EndsAt:       time.UnixMilli(cmp.Or(m.endsAt, now+unknownValidFor)),
@@ -49,7 +52,7 @@ func (c *Config) body(m *message, now int64) notifier.Alert {
 		page = "query?" + view.Encode()
 		query = c.ExternalURL + "/api/v1/query?" + url.Values{"query": {e.Expr}, "time": {step}}.Encode()
 	}
-	a := notifier.Alert{Labels: e.Labels, StartsAt: time.UnixMilli(e.FiredAt), GeneratorURL: c.link(page)}
+	a := notifier.Alert{Labels: m.labels, StartsAt: time.UnixMilli(e.FiredAt), GeneratorURL: c.link(page)}
 	if c.Plain {
 		a.Annotations = e.Annotations
 		a.EndsAt = time.UnixMilli(cmp.Or(m.endsAt, now+max(plainValidFor, 4*e.Interval)))
@@ -84,7 +87,7 @@ func withEvidence(e *alert.Occurrence, v *alert.Evidence, query string) labels.L
 	notes.Set(watermarkNote, timeText(int64(v.Watermark*1000)))
 	notes.Set("vouch_absent", cmp.Or(absent, "none"))
 	if query != "" {
-		notes.Set("vouch_answer", answer)
+		notes.Set(answerNote, answer)
 	}
 	if e.UnknownSince != 0 {
 		notes.Set("vouch_unknown_since", timeText(e.UnknownSince))

@@ -13,8 +13,6 @@ const episodeLabel = "vouch_episode"
 
 // These are in milliseconds of the cluster's time.
 const (
-	// An episode is late if it is first sent so long after its step, or is over by then.
-	lateAfter = 15_000
 	// longestReplay is Alertmanager's usual group_interval.
 	longestReplay = 5 * 60_000
 	// An episode that has been over for longer is only listed. Nobody is paged for history.
@@ -24,26 +22,30 @@ const (
 )
 
 func (c *composer) messageOf(e *alert.Occurrence) *message {
-	m := &message{status: status{e.FiredAt, e.EndedAt}, key: keyOf(e.Labels), episode: e, shownUntil: e.EndedAt}
+	m := &message{status: status{e.FiredAt, e.EndedAt}, identity: c.identities.of(e.Labels), episode: e, shownUntil: e.EndedAt}
 	m.sentAt, m.owed = c.firstSent(e.Raised)
 	return m
 }
 
 func (c *composer) addEnded(e *alert.Occurrence) {
 	m := c.messageOf(e)
+	if m.dropped {
+		return
+	}
 	longOver := e.Held || m.sentAt-e.ResolvedAt > replayWithin
-	late := m.sentAt-e.FiredAt > lateAfter || m.overWhenSent()
+	// It lasts for as long as it would have. Alertmanager pages nobody for an alert that it has
+	// known only as resolved, for less than its group_wait, or only between two flushes of its group.
+	inFull := m.sentAt + min(e.EndedAt-e.FiredAt, longestReplay)
 	if longOver {
 		c.missed = append(c.missed, m)
-		if e.Held {
-			return
-		}
-	} else if late {
-		// It lasts for as long as it would have. Alertmanager pages nobody for an alert that it has
-		// known only as resolved, or only between two flushes of its group.
-		m.shownUntil = max(e.EndedAt, m.sentAt+min(e.EndedAt-e.FiredAt, longestReplay))
+	} else if m.overWhenSent() || inFull > max(e.EndedAt, e.ResolvedAt)+moment {
+		m.shownUntil = max(e.EndedAt, inFull)
 	}
-	if other := c.messages[m.key]; other != nil && !other.precedes(m) { // Another rule gave the same labels at the same time.
+	if e.Held {
+		return
+	}
+	// Another alert had the same labels at the same time, or has left them to this one.
+	if other := c.messages[m.key]; other != nil && (!other.precedes(m) || other.goesOnAs(m)) {
 		m.shownUntil = max(m.shownUntil, other.shownUntil)
 	}
 	if m.shownUntil > c.now { // Alertmanager brings the end of a firing alert forward only if it is told of one that is past.
@@ -51,7 +53,7 @@ func (c *composer) addEnded(e *alert.Occurrence) {
 	}
 	recent := max(m.shownUntil, e.ResolvedAt) > c.now-resendEnded
 	// Without rules nothing confirms the ledger, so another server may know of a new episode.
-	m.repeated = recent && !c.pending[m.key] && !c.noRules
+	m.repeated = recent && !c.pending[keyOf(e.Labels)] && !c.noRules
 	c.place(m)
 }
 
@@ -61,35 +63,33 @@ func (c *composer) place(m *message) {
 	earlier := c.messages[m.key]
 	switch {
 	case earlier == nil:
+	case earlier.episode.EndedAt == 0 && earlier.startsAt <= m.startsAt: // Of those that fire, the oldest speaks, in whatever order they come.
+		earlier.owed = earlier.owed || m.owed
+		return
 	case !earlier.precedes(m):
 		m.owed = m.owed || earlier.owed
-	case earlier.isCutShortBy(m):
-		earlier.owed = m.owed
-		c.setApart(earlier)
-		m.displaces = earlier.episode
-	case m.overWhenSent() && earlier.isResolvedWith(m):
+	case earlier.keepsItsLabelsFrom(m):
 		c.setApart(m)
 		return
+	case earlier.isCutShortBy(m):
+		m.displaces = earlier.episode
+		if !earlier.goesOnAs(m) {
+			earlier.owed = m.owed
+			c.setApart(earlier)
+		}
 	}
 	c.messages[m.key] = m
 }
 
 // setApart makes an episode an alert of its own, by giving it one more label. Routes and silences match it as before.
+// The label comes after relabelling. Without it, the episode's end would resolve the next one.
 func (c *composer) setApart(m *message) {
 	if m.shownUntil <= c.now-resendEnded {
 		return
 	}
-	m.apart = true
-	m.key = keyOf(labels.NewBuilder(m.episode.Labels).Set(episodeLabel, m.episodeName()).Labels())
+	name := time.UnixMilli(m.startsAt).UTC().Format(time.RFC3339Nano)
+	m.identity = identityOf(labels.NewBuilder(m.labels).Set(episodeLabel, name).Labels())
 	c.messages[m.key] = m
-}
-
-// episodeName is the value of episodeLabel, or "" for a message that has none.
-func (m *message) episodeName() string {
-	if !m.apart {
-		return ""
-	}
-	return time.UnixMilli(m.startsAt).UTC().Format(time.RFC3339Nano)
 }
 
 func (m *message) overWhenSent() bool { return m.overBy(m.sentAt) }
@@ -105,9 +105,21 @@ func (m *message) isCutShortBy(next *message) bool {
 	return shown >= 0 && left > min(shown, moment)
 }
 
-// isResolvedWith reports whether Alertmanager had this episode as firing until just when the next was sent.
-func (m *message) isResolvedWith(next *message) bool {
-	return m.sentAt < next.sentAt && next.sentAt < m.episode.ResolvedAt+moment
+// goesOnAs reports whether the next episode keeps this one's page open for the rest of its time.
+// This one was sent while it fired, so under a label of its own it would page twice.
+func (m *message) goesOnAs(next *message) bool {
+	return m.isCutShortBy(next) && !m.overWhenSent() && !m.keepsItsLabelsFrom(next)
+}
+
+// keepsItsLabelsFrom reports whether the next episode is over, and Alertmanager had this one as firing until that was sent.
+func (m *message) keepsItsLabelsFrom(next *message) bool {
+	if m.sentAt >= next.sentAt || !next.overWhenSent() {
+		return false
+	}
+	if m.isCutShortBy(next) {
+		return next.episode.ResolvedAt <= next.sentAt // Else that has gone out under these labels already.
+	}
+	return next.sentAt < m.episode.ResolvedAt+moment
 }
 
 // endingsBefore returns the resolutions that must be posted ahead of some messages. Alertmanager would merge an episode
@@ -119,8 +131,8 @@ func (l *link) endingsBefore(due []*message) (endings []*message) {
 		if !m.owed || m.displaces == nil || !toldOfAnEarlier {
 			continue
 		}
-		ending := &message{status: status{m.displaces.FiredAt, m.displaces.EndedAt}, key: m.key, episode: m.displaces}
-		if last.status != ending.status || last.acceptedAt.IsZero() {
+		ending := &message{status: status{m.displaces.FiredAt, m.displaces.EndedAt}, identity: m.identity, episode: m.displaces}
+		if last.status != ending.status || last.answeredAt.IsZero() {
 			endings = append(endings, ending)
 		}
 	}

@@ -36,29 +36,39 @@ type link struct {
 	destination  *destination
 	news         chan struct{}
 	failure      atomic.Pointer[failure] // the last, unless a success has followed
+	refused      atomic.Pointer[failure] // the last alert that was taken in no form
 	sent, errors prometheus.Counter
 
 	// The rest belongs to run.
-	client   *http.Client
-	told     map[string]word
-	lost     alert.Span // the ledger's, of which told speaks
-	role     role       // at the last look
-	spokeAt  time.Time  // when it last had the role to speak
-	resentAt time.Time  // whatever was accepted before this is due again
-	lag      int64      // see arrivedLate
-	wary     bool       // a post might hang, and arrive out of date
+	*said
+	client     *http.Client
+	identities identities
+	role       role      // at the last look
+	resentAt   time.Time // whatever was accepted before this is due again
+	lag        int64     // see arrivedLate
+	wary       bool      // a post might hang, and arrive out of date
+}
+
+// said is what a server has posted to one Alertmanager. It outlasts a reload.
+type said struct {
+	told    map[string]word
+	lost    alert.Span // the ledger's, of which told speaks
+	spokeAt time.Time  // when it last had the role to speak
 }
 
 // A word is the last that a link has posted on one alert.
 type word struct {
 	*message
-	acceptedAt time.Time // zero if the post failed, and so may or may not have arrived
+	answeredAt time.Time // zero if the post failed, and so may or may not have arrived
+	refusals   int       // of posts that had only this alert
 }
 
 type failure struct {
 	err error
 	at  time.Time
 }
+
+func (f *failure) counts() bool { return f != nil && time.Since(f.at) < muteFor }
 
 func newLink(n *Notifier, to *alertmanager, a *destination) *link {
 	return &link{
@@ -68,7 +78,8 @@ func newLink(n *Notifier, to *alertmanager, a *destination) *link {
 		news:        make(chan struct{}, 1),
 		sent:        n.sent.WithLabelValues(to.url.String()),
 		errors:      n.errors.WithLabelValues(to.url.String()),
-		told:        map[string]word{},
+		said:        &said{told: map[string]word{}},
+		identities:  identities{to: to},
 	}
 }
 
@@ -99,8 +110,10 @@ func (l *link) rest(ctx context.Context) {
 
 // mute says why the Alertmanager does not hear from this server, or is "".
 func (l *link) mute() string {
-	if f := l.failure.Load(); f != nil && time.Since(f.at) < muteFor {
-		return f.err.Error()
+	for _, f := range []*failure{l.failure.Load(), l.refused.Load()} {
+		if f.counts() {
+			return f.err.Error()
+		}
 	}
 	return ""
 }
@@ -123,10 +136,8 @@ func (l *link) round(ctx context.Context) (done bool, err error) {
 		}
 		return false, nil
 	}
-	for endings := l.endingsBefore(due); len(endings) > 0; {
-		if endings, err = l.postSome(ctx, endings, v.now); err != nil {
-			return false, err
-		}
+	if err := l.postAll(ctx, l.endingsBefore(due), v.now); err != nil {
+		return false, err
 	}
 	all := due
 	for len(due) > 0 && (due[0].owed || time.Since(began) < staleAfter) {
@@ -173,16 +184,18 @@ func (l *link) look() view {
 
 // wanted returns what the Alertmanager should hold, as far as a view shows it.
 func (l *link) wanted(v view) map[string]*message {
+	l.identities.beginLook()
 	// The rules of a backup are stalled from the first moment. A page for an outage before a recovery stays, though.
 	if v.unknown.Cause == alert.Stalled && v.now-catchUpWithin < v.lost.To {
-		if _, told := l.told[keyOf(v.unknown.Alert("").Labels)]; !told && v.role != cutOff {
+		if _, told := l.told[l.identities.of(v.unknown.Alert("").Labels).key]; !told && v.role != cutOff {
 			v.unknown = alert.UnknownRules{}
 		}
 	}
-	c := composer{view: v, lag: l.lag, externalURL: l.notifier.cfg.ExternalURL, receipts: l.destination.receiptsIn(v.lost)}
+	c := composer{view: v, lag: l.lag, externalURL: l.notifier.cfg.ExternalURL, identities: &l.identities}
+	c.receipts = [2]alert.Receipts{v.outbox.For(l.destination.id), l.destination.receiptsIn(v.lost)}
 	wanted := c.compose()
 	for _, a := range l.notifier.ownAlerts() {
-		if wanted[keyOf(a.Labels)] == nil {
+		if wanted[l.identities.of(a.Labels).key] == nil {
 			c.addBuiltin(a, 0).own = true
 		}
 	}
@@ -192,12 +205,12 @@ func (l *link) wanted(v view) map[string]*message {
 		case w.own:
 			delete(l.told, key)
 		case v.role < follower: // The view lacks the alerts.
-		case w.endsAt == 0: // It is one of Vouch's own, or so many have ended that the ledger has forgotten it.
+		case w.endsAt == 0: // It is one of Vouch's own, a reload has changed its labels, or so many have ended that the ledger has forgotten it.
 			ended := *w.message
 			ended.endsAt = v.now
 			ended.owed = false
 			wanted[key] = &ended
-		case w.acceptedAt.IsZero() && w.endsAt > v.now-validFor:
+		case w.answeredAt.IsZero() && w.endsAt > v.now-validFor:
 			wanted[key] = w.message
 		default:
 			delete(l.told, key)
@@ -216,17 +229,17 @@ func (l *link) due(v view) []*message {
 		last, told := l.told[key]
 		onlyCorrects := v.role == follower && !m.own
 		switch {
-		case onlyCorrects && (!told || (last.status == m.status && !last.acceptedAt.IsZero())):
+		case onlyCorrects && (!told || (last.status == m.status && !last.answeredAt.IsZero())):
 		case m.owed && !onlyCorrects:
 			owed = append(owed, m)
-		case !told || last.status != m.status || last.acceptedAt.IsZero():
+		case !told || last.status != m.status || last.answeredAt.IsZero():
 			changed = append(changed, m)
-		case m.repeated && last.acceptedAt.Before(l.repeatBefore(m)):
+		case m.repeated && last.answeredAt.Before(l.repeatBefore(m)):
 			repeats = append(repeats, m)
 		}
 	}
 	slices.SortFunc(changed, func(a, b *message) int { return cmp.Compare(a.endsAt, b.endsAt) }) // Those that fire come first.
-	slices.SortFunc(repeats, func(a, b *message) int { return l.told[a.key].acceptedAt.Compare(l.told[b.key].acceptedAt) })
+	slices.SortFunc(repeats, func(a, b *message) int { return l.told[a.key].answeredAt.Compare(l.told[b.key].answeredAt) })
 	return slices.Concat(owed, changed, repeats)
 }
 
@@ -242,25 +255,36 @@ func (l *link) postSome(ctx context.Context, due []*message, now int64) ([]*mess
 	var p payload
 	taken := 0
 	for ; taken < len(due) && !p.full(); taken++ {
-		p.add(l.to, l.notifier.cfg.body(due[taken], now), due[taken].episodeName())
+		m, cfg := due[taken], &l.notifier.cfg
+		p.add(cfg.inForm(cfg.body(m, now), l.told[m.key].form()))
 	}
-	var err error
-	if len(p.alerts) > 0 { // Relabelling may have dropped them all.
-		err = l.post(ctx, p.encode())
-	}
-	var acceptedAt time.Time
-	if err == nil {
-		acceptedAt = time.Now()
-	}
-	for _, m := range due[:taken] {
-		l.told[m.key] = word{m, acceptedAt}
-	}
-	if err != nil {
-		l.errors.Add(float64(len(p.alerts)))
+	if err := l.deliver(ctx, due[:taken], p, now); err != nil {
 		return due, err
 	}
-	l.sent.Add(float64(len(p.alerts)))
 	return due[taken:], nil
+}
+
+func (l *link) postAll(ctx context.Context, due []*message, now int64) (err error) {
+	for len(due) > 0 && err == nil {
+		due, err = l.postSome(ctx, due, now)
+	}
+	return err
+}
+
+// postAlerts posts the payload of some messages, and notes that they have been told.
+func (l *link) postAlerts(ctx context.Context, some []*message, p payload) error {
+	err := l.post(ctx, p.encode())
+	var answeredAt time.Time
+	if err == nil {
+		answeredAt = time.Now()
+		l.sent.Add(float64(len(some)))
+	} else if !isRefusal(err) {
+		l.errors.Add(float64(len(some)))
+	}
+	for _, m := range some {
+		l.told[m.key] = word{m, answeredAt, l.told[m.key].refusals}
+	}
+	return err
 }
 
 func (l *link) post(ctx context.Context, body []byte) error {
@@ -272,6 +296,8 @@ func (l *link) post(ctx context.Context, body []byte) error {
 		return nil
 	}
 	l.wary = l.wary || time.Since(began) > staleAfter
-	l.resentAt = time.Now() // An Alertmanager that restarts forgets its alerts.
+	if !isRefusal(err) {
+		l.resentAt = time.Now() // An Alertmanager that restarts forgets its alerts.
+	}
 	return err
 }

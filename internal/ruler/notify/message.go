@@ -31,7 +31,7 @@ type status struct {
 // A message is what Alertmanager should hold for one set of labels.
 type message struct {
 	status
-	key string
+	identity
 
 	episode *alert.Occurrence // of a rule,
 	builtin *alert.Alert      // or else this
@@ -41,12 +41,44 @@ type message struct {
 	repeated bool  // it is sent again from time to time
 
 	shownUntil int64             // when an episode that is over stops being sent as firing
-	apart      bool              // see setApart
-	displaces  *alert.Occurrence // the episode that was set apart to make room for this one
+	displaces  *alert.Occurrence // the episode that was still to be shown under these labels
 
 	// own is set for an alert that a server raises by itself. That bears no times, which may be just what is wrong.
 	// Alertmanager dates it by its own clock, and ends it when it has not been repeated for its resolve_timeout.
 	own bool
+}
+
+// An identity is an alert's labels as they are sent, which are all that Alertmanager knows it by.
+type identity struct {
+	labels  labels.Labels
+	key     string
+	dropped bool // by relabelling
+}
+
+func identityOf(sent labels.Labels) identity { return identity{labels: sent, key: keyOf(sent)} }
+
+// identities relabels an alert only when it is new, and not at each look.
+type identities struct {
+	to           *alertmanager
+	used, before map[string]identity // by keyOf the alert's own labels
+}
+
+func (ids *identities) of(own labels.Labels) identity {
+	key := keyOf(own)
+	id, known := ids.before[key]
+	if !known {
+		sent, kept := ids.to.labelsOf(own)
+		if id.dropped = !kept; kept {
+			id = identityOf(sent)
+		}
+	}
+	ids.used[key] = id
+	return id
+}
+
+// beginLook forgets the alerts that the last look did not have.
+func (ids *identities) beginLook() {
+	ids.before, ids.used = ids.used, make(map[string]identity, len(ids.used))
 }
 
 func keyOf(l labels.Labels) string { return string(l.Bytes(nil)) }
@@ -55,8 +87,9 @@ func keyOf(l labels.Labels) string { return string(l.Bytes(nil)) }
 type composer struct {
 	view
 	externalURL string
-	lag         int64          // how long the next post is expected to take
-	receipts    alert.Receipts // the destination's, which may be ahead of the ledger's
+	lag         int64             // how long the next post is expected to take
+	receipts    [2]alert.Receipts // the destination's: in the ledger, and from this server, which may be ahead
+	identities  *identities
 
 	messages map[string]*message
 	missed   []*message
@@ -69,9 +102,10 @@ func (c *composer) compose() map[string]*message {
 	}
 	// These come last. To Alertmanager, equal labels are one alert, which must not resolve while any rule has it.
 	for _, e := range c.firing {
-		m := c.messageOf(e)
-		m.repeated = true
-		c.place(m)
+		if m := c.messageOf(e); !m.dropped {
+			m.repeated = true
+			c.place(m)
+		}
 	}
 	c.addLists()
 	if c.unknown.Cause != "" {
@@ -87,7 +121,7 @@ func (c *composer) compose() map[string]*message {
 func (c *composer) firstSent(raised uint64) (at int64, owed bool) {
 	at = c.now + c.lag
 	owed = true
-	for _, receipts := range []alert.Receipts{c.outbox.Receipts, c.receipts} {
+	for _, receipts := range c.receipts {
 		if then, sent := receipts.SentAt(raised); sent {
 			at = min(at, then)
 			owed = false
@@ -97,7 +131,9 @@ func (c *composer) firstSent(raised uint64) (at int64, owed bool) {
 }
 
 func (c *composer) addBuiltin(a alert.Alert, endsAt int64) *message {
-	m := &message{status: status{endsAt: endsAt}, key: keyOf(a.Labels), builtin: &a, repeated: true}
-	c.messages[m.key] = m
+	m := &message{status: status{endsAt: endsAt}, identity: c.identities.of(a.Labels), builtin: &a, repeated: true}
+	if !m.dropped {
+		c.messages[m.key] = m
+	}
 	return m
 }

@@ -29,28 +29,57 @@ func (c *composer) addLists() {
 	}
 	for _, all := range byPost {
 		part := 0
-		for some := range slices.Chunk(all, episodesInList) {
-			var text strings.Builder
-			for _, m := range some {
-				e := m.episode
-				fmt.Fprintf(&text, "%.*s from %s to %s\n", longestLabels, e.Labels.String(), timeText(e.FiredAt), timeText(e.EndedAt))
+		for _, alike := range byRulesLabels(all) {
+			for some := range slices.Chunk(alike, episodesInList) {
+				var text strings.Builder
+				shared := labels.NewBuilder(some[0].Labels)
+				for _, e := range some {
+					fmt.Fprintf(&text, "%.*s from %s to %s\n", longestLabels, e.Labels.String(), timeText(e.FiredAt), timeText(e.EndedAt))
+					without(some[0].Labels, e.Labels).Range(func(l labels.Label) { shared.Del(l.Name) })
+				}
+				part++
+				c.addList(shared, all[0].episode.Raised, part, len(some), text.String())
 			}
-			part++
-			c.addList(all[0].episode.Raised, part, len(some), text.String())
 		}
 	}
 	if c.outbox.Overflow > 0 {
-		c.addList(c.outbox.OverflowAt, 0, c.outbox.Overflow, "They were too many to keep. Graph the rules' expressions to see them.")
+		c.addList(labels.NewBuilder(labels.FromStrings("severity", "ticket")), c.outbox.OverflowAt, 0, c.outbox.Overflow, "They were too many to keep. Graph the rules' expressions to see them.")
 	}
 }
 
-func (c *composer) addList(raised uint64, part, episodes int, description string) {
+// byRulesLabels groups episodes by the name and the labels that their rules gave them, in the order in which they come.
+func byRulesLabels(all []*message) (groups [][]*alert.Occurrence) {
+	places := map[string]int{}
+	for _, m := range all {
+		key := keyOf(without(m.episode.Labels, m.episode.Series))
+		if _, has := places[key]; !has {
+			places[key] = len(groups)
+			groups = append(groups, nil)
+		}
+		groups[places[key]] = append(groups[places[key]], m.episode)
+	}
+	return groups
+}
+
+// without leaves out the labels that others has with the same value.
+func without(all, others labels.Labels) labels.Labels {
+	rest := labels.NewBuilder(all)
+	others.Range(func(l labels.Label) {
+		if all.Get(l.Name) == l.Value {
+			rest.Del(l.Name)
+		}
+	})
+	return rest.Labels()
+}
+
+// addList gives a list the labels that its episodes share, so that it reaches whom they would have.
+func (c *composer) addList(shared *labels.Builder, raised uint64, part, episodes int, description string) {
 	sentAt, owed := c.firstSent(raised)
 	if sentAt <= c.now-listFor {
 		return
 	}
 	list := alert.Alert{FiredAt: sentAt, Instance: alert.Instance{
-		Labels: labels.FromStrings(labels.AlertName, alert.MissedName, "severity", "ticket", "list", fmt.Sprintf("%d.%d", raised, part)),
+		Labels: shared.Set(labels.AlertName, alert.MissedName).Set("list", fmt.Sprintf("%d.%d", raised, part)).Labels(),
 		Annotations: labels.FromStrings(
 			"summary", fmt.Sprintf("Alerts that fired and ended before Alertmanager could be told: %d.", episodes),
 			"description", description,

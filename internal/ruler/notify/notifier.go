@@ -1,10 +1,13 @@
 package notify
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
 	"reflect"
+	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,9 +52,10 @@ type Notifier struct {
 	reconfigured chan struct{}
 	newSources   chan struct{}
 
-	configuring sync.Mutex // guards the rest, and is held to replace the links
-	alerting    *config.Config
-	found       discovered
+	configuring  sync.Mutex // guards the rest, and is held to replace the links
+	alerting     *config.Config
+	found        discovered
+	destinations map[alert.Destination]*destination // also those of which discovery lists no Alertmanager
 }
 
 // New returns a notifier without Alertmanagers.
@@ -86,20 +90,40 @@ func (n *Notifier) Configure(alerting *config.Config) {
 }
 
 func (n *Notifier) relink() {
-	destinations := map[string]*destination{}
-	for _, old := range *n.links.Load() {
-		destinations[old.to.destination()] = old.destination
+	before := n.destinations
+	n.destinations = map[alert.Destination]*destination{}
+	sources := sourcesOf(n.alerting)
+	for i, cfg := range n.alerting.AlertingConfig.AlertmanagerConfigs {
+		if len(sources[strconv.Itoa(i)]) > 0 || len(urlsOf(cfg, nil)) > 0 {
+			id := destinationOf(cfg)
+			n.destinations[id] = cmp.Or(before[id], &destination{id: id})
+		}
 	}
 	var links []*link
 	for _, to := range alertmanagersOf(n.alerting, n.found) {
-		key := to.destination()
-		if destinations[key] == nil {
-			destinations[key] = new(destination)
-		}
-		links = append(links, newLink(n, to, destinations[key]))
+		links = append(links, newLink(n, to, n.destinations[destinationOf(to.cfg)]))
 	}
+	inherit(links, *n.links.Load())
 	n.links.Store(&links)
 	pause.Nudge(n.reconfigured)
+}
+
+// inherit lets new links end what old ones have said to the same Alertmanagers, perhaps under other labels.
+// The two never run at the same time.
+func inherit(heirs, old []*link) {
+	heirs, old = slices.Clone(heirs), slices.Clone(old)
+	for _, anyDestination := range []bool{false, true} { // One address may be in several.
+		heirs = slices.DeleteFunc(heirs, func(heir *link) bool {
+			i := slices.IndexFunc(old, func(l *link) bool {
+				return l.to.url == heir.to.url && (anyDestination || l.destination == heir.destination)
+			})
+			if i >= 0 {
+				heir.said = old[i].said
+				old = slices.Delete(old, i, i+1)
+			}
+			return i >= 0
+		})
+	}
 }
 
 // Run works until ctx ends.
@@ -144,13 +168,10 @@ func (n *Notifier) Wake() {
 
 // Report fills in a heartbeat's part on notifications.
 func (n *Notifier) Report(heartbeat *alert.Record) {
-	links := *n.links.Load()
-	if len(links) == 0 && len(n.sources()) > 0 { // Alerts must wait for the Alertmanager that it will find.
-		heartbeat.Notifies = true
-		heartbeat.Mute = "it has discovered no Alertmanager"
-		return
-	}
-	if len(links) == 0 {
+	n.configuring.Lock()
+	links, destinations := *n.links.Load(), n.destinations
+	n.configuring.Unlock()
+	if len(destinations) == 0 {
 		heartbeat.Mute = "it was started without --alertmanager"
 		return
 	}
@@ -158,39 +179,16 @@ func (n *Notifier) Report(heartbeat *alert.Record) {
 	for _, l := range links {
 		heartbeat.Mute = max(heartbeat.Mute, l.mute())
 	}
-	n.cfg.Server.ReadLedger(func(ledger *alert.Ledger, _ int64) {
-		slowest := links[0].destination.receiptsIn(ledger.Lost)
-		for _, l := range links[1:] {
-			if own := l.destination.receiptsIn(ledger.Lost); own.Through() < slowest.Through() {
-				slowest = own
-			}
+	for _, d := range destinations {
+		if !slices.ContainsFunc(links, func(l *link) bool { return l.destination == d }) { // Its alerts wait for the one that it will find.
+			heartbeat.Mute = "it has discovered no Alertmanager"
 		}
-		heartbeat.Receipts = slowest.After(ledger.Outbox.Receipts.Through())
+	}
+	n.cfg.Server.ReadLedger(func(ledger *alert.Ledger, _ int64) {
+		each := map[alert.Destination]alert.Receipts{}
+		for id, d := range destinations {
+			each[id] = d.receiptsIn(ledger.Lost)
+		}
+		heartbeat.Receipts, heartbeat.ReceiptsOf = ledger.Outbox.News(each)
 	})
-}
-
-// A destination is the Alertmanagers that are sent the same alerts. They are taken for replicas, so it is enough that one accepts an episode.
-type destination struct {
-	mu       sync.Mutex
-	lost     alert.Span     // the ledger's, when the receipts were made. A recovery gives positions out again
-	receipts alert.Receipts // from this server, whether or not the ledger has them yet
-}
-
-func (a *destination) receiptsIn(lost alert.Span) alert.Receipts {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.lost != lost {
-		return nil
-	}
-	return a.receipts
-}
-
-func (a *destination) add(lost alert.Span, r alert.Receipt) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.lost != lost {
-		a.lost = lost
-		a.receipts = nil
-	}
-	a.receipts = a.receipts.With(r)
 }

@@ -175,32 +175,37 @@ func FuzzEveryEpisodeArrivesAndTheLastWordIsTrue(f *testing.F) {
 	f.Add(uint64(124)) // A post is held up for longer than its episode lasts.
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		inWorld(t, func(w *world) {
-			const end = 1500
-			rng := rand.New(rand.NewPCG(seed, 0))
-			changes := map[string][]int{}
-			for _, host := range []string{"p", "q", "r"} {
-				for at := 2 + rng.IntN(50); at < end; at += 1 + rng.IntN(1<<rng.IntN(9)) {
-					changes[host] = append(changes[host], at)
-				}
-			}
-			w.firing = func(second int) (hosts []string) {
-				for _, host := range []string{"p", "q", "r"} {
-					if during(changes[host]...)(second) != nil {
-						hosts = append(hosts, host)
-					}
-				}
-				return hosts
-			}
-			w.start("a")
-			for second := 0; second < end; second += 1 + rng.IntN(1<<rng.IntN(8)) {
-				w.until(second)
-				w.harm(rng)
-			}
-			w.mend()
-			w.until(end + 500)
-			w.checkEpisodes(seed, changes)
+			w.checkEpisodes(seed, w.flapUnder(seed, w.harm))
 		})
 	})
+}
+
+// flapUnder lets the alerts of three hosts come and go under harm, and then mends it. It returns when each changed.
+func (w *world) flapUnder(seed uint64, harm func(*rand.Rand)) map[string][]int {
+	const end = 1500
+	rng := rand.New(rand.NewPCG(seed, 0))
+	changes := map[string][]int{}
+	for _, host := range []string{"p", "q", "r"} {
+		for at := 2 + rng.IntN(50); at < end; at += 1 + rng.IntN(1<<rng.IntN(9)) {
+			changes[host] = append(changes[host], at)
+		}
+	}
+	w.firing = func(second int) (hosts []string) {
+		for _, host := range []string{"p", "q", "r"} {
+			if during(changes[host]...)(second) != nil {
+				hosts = append(hosts, host)
+			}
+		}
+		return hosts
+	}
+	w.start("a")
+	for second := 0; second < end; second += 1 + rng.IntN(1<<rng.IntN(8)) {
+		w.until(second)
+		harm(rng)
+	}
+	w.mend()
+	w.until(end + 500)
+	return changes
 }
 
 func (w *world) harm(rng *rand.Rand) {

@@ -40,8 +40,10 @@ const (
 
 // A world is servers with one ledger, and Alertmanagers, in simulated time. Each second the servers send heartbeats, and decide the rules.
 type world struct {
-	t     *testing.T
-	began time.Time
+	t        *testing.T
+	began    time.Time
+	alerting string                   // the configuration with which servers start
+	labels   map[string]labels.Labels // that the rules give each host
 
 	mu      sync.Mutex // guards the rest, and the fields of servers and receivers
 	ledger  *alert.Ledger
@@ -54,7 +56,7 @@ type world struct {
 func inWorld(t *testing.T, story func(*world)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		w := &world{t: t, began: time.Now(), ledger: alert.NewLedger(), servers: map[string]*server{}, ams: map[string]*receiver{}, firing: during()}
+		w := &world{t: t, began: time.Now(), alerting: oneAlertmanager, ledger: alert.NewLedger(), servers: map[string]*server{}, ams: map[string]*receiver{}, firing: during()}
 		defer func() {
 			for name := range w.servers {
 				w.kill(name)
@@ -119,7 +121,8 @@ func (w *world) decide() (all []alert.Decision) {
 			d := alert.Decision{Rule: id, After: step - 1000, Step: step, Evidence: &alert.Evidence{Step: step, Watermark: float64(step / 1000)}}
 			for _, host := range w.firing(w.second(time.UnixMilli(step))) {
 				l := labels.FromStrings("alertname", "A", "instance", host)
-				d.True = append(d.True, alert.Instance{Series: l, Labels: l, Annotations: labels.FromStrings("a", "b")})
+				all := labels.NewBuilder(w.labels[host]).Set("alertname", "A").Set("instance", host).Labels()
+				d.True = append(d.True, alert.Instance{Series: l, Labels: all, Annotations: labels.FromStrings("a", "b")})
 			}
 			all = append(all, d)
 		}
@@ -151,7 +154,7 @@ func (w *world) start(name string, options ...func(*Config)) *server {
 	}
 	s.Notifier = New(cfg)
 	s.connect = func(*config.AlertmanagerConfig) (*http.Client, error) { return &http.Client{Transport: s}, nil }
-	s.Configure(must(config.Load(oneAlertmanager, quiet)))
+	s.Configure(must(config.Load(w.alerting, quiet)))
 	w.apply(alert.Record{Server: name, Notifies: true})
 	ctx, cancel := context.WithCancel(w.t.Context())
 	var running sync.WaitGroup
@@ -222,6 +225,9 @@ func (s *server) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	var alerts []notifier.Alert
 	must(0, json.NewDecoder(r.Body).Decode(&alerts))
+	if am.dislikes != nil && slices.ContainsFunc(alerts, am.dislikes) {
+		return &http.Response{StatusCode: am.objection, Body: io.NopCloser(strings.NewReader(`"no"`))}, nil
+	}
 	if len(alerts) == 0 {
 		am.empty++
 	}
@@ -241,6 +247,9 @@ type receiver struct {
 	held  map[string]notifier.Alert
 	heard []arrival
 	empty int // posts
+
+	dislikes  func(notifier.Alert) bool
+	objection int // its answer to a post with such an alert
 }
 
 type arrival struct {

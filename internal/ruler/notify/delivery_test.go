@@ -1,0 +1,252 @@
+package notify
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/config"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/notifier"
+
+	"vouch/internal/ruler/alert"
+	"vouch/tools/testkit"
+)
+
+const twoDestinations = `
+alerting:
+  alertmanagers:
+    - static_configs: [{targets: [am]}]
+    - {static_configs: [{targets: [other]}], alert_relabel_configs: [{target_label: site, replacement: north}]}`
+
+func (w *world) refuseAt(name string, status int, dislikes func(notifier.Alert) bool) {
+	am := w.am(name)
+	w.change(func() { am.objection, am.dislikes = status, dislikes })
+}
+
+func TestARefusedAlertPagesInALesserFormAndHoldsUpNoOther(t *testing.T) {
+	for name, c := range map[string]struct {
+		rule     string
+		status   int
+		dislikes func(notifier.Alert) bool
+	}{
+		"a name":        {"x", http.StatusBadRequest, func(a notifier.Alert) bool { return a.Labels.Has("service.name") }},
+		"an annotation": {"x", http.StatusForbidden, func(a notifier.Alert) bool { return a.Labels.Get("instance") == "odd" && a.Annotations.Has("a") }},
+		"its size": {strings.Repeat("x", 5000), http.StatusRequestEntityTooLarge, func(a notifier.Alert) bool {
+			return a.Labels.Get("instance") == "odd" && len(a.GeneratorURL)+len(a.Annotations.String()) > 4000
+		}},
+	} {
+		inWorld(t, func(w *world) {
+			w.load("f", strings.Replace(oneRule, "expr: x", "expr: "+c.rule, 1))
+			w.refuseAt("am", c.status, c.dislikes)
+			a := w.start("a")
+			a.Configure(must(config.Load(`
+alerting:
+  alert_relabel_configs: [{source_labels: [instance], regex: odd, target_label: service.name, replacement: shop}]
+  alertmanagers: [{static_configs: [{targets: [am]}]}]`, quiet)))
+			w.firing = func(second int) []string {
+				if during(10, 100)(second) == nil {
+					return nil
+				}
+				return []string{"h", "odd", "z"}
+			}
+			w.expectFiring(10, "10, 10, 10")
+			w.expectFiring(100, "")
+			for _, got := range w.heard("am", "A") {
+				if got.Annotations.Has("vouch_refused") != (got.Labels.Get("instance") == "odd") {
+					t.Fatalf("%s: it has sent %+v", name, got)
+				}
+			}
+			if testutil.ToFloat64(a.errors) == 0 || a.mute() != "" {
+				t.Errorf("%s: it counts %v errors, and says %q", name, testutil.ToFloat64(a.errors), a.mute())
+			}
+		})
+	}
+}
+
+func TestAnAlertThatIsRefusedInEveryFormIsReportedAndTriedAgain(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.refuseAt("am", http.StatusBadRequest, func(notifier.Alert) bool { return true })
+		a := w.start("a")
+		w.firing = during(10)
+		w.until(200)
+		if !strings.Contains(a.mute(), `instance="h"`) || testutil.ToFloat64(a.sent) != 0 {
+			t.Errorf("it counts %v as sent, and says %q", testutil.ToFloat64(a.sent), a.mute())
+		}
+		w.refuseAt("am", 0, nil)
+		w.expectFiring(270, "10")
+		if a.mute() != "" || slices.ContainsFunc(w.heard("am", "A"), func(a arrival) bool { return !a.Annotations.Has("a") }) {
+			t.Errorf("it has sent %v, and says %q", w.heard("am", "A"), a.mute())
+		}
+	})
+}
+
+func TestADestinationThatIsDownMakesNoOtherPageTwice(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.alerting = twoDestinations
+		other := w.am("other")
+		w.change(func() { other.way.refused = true })
+		w.firing = during(10, 20)
+		for _, until := range []int{100, 200, 300} {
+			w.start("a")
+			w.until(until)
+			w.kill("a")
+			w.change(func() { other.way.refused = until < 200 })
+		}
+		w.expect("am", "A", "fires 10, ends 20")
+		w.expect("other", "A", "fires 200, ends 210")
+	})
+}
+
+func TestADestinationThatDiscoveryHasEmptiedIsStillOwed(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a := w.start("a")
+		w.until(1)
+		alerting := must(config.Load(strings.Replace(twoDestinations, "static_configs: [{targets: [other]}]", "file_sd_configs: [{files: [none.json]}]", 1), quiet))
+		a.configuring.Lock() // Configure would start a real discovery.
+		a.alerting = alerting
+		a.relink()
+		a.configuring.Unlock()
+		w.firing = during(10, 20)
+		w.until(50)
+		if !strings.Contains(a.mute(), "discovered") {
+			t.Errorf("it says %q", a.mute())
+		}
+		a.takeDiscovered(sourcesOf(alerting), discovered{"1": {{Targets: []model.LabelSet{{model.AddressLabel: "other"}}}}})
+		w.until(100)
+		w.expect("am", "A", "fires 10, ends 20")
+		w.expect("other", "A", "fires 50, ends 60")
+	})
+}
+
+func TestNoOutageShortensAnEpisode(t *testing.T) {
+	for _, back := range []int{13, 22, 25, 40} {
+		inEachOutage(t, func(w *world, outage func(from, to int)) {
+			w.firing = during(10, 50)
+			outage(5, back)
+			w.expectFiring(back+38, "10")
+			w.expectFiring(back+41, "")
+		})
+	}
+}
+
+func TestALateEpisodeThatHasPagedDoesNotPageAgainBesideTheNext(t *testing.T) {
+	inEachOutage(t, func(w *world, outage func(from, to int)) {
+		w.firing = during(10, 100, 105, 110)
+		outage(5, 40)
+		w.expectFiring(104, "10")
+		w.expectFiring(106, "105")
+		w.expectFiring(128, "105")
+		w.expectFiring(131, "")
+	})
+}
+
+func TestAReloadEndsAlertsUnderTheirOldLabels(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a := w.start("a")
+		w.firing = during(10, 50)
+		w.until(20)
+		a.Configure(must(config.Load("global: {external_labels: {site: north}}\n"+oneAlertmanager, quiet)))
+		w.expectFiring(21, "10")
+		w.expectFiring(51, "")
+	})
+}
+
+func TestAlertsThatRelabellingMakesEqualAreOne(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.alerting = strings.Replace(oneAlertmanager, "{", "{alert_relabel_configs: [{action: labeldrop, regex: instance}], ", 1)
+		w.start("a")
+		w.firing = func(second int) []string {
+			return [][]string{nil, {"old"}, {"new", "old"}, {"new"}, nil}[min(second/20, 4)]
+		}
+		w.until(200)
+		w.expect("am", "A", "fires 20, ends 80")
+	})
+}
+
+func TestAListOfMissedEpisodesIsRoutedAsTheyWouldHaveBeen(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start("a")
+		w.labels = map[string]labels.Labels{
+			"p": labels.FromStrings("severity", "page", "team", "db"),
+			"q": labels.FromStrings("severity", "page", "team", "db"),
+			"r": labels.FromStrings("severity", "ticket", "team", "web"),
+		}
+		w.firing = func(second int) []string { return [][]string{nil, {"p", "q", "r"}, nil}[min(second/10, 2)] }
+		w.stalled = true
+		w.until(1000)
+		w.stalled = false
+		w.until(1002)
+		var got []string
+		for _, list := range w.heard("am", alert.MissedName) {
+			got = append(got, fmt.Sprint(list.Labels.MatchLabels(false, "alertname", "list"), strings.Count(list.Annotations.Get("description"), "\n")))
+		}
+		slices.Sort(got)
+		if want := []string{`{instance="r", severity="ticket", team="web"} 1`, `{severity="page", team="db"} 2`}; !slices.Equal(slices.Compact(got), want) {
+			t.Errorf("the lists are %q, want %q", got, want)
+		}
+	})
+}
+
+// Beside the faults of FuzzEveryEpisodeArrivesAndTheLastWordIsTrue, one alert is taken only bare and one never, and another destination comes and goes.
+func FuzzNoAlertOrDestinationHoldsUpAnother(f *testing.F) {
+	for seed := range uint64(4) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		inWorld(t, func(w *world) {
+			w.alerting = twoDestinations
+			w.refuseAt("am", []int{http.StatusRequestEntityTooLarge, http.StatusBadRequest}[seed%2], func(a notifier.Alert) bool {
+				return a.Labels.Get("instance") == "p" || (a.Labels.Get("instance") == "q" && a.Annotations.Has("a"))
+			})
+			other := w.am("other")
+			changes := w.flapUnder(seed, func(rng *rand.Rand) {
+				w.harm(rng)
+				w.change(func() { other.way.refused = rng.IntN(2) == 0 })
+			})
+			delete(changes, "p")
+			w.checkEpisodes(seed, changes)
+		})
+	})
+}
+
+func TestARestartWithNewLabelsEndsAlertsUnderTheirOldOnes(t *testing.T) {
+	var err error
+	inWorld(t, func(w *world) {
+		w.start("a")
+		w.firing = during(10, 50)
+		w.until(20)
+		w.kill("a")
+		w.alerting = "global: {external_labels: {site: north}}\n" + oneAlertmanager
+		w.start("a")
+		w.until(400)
+		old := slices.DeleteFunc(w.heard("am", "A"), func(a arrival) bool { return a.Labels.Has("site") })
+		if last := old[len(old)-1]; !last.Resolved() {
+			err = fmt.Errorf("it fires until %d s", w.second(last.EndsAt))
+		}
+	})
+	testkit.KnownIssue(t, "a-successor-does-not-know-what-was-said", err)
+}
+
+func TestAServerThatDiesBeforeItsReceiptRepeatsNoEpisode(t *testing.T) {
+	var err error
+	inWorld(t, func(w *world) {
+		w.start("a")
+		w.firing = during(10, 11)
+		w.until(10)
+		w.kill("a")
+		w.until(20)
+		w.start("b")
+		w.until(30)
+		if slices.ContainsFunc(w.heard("am", "A"), func(a arrival) bool { return a.fires() && a.from == "b" }) {
+			err = errors.New("the next server sends it as firing too")
+		}
+	})
+	testkit.KnownIssue(t, "a-successor-does-not-know-what-was-said", err)
+}
