@@ -1,8 +1,11 @@
 package main
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -35,12 +38,31 @@ func syncRules(cmd *cobra.Command, r *remote, paths []string, apply bool) error 
 	}
 	diffs, err := r.DiffRules(cmd.Context(), change)
 	if err == nil && apply {
+		err = checkEmptyFiles(change.Files, diffs)
+	}
+	if err == nil && apply {
 		err = r.ChangeRules(cmd.Context(), change)
 	}
 	if err != nil {
 		return err
 	}
 	return show(cmd, r, diffs, render.RuleDiffs)
+}
+
+// checkEmptyFiles keeps what a failed command has left in a file, such as nothing or an empty list of objects, from deleting rules.
+func checkEmptyFiles(files []apiv1.RuleFileContent, diffs []apiv1.RuleDiff) error {
+	var empty []string
+	for _, f := range files {
+		if !bytes.Contains(f.Content, []byte("groups")) {
+			empty = append(empty, f.Name)
+		}
+	}
+	for _, d := range diffs {
+		if d.Change == "removed" && (len(empty) == len(files) || slices.Contains(empty, d.File)) {
+			return fmt.Errorf("nothing was changed, as rules would be deleted for a file without groups: %s; if that is meant, write `groups: []` in it", strings.Join(empty, ", "))
+		}
+	}
+	return nil
 }
 
 // changeToMatch returns the change after which the caller has just these files.

@@ -84,7 +84,7 @@ func deskOn(t testing.TB, rig *querytest.Rig) *desk {
 
 func (d *desk) record(r alert.Record) (bytes int) {
 	if e := r.Edit; e != nil {
-		e.Terms = d.changeOf(d.ledger, d.ledger.Rules().With(e.Put, e.Remove))
+		e.Terms = d.changeOf(d.ledger, e.Against(d.ledger.Rules()))
 	}
 	data := statelog.EncodeQuickly(&entry{Record: r, Time: d.Now()})
 	for _, e := range d.apply(shardlog.Entry{Position: d.ledger.Position + 1, Data: data}).Notify {

@@ -91,7 +91,7 @@ func (r *Ruler) reloadFiles(ctx context.Context) error {
 	version := fingerprint(r.cfg.Files, r.Defaults())
 	files, err := readFiles(r.cfg.Files, r.Defaults())
 	if err == nil {
-		err = r.edit(ctx, func(old *rule.Set) alert.Edit { return difference(old.Files, files) })
+		err = r.edit(ctx, func(old *rule.Set) alert.Edit { return difference(old, files) })
 	}
 	if err == nil {
 		err = r.noteDisk(ctx, version)
@@ -103,14 +103,14 @@ func (r *Ruler) reloadFiles(ctx context.Context) error {
 	return err
 }
 
-func difference(old, files map[string]rule.File) alert.Edit {
+func difference(old *rule.Set, files map[string]rule.File) alert.Edit {
 	e := alert.Edit{Put: map[string]rule.File{}}
-	for name, f := range files {
-		if !reflect.DeepEqual(f, old[name]) {
+	for name, f := range old.Successors(files) {
+		if !reflect.DeepEqual(f, old.Files[name]) {
 			e.Put[name] = f
 		}
 	}
-	for name, f := range old {
+	for name, f := range old.Files {
 		if _, stays := files[name]; f.Local && !stays {
 			e.Remove = append(e.Remove, name)
 		}
@@ -133,7 +133,7 @@ func (r *Ruler) edit(ctx context.Context, change func(*rule.Set) alert.Edit) err
 		}
 		e := change(before.Rules())
 		e.Basis = before.Edited()
-		after := before.Rules().With(e.Put, e.Remove)
+		after := e.Against(before.Rules())
 		if err := check(after); err != nil {
 			return err
 		}
@@ -294,7 +294,7 @@ func (s *foundFiles) load(ctx context.Context) error {
 		return s.reloadFiles(ctx)
 	}
 	files, _ := readFiles(s.cfg.Files, s.Defaults()) // They were sound when the cluster had them.
-	if e := difference(l.Files, files); len(e.Put)+len(e.Remove) > 0 {
+	if e := difference(l.Rules(), files); len(e.Put)+len(e.Remove) > 0 {
 		s.cfg.Logger.Warn("this server's rule files are older than the cluster's rules, which stay; update the files, or reload to go back to them")
 	}
 	return nil

@@ -81,8 +81,10 @@ func TestAReloadTakesTheNewAlertmanagersAndExternalLabels(t *testing.T) {
 	if h, err := reload("global: {external_labels: {site: north}}\nalerting: {alertmanagers: [{static_configs: [{targets: [nobody]}]}]}"); err != nil || !h.Notifies {
 		t.Fatalf("the heartbeat is %+v after %v", h, err)
 	}
-	if h, err := reload("alerting: {alertmanager: []}"); !errors.As(err, new(Invalid)) || !h.Notifies {
-		t.Errorf("a mistake gives %v, and the heartbeat %+v", err, h)
+	for _, mistake := range []string{"alerting: {alertmanager: []}", "", "\n"} {
+		if h, err := reload(mistake); !errors.As(err, new(Invalid)) || !h.Notifies {
+			t.Errorf("%q gives %v, and the heartbeat %+v", mistake, err, h)
+		}
 	}
 	d.load("f", `groups: [{name: g, rules: [{alert: A, expr: vector(1), annotations: {site: "{{ $externalLabels.site }}"}}]}]`)
 	d.Advance(time.Minute)

@@ -1,9 +1,11 @@
 package ruler
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"vouch/internal/clock"
@@ -30,6 +32,10 @@ func (r *Ruler) Reload(ctx context.Context) error {
 	alerting, err := r.cfg.alertingConfig()
 	if err != nil {
 		return Invalid{err}
+	}
+	content, _ := os.ReadFile(r.cfg.ConfigFile) // It has just been read.
+	if len(bytes.TrimSpace(content)) == 0 && len(alerting.AlertingConfig.AlertmanagerConfigs) < r.notifier.Sets() {
+		return Invalid{errors.New("--alerting-config is empty, so its Alertmanagers would get no pages; if that is meant, write `alerting: {}` in it")}
 	}
 	before := r.defaults.Load()
 	r.takeDefaults(alerting)

@@ -45,6 +45,10 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A rule that reads itself had no readings](a-cycle-had-no-readings.md)
 - [`vouch drop` overlooked alerts on series that are yet to come](a-drop-overlooked-series-to-come.md)
 - [An edit can resolve another rule's alert, or page for the past](an-edit-disturbs-other-alerts.md)
+- [An edit resolved another rule's alert](an-edit-disturbs-other-alerts.md)
+- [A shorter interval paged for the past](a-shorter-interval-paged-for-the-past.md)
+- [A dead host's page had an error for a label](a-dead-hosts-page-had-an-error-for-a-label.md)
+- [An empty file switched alerting off](an-empty-file-switched-alerting-off.md)
 - [A relabelled page lingered, or resolved falsely](delivered-pages-are-repeated.md)
 - [A refused page counted as sent, or blocked all others](delivery-is-booked-by-the-post.md)
 - [With two sets of Alertmanagers, a page was lost or repeated](receipts-were-not-by-destination.md)

@@ -35,6 +35,10 @@ func (c shared) testSync(t *testing.T) {
 	first, second := harness.File(t, "alerts.yml", ruleObject), harness.File(t, "alerts.yml", strings.Replace(ruleObject, "5m", "1m", 1))
 	extra := harness.File(t, "extra.yml", "groups: [{name: h, rules: [{record: extra, expr: up}]}]")
 	c.prints(t, "admin", []string{"rules", "sync", first, extra}, "0 changed, 0 removed", noError)
+	for _, left := range []string{"", "{apiVersion: v1, kind: List, items: []}"} { // by a kubectl that has failed
+		c.prints(t, "admin", []string{"rules", "sync", harness.File(t, "all.yml", left)}, "nothing was changed")
+		c.prints(t, "admin", []string{"rules", "sync", harness.File(t, "alerts.yml", left), extra}, "nothing was changed")
+	}
 	changes := []string{"Down is changed\n  - for: 5m\n  + for: 1m\n", "extra is removed", "0 rules added, 1 changed, 1 removed"}
 	c.prints(t, "admin", []string{"rules", "diff", second}, changes...)
 	c.prints(t, "admin", []string{"rules", "sync", second}, noError)

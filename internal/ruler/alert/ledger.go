@@ -58,6 +58,15 @@ type Edit struct {
 	Put    map[string]rule.File `json:",omitempty"`
 	Remove []string             `json:",omitempty"`
 	Terms  *pinned.Change       `json:",omitempty"` // nil before format 6
+	// Onward says that a new interval adds no steps before the edit. It is set since format 7.
+	Onward bool `json:",omitempty"`
+}
+
+// Against makes an edit ready to be written after some rules, and returns those that it leads to.
+func (e *Edit) Against(before *rule.Set) *rule.Set {
+	e.Onward = true
+	e.Put = before.Successors(e.Put)
+	return before.With(e.Put, e.Remove)
 }
 
 // An Occurrence is an alert with its rule's particulars, which may outlast the rule.
@@ -269,6 +278,9 @@ func (l *Ledger) edit(edit *Edit, e *Effects) {
 			continue
 		}
 		s := *l.States[id]
+		if edit.Onward { // It begins now, or at a step that the old rule still owed.
+			s.Last = max(s.Last, r.Next(min(was.Next(s.Last)-1, l.Now-was.Group.Offset))-r.Group.Interval)
+		}
 		if !sameMeaning(was, r) || readsChanged(r.Expr) {
 			s.Since = r.Next(s.Last) // A decision by the old expression may be on its way.
 		}

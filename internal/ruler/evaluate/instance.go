@@ -27,7 +27,7 @@ const longestError = 2000
 
 // instance gives the annotations so many bytes together, since a template that lists the dead hosts for each of them must not fail its rule.
 func (e *Evaluator) instance(ctx context.Context, r *rule.Rule, s *alert.State, result promql.Sample, step int64, room int) alert.Instance {
-	failed := false
+	failed, refused, options := false, false, e.options
 	expand := func(text string) string {
 		if !strings.Contains(text, "{{") {
 			return text
@@ -38,7 +38,7 @@ func (e *Evaluator) instance(ctx context.Context, r *rule.Rule, s *alert.State, 
 		rounds := rounds{ctx: ctx, left: leastRounds + room/bytesPerRound}
 		text, err := guarded(r.Name, text)
 		if err == nil {
-			expander := template.NewTemplateExpander(ctx, text, r.Name, data, model.Time(step), rounds.query(e, r.Within), e.externalURL, nil)
+			expander := template.NewTemplateExpander(ctx, text, r.Name, data, model.Time(step), rounds.query(e, r.Within, options), e.externalURL, nil)
 			expander.Funcs(rounds.funcs())
 			expander.Funcs(rounds.texts.funcs())
 			text, err = expander.Expand()
@@ -46,6 +46,7 @@ func (e *Evaluator) instance(ctx context.Context, r *rule.Rule, s *alert.State, 
 		if len(text) > maxTemplateText { // Numbers were only estimated.
 			err = errLongText
 		}
+		refused = refused || rounds.refused
 		if rounds.left < 0 {
 			failed = true
 			text += "…"
@@ -58,12 +59,17 @@ func (e *Evaluator) instance(ctx context.Context, r *rule.Rule, s *alert.State, 
 	}
 	names := labels.NewBuilder(result.Metric).Del(model.MetricNameLabel)
 	notes := labels.NewScratchBuilder(r.Annotations.Len())
-	r.Labels.Range(func(l labels.Label) {
+	name := func(l labels.Label) {
 		names.Set(l.Name, cutTo(expand(l.Value), len(l.Value)+maxTemplateText/r.Labels.Len()))
-	})
+	}
+	r.Labels.Range(name)
 	if failed { // A query in a template may be refused for a moment. Other labels would resolve the alert, and raise another.
 		if i := slices.IndexFunc(s.Alerts, func(a alert.Alert) bool { return labels.Equal(a.Series, result.Metric) }); i >= 0 {
 			names.Reset(s.Alerts[i].Labels)
+		} else if refused { // No route matches an error, and the host that is missing may be just what the page is about.
+			options.MinCoverage = 0
+			r.Labels.Range(name)
+			options = e.options
 		}
 	}
 	r.Annotations.Range(func(l labels.Label) {
@@ -82,7 +88,7 @@ func cutTo(text string, bytes int) string {
 	return strings.ToValidUTF8(text[:bytes], "") + "…"
 }
 
-func (e *Evaluator) templateQuery(ctx context.Context, expr string, at time.Time) (promql.Vector, error) {
-	answer, err := e.engine.Query(ctx, query.Request{Expr: expr, Grid: engine.Grid{Start: at.UnixMilli(), End: at.UnixMilli()}, Options: e.options, Quiet: true})
+func (e *Evaluator) templateQuery(ctx context.Context, expr string, at time.Time, options query.Options) (promql.Vector, error) {
+	answer, err := e.engine.Query(ctx, query.Request{Expr: expr, Grid: engine.Grid{Start: at.UnixMilli(), End: at.UnixMilli()}, Options: options, Quiet: true})
 	return vectorOf(answer), err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	promtemplate "github.com/prometheus/prometheus/template"
 
+	"vouch/internal/query"
 	"vouch/internal/team"
 )
 
@@ -30,6 +31,7 @@ const (
 
 // rounds are what is left to one expansion.
 type rounds struct {
+	refused bool // some query got no answer
 	texts
 	ctx     context.Context
 	left    int // negative once one has been refused
@@ -37,7 +39,7 @@ type rounds struct {
 }
 
 // query runs a template's query, and adds the rounds that it takes to look something up in the result.
-func (r *rounds) query(e *Evaluator, within string) promtemplate.QueryFunc {
+func (r *rounds) query(e *Evaluator, within string, options query.Options) promtemplate.QueryFunc {
 	return func(ctx context.Context, expr string, at time.Time) (promql.Vector, error) {
 		metered, done := e.engine.MeteredAtOnce(ctx)
 		expr, err := team.ConfineTo(metered, within, expr)
@@ -45,7 +47,8 @@ func (r *rounds) query(e *Evaluator, within string) promtemplate.QueryFunc {
 		if err != nil {
 			return nil, err
 		}
-		result, err := e.templateQuery(ctx, expr, at)
+		result, err := e.templateQuery(ctx, expr, at, options)
+		r.refused = r.refused || err != nil
 		if r.left >= 0 && len(result) > r.largest {
 			r.left += passes * (len(result) - r.largest)
 			r.largest = len(result)

@@ -89,6 +89,13 @@ func (n *Notifier) Configure(alerting *config.Config) {
 	n.relink()
 }
 
+// Sets returns how many sets of Alertmanagers the configuration has.
+func (n *Notifier) Sets() int {
+	n.configuring.Lock()
+	defer n.configuring.Unlock()
+	return len(n.alerting.AlertingConfig.AlertmanagerConfigs)
+}
+
 func (n *Notifier) relink() {
 	before := n.destinations
 	n.destinations = map[alert.Destination]*destination{}

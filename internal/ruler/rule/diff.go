@@ -16,29 +16,22 @@ import (
 // Diff lists the rules that two sets do not have alike, by file and group. As for their alerts, a rule with other labels is another rule.
 func Diff(before, after *Set) []apiv1.RuleDiff {
 	diffs := []apiv1.RuleDiff{}
-	old := map[[4]string][]*Rule{}
-	keyOf := func(r *Rule) [4]string {
-		return [4]string{r.File, r.Group.Name, r.Name, fmt.Sprint(r.Records, r.Labels)}
-	}
+	earlier, stays := match(before.Rules, after.Rules), map[*Rule]bool{}
 	note := func(r *Rule, change string, was, is []string) {
 		diffs = append(diffs, apiv1.RuleDiff{Change: change, File: r.File, Group: r.Group.Name, Name: r.Name, Before: was, After: is})
 	}
-	for _, r := range before.Rules {
-		old[keyOf(r)] = append(old[keyOf(r)], r)
-	}
 	for _, r := range after.Rules {
-		earlier := old[keyOf(r)]
-		if len(earlier) == 0 {
+		if earlier[r] == nil {
 			note(r, "added", nil, r.fields())
 			continue
 		}
-		old[keyOf(r)] = earlier[1:]
-		if was, is := earlier[0].fields(), r.fields(); !slices.Equal(was, is) {
+		stays[earlier[r]] = true
+		if was, is := earlier[r].fields(), r.fields(); !slices.Equal(was, is) {
 			note(r, "changed", without(was, is), without(is, was))
 		}
 	}
 	for _, r := range before.Rules {
-		if slices.Contains(old[keyOf(r)], r) {
+		if !stays[r] {
 			note(r, "removed", r.fields(), nil)
 		}
 	}

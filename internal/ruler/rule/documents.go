@@ -41,8 +41,8 @@ func (d Defaults) read(ctx context.Context, content []byte) (File, error) {
 	if len(roots) == 0 {
 		roots = []*yaml.Node{{}} // It is empty, or Prometheus says what is wrong.
 	}
-	r := fileReader{Defaults: d, named: map[string]bool{}}
-	documents, err := ruleDocuments(roots, map[string]bool{})
+	r := fileReader{Defaults: d, named: map[string]bool{}, objects: map[string]string{}}
+	documents, err := ruleDocuments(roots, r.objects)
 	if err != nil {
 		return File{}, err
 	}
@@ -71,6 +71,7 @@ func (d Defaults) read(ctx context.Context, content []byte) (File, error) {
 type fileReader struct {
 	Defaults
 	file     File
-	named    map[string]bool // the groups so far
-	repeated int             // bytes of groups' labels that have been copied to their rules
+	named    map[string]bool   // the groups so far
+	objects  map[string]string // the Object of each group that has one
+	repeated int               // bytes of groups' labels that have been copied to their rules
 }

@@ -24,8 +24,8 @@ func KindOf(content []byte) string {
 }
 
 // ruleDocuments returns the specs of PrometheusRule objects in their places, also out of the lists that kubectl prints.
-// named has the groups so far.
-func ruleDocuments(roots []*yaml.Node, named map[string]bool) (documents []*yaml.Node, _ error) {
+// named has the groups so far, each with its Object.
+func ruleDocuments(roots []*yaml.Node, named map[string]string) (documents []*yaml.Node, _ error) {
 	for _, root := range roots {
 		var o object
 		if fieldOf(root, "kind") < 0 {
@@ -57,26 +57,27 @@ func ruleDocuments(roots []*yaml.Node, named map[string]bool) (documents []*yaml
 }
 
 // adaptGroups drops the field that is for Thanos. A group with the name of an earlier object's gets its own object's in front.
-func (o *object) adaptGroups(named map[string]bool) {
+func (o *object) adaptGroups(named map[string]string) {
 	groups := fieldOf(&o.Spec, "groups")
 	if groups < 0 {
 		return
 	}
 	var own []string
+	prefix := path.Join(o.Metadata.Namespace, o.Metadata.Name) + "/"
 	for _, group := range o.Spec.Content[groups+1].Content {
 		if i := fieldOf(group, "partial_response_strategy"); i >= 0 {
 			group.Content = slices.Delete(group.Content, i, i+2)
 		}
 		if i := fieldOf(group, "name"); i >= 0 {
 			name := group.Content[i+1]
-			if named[name.Value] {
-				name.Value = path.Join(o.Metadata.Namespace, o.Metadata.Name) + "/" + name.Value
+			if named[name.Value] != "" {
+				name.Value = prefix + name.Value
 			}
 			own = append(own, name.Value)
 		}
 	}
 	for _, name := range own {
-		named[name] = true
+		named[name] = prefix
 	}
 }
 

@@ -38,7 +38,7 @@ type File struct {
 func (f File) TextBytes() (n int) {
 	n = len(f.Source)
 	for _, g := range f.Groups {
-		n += len(g.Name)
+		n += len(g.Name) + len(g.Object)
 		for _, r := range g.Rules {
 			n += len(r.Name) + len(r.Expr) + int(r.Labels.ByteSize()+r.Annotations.ByteSize())
 		}
@@ -49,6 +49,7 @@ func (f File) TextBytes() (n int) {
 // A Group is rules with one interval. They do not wait for each other.
 type Group struct {
 	Name     string
+	Object   string `json:",omitempty"` // "NAMESPACE/NAME/" of its PrometheusRule
 	Interval int64
 	Offset   int64 `json:",omitempty"` // how long after its time a step is evaluated, at the earliest
 	Limit    int   `json:",omitempty"`
@@ -67,6 +68,7 @@ type Spec struct {
 	Labels        labels.Labels `json:",omitzero"`
 	Annotations   labels.Labels `json:",omitzero"`
 	Within        string        `json:",omitempty"` // the selector of its team, which holds for its templates' queries too
+	KeptID        ID            `json:",omitempty"` // from an earlier version of the file, unless its place gives it the same
 }
 
 // add takes the groups of the first document in content. root is that document in its place in the file.
@@ -97,7 +99,7 @@ func (d *fileReader) add(ctx context.Context, content []byte, root *yaml.Node) e
 			return fmt.Errorf("%sthe groups' labels up to here repeat more than %d MiB in their rules; split the file", at(&places[i].has.Name), maxAliasBytes>>20)
 		}
 		interval := cmp.Or(time.Duration(g.Interval), d.Interval, plan.BaseStep)
-		group := Group{Name: g.Name, Interval: interval.Milliseconds(), Offset: d.Offset.Milliseconds(), Limit: g.Limit}
+		group := Group{Name: g.Name, Object: d.objects[g.Name], Interval: interval.Milliseconds(), Offset: d.Offset.Milliseconds(), Limit: g.Limit}
 		if g.QueryOffset != nil {
 			group.Offset = millis(*g.QueryOffset)
 		}

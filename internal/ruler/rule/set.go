@@ -1,6 +1,7 @@
 package rule
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,7 +10,7 @@ import (
 )
 
 // An ID names a rule by what Prometheus keeps state by: its file, group, name and labels. A rule
-// whose expression, durations or annotations are edited stays the same rule.
+// whose expression, durations or annotations are edited stays the same rule; see Successors.
 type ID uint64
 
 // A Rule is a Spec in its place.
@@ -94,8 +95,8 @@ func rulesOf(name string, file File) (all []*Rule) {
 
 // addAlerting returns the rule with its ID and its home. It is a copy if those are new, since an earlier set may have the rule.
 func (s *Set) addAlerting(r *Rule, familySize int) *Rule {
-	id := r.hash
-	for s.Alerting[id] != nil { // Twins are told apart by their order.
+	id := cmp.Or(r.KeptID, r.hash)
+	for s.Alerting[id] != nil { // Namesakes begin in their order.
 		id++
 	}
 	home := id
