@@ -22,7 +22,7 @@ told its Alertmanager. That needs no purge, and corrects a late post by itself. 
 A receipt for each Alertmanager was the first plan. A replica that came back after an hour would then have paged for all that its peers had handled. So Alertmanagers that are sent the same alerts are one destination.
 
 An old episode cannot be sent as firing, which would be false. So it is listed. Alertmanager does not notify of changed annotations, which is why each list has a label of its own.
-Its severity is `ticket`: everything in it is over, and `VouchRulesUnknown` or the operator's watchdog has paged for the outage.
+Its severity was `ticket` at first, since everything in it is over. That hid pages from their teams, so [it now has its episodes' labels](bugs/a-late-episode-was-cut-short.md).
 
 ## What went wrong on the way
 

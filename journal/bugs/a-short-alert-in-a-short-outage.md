@@ -8,6 +8,6 @@
 
 **Fix.** The ledger notes for every alert when it was raised. One that was over by then is late too.
 
-**Test.** `TestAnAlertThatIsOverBeforeItIsRaisedIsSentAsFiringHoweverShortTheDelay` in `internal/ruler`. `TestAnAlertThatWasRaisedALittleLateResolvesAtOnce` checks that others are not prolonged.
+**Test.** `TestAnAlertThatIsOverBeforeItIsRaisedIsSentAsFiringHoweverShortTheDelay` in `internal/ruler`. `TestAnAlertResolvesAtOnceUnlessItWasRaisedLaterThanItWasEnded` checks that others are not prolonged.
 
-**Cost.** Such an alert resolves up to 15 s later. One that is raised under 15 s late and ends afterwards is still shorter by that delay. In format 5 every firing alert has one more number in the ledger.
+**Cost.** Such an alert resolves up to 15 s later. One that is raised under 15 s late and ends afterwards [was still shorter by that delay](a-late-episode-was-cut-short.md). In format 5 every firing alert has one more number in the ledger.

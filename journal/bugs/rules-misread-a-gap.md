@@ -1,7 +1,6 @@
 # A rule can page falsely around a gap (open)
 
-**How it showed.** Such are rules that keep a dip for over `--max-late` by reading themselves, rules on rare events, and labels from a template's query. After 15 minutes rules do without dark hosts.
-**How it showed.** Such are rules that keep a dip for over `--max-late` by reading themselves, rules on another group's `ALERTS` or rare events. After 15 minutes rules do without dark hosts.
+**How it showed.** Such are rules that keep a dip for over `--max-late` by reading themselves, and rules on rare events. After 15 minutes rules do without dark hosts.
 
 **Found by.** Independent tests on real processes.
 

@@ -31,6 +31,9 @@ func (w *world) refuseAt(name string, status int, dislikes func(notifier.Alert) 
 }
 
 func TestARefusedAlertPagesInALesserFormAndHoldsUpNoOther(t *testing.T) {
+	isLarge := func(a notifier.Alert) bool {
+		return a.Labels.Get("instance") == "odd" && len(a.GeneratorURL)+len(a.Annotations.String()) > 4000
+	}
 	for name, c := range map[string]struct {
 		rule     string
 		status   int
@@ -38,9 +41,8 @@ func TestARefusedAlertPagesInALesserFormAndHoldsUpNoOther(t *testing.T) {
 	}{
 		"a name":        {"x", http.StatusBadRequest, func(a notifier.Alert) bool { return a.Labels.Has("service.name") }},
 		"an annotation": {"x", http.StatusForbidden, func(a notifier.Alert) bool { return a.Labels.Get("instance") == "odd" && a.Annotations.Has("a") }},
-		"its size": {strings.Repeat("x", 5000), http.StatusRequestEntityTooLarge, func(a notifier.Alert) bool {
-			return a.Labels.Get("instance") == "odd" && len(a.GeneratorURL)+len(a.Annotations.String()) > 4000
-		}},
+		"its size":      {strings.Repeat("x", 5000), http.StatusRequestEntityTooLarge, isLarge},
+		"a reset":       {strings.Repeat("x", longestLinked), 0, isLarge},
 	} {
 		inWorld(t, func(w *world) {
 			w.load("f", strings.Replace(oneRule, "expr: x", "expr: "+c.rule, 1))

@@ -274,6 +274,9 @@ func (l *link) postAll(ctx context.Context, due []*message, now int64) (err erro
 // postAlerts posts the payload of some messages, and notes that they have been told.
 func (l *link) postAlerts(ctx context.Context, some []*message, p payload) error {
 	err := l.post(ctx, p.encode())
+	if err != nil && p.bytes >= bytesInPost { // A proxy may hang up on so much, before its answer is read.
+		err = refusal{err}
+	}
 	var answeredAt time.Time
 	if err == nil {
 		answeredAt = time.Now()

@@ -68,7 +68,8 @@ func (ids *identities) of(own labels.Labels) identity {
 	id, known := ids.before[key]
 	if !known {
 		sent, kept := ids.to.labelsOf(own)
-		if id.dropped = !kept; kept {
+		id.dropped = !kept
+		if kept {
 			id = identityOf(sent)
 		}
 	}

@@ -117,15 +117,15 @@ func (n *Notifier) relink() {
 
 // inherit lets new links end what old ones have said to the same Alertmanagers, perhaps under other labels.
 // The two never run at the same time.
-func inherit(heirs, old []*link) {
-	heirs, old = slices.Clone(heirs), slices.Clone(old)
+func inherit(successors, old []*link) {
+	successors, old = slices.Clone(successors), slices.Clone(old)
 	for _, anyDestination := range []bool{false, true} { // One address may be in several.
-		heirs = slices.DeleteFunc(heirs, func(heir *link) bool {
+		successors = slices.DeleteFunc(successors, func(successor *link) bool {
 			i := slices.IndexFunc(old, func(l *link) bool {
-				return l.to.url == heir.to.url && (anyDestination || l.destination == heir.destination)
+				return l.to.url == successor.to.url && (anyDestination || l.destination == successor.destination)
 			})
 			if i >= 0 {
-				heir.said = old[i].said
+				successor.said = old[i].said
 				old = slices.Delete(old, i, i+1)
 			}
 			return i >= 0

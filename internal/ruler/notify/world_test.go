@@ -226,6 +226,9 @@ func (s *server) RoundTrip(r *http.Request) (*http.Response, error) {
 	var alerts []notifier.Alert
 	must(0, json.NewDecoder(r.Body).Decode(&alerts))
 	if am.dislikes != nil && slices.ContainsFunc(alerts, am.dislikes) {
+		if am.objection == 0 {
+			return nil, errors.New("connection reset")
+		}
 		return &http.Response{StatusCode: am.objection, Body: io.NopCloser(strings.NewReader(`"no"`))}, nil
 	}
 	if len(alerts) == 0 {
@@ -249,7 +252,7 @@ type receiver struct {
 	empty int // posts
 
 	dislikes  func(notifier.Alert) bool
-	objection int // its answer to a post with such an alert
+	objection int // its answer to a post with such an alert, or 0 if it hangs up
 }
 
 type arrival struct {
