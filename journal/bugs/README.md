@@ -54,6 +54,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [With two sets of Alertmanagers, a page was lost or repeated](receipts-were-not-by-destination.md)
 - [A late episode paged nobody, paged twice, or was only a ticket](a-late-episode-was-cut-short.md)
 - [A server does not know all that the one before it has sent (open)](a-successor-does-not-know-what-was-said.md)
+- [Two episodes that meet at Alertmanager share one page (open)](two-episodes-share-one-page.md)
 - [A long graph of new series took a server far past its memory](empty-steps-took-memory.md)
 - [Full disks could take minutes to be freed](full-disks-are-freed-late.md)
 - [A disk that is lost in a new cluster's first seconds can take a recovery](a-disk-lost-during-the-founding.md)

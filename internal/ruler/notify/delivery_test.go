@@ -3,6 +3,7 @@ package notify
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -251,4 +252,30 @@ func TestAServerThatDiesBeforeItsReceiptRepeatsNoEpisode(t *testing.T) {
 		}
 	})
 	testkit.KnownIssue(t, "a-successor-does-not-know-what-was-said", err)
+}
+
+func TestEachOfTwoEpisodesThatMeetAtAlertmanagerPagesOnce(t *testing.T) {
+	for name, outageFrom := range map[string]int{"the first ends in an outage": 20, "the first is being replayed": 5} {
+		t.Run(name, func(t *testing.T) {
+			var err error
+			inWorld(t, func(w *world) {
+				a := w.start("a")
+				w.firing = during(10, 40, 70-outageFrom)
+				pages := map[string]int{} // the start with which each set of labels first fired
+				for second := range 80 {
+					a.setWay(way{refused: outageFrom <= second && second < 60})
+					w.until(second)
+				}
+				for _, got := range slices.Backward(w.heard("am", "A")) {
+					if got.fires() {
+						pages[got.Labels.String()] = w.second(got.StartsAt)
+					}
+				}
+				if starts := slices.Sorted(maps.Values(pages)); !slices.Equal(starts, []int{10, 70 - outageFrom}) {
+					err = fmt.Errorf("the pages are for the episodes from %v", starts)
+				}
+			})
+			testkit.KnownIssue(t, "two-episodes-share-one-page", err)
+		})
+	}
 }
