@@ -19,7 +19,7 @@ With twelve servers a question now goes to seven peers and waits for six, where 
 A collector's receipt was ignored if it lay within a second of the log's next record, because that record's clock might be ahead.
 The plan was to put each record's position and checksum in receipts, which needs a history of checksums in checkpoints. That turned out not to be needed.
 A silence shrinks whenever a record is dated inside it, so it is enough to wait until the log has moved a second past the receipt, and then to judge without a margin.
-A silence is still noted only from 2 s on, so a volume whose snapshot was taken under 2 s before the servers came back is not caught.
+A silence is noted from 2 s on, or [across a server's own start](bugs/a-short-rollback-was-not-noticed.md).
 
 ## A hang-up that is not seen
 

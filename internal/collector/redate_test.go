@@ -1,13 +1,16 @@
 package collector
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 func TestRedatingMovesAllButWhatTargetsHaveDated(t *testing.T) {
@@ -25,6 +28,11 @@ func TestRedatingMovesAllButWhatTargetsHaveDated(t *testing.T) {
 	if want := `[{__name__="plain"}] [1010 1020] [2 3] [{1010 0 10 0 0 0}] [1020] true`; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
+	var symptom error
+	if !slices.Contains(names, stamped) {
+		symptom = errors.New("the dated series is dropped")
+	}
+	testkit.KnownIssue(t, "the-only-witness-is-gone", symptom)
 }
 
 func TestAnUncheckedSpoolIsDroppedAfterARebootIfAnyClockWasSeenToBeWrong(t *testing.T) {

@@ -82,7 +82,8 @@ func (t *targets) reloadOnSignal(ctx context.Context) {
 func (t *targets) scrape(ctx context.Context, producerLabel string, streams *stream.Set, forGood func() bool) error {
 	t.mu.Lock()
 	s, err := scraper.New(ctx, t.loaded, streams, scraper.Settings{
-		ProducerLabel: producerLabel, ReplicaLabels: t.cfg.ReplicaLabels, Dir: filepath.Join(t.cfg.Dir, targetsFolder), Logger: t.cfg.Logger,
+		ProducerLabel: producerLabel, ReplicaLabels: t.cfg.ReplicaLabels, CutReplica: t.cfg.ReplicaLabels.Cut,
+		Dir: filepath.Join(t.cfg.Dir, targetsFolder), Logger: t.cfg.Logger,
 	})
 	t.scraper.Store(s)
 	t.mu.Unlock()

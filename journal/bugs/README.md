@@ -445,6 +445,9 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Time that a restore or a recovery had lost was a clean zero](lost-time-was-clean.md)
 - [Time that was lost in format 4 was clean again after a restart](lost-time-was-forgotten-in-format-4.md)
 - [Samples that Vouch made up displaced real ones, and faked spikes](made-up-samples-pass-for-real-ones.md)
+- [A rollback of under 2 s was not noticed](a-short-rollback-was-not-noticed.md)
+- [Most servers that are paused together can answer without a late sample](most-servers-paused-together.md)
+- [A null in OTLP's JSON became a sum of 0, or lost its export](a-null-sum-was-a-zero.md)
 - [One Prometheus of a pair read nothing by remote read](a-replica-read-nothing-back.md)
 - [A healthy cAdvisor behind an OpenTelemetry Collector was withheld](a-cadvisor-by-otlp-was-withheld.md)
 - [A new version of an OTLP library counted twice](a-new-library-version-counted-twice.md)
@@ -491,7 +494,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [One sender could keep a dead host from being named, and so stop all answers](one-sender-pauses-absence.md)
 - [One server of this build made the log of an unreleased build useless to both](one-server-ruined-a-drafts-cluster.md)
 - [After a restart, a slow Consul service or Kubernetes namespace had its healthy targets ended](one-slow-service-ended-its-targets.md)
-- [One source can count twice](one-source-counts-twice.md)
+- [A collector that federated a pair counted it twice](one-source-counts-twice.md)
 - [One collector with a wrong clock kept a large cluster from starting, for good](one-witness-spoke-for-a-whole-fleet.md)
 - [The chart let anybody in the cluster reload a collector and list its targets](open-status-port.md)
 - [The simulation's oracle blamed two right answers on wrong clocks](oracle-and-wrong-clocks.md)

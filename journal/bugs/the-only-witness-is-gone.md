@@ -1,6 +1,7 @@
 # A rollback or a wrong clock can lose samples (open)
 
 **How it showed.** A rollback of most volumes by under 2 s is not noticed. A collector that starts alone with a wrong clock drops dated series.
+**How it showed.** A rollback of most volumes by under 2 s is not noticed by a server that returns after the others. The chart's spool goes with its pod. A collector that starts alone with a wrong clock drops dated series.
 
 **Found by.** A review of what the documents and tests admit.
 

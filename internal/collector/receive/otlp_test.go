@@ -161,3 +161,15 @@ func TestAPushThatIsSavedInPartIsNotForbidden(t *testing.T) {
 		}
 	}
 }
+
+func TestANullSumIsNoZeroAndANullBoundIsInfinite(t *testing.T) {
+	g := newGateway(t)
+	g.export(http.StatusOK, "{}", exportOf(
+		`{"name": "s", "summary": {"dataPoints": [`+pointOf(g.now, "k", `, "count": 2, "sum": null`)+`]}}`,
+		`{"name": "h", "histogram": {"aggregationTemporality": 2, "dataPoints": [`+
+			pointOf(g.now, "k", `, "count": 3, "explicitBounds": [null, 5, null], "bucketCounts": [0, 1, 2, 0]`)+`]}}`))
+	g.expectValues(`{__name__="s_sum", instance="a", k="v"}`, "[NaN]")
+	for bound, want := range map[string]string{"-Inf": "[0]", "5": "[1]", "+Inf": "[3]"} {
+		g.expectValues(`{__name__="h_bucket", instance="a", k="v", le="`+bound+`"}`, want)
+	}
+}

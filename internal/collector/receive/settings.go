@@ -40,3 +40,14 @@ func (r ReplicaLabels) valueIn(set labels.Labels) (value []byte) {
 	})
 	return value
 }
+
+// Cut returns a series as it would be saved if it were pushed, and the values of its replica labels.
+func (r ReplicaLabels) Cut(series labels.Labels) (_ labels.Labels, replica string) {
+	var wire []byte
+	series.Range(func(l labels.Label) { wire = appendLabel(wire, l.Name, l.Value) })
+	saved, err := (&labelParser{drop: r}).parse(wire)
+	if err != nil {
+		return series, ""
+	}
+	return saved, series.MatchLabels(true, r...).String()
+}

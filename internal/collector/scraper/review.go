@@ -87,6 +87,9 @@ func (s *sink) review(configured []*config.ScrapeConfig, list func() map[string]
 	s.mu.Lock()
 	defer s.mu.Unlock()
 
+	if s.reviews%60 == 0 {
+		s.leaders.expire(s.streams.Clock().Now().UnixMilli())
+	}
 	jobs := map[string]*config.ScrapeConfig{}
 	active := map[*target]bool{}
 	unknown := false
@@ -189,6 +192,7 @@ func (s *sink) forgetEnded(t *target) {
 func (s *sink) passOn(t, successor *target) {
 	successor.mu.Lock()
 	defer successor.mu.Unlock()
+	s.leaders.passOn(t, successor)
 	for l, state := range t.series {
 		if successor.series[l] == nil {
 			successor.series[l] = state

@@ -50,8 +50,10 @@ type Scraper struct {
 type Settings struct {
 	ProducerLabel string
 	ReplicaLabels []string // are left out of the external labels, as a gateway leaves them out of what is pushed
-	Dir           string   // where each target's series are kept from one run to the next
-	Logger        *slog.Logger
+	// CutReplica takes those off a scraped series, and returns their values.
+	CutReplica func(labels.Labels) (_ labels.Labels, replica string)
+	Dir        string // where each target's series are kept from one run to the next
+	Logger     *slog.Logger
 }
 
 func (s Settings) externalLabels(cfg *config.Config) labels.Labels {

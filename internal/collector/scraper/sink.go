@@ -31,6 +31,7 @@ type sink struct {
 	home     uint64 // tells this machine and folder from those that the folder may have been copied from
 	machine  string // tells it from others that are running now
 	renames  atomic.Pointer[renames]
+	leaders  leaders
 	warned   sync.Once // that the folder cannot be written
 
 	mu      sync.Mutex // guards the rest, and comes before a target's
@@ -88,13 +89,6 @@ func (s scrapes) of(producer string) *stream.Scrape {
 	return s[producer]
 }
 
-func (s scrapes) samples() (n int) {
-	for _, found := range s {
-		n += len(found.Samples)
-	}
-	return n
-}
-
 type appender struct {
 	*sink
 	target      *target
@@ -102,6 +96,7 @@ type appender struct {
 	timestamper timestamper
 	builder     *labels.Builder
 	scrapes     scrapes
+	replicated  []replicated // not yet among those
 
 	// A loop ends each scrape with series of its own, from up on, and so the last of such a name is the loop's.
 	up, offered        float64
@@ -139,8 +134,15 @@ func (a *appender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64, v 
 }
 
 func (a *appender) add(sample stream.Sample, options storage.AOptions) {
-	found := a.scrapes.of(sample.Labels.Get(a.ProducerLabel))
-	found.Samples = append(found.Samples, sample)
+	producer := sample.Labels.Get(a.ProducerLabel)
+	found := a.scrapes.of(producer)
+	if slices.ContainsFunc(a.ReplicaLabels, func(name string) bool { return sample.Labels.Has(name) && !a.target.labels.Has(name) }) {
+		r := replicated{Sample: sample, producer: producer, scraped: sample.Labels}
+		r.Labels, r.replica = a.CutReplica(sample.Labels)
+		a.replicated = append(a.replicated, r)
+	} else {
+		found.Samples = append(found.Samples, sample)
+	}
 
 	// The name is borrowed from the parser. For the loop's own series, such as up, it ends in a marker byte.
 	family := strings.TrimSuffix(options.MetricFamilyName, "\xff")
@@ -160,8 +162,9 @@ func (a *appender) Commit() error {
 	defer t.mu.Unlock()
 	t.first = t.last == 0
 	t.alignment = a.timestamper.follow(t.alignment)
+	a.leaders.elect(t, a.replicated, a.scrapes)
 	ahead := a.timestamper.apply(a.scrapes, t.last)
-	t.failed, t.dropped = a.up == 0, int(a.offered)-a.beforeUp+a.appended-a.scrapes.samples()
+	t.failed, t.dropped = a.up == 0, int(a.offered)-a.beforeUp+len(ahead)
 	t.reached = t.reached || !t.failed
 	t.see(a.scrapes)
 	for _, l := range ahead {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/store/logrecord"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 // saveForReceipt has a sample acknowledged, as a collector would.
@@ -37,6 +39,10 @@ func (n *node) showUntilDone(receipt string) {
 
 // saveAndRollBack has a sample acknowledged, and then starts the node on a snapshot from before that.
 func (n *lone) saveAndRollBack() (receipt string, at int64) {
+	return n.saveAndRollBackAfter(2100 * time.Millisecond)
+}
+
+func (n *lone) saveAndRollBackAfter(stopped time.Duration) (receipt string, at int64) {
 	n.close()
 	snapshot := n.t.TempDir() // Another folder is like another boot.
 	must(n.t, os.CopyFS(filepath.Join(snapshot, "log"), os.DirFS(n.log.Dir)))
@@ -45,7 +51,7 @@ func (n *lone) saveAndRollBack() (receipt string, at int64) {
 	n.open()
 	receipt, at = n.saveForReceipt("after")
 	n.close()
-	time.Sleep(2100 * time.Millisecond)
+	time.Sleep(stopped)
 	n.log.Dir, n.cfg.Dir = filepath.Join(snapshot, "log"), filepath.Join(snapshot, "store")
 	n.open()
 	return receipt, at
@@ -249,4 +255,30 @@ func TestAReceiptShowsARollbackThoughTheStoreHasRestartedSince(t *testing.T) {
 	if !n.namesAsLost(lostAt) {
 		t.Error("the collector may forget its receipt, and the time is not named")
 	}
+}
+
+func TestAReceiptShowsARollbackHoweverSoonTheServerIsBack(t *testing.T) {
+	t.Parallel()
+	n := startLone(t)
+	n.saveForReceipt("before")
+	lost, lostAt := n.saveAndRollBackAfter(10 * time.Millisecond)
+	n.saveForReceipt("now")
+	eventually(t, "the time is named", func() bool {
+		n.store.Load().JudgeReceipt(lost, func() bool { return true })
+		return n.namesAsLost(lostAt)
+	})
+}
+
+func TestAServerThatReturnsLastSeesAShortRollback(t *testing.T) {
+	var s silences
+	s.started.Store(5000)
+	s.resume(1000, nil)
+	for at := int64(2500); at < 8000; at += 500 {
+		s.hear(at)
+	}
+	var symptom error
+	if lost, _ := s.around(batch.Span{From: 1500, To: 1510}); lost == (batch.Span{}) {
+		symptom = errors.New("a receipt passes though the log has no record of its time")
+	}
+	testkit.KnownIssue(t, "the-only-witness-is-gone", symptom)
 }

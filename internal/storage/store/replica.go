@@ -201,6 +201,7 @@ func (r *replica) serve(ctx context.Context, convert bool) error {
 		r.store.retention.Saw(core.WorkingRoster().Keep())
 	}
 	r.loadExemplars(core)
+	r.silences.started.Store(r.store.cfg.Clock.Now().UnixMilli())
 	r.silences.resume(core.WorkingRoster().LogTime(), core.WorkingRoster().SavedSilences())
 	r.loadSummaries(core)
 	if convert {

@@ -3,6 +3,7 @@ package store
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"vouch/internal/clock"
 	"vouch/internal/wire/batch"
@@ -13,6 +14,8 @@ const maxSilences = 16
 
 // silences are the last times of which a replica has met no record. Unlike the roster's outages, they hold none at all.
 type silences struct {
+	started atomic.Int64 // when the replica was opened. A rollback leaves a silence across that, however short
+
 	mu     sync.Mutex // guards the rest
 	latest int64
 	spans  []batch.Span
@@ -36,7 +39,7 @@ func (s *silences) all() []batch.Span {
 func (s *silences) hear(t int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if t > s.latest+clock.Tolerance.Milliseconds() {
+	if started := s.started.Load(); t > s.latest+clock.Tolerance.Milliseconds() || s.latest < started && started <= t {
 		s.spans = append(s.spans[max(0, len(s.spans)-maxSilences+1):], batch.Span{From: s.latest, To: t})
 	}
 	s.latest = max(s.latest, t)
