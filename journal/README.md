@@ -198,6 +198,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [compliance](compliance.md): Prometheus's suites for remote write and for alerts, and each failure explained
 - [new-reader](new-reader.md): what somebody who knew only Prometheus misread in the documents
 - [splitting-large-types](splitting-large-types.md): where the roster, the store, the API and a query were cut, and why the lane was not
+- [format-7](format-7.md): why 0.5 takes one restart of all servers
 - [ci](ci.md): tests that pass on a busy machine
 - [bugs](bugs.md): each bug that mattered up to version 0.2, how it was found, and its fix
 - [bugs/](bugs/README.md): one entry for each bug since, fixed or open
