@@ -20,6 +20,9 @@ inhibit_rules:
   - source_matchers: [alertname = DepotDark]
     target_matchers: [alertname = HostDead]
     equal: [depot]
+  - source_matchers: [alertname =~ DepotDark|DepotFailing]
+    target_matchers: [alertname = HostFailing]
+    equal: [depot]
   # nor a ticket for the rules that cannot see them. A page that is held back may have another cause, and so gets through.
-  - source_matchers: [alertname =~ DepotDark|HostDead]
+  - source_matchers: [alertname =~ DepotDark|HostDead|DepotFailing|HostFailing]
     target_matchers: [alertname = VouchRulesUnknown, cause = withheld, severity = ticket]

@@ -22,3 +22,24 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is not heard from. Check the host and its collector. If it is gone for good, retire it."
           runbook_url: "{{ $externalURL }}/runbook/HostDead"
+
+  # A host that is scraped from elsewhere is still heard of when it dies: its scrapes fail.
+  - name: scrapes
+    interval: 15s
+    rules:
+      - alert: DepotFailing
+        expr: max by (depot) (up{depot!=""}) == 0 unless max by (depot) (vouch_producer_up) == 0
+        for: 45s
+        keep_firing_for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Scrapes of every host of {{ $labels.depot }} fail. Check its network and its power."
+          runbook_url: "{{ $externalURL }}/runbook/DepotFailing"
+
+      - alert: HostFailing
+        expr: max by (instance, depot) (up) == 0 unless on (instance) vouch_producer_absent
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Scrapes of {{ $labels.instance }} fail. Check the host and its exporters."
+          runbook_url: "{{ $externalURL }}/runbook/HostFailing"

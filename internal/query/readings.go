@@ -124,7 +124,11 @@ func (a *attempt) describeReading() {
 		a.answer.Away = append(a.answer.Away, a.source.away...)
 	}
 	a.answer.Settled = a.answer.Certificate.Producers.AbsentCount == 0 || a.query.forReadings().onlyPresence
-	a.answer.Unheard = a.req.Reading.Kind == reading.Gone && a.completeness.Count() > 0 && a.fleet().HasUnheard(a.readSoFar(), a.grid.Start)
+	if a.req.Reading.Kind == reading.Gone && a.completeness.Count() > 0 {
+		fleet := a.fleet()
+		a.answer.Unheard = fleet.HasUnheard(a.readSoFar(), a.grid.Start)
+		a.answer.Late = fleet.HasLate(a.readSoFar())
+	}
 	holes := a.holes()
 	if (a.evidence.Missing == 0 && holes == nil) || a.grid.Len() == 0 {
 		return

@@ -91,6 +91,8 @@ type Answer struct {
 	Away []reading.Lack
 	// Unheard says that some of the missing senders could not have been heard.
 	Unheard bool
+	// Late says that some of them are merely late.
+	Late bool
 	// Settled says that no reading from Gone on can have another value.
 	Settled bool
 	// Missed has, in a reading, the absent producers that have no successor and are not yet presumed down.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
+	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/ownseries"
@@ -110,7 +111,25 @@ func (q builtinQuerier) Select(ctx context.Context, _ bool, hints *storage.Selec
 	if err != nil {
 		return storage.ErrSeriesSet(err)
 	}
-	return builtin.SeriesSet(all, q.mint, q.maxt)
+	return builtin.SeriesSet(all, q.mint, q.maxt, q.warnings(ctx, engine.MetricName(matchers), hints))
+}
+
+func (q builtinQuerier) warnings(ctx context.Context, name string, hints *storage.SelectHints) (all annotations.Annotations) {
+	if name != ownseries.ProducerUp && name != ownseries.ProducerAbsent || hints == nil {
+		return nil
+	}
+	from := q.mint
+	if hints.Range == 0 { // The lookback is not needed.
+		from = min(from+engine.Lookback.Milliseconds(), q.maxt)
+	}
+	rosters, err := q.ruler.cfg.Engine.Rosters(ctx)
+	if err == nil {
+		err = builtin.Forgotten(rosters, from)
+	}
+	if err != nil {
+		all.Add(err)
+	}
+	return all
 }
 
 // timelines returns the selected series of one of the cluster's own metrics, as far as they matter from mint on.
@@ -134,7 +153,10 @@ func (r *Ruler) timelines(ctx context.Context, matchers []*labels.Matcher, mint 
 		if err != nil {
 			return nil, err
 		}
-		return builtin.Presence(rosters, r.cfg.Overdue, matchers, mint, hints), nil
+		r.mu.RLock()
+		rules := r.ledger.Rules()
+		r.mu.RUnlock()
+		return builtin.Presence(rosters, rules, r.cfg.Overdue, matchers, mint, hints), nil
 	}
 	return slices.DeleteFunc(all, func(t builtin.Timeline) bool { return !engine.Matches(matchers, t.Labels) }), nil
 }

@@ -24,8 +24,8 @@ func (r *Ruler) ownAlerts() []alert.Alert {
 	if refused := r.refused.Load(); refused != nil {
 		all = append(all, *refused)
 	}
-	if down := r.gatewaysDown.Load(); down != nil {
-		all = append(all, *down...)
+	if excused := r.excused.Load(); excused != nil {
+		all = append(all, *excused...)
 	}
 	return all
 }
@@ -34,7 +34,7 @@ func (r *Ruler) watchRefusals(ctx context.Context) {
 	for pause.For(ctx, refusalsEvery) {
 		if shards, err := r.cfg.Engine.Shards(ctx); err == nil {
 			r.noteRefusals(shards, r.now())
-			r.noteGateways(shards)
+			r.noteExcused(shards)
 		}
 	}
 }

@@ -93,7 +93,8 @@ type Ruler struct {
 
 	refused atomic.Pointer[alert.Alert] // nil unless samples were refused lately
 
-	gatewaysDown atomic.Pointer[[]alert.Alert]
+	excused                    atomic.Pointer[[]alert.Alert] // see noteExcused
+	serversAway, hostsReplaced streak                        // only for that
 
 	health     sync.Map // of recording rules: a Health by *recording.Rule
 	recordings recordings

@@ -22,7 +22,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A known conflict lapsed while one sender's request was ahead of the others'](a-conflict-lapsed-between-requests.md)
 - [`count(up == 0 or ok == 0) > 0` did not page for dead hosts for five minutes](a-count-of-alternatives-missed-dead-hosts.md)
 - [A cut did not fix `vouch_producer_up` and its like](a-cut-did-not-fix-the-producers-series.md)
-- [A server that is cut off pages that rules are unknown, if no alert shows that the others decide](a-cut-off-server-pages-for-the-others.md)
+- [A server that was cut off paged that rules are unknown, if no alert showed that the others decide](a-cut-off-server-pages-for-the-others.md)
 - [An import brought back deleted samples if the last block's `maxTime` was damaged](a-damaged-end-of-a-block-undid-a-deletion.md)
 - [One flipped bit in a collector's label file deleted its whole spool](a-damaged-label-file-cost-the-spool.md)
 - [A damaged replica that had to replay a deletion stayed out for minutes](a-damaged-replica-waited-for-a-checkpoint.md)
@@ -37,8 +37,8 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A gateway without credentials passes on changes of rules, drops and retirements](a-gateway-passes-on-changes.md)
 - [A hole in a new series' first request was clean](a-hole-in-a-first-backlog.md)
 - [A stalled series was ended by a scrape that only seemed whole](a-miscounted-scrape-ended-a-stalled-series.md)
-- [A move can mute an alert without a word](a-move-or-a-drop-mutes-alerts.md)
 - [A move or an upgrade can page for healthy hosts](a-move-or-an-upgrade-pages.md)
+- [An upgrade from 0.3 pages for every host of a Prometheus Operator's pair](a-move-or-an-upgrade-pages.md)
 - [Some spellings of a rule do not page for a dead host](a-spelling-holds-a-dead-hosts-page.md)
 - [A target is missing from clean answers between two senders](a-target-between-two-senders.md)
 - [Some spellings of a rule did not page for a dead host](a-spelling-holds-a-dead-hosts-page.md)
@@ -516,6 +516,13 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A team's failing rule showed its series to other teams](a-teams-rule-error-reached-other-teams.md)
 - [An import erased archived steps whose samples had been deleted](an-import-made-up-for-a-deletion.md)
 - [Vouch's own trouble paged for healthy hosts](own-trouble-pages-healthy-hosts.md)
+- [Alerts that another ruler evaluates resolve when their group is withheld](other-rulers-resolve-withheld-alerts.md)
+- [After a restore, pushed hosts that were removed since the backup page as dead](a-restore-pages-removed-pushers.md)
+- [The example rules missed hosts that died behind a central collector](example-rules-missed-scraped-hosts.md)
+- [A Prometheus that restarted without its rules paged `HostDead`](stopped-copies-paged-as-a-host.md)
+- [`DepotDark` went by labels that had ended](presence-kept-ended-labels.md)
+- [A restarted server said that no host had been up](a-restarted-server-showed-no-host-up.md)
+- [A host that was steadily behind never paged](a-late-host-never-paged.md)
 - [Owners went on merging after the query had ended](owners-merged-after-the-query-had-ended.md)
 - [A team's query, or one for the future, was parsed outside the budget](queries-were-parsed-outside-the-budget.md)
 - [Changes, templates and peers' reads were parsed outside the budget](changes-were-parsed-outside-the-budget.md)
@@ -692,7 +699,6 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A thawed server dropped samples again](a-thawed-server-dropped-samples-again.md)
 - [The test of old archives outlasted its hosts](the-test-of-old-archives-outlasted-its-hosts.md)
 - [Repeated YAML keys and a template's arguments exhausted memory](repeated-keys-and-arguments-swelled.md)
-- [Some steps of the manual and the chart fail](steps-of-the-manual-fail.md)
 - [An eviction lost a collector's spool](an-eviction-lost-the-spool.md)
 - [`helm upgrade` stopped all ingest](helm-upgrade-stopped-all-ingest.md)
 - [An external label muted a moved alert](an-external-label-muted-a-moved-alert.md)

@@ -11,6 +11,6 @@
 
 **Why it stays.** A silent target now [lapses only if its own sender carries on](../ending-on-proof.md), which a gateway tells by the requests' origin. Behind one proxy, two senders can have the same.
 
-**Test.** `TestASilentTargetLapsesOnlyIfItsOwnSenderCarriesOn`. `TestAnAgentThatDiesBehindAProbersProxyEndsLikeADroppedJob` has the twins, and `TestADeadAgentsUpIsZeroForFiveMinutesBesideAProber` what rules see.
+**Test.** `TestADeadAgentBesideAProberPagesAfterFiveMinutes` is expected to fail. `TestASilentTargetLapsesOnlyIfItsOwnSenderCarriesOn`. `TestAnAgentThatDiesBehindAProbersProxyEndsLikeADroppedJob` has the twins, and `TestADeadAgentsUpIsZeroForFiveMinutesBesideAProber` what rules see.
 
 **Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.

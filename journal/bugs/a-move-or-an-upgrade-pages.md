@@ -1,11 +1,11 @@
-# A move or an upgrade can page for healthy hosts (open)
+# An upgrade from 0.3 pages for every host of a Prometheus Operator's pair (open)
 
-**How it showed.** Such are an Operator's pair from 0.3, a restart in agent mode, and a `depot` label that is added later.
+**How it showed.** `up == 0` fired for all healthy hosts, and their sum was refused. That took five minutes, or far longer if old and new gateways had run side by side.
 
-**Found by.** Independent tests on real processes.
+**Found by.** Independent testers, on real processes.
 
-**Cause,** as read from the code. Nothing ends the old series, and a producer's labels only narrow.
+**Cause.** A gateway since 0.4 takes `prometheus_replica` off, and nothing ends the series that have it.
 
-**Fix.** None yet.
+**Fix.** None yet. Keeping the label in clusters that were founded before format 6 would cause the same pages in those that have run 0.4. The roster would have to end each old series when its replica sends the new one.
 
-**Test.** None yet.
+**Test.** `TestAPairWhoseReplicaLabelBeginsToBeTakenOffPagesNobody` in `internal/ruler`, which is expected to fail.

@@ -1,6 +1,6 @@
 # An undecided alert pages late or never (open)
 
-**How it showed.** A held alert waits a second `for`. A host that is steadily behind never pages. Steps in a gap, or in time that a restore may have lost, are not decided again.
+**How it showed.** A held alert waits a second `for`. A host that is further behind than a rule's window is long never pages by it. Steps in a gap, or in time that a restore may have lost, are not decided again.
 
 **Found by.** Independent tests on real processes.
 
@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Test.** `TestAStepInAGapIsDecidedAgainOnceThatIsJoinedUp` in `internal/ruler` is expected to fail.
+**Test.** `TestAStepInAGapIsDecidedAgainOnceThatIsJoinedUp` in `internal/ruler` is expected to fail. So are `TestAHostThatIsFurtherBehindThanARulesWindowPages` and `TestAStepInLostTimeIsDecidedIfItsSamplesAreThere`.

@@ -12,6 +12,6 @@
 
 A write token can say that any sender is held up, or make up [a receipt](disks-that-fail-together-said-nothing.md) and so have time named as lost. It needs neither, since it may send the dead host's samples itself.
 
-**Test.** `TestManyHostsThatAreRefusedAllTheTimePauseAbsenceOnlyForThemselves` in `internal/storage/store`, `TestAStormHoldsUpNobodyElseAndIsTurnedAway` in `internal/collector/uplink`, and `TestAHostThatDiesWhileManyAreRefusedPages` in `internal/ruler`. `TestAHostThatDiesBehindARefusedPushSendsWhatAHealthyOneDoes` has the limit's two worlds.
+**Test.** `TestAHostThatDiesBehindASenderThatStaysRefusedPages` is expected to fail. `TestManyHostsThatAreRefusedAllTheTimePauseAbsenceOnlyForThemselves` in `internal/storage/store`, `TestAStormHoldsUpNobodyElseAndIsTurnedAway` in `internal/collector/uplink`, and `TestAHostThatDiesWhileManyAreRefusedPages` in `internal/ruler`. `TestAHostThatDiesBehindARefusedPushSendsWhatAHealthyOneDoes` has the limit's two worlds.
 
 **Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.

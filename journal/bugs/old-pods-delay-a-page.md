@@ -12,6 +12,6 @@ Nor can a job's report always be told from a pod's state. A series that lasted u
 
 **Fix.** [Every reading](../two-readings.md) has the markers, on top of summaries, so no page is delayed. What stays is a limit: a pod's state and a job's report can send the same samples.
 
-**Test.** `TestTheLastValuesOfReplacedPodsDelayNoPage` in `internal/ruler`. `TestABriefSeriesIsTakenForAReportAndALongOneForAState` has the twins.
+**Test.** `TestTheLastValuesOfReplacedPodsRaiseNoAlert` is expected to fail. `TestTheLastValuesOfReplacedPodsDelayNoPage` in `internal/ruler`. `TestABriefSeriesIsTakenForAReportAndALongOneForAState` has the twins.
 
 **Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.

@@ -1,6 +1,6 @@
 # A rule can page falsely around a gap (open)
 
-**How it showed.** Such are rules that keep a dip for over `--max-late` by reading themselves, and rules on rare events. After 15 minutes rules do without dark hosts.
+**How it showed.** Such are rules that keep a dip for over `--max-late` by reading themselves, and rules on rare events. After 15 minutes rules do without dark hosts. A deploy without markers pages if it changes a label that Vouch does not know.
 
 **Found by.** Independent tests on real processes.
 
@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Test.** `TestTheArchiveOfACycleKeepsNoDipThatAGapMade` in `internal/ruler` is expected to fail.
+**Test.** `TestTheArchiveOfACycleKeepsNoDipThatAGapMade` in `internal/ruler` is expected to fail. So are `TestADeployThatChangesAnUnknownLabelPagesNobody` and `TestAnAlertOfADarkHostOutlastsAQuarterOfAnHour`.

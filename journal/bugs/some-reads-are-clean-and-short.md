@@ -1,6 +1,6 @@
 # Some reads are clean and too short (open)
 
-**How it showed.** A rule that reads itself forgets under a short retention. A restarted server has no past of `vouch_producer_up`. Imports miss some archived steps.
+**How it showed.** A rule that reads itself forgets under a short retention. Imports miss some archived steps.
 
 **Found by.** Independent tests on real processes.
 

@@ -40,6 +40,14 @@ type Replacement struct {
 	From int64
 }
 
+// IsOfPod reports whether a scheduler has started the successor, which is then no sign of a fault.
+func (r Replacement) IsOfPod() (is bool) {
+	for _, job := range r.By.Jobs() {
+		job.Range(func(l labels.Label) { is = is || ofPod.MatchString(l.Name) })
+	}
+	return is
+}
+
 // gone returns the time after which a replaced producer counts neither for nor against. It stays complete for as long as it
 // lacks nothing, or being excused would withhold more than being missed.
 func (r Replacement) gone(a *rosterview.Absentee) int64 {

@@ -157,6 +157,17 @@ func isRead(m rosterview.Missing, reads batch.Span) bool {
 
 func isOpen(m rosterview.Missing) bool { return m.Of == nil || m.Of.Open() }
 
+// isLate reports whether series keep coming, but too late to be waited for.
+func isLate(p rosterview.Absentee, m rosterview.Missing) bool {
+	return p.State == rosterview.Live && (m.Of == nil || m.Of.Cause == rosterview.Delayed)
+}
+
+// HasLate reports whether any series that a query reads is merely late.
+func (f *Fleet) HasLate(reads batch.Span) (found bool) {
+	f.eachGap(reads, func(p rosterview.Absentee, m rosterview.Missing) { found = found || isLate(p, m) })
+	return found
+}
+
 // isBack reports whether series have gone on after a gap.
 func isBack(m rosterview.Missing) bool { return !isOpen(m) && m.Of.Cause != rosterview.Overdue }
 
@@ -180,7 +191,7 @@ func (o *Overlay) addCarried(others []use, f *Fleet) (selectors [][]*labels.Matc
 	others = slices.DeleteFunc(slices.Clone(others), func(u use) bool { return u.marked })
 	f.eachGap(o.reads, func(p rosterview.Absentee, m rosterview.Missing) {
 		for _, u := range others {
-			u.selector.Missing(p.Catalog, m.Of, func(l labels.Labels) { o.carryFor(u, p.ID, m, l) })
+			u.selector.Missing(p.Catalog, m.Of, func(l labels.Labels) { o.carryFor(u, p, m, l) })
 		}
 	})
 	for _, u := range others {
@@ -190,8 +201,9 @@ func (o *Overlay) addCarried(others []use, f *Fleet) (selectors [][]*labels.Matc
 }
 
 // carryFor is carry, in the way that a selector needs.
-func (o *Overlay) carryFor(u use, producer string, m rosterview.Missing, l labels.Labels) *patch {
-	series := o.carry(producer, m, l)
+func (o *Overlay) carryFor(u use, p rosterview.Absentee, m rosterview.Missing, l labels.Labels) *patch {
+	series := o.carry(p.ID, m, l)
+	series.stopped = series.stopped || covers(m.Span, o.reading.At) && !isLate(p, m)
 	series.counter = series.counter || u.counter
 	series.sloped = series.sloped || u.sloped
 	series.varies = series.varies || u.varies
@@ -241,7 +253,7 @@ func (o *Overlay) Away() (all []Lack) {
 	}
 	for _, p := range o.patches {
 		if p.awaySince != batch.Forever {
-			all = append(all, Lack{p.series, p.awaySince})
+			all = append(all, Lack{p.series, p.awaySince, !p.stopped})
 		}
 	}
 	return all

@@ -23,6 +23,7 @@ type patch struct {
 	endsAt    int64     // when it gets the marker that its replaced producer left out, or 0
 	awaySince int64     // batch.Forever unless it is missing at the reading's At
 	unheard   bool      // it goes on for every selector; see [Heard]
+	stopped   bool      // it is missing then, and not merely late
 	longAway  bool      // it is no survivor
 }
 

@@ -88,4 +88,5 @@ func isMark(m *labels.Matcher) bool { return m.Name == mark.Name }
 type Lack struct {
 	Series labels.Labels
 	Since  int64
+	Late   bool // its samples keep coming, with a delay
 }

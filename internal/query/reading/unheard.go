@@ -29,7 +29,7 @@ func (f *Fleet) HasUnheard(reads batch.Span, step int64) (found bool) {
 func (o *Overlay) addUnheard(uses []use, f *Fleet) {
 	f.eachUnheard(o.reads, o.reading.At, func(p rosterview.Absentee, m rosterview.Missing) {
 		for _, u := range uses {
-			u.selector.Missing(p.Catalog, m.Of, func(l labels.Labels) { o.carryFor(u, p.ID, m, l).unheard = true })
+			u.selector.Missing(p.Catalog, m.Of, func(l labels.Labels) { o.carryFor(u, p, m, l).unheard = true })
 		}
 	})
 }

@@ -94,8 +94,9 @@ func (q unionQuerier) list(ctx context.Context, hints *storage.LabelHints, ask f
 func Chain(sets []storage.SeriesSet) storage.SeriesSet { return &chain{rest: sets} }
 
 type chain struct {
-	rest []storage.SeriesSet
-	err  error
+	rest     []storage.SeriesSet
+	err      error
+	warnings annotations.Annotations
 }
 
 func (c *chain) Next() bool {
@@ -104,10 +105,11 @@ func (c *chain) Next() bool {
 			return true
 		}
 		c.err = c.rest[0].Err()
+		c.warnings.Merge(c.rest[0].Warnings())
 	}
 	return false
 }
 
 func (c *chain) At() storage.Series                { return c.rest[0].At() }
 func (c *chain) Err() error                        { return c.err }
-func (c *chain) Warnings() annotations.Annotations { return nil }
+func (c *chain) Warnings() annotations.Annotations { return c.warnings }

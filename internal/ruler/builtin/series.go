@@ -2,6 +2,7 @@ package builtin
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/ownseries"
 	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/rule"
 	"vouch/internal/storage/roster/rosterview"
 )
 
@@ -26,12 +28,16 @@ const (
 // Presence returns the selected series of vouch_producer_up or vouch_producer_absent.
 // It lets one live host stand for its group under `max by`, which is how a rule asks
 // whether a depot is dark. The engine is then spared a series for each host of the fleet.
-func Presence(rosters *query.Rosters, overdue time.Duration, matchers []*labels.Matcher, mint int64, hints *storage.SelectHints) (all []Timeline) {
+func Presence(rosters *query.Rosters, rules *rule.Set, overdue time.Duration, matchers []*labels.Matcher, mint int64, hints *storage.SelectHints) (all []Timeline) {
 	name := engine.MetricName(matchers)
 	underMax := hints != nil && hints.Func == "max" && hints.By
 	var by []string
 	if underMax {
 		by = slices.Sorted(slices.Values(hints.Grouping))
+	}
+	var since int64
+	if name == ownseries.ProducerUp { // Absences reach further back, and would pass for the whole fleet there.
+		since = remembered(rosters)
 	}
 	var group []byte
 	replaced := rosters.Replacements()
@@ -39,19 +45,21 @@ func Presence(rosters *query.Rosters, overdue time.Duration, matchers []*labels.
 	visit := func(c *rosterview.Catalog, changes []rosterview.Change) {
 		stands := underMax && len(changes) == 1 && changes[0].State == rosterview.Live
 		if stands {
-			group = c.Common.BytesWithLabels(group, by...)
+			group = c.Current().BytesWithLabels(group, by...)
 			if since, ok := liveSince[string(group)]; ok && since <= changes[0].At {
 				return
 			}
 		}
 		if by, ok := replaced[c.Key()]; ok {
 			changes = untilReplaced(changes, by.From)
+		} else if changes[len(changes)-1].State == rosterview.Absent && isOnlyCopies(c, rules, rosters) {
+			changes = untilReplaced(changes, 0)
 		}
-		t := presenceTimeline(name, changes)
+		t := presenceTimeline(name, changes, since)
 		if len(t.valueSpans) == 0 {
 			return
 		}
-		t.Labels = labels.NewBuilder(engine.DropName(c.Common)).Set(model.MetricNameLabel, name).Labels()
+		t.Labels = labels.NewBuilder(engine.DropName(c.Current())).Set(model.MetricNameLabel, name).Labels()
 		if !engine.Matches(matchers, t.Labels) {
 			return
 		}
@@ -66,6 +74,25 @@ func Presence(rosters *query.Rosters, overdue time.Duration, matchers []*labels.
 	return all
 }
 
+// remembered returns the time from which on every producer's state is known.
+func remembered(rosters *query.Rosters) (since int64) {
+	for _, s := range rosters.Shards {
+		since = max(since, s.Roster().Remembers())
+	}
+	return since
+}
+
+// Forgotten returns a warning if some presence is asked for, from a time on, that this server would know but for its restart.
+func Forgotten(rosters *query.Rosters, from int64) error {
+	for _, s := range rosters.Shards {
+		if from < s.Roster().Remembers() && s.Roster().LacksItsPast() {
+			return fmt.Errorf("this server knows who was up or absent only from %s on; ask one that has run for longer",
+				time.UnixMilli(remembered(rosters)).UTC().Format(time.RFC3339))
+		}
+	}
+	return nil
+}
+
 // untilReplaced ends the last absence of a producer that has a successor. Nobody is to be paged for it.
 func untilReplaced(changes []rosterview.Change, at int64) []rosterview.Change {
 	last := changes[len(changes)-1]
@@ -75,9 +102,9 @@ func untilReplaced(changes []rosterview.Change, at int64) []rosterview.Change {
 	return append(slices.Clip(changes), rosterview.Change{At: max(at, last.At), State: rosterview.Retired})
 }
 
-func presenceTimeline(name string, changes []rosterview.Change) (t Timeline) {
+func presenceTimeline(name string, changes []rosterview.Change, since int64) (t Timeline) {
 	for i, c := range changes {
-		s := valueSpan{from: c.At, until: ongoing, every: presenceEvery}
+		s := valueSpan{from: max(c.At, since), until: ongoing, every: presenceEvery}
 		if i+1 < len(changes) {
 			s.until = changes[i+1].At
 		}
@@ -159,7 +186,7 @@ func Incomplete(rosters *query.Rosters, mint int64) []Timeline {
 	var phases []phase
 	for i, s := range rosters.Shards {
 		s.Roster().Absences(rosters.Positions[i], mint, func(c *rosterview.Catalog, a *rosterview.Absence) {
-			b := labels.NewBuilder(engine.DropName(c.Common)).Set(model.MetricNameLabel, ownseries.ProducerIncomplete).Set("state", states[a.Cause])
+			b := labels.NewBuilder(engine.DropName(c.Current())).Set(model.MetricNameLabel, ownseries.ProducerIncomplete).Set("state", states[a.Cause])
 			phases = append(phases, phase{b.Labels(), valueSpan{max(a.From+1, 0), a.To + 1, presenceEvery, 1}})
 		})
 	}

@@ -55,15 +55,16 @@ func (t Timeline) Overlaps(start, end int64) bool {
 }
 
 // SeriesSet sorts some timelines, and yields their samples from mint to maxt.
-func SeriesSet(all []Timeline, mint, maxt int64) storage.SeriesSet {
+func SeriesSet(all []Timeline, mint, maxt int64, warnings annotations.Annotations) storage.SeriesSet {
 	slices.SortFunc(all, func(a, b Timeline) int { return labels.Compare(a.Labels, b.Labels) })
-	return &timelineSet{mint: mint, maxt: maxt, rest: all}
+	return &timelineSet{mint: mint, maxt: maxt, rest: all, warnings: warnings}
 }
 
 type timelineSet struct {
 	mint, maxt int64
 	at         Timeline
 	rest       []Timeline
+	warnings   annotations.Annotations
 }
 
 func (s *timelineSet) Next() bool {
@@ -82,5 +83,5 @@ func (s *timelineSet) At() storage.Series {
 	}}
 }
 
-func (*timelineSet) Err() error                        { return nil }
-func (*timelineSet) Warnings() annotations.Annotations { return nil }
+func (*timelineSet) Err() error                          { return nil }
+func (s *timelineSet) Warnings() annotations.Annotations { return s.warnings }

@@ -135,6 +135,8 @@ func (s *step) verdict(series labels.Labels, ifGone bool) verdict {
 	switch {
 	case s.Policy == rule.Fire:
 		return verdictOf(ifGone)
+	case nobodyLeft && !holed && s.Policy != rule.Hold && s.lateSamplesDecide(series, ifGone):
+		return verdictOf(ifGone)
 	case s.Policy == rule.Hold && (short || holed), nobodyLeft && !ifGone, s.gone.Undecided.Has(series):
 		return unknown
 	case holed && ifGone && s.trueWhateverIsLost(series):
@@ -170,6 +172,18 @@ func (s *step) raisedByOwnTrouble(series labels.Labels) bool {
 	return s.gone.Unheard && s.Policy != rule.Fire && !s.firing.Has(s.gone.alertOf(series)) && !s.now(reading.Heard).has(series)
 }
 
+// lateSamplesDecide reports whether a series' hosts are all merely late, and their samples give an outcome as far as they go.
+func (s *step) lateSamplesDecide(series labels.Labels, outcome bool) bool {
+	if !s.gone.Late || s.gone.Undecided.Has(series) {
+		return false
+	}
+	through, only := s.now(reading.Unreachable).onlyLateIn(series)
+	return only && s.view(reading.Reading{Kind: reading.Unreachable, At: s.Step}, s.stepUpTo(through)).says(series, outcome)
+}
+
+// stepUpTo returns the rule's last step that is not after a time.
+func (s *step) stepUpTo(t int64) int64 { return s.Step - (s.Step-t+s.Interval-1)/s.Interval*s.Interval }
+
 // presenceDecides reports whether the missing hosts' being down gives an outcome, whatever is assumed of their other series.
 func (s *step) presenceDecides(series labels.Labels, outcome bool) bool {
 	unreachable := s.now(reading.Unreachable)
@@ -186,8 +200,7 @@ func (s *step) survivorsDecide(series labels.Labels) bool {
 	if !any || s.Step-went < reading.SurvivorsAfter || !s.now(reading.Survivors).says(series, true) {
 		return false
 	}
-	stepsSince := (s.Step - went + s.Interval - 1) / s.Interval
-	return s.view(reading.Reading{Kind: reading.Survivors, At: s.Step}, s.Step-stepsSince*s.Interval).says(series, false)
+	return s.view(reading.Reading{Kind: reading.Survivors, At: s.Step}, s.stepUpTo(went)).says(series, false)
 }
 
 func (s *step) trueWhateverIsLost(series labels.Labels) bool {

@@ -25,6 +25,7 @@
 //     it is true of any number of hosts like those that are left, and was not true of them when the others went.
 //  3. Made-up samples cannot stand for much of a group. So one with nobody left resolves nothing, and one that falls short fires
 //     only what is true without the missing hosts too, or what their saved samples have made too high already.
+//     If all its hosts are merely late, their samples decide as they arrive.
 //
 // Nobody can be carried on through time that is lost. A window with much of that fires only what is too high already.
 //

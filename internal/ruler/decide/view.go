@@ -22,6 +22,7 @@ type View struct {
 	Undecided Set            // the results that depend on whether some sent series are copies
 	Away      []reading.Lack
 	Unheard   bool // some of the missing senders could not have been heard
+	Late      bool // some are merely late
 	// Settled says that every reading but Heard has these results.
 	Settled bool
 	// Named says that results which differ only in their metric's name may be different alerts.
@@ -30,6 +31,7 @@ type View struct {
 	// These are worked out when first asked for.
 	results   Set
 	producers map[string]bool
+	stopped   *View                     // with those of Away that are not merely late
 	groups    map[string]coverage.Index // of Away, by the names of a result's labels. From is when the first went
 }
 
@@ -118,6 +120,16 @@ func (v *View) firstAwayFrom(result labels.Labels) (went int64, any bool) {
 		any = true
 	})
 	return went, any
+}
+
+// onlyLateIn returns the time up to which a result's group has its samples, if all that it lacks is merely late.
+func (v *View) onlyLateIn(result labels.Labels) (through int64, only bool) {
+	if v.stopped == nil {
+		v.stopped = &View{Away: slices.DeleteFunc(slices.Clone(v.Away), func(l reading.Lack) bool { return l.Late })}
+	}
+	through, lacks := v.firstAwayFrom(result)
+	_, stopped := v.stopped.firstAwayFrom(result)
+	return through, lacks && !stopped
 }
 
 func (v *View) groupsBy(names []string) coverage.Index {

@@ -190,6 +190,7 @@ func viewsOf(r *rule.Rule, answer *query.Answer, g engine.Grid) []decide.View {
 			Unknown:   groupsAt(answer.Unknown, g.At(i)),
 			OneWindow: answer.OneWindow,
 			Away:      answer.Away,
+			Late:      answer.Late,
 			Unheard:   answer.Unheard,
 			Settled:   answer.Settled,
 			Named:     named,

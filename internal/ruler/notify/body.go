@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	watermarkNote = "vouch_watermark"
+	watermarkNote = alert.WatermarkNote
 	answerNote    = "vouch_answer"
 )
 

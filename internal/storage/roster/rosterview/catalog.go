@@ -42,6 +42,7 @@ type Catalog struct {
 
 	jobs       atomic.Pointer[[]labels.Labels] // worked out when first asked for
 	kind       atomic.Pointer[string]          // likewise
+	current    atomic.Pointer[labels.Labels]   // likewise
 	division   atomic.Pointer[division]        // likewise
 	overviewed atomic.Pointer[overview]        // likewise
 	alike      atomic.Int32                    // so many of its first series are known to be of one member

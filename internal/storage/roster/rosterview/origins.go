@@ -64,3 +64,25 @@ func (r *View) MayHaveFrom(s *Scope, span batch.Span, ids []uint32) bool {
 		return len(theirs) > 0 && !slices.ContainsFunc(theirs, func(o sentFrom) bool { return o.Series.Has(int32(series)) })
 	})
 }
+
+// Origins returns a hash of each of the producer's senders.
+func (c *Catalog) Origins() (ids []uint32) {
+	all, _ := c.times.Origins.Unpack() // What is damaged is not known.
+	for _, o := range all {
+		ids = append(ids, o.ID)
+	}
+	return ids
+}
+
+// WithoutLiveHosts deletes from some origins those that have sent for a producer that is live at a position.
+func (r *View) WithoutLiveHosts(ids []uint32, position uint64) []uint32 {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for i := 0; i < len(r.published) && len(ids) > 0; i++ {
+		if then, known := r.published[i].at(position); known && then.State == Live {
+			theirs := r.published[i].catalogAt(position).Origins()
+			ids = slices.DeleteFunc(ids, func(id uint32) bool { return slices.Contains(theirs, id) })
+		}
+	}
+	return ids
+}

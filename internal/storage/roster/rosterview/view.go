@@ -56,6 +56,7 @@ type View struct {
 	shownMinutes []RevisedMinute
 	deltas       deltaLog
 	index        index
+	resumedAt    uint64              // the first position, if it had producers already
 	unsteady     map[*Trail]struct{} // absent, or in another state at some position that is kept
 }
 

@@ -78,6 +78,9 @@ type Change struct {
 // noteStateChanges keeps the cost of asking who was absent from growing with the roster. It comes before
 // the update's items are shown.
 func (r *View) noteStateChanges(b *Update) {
+	if len(r.publications) == 1 && len(b.items) > 0 {
+		r.resumedAt = b.Position
+	}
 	if n := len(r.publications); n > 1 && r.publications[n-2].Clock/TidyEvery != b.Clock/TidyEvery {
 		maps.DeleteFunc(r.unsteady, func(p *Trail, _ struct{}) bool {
 			return p.lastTransition <= r.oldest && r.published[p.Index].State != Absent && !r.published[p.Index].mayLackMember()
@@ -120,6 +123,13 @@ func (r *View) Remembers() int64 {
 		return batch.Never
 	}
 	return r.publications[0].Clock
+}
+
+// LacksItsPast reports whether the view began with producers that it knows no past of, and has expired nothing since.
+func (r *View) LacksItsPast() bool {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.resumedAt != 0 && len(r.publications) > 0 && r.publications[0].Position <= r.resumedAt
 }
 
 // Presence visits each producer with its changes up to a position, in order, from the last one at or before since. With

@@ -1,0 +1,125 @@
+package ruler
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/query/querytest"
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/holdup"
+	"vouch/tools/testkit"
+)
+
+// unless returns the symptom of a story in which something was told that should not have been, or the other way round.
+func (s *story) unless(start string, wantTold bool) error {
+	if slices.ContainsFunc(s.heard, func(told string) bool { return strings.HasPrefix(told, start) }) == wantTold {
+		return nil
+	}
+	return fmt.Errorf("told %q; want %q among that: %t", s.heard, start, wantTold)
+}
+
+func TestAHostThatDiesBesideANewcomerPages(t *testing.T) {
+	s := newStory(t, hostDown)
+	const old, added = `up{instance="old",job="j"} 1`, `up{instance="new",job="j"} 1`
+	s.until(100, 5, old)
+	s.until(150, 5, old+"\n"+added)
+	s.until(400, 5, added)
+	testkit.KnownIssue(t, "a-newcomer-hides-a-death", s.unless("firing Down old", true))
+}
+
+func TestADeadAgentBesideAProberPagesAfterFiveMinutes(t *testing.T) {
+	s := newStory(t, hostDown+", for: 5m")
+	const agent, prober = `up{instance="a",job="node"} 1`, `up{instance="a",job="probe"} 1`
+	s.until(100, 5, agent+"\n"+prober)
+	s.until(600, 5, prober)
+	testkit.KnownIssue(t, "a-dead-agent-beside-a-prober", s.unless("firing Down", true))
+}
+
+func TestAHostThatDiesBehindASenderThatStaysRefusedPages(t *testing.T) {
+	s := newStory(t, hostDown)
+	s.until(100, 5, hostUp)
+	s.Limits.HeldUp = holdup.ListOf(holdup.Sender{Producer: holdup.HashOf("h")})
+	s.until(600, 5, "")
+	testkit.KnownIssue(t, "many-senders-pause-absence", s.unless("firing Down", true))
+}
+
+func TestAPushedHostWhoseRemovalARestoreHasLostPagesNobody(t *testing.T) {
+	s := newStory(t, hostDown)
+	s.until(60, 5, hostUp+"\n"+`up{instance="removed"} 1`)
+	for _, shard := range s.Shards {
+		shard.Restored(s.Now() + 60_000)
+	}
+	s.stopFor(60)
+	s.until(300, 5, hostUp)
+	testkit.KnownIssue(t, "a-restore-pages-removed-pushers", s.unless("firing Down removed", false))
+}
+
+func TestADeployThatChangesAnUnknownLabelPagesNobody(t *testing.T) {
+	s := newStory(t, hostDown)
+	s.until(100, 5, `up{instance="a",pod="a",job="j",colour="blue"} 1`)
+	s.until(200, 5, `up{instance="b",pod="b",job="j",colour="green"} 1`)
+	testkit.KnownIssue(t, "rules-misread-a-gap", s.unless("firing Down", false))
+}
+
+func TestAnAlertOfADarkHostOutlastsAQuarterOfAnHour(t *testing.T) {
+	s := newStory(t, `alert: Hot, expr: x > 5`)
+	s.until(60, 5, hostUp+"\n"+`up{instance="dark"} 1`+"\n"+`x{instance="dark"} 9`)
+	s.until(1100, 5, hostUp)
+	testkit.KnownIssue(t, "rules-misread-a-gap", s.unless("resolved Hot", false))
+}
+
+// A gateway of 0.3 kept the label, and a newer one takes it for the replica's name.
+func TestAPairWhoseReplicaLabelBeginsToBeTakenOffPagesNobody(t *testing.T) {
+	s := newStory(t, hostDown)
+	s.until(60, 5, `up{instance="a",job="j",prometheus_replica="0"} 1`)
+	for s.second < 200 {
+		s.until(s.second+5, 5, "")
+		b := batch.Batch{Producer: "a", Kind: batch.Push, HAReplica: 1}
+		b.Samples.Add(labels.FromStrings("__name__", "up", "instance", "a", "job", "j"), []promql.FPoint{{T: s.Now(), F: 1}}, nil)
+		s.Send(&b)
+	}
+	testkit.KnownIssue(t, "a-move-or-an-upgrade-pages", s.unless("firing Down", false))
+}
+
+func TestAHostThatIsFurtherBehindThanARulesWindowPages(t *testing.T) {
+	s := newStory(t, `alert: Full, expr: 'min_over_time(disk[1m]) > 90'`)
+	for s.second < 300 {
+		s.until(s.second+5, 5, `disk{instance="timely"} 10`)
+		s.Push(querytest.Series(t, s.Now()-90_000, 0, `disk{instance="slow"} 99`)...)
+	}
+	testkit.KnownIssue(t, "held-pages-come-late-or-never", s.unless("firing Full", true))
+}
+
+func TestAStepInLostTimeIsDecidedIfItsSamplesAreThere(t *testing.T) {
+	s := newStory(t, `alert: Hot, expr: x > 5`)
+	s.until(30, 5, `x{instance="h"} 1`)
+	s.ShardOf("h").Lose(batch.Span{From: s.Now(), To: s.Now() + 60_000})
+	s.until(45, 5, `x{instance="h"} 1`)
+	s.until(70, 5, `x{instance="h"} 9`)
+	s.until(200, 5, `x{instance="h"} 1`)
+	testkit.KnownIssue(t, "held-pages-come-late-or-never", s.unless("firing Hot", true))
+}
+
+func TestTheLastValuesOfReplacedPodsRaiseNoAlert(t *testing.T) {
+	s := newStory(t, `alert: Many, expr: 'sum(m) > 250'`)
+	for pod := range int64(6) {
+		s.until(60*pod+60, 5, fmt.Sprintf(`m{job="j",instance="p%d"} 100`, pod))
+	}
+	testkit.KnownIssue(t, "old-pods-delay-a-page", s.unless("firing Many", false))
+}
+
+func TestAnotherRulerGetsAnErrorOrTheAlertOfADarkDepot(t *testing.T) {
+	s := newStory(t, hostDown)
+	s.until(60, 5, hostUp+"\n"+`x{instance="dark",depot="e"} 9`)
+	s.until(120, 5, hostUp)
+	var symptom error
+	if answer, err := s.Ask("sum by (depot) (x) > 0", querytest.At(s.Now())); err == nil && !strings.Contains(answer.Value.String(), `"e"`) {
+		symptom = fmt.Errorf("the query succeeds with only %v", answer.Value)
+	}
+	testkit.KnownIssue(t, "other-rulers-resolve-withheld-alerts", symptom)
+}
