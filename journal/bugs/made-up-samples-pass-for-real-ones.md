@@ -15,5 +15,7 @@ The zeros of an older gateway are still guessed, and keep the old behaviour.
 **Test.** `TestAStartZeroDisplacesNoPointAndAddsNoEventInAnyOrder`, `TestAStartZeroGivesWayToAPointOfTheSameExport` and `TestASampleReplacesTheMarkerOfAScrapeThatSeemedToLackIt`.
 
 **Cost.** The ledger takes 24 bytes for each such sample, and has at most four for each series, and 1,024 besides. A deletion ends the earlier cuts of queries that read that series and time, and starts a new head in the raw store.
+When 4,000 producers each had ten zeros deleted, that round took 17 s and 50 s in two runs on a busy machine, and the next 9 s and 29 s: each read went through all tombstones for each head.
+It now takes only its bundle's, and one run took 10 s and 3 s, where a plain round took 3 s.
 
 **What would not do.** A plain revision changes old cuts, since masks hide only additions. Guessing zeros from a batch's shape would delete a real first point of 0.

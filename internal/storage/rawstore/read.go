@@ -147,6 +147,7 @@ func (db *DB) readBundle(r *bundle.ReadBuffer, check func() error) (through uint
 	}
 	segments, heads, first, deleted := db.sources(make([]*stored, 0, 32), span)
 	defer release(segments)
+	deleted = deleted.of(r.ID)
 
 	for _, s := range segments {
 		lostSpans := len(r.LostSpans)

@@ -133,6 +133,16 @@ func (db *DB) LowerFloor(to int64) {
 	db.windowCaches.spoilAll()
 }
 
+// of returns those of one bundle. Each deletion starts a head, so to go through all for each head would take time by their square.
+func (all tombstones) of(id bundle.ID) (own tombstones) {
+	for _, t := range all {
+		if t.slotsOf(id) != 0 {
+			own = append(own, t)
+		}
+	}
+	return own
+}
+
 // hide follows the reading of a head, or of a segment with that head last in it. Sources are read
 // oldest first, so a tombstone that holds for this one holds for all that has been read.
 func (all tombstones) hide(r *bundle.ReadBuffer, head int) {
