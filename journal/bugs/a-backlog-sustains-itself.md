@@ -25,5 +25,9 @@ Each row is one run, beside other work on the machine.
 | and rules' repairs rest three times as long, not once | none after 185 s |
 
 **Test.** `TestSendersCatchUpOnAClusterThatCouldNotTakeAllTheirPushesLate`, `TestSendersCatchUpTogetherOnAClusterThatIsOnlyFarAway`, `TestRepairsRestOnlyWhileLateSamplesWaitForCores` and `TestARulesRepairWaitsForNoDashboards`.
+`TestSendersCatchUpThoughTheClusterWasSlowerAtFirst` and `TestASenderWhosePushesFailHoldsUpNoOther` show two faults of the first version.
+
+**What is left.** It takes three to four minutes, where two are promised, and rules over the whole fleet wait meanwhile. Rests of 7 and 31 times gained nothing that one run could show: applying the late pieces is then most of the work.
+`TestSendersCatchUpWithinTwoMinutesThoughCoresAreShort` is expected to fail. It has a real gateway, but only a model of what the servers cost.
 
 **What it cost.** The last sender falls further behind before its turn. While cores are short, more dashboards get a 429 during a backlog, and new steps can be a minute late.

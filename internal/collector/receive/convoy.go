@@ -103,16 +103,21 @@ func (c *convoy) wait(ctx context.Context, l *laggard) {
 // adjust lets a quarter more go ahead for each round of prompt acks, and half as many for each of slow ones.
 // Acks that are as slow for one sender alone count as prompt, since holding the others back does not help then.
 func (c *convoy) adjust(l *laggard, took time.Duration, saved, wasAlone bool) {
-	if saved && wasAlone {
-		c.alone += (took - c.alone) / time.Duration(2*l.queues)
-	}
-	step := 0.5 / float64(l.queues)
-	if !saved || took >= max(clusterPrompt, c.alone+c.alone/4) {
-		c.ahead = max(1, min(c.ahead, float64(len(c.laggards)))-step)
-		return
-	}
+	const forgottenIn = 200 // rounds, so that what was once slow is measured again
 	had := len(c.leaders())
-	c.ahead += step / 2
+	if saved && (wasAlone || took < c.alone) {
+		c.alone += (took - c.alone) / time.Duration(2*l.queues)
+	} else {
+		c.alone -= c.alone / time.Duration(forgottenIn*had*l.queues)
+	}
+	switch step := 0.5 / float64(l.queues); {
+	case !saved: // The trouble may be its own, and then the next must not wait for it.
+		c.ahead = max(c.ahead, float64(slices.Index(c.laggards, l)+2))
+	case took >= max(clusterPrompt, c.alone+c.alone/4):
+		c.ahead = max(1, min(c.ahead, float64(len(c.laggards)))-step)
+	default:
+		c.ahead += step / 2
+	}
 	c.dispatch(had)
 }
 
