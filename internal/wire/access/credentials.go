@@ -45,6 +45,7 @@ type Credentials struct {
 
 	founded, loaded time.Time // when the authority was made, and when these were first read
 	wallClock       func() time.Time
+	now             func() time.Time // the plausibleTime of these, or of those that they were made from
 
 	latest  atomic.Pointer[contents]
 	reading sync.Mutex // held by whoever reads the folder again
@@ -67,6 +68,7 @@ func Load(dir string) (*Credentials, error) {
 		return nil, nil
 	}
 	c := &Credentials{dir: dir, roots: x509.NewCertPool(), loaded: time.Now(), wallClock: time.Now}
+	c.now = c.plausibleTime
 	if err := c.load(); err != nil {
 		return nil, fmt.Errorf("cannot use the credentials in %s (%w); give one holder's folder from `vouch certs`", dir, err)
 	}
@@ -285,7 +287,7 @@ func (c *Credentials) Anonymous(base *http.Transport) http.RoundTripper {
 }
 
 func (c *Credentials) nobody() *Credentials {
-	nobody := &Credentials{roots: c.roots}
+	nobody := &Credentials{roots: c.roots, now: c.now}
 	nobody.latest.Store(new(contents))
 	return nobody
 }

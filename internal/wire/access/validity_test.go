@@ -35,6 +35,9 @@ func TestAServerWhoseClockIsSetFarOffStillKnowsItsPeersAndClients(t *testing.T) 
 	r.Header.Set("Authorization", "Bearer "+issued(t, dir, ForRole(Read)).current().token)
 	for _, wall := range []time.Time{time.Unix(0, 0), time.Now().Add(2 * DefaultLife)} {
 		wrong.wallClock = func() time.Time { return wall }
+		if asNobody := wrong.AsNobody().Time(); time.Since(asNobody).Abs() > time.Hour {
+			t.Errorf("a request that is passed on goes by %s", asNobody)
+		}
 		_, refused := Port{Credentials: wrong}.identifier()(r)
 		if err := errors.Join(refused, shakeHands(wrong, right), shakeHands(right, wrong)); err != nil {
 			t.Errorf("in %d: %v", wall.Year(), err)
