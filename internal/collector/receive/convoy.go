@@ -111,7 +111,7 @@ func (c *convoy) adjust(l *laggard, took time.Duration, saved, wasAlone bool) {
 		c.alone -= c.alone / time.Duration(forgottenIn*had*l.queues)
 	}
 	switch step := 0.5 / float64(l.queues); {
-	case !saved: // The trouble may be its own, and then the next must not wait for it.
+	case !saved && (wasAlone || took < clusterPrompt): // The trouble may be its own, and then the next must not wait for it.
 		c.ahead = max(c.ahead, float64(slices.Index(c.laggards, l)+2))
 	case took >= max(clusterPrompt, c.alone+c.alone/4):
 		c.ahead = max(1, min(c.ahead, float64(len(c.laggards)))-step)
