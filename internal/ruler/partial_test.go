@@ -293,3 +293,15 @@ func TestRefusedSamplesRaiseAnAlert(t *testing.T) {
 	send(owned, d.Now()+3600_000, "x")
 	want(": " + owned + ".")
 }
+
+func TestAPendingAlertThatIsHeldBackPagesWhenItWouldHaveFired(t *testing.T) {
+	for pendingSteps, want := range map[int]bool{36: true, 12: false} {
+		d := newDesk(t, epoch)
+		d.load("f", "groups: [{name: g, rules: [{alert: A, expr: x > 90, for: 10m}]}]")
+		d.goOn(pendingSteps, `x{instance="a"} 10`+"\n"+`x{instance="b"} 99`)
+		d.goOn(10, `x{instance="a"} 10`)
+		if got := d.ledger.UnknownRules(d.Now()); got.HeldBack != want {
+			t.Errorf("after %d steps of 40, and 10 of silence, the unknown rules are %+v", pendingSteps, got)
+		}
+	}
+}

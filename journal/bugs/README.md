@@ -55,6 +55,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A late episode paged nobody, paged twice, or was only a ticket](a-late-episode-was-cut-short.md)
 - [A server does not know all that the one before it has sent (open)](a-successor-does-not-know-what-was-said.md)
 - [Two episodes that meet at Alertmanager share one page (open)](two-episodes-share-one-page.md)
+- [A page that was held back waited a second `for`](a-held-page-waited-a-second-for.md)
 - [A long graph of new series took a server far past its memory](empty-steps-took-memory.md)
 - [Full disks could take minutes to be freed](full-disks-are-freed-late.md)
 - [A disk that is lost in a new cluster's first seconds can take a recovery](a-disk-lost-during-the-founding.md)

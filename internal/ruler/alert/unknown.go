@@ -2,6 +2,7 @@ package alert
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -66,9 +67,9 @@ func (l *Ledger) UnknownRules(now int64) (b UnknownRules) {
 		if b.Count == 1 || since < b.Since {
 			b.Since = since
 		}
-		if s := l.States[r.ID]; !b.HeldBack && (s.HeldBack || b.Missing == "") {
+		if s := l.States[r.ID]; !b.HeldBack && (s.holdsBackADuePage(r) || b.Missing == "") {
 			b.Missing = s.Missing
-			b.HeldBack = s.HeldBack
+			b.HeldBack = s.holdsBackADuePage(r)
 		}
 		if gravity[cause] > gravity[b.Cause] {
 			b.Cause = cause
@@ -85,7 +86,7 @@ func (s *State) longUnknown(r *rule.Rule, now int64) (_ Cause, since int64) {
 	switch due := max(r.Next(s.Last)+r.Group.Offset+s.StalenessBound, s.Hurried); {
 	case now-due >= UnknownAfter:
 		return Stalled, due
-	case s.HeldBack && s.Last-s.UnknownSince >= heldBackAfter:
+	case s.holdsBackADuePage(r) && s.Last-s.UnknownSince >= heldBackAfter:
 		return Withheld, s.UnknownSince
 	case s.UnknownSince == 0 || s.Last-s.UnknownSince < UnknownAfter:
 		return "", 0
@@ -151,4 +152,13 @@ func (b UnknownRules) Alert(externalURL string) Alert {
 		),
 		Value: strconv.FormatFloat(float64(b.Count), 'e', -1, 64),
 	}}
+}
+
+// holdsBackADuePage reports whether a result that is held back would have paged by now. The time for which its alert was pending counts.
+func (s *State) holdsBackADuePage(r *rule.Rule) bool {
+	isDue := func(a Alert) bool {
+		pending, held := s.Last-a.ActiveAt-a.Paused, s.Last-max(s.HeldBackSince, a.UnknownSince)
+		return a.FiredAt == 0 && a.UnknownSince != 0 && pending+held >= r.For
+	}
+	return s.HeldBack || (s.HeldBackSince != 0 && slices.ContainsFunc(s.Alerts, isDue))
 }
