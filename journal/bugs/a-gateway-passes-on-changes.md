@@ -8,6 +8,6 @@
 
 **Fix.** It passes on only what is known to be a read, unless it has `--allow-changes` or `--allow-deletion`. A POST to a path with dots in it is no read.
 
-**Cost.** Scripts that change something through such a gateway need a server's URL or the flag.
+**Cost.** Scripts that change something through such a gateway need a server's URL or the flag. The benchmarks load plans through the gateways of `vouch up`, which listen only on loopback, so those get the flag.
 
 **Test.** `TestAnOpenGatewayPassesOnOnlyReadsUnlessAllowed`.

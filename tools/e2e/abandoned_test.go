@@ -28,7 +28,7 @@ func TestChangesThatWereGivenUpAreNotMadeWhenANodeWakes(t *testing.T) {
 	t.Parallel()
 	c := harness.Up(t, "--nodes", "4", "--shards", "2")
 	declareCounts(t, c)
-	giveGateway(t, c, "--allow-deletion")
+	allowDeletion(t, c)
 	pushOneByOne(t, c, "lost", 5)
 	const deletion = "admin/tsdb/delete_series?match[]=lost"
 	changes := [][3]string{

@@ -14,7 +14,7 @@ import (
 func TestDeletedSeriesStayDeletedOnEveryServer(t *testing.T) {
 	t.Parallel()
 	c := harness.Up(t, "--nodes", "4", "--shards", "4")
-	giveGateway(t, c, "--allow-deletion")
+	allowDeletion(t, c)
 	declareCounts(t, c)
 	tr := newTraffic(t, c)
 	stop := tr.run(t)
@@ -65,10 +65,10 @@ func TestDeletedSeriesStayDeletedOnEveryServer(t *testing.T) {
 	check()
 }
 
-func giveGateway(t *testing.T, c *harness.Cluster, flag string) {
+func allowDeletion(t *testing.T, c *harness.Cluster) {
 	c.Kill("gateway-0")
 	gateway := c.Process("gateway-0")
-	gateway.Argv = append(gateway.Argv, flag)
+	gateway.Argv = append(gateway.Argv, "--allow-deletion")
 	c.Restart("gateway-0")
 	harness.Eventually(t, func() error { return lacks(askRaw(t, c.Push[0], "labels"), "200 OK") })
 }

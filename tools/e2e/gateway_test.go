@@ -19,7 +19,6 @@ import (
 func TestOneURLOutlivesAnyServer(t *testing.T) {
 	t.Parallel()
 	c := harness.Up(t)
-	giveGateway(t, c, "--allow-changes")
 	f := func(method, path, body, want string) {
 		t.Helper()
 		reply, err := harness.Do(t.Context(), method, c.Push[0]+"/api/v1/"+path, []byte(body))

@@ -149,7 +149,7 @@ func (c Config) manifest() Manifest {
 	for i := range c.Gateways {
 		listen := loopback(c.Port + pushPorts + i)
 		m.Push = append(m.Push, scheme+listen)
-		add(Gateway, i, c.Binary, "collector", "--listen", listen, "--servers", servers)
+		add(Gateway, i, c.Binary, "collector", "--listen", listen, "--servers", servers, "--allow-changes")
 	}
 	if c.Hosts > 0 {
 		m.Demo = scheme + loopback(c.Port+demoPort)
