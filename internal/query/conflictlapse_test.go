@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/promql"
+
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
 )
@@ -125,21 +127,70 @@ func TestAConflictOutlastsAnOutageOfAllItsSenders(t *testing.T) {
 	newScene(t).wantNoLapse(requests, 60_000)
 }
 
-// To name both for good would withhold a target for ever after two of its scrapers have overlapped.
-func TestASenderThatStallsForLongEndsAConflictLikeOneThatWasStopped(t *testing.T) {
-	a := agent{exporter: upFor(1), from: 10_000, to: 200_000, every: 10_000, addresses: byWayOf("nat")}
-	stopped := agent{exporter: upFor(1), from: 13_000, to: 100_000, every: 10_000, addresses: byWayOf("nat")}
-	stalled := stopped
-	stalled.from, stalled.to, stalled.reads = 103_000, 200_000, 100_000
-	soFar := slices.DeleteFunc(pushesOf("db-1:9100", a, stopped, stalled), func(push arrival) bool { return push.at > 200_000 })
-	alikeWorlds(t, pushesOf("db-1:9100", a, stopped), soFar).want(`sum(load)`, 200, "10")
+// It sends the same as one that was stopped, and so both are named like any silent host.
+func TestTheSenderOfAConflictIsNamedHoweverLongItStalls(t *testing.T) {
+	for name, c := range map[string]struct {
+		suffix       string
+		other        float64
+		stalls, ends int64
+		named        bool
+	}{
+		"two gauges":             {"", 2, 100_000, 900_000, true},
+		"two counters":           {"_total", 2, 100_000, 900_000, true},
+		"after a long conflict":  {"_total", 2, 500_000, 3000_000, true},
+		"long after a rollout":   {"_total", 2, 100_000, 1200_000, false},
+		"two scrapers of a host": {"_total", 1, 500_000, 800_000, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			left := agent{exporter: upFor(1), suffix: c.suffix, from: 10_000, to: c.ends, every: 10_000, addresses: byWayOf("nat")}
+			silent := agent{exporter: upFor(c.other), suffix: c.suffix, from: 13_000, to: c.stalls, every: 10_000, addresses: byWayOf("nat")}
+			s := newScene(t).play(pushesOf("db-1:9100", left, silent))
+			s.wantNamed(`sum(load)`, int(c.ends/1000), c.named)
+			s.Send(&batch.Batch{Producer: "db-1:9100", Kind: batch.Retire})
+			left.from, left.to = c.ends+10_000, c.ends+200_000
+			s.play(pushesOf("db-1:9100", left)).wantNamed(`sum(load)`, int(left.to/1000), false)
+		})
+	}
 }
 
 func TestAConflictEndsThoughTheSenderThatIsLeftIsOftenHeldUp(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
-	busy := agent{exporter: upFor(1), from: 10_000, to: 600_000, every: 10_000, addresses: byWayOf("a")}
+	busy := agent{exporter: upFor(1), from: 10_000, to: 1700_000, every: 10_000, addresses: byWayOf("a")}
 	busy.late = func(turn int64) int64 { return min(turn/12, 1) * rng.Int64N(2) * rng.Int64N(4000) }
 	s := newScene(t).play(pushesOf(localhost, busy, agent{exporter: upFor(1), from: 13_000, to: 100_000, every: 10_000, addresses: byWayOf("b")}))
 	s.wantConflict(`sum(load)`, 20, 400, true)
-	s.wantConflict(`sum(load)`, 480, 590, false)
+	for at := 480; at <= 590; at += 2 {
+		s.want(`sum(load)`, at, "10; "+localhost+" conflict")
+	}
+	s.wantConflict(`sum(load)`, 1580, 1690, false)
+}
+
+// Until its up comes, a second scraper's samples are published like those of a backfill.
+func TestAScrapeThatCameBeforeItsSendersFirstUpIsNotCountedTwiceInSilence(t *testing.T) {
+	for _, late := range []int{0, 2, 12, 40} {
+		t.Run(fmt.Sprint(late), func(t *testing.T) {
+			const x, up = "x{instance='a',job='j'} 1", "up{instance='a',job='j'} 1"
+			s := newScene(t)
+			s.senders["collector"] = &sender{series: x + "\n" + up, every: 5, scrapes: true, stream: 1}
+			for at := 60; at <= 160; at++ {
+				s.until(at)
+				if at-late >= 60 && (at-late)%5 == 2 {
+					s.pushScraped("a", at-late, up)
+				}
+				if at%5 == 2 {
+					s.pushScraped("a", at, x)
+				}
+			}
+			for at := 60; at <= 110; at += 5 {
+				a, err := s.Ask(`count_over_time(x[20s])`, querytest.At(fromStart(at)), querytest.MinCoverage(0))
+				if err != nil {
+					t.Fatal(err)
+				}
+				count, clean := a.Value.(promql.Vector)[0].F, len(a.Certificate.Producers.Absent) == 0
+				if clean && count != 4 || !clean && (late == 0 || at > 95+late) {
+					t.Errorf("at %d the count is %v, and names %v", at, count, a.Certificate.Producers.Absent)
+				}
+			}
+		})
+	}
 }

@@ -151,7 +151,7 @@ func TestTwoSourcesOfOneSeriesAreAConflictForAsLongAsBothSend(t *testing.T) {
 				s := newScene(t, `sum(load)`).play(pushesOf(instance, a, b))
 				s.wantConflict(`sum(load)`, 66, 226, true)
 				s.wantConflict(`rate(requests[3m])`, 320, 320, true)
-				s.want(`sum(load)`, int(a.to/1000), "10")
+				s.want(`sum(load)`, int(a.to/1000), "10; "+instance+" conflict")
 			})
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
@@ -157,6 +158,17 @@ func TestAnAgentsFirstDroppedRepeatIsNamedLikeALoss(t *testing.T) {
 		scraping{every: 15, until: 90, agent: true, series: housekept()},
 		scraping{every: 15, until: 90, series: []targetSeries{{series: "x", queue: 1, measured: []int{11, 22, 43, 53, 62, 81}}}, lost: lostAt(60)})
 	s.wantNamed(`sum(count_over_time(x[30s]))`, 75, true)
+}
+
+func TestASeriesThatHasOnceBeenExposedLateIsWaitedFor(t *testing.T) {
+	x := targetSeries{series: "x", measured: []int{52, 105, 171, 228, 287, 308, 410, 472, 529, 590, 607}}
+	s := sendAll(t, scraping{every: 60, until: 600, series: []targetSeries{x}}.arrivals(t))
+	s.until(655)
+	a, err := s.Ask(`sum(x)`, querytest.At(s.Now()))
+	if err == nil && a.Certificate.Producers.AbsentCount == 0 && int64(a.Certificate.Watermark*1000) >= fromStart(607) {
+		t.Errorf("a clean answer covers the time of a sample that is still to come: %+v", a)
+	}
+	s.want(`sum(x)`, 655, "1", staleness(5*time.Minute))
 }
 
 // To wait for both would make every answer about a kubelet that is scraped each minute stale.

@@ -188,6 +188,9 @@ func (in *intake) passToLane() {
 	if p.Shared && in.sender.Sender.Kind == evidence.Anonymous {
 		learner.Samples = in.samples
 		learner.FindStrays()
+		if learner.BeginsToScrape() {
+			r.nameUnpublished(p, p.splice.Doubles(in.sender.number))
+		}
 	}
 	in.save()
 	in.noteSaved()

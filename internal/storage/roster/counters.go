@@ -28,7 +28,7 @@ func (in *intake) compareCounters() {
 	p := in.producer
 	own := in.sender
 	source := spliceSource{in.roster, in.producer}
-	largest := in.largestCounter(source)
+	largest := in.largestCounter(source, func(int32) bool { return true })
 	if largest.F == 0 {
 		return
 	}
@@ -43,7 +43,7 @@ func (in *intake) compareCounters() {
 	}
 	sent := in.sentIn(column, lately)
 	nameFrom := func(t int64) {
-		in.nameWitnessed(source.Target(column), batch.Span{From: t - 1 - unseen*interval, To: largest.T + (3+unseen)*interval})
+		in.nameWitnessed(source.Target(column), conflictIn(batch.Span{From: t - 1 - unseen*interval, To: largest.T + (3+unseen)*interval}))
 		in.proveConflict(column, largest.T, interval)
 	}
 	if mixed := sources.Interleaved(sent); mixed != nil {
@@ -99,13 +99,13 @@ func (in *intake) isTurnToCompare() bool {
 func (in *intake) hasSeries(column int32) bool { return column >= 0 && in.sender.Has(column) }
 
 // largestCounter returns the sample in which two hosts are the likeliest to differ. Its value is 0 if the batch has none.
-func (in *intake) largestCounter(source spliceSource) (largest Sample) {
+func (in *intake) largestCounter(source spliceSource, wanted func(column int32) bool) (largest Sample) {
 	samples := &in.batch.Samples
 	var start uint32
 	for place, end := range samples.Ends {
 		if end > start && samples.Floats[end-1] > largest.F && in.hasSeries(in.columns[place]) {
 			s := Sample{Series: in.columns[place], Sample: publish.Sample{T: samples.Times[end-1], F: samples.Floats[end-1]}}
-			if publish.KindOf(source, s.Series, s.Sample) == model.MetricTypeCounter {
+			if publish.KindOf(source, s.Series, s.Sample) == model.MetricTypeCounter && wanted(s.Series) {
 				largest = s
 			}
 		}

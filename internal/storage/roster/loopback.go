@@ -25,7 +25,7 @@ func (in *intake) compareMachines() {
 			theirs := other.Standing(column)
 			if theirs.First <= span.To && (theirs.Open || theirs.Last > span.From) {
 				span.To += 2 * cmp.Or(max(theirs.Interval, own.Standing(column).Interval), lane.FirstInterval)
-				in.nameWitnessed(column, span)
+				in.nameWitnessed(column, conflictIn(span))
 			}
 		}
 	}

@@ -88,6 +88,7 @@ func (r *Roster) retire(p *Producer) {
 	}
 	for s := range p.lanes {
 		s.Retire(r.clock)
+		s.witnesses, s.contested = nil, false
 	}
 	p.complete = r.clock
 	r.setState(p, Retired)

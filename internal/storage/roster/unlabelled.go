@@ -106,12 +106,28 @@ func (in *intake) holdConflicts() {
 		if !w.IsHeld() || !speaksForBatch {
 			continue
 		}
-		grown := w.Hold(in.roster.clock, from.Progress().Newest, from.Standing(w.Column).Interval)
-		if grown || len(in.roster.change.born) > 0 {
-			in.nameWitnessed(w.Column, w.Conflict())
+		grown := w.Hold(in.roster.clock, from.Progress().Newest, from.Standing(w.Column).Interval, from.Times.Retire.Milliseconds(), is)
+		if in.showsOneTarget(w) {
+			w.Release()
+		}
+		if w.IsHeld() && (grown || len(in.roster.change.born) > 0) {
+			conflict := conflictIn(w.Conflict())
+			conflict.Untimed = w.Lapsed(is) >= 0
+			in.nameWitnessed(w.Column, conflict)
 		}
 	}
 	from.contested = from.witnesses.AnyHeld()
+}
+
+// showsOneTarget reports whether the senders of a conflict that has just lapsed had scraped the same target. The silent one then hides nothing.
+func (in *intake) showsOneTarget(w *sources.Witness) bool {
+	shared, found := w.LastShared(in.sender.Progress().Newest, in.traits())
+	if !found || !in.sender.IsUp(w.Column) {
+		return false
+	}
+	source := spliceSource{in.roster, in.producer}
+	counter := in.largestCounter(source, func(column int32) bool { return source.mayBeOf(column, w.Column) })
+	return counter.F != 0 && sources.ReadOneCounter(in.sentIn(counter.Series, shared), in.sender.Standing(w.Column).Interval)
 }
 
 // firstWitness returns -1 for a batch that has none.
@@ -150,17 +166,17 @@ func (in *intake) heed(w *sources.Witness, conflictHasGrown bool) {
 	in.sender.mixedUntil = max(in.sender.mixedUntil, w.DoubtedUntil(in.traits()))
 	in.sender.contested = in.sender.contested || w.IsHeld()
 	if conflictHasGrown {
-		in.nameWitnessed(w.Column, w.Conflict())
+		in.nameWitnessed(w.Column, conflictIn(w.Conflict()))
 	}
 }
 
 // nameWitnessed names a conflict in all the series for which one speaks: its target's, its OTLP resource's, or else its batch's.
-func (in *intake) nameWitnessed(witness int32, span batch.Span) {
+func (in *intake) nameWitnessed(witness int32, conflict absence.Extent) {
 	r := in.roster
 	p := in.producer
 	from := in.sender
 	r.holdAcks(p)
-	named := &r.noted.Find(conflictIn(span)).Series
+	named := &r.noted.Find(conflict).Series
 	named.Add(witness)
 	if is := in.traits(); !is.Scraped && !is.Exported {
 		for i := range in.samples {
@@ -170,7 +186,7 @@ func (in *intake) nameWitnessed(witness int32, span batch.Span) {
 	}
 	for i := range int32(p.columns.size) {
 		last := from.Standing(i).Last
-		current := from.Has(i) && (last == batch.Never || last > span.From || from.Standing(i).Open)
+		current := from.Has(i) && (last == batch.Never || last > conflict.From || from.Standing(i).Open)
 		if current && (!from.IsUp(witness) || spliceSource{r, p}.mayBeOf(i, witness)) {
 			named.Add(i)
 		}

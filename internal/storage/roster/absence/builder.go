@@ -112,7 +112,7 @@ func (a *Absence) joins(old *Absence) bool {
 	if a.Episode && old.Cause == Limited && old.Overlaps(a.Span) {
 		return true
 	}
-	if a.Reason == Conflict && old.Reason == Conflict && old.Overlaps(a.Span) && old.Series.Meets(a.Series) { // It goes on.
+	if a.Reason == Conflict && old.Reason == Conflict && a.Untimed == old.Untimed && old.Overlaps(a.Span) && old.Series.Meets(a.Series) { // It goes on.
 		return true
 	}
 	otherJob := a.Unlisted != nil && !old.mayJoin(a.Unlisted.ValuesOf(model.JobLabel))

@@ -16,7 +16,7 @@ func (c *Count) Encode(e *encoding.Encbuf) {
 	if !c.Begun() {
 		return
 	}
-	for _, n := range [...]int64{c.first, c.turn, c.gap.From, c.gap.To, int64(c.delay), int64(c.behind)} {
+	for _, n := range [...]int64{c.first, c.turn, c.gap.From, c.gap.To, int64(c.delay), int64(c.lagging)<<16 | int64(c.behind)} {
 		e.PutVarint64(n)
 	}
 	e.B = append(e.B, c.stuck, c.trust, c.strays)
@@ -33,7 +33,8 @@ func DecodeCount(d *codec.Decoder) Count {
 	c.gap.From = d.Varint64()
 	c.gap.To = d.Varint64()
 	c.delay = int32(d.Varint64())
-	c.behind = uint16(d.Varint64())
+	packed := d.Varint64()
+	c.lagging, c.behind = uint8(packed>>16), uint16(packed)
 	c.stuck = d.Byte()
 	c.trust = d.Byte()
 	c.strays = d.Byte()

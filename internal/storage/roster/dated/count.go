@@ -23,6 +23,8 @@ const (
 	mostUnsure = 2
 	// lostAfter is how often a series may be heard without catching up at all, before its missing turns are no backlog.
 	lostAfter = 3
+	// lagFor is for how many turns a series is held to a lag that it has shown.
+	lagFor = 255
 )
 
 // A Count is that of one series. The zero value has not begun.
@@ -35,6 +37,7 @@ type Count struct {
 	behind   uint16     // the turns that had passed unheard when it was last heard
 	stuck    uint8      // the hearings in a row that have left it just as far behind
 	trust    uint8
+	lagging  uint8 // the turns for which nothing is assumed of its next sample's time, since one has been older than that
 	strays   uint8 // the turns for which it has yet to fit
 	unsure   uint8 // the repeats of its newest sample that may have been a request sent again. Before it begins, all its repeats
 }
@@ -220,6 +223,7 @@ func (c *Count) Take(h *Hearing, habits *Habits) (f Finding) {
 			c.gap = batch.Span{}
 		}
 		f.Judged = c.strays == 0 && (h.Previous != batch.Never || h.bearsOutCount())
+		c.noteLag(h, habits)
 		c.strays -= min(c.strays, 1)
 		c.learn(h)
 		c.level(h)
@@ -252,6 +256,14 @@ func (c *Count) discountUnsure(h *Hearing, behind int64, habits *Habits) int64 {
 		return behind + unsure
 	}
 	return min(0, behind+unsure)
+}
+
+// noteLag takes a hearing that has come in time, and finds out whether its series had been taken to be complete beyond its sample.
+func (c *Count) noteLag(h *Hearing, habits *Habits) {
+	c.lagging -= min(c.lagging, 1)
+	if c.Speaks() && c.behind == 0 && len(h.Fresh) == 1 && h.Previous != batch.Never && h.Fresh[0] <= c.Complete(h.Previous, habits) {
+		c.lagging = lagFor
+	}
 }
 
 // level takes a hearing to be of the current turn.
@@ -343,7 +355,7 @@ func (c *Count) Due(habits *Habits) int64 { return c.NextTurn(habits) + int64(c.
 
 // LagsFar reports whether a series' samples are older than a kubelet's, given its newest and its usual delay. Complete then assumes too much.
 func (c *Count) LagsFar(newest, delay int64) bool {
-	return max(c.turn-newest, delay-int64(c.delay)) > Oldest+clockSlack
+	return c.lagging > 0 || max(c.turn-newest, delay-int64(c.delay)) > Oldest+clockSlack
 }
 
 // Complete returns up to when a series lacks nothing, given its newest sample. The next may be dated at any time after that. But

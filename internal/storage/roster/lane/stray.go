@@ -37,6 +37,21 @@ func (in *Intake) FindStrays() {
 	}
 }
 
+// BeginsToScrape follows FindStrays. It reports whether the batch has the sender's first up that is no stray.
+func (in *Intake) BeginsToScrape() bool {
+	begins := false
+	for _, up := range in.upList {
+		switch s := in.at(up); {
+		case s.has(stray):
+		case s.last != batch.Never:
+			return false
+		default:
+			begins = begins || len(in.between(up, batch.Never, batch.Forever)) > 0
+		}
+	}
+	return begins
+}
+
 // mayBeStray is false of a series that its sender has been keeping up.
 func (s *series) mayBeStray() bool {
 	return s.last == batch.Never || s.status == ended || s.isSporadic()

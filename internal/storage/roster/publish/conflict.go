@@ -113,3 +113,28 @@ func (r *round) changesOfHands(q queued, other Lane, reach int64) (times []int64
 	}
 	return times
 }
+
+// Doubles is for a lane whose first up has just shown that it scrapes. Its values until then were published as those of a pusher.
+// It returns a Conflict for each that stands beside another scraper's value of the same scrape.
+func (s *Splice) Doubles(lane Lane) (out []Decision) {
+	name := s.source.Sender(lane).Name
+	for i, own := range s.standings(lane) {
+		for _, other := range s.columns[i].tracks {
+			theirs := s.source.Standing(other.lane, i)
+			if other.lane == lane || !s.source.Sender(other.lane).Scrapes {
+				continue
+			}
+			interval := cmp.Or(theirs.Interval, guessedInterval)
+			published := valuesOf(s.source.Read(i, "", batch.Span{From: own.First - interval, To: own.Last + interval}))
+			owners := s.Owners(i)
+			for n := 1; n < len(published); n++ {
+				before, t := published[n-1].T, published[n].T
+				goesOn := theirs.Last > t || theirs.Open && !theirs.Marker && !s.source.Sender(other.lane).Gone
+				if goesOn && t < before+interval && owners.At(t) == name && owners.At(before) == s.source.Sender(other.lane).Name {
+					out = append(out, Decision{Action: Conflict, Column: i, Lane: lane, Span: batch.Span{From: t - 1, To: t}})
+				}
+			}
+		}
+	}
+	return out
+}

@@ -8,7 +8,7 @@ import (
 )
 
 func (w *Witness) numbers() []*int64 {
-	return []*int64{&w.alternated, &w.doubt.From, &w.doubt.To, &w.conflict.From, &w.conflict.To, &w.period, &w.hold, &w.heldAt}
+	return []*int64{&w.alternated, &w.doubt.From, &w.doubt.To, &w.conflict.From, &w.conflict.To, &w.period, &w.alone, &w.heldAt}
 }
 
 // Encode writes what DecodeWitnesses needs.

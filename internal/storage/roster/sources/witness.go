@@ -24,8 +24,8 @@ type Witness struct {
 	doubt      batch.Span // the latest time in which it has kept no single schedule
 	conflict   batch.Span // the latest in which it has surely had several senders,
 	period     int64      // and their interval
-	hold       int64      // for how much longer one sender must be heard alone to end that; see hold.go
-	heldAt     int64      // the log's time when that was last lowered
+	alone      int64      // while that is held, one more than the time for which one sender has been heard alone; see hold.go
+	heldAt     int64      // the log's time when that was last raised
 }
 
 // An address is what has come from one batch.Batch.Origin.
@@ -150,8 +150,11 @@ func (w *Witness) doubtUntil(from, until int64) {
 
 // Prove takes a time in which there were several senders. The conflict reaches beyond their next samples, and grows about twice a period.
 func (w *Witness) Prove(from, t, period int64, is Traits) (grown bool) {
-	held := w.IsHeld()
-	w.renewHold(period, is)
+	held := w.IsHeld() && w.Lapsed(is) < 0
+	if w.IsHeld() && !held {
+		w.conflict = batch.Span{From: batch.Never, To: batch.Never}
+	}
+	w.alone, w.heldAt = 1, batch.Forever
 	proven := batch.Span{From: from - 1, To: t + 2*period}
 	if w.doubt.From <= t && from <= w.doubt.To {
 		proven.From = min(proven.From, w.doubt.From)
