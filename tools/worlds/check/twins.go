@@ -12,7 +12,7 @@ import (
 //
 // A sender that falls silent has also, for a while, sent the same as one that removed the target. That is
 // no excuse, since the cluster knows that it is waiting. But once another's good scrape has lacked the series,
-// a sender that is late is owed it no more than one that has died.
+// a collector that is cut off is owed it no more than one that has died.
 func (o *oracle) twins(sender int, series world.Series, a world.Answer) []world.World {
 	s := o.Senders[sender]
 	endingIn := func(from int, act world.Act, joins int) world.World {
@@ -31,7 +31,7 @@ func (o *oracle) twins(sender int, series world.Series, a world.Answer) []world.
 			}
 		}
 	}
-	if o.isSeenGone(series, sender, a.At) {
+	if (s.Kind == world.Collector || s.Kind == world.Import) && o.isSeenGone(series, sender, a.At) {
 		for letter := range s.Script {
 			candidates = append(candidates, endingIn(letter, world.Down, s.Joins))
 		}

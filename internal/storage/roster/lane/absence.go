@@ -197,6 +197,7 @@ func (l *Lane) OpenAbsences() []*absence.Absence {
 		}
 	}
 	l.addSuccessions(&open)
+	l.addUnheard(&open)
 	l.addContest(&open, batch.Forever)
 	return append(open.Done(), l.derivedAbsences()...)
 }

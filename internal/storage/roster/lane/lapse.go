@@ -359,3 +359,23 @@ func (v *review) endBy(i int32, at int64) {
 	v.endAt(i, at)
 	v.stopped = append(v.stopped, stop{i, scrapes.Break{Follows: v.at(i).last, At: at, Next: batch.Forever, Proven: true, Inherited: true}})
 }
+
+// Unheard is for a series that another sender's scrape has ended at a time. It returns the steps for which this one may yet turn out
+// to have it: it pushes, has sent nothing as new as that, and has not been silent for long enough to lapse.
+func (l *Lane) Unheard(ended int64) absence.Extent {
+	pushes := l.Sender.Kind == evidence.Replica || l.Sender.Kind == evidence.Anonymous
+	if !pushes || l.newest >= ended || l.newest+endAfter < ended {
+		return absence.Extent{}
+	}
+	return absence.Extent{Cause: absence.Overdue, Span: batch.Span{From: ended - 1, To: l.newest + endAfter}, Untimed: true}
+}
+
+// addUnheard names such series. They do not count against coverage.
+func (l *Lane) addUnheard(open *absence.Builder) {
+	if !l.Shared || l.newest >= l.Through || !l.scrapes.HasBreaks() {
+		return
+	}
+	for i, ended := range l.scrapes.Hearsay {
+		open.Add(l.Unheard(ended), i)
+	}
+}

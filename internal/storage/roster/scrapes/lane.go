@@ -277,6 +277,15 @@ func (l *Lane) Stopped(c Column) (_ Break, found bool) {
 	return Break{}, false
 }
 
+// Hearsay yields the series that only another sender's scrape has ended, each with the time of that.
+func (l *Lane) Hearsay(yield func(Column, int64) bool) {
+	for _, c := range l.pauses.columns() {
+		if p := l.open(c); p != nil && p.isHearsay() && !yield(c, p.At) {
+			return
+		}
+	}
+}
+
 // GiveUp ends a series that is in a break, without proof and for good, as retiring does. It stays named up to that time.
 func (l *Lane) GiveUp(c Column, at int64) {
 	if p := l.open(c); p != nil && at < p.until {
