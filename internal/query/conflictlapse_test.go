@@ -194,3 +194,29 @@ func TestAScrapeThatCameBeforeItsSendersFirstUpIsNotCountedTwiceInSilence(t *tes
 		})
 	}
 }
+
+func TestAPairWhoseLabelGatewaysBeginToDropLeavesNoSeriesBehind(t *testing.T) {
+	for _, sideBySide := range []int64{0, 60_000} {
+		t.Run(fmt.Sprint(sideBySide), func(t *testing.T) {
+			const changes = 100_000
+			viaNew := func(turn int64) bool { return turn > changes+sideBySide || turn > changes && turn < changes+sideBySide/2 }
+			history := []stint{{series: "other{instance='a',job='k',pod='p-0'} 1", from: 5000, to: changes, every: 5000}}
+			for n, pod := range []string{"p-0", "p-1"} {
+				series := func(label string) string {
+					return "up{instance='a',job='j'" + label + "} 1\nx{instance='a',job='j'" + label + "} 10"
+				}
+				scrapes := stint{series: series(",prometheus_replica='" + pod + "'"), from: 5000 + 1300*int64(n), to: 240_000, every: 5000, lost: viaNew}
+				history = append(history, scrapes)
+				scrapes.series, scrapes.as.HAReplica = series(""), batch.HAReplicaOf([]byte(pod))
+				scrapes.lost = func(turn int64) bool { return !viaNew(turn) }
+				history = append(history, scrapes)
+			}
+			s := sendAll(t, arrivals(t, history))
+			s.want(`sum(x)`, 95, "20")
+			for at := int(changes+sideBySide)/1000 + 10; at < 240; at += 5 {
+				s.want(`sum(x) + sum(up)`, at, "11")
+			}
+			s.wantNamed(`sum(other)`, 230, true)
+		})
+	}
+}

@@ -310,6 +310,7 @@ func TestASecondHostsFirstScrapeIsCleanLikeATurnThatHasMoved(t *testing.T) {
 			agent{exporter: idle, from: 103_000, to: 105_000, every: 10_000, addresses: byWayOf("nat")}),
 		pushesOf(localhost, reloaded))
 	s.want(`sum(load)`, 103, "10")
+	s.knownToBeClean("senders-that-cannot-be-told-apart", `sum(load)`, 103)
 }
 
 func TestOneAgentThatAlternatesBetweenTwoAddressesIsAConflictLikeTwo(t *testing.T) {

@@ -17,6 +17,7 @@ func TestARaisedIntervalIsCleanLikeARemovalUntilItsNextScrape(t *testing.T) {
 	s := twins(t, []stint{before, markers, yetToCome}, []stint{before, markers})
 	s.until(125)
 	s.want(`sum(x) or vector(0)`, 110, "0")
+	s.knownToBeClean("a-raised-interval-leaves-a-hole", `sum(x)`, 110)
 }
 
 // To end both would make a clean zero of a queue that has stalled. A Prometheus states its count, which tells them apart.

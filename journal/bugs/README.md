@@ -4,6 +4,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 An entry's title says whether it is still open, and [the known issues](../../README.md#known-issues) list those that are.
 
 - [A cluster that is short of cores can take over two minutes to make up a gap in pushes](a-backlog-sustains-itself.md)
+- [A busy cluster may never make up a short gap in pushes](a-backlog-sustains-itself.md)
+- [An export that a shutdown cancels is missing from clean answers](a-cancelled-export-is-clean.md)
 - [A replacement or a drain could stall, or fill a server](a-change-of-servers-does-not-end.md)
 - [A deletion that the network had held up deleted samples that came after its second attempt](a-change-that-the-network-held-up.md)
 - [A browser test's click could miss the button that verifies](a-click-missed-the-verify-button.md)
@@ -16,6 +18,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A collector's failed scrape could be a clean zero](a-collectors-failed-scrape-was-a-clean-zero.md)
 - [A collector's receipt could go unheeded, so that a loss was not named](a-collectors-receipt-went-unheeded.md)
 - [`vouch drop up` said that nothing would change, and made failures clean](a-drop-of-up-hid-failures.md)
+- [A Pushgateway's last failure was clean if it came in one backlog with its removal](a-failure-before-a-removal-was-clean.md)
 - [A group that was deleted during an outage stayed failing](a-feed-forgot-its-good-turns.md)
 - [A failure was a clean ending if its up came last, or a Collector sent it](a-guess-is-kept-as-proof.md)
 - [The receipt for a held verdict could show a loss that never was](a-held-verdicts-receipt-showed-a-false-loss.md)
@@ -36,9 +39,12 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A rolling deploy paged on the last values of the replaced pods](a-deploy-paged-on-the-old-pods-last-values.md)
 - [A gateway without credentials passes on changes of rules, drops and retirements](a-gateway-passes-on-changes.md)
 - [A hole in a new series' first request was clean](a-hole-in-a-first-backlog.md)
+- [A series that was exposed late surprised answers each time](a-lag-was-not-remembered.md)
+- [A late sender is not waited for once another has ended a series](a-late-sender-of-an-ended-series.md)
 - [A stalled series was ended by a scrape that only seemed whole](a-miscounted-scrape-ended-a-stalled-series.md)
-- [A move or an upgrade can page for healthy hosts](a-move-or-an-upgrade-pages.md)
-- [An upgrade from 0.3 pages for every host of a Prometheus Operator's pair](a-move-or-an-upgrade-pages.md)
+- [An upgrade paged for every host of an Operator's pair](a-move-or-an-upgrade-pages.md)
+- [An upgrade paged for every host of an Operator's pair](a-move-or-an-upgrade-pages.md)
+- [A second scraper's samples counted twice if they came before its first up](a-scrape-before-its-first-up-counted-twice.md)
 - [Some spellings of a rule do not page for a dead host](a-spelling-holds-a-dead-hosts-page.md)
 - [A target is missing from clean answers between two senders](a-target-between-two-senders.md)
 - [Some spellings of a rule did not page for a dead host](a-spelling-holds-a-dead-hosts-page.md)
@@ -56,6 +62,9 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A server does not know all that the one before it has sent (open)](a-successor-does-not-know-what-was-said.md)
 - [Two episodes that meet at Alertmanager share one page (open)](two-episodes-share-one-page.md)
 - [A page that was held back waited a second `for`](a-held-page-waited-a-second-for.md)
+- [A series that its target recovers without is named if that comes in a backlog](an-ending-in-a-backlog-is-named.md)
+- [A page can repeat, linger or resolve falsely](delivered-pages-are-repeated.md)
+- [A page can be lost on its way to Alertmanager](delivery-is-booked-by-the-post.md)
 - [A long graph of new series took a server far past its memory](empty-steps-took-memory.md)
 - [Full disks could take minutes to be freed](full-disks-are-freed-late.md)
 - [A disk that is lost in a new cluster's first seconds can take a recovery](a-disk-lost-during-the-founding.md)

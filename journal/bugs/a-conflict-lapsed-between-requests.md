@@ -1,4 +1,4 @@
-# A known conflict lapsed while one sender's request was ahead of the others' (open)
+# A known conflict lapsed while one sender's request was ahead of the others'
 
 **How it showed.** Three agents behind one address each pushed `localhost:9102` with a value of 10. The sum was refused as a conflict, and a few seconds later was a clean 10.
 
@@ -15,6 +15,13 @@ Five minutes for every name would withhold a whole fleet for that long whenever 
 
 **Tests.** `internal/query/conflictlapse_test.go`. Without the fix about a dozen of its cases lapse. With it none does, nor did any of 3,000 further triples of agents. The test with real agents passed 12 times in a row.
 
-**Cost.** A conflict outlasts its second sender by those times. One that stalls for longer sends what one that was stopped does, which is a limit.
+**Cost.** A conflict outlasts its second sender by those times.
 
-**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.
+## A longer stall
+
+After that time the sum was clean and short again, though the other sender had only stalled. A review of the known limits found that.
+
+The conflict now stops counting against coverage then, but stays named until `--retire-after`, or until the host is retired by hand. Two cases end sooner, so that a rollout does not make a fleet warn for a day.
+If a counter rose through the senders' last turns, they had read one target, and it ends as before. If they overlapped for under five minutes, it is named for 15 more.
+
+`TestTheSenderOfAConflictIsNamedHoweverLongItStalls` shows that. It replaces a test that pinned the lapse.

@@ -1,11 +1,11 @@
-# An upgrade from 0.3 pages for every host of a Prometheus Operator's pair (open)
+# An upgrade paged for every host of an Operator's pair
 
-**How it showed.** `up == 0` fired for all healthy hosts, and their sum was refused. That took five minutes, or far longer if old and new gateways had run side by side.
+**How it showed.** New gateways dropped `prometheus_replica`. `up == 0` then fired for all healthy hosts, and their sum was refused for 5 to 15 minutes.
 
-**Found by.** Independent testers, on real processes.
+**Found by.** Independent tests on real processes.
 
-**Cause.** A gateway since 0.4 takes `prometheus_replica` off, and nothing ends the series that have it.
+**Cause.** Nothing ended the series that had the label, since their sender knew of no change.
 
-**Fix.** None yet. Keeping the label in clusters that were founded before format 6 would cause the same pages in those that have run 0.4. The roster would have to end each old series when its replica sends the new one.
+**Fix.** A silent series of the anonymous lane ends where a replica has gone on with it, if that replica is named by the value of the one label that is gone. That also covers a change of `--replica-label`.
 
-**Test.** `TestAPairWhoseReplicaLabelBeginsToBeTakenOffPagesNobody` in `internal/ruler`, which is expected to fail.
+**Test.** `TestAPairWhoseLabelGatewaysBeginToDropLeavesNoSeriesBehind`.

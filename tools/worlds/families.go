@@ -29,6 +29,10 @@ var Families = []Family{
 		"pusher:[ofupq][ofreupq][ofr]{|,uplag=4|,uplag=-4} {|count=1}",
 		"replica:[ofupq][odupq][od] replica:[ofdupq][oupq]o,phase=[37] {|count=1}",
 	}},
+	{"backlogs", []string{
+		"{pusher|replica}:[ofdr][ofdr][ofr],held={85|105}{|,uplag=4|,uplag=-4} count=1 {wide=2|via=1}",
+		"{pusher|replica}:[oe][oe][oefr],held={85|105}{|,uplag=4|,uplag=-4} count=1 {wide=2|via=1}",
+	}},
 	{"stalls", []string{
 		"replica:oooooooo,every=6,stall={0|9|15|25},later={0|10|20}{|,lag=8|,lag=30} " +
 			"replica:oooooooo,every=6,phase=[02],stall={0|9|15|25},later={0|10|20}{|,joins=1}{|,lag=8|,lag=30} counter=1 wide=4 spread=5",

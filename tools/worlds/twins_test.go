@@ -1,10 +1,14 @@
 package worlds
 
 import (
+	"errors"
+	"fmt"
 	"reflect"
 	"slices"
 	"testing"
 
+	"vouch/tools/testkit"
+	"vouch/tools/worlds/check"
 	"vouch/tools/worlds/world"
 )
 
@@ -27,4 +31,33 @@ func TestAReplicaThatSlowsDownIsFailedOverLikeOneThatDied(t *testing.T) {
 	if !reflect.DeepEqual(sent[0], sent[1]) {
 		t.Errorf("the worlds can be told apart:\n%v\n%v", sent[0], sent[1])
 	}
+}
+
+func TestASeriesIsNamedWhileACutOffCollectorMayHaveIt(t *testing.T) {
+	w, record, _ := judge(t, "collector:oo,lag=25 collector:er,phase=3,joins=1")
+	var symptom error
+	for _, a := range record.Live {
+		if a.Metric == w.Metric() && a.Caveat == "" && len(a.Samples) == 0 {
+			symptom = fmt.Errorf("at %d, an answer is clean and empty", a.Now)
+		}
+	}
+	testkit.KnownIssue(t, "a-late-sender-of-an-ended-series", symptom)
+}
+
+func TestAFailureBeforeARemovalIsNamedThoughBothComeInOneBacklog(t *testing.T) {
+	if _, _, failures := judge(t, "pusher:ffr,held=105 wide=2 count=1 via=1"); failures != nil {
+		t.Error(failures)
+	}
+}
+
+func TestASeriesThatEndsInAnOutageOfABacklogIsNotNamed(t *testing.T) {
+	_, _, failures := judge(t, "pusher:feo,held=105 wide=2 count=1")
+	var symptom error
+	for _, f := range failures {
+		symptom = errors.New(f.Detail)
+		if f.Kind != check.OrderMatters {
+			t.Error(symptom)
+		}
+	}
+	testkit.KnownIssue(t, "an-ending-in-a-backlog-is-named", symptom)
 }

@@ -21,6 +21,7 @@ func Orderly(w world.World) (world.World, bool) {
 	if len(w.Senders) == 1 {
 		s := w.Senders[0]
 		s.Lag = 0
+		s.Held = 0
 		s.UpLag = 0
 		orderly.Senders = []world.Sender{s}
 		orderly.Spread = 0

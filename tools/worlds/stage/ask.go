@@ -37,6 +37,11 @@ func (s *stage) asksAt(t int) bool {
 	return t >= s.Begin()-1 && t%3 == 0
 }
 
+// knowsAllQueues is false until each that has been held from the start has made a request. Nobody can name what has left no trace.
+func (s *stage) knowsAllQueues(now int) bool {
+	return !slices.ContainsFunc(s.Senders, func(by world.Sender) bool { return by.Held != 0 && now <= by.Held+max(by.UpLag, -by.UpLag) })
+}
+
 func (s *stage) askLive(now int) {
 	s.record.Live = append(s.record.Live, s.instant(s.Metric(), now), s.instant(world.Up, now))
 	read, cut := s.read(now, "")

@@ -69,7 +69,7 @@ func (s *stage) play() {
 		}
 		synctest.Wait()
 		s.cluster.relay()
-		if s.asksAt(now) {
+		if s.asksAt(now) && s.knowsAllQueues(now) {
 			s.askLive(now)
 		}
 		if now+1 == s.Restore {

@@ -150,10 +150,10 @@ func (w World) Messages(sender int) []Message {
 		if w.Spread > 0 {
 			m.Due += Shuffle(m.Sample) % w.Spread
 		}
-		if m.T < w.Begin() {
+		if m.T < w.Begin() && s.Held == 0 {
 			continue
 		}
-		m.Due += s.Lag
+		m.Due = max(m.Due, s.Held) + s.Lag
 		if m.Series.Metric == Up {
 			m.Due += max(s.UpLag, 0)
 		} else {

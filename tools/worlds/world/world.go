@@ -81,6 +81,7 @@ type Sender struct {
 	Lag   int // of all that it sends. A collector is cut off for that long, and an import is made that long after its script
 	Stall int // for so long nothing gets through, and then all at once
 	Later int // the stall begins this much after its script
+	Held  int // nothing at all gets through before this time, so that its first requests are backlogs
 	UpLag int // of the queue that has up, or if negative, of the others
 	Skew  int // how far its clock is ahead
 	Slow  int // how long a scrape takes. The target is read at its end
@@ -118,7 +119,7 @@ var (
 func (s *Sender) settings() map[string]*int {
 	return map[string]*int{
 		"every": &s.Every, "phase": &s.Phase, "then": &s.Then, "keeps": &s.Keeps, "moves": &s.Moves, "joins": &s.Joins,
-		"lag": &s.Lag, "stall": &s.Stall, "later": &s.Later, "uplag": &s.UpLag, "skew": &s.Skew, "slow": &s.Slow,
+		"lag": &s.Lag, "stall": &s.Stall, "later": &s.Later, "held": &s.Held, "uplag": &s.UpLag, "skew": &s.Skew, "slow": &s.Slow,
 	}
 }
 
@@ -218,7 +219,7 @@ func (w World) End() int {
 	_, longest := w.Intervals()
 	delay := 0
 	for _, s := range w.Senders {
-		delay = max(delay, s.Lag+s.Stall+s.Slow-min(s.Skew, 0))
+		delay = max(delay, max(s.Held-w.Begin(), 0)+s.Lag+s.Stall+s.Slow-min(s.Skew, 0))
 	}
 	return w.Horizon() + delay + 2*longest + 20
 }

@@ -21,6 +21,7 @@ type lapses struct {
 	live     []liveUp
 	newestOf map[source]int64
 	others   map[*Lane]*scrapes.Judge
+	byHash   map[uint64]int32 // see find
 }
 
 // isSilent reports whether a sender has sent nothing for as long as makes a series overdue.
@@ -187,6 +188,9 @@ func (v *review) yields(i int32) bool {
 		if other == v.Lane || other.Sender.Kind == evidence.Import {
 			continue
 		}
+		if v.endIfUnlabelled(i, other) {
+			return true
+		}
 		if v.isRemovedBySuccessor(other, i) {
 			if v.isSilent() && v.hasWaited(s.heardAt()+s.usual(v.interval)) {
 				v.lapsed = v.now
@@ -204,7 +208,7 @@ func (v *review) yields(i int32) bool {
 		}
 	}
 	if sure {
-		v.endBy(i, lacked)
+		v.endBy(i, lacked, true)
 	}
 	return sure
 }
@@ -332,9 +336,9 @@ func (v *review) endAfter(other *Lane, i int32) {
 	b, stopped := other.scrapes.Stopped(i)
 	switch s := v.at(i); {
 	case theirs.has(stale):
-		v.endBy(i, theirs.last)
+		v.endBy(i, theirs.last, true)
 	case stopped:
-		v.endBy(i, b.At)
+		v.endBy(i, b.At, true)
 	case s.status == failing:
 		v.end(i, theirs.lastScrape())
 	default:
@@ -344,8 +348,8 @@ func (v *review) endAfter(other *Lane, i int32) {
 	}
 }
 
-// endBy ends a series at the time of another sender's scrape.
-func (v *review) endBy(i int32, at int64) {
+// endBy ends a series at the time of a scrape in another lane. That is hearsay unless its sender is the same.
+func (v *review) endBy(i int32, at int64, hearsay bool) {
 	if s := v.at(i); s.has(stale) || s.status == failing {
 		v.end(i, at-1)
 		return
@@ -357,7 +361,7 @@ func (v *review) endBy(i int32, at int64) {
 	}
 	v.scrapes.GiveUpTarget(i, at)
 	v.endAt(i, at)
-	v.stopped = append(v.stopped, stop{i, scrapes.Break{Follows: v.at(i).last, At: at, Next: batch.Forever, Proven: true, Inherited: true}})
+	v.stopped = append(v.stopped, stop{i, scrapes.Break{Follows: v.at(i).last, At: at, Next: batch.Forever, Proven: true, Inherited: hearsay}})
 }
 
 // Unheard is for a series that another sender's scrape has ended at a time. It returns the steps for which this one may yet turn out

@@ -176,6 +176,7 @@ func (l *Lane) Review(news, accompanied bool) {
 	l.derive()
 	switch {
 	case l.open == 0 && l.state == Retired && !news && l.collector() == nil: // A relayed turn must not date that back.
+		l.complete = max(l.complete, min(l.unscrapedUntil(l.noted), l.Clock))
 		l.record()
 		return
 	case l.open == 0 && l.size > 0:
