@@ -112,7 +112,7 @@ func (in *intake) holdConflicts() {
 		}
 		if w.IsHeld() && (grown || len(in.roster.change.born) > 0) {
 			conflict := conflictIn(w.Conflict())
-			conflict.Untimed = w.Lapsed(is) >= 0
+			conflict.Untimed = w.HasLapsed(is)
 			in.nameWitnessed(w.Column, conflict)
 		}
 	}

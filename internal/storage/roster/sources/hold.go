@@ -23,8 +23,8 @@ const (
 // IsHeld reports whether the conflict is still named.
 func (w *Witness) IsHeld() bool { return w.alone > 0 }
 
-// Lapsed returns for how long a conflict that is held has no longer counted against coverage. It is negative until then.
-func (w *Witness) Lapsed(is Traits) int64 { return w.alone - 1 - w.hold(is) }
+// HasLapsed reports whether a conflict is held, and no longer counts against coverage.
+func (w *Witness) HasLapsed(is Traits) bool { return w.alone > w.hold(is) }
 
 func (w *Witness) hold(is Traits) int64 {
 	if is.Loopback {
@@ -40,17 +40,17 @@ func (w *Witness) Release() { w.alone = 0 }
 // It keeps the conflict ahead of the lane's seal, and reports whether it has grown.
 func (w *Witness) Hold(clock, newest, interval, retire int64, is Traits) bool {
 	period := max(w.period, interval)
-	counted := w.Lapsed(is) < 0
+	counted := !w.HasLapsed(is)
 	heardFor := min(clock-w.heldAt, max(period, sendDeadline)) // A time in which nobody was heard says nothing of who is left.
 	w.alone += max(heardFor, 0)
 	w.heldAt = clock
-	if counted && w.Lapsed(is) >= 0 {
+	if counted && w.HasLapsed(is) {
 		if w.conflict.To-w.conflict.From <= rollout+w.hold(is) {
 			w.alone = max(w.alone, retire-afterRollout)
 		}
 		w.conflict.From = w.conflict.To
 	}
-	if w.Lapsed(is) >= 0 && w.alone > retire {
+	if w.HasLapsed(is) && w.alone > retire {
 		w.Release()
 	}
 	nextIsCovered := newest+period*9/8 <= w.conflict.To
@@ -63,7 +63,7 @@ func (w *Witness) Hold(clock, newest, interval, retire int64, is Traits) bool {
 
 // LastShared returns a span that has the last samples of the silent sender, if the conflict has only just lapsed. newest is the lane's newest sample.
 func (w *Witness) LastShared(newest int64, is Traits) (_ batch.Span, found bool) {
-	found = w.IsHeld() && w.Lapsed(is) >= 0 && newest <= w.conflict.From+2*w.period
+	found = w.HasLapsed(is) && newest <= w.conflict.From+2*w.period
 	return batch.Span{From: w.conflict.From - w.hold(is) - Reach, To: w.conflict.From}, found
 }
 

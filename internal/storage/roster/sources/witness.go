@@ -60,7 +60,7 @@ func (w *Witness) Hear(t int64, origin uint32, is Traits) bool {
 		own.turns = min(own.turns+1, sureTurns)
 	}
 	suspect := is.Loopback || t <= w.doubt.To || own.turns == sureTurns
-	if is.Scraped && suspect || t <= w.conflict.To {
+	if is.Scraped && suspect || t <= w.conflict.To && !w.HasLapsed(is) {
 		return w.Prove(max(own.since, w.addresses[other].since), t, own.gap, is)
 	}
 	return false
@@ -108,7 +108,7 @@ func (w *Witness) Minds(t int64, is Traits) bool {
 // those that its lane has sent. It reports whether Conflict has grown.
 func (w *Witness) Judge(samples batch.Span, count int, near int64, timesIn func(batch.Span) []int64, is Traits) bool {
 	t := samples.To
-	if w.conflict.From < t && samples.From < w.conflict.To {
+	if w.conflict.From < t && samples.From < w.conflict.To && !w.HasLapsed(is) {
 		around := timesIn(batch.Span{From: samples.From - w.period*5/4, To: t + w.period*5/4})
 		if isCrowded(around, w.period) {
 			return w.Prove(samples.From+1, t, w.period, is)
@@ -150,8 +150,8 @@ func (w *Witness) doubtUntil(from, until int64) {
 
 // Prove takes a time in which there were several senders. The conflict reaches beyond their next samples, and grows about twice a period.
 func (w *Witness) Prove(from, t, period int64, is Traits) (grown bool) {
-	held := w.IsHeld() && w.Lapsed(is) < 0
-	if w.IsHeld() && !held {
+	held := w.IsHeld() && !w.HasLapsed(is)
+	if w.HasLapsed(is) {
 		w.conflict = batch.Span{From: batch.Never, To: batch.Never}
 	}
 	w.alone, w.heldAt = 1, batch.Forever
