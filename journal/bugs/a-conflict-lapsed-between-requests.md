@@ -21,7 +21,7 @@ Five minutes for every name would withhold a whole fleet for that long whenever 
 
 After that time the sum was clean and short again, though the other sender had only stalled. A review of the known limits found that.
 
-The conflict now stops counting against coverage then, but stays named until `--retire-after`, or until the host is retired by hand. Two cases end sooner, so that a rollout does not make a fleet warn for a day.
-If a counter rose through the senders' last turns, they had read one target, and it ends as before. If they overlapped for under five minutes, it is named for 15 more.
+The conflict now stops counting against coverage then, but stays named until `--retire-after`, or until the host is retired by hand. Some cases end sooner, so that a rollout does not make a fleet warn for a day.
+If a counter rose through the senders' last turns, they had read one target, and it ends as before. So it does if one step back of a clock explains it, which a seed of the simulation demanded. If they overlapped for under five minutes, it is named for 15 more.
 
 `TestTheSenderOfAConflictIsNamedHoweverLongItStalls` shows that. It replaces a test that pinned the lapse.

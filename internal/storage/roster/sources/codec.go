@@ -7,6 +7,9 @@ import (
 	"vouch/internal/wire/codec"
 )
 
+// addressBits is how many the number of a witness's addresses takes.
+const addressBits = 3
+
 func (w *Witness) numbers() []*int64 {
 	return []*int64{&w.alternated, &w.doubt.From, &w.doubt.To, &w.conflict.From, &w.conflict.To, &w.period, &w.alone, &w.heldAt}
 }
@@ -19,7 +22,7 @@ func (all Witnesses) Encode(e *encoding.Encbuf) {
 		for _, n := range w.numbers() {
 			e.PutVarint64(*n)
 		}
-		e.PutUvarint(len(w.addresses))
+		e.PutUvarint(w.back.pack()<<addressBits | len(w.addresses))
 		for _, a := range w.addresses {
 			e.PutUvarint32(a.origin)
 			for _, n := range []int64{a.since, a.last, a.gap, int64(a.turns)} {
@@ -36,7 +39,10 @@ func DecodeWitnesses(d *codec.Decoder, series int) (all Witnesses) {
 		for _, n := range w.numbers() {
 			*n = d.Varint64()
 		}
-		for range d.UpTo(mostAddresses) {
+		head := d.UpTo(1<<8 - 1)
+		w.back = unpackStepsBack(head >> addressBits)
+		d.Require(head%(1<<addressBits) <= mostAddresses)
+		for range head % (1 << addressBits) {
 			w.addresses = append(w.addresses, address{origin: d.Uvarint32(), since: d.Varint64(), last: d.Varint64(), gap: d.Varint64(), turns: int(d.Varint64())})
 		}
 		all = append(all, w)

@@ -50,7 +50,7 @@ func (w *Witness) Hold(clock, newest, interval, retire int64, is Traits) bool {
 		}
 		w.conflict.From = w.conflict.To
 	}
-	if w.HasLapsed(is) && w.alone > retire {
+	if w.HasLapsed(is) && (w.alone > retire || w.back.explains) {
 		w.Release()
 	}
 	nextIsCovered := newest+period*9/8 <= w.conflict.To

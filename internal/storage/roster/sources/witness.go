@@ -26,6 +26,7 @@ type Witness struct {
 	period     int64      // and their interval
 	alone      int64      // while that is held, one more than the time for which one sender has been heard alone; see hold.go
 	heldAt     int64      // the log's time when that was last raised
+	back       stepsBack
 }
 
 // An address is what has come from one batch.Batch.Origin.
@@ -45,6 +46,11 @@ type Traits struct {
 
 // Hear takes the time and the origin of a sample, which may be a replay. It reports whether Conflict has grown.
 func (w *Witness) Hear(t int64, origin uint32, is Traits) bool {
+	newest := batch.Never
+	for _, a := range w.addresses {
+		newest = max(newest, a.last)
+	}
+	w.back.hear(t, newest)
 	own := w.addressOf(origin, t)
 	if own == nil || t <= own.last {
 		return false
@@ -154,6 +160,7 @@ func (w *Witness) Prove(from, t, period int64, is Traits) (grown bool) {
 	if w.HasLapsed(is) {
 		w.conflict = batch.Span{From: batch.Never, To: batch.Never}
 	}
+	w.back.prove(!w.IsHeld())
 	w.alone, w.heldAt = 1, batch.Forever
 	proven := batch.Span{From: from - 1, To: t + 2*period}
 	if w.doubt.From <= t && from <= w.doubt.To {
