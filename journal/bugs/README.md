@@ -44,6 +44,9 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A stalled series was ended by a scrape that only seemed whole](a-miscounted-scrape-ended-a-stalled-series.md)
 - [An upgrade paged for every host of an Operator's pair](a-move-or-an-upgrade-pages.md)
 - [An upgrade paged for every host of an Operator's pair](a-move-or-an-upgrade-pages.md)
+- [A move can mute an alert without a word](a-move-or-a-drop-mutes-alerts.md)
+- [A move or an upgrade can page for healthy hosts](a-move-or-an-upgrade-pages.md)
+- [A pair that federated from a pair was a lasting conflict](a-pair-that-federates-a-pair.md)
 - [A second scraper's samples counted twice if they came before its first up](a-scrape-before-its-first-up-counted-twice.md)
 - [Some spellings of a rule do not page for a dead host](a-spelling-holds-a-dead-hosts-page.md)
 - [A target is missing from clean answers between two senders](a-target-between-two-senders.md)

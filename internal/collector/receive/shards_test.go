@@ -2,6 +2,8 @@ package receive
 
 import (
 	"maps"
+	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,6 +39,20 @@ func TestTheTotalsOfAnOperatorsShardsStayApart(t *testing.T) {
 		}
 		if !maps.Equal(got, want) {
 			t.Errorf("the samples add up to %v", got)
+		}
+	})
+}
+
+func TestEachWayThroughTwoPairsIsASender(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGateway(t)
+		for _, outer := range []string{"a", "b"} {
+			for n, inner := range []string{"north-0", "north-1"} {
+				g.write(http.StatusNoContent, "", sample(g.now+int64(n), 1, "__name__", "up", "__replica__", outer, "instance", "h", "prometheus_replica", inner))
+			}
+		}
+		if saved := g.cluster.Saved(); len(saved) != 4 {
+			t.Errorf("the series are %v", slices.Sorted(maps.Keys(saved)))
 		}
 	})
 }

@@ -3,33 +3,32 @@ package sources
 // A sender whose clock is set back goes over some time again, which looks like a second one. But its times have gone back only once,
 // and the "first" has not been heard since. So nobody has fallen silent when that conflict lapses.
 
-const (
-	// A step back is a lone one after so many samples in order. Its sender is clear of the times that it had before after caughtUpAfter.
-	inOrderFor, caughtUpAfter = 7, 3
-)
+// caughtUpAfter is how many newer samples a sender takes to be clear of the times that it had before.
+const caughtUpAfter = 3
 
 // stepsBack is what the order of a witness's samples shows.
 type stepsBack struct {
-	recent   uint8 // inOrderFor, less the newer samples since the last that was old
-	lone     bool  // the latest old samples have come in one run
-	explains bool  // that run accounts for every proof of the conflict
+	recent   uint8 // caughtUpAfter, less the newer samples since the last that was old
+	again    bool  // the times have gone back once more since the conflict's first proof
+	explains bool  // one step back accounts for all its proofs
 }
 
 func (b *stepsBack) hear(t, newest int64) {
 	switch {
 	case t > newest:
 		b.recent -= min(b.recent, 1)
-	case t < newest && b.recent < inOrderFor:
-		b.lone, b.recent = b.recent == 0, inOrderFor
+	case t < newest && b.recent < caughtUpAfter:
+		b.again, b.recent = true, caughtUpAfter
 	}
 }
 
 func (b *stepsBack) prove(first bool) {
-	b.explains = (first || b.explains) && b.lone && b.recent > inOrderFor-caughtUpAfter
+	b.explains = (first || b.explains && !b.again) && b.recent > 0
+	b.again = false
 }
 
 func (b stepsBack) pack() (bits int) {
-	if b.lone {
+	if b.again {
 		bits |= 1
 	}
 	if b.explains {
@@ -39,5 +38,5 @@ func (b stepsBack) pack() (bits int) {
 }
 
 func unpackStepsBack(bits uint64) stepsBack {
-	return stepsBack{recent: uint8(bits >> 2), lone: bits&1 != 0, explains: bits&2 != 0}
+	return stepsBack{recent: uint8(bits >> 2), again: bits&1 != 0, explains: bits&2 != 0}
 }
