@@ -1,6 +1,6 @@
 # Healthy senders can be named or withheld (open)
 
-**How it showed.** Such are a pair that fails over or federates a pair, a damaged collector, and histograms moved from Prometheus 2.
+**How it showed.** Such are a pair that fails over, a damaged collector, and histograms moved from Prometheus 2.
 
 **Found by.** Independent tests on real processes.
 

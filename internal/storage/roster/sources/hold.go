@@ -73,7 +73,8 @@ func ReadOneCounter(samples []publish.Sample, interval int64) bool {
 	const turns = 5
 	times := publish.TimesOf(samples)
 	for end := len(samples); end >= turns && len(times) == len(samples); end-- {
-		if last := samples[end-turns : end]; isCrowded(times[end-3:end], interval) {
+		if isCrowded(times[end-3:end], interval) {
+			last := samples[end-turns : end]
 			return rises(last, 1) && last[0].F < last[turns-1].F
 		}
 	}
