@@ -199,7 +199,9 @@ func TestAPairWhoseLabelGatewaysBeginToDropLeavesNoSeriesBehind(t *testing.T) {
 	for _, sideBySide := range []int64{0, 60_000} {
 		t.Run(fmt.Sprint(sideBySide), func(t *testing.T) {
 			const changes = 100_000
-			viaNew := func(turn int64) bool { return turn > changes+sideBySide || turn > changes && turn < changes+sideBySide/2 }
+			viaNew := func(turn int64) bool {
+				return turn > changes+sideBySide || turn > changes && turn < changes+sideBySide/2
+			}
 			history := []stint{{series: "other{instance='a',job='k',pod='p-0'} 1", from: 5000, to: changes, every: 5000}}
 			for n, pod := range []string{"p-0", "p-1"} {
 				series := func(label string) string {
