@@ -79,11 +79,13 @@ func TestAPairWhoseReplicaLabelBeginsToBeTakenOffPagesNobody(t *testing.T) {
 	s.until(60, 5, `up{instance="a",job="j",prometheus_replica="0"} 1`)
 	for s.second < 200 {
 		s.until(s.second+5, 5, "")
-		b := batch.Batch{Producer: "a", Kind: batch.Push, HAReplica: 1}
+		b := batch.Batch{Producer: "a", Kind: batch.Push, HAReplica: batch.HAReplicaOf([]byte("0"))}
 		b.Samples.Add(labels.FromStrings("__name__", "up", "instance", "a", "job", "j"), []promql.FPoint{{T: s.Now(), F: 1}}, nil)
 		s.Send(&b)
 	}
-	testkit.KnownIssue(t, "a-move-or-an-upgrade-pages", s.unless("firing Down", false))
+	if err := s.unless("firing Down", false); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAHostThatIsFurtherBehindThanARulesWindowPages(t *testing.T) {
