@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"vouch/internal/collector/shardtest"
-	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
 )
 
@@ -18,11 +17,7 @@ func (clusterWithTeam) Teams(context.Context) ([]apiv1.Team, error) {
 }
 
 func TestATeamsExportIsWholeWithoutItsTargetInfo(t *testing.T) {
-	g := newGateway(t)
-	inner := Handler(clusterWithTeam{g.cluster}, defaults)
-	g.handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		inner.ServeHTTP(w, access.WithGrant(r, access.Grant{Role: access.Write.OfTeam(), Producer: "ours"}))
-	})
+	g := newTeamsGateway(t)
 	g.export(http.StatusOK, "{}", exportOf(fmt.Sprintf(`{"name": "x", "gauge": {"dataPoints": [%s]}}`, pointOf(g.now, "k", `, "asInt": 7`))))
 	if saved := g.cluster.Saved(); len(saved) != 1 {
 		t.Errorf("saved %v, want only the team's series", saved)

@@ -1,0 +1,59 @@
+package receive
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/prometheus/prompb"
+
+	"vouch/internal/collector/otlpwire"
+	"vouch/internal/wire/access"
+	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
+)
+
+// newTeamsGateway takes every push as one of the team that has k="v".
+func newTeamsGateway(t *testing.T) *gateway {
+	g := newGateway(t)
+	inner := Handler(clusterWithTeam{g.cluster}, defaults)
+	g.handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		inner.ServeHTTP(w, access.WithGrant(r, access.Grant{Role: access.Write.OfTeam(), Producer: "ours"}))
+	})
+	return g
+}
+
+func TestATeamsOversizedPushIsNamed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newTeamsGateway(t)
+		resource := field(1, field(1, field(1, []byte(instanceAttribute)), field(2, field(1, []byte("large")))))
+		metrics := field(2, bytes.Repeat(field(2), otlpwire.MaxPoints+1))
+		g.post(OTLPPath, field(1, resource, metrics), http.StatusRequestEntityTooLarge, "too large", "Content-Type", protobufType)
+		for range 5 {
+			time.Sleep(time.Second)
+			g.write(http.StatusNoContent, "", sample(time.Now().UnixMilli(), 1, "__name__", "x", "instance", "healthy", "k", "v"))
+		}
+		var symptom error
+		if g.cluster.Named("large") == "" && g.cluster.Named(batch.UnreadPush) == "" {
+			symptom = errors.New("nobody is named")
+		}
+		testkit.KnownIssue(t, "some-refusals-name-nobody", symptom)
+	})
+}
+
+func TestAPushWithOnlyForeignSeriesGetsAStatusAtWhichVmagentDropsIt(t *testing.T) {
+	g := newTeamsGateway(t)
+	body := compress(&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{sample(g.now, 1, "__name__", "x", "instance", "a", "k", "theirs")}})
+	reply := httptest.NewRecorder()
+	g.handler.ServeHTTP(reply, httptest.NewRequest(http.MethodPost, RemoteWritePath, bytes.NewReader(body)))
+	var symptom error
+	if reply.Code == http.StatusForbidden {
+		symptom = fmt.Errorf("it gets a 403: %s", reply.Body)
+	}
+	testkit.KnownIssue(t, "a-foreign-push-stops-a-vmagent", symptom)
+}
