@@ -4,7 +4,6 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 An entry's title says whether it is still open, and [the known issues](../../README.md#known-issues) list those that are.
 
 - [A cluster that is short of cores can take over two minutes to make up a gap in pushes](a-backlog-sustains-itself.md)
-- [A busy cluster may never make up a short gap in pushes](a-backlog-sustains-itself.md)
 - [An export that a shutdown cancels is missing from clean answers](a-cancelled-export-is-clean.md)
 - [A replacement or a drain could stall, or fill a server](a-change-of-servers-does-not-end.md)
 - [A deletion that the network had held up deleted samples that came after its second attempt](a-change-that-the-network-held-up.md)
@@ -43,17 +42,13 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A late sender is not waited for once another has ended a series](a-late-sender-of-an-ended-series.md)
 - [A stalled series was ended by a scrape that only seemed whole](a-miscounted-scrape-ended-a-stalled-series.md)
 - [An upgrade paged for every host of an Operator's pair](a-move-or-an-upgrade-pages.md)
-- [An upgrade paged for every host of an Operator's pair](a-move-or-an-upgrade-pages.md)
 - [A move can mute an alert without a word](a-move-or-a-drop-mutes-alerts.md)
-- [A move or an upgrade can page for healthy hosts](a-move-or-an-upgrade-pages.md)
 - [A pair that federated from a pair was a lasting conflict](a-pair-that-federates-a-pair.md)
 - [A second scraper's samples counted twice if they came before its first up](a-scrape-before-its-first-up-counted-twice.md)
-- [Some spellings of a rule do not page for a dead host](a-spelling-holds-a-dead-hosts-page.md)
-- [A target is missing from clean answers between two senders](a-target-between-two-senders.md)
 - [Some spellings of a rule did not page for a dead host](a-spelling-holds-a-dead-hosts-page.md)
+- [A target is missing from clean answers between two senders](a-target-between-two-senders.md)
 - [A rule that reads itself had no readings](a-cycle-had-no-readings.md)
 - [`vouch drop` overlooked alerts on series that are yet to come](a-drop-overlooked-series-to-come.md)
-- [An edit can resolve another rule's alert, or page for the past](an-edit-disturbs-other-alerts.md)
 - [An edit resolved another rule's alert](an-edit-disturbs-other-alerts.md)
 - [A shorter interval paged for the past](a-shorter-interval-paged-for-the-past.md)
 - [A dead host's page had an error for a label](a-dead-hosts-page-had-an-error-for-a-label.md)
@@ -62,12 +57,10 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A refused page counted as sent, or blocked all others](delivery-is-booked-by-the-post.md)
 - [With two sets of Alertmanagers, a page was lost or repeated](receipts-were-not-by-destination.md)
 - [A late episode paged nobody, paged twice, or was only a ticket](a-late-episode-was-cut-short.md)
-- [A server does not know all that the one before it has sent (open)](a-successor-does-not-know-what-was-said.md)
-- [Two episodes that meet at Alertmanager share one page (open)](two-episodes-share-one-page.md)
+- [A server does not know all that the one before it has sent](a-successor-does-not-know-what-was-said.md)
+- [Two episodes that meet at Alertmanager share one page](two-episodes-share-one-page.md)
 - [A page that was held back waited a second `for`](a-held-page-waited-a-second-for.md)
 - [A series that its target recovers without is named if that comes in a backlog](an-ending-in-a-backlog-is-named.md)
-- [A page can repeat, linger or resolve falsely](delivered-pages-are-repeated.md)
-- [A page can be lost on its way to Alertmanager](delivery-is-booked-by-the-post.md)
 - [A long graph of new series took a server far past its memory](empty-steps-took-memory.md)
 - [Full disks could take minutes to be freed](full-disks-are-freed-late.md)
 - [A disk that is lost in a new cluster's first seconds can take a recovery](a-disk-lost-during-the-founding.md)
@@ -396,7 +389,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Missing hosts still sway some rules on a share, or on a load per live host](forms-of-rule-that-a-lack-still-sways.md)
 - [Three of 2,000 seeds of the simulation fail, where its oracle seems wrong](four-seeds-fail-unsafely.md)
 - [Lowering the retention did not free full disks](full-disks-not-freed.md)
-- [A second sender's first scrape can count twice (open)](first-piece-before-its-up.md)
+- [A second sender's first scrape can count twice](first-piece-before-its-up.md)
 - [A server that stayed full under churn grew past `--memory`](full-server-keeps-growing.md)
 - [A query for the future, or for an old cut with no `time`, was misread](future-instants-are-misread.md)
 - [The time between an import and a self-dated series' first scrape was not named](gap-before-a-stamped-series-first-scrape.md)
@@ -614,7 +607,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A rule that caught up misread another group's `ALERTS`](a-catch-up-misread-another-groups-alerts.md)
 - [A change to the set `vouch-rules` was acknowledged and then undone](rules-set-silently-undone.md)
 - [An import after a raised retention was acknowledged and thrown away](samples-below-the-floor-were-acknowledged.md)
-- [Founders that had lost their disks served as a second cluster (open)](an-emptied-zone-founded-a-second-cluster.md)
+- [Founders that had lost their disks served as a second cluster](an-emptied-zone-founded-a-second-cluster.md)
 - [Pruning deleted the last backup that had lost samples](pruning-deleted-the-last-whole-backup.md)
 - [A restore forgot earlier time off](a-restore-forgot-earlier-time-off.md)
 - [One server's absence halted the retention](one-servers-absence-halted-the-retention.md)
@@ -716,3 +709,9 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [`helm upgrade` stopped all ingest](helm-upgrade-stopped-all-ingest.md)
 - [An external label muted a moved alert](an-external-label-muted-a-moved-alert.md)
 - [A server refused a configuration with Docker discovery](a-server-refused-docker-discovery.md)
+- [Pruning can delete the last backup from before a loss](pruning-goes-by-counts.md)
+- [An OTLP counter whose start is younger than its total fakes a spike](a-young-start-with-an-old-total.md)
+- [An archive keeps a sent series at its rule's interval](an-archive-keeps-sent-series-at-its-own-interval.md)
+- [A push with only foreign series stops a vmagent](a-foreign-push-stops-a-vmagent.md)
+- [A lone query with a very long list can be refused for memory](a-query-is-refused-by-its-own-parts.md)
+- [Retracting thousands of OTLP start zeros slows their exports](retracting-start-zeros-is-slow.md)

@@ -16,5 +16,6 @@ A gateway or a forwarding server can also be paused between its look at the conn
 **Closed for Vouch's own commands,** which now send that word. It stays a limit for a client that does not. [The options](../witnesses.md).
 
 **Test.** `TestAnEditThatWasGivenUpDoesNotUndoTheNext` in `query/control`.
+`TestAnEditWithoutABasisDoesNotUndoTheNextIfItsHangUpIsNotSeen` is expected to fail.
 
 **Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.

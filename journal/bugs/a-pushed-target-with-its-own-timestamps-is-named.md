@@ -43,5 +43,6 @@ Of those lost samples, 2,874 are clean where 16,689 were. They include 58 that u
 | A container ends beside series that the sender drops. | A dropped one ends, and the container's queue stalls. | named for 5 minutes | `TestAContainerThatEndsBesideDroppedSeriesIsNamedLikeAStalledOne` |
 
 **Test.** `internal/query/datedpush_test.go`, above all `TestAHealthyKubeletIsCleanWhoeverPushesIt`, `TestTheLostSamplesOfAKubeletAreNamedThoughAnAgentPushesIt` and `TestAPushedTargetWhoseClockIsBehindIsNotCertifiedTooSoon`.
+`TestAHealthyKubeletWhoseClockIsTwentySecondsBehindNamesNobody` is expected to fail.
 
 **Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.

@@ -12,5 +12,6 @@ Calling the state `gap` in place of `absent` was tried. It changed only the word
 **Why it stays.** A Prometheus states how many samples each scrape had, so its next whole scrape now [ends the series](../ending-on-proof.md). Other pushers state nothing.
 
 **Test.** `TestAWholeScrapeEndsAPushedSeriesWhoseMarkerARestoreHasLost`. `TestWithoutACountAMarkerThatARestoreHasLostIsNamedLikeAStalledQueue` has the twins.
+`TestAPushedSeriesWhoseMarkerARestoreHasLostNamesNobody` is expected to fail.
 
 **Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.

@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Test.** None yet.
+**Test.** `TestAHistogramThatMovesFromPrometheus2NamesNobody` is expected to fail.

@@ -22,5 +22,6 @@ If they arrive within 10 s of the last old scrape, with new measurements, they a
 A relabelling also leaves a warning on the half minute around it, for good.
 
 **Test.** `TestADatedSeriesIsNeverCleanBesideItsSuccessor`, `TestAContainerWhoseLabelsAreItsPodsAndMoreNamesNobody`, and for what is left `TestALabelThatSiblingsHaveLooksLikeANewContainer`.
+`TestADatedSeriesThatGainsItsSiblingsLabelCountsOnce` is expected to fail.
 
 **Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.

@@ -9,3 +9,4 @@
 **Fix.** None yet.
 
 **Test.** `TestTheArchiveOfACycleKeepsNoDipThatAGapMade` in `internal/ruler` is expected to fail. So are `TestADeployThatChangesAnUnknownLabelPagesNobody` and `TestAnAlertOfADarkHostOutlastsAQuarterOfAnHour`.
+`TestARuleOnRareEventsDoesNotPageForAHostThatIsCutOff` is expected to fail.

@@ -1,6 +1,6 @@
 # Some refused samples name nobody (open)
 
-**How it showed.** Sums are clean without a scraped series that has `__sender__`, or the new series of a team's oversized push.
+**How it showed.** Sums are clean without a scraped series that has `__sender__`, or that has always been dated over ten minutes ahead. So they are without the new series of a team's oversized push.
 
 **Found by.** Independent tests on real processes.
 
@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Test.** None yet.
+**Test.** `TestATeamsOversizedPushIsNamed`, `TestATargetWhoseClockHasAlwaysBeenOverTenMinutesAheadIsNamed` and `TestAScrapedSeriesWithTheSendersLabelIsCountedOrNamed` are expected to fail.
