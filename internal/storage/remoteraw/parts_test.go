@@ -1,8 +1,10 @@
 package remoteraw_test
 
 import (
+	"cmp"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -32,26 +34,33 @@ func (w interrupted) Write(p []byte) (int, error) {
 func TestThePartsOfAQueryFitARoomThatHoldsItsSelector(t *testing.T) {
 	rig, _ := newShard(t)
 	s, hosts := rig.Shards[0], labels.MustNewMatcher(labels.MatchRegexp, "instance", strings.Repeat("host|", 10_000)+"h0")
-	room := share.Room{Bytes: engine.CompileCost(len(hosts.Value)).Bytes * 3 / 2}
-	handler := remoteraw.NewHandler(holding(s), exact.Config{Slots: 4}, nil)
+	room := share.Room{Bytes: engine.CompileCost(len(hosts.Value)).Bytes * 4}
+	handler := remoteraw.NewHandler(holding(s), exact.Config{Slots: 64}, nil)
 	var client atomic.Pointer[remoteraw.Client]
 	part := func(shard int) error {
 		_, err := dump(t.Context(), client.Load().At(shard, s.Position(), end), nil, hosts)
 		return err
 	}
-	var begun atomic.Bool
-	second := make(chan error, 1)
+	const shards = 6
+	var toCome atomic.Int32
+	failures := make(chan error, shards)
+	next := func() {
+		if shard := toCome.Add(-1); shard > 0 {
+			failures <- part(int(shard))
+		}
+	}
 	client.Store(clientOf(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx := &meter.Context{Context: r.Context(), Meter: meter.Meter{Room: &room, Limit: meter.DefaultLimit}}
 		defer ctx.Meter.Close()
-		handler.ServeHTTP(interrupted{w, func() {
-			if !begun.Swap(true) {
-				second <- part(1)
-			}
-		}}, r.WithContext(ctx))
+		handler.ServeHTTP(interrupted{w, sync.OnceFunc(next)}, r.WithContext(ctx))
 	})))
 	if err := part(0); err != nil {
-		t.Fatal(err)
+		t.Fatalf("one part alone: %v", err)
 	}
-	testkit.KnownIssue(t, "a-query-is-refused-by-its-own-parts", <-second)
+	toCome.Store(shards)
+	symptom := part(0)
+	for len(failures) > 0 {
+		symptom = cmp.Or(symptom, <-failures)
+	}
+	testkit.KnownIssue(t, "a-query-is-refused-by-its-own-parts", symptom)
 }
