@@ -4,7 +4,7 @@
 
 **Found by.** A review of what the documents and tests admit.
 
-**Cause,** as read from the code. Receipts have no position or checksum. A spool is dated by the wall clock.
+**Cause,** as read from the code. Receipts have no position or checksum, and only a replica that was back in time knows of so short a silence. A spool is dated by the wall clock.
 
 **Fix.** None yet for these two.
 
