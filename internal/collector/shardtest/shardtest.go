@@ -297,7 +297,7 @@ func (c *Cluster) serve(r *http.Request) ([]byte, error) {
 		return []byte(`{"serving": true, "producer_label": "` + c.label + `"}`), err
 	case "/internal/v1/plan":
 		return c.Plan(r.Context(), r.FormValue("producer"))
-	case apiv1.ScrapeErrorsPath:
+	case apiv1.ScrapeErrorsPath, holdup.Path:
 		return nil, nil
 	}
 	body, err := io.ReadAll(r.Body)
