@@ -180,3 +180,45 @@ func TestADeadGatewayPagesAndExcusesOnlyHostsThatFellSilentWithIt(t *testing.T) 
 	f(60, 0, "firing Down da at 95")
 	f(115, 0, "firing Down da at 150") // It had found another gateway, or only one server misses this one.
 }
+
+func TestAGatewayThatGoesRenewsOnlyTheExcuseOfAHostThatWasWaitingForIt(t *testing.T) {
+	strandedAt := func(s *story, second int64) holdup.List {
+		return holdup.ListOf(holdup.Sender{Origin: troubledOrigin, StuckAt: uint32(s.Now()/1000 - s.second + second), Stranded: true})
+	}
+	f := func(name string, until int64, heldUp func(*story) holdup.List, wantPages ...string) {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, hostDown)
+			host := crossedHost{name: "d", instance: "a", origin: troubledOrigin, diesAt: 100}
+			for s.second < until {
+				s.until(s.second+5, 5, hostUp)
+				host.push(s)
+				s.Limits.HeldUp = heldUp(s)
+			}
+			wantTold(t, s.heard, wantPages...)
+		})
+	}
+	f("it is missed now and then", 280, func(s *story) holdup.List {
+		if s.second%20 != 5 {
+			return ""
+		}
+		return strandedAt(s, s.second-3)
+	}, "firing Down da at 160")
+	f("it is heard now and then", 280, func(s *story) holdup.List {
+		if s.second%20 == 0 {
+			return ""
+		}
+		return strandedAt(s, s.second/20*20)
+	}, "firing Down da at 170")
+	f("servers miss it in turns", 760, func(s *story) holdup.List {
+		return strandedAt(s, s.second/20*20-20) + strandedAt(s, s.second/20*20)
+	}, "firing Down da at 750")
+	f("it dies after a long refusal", 280, func(s *story) (list holdup.List) {
+		if s.second <= 205 {
+			list = holdup.ListOf(holdup.Sender{Origin: troubledOrigin})
+		}
+		if s.second >= 205 {
+			list += strandedAt(s, 200)
+		}
+		return list
+	})
+}

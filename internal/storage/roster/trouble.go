@@ -61,7 +61,7 @@ func (r *Roster) holdUp(p *Producer, s *sender, heard int64, behind []holdup.Sen
 	for _, stuck := range behind {
 		if stuck.Stranded && heard > int64(stuck.StuckAt)*1000+outageGap {
 			continue
-		} else if stuck.Stranded && r.clock < p.excusedUntil { // It may have been waiting already when its gateway went.
+		} else if stuck.Stranded && r.wasWaiting(p, heard, int64(stuck.StuckAt)*1000) {
 			stuck.StuckAt = 0
 		}
 		stuck.Awaited = stuck.Awaited && !s.IsTooFarBehind()
@@ -69,6 +69,18 @@ func (r *Roster) holdUp(p *Producer, s *sender, heard int64, behind []holdup.Sen
 			r.excuse(p)
 		}
 	}
+}
+
+// wasWaiting reports whether an excused producer was still sending, or still kept waiting, when its gateway went.
+// What is left of an earlier excuse does not count, or a gateway that comes and goes would renew it for ever.
+func (r *Roster) wasWaiting(p *Producer, heard, went int64) bool {
+	if r.clock >= p.excusedUntil {
+		return false
+	}
+	if renewed := p.excusedUntil - rosterview.SilentAfter; renewed > went+outageGap {
+		return went < heard+originIdle // Servers that miss it in turns look like one long wait.
+	}
+	return went < heard+rosterview.SilentAfter
 }
 
 // noteBacklog follows news from a sender.

@@ -1,10 +1,13 @@
 package holdup
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"vouch/tools/testkit"
 )
 
 func TestAGatewayThatHasGoneHoldsUpItsOwnSendersForAWhile(t *testing.T) {
@@ -36,5 +39,20 @@ func TestAGatewayThatHasGoneHoldsUpItsOwnSendersForAWhile(t *testing.T) {
 		wantAfter(30, stranded)
 		s.HearGateway("dies", "", time.Now())
 		wantAfter(1)
+	})
+}
+
+func TestADeadGatewayIsMissedThoughAnotherServesTheSameAddress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s Set
+		behindNAT := ListOf(Sender{Origin: 1})
+		s.HearGateway("dies", behindNAT, time.Now())
+		time.Sleep(time.Minute)
+		s.HearGateway("lives", behindNAT, time.Now())
+		var symptom error
+		if len(s.Gone()) == 0 {
+			symptom = errors.New("the dead gateway is not missed, so it neither pages nor excuses its hosts")
+		}
+		testkit.KnownIssue(t, "a-dead-gateway-goes-unnoticed", symptom)
 	})
 }
