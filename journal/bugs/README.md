@@ -214,6 +214,8 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A team could page and record as another by way of `scalar`](a-scalar-lent-its-labels.md)
 - [A selector with U+FFFD kept servers down, or dropped nothing](a-selector-did-not-read-back.md)
 - [The Prometheus Operator's shards passed for a pair](operator-shards-passed-for-a-pair.md)
+- [The label of an Operator's shard broke joins, and counted a host twice](a-shards-label-broke-joins.md)
+- [An Operator's shards can count a moved group twice, or a divided host by half](labels-do-not-tell-a-shards-total.md)
 - [YAML's anchors crashed the reader of rule files](yaml-anchors-crashed-the-reader.md)
 - [An alert with a long expression crashed every server that notified](a-long-expression-crashed-the-notifier.md)
 - [A recording rule that has `end()` inside a subquery and keeps its own results always fails](a-rule-with-end-cannot-keep-its-results.md)

@@ -6,7 +6,7 @@
 
 **Cause.** The Operator's shards differ only in `prometheus_replica`, which is the pod's name. Gateways dropped all of it, though only its last number tells replicas apart.
 
-**Fix.** A gateway keeps the shard's number as `prometheus_shard`, on the series that lack `job` or `instance`. Each shard is a member of its own, and its replicas still count once.
+**Fix.** A gateway keeps the shard's number as `prometheus_shard`, on the series that lack `instance`. Each shard is a member of its own, and its replicas still count once.
 Evidence from samples cannot do this. The totals are in one shard of Vouch, which may have no target of either sender, and a true pair's totals differ too.
 
 **Test.** `TestTheTotalsOfAnOperatorsShardsStayApart`.

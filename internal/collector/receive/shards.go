@@ -25,12 +25,12 @@ func shardOfPod(name []byte) []byte {
 	return set[len(stem):]
 }
 
-// withShard labels a series that is no one target's. A target's own stay the same when it moves to another shard.
+// withShard labels a series that is no one host's. A host's own, raw or recorded, must join with each other, and stay the same when it moves to another shard.
 func withShard(list []batch.Label, shard []byte) []batch.Label {
 	has := func(name string) bool {
 		return slices.ContainsFunc(list, func(l batch.Label) bool { return string(l.Name) == name })
 	}
-	if shard == nil || has(model.JobLabel) && has(model.InstanceLabel) || has(batch.SenderShardLabel) {
+	if shard == nil || has(model.InstanceLabel) || has(batch.SenderShardLabel) {
 		return list
 	}
 	return append(list, batch.Label{Name: shardLabel, Value: shard})

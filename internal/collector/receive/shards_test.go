@@ -1,12 +1,15 @@
 package receive
 
 import (
+	"fmt"
 	"maps"
 	"net/http"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"vouch/tools/testkit"
 )
 
 func TestTheTotalsOfAnOperatorsShardsStayApart(t *testing.T) {
@@ -54,5 +57,68 @@ func TestEachWayThroughTwoPairsIsASender(t *testing.T) {
 		if saved := g.cluster.Saved(); len(saved) != 4 {
 			t.Errorf("the series are %v", slices.Sorted(maps.Keys(saved)))
 		}
+	})
+}
+
+// seriesFromTwoShards is how many series are saved if two shards send the same labels.
+func seriesFromTwoShards(t *testing.T, labels ...string) (n int) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGateway(t)
+		var pushes []scheduled
+		for i, pod := range []string{"prometheus-main-shard-1-0", "prometheus-main-0"} {
+			at := time.Duration(i) * time.Second
+			all := append([]string{"__name__", "load", "prometheus_replica", pod}, labels...)
+			pushes = append(pushes, scheduled{at, sample(g.now+at.Milliseconds(), 1, all...)})
+		}
+		g.play(time.Minute, func(time.Duration) {}, pushes)
+		for _, series := range g.cluster.Saved() {
+			if !series.Metric.Has("__sender__") {
+				n++
+			}
+		}
+	})
+	return n
+}
+
+func TestAHostsSeriesHaveTheSameLabelsFromAnyShard(t *testing.T) {
+	for _, labels := range [][]string{{"instance", "h"}, {"instance", "h", "job", "j"}, {"instance", "h", "job", ""}} {
+		if n := seriesFromTwoShards(t, labels...); n != 1 {
+			t.Errorf("%q became %d series", labels, n)
+		}
+	}
+}
+
+func TestAPushgatewaysGroupHasTheSameLabelsFromAnyShard(t *testing.T) {
+	var symptom error
+	if n := seriesFromTwoShards(t, "job", "batch"); n != 1 {
+		symptom = fmt.Errorf("a group that moved became %d series", n)
+	}
+	testkit.KnownIssue(t, "labels-do-not-tell-a-shards-total", symptom)
+}
+
+func TestTheTotalsOfAHostThatIsInTwoShardsStayApart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGateway(t)
+		var pushes []scheduled
+		for i, pod := range []string{"prometheus-main-0", "prometheus-main-shard-1-0"} {
+			for at := time.Duration(i) * time.Second; at < time.Minute; at += 10 * time.Second {
+				now := g.now + at.Milliseconds()
+				pushes = append(pushes,
+					scheduled{at, sample(now, 1, "__name__", "up", "instance", "h", "job", fmt.Sprint(i), "prometheus_replica", pod)},
+					scheduled{at, sample(now, float64(2+i), "__name__", "total", "instance", "h", "prometheus_replica", pod)})
+			}
+		}
+		g.play(time.Minute, func(time.Duration) {}, pushes)
+		var sum float64
+		for _, series := range g.cluster.Saved() {
+			if series.Metric.Get("__name__") == "total" && !series.Metric.Has("__sender__") {
+				sum += series.Floats[len(series.Floats)-1].F
+			}
+		}
+		var symptom error
+		if sum != 5 {
+			symptom = fmt.Errorf("totals of 2 and 3 add up to %v", sum)
+		}
+		testkit.KnownIssue(t, "labels-do-not-tell-a-shards-total", symptom)
 	})
 }
