@@ -3,7 +3,7 @@
 Each entry says how a bug showed, who found it, what caused it, how it was fixed, which test shows it, and what the fix cost.
 An entry's title says whether it is still open, and [the known issues](../../README.md#known-issues) list those that are.
 
-- [A cluster that is short of cores can take over two minutes to make up a gap in pushes](a-backlog-sustains-itself.md)
+- [A busy cluster may never make up a short gap in pushes](a-backlog-sustains-itself.md)
 - [An export that a shutdown cancels is missing from clean answers](a-cancelled-export-is-clean.md)
 - [A replacement or a drain could stall, or fill a server](a-change-of-servers-does-not-end.md)
 - [A deletion that the network had held up deleted samples that came after its second attempt](a-change-that-the-network-held-up.md)

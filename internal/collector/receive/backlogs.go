@@ -3,7 +3,6 @@ package receive
 import (
 	"context"
 	"hash/maphash"
-	"math"
 	"math/bits"
 	"sync"
 	"time"
@@ -34,8 +33,6 @@ const (
 	troubleOver = 30 * time.Second
 	// A sender's usual delay falls at once, and rises by one second in this many.
 	delayRisesSlower = 10
-	// restartShows is for how long after its start a gateway puts backlogs down to that.
-	restartShows = 10 * time.Minute
 )
 
 // backlogs has hosts that push for themselves catch up a few at a time, each as fast as it can.
@@ -49,7 +46,6 @@ const (
 // there is none left. Nobody is refused here: a push that cannot wait any longer goes without a turn.
 type backlogs struct {
 	maxBytes int // of the pushes that wait
-	convoy   convoy
 
 	mu        sync.Mutex       // guards the rest
 	senders   map[uint64]delay // by their first producers
@@ -71,7 +67,7 @@ type delay struct {
 // await returns when a push may be sent, with the context for that. The caller calls done once it has its verdicts.
 func (b *backlogs) await(ctx context.Context, producer string, now, newest int64, bytes int) (sending context.Context, done func(saved bool)) {
 	b.mu.Lock()
-	if b.lateness(producer, now, newest, math.MaxInt64) < backlogAfter {
+	if b.lateness(producer, now, newest) < backlogAfter {
 		b.mu.Unlock()
 		return ctx, func(bool) {}
 	}
@@ -123,41 +119,25 @@ func (b *backlogs) await(ctx context.Context, producer string, now, newest int64
 	}
 }
 
-// awaitInConvoy is await for a push of many hosts. uptime is the gateway's: one that has just started
-// knows no sender's usual delay, and its own absence is the likeliest cause of any.
-func (b *backlogs) awaitInConvoy(ctx context.Context, out *outgoing, now int64, uptime time.Duration, bytes int) (sending context.Context, done func(saved bool)) {
-	unknown := time.Duration(math.MaxInt64)
-	if uptime < restartShows {
-		unknown = uptime / delayRisesSlower
-	}
+// mark is await for a push that takes no turn.
+func (b *backlogs) mark(ctx context.Context, producer string, now, newest int64) (sending context.Context) {
 	b.mu.Lock()
-	late := b.lateness(out.batches[0].producer, now, out.newest, unknown)
-	if late >= backlogAfter && b.isOurs(now, out.newest) {
-		b.trouble.To = now
+	defer b.mu.Unlock()
+	if b.lateness(producer, now, newest) < backlogAfter {
+		return ctx
 	}
-	room := b.maxBytes - b.waiting.Bytes()
-	b.mu.Unlock()
-	if late < backlogAfter {
-		return ctx, func(bool) {}
-	}
-	var hosts []uint64
-	for _, one := range out.batches {
-		if one.producer != "" {
-			hosts = append(hosts, maphash.String(seed, one.producer))
-		}
-	}
-	return uplink.AsBacklog(ctx), b.convoy.await(ctx, hosts, late, bytes, room)
+	return uplink.AsBacklog(ctx)
 }
 
-// lateness takes the delay of a sender's first push to be its usual one, up to a bound. So neither an import nor a sender that is always late has to wait.
-func (b *backlogs) lateness(producer string, now, newest int64, mostAtFirst time.Duration) time.Duration {
+// lateness is zero for a sender's first push. So neither an import nor a sender that is always late has to wait.
+func (b *backlogs) lateness(producer string, now, newest int64) time.Duration {
 	if b.senders == nil || len(b.senders) >= maxRemembered {
 		b.senders = map[uint64]delay{}
 	}
 	const far = int64(365 * 24 * time.Hour / time.Millisecond)
 	key := maphash.String(seed, producer)
 	age := time.Duration(now-min(max(newest, now-far), now)) * time.Millisecond
-	usual := min(age, mostAtFirst)
+	usual := age
 	if d, known := b.senders[key]; known {
 		usual = min(age, d.usual+time.Duration(now-d.at)*time.Millisecond/delayRisesSlower)
 	}

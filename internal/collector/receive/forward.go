@@ -88,14 +88,17 @@ func (r *receiver) forward(ctx context.Context, proto protocol, body []byte, hel
 }
 
 // awaitTurn is backlogs.await for any push.
+//
+// A sender of many hosts takes no turn. Each queue of a Prometheus has one push under way, with a second or so of its samples,
+// so it gains only while acks come sooner than that. Any wait here would put it further behind.
 func (r *receiver) awaitTurn(ctx context.Context, out *outgoing, bytes int) (sending context.Context, done func(saved bool)) {
 	first, now := out.batches[0].producer, r.cluster.Clock().Now().UnixMilli()
 	isAnotherHost := func(b pending) bool { return b.producer != "" && batch.HostOf(b.producer) != batch.HostOf(first) }
+	if slices.ContainsFunc(out.batches, isAnotherHost) {
+		return r.backlogs.mark(ctx, first, now, out.newest), func(bool) {}
+	}
 	out.inLine.Store(true)
 	defer out.inLine.Store(false)
-	if slices.ContainsFunc(out.batches, isAnotherHost) {
-		return r.backlogs.awaitInConvoy(ctx, out, now, time.Since(r.started), bytes)
-	}
 	return r.backlogs.await(ctx, first, now, out.newest, bytes)
 }
 

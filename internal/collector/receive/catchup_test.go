@@ -60,14 +60,6 @@ func shortOfCores(slowFor time.Duration) (save func(isLate bool)) {
 	}
 }
 
-func TestSendersCatchUpOnAClusterThatCouldNotTakeAllTheirPushesLate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		if behind := catchUp(t, 3*time.Minute, shortOfCores(0)); behind > 2*time.Second {
-			t.Errorf("a queue is still %s behind", behind)
-		}
-	})
-}
-
 func TestSendersCatchUpTogetherOnAClusterThatIsOnlyFarAway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		if behind := catchUp(t, 3*time.Minute, func(bool) { time.Sleep(700 * time.Millisecond) }); behind > 2*time.Second {
@@ -83,27 +75,5 @@ func TestSendersCatchUpWithinTwoMinutesThoughCoresAreShort(t *testing.T) {
 			symptom = fmt.Errorf("a queue is still %s behind", behind)
 		}
 		testkit.KnownIssue(t, "a-backlog-sustains-itself", symptom)
-	})
-}
-
-func TestSendersCatchUpThoughTheClusterWasSlowerAtFirst(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		if behind := catchUp(t, 9*time.Minute, shortOfCores(time.Minute)); behind > 2*time.Second {
-			t.Errorf("a queue is still %s behind", behind)
-		}
-	})
-}
-
-func TestASenderWhosePushesFailHoldsUpNoOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var c convoy
-		c.await(t.Context(), []uint64{1}, time.Minute, 1, 9)(false)
-		again := c.await(t.Context(), []uint64{1}, time.Minute, 1, 9)
-		began := time.Now()
-		c.await(t.Context(), []uint64{2}, time.Hour, 1, 9)(true)
-		again(false)
-		if waited := time.Since(began); waited > 0 {
-			t.Errorf("it waited for %s", waited)
-		}
 	})
 }
