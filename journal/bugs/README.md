@@ -719,3 +719,4 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A push with only foreign series stops a vmagent](a-foreign-push-stops-a-vmagent.md)
 - [A lone query with a very long list can be refused for memory](a-query-is-refused-by-its-own-parts.md)
 - [Retracting thousands of OTLP start zeros slows their exports](retracting-start-zeros-is-slow.md)
+- [A clean answer can lack a series of a pushed target that is removed and returns](some-worlds-and-seeds-fail-untraced.md)
