@@ -199,7 +199,7 @@ func (j backupJob) report(b *backup.Backup, checked int64) error {
 	var lost int
 	var lacksBefore int64
 	for _, s := range shortfalls {
-		lost += s.LostSpans
+		lost += len(s.LostSpans)
 		lacksBefore = max(lacksBefore, s.LacksBefore)
 	}
 	return show(j.cmd, j.remote, b.Manifest, func(w io.Writer, m backup.Manifest) {
@@ -208,8 +208,8 @@ func (j backupJob) report(b *backup.Backup, checked int64) error {
 		if lost > 0 {
 			except = append(except, render.Count(lost, "span")+" of samples")
 		}
-		if lostFiles > 0 {
-			except = append(except, render.Count(lostFiles, "file")+" of recording rules' archives")
+		if len(lostFiles) > 0 {
+			except = append(except, render.Count(len(lostFiles), "file")+" of recording rules' archives")
 		}
 		if except != nil {
 			fmt.Fprintf(w, ", except for %s that the cluster had already lost; see VouchDataLost in the runbook", strings.Join(except, " and "))
@@ -224,7 +224,7 @@ func (j backupJob) report(b *backup.Backup, checked int64) error {
 	})
 }
 
-func lostArchiveFiles(b *backup.Backup) (lost int, err error) {
+func lostArchiveFiles(b *backup.Backup) (lost []string, err error) {
 	err = b.Read(b.Piece(ruler.Stream), func(piece io.Reader) (err error) {
 		lost, err = ruler.LostFiles(piece)
 		return err
@@ -237,10 +237,22 @@ func lossesOf(b *backup.Backup) (backup.Losses, error) {
 	if err != nil {
 		return nil, err
 	}
-	losses := backup.Losses{files}
+	losses := backup.Losses{}
+	add := func(span backup.Span, of ...any) {
+		name := fmt.Sprintln(of...)
+		losses[name] = append(losses[name], span)
+	}
+	for _, file := range files {
+		add(backup.Span{}, "archive", file)
+	}
 	shortfalls, err := store.Shortfalls(b)
-	for _, s := range shortfalls {
-		losses = append(losses, s.LostSpans)
+	for shard, s := range shortfalls {
+		for _, lost := range s.LostSpans {
+			add(backup.Span{First: max(lost.Span.First, s.KeptFrom), Last: lost.Span.Last}, "series", shard, lost.Ref)
+		}
+		for _, lost := range s.LostTime {
+			add(backup.Span{First: lost.From, Last: lost.To}, "log", shard)
+		}
 	}
 	return losses, err
 }

@@ -103,18 +103,18 @@ func Import(piece io.Reader, files *filestore.Store) (snapshot []byte, _ error) 
 	return readExport(piece, files.Install)
 }
 
-// LostFiles counts those that Export has left out.
-func LostFiles(piece io.Reader) (int, error) {
+// LostFiles names those that Export has left out.
+func LostFiles(piece io.Reader) ([]string, error) {
 	has := map[string]bool{}
 	snapshot, err := readExport(piece, func(name string, _ []byte) error { has[name] = true; return nil })
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	var listed alert.Ledger
 	if err := statelog.DecodeSnapshot(snapshot, &listed); err != nil {
-		return 0, err
+		return nil, err
 	}
-	return len(slices.DeleteFunc(listed.Pinned().Files(), func(name string) bool { return has[name] })), nil
+	return slices.DeleteFunc(listed.Pinned().Files(), func(name string) bool { return has[name] }), nil
 }
 
 func readExport(piece io.Reader, take func(name string, data []byte) error) (snapshot []byte, _ error) {

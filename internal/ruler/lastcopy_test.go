@@ -113,7 +113,7 @@ func TestABackupCountsTheFilesThatItLacks(t *testing.T) {
 	for want, file := range d.ledger.Terms.Files() {
 		var piece bytes.Buffer
 		must(0, d.Export(t.Context(), d.ledger, &piece))
-		if got := must(LostFiles(&piece)); got != want {
+		if got := len(must(LostFiles(&piece))); got != want {
 			t.Errorf("%d files are lost, and it counts %d", want, got)
 		}
 		must(0, os.Remove(filepath.Join(d.cfg.ArchiveFiles.Dir, file)))

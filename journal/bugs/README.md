@@ -713,7 +713,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [`helm upgrade` stopped all ingest](helm-upgrade-stopped-all-ingest.md)
 - [An external label muted a moved alert](an-external-label-muted-a-moved-alert.md)
 - [A server refused a configuration with Docker discovery](a-server-refused-docker-discovery.md)
-- [Pruning can delete the last backup from before a loss](pruning-goes-by-counts.md)
+- [Pruning could delete the last backup from before a loss](pruning-goes-by-counts.md)
 - [An OTLP counter whose start is younger than its total fakes a spike](a-young-start-with-an-old-total.md)
 - [An archive keeps a sent series at its rule's interval](an-archive-keeps-sent-series-at-its-own-interval.md)
 - [A push with only foreign series stops a vmagent](a-foreign-push-stops-a-vmagent.md)

@@ -10,4 +10,4 @@
 
 **Test.** `TestTheLastBackupFromBeforeALossStays` in `backup`, and `TestABackupCountsTheFilesThatItLacks` in `ruler`.
 
-**Cost.** One more backup stays for each loss. The archives are read back after each backup. It goes by counts, so it misses a new loss if as much of an old one expires between the same two backups.
+**Cost.** One more backup stays for each loss. The archives are read back after each backup. It went by counts, which [was not enough](pruning-goes-by-counts.md).

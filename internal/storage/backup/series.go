@@ -104,37 +104,15 @@ func (s Series) Discard(w *Writer) error {
 	return s.remove(files, func(file string) bool { return writerOf(file) == w.name })
 }
 
-// Losses count, for each of a cluster's streams, what it had lost when a backup was taken.
-type Losses []int
-
-// CountLosses reads them from a backup.
-type CountLosses func(*Backup) (Losses, error)
-
-// lower takes over those of a backup that are fewer, and reports whether there were any. One that cannot be read may have some.
-func (least Losses) lower(b *Backup, count CountLosses) (lowered bool) {
-	if !slices.ContainsFunc(least, func(n int) bool { return n > 0 }) {
-		return false
-	}
-	own, err := count(b)
-	if err != nil || len(own) != len(least) {
-		return true
-	}
-	for i, n := range own {
-		lowered = lowered || n < least[i]
-		least[i] = min(least[i], n)
-	}
-	return lowered
-}
-
 // Prune deletes all but keep of the backups up to newest, and then the files that no backup needs. It leaves the backups
 // of other histories alone: a cluster that was founded anew by mistake must not push out the last good one. Nor must one that has lost
-// data, so a backup also stays while it has lost less of something than all newer ones.
-func (s Series) Prune(newest *Backup, keep int, now time.Time, losses CountLosses) error {
+// data, so a backup also stays while all newer ones have lost something that it has not.
+func (s Series) Prune(newest *Backup, keep int, now time.Time, losses ReadLosses) error {
 	files, err := s.at.List()
 	if err != nil {
 		return err
 	}
-	least, err := losses(newest)
+	lostInAll, err := losses(newest)
 	if err != nil {
 		return err
 	}
@@ -149,7 +127,7 @@ func (s Series) Prune(newest *Backup, keep int, now time.Time, losses CountLosse
 		}
 		if m.History == newest.History && name <= last {
 			counted++
-			isLastCopy := least.lower(&Backup{m, s.at.At(name)}, losses)
+			isLastCopy := lostInAll.narrow(&Backup{m, s.at.At(name)}, losses)
 			if counted > keep && !isLastCopy {
 				doomed = append(doomed, name)
 				continue

@@ -79,10 +79,10 @@ func (s *site) try(keep int, segments ...uint64) error {
 
 // losses takes a segment from 100 on to have lost something.
 func (s *site) losses(b *Backup) (Losses, error) {
-	lost := Losses{0}
+	lost := Losses{}
 	for _, segment := range b.Pieces[0].Segments {
 		if segment.ID >= 100 {
-			lost[0]++
+			lost[fmt.Sprint(segment.ID)] = []Span{{}}
 		}
 	}
 	return lost, nil

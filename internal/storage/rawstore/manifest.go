@@ -62,14 +62,14 @@ func (f file) in(dir string) string {
 	return filepath.Join(dir, fmt.Sprintf("%s%016x", segmentPrefix, f.ID))
 }
 
-// lostFrom counts the lost spans that the retention would have kept; see keptFrom.
-func (f *file) lostFrom(kept int64) (n int) {
+// lostFrom returns the lost spans that the retention would have kept; see keptFrom.
+func (f *file) lostFrom(kept int64) (spans []bundle.LostSpan) {
 	for _, lost := range f.Lost {
 		if lost.Span.Last >= kept {
-			n++
+			spans = append(spans, lost)
 		}
 	}
-	return n
+	return spans
 }
 
 // copy passes the file's contents from r to w, and checks them.

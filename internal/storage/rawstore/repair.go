@@ -33,7 +33,7 @@ func (db *DB) Damage() (segments, lost int) {
 		if s.damaged.Load() {
 			segments++
 		}
-		lost += s.lostFrom(kept)
+		lost += len(s.lostFrom(kept))
 	}
 	return segments, lost
 }

@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+
+	"vouch/internal/storage/rawstore/bundle"
 )
 
 // A Snapshot is a checkpoint on its way to a peer. As a stream it is the manifest's length in four
@@ -147,21 +149,23 @@ func SnapshotPosition(snapshot io.Reader) (uint64, error) {
 
 // A Shortfall is what a snapshot lacks of the samples that its shard should have.
 type Shortfall struct {
-	LostSpans   int   // of series, which were damaged on every replica
-	LacksBefore int64 // as in Usage
+	LostSpans   []bundle.LostSpan // of series, which were damaged on every replica
+	LacksBefore int64             // as in Usage
+	KeptFrom    int64             // what is missing before this has been dropped, and not lost
 }
 
-// SnapshotShortfall reads only a snapshot's start.
-func SnapshotShortfall(snapshot io.Reader) (s Shortfall, _ error) {
+// SnapshotShortfall reads only a snapshot's start. It also returns the owner's state, which may know of other losses.
+func SnapshotShortfall(snapshot io.Reader) (s Shortfall, state []byte, _ error) {
 	m, _, err := receiveManifest(snapshot)
 	dropped := slices.Max(append(m.Dropped, m.Thinned))
+	s.KeptFrom = keptFrom(m.Horizon, max(m.WholeFrom, m.Floor, dropped))
 	for _, f := range m.Files {
-		s.LostSpans += f.lostFrom(keptFrom(m.Horizon, max(m.WholeFrom, m.Floor, dropped)))
+		s.LostSpans = append(s.LostSpans, f.lostFrom(s.KeptFrom)...)
 	}
 	if dropped > m.Floor {
 		s.LacksBefore = dropped
 	}
-	return s, err
+	return s, m.data, err
 }
 
 func install(dir string, snapshot io.Reader, has []uint64) error {

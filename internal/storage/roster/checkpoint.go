@@ -105,24 +105,20 @@ func (r *Roster) checkpointSize() (size int) {
 
 var errDamaged = errors.New("the checkpoint is damaged")
 
-// Restore returns the roster that wrote a checkpoint, not yet published.
-func Restore(label string, checkpoint []byte) (*Roster, error) {
-	r := New(label)
-	d := rosterview.LabelDecoder{Decoder: codec.NewDecoder(checkpoint), Pool: &r.shapes}
-	format := d.Byte()
+// decodeStart reads a checkpoint as far as its losses.
+func (r *Roster) decodeStart(label string, d *rosterview.LabelDecoder) (format byte, limits Limits, _ error) {
+	format = d.Byte()
 	if !slices.Contains([]byte{checkpointFormat, checkpointOfFormat6, checkpointOfFormat5, checkpointOfFormat4, oldCheckpointFormat}, format) {
-		return nil, fmt.Errorf("the checkpoint has format %d, and this version of Vouch reads %d", format, checkpointFormat)
+		return 0, limits, fmt.Errorf("the checkpoint has format %d, and this version of Vouch reads %d", format, checkpointFormat)
 	}
-	sinceFormat5 := format >= checkpointOfFormat5
-	sinceFormat6 := format >= checkpointOfFormat6
 	if had := d.Text(); had != label {
-		return nil, fmt.Errorf("the data was saved with producer label %q, which cannot change to %q", had, label)
+		return 0, limits, fmt.Errorf("the data was saved with producer label %q, which cannot change to %q", had, label)
 	}
 	r.position, r.clock, r.listening = d.Uvarint64(), d.Varint64(), d.Varint64()
 	if format > checkpointOfFormat6 {
 		r.attended = d.Varint64()
 	}
-	limits := DefaultLimits()
+	limits = DefaultLimits()
 	for _, field := range limits.durations() {
 		*field = time.Duration(d.Varint64())
 	}
@@ -132,11 +128,24 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 		r.pressedUntil[PressureHigh], r.pressedUntil[PressureCritical] = d.Varint64(), d.Varint64()
 		r.epochFloor = d.Uvarint64()
 	}
-	if sinceFormat5 {
+	if format >= checkpointOfFormat5 {
 		r.minutes = rosterview.ReadRevisedMinutes(&d.Decoder)
 		r.outages = rosterview.ReadOutages(&d.Decoder)
 		r.lost, r.doubtFloor = rosterview.ReadLosses(&d.Decoder), d.Uvarint64()
 	}
+	return format, limits, nil
+}
+
+// Restore returns the roster that wrote a checkpoint, not yet published.
+func Restore(label string, checkpoint []byte) (*Roster, error) {
+	r := New(label)
+	d := rosterview.LabelDecoder{Decoder: codec.NewDecoder(checkpoint), Pool: &r.shapes}
+	format, limits, err := r.decodeStart(label, &d)
+	if err != nil {
+		return nil, err
+	}
+	sinceFormat5 := format >= checkpointOfFormat5
+	sinceFormat6 := format >= checkpointOfFormat6
 	if sinceFormat6 {
 		limits.Members = member.Labels(d.Text())
 		limits.Hosts = member.Labels(d.Text())

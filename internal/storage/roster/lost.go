@@ -7,6 +7,7 @@ import (
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/codec"
 )
 
 // A restore or a recovery may lose series, and whole producers, that the roster has never seen. No absence can
@@ -84,4 +85,13 @@ func (r *Roster) nextSamples() int64 {
 		longest = max(longest, min(p.interval, lane.FirstInterval))
 	}
 	return cmp.Or(longest, lane.FirstInterval)
+}
+
+// LostIn returns the time that a checkpoint names as lost, without reading its producers. One that cannot be read names none.
+func LostIn(label string, checkpoint []byte) []batch.Span {
+	r, d := New(label), rosterview.LabelDecoder{Decoder: codec.NewDecoder(checkpoint)}
+	if _, _, err := r.decodeStart(label, &d); err != nil || d.Err() != nil {
+		return nil
+	}
+	return r.lost.Sure
 }

@@ -13,7 +13,9 @@ import (
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/backup"
 	"vouch/internal/storage/rawstore"
+	"vouch/internal/storage/roster"
 	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/batch"
 )
 
 const (
@@ -159,12 +161,19 @@ func CheckPosition(b *backup.Backup, piece backup.Piece) error {
 	})
 }
 
+// A Shortfall is what a backup lacks of one shard.
+type Shortfall struct {
+	rawstore.Shortfall
+	LostTime []batch.Span // of which the log has lost records, within the retention
+}
+
 // Shortfalls returns what a backup lacks of each shard.
-func Shortfalls(b *backup.Backup) (all []rawstore.Shortfall, err error) {
+func Shortfalls(b *backup.Backup) (all []Shortfall, err error) {
 	for _, stream := range Streams(b.Shards) {
 		err = errors.Join(err, b.Read(b.Piece(stream), func(snapshot io.Reader) error {
-			s, err := rawstore.SnapshotShortfall(snapshot)
-			all = append(all, s)
+			s, state, err := rawstore.SnapshotShortfall(snapshot)
+			lost := slices.DeleteFunc(roster.LostIn(b.ProducerLabel, state), func(span batch.Span) bool { return span.To < s.KeptFrom })
+			all = append(all, Shortfall{s, lost})
 			return err
 		}))
 	}

@@ -148,7 +148,7 @@ func TestABackupHasAllThatAnyReplicaHasWhereverTheLastCameFrom(t *testing.T) {
 			must(t, err)
 			snapshot := httptest.NewRecorder()
 			must(t, asked.Backup(t.Context(), Streams(1)[0], snapshot, has...))
-			if lacks, err := rawstore.SnapshotShortfall(snapshot.Body); err != nil || lacks != (rawstore.Shortfall{}) {
+			if lacks, _, err := rawstore.SnapshotShortfall(snapshot.Body); err != nil || lacks.LostSpans != nil || lacks.LacksBefore != 0 {
 				t.Errorf("after a backup from %s, the next lacks %+v, %v", last.cfg.Name, lacks, err)
 			}
 		}
