@@ -662,7 +662,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [The ledger did not know the marker that a shard had written for a dated series](the-ledger-lacked-a-shards-marker.md)
 - [A dark host on the left of `or ignoring` withheld nothing](the-left-of-or-fed-no-group.md)
 - [The lost half of the first OTLP export that its sender splits is clean for a while](the-lost-half-of-a-first-split-export.md)
-- [A rollback or a wrong clock can lose samples](the-only-witness-is-gone.md)
+- [A wrong clock can lose samples](the-only-witness-is-gone.md)
 - [The simulation's oracle did not know that a sign-off names a scrape that was due](the-oracle-knew-no-scrape-missed-at-a-sign-off.md)
 - [The simulation's oracle overlooked a producer whose only sample was refused](the-oracle-overlooked-a-producer-with-nothing-saved.md)
 - [A failing job whose runs are new pods never paged](the-runs-of-a-failing-job-never-paged.md)

@@ -6,6 +6,6 @@
 
 **Cause.** Only silences of the log from 2 s on were kept to judge receipts by.
 
-**Fix.** A replica also keeps the silence across its own start, however short. A majority has that one. [A server that returns after the log has gone on](the-only-witness-is-gone.md) does not.
+**Fix.** A replica also keeps the silence across its own start, however short. A majority has that one. A server that returns after the log has gone on does not, so it also keeps the silence before the first record of each run of a writer. A writer's nonces count up from a random number, and so tell its runs apart with no new field.
 
-**Test.** `TestAReceiptShowsARollbackHoweverSoonTheServerIsBack`.
+**Test.** `TestAReceiptShowsARollbackHoweverSoonTheServerIsBack` and `TestAServerThatReturnsLastSeesAShortRollback`.

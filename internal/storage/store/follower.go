@@ -205,7 +205,7 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 		f.core.Distrust(r.Distrusted)
 		return nil
 	}
-	f.silences.hear(listened)
+	f.silences.hearFrom(r.Writer, r.Run(), listened)
 	ours := r.Writer == f.store.cfg.Name && !f.converting
 	if !ours && f.caughtUp {
 		f.othersTime.Store(r.Time)

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,7 +13,6 @@ import (
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/store/logrecord"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // saveForReceipt has a sample acknowledged, as a collector would.
@@ -125,6 +123,9 @@ func TestAServerThatHasJoinedGivesReceiptsAtAFoundersAddress(t *testing.T) {
 		t.Errorf("they are at those of %v", got)
 	}
 }
+
+// hear takes a record that shows no restart.
+func (s *silences) hear(t int64) { s.hearFrom("", 0, t) }
 
 func TestASilenceHoldsNoRecord(t *testing.T) {
 	var s silences
@@ -273,12 +274,14 @@ func TestAServerThatReturnsLastSeesAShortRollback(t *testing.T) {
 	var s silences
 	s.started.Store(5000)
 	s.resume(1000, nil)
-	for at := int64(2500); at < 8000; at += 500 {
-		s.hear(at)
+	s.hearFrom("a", 1, 1000)
+	for at := int64(2500); at < 80_000; at += 500 {
+		s.hearFrom("a", 2, at)
 	}
-	var symptom error
-	if lost, _ := s.around(batch.Span{From: 1500, To: 1510}); lost == (batch.Span{}) {
-		symptom = errors.New("a receipt passes though the log has no record of its time")
+	if lost, _ := s.around(batch.Span{From: 1500, To: 1510}); lost != (batch.Span{From: 1000, To: 2500}) {
+		t.Errorf("the log has no record of a receipt's time, and %v is lost", lost)
 	}
-	testkit.KnownIssue(t, "the-only-witness-is-gone", symptom)
+	if kept := s.all(); len(kept) > 2 {
+		t.Errorf("one restart has left the silences %v", kept)
+	}
 }

@@ -9,8 +9,8 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// maxSilences is ample, since collectors call within seconds of each.
-const maxSilences = 16
+// maxSilences is ample, since collectors call within seconds of each. A restart leaves one for each writer.
+const maxSilences = 64
 
 // silences are the last times of which a replica has met no record. Unlike the roster's outages, they hold none at all.
 type silences struct {
@@ -19,13 +19,14 @@ type silences struct {
 	mu     sync.Mutex // guards the rest
 	latest int64
 	spans  []batch.Span
+	runs   map[string]uint32 // of each writer's last record
 }
 
 // resume is for a replica that starts from a checkpoint, with the latest time and the silences in that.
 func (s *silences) resume(latest int64, spans []batch.Span) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.latest, s.spans = latest, slices.Clone(spans)
+	s.latest, s.spans, s.runs = latest, slices.Clone(spans), nil
 }
 
 // all is for a checkpoint, since the collector that knows of a loss may call only after the next restart.
@@ -35,11 +36,19 @@ func (s *silences) all() []batch.Span {
 	return slices.Clone(s.spans)
 }
 
-// hear takes the time of each record, or zero.
-func (s *silences) hear(t int64) {
+// hearFrom takes the time of each record, or zero. A rollback restarts writers, so the silence before a run's first record
+// is kept however short. A replica that returns after the others learns of it only so.
+func (s *silences) hearFrom(writer string, run uint32, t int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if started := s.started.Load(); t > s.latest+clock.Tolerance.Milliseconds() || s.latest < started && started <= t {
+	if s.runs == nil {
+		s.runs = map[string]uint32{}
+	}
+	restarted := t != 0 && s.runs[writer] != run
+	if restarted {
+		s.runs[writer] = run
+	}
+	if started := s.started.Load(); t > s.latest+clock.Tolerance.Milliseconds() || s.latest < started && started <= t || restarted && t > s.latest {
 		s.spans = append(s.spans[max(0, len(s.spans)-maxSilences+1):], batch.Span{From: s.latest, To: t})
 	}
 	s.latest = max(s.latest, t)

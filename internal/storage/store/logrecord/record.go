@@ -27,7 +27,7 @@ import (
 type Record struct {
 	OlderFormat      int // if not 0, it was written in that format, and first applied by its rules
 	Flags            RecordFlags
-	Nonce            uint64 // random; by it a writer knows its own records from an earlier incarnation's
+	Nonce            uint64 // by it a writer knows its own records. It counts up from a random number; see Run
 	Time             int64  // when it was sent, by the cluster's clock
 	Writer           string
 	Limits           shard.Limits
@@ -65,6 +65,14 @@ const (
 var errBadRecord = errors.New("not a record of this version")
 
 func (r *Record) Has(flag RecordFlags) bool { return r.Flags&flag != 0 }
+
+// Run tells a writer's records from those of its earlier incarnations. It is zero in older formats, whose nonces were all random.
+func (r *Record) Run() uint32 {
+	if r.OlderFormat != 0 {
+		return 0
+	}
+	return uint32(r.Nonce >> 32)
+}
 
 // IsOverQuota tells without decoding whether a record has over-quota data.
 func IsOverQuota(src []byte) bool {

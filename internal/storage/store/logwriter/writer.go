@@ -107,6 +107,7 @@ type Writer struct {
 	active          bool              // a follower is there to apply what we append
 	failed          bool              // an append has, and no record has come back since. Batches would wait in vain, and their whole requests with them
 	base            uint64            // the position at which it was opened
+	nonce           uint64            // of the last record
 	writeQueue      writeQueue        // not yet sent
 	recordsInFlight []*RecordInFlight // sent and not yet applied, oldest first
 	window          overQuotaWindow
@@ -269,7 +270,8 @@ func (w *Writer) next() (p *RecordInFlight, wait time.Duration) {
 	if due := w.due(t); due > t {
 		return nil, due - t
 	}
-	p = &RecordInFlight{done: make(chan struct{}), Header: logrecord.Record{Nonce: rand.Uint64(), Time: w.cfg.Clock.Now().UnixMilli(), Writer: w.cfg.Name, Limits: w.cfg.Limits}}
+	w.nonce = cmp.Or(w.nonce, rand.Uint64()) + 1
+	p = &RecordInFlight{done: make(chan struct{}), Header: logrecord.Record{Nonce: w.nonce, Time: w.cfg.Clock.Now().UnixMilli(), Writer: w.cfg.Name, Limits: w.cfg.Limits}}
 	ticks := t >= w.nextTick() && !w.tickInFlight()
 	if ticks && t >= w.nextList && w.cfg.Quotas != nil {
 		p.Header.Limits.Quotas = w.cfg.Quotas()
