@@ -19,6 +19,7 @@ func TestValuesReachThePodsThatTheyAreFor(t *testing.T) {
 		{byRack, `"topologyKey":"rack"`, 2},
 		{"servers: {added: 1, flags: [--restore=/backup]}", "--restore=", 1},
 		{"{}", "hostPath:", 1},
+		{"{}", "/var/lib/vouch-receipt", 2}, // A gateway's --dir, and its volume.
 		{"collectors: {spoolOnNode: false}", "hostPath:", 0},
 	} {
 		command := exec.Command(helm, "template", release, "vouch", "--set", "open=true,image.repository=vouch", "--values", "-")

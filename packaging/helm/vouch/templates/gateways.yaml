@@ -18,7 +18,7 @@ spec:
   template:
     metadata:
       labels: {{ merge (fromYaml $labels) (.Values.gateways.podLabels | default dict) | toJson }}
-      annotations: {{ .Values.gateways.podAnnotations | default dict | toJson }}
+      annotations: {{ merge dict (.Values.gateways.podAnnotations | default dict) (dict "cluster-autoscaler.kubernetes.io/safe-to-evict-local-volumes" "vouch-receipt") | toJson }}
     spec:
       {{- include "vouch.pod" (list . "gateway") | nindent 6 }}
       automountServiceAccountToken: false
@@ -29,6 +29,7 @@ spec:
           env: {{ .Values.gateways.extraEnv | default list | toJson }}
           args:
             - collector
+            - --dir=/var/lib/vouch-receipt
             - --listen=:9190
             - --otlp-grpc=:4317
             - --servers={{ include "vouch.urls" . }}
@@ -40,8 +41,10 @@ spec:
           ports: [{name: http, containerPort: 9190}, {name: otlp-grpc, containerPort: 4317}]
           readinessProbe: {httpGet: {path: /-/ready, port: http, scheme: {{ include "vouch.scheme" . }}}}
           volumeMounts:
+            - {name: vouch-receipt, mountPath: /var/lib/vouch-receipt}
             - {name: credentials, mountPath: /etc/vouch/credentials}
             {{- include "vouch.items" .Values.gateways.extraVolumeMounts | indent 12 }}
       volumes:
         {{- include "vouch.items" .Values.gateways.extraVolumes | indent 8 }}
+        - {name: vouch-receipt, emptyDir: {}}
         - {{ include "vouch.credentials" (list . "gateway") }}
