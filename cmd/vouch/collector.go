@@ -65,7 +65,7 @@ With --listen it is a gateway, which takes remote write at /api/v1/write and OTL
 	f.StringVar(&cfg.ConfigFile, "config", "", "`file` with scrape_configs, as in prometheus.yml; SIGHUP reloads it")
 	f.StringToStringVar(&cfg.ConfigVars, "config-var", nil, "`name=value` to put in place of each ${name} in --config")
 	// With a folder, scrapes outlive a restart during an outage, and series that go meanwhile get their stale markers. How many that saves was
-	// not measured. It is off because a gateway keeps nothing, and no folder suits every host. Give one to every collector that scrapes:
+	// not measured. It is off because no folder suits every host. Give one to every collector, and to a gateway for its receipt:
 	// journal/collector-streams.md.
 	f.StringVar(&cfg.Dir, "dir", "", "`folder` in which scraped samples wait while the cluster is away, and each target's series are kept")
 	f.Int64Var(&spoolMiB, "spool-mib", collector.DefaultSpoolLimit>>20, "the most that may wait in --dir")

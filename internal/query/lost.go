@@ -15,7 +15,7 @@ import (
 const lostWeighs = 15 * 60_000
 
 func (a *cutState) gaps() gaps.Shards {
-	return gaps.Shards{Readers: a.shards, Now: a.now, KnownHorizon: a.cfg.Horizon, LostEarlier: a.cfg.Lost, Retention: a.cfg.Retention}
+	return gaps.Shards{Readers: a.shards, Now: a.now, KnownHorizon: a.cfg.Horizon, LostEarlier: a.cfg.Lost, Retention: a.cfg.Retention, Unwitnessed: a.cfg.Unwitnessed}
 }
 
 // lost yields the shards that the query reads, each with the times that it may have lost.

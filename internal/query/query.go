@@ -47,6 +47,8 @@ type Config struct {
 	Horizon func() int64
 	// Lost, if not nil, has the times that a shard may have lost in format 4, which its roster does not keep.
 	Lost func(shard int) []batch.Span
+	// Unwitnessed, if not nil, is the time before which an empty cluster cannot tell that there were no samples, or 0.
+	Unwitnessed func() int64
 	// Retention, if not nil, says how long the cluster keeps raw samples while there is room, or 0 for ever.
 	Retention func() time.Duration
 	// History names the history of the log that the shards' positions are in.

@@ -13,12 +13,26 @@ import (
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 
 	"vouch/internal/server/api/clusterapi"
+	"vouch/internal/server/api/dispatch"
 )
 
 // Founders that have all lost their disks, and are cut off, found a second cluster. The servers of the first claim them once they
 // can. A claimed server refuses queries and samples. If it has no samples, it also goes back by itself, as one with an empty folder.
 
 var errClaimed = errors.New("an older cluster wants this server back")
+
+// unwitnessed gives the time of the founding while nobody but the servers says that it was the first, and otherwise zero.
+// Founders that are cut off cannot tell, but a collector of an earlier cluster can.
+func (s *server) unwitnessed(b *dispatch.Backend) func() int64 {
+	return func() int64 {
+		if s.witnessed.Load() || !b.Store.IsUnused() {
+			return 0
+		} else if founded, restored := b.Log.Founded(); !restored {
+			return founded
+		}
+		return 0
+	}
+}
 
 // claim may fail, since the next probe leads to another.
 func (p *peer) claim(ctx context.Context, standing []byte) {

@@ -35,6 +35,8 @@ type peer struct {
 	pulse  pulse
 	// strayed says that a server with its name has answered the last probe for another cluster.
 	strayed bool
+	// witnessed is as in its last Directory.
+	witnessed bool
 }
 
 // A probeResult's alive ends when the peer next fails to respond.
@@ -74,6 +76,7 @@ func (p *peer) probe(ctx context.Context, ours apiv1.Settings, history string, c
 	if ok && !p.isStranger(d, history) {
 		if err = cmp.Or(p.checkFormat(d.Formats), agree(ours, d.Settings, p.Name)); err == nil {
 			c.Hear(p.Name, d.Clock, time.Since(asked))
+			p.witnessed = d.Witnessed
 			if d.History != history {
 				d.RulesEdited = nil
 			}
@@ -135,6 +138,9 @@ func (s *server) watch(ctx context.Context, p *peer) error {
 		p.pulse.timeProbe(time.Since(asked))
 		if p.strayed {
 			p.claim(ctx, b.Log.Standing())
+		}
+		if p.witnessed {
+			s.witnessed.Store(true)
 		}
 		if edited := p.seen.Load().edited; edited != nil && b != nil {
 			b.Ruler.Hear(p.Name, *edited, asked)

@@ -63,6 +63,7 @@ type server struct {
 
 	backend    atomic.Pointer[dispatch.Backend]
 	served     atomic.Bool // it has caught up with the log at least once
+	witnessed  atomic.Bool // see unwitnessed
 	backfilled atomic.Bool
 	calm       atomic.Bool // see note
 	checkup    atomic.Pointer[checkup]
@@ -199,7 +200,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	s.registry.MustRegister(gauges{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	s.cfg.Port.Credentials.Export(s.registry)
 	handler := api.New(api.Config{Node: s, Clock: s.clock, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Registry: s.registry, Port: s.cfg.Port, Flags: s.cfg.Flags, Founder: s.cfg.Joined == nil,
-		Files: s.archives, SeriesOf: s.capacity.SeriesOf, SlowQuery: s.cfg.SlowQuery, Logger: s.log, ReplyBytes: s.cfg.Memory.Replies(), BodyBytes: s.cfg.Memory.Bodies()})
+		Witnessed: &s.witnessed, Files: s.archives, SeriesOf: s.capacity.SeriesOf, SlowQuery: s.cfg.SlowQuery, Logger: s.log, ReplyBytes: s.cfg.Memory.Replies(), BodyBytes: s.cfg.Memory.Bodies()})
 	port := s.cfg.Port.Named(s.cfg.Listen)
 	for _, m := range s.cfg.Members {
 		port = port.Named(m.Addr)
@@ -271,7 +272,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 			b.Control.Blame(expr)
 		},
 		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), ShardsFor: shardsFor(b), Distant: b.Store.ReadDistant, Order: b.Store.OrderRepair, Former: b.Store.Former,
-		Horizon: b.Store.Horizon, Lost: b.Store.Lost, Retention: b.Store.Retention, History: b.Log.History().String(),
+		Horizon: b.Store.Horizon, Lost: b.Store.Lost, Unwitnessed: s.unwitnessed(b), Retention: b.Store.Retention, History: b.Log.History().String(),
 		Plan: b.Control.Plan, Saw: b.Control.Saw, WhyDropped: b.Control.WhyDropped, Answered: checker.Offer,
 		IsHome: s.isHome, Budget: budget, Gate: gate, Memory: cfg.Memory, Now: s.clock.Now,
 	})

@@ -11,3 +11,6 @@
 **Test.** `TestTwoVolumesThatAreRolledBackTogetherLeaveTheDisksOfAPowerCut` in `log/consensus`.
 
 **Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.
+
+**Gateways.** `vouch up` and the Debian package give them a `--dir`. The chart did not, so a power cut of a fleet that only pushes left no witness. It now mounts an `emptyDir`, which outlasts a container and a reboot, but not a pod. `TestValuesReachThePodsThatTheyAreFor` shows that.
+A default folder for a bare `vouch collector` was rejected: each new cluster at the same addresses would name its past as lost.

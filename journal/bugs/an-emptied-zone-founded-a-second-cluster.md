@@ -10,8 +10,10 @@
 
 A first attempt asked whoever called on the log's port. It was undone, since without TLS a stranger could then stop a server. The claim goes by the HTTP port and needs a member's certificate. On an open cluster, whoever can post it can also remove servers and delete samples.
 
-What stays open is the time before the first cluster can reach the founders. Nothing that they have or hear then differs from a first start.
+Until the claim came, their empty answers were still clean. So a cluster without samples now warns of the time before its founding until a collector has called, and its receipts have been judged. Waiting longer before founding would only move the window. Warning until the first sample would make every new cluster warn.
 
-**Test.** `TestFoundersOfASecondClusterGoBackToTheFirst` in `tools/e2e`, and `TestOnlyAnOlderClusterThatKnowsAllMembersCanClaimThem` in `log/consensus`. `TestFoundersThatHaveTakenSamplesRefuseUntilTheyAreEmptied` also shows what is open.
+What stays open is a second cluster that collectors reach before the first does. If none has a receipt, nothing differs from a first start. If one has, nothing differs from a cluster that was founded anew on purpose, which must take samples.
+
+**Test.** `TestFoundersThatNobodyHasReachedDoNotVouchForThePast` and `TestFoundersOfASecondClusterGoBackToTheFirst` in `tools/e2e`, and `TestOnlyAnOlderClusterThatKnowsAllMembersCanClaimThem` in `log/consensus`. `TestFoundersThatHaveTakenSamplesRefuseUntilTheyAreEmptied` also shows what is open.
 
 **Cost.** Rules and queries that were given to the second cluster must be given again. To found a cluster anew on purpose, stop the old one's other servers too.

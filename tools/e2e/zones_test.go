@@ -101,6 +101,35 @@ func emptyFounders(t *testing.T, c *harness.Cluster) {
 	}
 }
 
+func TestFoundersThatNobodyHasReachedDoNotVouchForThePast(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--shards=1")
+	const warning = "founded on empty folders"
+	awaitWarning := func(wanted bool) {
+		t.Helper()
+		for _, url := range c.Query {
+			harness.Eventually(t, func() error {
+				output, err := c.Vouch("query", "--server", url, "count_over_time(y[1h])")
+				if err != nil || (lacks(output, warning) == nil) != wanted {
+					return fmt.Errorf("a warning is wanted: %t, and %s answers %q, %v", wanted, url, output, err)
+				}
+				return nil
+			})
+		}
+	}
+	awaitWarning(false)
+	for _, p := range c.Processes {
+		c.Kill(p.Name)
+		harness.Must(t, os.RemoveAll(p.Dir))
+	}
+	for _, p := range c.Processes[:len(c.Query)] {
+		c.Restart(p.Name)
+	}
+	awaitWarning(true)
+	c.Restart("gateway-0")
+	awaitWarning(false)
+}
+
 func TestFoundersOfASecondClusterGoBackToTheFirst(t *testing.T) {
 	t.Parallel()
 	c, tr, mend := foundTwice(t)

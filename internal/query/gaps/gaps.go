@@ -17,6 +17,7 @@ type Shards struct {
 	KnownHorizon func() int64
 	LostEarlier  func(shard int) []batch.Span
 	Retention    func() time.Duration
+	Unwitnessed  func() int64
 }
 
 // Lost yields each shard with the times that a restore or a recovery may have taken from it.
@@ -55,13 +56,24 @@ func (all Shards) LossWarning(reads func(batch.Span) bool) string {
 		}
 	}
 	if read.From >= read.To {
-		return ""
+		return all.foundingWarning(reads)
 	}
 	when := "before " + timeText(min(read.To, all.Now))
 	if read.From > 0 {
 		when = "between " + timeText(read.From) + " and " + timeText(min(read.To, all.Now))
 	}
 	return fmt.Sprintf("Vouch: a restore, a recovery or a failure of disks may have lost samples from %s, which the query reads, so whole series may be missing from those points.", when)
+}
+
+func (all Shards) foundingWarning(reads func(batch.Span) bool) string {
+	if all.Unwitnessed == nil {
+		return ""
+	}
+	founded := all.Unwitnessed()
+	if founded == 0 || !reads(batch.Span{From: batch.Never, To: founded}) || all.Earliest() != batch.Forever {
+		return ""
+	}
+	return fmt.Sprintf("Vouch: the query reads from before %s, when this cluster was founded on empty folders. No collector or gateway has reached it yet, so it cannot tell whether there were samples before.", timeText(founded))
 }
 
 // Horizon is the time before which some shard may have dropped samples, or zero.

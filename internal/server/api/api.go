@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -46,6 +47,7 @@ type Config struct {
 	Flags      []string              // the tuning that servers take over when they join
 	SeriesOf   func(team string) int // that have not ended
 	Founder    bool                  // this server did not join
+	Witnessed  *atomic.Bool          // as in dispatch.Config
 }
 
 // An API is an http.Handler.
@@ -59,7 +61,7 @@ type API struct {
 func New(cfg Config) *API {
 	call.LimitReplies(cfg.ReplyBytes)
 	queryLog := querylog.New(cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), cfg.SlowQuery)
-	d := dispatch.New(dispatch.Config{Node: cfg.Node, Clock: cfg.Clock, Timeout: cfg.Timeout, QueryLog: queryLog}, cfg.Port, cfg.Registry)
+	d := dispatch.New(dispatch.Config{Node: cfg.Node, Clock: cfg.Clock, Timeout: cfg.Timeout, QueryLog: queryLog, Witnessed: cfg.Witnessed}, cfg.Port, cfg.Registry)
 	mux := &router{dispatcher: d, forTeams: map[string]bool{}}
 	mux.teamLimiter.Cores = runtime.GOMAXPROCS(0)
 	a := &API{Config: cfg, router: mux}

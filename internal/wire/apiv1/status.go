@@ -91,6 +91,8 @@ type Directory struct {
 	Owned     int  `json:"holding"`   // shards that it keeps a replica of
 	Producers int  `json:"producers"` // that have lately sent to it, by which collectors spread their requests
 
+	Witnessed bool `json:"witnessed,omitempty"` // a collector has reached it or a peer
+
 	RulesEdited *uint64 `json:"rules_edited,omitempty"` // the position of the last edit that it has, once it has caught up
 
 	Clock clock.Reading `json:"clock"`

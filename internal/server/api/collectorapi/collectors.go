@@ -106,9 +106,20 @@ func (a *handler) judgeReceipt(r *http.Request, b *dispatch.Backend) bool {
 	return done
 }
 
+// noteCaller finds the first collector to have told all that it knows of an earlier cluster.
+func (a *handler) noteCaller(r *http.Request) {
+	if a.Witnessed == nil || a.Witnessed.Load() || r.Header.Get(batch.WitnessHeader) == "" {
+		return
+	}
+	if b := a.Node.Backend(); r.Header.Get(batch.ReceiptHeader) == "" || b != nil && access.GrantOf(r.Context()).Has(access.Host) && a.judgeReceipt(r, b) {
+		a.Witnessed.Store(true)
+	}
+}
+
 // forOwnCluster refuses what a collector means for another cluster, whose server may have had this address.
 func (a *handler) forOwnCluster(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		a.noteCaller(r)
 		meant := r.Header.Get(batch.ClusterHeader)
 		if meant == "" {
 			next.ServeHTTP(w, r)

@@ -19,6 +19,7 @@ func (a *handler) describe(status apiv1.Status) apiv1.Directory {
 		d.Owned, d.History, d.RulesEdited = b.Store.Owned(), b.Log.History().String(), b.Ruler.Edited()
 	}
 	d.Clock = a.Clock.Read()
+	d.Witnessed = a.Witnessed != nil && a.Witnessed.Load()
 	return d
 }
 

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -33,6 +34,8 @@ type Config struct {
 	Clock    *clock.Clock
 	Timeout  time.Duration // of any read; a request may ask for less
 	QueryLog *querylog.Log
+	// Witnessed, if not nil, is set once a collector has called, and any loss that its receipts show is named.
+	Witnessed *atomic.Bool
 }
 
 // A Dispatcher serves calls on its Node, or passes them to a peer.
