@@ -63,9 +63,9 @@ func (e *Engine) ExactUsage() apiv1.ExactUsage { return e.cfg.Budget.Usage() }
 // RecurringWait reports whether rules or recurring queries wait for the exact path.
 func (e *Engine) RecurringWait() bool { return e.cfg.Budget.RecurringWait() }
 
-// noteFallback counts an exact answer, unless the client asked for one or it read no samples.
+// noteFallback counts an exact answer, unless the client asked for one, it read no samples, or it is neither a client's nor a rule's.
 func (a *attempt) noteFallback() {
-	if a.req.Source == certificate.Exact || a.req.Cut != "" || a.query.onlyBuiltin() {
+	if a.req.Source == certificate.Exact || a.req.Cut != "" || a.query.onlyBuiltin() || a.req.Own {
 		return
 	}
 	checks := a.answer.Certificate.Checks

@@ -29,6 +29,8 @@ type Request struct {
 	Encode []byte
 	// Quiet marks a request that is no client's, so that nothing is learned from it.
 	Quiet bool
+	// Own marks a text that the server wrote for itself, which no user could declare.
+	Own bool
 	// Reading, unless it is zero, says what to assume of the missing samples. Nothing is then left out of the value.
 	Reading reading.Reading
 	// Watch, if not nil, is that of Expr. The answer is then a rule's: it has no closing sentences, and never stops short of an instant.

@@ -58,6 +58,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [With two sets of Alertmanagers, a page was lost or repeated](receipts-were-not-by-destination.md)
 - [A late episode paged nobody, paged twice, or was only a ticket](a-late-episode-was-cut-short.md)
 - [A server does not know all that the one before it has sent](a-successor-does-not-know-what-was-said.md)
+- [The web page was green over refusals, and showed other numbers than it said](the-page-said-more-than-it-knew.md)
 - [Two episodes that meet at Alertmanager share one page](two-episodes-share-one-page.md)
 - [A page that was held back waited a second `for`](a-held-page-waited-a-second-for.md)
 - [A series that its target recovers without is named if that comes in a backlog](an-ending-in-a-backlog-is-named.md)

@@ -82,8 +82,13 @@ func (l *Ledger) UnknownRules(now int64) (b UnknownRules) {
 	return b
 }
 
+// Due is the time from which a rule's next step counts as waiting to be decided.
+func (s *State) Due(r *rule.Rule) int64 {
+	return max(r.Next(s.Last)+r.Group.Offset+s.StalenessBound, s.Hurried)
+}
+
 func (s *State) longUnknown(r *rule.Rule, now int64) (_ Cause, since int64) {
-	switch due := max(r.Next(s.Last)+r.Group.Offset+s.StalenessBound, s.Hurried); {
+	switch due := s.Due(r); {
 	case now-due >= UnknownAfter:
 		return Stalled, due
 	case s.holdsBackADuePage(r) && s.Last-s.UnknownSince >= heldBackAfter:

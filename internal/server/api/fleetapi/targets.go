@@ -49,7 +49,7 @@ func (a *handler) targets(ctx context.Context, c *call.Call, b *dispatch.Backend
 	now := a.Clock.Now().UnixMilli()
 	answer, err := b.Engine.Query(ctx, query.Request{
 		Expr: up.String() + map[string]string{"up": " != 0", "down": " == 0"}[health],
-		Grid: engine.Grid{Start: now, End: now}, Options: a.defaults, Quiet: true, Reading: reading.Reading{Kind: reading.Saved},
+		Grid: engine.Grid{Start: now, End: now}, Options: a.defaults, Quiet: true, Own: true, Reading: reading.Reading{Kind: reading.Saved},
 	})
 	if err != nil {
 		return err

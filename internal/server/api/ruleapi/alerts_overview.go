@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
@@ -16,6 +17,9 @@ import (
 // shownAlerts is how many of one rule's alerts an overview has.
 const shownAlerts = 20
 
+// behindAfter is how long a step may take to be decided: a collector's two batches, and the evaluation.
+const behindAfter = 15 * time.Second
+
 // ruleStates has the gravest first. A rule is unknown if some part of it could not be decided at its
 // last step, and none of its alerts is known to fire.
 var ruleStates = []string{"firing", "unknown", "pending", "inactive"}
@@ -26,6 +30,7 @@ type AlertsOverview struct {
 	States    map[string]int `json:"states"`  // rules that pass `search`
 	Rules     []RuleOverview `json:"rules"`   // those that are in the `state` too, the gravest first
 	RuleCount int            `json:"rule_count"`
+	Behind    int            `json:"behind"` // rules that pass `search`, and whose next step is overdue
 }
 
 // A RuleOverview is an alerting rule in which unknown is a state, with only its gravest alerts.
@@ -81,6 +86,9 @@ func alertsOverview(ctx context.Context, c *call.Call, b *dispatch.Backend) erro
 		s := l.States[r.ID]
 		rank := ruleRank(s, s.Unknown(r, now))
 		o.States[ruleStates[rank]]++
+		if now-s.Due(r) > behindAfter.Milliseconds() {
+			o.Behind++
+		}
 		if state == "" || state == ruleStates[rank] {
 			byRank[rank] = append(byRank[rank], r)
 		}

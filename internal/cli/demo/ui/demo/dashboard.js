@@ -4,7 +4,7 @@ import { Failure, now, request } from '../lib/api.js';
 import { h, patch } from '../lib/dom.js';
 import { age, count, number, percent, sentence } from '../lib/format.js';
 import { link } from '../lib/route.js';
-import { refusals, verdict } from '../parts/certificate.js';
+import { completeCount, refusals, verdict } from '../parts/certificate.js';
 import { Chart } from '../parts/chart.js';
 import { badge, empty, live } from '../parts/widgets.js';
 import { depotControls } from './depots.js';
@@ -22,9 +22,10 @@ export function dashboardPage(route, signal) {
   const board = h('div.board');
   const palettes = new Map();
   let panels;
+  let refused = false;
 
   const replay = replayControls(() => panels[0].ask(now()), signal);
-  const depots = depotControls(signal, replay.offer);
+  const depots = depotControls(signal, replay.offer, () => refused);
   const { trouble } = live({
     signal,
     regions: [h('div')],
@@ -38,6 +39,8 @@ export function dashboardPage(route, signal) {
       // A cluster that has just started has little to show, so the view grows with its history.
       const first = Math.min(...outcomes.flatMap(outcome => outcome.series ?? []).map(series => series.points.keys().next().value));
       panels.forEach((panel, i) => panel.show(outcomes[i], Math.min(first, end - shortestView), end));
+      refused = outcomes.some(outcome => !outcome.series);
+      depots.retell();
       return [];
     },
   });
@@ -55,10 +58,11 @@ function panel({ title, expr, legend, unit, step, range }, palettes, signal) {
   const label = ({ labels }) => legend.replace(/{{(\w+)}}/g, (_, name) => labels[name]);
   const chart = new Chart(signal, { format: formats[unit], label, palette: palettes.get(legend) });
   const [state, instead, footer] = [h('span'), h('div.instead'), h('p.muted.footer')];
-  const heading = h('a', { href: link('query', { expr, range }), title: 'Open with its certificate' }, title);
+  const demands = legend.includes('{{depot}}') ? { min_coverage: 1 } : {}; // A depot here has so few hosts that one less would look like a dip.
+  const heading = h('a', { href: link('query', { expr, range, ...demands }), title: 'Open with its certificate' }, title);
   return {
     element: h('section.card.panel', h('div.row', h('h2', heading), state), chart.element, instead, footer),
-    ask: (end, signal) => ask({ query: expr, ...grid(end, range, step) }, signal),
+    ask: (end, signal) => ask({ query: expr, certificate: 'full', ...demands, ...grid(end, range, step) }, signal),
     show(outcome, from, to) {
       const { certificate, series } = outcome;
       const drawn = series?.length > 0;
@@ -73,6 +77,6 @@ function panel({ title, expr, legend, unit, step, range }, palettes, signal) {
 
 const digest = ({ source, error, watermark, producers }, at) => [
   `From ${source === 'exact' ? 'raw samples' : 'summaries'}${error.kind === 'none' ? '' : `, within ${percent(error.bound)}`}`,
-  `${count(producers.required, 'host')} complete${producers.absent_count ? `, ${producers.absent_count} missing` : ''}`,
+  `${count(completeCount(producers), 'host')} complete${producers.absent_count ? `, ${producers.absent_count} missing` : ''}`,
   `${age(at - watermark)} old`,
 ].join(' · ');

@@ -10,24 +10,27 @@ import { card, headline, notice } from '../parts/widgets.js';
 
 const listOf = names => new Intl.ListFormat('en-GB').format(names);
 
-// onHosts hears of the hosts that are running.
-export function depotControls(signal, onHosts) {
+// onHosts hears of the hosts that are running. isRefused tells whether some panel is, and retell is to be called when that changes.
+export function depotControls(signal, onHosts, isRefused) {
   const [top, list, failure, rules] = [h('div'), h('div.depots'), h('div', { role: 'status' }), h('div.states')];
+  let depots;
+  const retell = () => depots && patch(top, story(depots, isRefused()));
   const refresh = poll({
     signal,
     every: 1,
     load: signal => Promise.all([request('GET', 'demo/hosts', {}, signal), get('fleet/overview', { by: 'depot' }, signal), get('alerts/overview', {}, signal)]),
     show([{ data: hosts }, { data: fleet }, { data: alerts }]) {
-      const depots = fleet.groups.filter(group => group.value).sort((a, b) => a.value.localeCompare(b.value)).map(({ value: name, states }) => {
+      depots = fleet.groups.filter(group => group.value).sort((a, b) => a.value.localeCompare(b.value)).map(({ value: name, states }) => {
         const running = hosts.filter(host => host.depot === name);
         return { name, states, running: running.length, cut: running.some(host => host.cut) };
       });
-      patch(top, story(depots));
+      retell();
       patch(list, depots.map(depot => row(depot, toggle)));
       patch(rules, alerts.rules.slice(0, 6).map(rule => h('div.row', h('a', { href: link('alerts', { search: rule.name }) }, rule.name), ruleBadge(rule.state))));
       onHosts(hosts);
     },
     fail(error) {
+      depots = undefined;
       patch(top, headline('bad', 'Cannot tell how the fleet is', sentence(error.message)));
       patch(list);
       patch(rules);
@@ -41,6 +44,7 @@ export function depotControls(signal, onHosts) {
 
   return {
     headline: top,
+    retell,
     element: card('Cut off a depot', 'Its hosts run on, but cannot reach Vouch.', list, failure),
     alerts: card('Alerts', null, rules),
   };
@@ -54,16 +58,17 @@ function row(depot, toggle) {
     h(`button.${cut ? 'primary' : ''}`, { disabled: !running, 'aria-label': `${cut ? 'Reconnect' : 'Cut off'} ${name}`, onclick: () => toggle(depot) }, cut ? 'Reconnect' : 'Cut off'));
 }
 
-function story(depots) {
+function story(depots, refused) {
   const missing = depot => depot.states.absent + depot.states.down;
   const named = test => listOf(depots.filter(test).map(depot => depot.name));
-  const waiting = named(depot => depot.cut && depot.states.live + depot.states.late > 0);
+  const waiting = named(depot => depot.states.late > 0 || (depot.cut && depot.states.live > 0));
   const dark = named(depot => depot.cut && missing(depot) > 0);
   const others = named(depot => !depot.cut && missing(depot) > 0);
-  const live = depots.reduce((sum, depot) => sum + depot.states.live + depot.states.late, 0);
+  const live = depots.reduce((sum, depot) => sum + depot.states.live, 0);
   if (waiting) return headline('warn', `Vouch is waiting for ${waiting}`, 'The graphs stop at the watermark instead of dipping. In a few seconds, the silent hosts will be declared absent.');
   if (dark) return headline('bad', `Vouch goes on without ${dark}, and says so`, 'Totals that would be wrong are withheld, and rules on them are unknown. Reconnect, and the gaps fill from what the hosts have kept.');
   if (others) return headline('warn', `Hosts of ${others} are absent`, 'Once they have sent what they kept meanwhile, the gaps fill.');
   if (!live) return headline('', 'Tallowmere Logistics is starting', 'Its simulated hosts report every five seconds.');
+  if (refused) return headline('bad', 'Vouch refuses to answer', 'Each panel says why.');
   return headline('good', `Tallowmere Logistics: ${count(live, 'host')} reporting`, 'The hosts are simulated, and all else is real. Break something, and see what Vouch does. A title opens its graph with the certificate.');
 }

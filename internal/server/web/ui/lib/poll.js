@@ -1,4 +1,5 @@
-const timeout = 10_000;
+// timeout is how many milliseconds a server may be silent before a page says so.
+export const timeout = 10_000;
 
 // poll calls load now, and again some seconds after each time it ends, while the page is in sight and
 // until signal aborts. It hands each outcome to show or to fail, and returns a function that loads at once.

@@ -29,7 +29,7 @@ export function alertsPage(route, signal) {
   return [trouble, top, h('div.toolbar', field('Rule', searchBox(route, 'Part of a name', () => refresh()))), lists];
 }
 
-function summary({ states: counts, builtin }, { search }) {
+function summary({ states: counts, builtin, behind }, { search }) {
   const { firing = 0, unknown = 0, pending = 0, inactive = 0 } = counts;
   const all = firing + unknown + pending + inactive;
   const rules = n => count(n, search ? 'matching rule' : 'rule');
@@ -37,6 +37,7 @@ function summary({ states: counts, builtin }, { search }) {
   if (firing) return headline('bad', `${rules(firing)} ${firing === 1 ? 'is' : 'are'} firing`, undecided && `Besides, ${undecided}.`);
   if (unknown) return headline('unknown', undecided, 'No rule is known to be firing, which is not to say that all is well.');
   if (builtin.length) return headline('bad', 'Vouch has an alert of its own');
+  if (behind) return headline('warn', `${rules(behind)} ${behind === 1 ? 'is' : 'are'} behind`, 'Nothing was firing at the last steps that were decided. See who holds ', h('a', { href: link('fleet') }, 'the watermark'), ' back.');
   if (all) return headline('good', search ? 'No matching rule is firing' : 'Nothing is firing', 'Every rule was decided at its last step.');
   return headline('', search ? 'No rule matches' : 'There are no alerting rules');
 }
@@ -77,7 +78,7 @@ function alerts(r) {
   return [
     table([
       ['State', a => (isUnknown(a) ? [ruleBadge('unknown'), h('span.muted', ` was ${a.state}`)] : ruleBadge(a.state))],
-      ['Alert', a => [a.annotations.summary && h('p', a.annotations.summary), labelChips(own(a.labels))], 'wide'],
+      ['Alert', a => [[a.annotations.summary, a.annotations.description].map(text => text && h('p', text)), labelChips(own(a.labels))], 'wide'],
       ['', a => runbook(a.annotations.runbook_url)],
       ['Value', a => number(Number(a.value)), 'number'],
       ['Since', a => `${age(now() - unix(a.unknownSince ?? a.activeAt))} ago`, 'number'],

@@ -52,7 +52,7 @@ function failingTargets(route, signal) {
       ], targets),
       pager(route, 'target_offset', size, refresh))],
   });
-  patch(trouble); // The page says that it is loading once.
+  patch(trouble); // Mostly there is nothing to wait for.
   return [trouble, regions];
 }
 

@@ -1,15 +1,17 @@
 // Some queries, as a graph or a table, beside their certificates.
-import { ask, grid, toNumber, whereWhole } from '../lib/answer.js';
+import { ask, grid, toNumber, upToWatermark, whereWhole } from '../lib/answer.js';
 import { now } from '../lib/api.js';
 import { h, patch } from '../lib/dom.js';
 import { clock, count, duration, percent, sentence, seriesName, whole } from '../lib/format.js';
 import { buckets } from '../lib/heatmap.js';
 import { pastQueries, rememberQuery } from '../lib/history.js';
+import { timeout } from '../lib/poll.js';
 import { link } from '../lib/route.js';
 import { certificateFacts, refusals, verdict } from '../parts/certificate.js';
 import { Chart } from '../parts/chart.js';
 import { Editor } from '../parts/editor.js';
 import { metricHelp } from '../parts/help.js';
+import { parseError } from '../parts/promql.js';
 import { verification, written } from '../parts/verification.js';
 import { badge, choices, empty, field, notice, pager, pageSize, table } from '../parts/widgets.js';
 
@@ -17,6 +19,7 @@ const defaultRange = 3600;
 const ranges = [300, 900, 3600, 3 * 3600, 6 * 3600, 86400, 7 * 86400];
 const steps = [15, 30, 60, 300, 1800, 3600];
 const [mostDrawn, mostListed] = [200, 20_000]; // series
+const fadeFor = 1000; // milliseconds for which the last result stays, faded, so that a quick answer does not flicker
 const slots = ['expr', 'expr2', 'expr3', 'expr4', 'expr5']; // the address's parameter for each query
 const views = { '': 'Graph', stacked: 'Stacked', heatmap: 'Heatmap', table: 'Table' };
 
@@ -77,12 +80,18 @@ export function queryPage(route, signal) {
     if (!exprs.length) return show(welcome());
     const end = Number(route.params.end) || now();
     outcome.ariaBusy = 'true';
-    const replies = await Promise.all(exprs.map(expr => ask(request(expr, route.params, end), superseded).catch(error => error)));
+    const meanwhile = [
+      [fadeFor, h('p.muted', 'Asking…')],
+      [timeout, notice('bad', 'No reply yet', `The server at ${location.host} is not replying, or this query is slow. Any other server of the cluster has this page too.`)],
+    ].map(([after, content]) => setTimeout(() => superseded.aborted || show(content), after));
+    const replies = await askAll(exprs.map(expr => request(expr, route.params, end)), superseded);
+    meanwhile.forEach(timer => clearTimeout(timer));
     if (superseded.aborted) return;
     const numbered = (i, content) => content && [exprs.length > 1 && h('p.muted', `Query ${i + 1}`), content];
     const all = together(replies);
+    patch(actions, shortcuts(route, add, recall, all && !all.params.step ? upToWatermark(all).time : end));
     show([
-      replies.map((reply, i) => numbered(i, reply instanceof Error ? failure(reply, change) : annotations(reply))),
+      replies.map((reply, i) => numbered(i, reply instanceof Error ? failure(reply, exprs[i], change) : annotations(reply))),
       all && values(all, route, chart, end),
     ], replies.map((reply, i) => numbered(i, (reply.series || reply.certificate?.cut) && certificate(reply, end, superseded))).filter(Boolean));
   }
@@ -96,6 +105,15 @@ export function queryPage(route, signal) {
 
   run();
   return [h('div', rows, help, toolbar), outcome];
+}
+
+// askAll returns an answer or an error for each request. Instant queries end up at one time, though each has its own watermark.
+async function askAll(requests, signal) {
+  const attempt = params => ask(params, signal).catch(error => error);
+  const replies = await Promise.all(requests.map(attempt));
+  const instants = replies.filter(reply => reply.series && !reply.params.step);
+  const time = Math.min(...instants.map(answer => upToWatermark(answer).time));
+  return Promise.all(replies.map(reply => (instants.includes(reply) && upToWatermark(reply).time > time ? attempt({ ...reply.params, time }) : reply)));
 }
 
 // together joins the answers among some replies, and claims no more for them than the weakest does.
@@ -151,11 +169,12 @@ function controls(route, change) {
   ];
 }
 
-const shortcuts = (route, add, recall) => [
+// shownEnd is the time of what is on the screen, if anything is. A link has it, so that whoever opens it sees the same.
+const shortcuts = (route, add, recall, shownEnd) => [
   h('select.history', { name: 'history', 'aria-label': 'History', key: location.hash, onchange: ({ target }) => recall(target.value) },
     choices([['', 'History'], ...pastQueries().map(expr => [expr, expr.slice(0, 120)])], '')),
   h('button', { onclick: add }, 'Add a query'),
-  h('button', { key: location.hash, disabled: !route.params.expr, onclick: ({ target }) => share(route, target) }, 'Copy link'),
+  h('button', { key: location.hash, disabled: !shownEnd, onclick: ({ target }) => share(route.with({ end: shownEnd }), target) }, 'Copy link'),
 ];
 
 function endPicker(end, change) {
@@ -166,9 +185,8 @@ function endPicker(end, change) {
     h('button', { onclick: () => change({ end: 0 }) }, 'Back to now'));
 }
 
-// share fixes the time, so that whoever opens the link sees what was seen here.
-async function share(route, button) {
-  const address = new URL(route.with({ end: route.params.end || Math.floor(now()) }), location).href;
+async function share(view, button) {
+  const address = new URL(view, location).href;
   try {
     await navigator.clipboard.writeText(address);
     button.textContent = 'Copied';
@@ -184,8 +202,9 @@ const annotations = answer => (answer.truncated || answer.annotations.length > 0
 
 function values(answer, route, chart, end) {
   if (!answer.series.length) {
-    return answer.certificate.withheld_count
-      ? empty('Nothing to show, but some groups are withheld', 'They might have matched. The certificate names them.')
+    if (answer.certificate.withheld_count) return empty('Nothing to show, but some groups are withheld', 'They might have matched. The certificate names them.');
+    return answer.params.step
+      ? empty(`No series match at any step up to ${clock(answer.params.end)}`, `Steps are ${duration(answer.params.step)} apart, so a newer or briefer series needs a shorter range. Or check the names and matchers.`)
       : empty('No series match', 'Check the names and matchers, or try another range.');
   }
   return answer.params.step ? graph(answer, route.params.view, chart, end) : pagedTable(answer, route);
@@ -227,7 +246,7 @@ function certificate(answer, end, signal) {
   return [
     h('div.row', h('h2', 'Certificate'), badge(...verdict(c, answer.annotations?.some(annotation => annotation.startsWith('Vouch: '))))),
     c.cut && c.source && c.source !== 'exact' && verification(answer, signal),
-    certificateFacts(c, end),
+    certificateFacts(c, end, answer.params?.end),
   ];
 }
 
@@ -240,9 +259,10 @@ const overrulings = {
   accuracy: ['Answer from raw samples', { source: '' }],
 };
 
-function failure({ message, certificate }, change) {
+function failure({ message, certificate }, expr, change) {
   const reason = certificate?.refused;
-  if (!reason) return notice('bad', certificate ? 'This query cannot be run' : 'No answer', sentence(message.replace(/^.*?(\d+):(\d+): parse error:/, 'line $1, character $2:')));
+  const mistake = parseError(message, expr);
+  if (!reason) return notice('bad', certificate ? 'This query cannot be run' : 'No answer', sentence(mistake ? `line ${mistake.line}, character ${mistake.character}: ${mistake.what}` : message));
   const [text, changes] = overrulings[reason] ?? ['Try again', {}];
   return [
     notice('bad', `Refused: ${refusals[reason]?.toLowerCase() ?? reason}`, sentence(message)),

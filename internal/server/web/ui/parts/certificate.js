@@ -28,14 +28,14 @@ export function verdict({ refused, certified, withheld_count: withheld, producer
   return qualified ? ['warn', 'See the warning'] : ['good', 'Complete'];
 }
 
-// certificateFacts explains a certificate for a query up to the time `asked`.
-export function certificateFacts(c, asked) {
+// certificateFacts explains a certificate for a query up to the time `asked`. A graph's last step may be well before that.
+export function certificateFacts(c, asked, lastStep) {
   const fact = (name, ...body) => [h('dt', name), h('dd', body)];
   return [
     h('dl',
       c.source && fact('Source', source(c)),
       c.certified === false && c.source && fact('Freshness', `Unconfirmed. It is what this server had up to ${clock(c.watermark)}.`),
-      c.cut && fact('Freshness', freshness(c, asked)),
+      c.cut && fact('Freshness', freshness(c, lastStep ?? asked), lastStep <= c.watermark && [' The last step is at ', h('b', clock(lastStep)), '.']),
       c.cut && fact('Producers', producers(c.producers)),
       c.withheld_count > 0 && fact('Withheld', withheld(c)),
       c.source && fact('Accuracy', accuracy(c.error))),
@@ -60,12 +60,17 @@ function freshness({ watermark }, asked) {
   return ['Complete up to ', h('b', clock(watermark)), `, ${duration(Math.ceil(asked - watermark))} short of the time asked about. Nothing later is shown.`];
 }
 
+// A producer in one of these states is still waited for, so it is also among the required.
+const past = { gap: 'lost some samples', failing: 'had scrapes that failed', limited: 'had samples refused by a limit', conflict: 'had two sources for one series' };
+
+// completeCount is how many of the required producers are not named.
+export const completeCount = ({ required, absent }) => Math.max(0, required - absent.filter(a => past[a.state]).length);
+
 function producers({ required, absent_count: missing, absent }) {
-  if (!missing) return required ? `${required === 1 ? 'The only one' : `All ${whole(required)}`} that could match reported in full.` : 'None has series that match.';
-  const past = { gap: 'lost some samples', failing: 'had scrapes that failed', limited: 'had samples refused by a limit' };
+  if (!missing) return required ? `${required === 1 ? 'The only one' : `All ${whole(required)}`} that could match reported in full.` : 'None had to be waited for.';
   const trouble = ({ state, through, labels }) => (past[state] ?? `${state}, counted up to ${clock(through)}`) + (labels ? `, in ${seriesName(labels)}` : '');
   return [
-    h('b', `${whole(missing)} missing`), `, and ${whole(Math.max(0, required - absent.filter(a => past[a.state]).length))} complete.`,
+    h('b', `${whole(missing)} missing`), `, and ${whole(completeCount({ required, absent }))} complete.`,
     some(absent, missing, a => [h('a', { href: link('fleet', { search: a.id }) }, a.id || '(unnamed)'), h('span.muted', ` ${trouble(a)}`)], link('fleet')),
   ];
 }

@@ -1,7 +1,7 @@
 // A PromQL editor: a plain textarea, made transparent, over a coloured copy of its text.
 import { post } from '../lib/api.js';
 import { h, patch } from '../lib/dom.js';
-import { loadWords, scan, suggest } from './promql.js';
+import { loadWords, parseError, scan, suggest } from './promql.js';
 
 const checkAfter = 700; // milliseconds without typing
 
@@ -67,10 +67,10 @@ export class Editor {
   async #check() {
     const text = this.#input.value;
     const failure = text.trim() && await post('format_query', { query: text }).then(() => '', error => error.message);
-    const [, line, column, message] = failure.match(/(\d+):(\d+): parse error: (.*)/) ?? [];
-    if (!message || text !== this.#input.value) return;
-    this.#colour(text.split('\n').slice(0, line - 1).reduce((at, earlier) => at + earlier.length + 1, column - 1));
-    patch(this.#mistake, message);
+    const mistake = parseError(failure, text);
+    if (!mistake || text !== this.#input.value) return;
+    this.#colour(mistake.index);
+    patch(this.#mistake, mistake.what);
   }
 
   #offer(suggestions, chosen = -1) {

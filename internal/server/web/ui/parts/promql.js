@@ -84,3 +84,12 @@ function lookUp(path, metric) {
   }
   return lookups.get(key);
 }
+
+// parseError finds the place in a text that a server's message is about, if it is a parse error. The server counts bytes.
+export function parseError(message, text) {
+  const [, line, column, what] = message.match(/(\d+):(\d+): parse error: (.*)/s) ?? [];
+  if (!what) return undefined;
+  const lines = text.split('\n').slice(0, line);
+  const before = new TextDecoder().decode(new TextEncoder().encode(lines.pop()).slice(0, column - 1));
+  return { what, line, character: [...before].length + 1, index: [...lines, before].join('\n').length };
+}
