@@ -39,8 +39,7 @@ func importCommand() *cobra.Command {
 needs the write token. Stop Prometheus first, or take a snapshot. If the import is interrupted, the same command
 carries on, and running it twice saves nothing twice.
 
-If Vouch's collectors scrape the same targets, give --until the time at which they began. Their samples have
-timestamps of their own, so both would be kept. Samples that this Prometheus sent by remote write need no such care.`,
+Where Vouch's collectors have scraped the same targets, queries see each scrape once.`,
 		Example: `  vouch import /var/lib/prometheus/snapshots/20270105T031500Z-5f1c --credentials certs/write --label site=north`,
 	}
 	r, in, f := newRemote(cmd), importing{}, cmd.Flags()

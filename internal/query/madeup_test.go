@@ -14,6 +14,8 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
+	"vouch/tools/testkit"
 )
 
 // A counted is an OTLP counter's point. Its times are seconds from the scene's start.
@@ -108,6 +110,26 @@ func TestAStartZeroDisplacesNoPointAndAddsNoEventInAnyOrder(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACutOutlastsTheRetractionOfAStartZero(t *testing.T) {
+	s := newScene(t, `sum(x_total)`)
+	export := func(now int, point counted) {
+		s.until(now)
+		s.export(point)
+	}
+	export(45, counted{-1e6, 45, 1e6, 1})
+	export(73, counted{58, 73, 15, 1})
+	first, err := refresh(s.Rig, `x_total[1m]`, querytest.At(fromStart(73)), certificate.Auto, "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	export(75, counted{-1e6, 60, 1e6 + 15, 1})
+	again, err := refresh(s.Rig, `x_total[1m]`, querytest.At(fromStart(73)), certificate.Auto, first.Certificate.Cut)
+	if err == nil && string(again.Data) != string(first.Data) {
+		t.Fatalf("got %s, want %s", again.Data, first.Data)
+	}
+	testkit.KnownIssue(t, "late-samples-end-some-cuts", onlyRefusedAs(t, refusal.CutExpired, err))
 }
 
 // scrapeOf is followed by the number of samples that a scrape states.

@@ -19,6 +19,8 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [`vouch drop up` said that nothing would change, and made failures clean](a-drop-of-up-hid-failures.md)
 - [A Pushgateway's last failure was clean if it came in one backlog with its removal](a-failure-before-a-removal-was-clean.md)
 - [A group that was deleted during an outage stayed failing](a-feed-forgot-its-good-turns.md)
+- [A target that fails in its first minute withholds nothing](a-first-minute-failure-withholds-nothing.md)
+- [A full server refuses known series from a further replica](a-full-server-refuses-a-further-replica.md)
 - [A failure was a clean ending if its up came last, or a Collector sent it](a-guess-is-kept-as-proof.md)
 - [The receipt for a held verdict could show a loss that never was](a-held-verdicts-receipt-showed-a-false-loss.md)
 - [A known conflict lapsed while one sender's request was ahead of the others'](a-conflict-lapsed-between-requests.md)
@@ -43,6 +45,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A stalled series was ended by a scrape that only seemed whole](a-miscounted-scrape-ended-a-stalled-series.md)
 - [An upgrade paged for every host of an Operator's pair](a-move-or-an-upgrade-pages.md)
 - [A move can mute an alert without a word](a-move-or-a-drop-mutes-alerts.md)
+- [A page's link does not have the rule's reading](a-pages-link-lacks-its-reading.md)
 - [A pair that federated from a pair was a lasting conflict](a-pair-that-federates-a-pair.md)
 - [A second scraper's samples counted twice if they came before its first up](a-scrape-before-its-first-up-counted-twice.md)
 - [Some spellings of a rule did not page for a dead host](a-spelling-holds-a-dead-hosts-page.md)
@@ -55,9 +58,13 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [An empty file switched alerting off](an-empty-file-switched-alerting-off.md)
 - [A relabelled page lingered, or resolved falsely](delivered-pages-are-repeated.md)
 - [A refused page counted as sent, or blocked all others](delivery-is-booked-by-the-post.md)
+- [Very large aggregations withhold more than their coverage demands](large-aggregations-withhold-too-much.md)
+- [Late samples end some cuts early](late-samples-end-some-cuts.md)
+- [A long window on a recorded series holds a page back](long-recorded-windows-hold-a-page.md)
 - [With two sets of Alertmanagers, a page was lost or repeated](receipts-were-not-by-destination.md)
 - [A late episode paged nobody, paged twice, or was only a ticket](a-late-episode-was-cut-short.md)
 - [A server does not know all that the one before it has sent](a-successor-does-not-know-what-was-said.md)
+- [Recording rules' steps are not ready after a restart](rule-steps-are-not-ready-after-a-restart.md)
 - [The web page was green over refusals, and showed other numbers than it said](the-page-said-more-than-it-knew.md)
 - [Two episodes that meet at Alertmanager share one page](two-episodes-share-one-page.md)
 - [A page that was held back waited a second `for`](a-held-page-waited-a-second-for.md)
