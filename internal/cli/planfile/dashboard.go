@@ -11,7 +11,6 @@ import (
 
 	"github.com/prometheus/common/model"
 
-	"vouch/internal/promql/engine"
 	"vouch/internal/wire/apiv1"
 )
 
@@ -28,18 +27,35 @@ type dashboard struct {
 	Time       struct{ From string }
 	Templating struct{ List []variable }
 	Library    library `json:"__elements"`
+	Inputs     []struct {
+		Name, Type string
+		Value      texts
+	} `json:"__inputs"`
 	schema2
 }
 
+// constants are what an export for sharing has taken out of its constant variables, which then refer to them.
+func (d *dashboard) constants() map[string]string {
+	all := map[string]string{}
+	for _, in := range d.Inputs {
+		if in.Type == "constant" {
+			all[in.Name] = strings.Join(in.Value, "")
+		}
+	}
+	return all
+}
+
 type panel struct {
-	Title         string
-	Datasource    datasource
-	Interval      string // the least step
-	TimeFrom      string
-	MaxDataPoints json.RawMessage // a number, quoted or not
-	Targets       []target
-	Panels        []panel // of a row
-	LibraryPanel  libraryReference
+	Title, Type                string
+	Repeat                     string // the variable for each of whose values it has a copy
+	RepeatPanelID, RepeatRowID number // of the original, if this is a copy that an old Grafana has saved
+	Datasource                 datasource
+	Interval                   string // the least step
+	TimeFrom                   string
+	MaxDataPoints              number
+	Targets                    []target
+	Panels                     []panel // of a row
+	LibraryPanel               libraryReference
 }
 
 type target struct {
@@ -50,49 +66,69 @@ type target struct {
 	Instant, Range bool
 }
 
-// A datasource is an object with a type, or in older dashboards only a name.
-type datasource struct{ kind string }
+// A number is saved with or without quotes. Anything else is 0.
+type number int
+
+func (n *number) UnmarshalJSON(text []byte) error {
+	value, _ := strconv.Atoi(strings.Trim(string(text), `"`))
+	*n = number(value)
+	return nil
+}
+
+// A datasource is an object with a type, or in older dashboards only a name. What is not said is empty.
+type datasource struct{ kind, uid string }
+
+func (d datasource) mayBe(other datasource) bool {
+	alike := func(a, b string) bool { return a == b || a == "" || b == "" }
+	return alike(d.kind, other.kind) && alike(d.uid, other.uid)
+}
 
 func (d *datasource) UnmarshalJSON(text []byte) error {
-	var ref struct{ Type string }
+	var ref struct{ Type, UID string }
 	if json.Unmarshal(text, &ref) == nil {
-		d.kind = ref.Type
+		d.kind, d.uid = ref.Type, reference.ReplaceAllString(ref.UID, "")
 	}
 	return nil
 }
 
 func (f *Found) addDashboard(d *dashboard, o Options) {
 	d.convertSchema2()
-	vars := chosen(d.Templating.List, o.Variables)
 	span := cmp.Or(o.Range, duration(d.Time.From), defaultRange)
-	var walk func([]panel)
-	walk = func(panels []panel) {
-		for _, p := range panels {
-			p, err := d.Library.resolve(p)
+	var walk func([]panel, variables)
+	walk = func(panels []panel, outer variables) {
+		inRow := outer // The panels of an open row follow it.
+		for _, placed := range panels {
+			p, err := d.Library.resolve(placed)
 			if err != nil {
 				f.Skipped = append(f.Skipped, err.Error())
 			}
+			if p.RepeatPanelID != 0 || p.RepeatRowID != 0 {
+				continue
+			} else if p.Type == "row" {
+				inRow = outer.repeating(p.Repeat)
+			}
+			vars := inRow.repeating(cmp.Or(placed.Repeat, p.Repeat))
 			for _, t := range p.Targets {
-				if t.Hide || t.Expr == "" || cmp.Or(t.Datasource.kind, p.Datasource.kind) == "loki" {
+				source := cmp.Or(t.Datasource, p.Datasource)
+				if t.Hide || t.Expr == "" || cmp.Or(source.kind, p.Datasource.kind) == "loki" {
 					continue
 				}
-				if err := f.addTarget(p, t, vars, o.StandIns, cmp.Or(duration(p.TimeFrom), span)); err != nil {
+				if err := f.addTarget(p, t, vars, filtersFor(source, d.Templating.List), o.StandIns, cmp.Or(duration(p.TimeFrom), span)); err != nil {
 					f.Skipped = append(f.Skipped, fmt.Sprintf("panel %q: %v", p.Title, err))
 				}
 			}
-			walk(p.Panels)
+			walk(p.Panels, vars)
 		}
 	}
-	walk(slices.Concat(d.Panels, d.Rows))
+	walk(slices.Concat(d.Panels, d.Rows), chosen(d.Templating.List, o.Variables, span).with(d.constants()))
 }
 
-func (f *Found) addTarget(p panel, t target, vars variables, standIns bool, span time.Duration) error {
+func (f *Found) addTarget(p panel, t target, vars variables, filters []filter, standIns bool, span time.Duration) error {
 	least := scrapeInterval
 	if texts, err := vars.expand(cmp.Or(t.Interval, p.Interval), false); err == nil {
 		least = cmp.Or(duration(texts[0]), least)
 	}
-	points, _ := strconv.Atoi(strings.Trim(string(p.MaxDataPoints), `"`))
-	step := max(roundStep(span/time.Duration(cmp.Or(points, panelWidth))), least)
+	step := max(roundStep(span/time.Duration(cmp.Or(p.MaxDataPoints, panelWidth))), least)
 
 	exprs, err := vars.with(builtins(span, step, least)).expand(t.Expr, standIns)
 	if err != nil {
@@ -102,8 +138,8 @@ func (f *Found) addTarget(p panel, t target, vars variables, standIns bool, span
 		if standIns {
 			expr = withStandIns(expr)
 		}
-		if _, err := engine.Parse(expr); err != nil {
-			return fmt.Errorf("%s: %w", expr, err)
+		if expr, err = filtered(expr, filters); err != nil {
+			return err
 		}
 		if t.Instant {
 			f.add(apiv1.Declared{Expr: expr})

@@ -64,7 +64,7 @@ func TestVariables(t *testing.T) {
 		{"expr": "c{u=\"$unsaved\",v=\"$unsaved\",j=~\"$job_too\"}"}
 	]}]}`
 	expect(t, lines(t, file, Options{}),
-		`20s/6h rate(a{j="a.b",k=~"(a\\.b|c)",l=~"(x|y)"}[20s])`,
+		`20s/6h rate(a{j="a.b",k=~"(a\\.b|c)",l=~"(x|y)"}[10m])`,
 		`20s/6h label_replace(b{l="$loop"}, "x", "$1", "y", "(.*)")`,
 		`panel "P": $unsaved has no saved value; give --var unsaved=VALUE`)
 	expect(t, lines(t, file, Options{Variables: map[string][]string{"unsaved": {"1", "2"}, "job_too": {"d.e"}}})[2:],

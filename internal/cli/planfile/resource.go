@@ -15,11 +15,39 @@ var resourceKinds = []string{"Dashboard", "DashboardWithAccessInfo"}
 // schema2 is what takes the place of a classic dashboard's panels, time and templating.
 type schema2 struct {
 	Elements     map[string]struct{ Spec element }
+	Layout       *layout
 	TimeSettings struct{ From string }
 	Variables    []struct {
-		Kind string // such as ConstantVariable
-		Spec variable
+		Kind  string // such as ConstantVariable
+		Spec  variable
+		Group string // the type of an ad hoc variable's data source
 	}
+}
+
+// A layout is a grid, a row, a tab, or a list of those. Its leaves refer to elements.
+type layout struct {
+	Spec struct {
+		Repeat                      struct{ Value string }
+		Element                     struct{ Name string }
+		Layout                      *layout
+		Items, Elements, Rows, Tabs []*layout
+	}
+}
+
+// findRepeats notes for each element by which variables it is repeated, in whatever it is within.
+func (l *layout) findRepeats(into map[string][]string, outer []string) {
+	if l == nil {
+		return
+	}
+	outer = append(slices.Clip(outer), l.Spec.Repeat.Value)
+	into[l.Spec.Element.Name] = outer
+	for _, inner := range slices.Concat([]*layout{l.Spec.Layout}, l.Spec.Items, l.Spec.Elements, l.Spec.Rows, l.Spec.Tabs) {
+		inner.findRepeats(into, outer)
+	}
+}
+
+var variableTypes = map[string]string{
+	"ConstantVariable": "constant", "TextVariable": "textbox", "CustomVariable": "custom", "IntervalVariable": "interval", "AdhocVariable": "adhoc",
 }
 
 type element struct {
@@ -45,9 +73,12 @@ type panelQuery struct {
 func (d *dashboard) convertSchema2() {
 	d.Time.From = cmp.Or(d.Time.From, d.TimeSettings.From)
 	for _, v := range d.Variables {
-		v.Spec.Type = map[string]string{"ConstantVariable": "constant", "TextVariable": "textbox"}[v.Kind]
+		v.Spec.Type = variableTypes[v.Kind]
+		v.Spec.Datasource.kind = cmp.Or(v.Group, v.Spec.Datasource.kind)
 		d.Templating.List = append(d.Templating.List, v.Spec)
 	}
+	repeats := map[string][]string{}
+	d.Layout.findRepeats(repeats, nil)
 	for _, name := range slices.Sorted(maps.Keys(d.Elements)) {
 		e := d.Elements[name].Spec
 		p := e.Data.Spec.QueryOptions
@@ -58,6 +89,9 @@ func (d *dashboard) convertSchema2() {
 			t.Hide = q.Spec.Hidden
 			t.Datasource.kind = cmp.Or(q.Spec.Query.Group, q.Spec.Query.Kind)
 			p.Targets = append(p.Targets, t)
+		}
+		for _, variable := range repeats[name] {
+			p = panel{Repeat: variable, Panels: []panel{p}}
 		}
 		d.Panels = append(d.Panels, p)
 	}
