@@ -56,6 +56,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A shorter interval paged for the past](a-shorter-interval-paged-for-the-past.md)
 - [A dead host's page had an error for a label](a-dead-hosts-page-had-an-error-for-a-label.md)
 - [An empty file switched alerting off](an-empty-file-switched-alerting-off.md)
+- [Dashboards were planned with texts that Grafana does not send](dashboards-were-planned-with-other-texts.md)
 - [A relabelled page lingered, or resolved falsely](delivered-pages-are-repeated.md)
 - [A refused page counted as sent, or blocked all others](delivery-is-booked-by-the-post.md)
 - [Very large aggregations withhold more than their coverage demands](large-aggregations-withhold-too-much.md)
@@ -516,7 +517,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [The simulation's oracle blamed two right answers on wrong clocks](oracle-and-wrong-clocks.md)
 - [The simulation's oracle did not know that a slow scrape is waited for](oracle-did-not-know-that-slow-scrapes-are-waited-for.md)
 - [Two oracles asked for series that had ended](oracles-asked-for-series-that-had-ended.md)
-- [Some ordinary files are refused](ordinary-files-are-refused.md)
+- [Some ordinary files were refused](ordinary-files-are-refused.md)
 - [One bad OTLP point dropped the rest of its metric, which then became a clean 0](otlp-bad-point-drops-good-ones.md)
 - [An OTLP point without a time cost half a second, and the whole push](otlp-point-without-a-time.md)
 - [An OTLP point without a value was saved as 0, and a second export in a body was dropped](otlp-point-without-a-value.md)

@@ -1,11 +1,13 @@
-# Some ordinary files are refused (open)
+# Some ordinary files were refused
 
-**How it showed.** Such are JSON rules with an escaped emoji.
+**How it showed.** Such were JSON rules with an escaped emoji, and a dashboard with a switch variable.
 
-**Found by.** Independent tests on real processes.
+**Found by.** An independent test of setups from public bug reports.
 
-**Cause,** as read from the code. JSON is read as YAML.
+**Cause.** JSON is read as YAML, which has no escapes for the halves of a character. A switch's value is no object.
 
-**Fix.** None yet. A dashboard with a switch variable was refused too, since its value is no object. That is now read.
+**Fix.** Those escapes are decoded first, which keeps the lines of mistakes. A switch's value is read.
 
-**Test.** `TestJSONMayEscapeAnEmoji` is expected to fail. `TestASwitchStandsForItsValue` passes.
+**Test.** `TestJSONMayEscapeAnEmoji` and `TestASwitchStandsForItsValue`.
+
+**Cost.** A JSON file is scanned twice more.

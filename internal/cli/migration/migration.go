@@ -15,6 +15,7 @@ import (
 	"vouch/internal/query/ownseries"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/ruler/rule"
+	"vouch/internal/wire/yamlfile"
 )
 
 // A Finding is one difference, with every place that it concerns.
@@ -88,7 +89,7 @@ func (c *Check) Add(path string) error {
 
 func isRuleFile(content []byte) bool {
 	var file struct{ Groups yaml.Node }
-	if yaml.Unmarshal(content, &file) != nil { // Its mistake is to be reported as what it was meant to be.
+	if yaml.Unmarshal(yamlfile.FromJSON(content), &file) != nil { // Its mistake is to be reported as what it was meant to be.
 		return strings.Contains("\n"+string(content), "\ngroups:")
 	}
 	return !file.Groups.IsZero()

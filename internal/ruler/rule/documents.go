@@ -28,6 +28,7 @@ func (d Defaults) Parse(content []byte) (File, error) { return d.read(context.Ba
 
 // read is Parse, and charges the context's meter for each expression.
 func (d Defaults) read(ctx context.Context, content []byte) (File, error) {
+	content = yamlfile.FromJSON(content)
 	roots, unreadable := yamlfile.Documents(content)
 	if err := checkKeys(roots); err != nil {
 		return File{}, err

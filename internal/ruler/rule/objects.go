@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"go.yaml.in/yaml/v3"
+
+	"vouch/internal/wire/yamlfile"
 )
 
 // An object is a YAML document as Kubernetes has it. A plain rule file has no kind.
@@ -19,7 +21,7 @@ type object struct {
 // KindOf returns the kind of Kubernetes object that a file in YAML or JSON begins with, or "".
 func KindOf(content []byte) string {
 	var o struct{ Kind string }
-	_ = yaml.Unmarshal(content, &o) // Whoever reads the file says what is wrong with it.
+	_ = yaml.Unmarshal(yamlfile.FromJSON(content), &o) // Whoever reads the file says what is wrong with it.
 	return o.Kind
 }
 

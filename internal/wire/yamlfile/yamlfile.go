@@ -3,8 +3,10 @@ package yamlfile
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"io"
+	"regexp"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -30,4 +32,21 @@ func Documents(content []byte) (roots []*yaml.Node, _ error) {
 func HasMore(content []byte) bool {
 	roots, err := Documents(content)
 	return len(roots) > 1 || len(roots) == 1 && err != nil
+}
+
+var jsonEscape = regexp.MustCompile(`(?i)\\ud[89a-f]..(\\ud[c-f]..)?|\\.`)
+
+// FromJSON makes a JSON file one that YAML can read, with the same lines, and leaves any other as it is.
+// The two differ only in JSON's escapes for the halves of a character, as for an emoji.
+func FromJSON(content []byte) []byte {
+	if !json.Valid(bytes.TrimPrefix(content, []byte("\ufeff"))) {
+		return content
+	}
+	return jsonEscape.ReplaceAllFunc(content, func(escape []byte) []byte {
+		var character string
+		if escape[1] != 'u' || json.Unmarshal([]byte(`"`+string(escape)+`"`), &character) != nil {
+			return escape
+		}
+		return []byte(character)
+	})
 }
