@@ -398,7 +398,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A series' first gap was judged by the pace of other series](first-gap.md)
 - [Three fixes could be taken out without a test failing](fixes-had-no-test-that-failed.md)
 - [Missing hosts still sway some rules on a share, or on a load per live host](forms-of-rule-that-a-lack-still-sways.md)
-- [Three of 2,000 seeds of the simulation fail, where its oracle seems wrong](four-seeds-fail-unsafely.md)
+- [Four of 2,000 seeds of the simulation failed on the unsafe side](four-seeds-fail-unsafely.md)
 - [Lowering the retention did not free full disks](full-disks-not-freed.md)
 - [A second sender's first scrape can count twice](first-piece-before-its-up.md)
 - [A server that stayed full under churn grew past `--memory`](full-server-keeps-growing.md)
@@ -728,4 +728,4 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A push with only foreign series stops a vmagent](a-foreign-push-stops-a-vmagent.md)
 - [A lone query with a very long list can be refused for memory](a-query-is-refused-by-its-own-parts.md)
 - [Retracting thousands of OTLP start zeros slows their exports](retracting-start-zeros-is-slow.md)
-- [A clean answer can lack a series of a pushed target that is removed and returns](some-worlds-and-seeds-fail-untraced.md)
+- [Three worlds and six seeds failed, for four causes](some-worlds-and-seeds-fail-untraced.md)

@@ -190,13 +190,12 @@ func TestAStraySampleInALaterGapNamesNobody(t *testing.T) { passes(t, 17700090) 
 func TestAPartOfAScrapeEndsNoSeriesOfARetiredCollector(t *testing.T) { passes(t, 51000918) }
 
 func TestTheOracleAllowsForSecondSenders(t *testing.T) {
-	for _, seed := range []uint64{51000903, 51001049, 51001592} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			_, err := runSeed(t, seed)
-			testkit.KnownIssue(t, "four-seeds-fail-unsafely", err)
-		})
-	}
+	passes(t, 51000903, 51001049, 51001592, 7700070)
 }
+
+func TestStraysThatKeepAScheduleOfTheirOwnEndNoSeries(t *testing.T) { passes(t, 7700410) }
+
+func TestWhatIsForgottenLaterChangesNoAnswerAtACut(t *testing.T) { passes(t, 7700427) }
 
 // The oracle knows what happened, and the cluster only what was sent. So these seeds end at a limit of docs/known-issues.md, and at nothing else.
 func TestSeedsThatEndAtALimit(t *testing.T) {

@@ -61,3 +61,11 @@ func TestASeriesThatEndsInAnOutageOfABacklogIsNotNamed(t *testing.T) {
 	}
 	testkit.KnownIssue(t, "an-ending-in-a-backlog-is-named", symptom)
 }
+
+func TestAPushgatewayThatReturnsIsNamedAsSoonAsItCannotBeEmpty(t *testing.T) {
+	enumerate(t, Family{Patterns: []string{"pusher:rr[of],uplag={4|-4} wide=2 count=1 via=1"}}.Names(), false)
+}
+
+func TestAFailingPushgatewayThatAPairHasRemovedIsNamedNoMore(t *testing.T) {
+	enumerate(t, Family{Patterns: []string{"replica:{fr|ffr},lag={15|25} replica:{fr|or|ffr},phase=[37] via=1 count=1"}}.Names(), false)
+}

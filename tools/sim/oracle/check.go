@@ -140,8 +140,8 @@ func (c *check) checkProducers() error {
 			return fmt.Errorf("%s is said to be in up to %v, but its newest sample is at %d", v.id, a.Through, v.shownThrough)
 		case away && v.punctual() && !v.justRestored() && v.delay() <= c.Query.MaxStaleness:
 			return fmt.Errorf("%s is called %s, but is on time", v.id, a.State)
-		case a.State == "down" && v.now().clock <= v.through+v.limits.Down && !v.partly(),
-			a.State == "absent" && v.now().clock > v.newest()+v.limits.Down && v.delay() <= v.limits.Overdue/2:
+		case a.State == "down" && v.now().clock <= v.countsUntil() && !v.partly(),
+			a.State == "absent" && v.now().clock > v.shownThrough+v.limits.Down && v.delay() <= v.limits.Overdue/2:
 			return fmt.Errorf("%s is called %s, %d ms after its last sample", v.id, a.State, v.now().clock-v.through)
 		case !away && v.known() && v.overdue():
 			return fmt.Errorf("%s has been silent for %d ms, and is not called absent", v.id, v.silence())
@@ -257,9 +257,9 @@ func (c *check) checkCoverage(group labels.Labels, t int64, shown bool) error {
 		isMissing = isMissing || v.mayClash(group, batch.Span{From: t - c.reach, To: t})
 		sure = sure && v.known()
 		surely, perhaps := v.joined(group)
-		count(&complete, isComplete && t >= perhaps, sure && t >= surely && !isMissing && (!named || t <= v.through+v.limits.Down))
-		count(&missing, isMissing, sure && !isComplete && t <= v.through+v.limits.Down)
-		if isMissing && sure && !isComplete && t <= v.through+v.limits.Down {
+		count(&complete, isComplete && t >= perhaps, sure && t >= surely && !isMissing && (!named || t <= v.countsUntil()))
+		count(&missing, isMissing, sure && !isComplete && t <= v.countsUntil())
+		if isMissing && sure && !isComplete && t <= v.countsUntil() {
 			lacking = append(lacking, v)
 		}
 	}
@@ -272,6 +272,9 @@ func (c *check) checkCoverage(group labels.Labels, t int64, shown bool) error {
 	}
 	return nil
 }
+
+// countsUntil is up to when a silent producer is surely not down. Neither a stray nor a hidden sample need put that off.
+func (v *view) countsUntil() int64 { return min(v.through, v.shownThrough) + v.limits.Down }
 
 func count(bounds *[2]int, possible, sure bool) {
 	if possible {
@@ -325,7 +328,7 @@ func (v *view) standing(t int64, group labels.Labels, away bool) (complete, miss
 	if !away {
 		return true, missing
 	}
-	if t > v.newest()+v.limits.Down {
+	if t > v.shownThrough+v.limits.Down {
 		return false, missing
 	}
 	rhythm := v.rhythm

@@ -92,7 +92,7 @@ func (o *Oracle) Stored(shard int, position uint64, stored []promql.Series) erro
 			s.position = position
 			if in == nil {
 				return fmt.Errorf("nobody sent %s", found.Metric)
-			} else if err := p.store(in, s, found.Metric.Has(senderLabel)); err != nil {
+			} else if err := p.store(in, s, found.Metric.Has(senderLabel), o.logs[shard]); err != nil {
 				return err
 			}
 		}
@@ -115,7 +115,7 @@ func samplesOf(s promql.Series) (all []sample) {
 	return all
 }
 
-func (p *producer) store(in *series, s sample, hidden bool) error {
+func (p *producer) store(in *series, s sample, hidden bool, log []moment) error {
 	same := func(other sample) bool { return other.t == s.t && other.sameValue(s) }
 	p.unstored = slices.DeleteFunc(p.unstored, func(a arrived) bool { return a.in == in && same(a.sample) && (!hidden || p.hasRival(a)) })
 	i, had := search(in.shown, s.t)
@@ -133,7 +133,7 @@ func (p *producer) store(in *series, s sample, hidden bool) error {
 		in.shown = slices.Insert(in.shown, i, shown)
 	case i == 0 || in.shown[i-1].marker():
 		return fmt.Errorf("%s was marked stale at %d, after no value", in.labels, s.t)
-	case !p.mayMark(in, s.t) && !p.signsOff(in, s):
+	case !p.mayMark(in, s.t) && !p.signsOff(in, s) && !p.lapses(in, s, log):
 		return fmt.Errorf("%s was marked stale at %d without cause", in.labels, s.t)
 	default:
 		s.unsent = true
@@ -182,6 +182,26 @@ func (p *producer) scrapedAt(t int64) bool {
 func (p *producer) signsOff(in *series, marker sample) bool {
 	a := p.arrivals[len(p.arrivals)-1]
 	return p.resumed != 0 && a.kind == batch.Retire && a.position == marker.position && a.stream == in.last().stream && marker.t > in.last().t
+}
+
+// lapses reports whether a marker is for the present, the series' last collector has signed off, and the one before,
+// which never did, has been silent on it for endAfter.
+func (p *producer) lapses(in *series, marker sample, log []moment) bool {
+	signedOffSince := func(x sample) bool {
+		return slices.ContainsFunc(p.arrivals, func(a arrival) bool {
+			return a.kind == batch.Retire && a.stream == x.stream && a.position >= x.position
+		})
+	}
+	last, now := in.last(), log[marker.position]
+	if last.pushed || marker.t != now.clock || !signedOffSince(last) {
+		return false
+	}
+	for _, x := range slices.Backward(in.kept) {
+		if !x.pushed && !x.sameSender(last) {
+			return !signedOffSince(x) && now.listened-log[x.position].listened >= endAfter
+		}
+	}
+	return false
 }
 
 // checkShown looks for a value that an answer reads past, though it names nobody. Only one scrape may stand in for another.

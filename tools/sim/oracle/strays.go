@@ -23,7 +23,7 @@ func (v *view) pushedTo(s series) int64 {
 			continue
 		}
 		beside := scraped.position != 0
-		if beside && x.t > s.last().t && v.turns[x.t] { // It is a copy of the collector's scrape.
+		if beside && x.t >= s.last().t && v.turns[x.t] { // It is a copy of the collector's scrape.
 			to = max(to, x.t+v.interval-1)
 		}
 		if beside && v.pusherScrapes() { // A slower one that keeps no schedule makes nothing good.

@@ -117,7 +117,7 @@ func visible(samples []world.Sample, t int) int {
 
 // owes reports whether a sender has a series at an answer's time, in every world that would have sent the same by then.
 func (o *oracle) owes(sender int, series world.Series, a world.Answer) bool {
-	if !o.has(o.turns[sender], series, a.At) || o.neverExposed(series, a) || o.isFirstToResume(sender, series, a.At) {
+	if !o.has(o.turns[sender], series, a.At) || o.neverExposed(series, a) || o.mayBeBackEmpty(sender, series, a) || o.isFirstToResume(sender, series, a.At) {
 		return false
 	}
 	for _, twin := range o.twins(sender, series, a) {

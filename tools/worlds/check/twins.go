@@ -77,3 +77,12 @@ func (o *oracle) neverExposed(series world.Series, a world.Answer) bool {
 	twin.From = a.At + 1
 	return series.Exposed() && o.everySender(func(sender int) bool { return o.sendsTheSame(twin, sender, a.Now) })
 }
+
+// mayBeBackEmpty is neverExposed for a target that a sender had removed, and whose series have another instance than its up.
+// Until the up shows a failure, or the count shows a series, it may be a Pushgateway that has lost its groups.
+func (o *oracle) mayBeBackEmpty(sender int, series world.Series, a world.Answer) bool {
+	removed, was := lastTurn(o.turns[sender], a.At, func(a world.Act) bool { return a == world.Removed })
+	twin := o.World
+	twin.Until = removed.T
+	return o.Via == 1 && was && series.Exposed() && o.everySender(func(sender int) bool { return o.sendsTheSame(twin, sender, a.Now) })
+}

@@ -65,7 +65,7 @@ func (w World) Metric() string {
 // page returns what a sender reads from the target at a turn.
 // The values rise with time until the reset, and no two scrapes have the same.
 func (w World) page(sender int, turn Turn) (page []Sample) {
-	if !turn.Act.Succeeds() || turn.T < w.From {
+	if !turn.Act.Succeeds() || turn.T < w.From || w.Until != 0 && turn.T >= w.Until {
 		return nil
 	}
 	s := w.Senders[sender]

@@ -93,6 +93,7 @@ type World struct {
 
 	Wide    int // how many series the target exposes
 	From    int // before this time it exposes none
+	Until   int // nor from this one on, unless it is 0
 	Spread  int // if not 0, each sample of a scrape has a request of its own, and they come in any order within so many seconds
 	Count   int // if 1, each scrape says how many samples it had, as a collector's always does
 	Counter int // if 1, the series are counters
@@ -125,7 +126,7 @@ func (s *Sender) settings() map[string]*int {
 
 func (w *World) settings() map[string]*int {
 	return map[string]*int{
-		"wide": &w.Wide, "from": &w.From, "spread": &w.Spread, "count": &w.Count, "counter": &w.Counter, "reset": &w.Reset, "via": &w.Via, "tail": &w.Tail, "beside": &w.Beside,
+		"wide": &w.Wide, "from": &w.From, "until": &w.Until, "spread": &w.Spread, "count": &w.Count, "counter": &w.Counter, "reset": &w.Reset, "via": &w.Via, "tail": &w.Tail, "beside": &w.Beside,
 		"repeat": &w.Repeat, "restart": &w.Restart, "backup": &w.Backup, "restore": &w.Restore, "planned": &w.Planned,
 	}
 }

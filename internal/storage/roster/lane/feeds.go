@@ -107,7 +107,11 @@ func (l *Lane) showSequels(next *Lane, byJob map[string][]scrapes.Outage) {
 	for up := range l.ups.All {
 		s := l.at(up)
 		o, found := next.outageOf(up, byJob[l.job(up)])
-		if !found || !s.has(stale) || o.Until <= s.last+1 {
+		if !found || !s.has(stale) {
+			continue
+		}
+		if o.Until <= s.last+1 { // If word of its end came late, the failure has been shown as outlasting this lane.
+			l.turns = append(l.turns, batch.Turn{Target: l.feedOf(up), At: s.last + 2, Outcome: scrapes.Removed})
 			continue
 		}
 		l.showTurns(up, batch.Never)

@@ -76,8 +76,8 @@ func (in *Intake) setStraysAside() {
 		}
 		for _, s := range samples {
 			theirs := owner.at(s.Series)
-			isCopy := owner.collector() != nil && theirs.isOnSchedule(s.T) && theirs.status < failing && !theirs.has(stale|stamped)
-			if !s.IsMarker() && (s.T < theirs.last || s.T > theirs.last && isCopy) {
+			isCopy := owner.collector() != nil && theirs.isLaterTurn(s.T) && theirs.status < failing && !theirs.has(stale|stamped)
+			if !s.IsMarker() && (s.T < theirs.last || isCopy) {
 				late[owner] = append(late[owner], Sample{Series: s.Series, Doubtful: s.T < theirs.last, Sample: s.Sample})
 			}
 		}
@@ -173,6 +173,11 @@ func (in *Intake) isSenderAfterAll(s *series, samples []Sample, owner *Lane) boo
 func (s *series) isOnSchedule(t int64) bool {
 	interval := s.interval()
 	return t == s.last || t == s.first || interval > 0 && ((t-s.last)%interval == 0 || (t-s.first)%interval == 0)
+}
+
+// isLaterTurn also goes by the newest sample, since the oldest may itself have been a stray.
+func (s *series) isLaterTurn(t int64) bool {
+	return t > s.last && s.isOnSchedule(t) && s.keepsTime(t-s.last)
 }
 
 // Scrapes reports whether the sender has an up that is no stray, in this producer or in one that feeds it.

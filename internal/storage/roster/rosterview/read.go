@@ -46,8 +46,9 @@ func (r *View) Read(s *Scope, position uint64, d Demand, g *Completeness) (match
 	for _, producer := range members.onlyUnlisted {
 		edit.replace(nil, g.judgeUnlisted(s, &r.published[producer], position, d))
 	}
-	g.Forgotten = max(g.Forgotten, r.forgotten)
-	matched = s.sharedScope != nil || members.sharedScope != nil || r.forgotten > d.Reads.From
+	forgotten := r.forgottenAt(position)
+	g.Forgotten = max(g.Forgotten, forgotten)
+	matched = s.sharedScope != nil || members.sharedScope != nil || forgotten > d.Reads.From
 	r.mu.RUnlock()
 
 	whole := edit.done()
@@ -95,7 +96,15 @@ func (r *View) Overlaps(s *Scope, position uint64, span batch.Span) (overlaps bo
 		p := &r.published[producer]
 		progress, ok := p.at(position)
 		return ok && (hidden || progress.Through > span.From && p.Earliest <= span.To)
-	}), r.forgotten
+	}), r.forgottenAt(position)
+}
+
+// forgottenAt goes by the present for a position that is not kept. The caller holds the lock.
+func (r *View) forgottenAt(position uint64) int64 {
+	if then, kept := r.at(position); kept {
+		return then.forgotten
+	}
+	return r.forgotten
 }
 
 // Lacks reports whether it is certain that, at a position, the scope had no sample in a span.

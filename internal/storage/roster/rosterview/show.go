@@ -135,6 +135,7 @@ func (r *View) show(b *Update, transitions []transition) {
 		r.awaitedAt.Store(b.Position)
 	}
 	r.publications[len(r.publications)-1].transitions = r.transitions.end()
+	r.publications[len(r.publications)-1].forgotten = r.forgotten
 	r.changes.trim(len(r.published))
 	r.transitions.trim(len(r.published))
 }

@@ -70,7 +70,8 @@ type Publication struct {
 	Position    uint64
 	Clock       int64
 	ImportCut   int64
-	transitions int // the end of the log of transitions
+	transitions int   // the end of the log of transitions
+	forgotten   int64 // the newest sample in the series that had been forgotten by then
 }
 
 // ImportCut is the time before which an import has left out some producer's history, or zero.
