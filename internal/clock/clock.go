@@ -30,6 +30,26 @@ func Machine() Source {
 	}
 }
 
+// ThroughSuspensions returns a source whose monotonic clock also counts the time for which the machine was suspended, as its
+// uptime does. That is slow to read, and so only is when the wall clock has gained. The result is not safe for concurrent use.
+func (s Source) ThroughSuspensions(uptime func() Uptime) Source {
+	wall, monotonic := s()
+	origin, began := wall-monotonic, uptime().Elapsed-monotonic
+	var slept time.Duration
+	return func() (wall, monotonic time.Duration) {
+		wall, monotonic = s()
+		if gain := wall - monotonic - origin; gain > noise {
+			elapsed := uptime().Elapsed
+			wall, monotonic = s()
+			if missed := elapsed - began - monotonic - slept; missed > noise {
+				slept += min(missed, gain)
+			}
+		}
+		origin = wall - monotonic
+		return wall, monotonic + slept
+	}
+}
+
 // A Clock is one process's view of the cluster's time. It is safe for concurrent use.
 // A nil Clock is the machine's wall clock, and is never in doubt.
 //

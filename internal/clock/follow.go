@@ -87,6 +87,16 @@ func (c *Clock) tooSlow(earliest, roundTrip, monotonic time.Duration) bool {
 	return roundTrip > Tolerance+time.Duration(c.slowTries-1)*slack
 }
 
+// Unchecked reports whether a collector has yet to be told the time.
+func (c *Clock) Unchecked() bool {
+	if c == nil {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.followed
+}
+
 // Misdated counts the times that Follow has shown a collector's earlier timestamps to be wrong.
 // Only then does its time go back.
 func (c *Clock) Misdated() int {

@@ -210,8 +210,13 @@ func TestAWrongGuessAtTheProducerLabelNeverReachesTheCluster(t *testing.T) {
 	cluster.SetFault(shardtest.Away)
 	start(t, staticConfig(t, cluster, "1s", target(t, &scrapes)))
 	eventually(t, "it scrapes", func() bool { return scrapes.Load() >= 2 })
+	spooled := time.Now().UnixMilli()
 	cluster.SetFault(shardtest.None)
 	eventually(t, "the host is live", func() bool { return cluster.Member("h").State == rosterview.Live })
+	eventually(t, "what was scraped by the guess is saved", func() bool {
+		up := cluster.Saved()[`{__name__="up", host="h", instance="i", job="j"}`].Floats
+		return len(up) > 0 && up[0].T < spooled
+	})
 	for _, a := range cluster.Admitted() {
 		if a.Producer != "h" {
 			t.Errorf("a batch came for producer %q", a.Producer)
@@ -400,5 +405,4 @@ func TestTheLabelOutlastsBothOfItsFilesBeingZeroed(t *testing.T) {
 	if err := recalled("instance"); err != nil {
 		t.Error(err)
 	}
-	testkit.KnownIssue(t, "both-copies-of-a-label-damaged", recalled("host"))
 }

@@ -1,38 +1,78 @@
 package collector
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
-	"slices"
+	"log/slog"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/collector/spool"
+	"vouch/internal/collector/stream"
 	"vouch/internal/wire/batch"
 	"vouch/tools/testkit"
 )
 
 func TestRedatingMovesAllButWhatTargetsHaveDated(t *testing.T) {
-	d, b := newDating(), batch.Batch{Producer: "h", Kind: batch.Resend, Failing: []int64{20}}
-	stamped, plain := labels.FromStrings("__name__", "stamped"), labels.FromStrings("__name__", "plain")
-	d.stamped[labels.StableHash(stamped)] = true
-	b.Samples.Add(stamped, []promql.FPoint{{T: 5, F: 1}}, nil)
-	b.Samples.Add(plain, []promql.FPoint{{T: 10, F: 2}, {T: 20, F: 3}}, nil)
-	b.Samples.Notes = []batch.Note{{T: 10, Kind: batch.Stamped}, {T: 10, Series: 1, Interval: 10}}
-	if err := b.Decode(d.redate(b.AppendTo(nil), 1000)); err != nil {
+	b := batch.Batch{Producer: "h", Kind: batch.Resend, Failing: []int64{20}}
+	b.Samples.Add(labels.FromStrings("__name__", "stamped"), []promql.FPoint{{T: 1005, F: 1}, {T: 20}}, nil) // The second is a marker's time.
+	b.Samples.Add(labels.FromStrings("__name__", "plain"), []promql.FPoint{{T: 10, F: 2}, {T: 20, F: 3}}, nil)
+	b.Samples.Notes = []batch.Note{{T: 10, Kind: batch.Stamped, Lag: 99_000}, {T: 10, Series: 1, Interval: 10}}
+	if err := b.Decode(mendBatch(b.AppendTo(nil), 1000, "")["h"].AppendTo(nil)); err != nil {
 		t.Fatal(err)
 	}
 	names, _ := b.Samples.SeriesList.Decode()
 	got := fmt.Sprint(names, b.Samples.Times, b.Samples.Floats, b.Samples.Notes, b.Failing, b.Partial)
-	if want := `[{__name__="plain"}] [1010 1020] [2 3] [{1010 0 10 0 0 0}] [1020] true`; got != want {
+	if want := `[{__name__="stamped"} {__name__="plain"}] [1005 1020 1010 1020] [1 0 2 3] [{1010 0 0 2000 0 2} {1010 1 10 0 0 0}] [1020] false`; got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
-	var symptom error
-	if !slices.Contains(names, stamped) {
-		symptom = errors.New("the dated series is dropped")
+}
+
+// Three exporters of two hosts are spooled by instance, in two runs whose clocks may be wrong.
+func TestAMendedSpoolHasEverySampleAtItsTimeAndWithItsProducer(t *testing.T) {
+	const start, scrapes = 1_800_000_000_000, 6
+	for _, by := range [][2]int64{{0, 0}, {-60_000, 0}, {0, 300_000}, {300_000, -3600_000}} {
+		for _, label := range []string{"", "host"} {
+			m, dir := mending{label: label}, t.TempDir()
+			for run, off := range by {
+				var err error
+				if m.spool, err = spool.Open(dir, 1<<20, start, slog.New(slog.DiscardHandler)); err != nil {
+					t.Fatal(err)
+				}
+				for i := range int64(3 * scrapes) {
+					at, b := start+int64(run)*100_000+i*1000, batch.Batch{Producer: fmt.Sprint(i % 3), Kind: batch.Resend}
+					b.Samples.Add(labels.FromStrings("instance", b.Producer, "host", fmt.Sprint(i%3/2)), []promql.FPoint{{T: at - off, F: float64(at)}}, nil)
+					m.spool.Queue(b.Producer).Append(b.AppendTo(nil), stream.SpanOf(&b.Samples))
+				}
+				m.runs = append(m.runs, misdatedRun{m.spool.FirstOfThisRun(), m.spool.Next(), off})
+			}
+			m.rewrite()
+			found := 0
+			for _, producer := range m.spool.Producers() {
+				q := m.spool.Queue(producer)
+				if named, mayHavePaused := q.Lost() != nil, max(by[0], by[1]) > 0; named != mayHavePaused {
+					t.Errorf("%v, %q: %v is named", by, label, q.Lost())
+				}
+				for id, encoded, ok := q.Oldest(); ok; id, encoded, ok = q.Oldest() {
+					q.Remove(id, true)
+					for _, one := range encoded {
+						var b batch.Batch
+						err := b.Decode(one)
+						names, _ := b.Samples.SeriesList.Decode()
+						found++
+						if err != nil || names[0].Get(cmp.Or(label, "instance")) != producer || float64(b.Samples.Times[0]) != b.Samples.Floats[0] {
+							t.Errorf("%v, %q: %s has %v at %v: %v", by, label, producer, names, b.Samples.Times, err)
+						}
+					}
+				}
+			}
+			if found != 2*3*scrapes {
+				t.Errorf("%v, %q: %d samples are left", by, label, found)
+			}
+		}
 	}
-	testkit.KnownIssue(t, "the-only-witness-is-gone", symptom)
 }
 
 func TestAnUncheckedSpoolIsDroppedAfterARebootIfAnyClockWasSeenToBeWrong(t *testing.T) {
@@ -61,4 +101,12 @@ func TestTheSpoolOfAClockThatWasSlowUntilARebootIsSentLikeAnyOther(t *testing.T)
 	if slow != earlier || misdatedRuns([]loneRun{slow}, loneRun{Boot: "2", Booted: 60 * minute}) != nil {
 		t.Errorf("the spool of %+v is dropped, or differs from that of %+v", slow, earlier)
 	}
+}
+
+func TestAMisdatedSpoolIsCorrectedAfterAReboot(t *testing.T) {
+	var symptom error
+	if runs := misdatedRuns([]loneRun{{Boot: "1", Suspect: true, Even: true}}, loneRun{Boot: "2", Booted: 3600_000}); runs[0].by == 0 {
+		symptom = fmt.Errorf("%+v is dropped", runs)
+	}
+	testkit.KnownIssue(t, "the-only-witness-is-gone", symptom)
 }

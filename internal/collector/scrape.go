@@ -16,7 +16,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/tsdb/fileutil"
 
 	"vouch/internal/collector/spool"
@@ -62,55 +61,15 @@ func scrapeTargets(ctx context.Context, cfg Config, link *uplink.Uplink, status 
 	for label := cmp.Or(remembered, link.ProducerLabel(), model.InstanceLabel); ; label = cmp.Or(link.ProducerLabel(), label) {
 		earlier := readLoneRuns(cfg.Dir)
 		wrong := sync.OnceValue(func() bool { return misdatedRuns(earlier, thisRun(link.Clock(), 0)) != nil })
-		assumed, dating := labelled{link, label, link.Clock().Misdated(), earlier, wrong}, newDating()
-		if err := scrapeBy(ctx, cfg, assumed, dating, status); err != nil || ctx.Err() != nil {
+		assumed := labelled{link, label, link.Clock().Misdated(), earlier, wrong}
+		if err := scrapeBy(ctx, cfg, assumed, status); err != nil || ctx.Err() != nil {
 			return err
 		}
-		if err := mendSpool(ctx, cfg, assumed, dating, status.spool.Load()); err != nil {
-			return fmt.Errorf("cannot empty the spool: %w", err)
+		if err := mendSpool(ctx, cfg, assumed, status.spool.Load()); err != nil {
+			return fmt.Errorf("cannot mend the spool: %w", err)
 		}
 		saveLoneRuns(cfg.Dir, nil)
 	}
-}
-
-// mendSpool is for when the cluster has turned out to have another label or another time than scrapes were made by.
-func mendSpool(ctx context.Context, cfg Config, link labelled, dating *dating, sp *spool.Spool) (err error) {
-	dropping := func() {
-		cfg.Logger.Error("dropping spooled samples that the cluster cannot use; nothing needs doing unless this recurs", "why", link.confirm(ctx))
-	}
-	if link.ProducerLabel() != link.label {
-		dropping()
-		if err = sp.DropThisRun(); err != nil || !dividedBy(sp, link.ProducerLabel()) { // It may be only the label's file that is wrong.
-			return os.RemoveAll(filepath.Join(cfg.Dir, spoolFolder))
-		}
-	}
-	for _, segments := range misdatedRuns(link.earlier, thisRun(link.Clock(), sp.FirstOfThisRun())) {
-		dropping()
-		err = errors.Join(err, sp.Drop(segments[0], segments[1]))
-	}
-	switch off := link.Clock().StartedOff(); {
-	case link.Clock().Misdated() == link.misdated:
-	case off != 0 && dating.ranThroughout():
-		cfg.Logger.Warn("this host's clock was wrong when the collector started; correcting the times of what it has spooled since; check the time service", "by", off)
-		sp.RedateThisRun(off.Milliseconds(), func(encoded []byte) []byte { return dating.redate(encoded, off.Milliseconds()) })
-	default:
-		dropping()
-		err = errors.Join(err, sp.DropThisRun())
-	}
-	return err
-}
-
-// dividedBy reports whether the oldest spooled series of each producer have its name in a label.
-func dividedBy(sp *spool.Spool, label string) bool {
-	return !slices.ContainsFunc(sp.Producers(), func(producer string) bool {
-		var b batch.Batch
-		_, encoded, _ := sp.Queue(producer).Oldest()
-		if len(encoded) == 0 || b.Decode(encoded[0]) != nil {
-			return false // The cluster will say.
-		}
-		names, _ := b.Samples.SeriesList.Decode()
-		return slices.ContainsFunc(names, func(l labels.Labels) bool { return l.Get(label) != producer })
-	})
 }
 
 // lockFolder keeps two collectors from sending, and deleting, each other's spooled samples.
@@ -126,7 +85,7 @@ func lockFolder(dir string) (fileutil.Releaser, error) {
 }
 
 // scrapeBy scrapes until ctx ends or the cluster turns out to have another label, or another time.
-func scrapeBy(ctx context.Context, cfg Config, link labelled, dating *dating, status *status) error {
+func scrapeBy(ctx context.Context, cfg Config, link labelled, status *status) error {
 	limit := cmp.Or(max(0, cfg.SpoolLimit), DefaultSpoolLimit)
 	sp, err := spool.Open(filepath.Join(cfg.Dir, spoolFolder), limit, link.Clock().Now().UnixMilli(), cfg.Logger)
 	if err != nil {
@@ -141,14 +100,8 @@ func scrapeBy(ctx context.Context, cfg Config, link labelled, dating *dating, st
 	status.spool.Store(sp)
 	streams := stream.Start(link, sp, cfg.Logger)
 	streams.SignOff = cfg.SignOff
-	streams.Admit = func(scrapes map[string]*stream.Scrape) bool {
-		alone := link.ProducerLabel() == ""
-		if link.Clock().Misdated() != link.misdated { // It may be dated by either time.
-			return false
-		} else if alone {
-			dating.see(scrapes)
-		}
-		return true
+	streams.Admit = func(map[string]*stream.Scrape) bool {
+		return link.Clock().Misdated() == link.misdated // Else it may be dated by either time.
 	}
 	defer streams.Stop(shutdownGrace)
 
@@ -226,7 +179,7 @@ func withChecksum(label string) string {
 	return fmt.Sprintf("%08x %s", crc32.ChecksumIEEE([]byte(label)), label)
 }
 
-// rememberLabel matters since a start without the label, while the cluster is away, guesses it, and a wrong guess costs the scrapes until it is back.
+// rememberLabel tells the next run by which label the spool is divided.
 func rememberLabel(dir, label string) error {
 	return errors.Join(keep(filepath.Join(dir, checkedLabelFile), withChecksum(label)), keep(filepath.Join(dir, labelFile), label))
 }

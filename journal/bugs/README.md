@@ -348,7 +348,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A recovery that blanked one batch of a collector gave up all its later ones](blanked-batch-took-later-ones.md)
 - [A recovery blanked the snapshot of the plan or the alerts, and no query was answered again](blanked-snapshot-stopped-all-queries.md)
 - [The bodies of requests were outside `--memory`](bodies-outside-memory.md)
-- [A collector that has lost both copies of its producer label loses its scrapes until the cluster is back](both-copies-of-a-label-damaged.md)
+- [A collector that had guessed its producer label wrongly lost its scrapes](both-copies-of-a-label-damaged.md)
 - [In a flood, connections were closed under their next request](busy-connections-reset.md)
 - [Summaries and caches outlived an import](caches-outlived-an-import.md)
 - [A rule on `ALERTS` was decided wrongly when it caught up](catch-up-misreads-alerts.md)
@@ -671,7 +671,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [The ledger did not know the marker that a shard had written for a dated series](the-ledger-lacked-a-shards-marker.md)
 - [A dark host on the left of `or ignoring` withheld nothing](the-left-of-or-fed-no-group.md)
 - [The lost half of the first OTLP export that its sender splits is clean for a while](the-lost-half-of-a-first-split-export.md)
-- [A wrong clock can lose samples](the-only-witness-is-gone.md)
+- [A collector that starts alone with a wrong clock can lose scrapes](the-only-witness-is-gone.md)
 - [The simulation's oracle did not know that a sign-off names a scrape that was due](the-oracle-knew-no-scrape-missed-at-a-sign-off.md)
 - [The simulation's oracle overlooked a producer whose only sample was refused](the-oracle-overlooked-a-producer-with-nothing-saved.md)
 - [A failing job whose runs are new pods never paged](the-runs-of-a-failing-job-never-paged.md)

@@ -7,7 +7,7 @@
 **Cause.** The collector knew only that its timestamps were wrong.
 
 **Fix.** It dates scrapes by the monotonic clock, so all are off by the correction that the cluster's first reply brings. It moves the spooled batches by that much.
-Some are still dropped, since nothing says how far off they are: the series that a target dates by its own clock, and all of a run in which the machine was suspended.
+[Dated series, suspensions and restarts](the-only-witness-is-gone.md) came later.
 
 **Test.** `TestAHostThatStartsWrongAndAloneSavesNothingMisdated`, `TestRedatingMovesAllButWhatTargetsHaveDated` and `TestRedatingThisRunsBatchesLeavesThoseOfTheRunBefore`.
 

@@ -1,13 +1,16 @@
-# A collector that has lost both copies of its producer label loses its scrapes until the cluster is back (open)
+# A collector that had guessed its producer label wrongly lost its scrapes
 
-**How it showed.** In a check of the promises, a bit had flipped in both of a collector's files of the label, and it started while the cluster was away. It dropped what it had scraped meanwhile, and the gap was named.
+**How it showed.** In a check of the promises, a bit had flipped in both of a collector's files of the label, and it started while the cluster was away. It dropped what it had scraped meanwhile, and the gap was named. So did every first start without the cluster, unless the label was `instance`.
 
 **Found by.** An independent check of the promises.
 
-**Cause.** It must divide its scrapes by some label, and those that were divided by a wrong one are dropped. So they are at a first start, when it guesses `instance`.
+**Cause.** It must divide its scrapes by some label, and dropped those that were divided by a wrong one.
 
-**Fix.** That case is fixed. The checksum finds [the default label, or a copy that is sound](a-damaged-label-file-cost-the-spool.md), and now also mends a wrong byte in either copy. If nothing fits and the unchecked copy is not even text, the collector guesses as at a first start.
-What is left is another label than `instance` whose files are both missing, or damaged in more than a byte each. More copies would only take more damage.
-A full fix divides a spool anew. A host's exporters are then several producers that become one, and the times of their failures and their seals are kept by producer. A mistake in merging those would turn a named gap into a clean one, so that was not built.
+**Fix.** It divides its spool anew once it learns the label. A host's exporters are then several producers that become one, and a mistake in merging them would turn a named gap into a clean one. So each part keeps its batch's failures, none claims to have whole scrapes, and what any queue had lost is named for all.
+A spool of undivided scrapes was the other option. It would need a second format, and a rewrite even where the guess is right.
+Before that, the checksum was made to find [the default label, or a copy that is sound](a-damaged-label-file-cost-the-spool.md), and to mend a wrong byte.
 
-**Test.** `TestTheLabelOutlastsDamageToBothOfItsFiles` in `internal/collector` shows the fix. The last case of `TestTheLabelOutlastsBothOfItsFilesBeingZeroed` is expected to fail.
+**Test.** `TestAWrongGuessAtTheProducerLabelNeverReachesTheCluster`, `TestAMendedSpoolHasEverySampleAtItsTimeAndWithItsProducer` and `TestTheLabelOutlastsDamageToBothOfItsFiles`.
+On real processes, a host with two exporters kept a minute of scrapes across a restart. A failure among them was named, and a series that had ended was clean.
+
+**Cost.** The spool is written once more, and scraping pauses meanwhile.

@@ -1,11 +1,17 @@
-# A wrong clock can lose samples (open)
+# A collector that starts alone with a wrong clock can lose scrapes (open)
 
-**How it showed.** A collector that starts alone with a wrong clock drops dated series.
+**How it showed.** It dropped the series that their targets date, and all its scrapes if it was restarted or suspended before the cluster was back. The gap was named.
 
 **Found by.** A review of what the documents and tests admit.
 
-**Cause,** as read from the code. A spool is dated by the wall clock.
+**Cause.** Only the process itself knew which series were dated by their targets, and its monotonic clock stood still in a suspension.
 
-**Fix.** None yet.
+**Fix.** Each batch's notes tell those series. Their timestamps stay, as they do under a right clock, and the times of their scrapes move. Until it has been told the time, a collector drops none for being a minute ahead.
+Its clock counts suspensions by the uptime. An earlier run of the same boot is moved by the difference between the two runs' times of that boot.
 
-**Test.** `TestRedatingMovesAllButWhatTargetsHaveDated` is expected to fail.
+Two cases are left. After a reboot nothing says how far off an earlier run was. And Prometheus's scrape loop drops a timestamp that is ten minutes ahead of the wall clock before Vouch sees it.
+
+**Test.** `TestRedatingMovesAllButWhatTargetsHaveDated`, `TestAMendedSpoolHasEverySampleAtItsTimeAndWithItsProducer`, `TestTheSpoolOfAnEarlierRunThatWasWrongAndAloneIsCorrected` and `TestACollectorThatIsAloneCountsASuspensionAndNoStepOfItsClock`.
+On real processes, clocks five minutes ahead and behind kept every dated sample across a restart. `TestAMisdatedSpoolIsCorrectedAfterAReboot` is expected to fail.
+
+**Cost.** Before the first contact, one timestamp that is minutes ahead hides its series' samples until then, as in Prometheus. They are named.

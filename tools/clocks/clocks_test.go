@@ -297,7 +297,7 @@ func TestAHostThatStartsWrongAndAloneSavesNothingMisdated(t *testing.T) {
 	}
 }
 
-func TestTheSpoolOfAnEarlierRunThatWasWrongAndAloneIsNotSaved(t *testing.T) {
+func TestTheSpoolOfAnEarlierRunThatWasWrongAndAloneIsCorrected(t *testing.T) {
 	s, dir := newSite(t, "--nodes", "1"), filepath.Join(t.TempDir(), "host")
 	s.Kill("server-0")
 	harness.SetClock(t, dir, -5*time.Minute)
@@ -305,9 +305,12 @@ func TestTheSpoolOfAnEarlierRunThatWasWrongAndAloneIsNotSaved(t *testing.T) {
 	s.scrapeAlone()
 	wrong.Stop(syscall.SIGTERM)
 	harness.SetClock(t, dir, 0)
+	back := float64(time.Now().Unix())
 	s.Restart("server-0")
 	s.startCollector(dir)
-	s.scrapes()
+	if times := s.scrapes(); times[0] > back {
+		t.Errorf("no scrape is saved from before %.0f: %.0f", back, times)
+	}
 }
 
 // Should the machine reboot before the cluster is back, that note is all that speaks against the spool.

@@ -1,6 +1,7 @@
 package scraper
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -73,6 +74,9 @@ func (d *timestamper) follow(r alignment) alignment {
 // apply puts date in place of the loop's timestamp. It flags the samples that the target has dated, and drops those that are too far ahead, whose series it returns.
 func (d *timestamper) apply(scrapes map[string]*stream.Scrape, date int64) (ahead []labels.Labels) {
 	latest := d.clock.Now().UnixMilli() + maxAhead
+	if d.clock.Unchecked() { // It may be this clock that is behind.
+		latest = math.MaxInt64
+	}
 	for _, found := range scrapes {
 		for i := range found.Samples {
 			if found.Samples[i].T == d.stamp {

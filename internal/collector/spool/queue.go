@@ -101,6 +101,15 @@ func (q *Queue) Lost() []batch.Span {
 	return []batch.Span{*q.lost}
 }
 
+// Lose adds to what Lost covers.
+func (q *Queue) Lose(span batch.Span) {
+	q.spool.mu.Lock()
+	defer q.spool.mu.Unlock()
+	if q.lost == nil || hull(span, *q.lost) != *q.lost {
+		q.lose(span)
+	}
+}
+
 // Clear forgets the batches and the losses.
 func (q *Queue) Clear() {
 	q.spool.mu.Lock()

@@ -126,6 +126,13 @@ func (s *Spool) Bytes() int64 {
 // FirstOfThisRun numbers the first segment that has been written since Open. Later ones have higher numbers.
 func (s *Spool) FirstOfThisRun() uint64 { return s.firstID }
 
+// Next numbers the next segment to be written.
+func (s *Spool) Next() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.nextID
+}
+
 // DropThisRun deletes the batches that have been appended since Open. No queue may be in use.
 func (s *Spool) DropThisRun() error { return s.Drop(s.firstID, math.MaxUint64) }
 
@@ -146,37 +153,6 @@ func (s *Spool) Drop(first, end uint64) (err error) {
 		})
 	}
 	return err
-}
-
-// RedateThisRun replaces each batch that has been appended since Open by what redate makes of it, which is that batch
-// moved by some milliseconds, or nil. No queue may be in use.
-func (s *Spool) RedateThisRun(by int64, redate func(encoded []byte) []byte) {
-	moved := func(span batch.Span) batch.Span { return batch.Span{From: span.From + by, To: span.To + by} }
-	misdated := map[*Queue][]segment{}
-	s.mu.Lock()
-	for _, q := range s.queues {
-		if first := slices.IndexFunc(q.segments, func(one segment) bool { return one.id >= s.firstID }); first >= 0 {
-			misdated[q], q.segments = slices.Clone(q.segments[first:]), q.segments[:first]
-		}
-		for _, one := range misdated[q] {
-			s.bytes -= one.bytes
-		}
-		if q.lost != nil { // That may be this run's or an earlier one's.
-			q.lose(moved(*q.lost))
-		}
-	}
-	s.mu.Unlock()
-	for q, segments := range misdated {
-		for _, one := range segments {
-			records, _, err := q.read(one.name) // What is not read is a hole, which the cluster names.
-			s.warn(errors.Join(err, os.Remove(q.path(one.name))))
-			for _, r := range records {
-				if encoded := redate(r.batch); encoded != nil {
-					q.Append(encoded, moved(r.span))
-				}
-			}
-		}
-	}
 }
 
 // Queue returns a producer's queue, which must have one user at a time.

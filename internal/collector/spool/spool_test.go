@@ -251,12 +251,13 @@ func TestRedatingThisRunsBatchesLeavesThoseOfTheRunBefore(t *testing.T) {
 	fill(open(t, dir, 1<<20).Queue("a"), 0, 2)
 	s := open(t, dir, 1<<20)
 	fill(s.Queue("a"), 3, 5)
-	s.RedateThisRun(1000, func(encoded []byte) []byte {
-		seen++
-		if seen == 2 {
-			return nil
+	s.Rewrite(func(segment uint64, encoded []byte) {
+		if segment >= s.FirstOfThisRun() {
+			seen++
 		}
-		return encoded
+		if seen != 2 {
+			s.Queue("a").Append(encoded, batch.Span{})
+		}
 	})
 	if got := drain(t, open(t, dir, 1<<20).Queue("a")); seen != 3 || !slices.Equal(got, []int64{0, 1, 2, 3, 5}) {
 		t.Errorf("%d were redated, and %v are left", seen, got)

@@ -41,6 +41,20 @@ func (l lag) allowed(interval int64) int64 {
 	return (max(l.millis, min(interval, leastLag))/1000 + 2) * 1000
 }
 
+// RestateLags is for samples whose scrapes have been moved in time, while the timestamps of their targets have not.
+// A scrape's sample is no older than its series' first in the batch. If that has none, the lag is one that would be assumed.
+func RestateLags(s *batch.Samples) {
+	for i := range s.Notes {
+		if n := &s.Notes[i]; n.Kind == batch.Stamped {
+			var l lag
+			if first, end := s.Bounds(int(n.Series)); first < end {
+				l.millis = n.T - s.Times[first]
+			}
+			n.Lag = uint32(min(l.allowed(int64(n.Interval)), math.MaxUint32))
+		}
+	}
+}
+
 // intervalBefore is 0 unless a scrape comes late because its target's turn has moved, and none was left out. It is
 // then an interval by which the wait was no gap: the shard allows an interval and a half.
 func (s *seriesState) intervalBefore(scrape *Scrape) int64 {

@@ -124,7 +124,7 @@ func (o *outbox) add(batches []batch.Batch, now time.Time) {
 func (o *outbox) persist() {
 	for i := range o.queue {
 		q := &o.queue[i]
-		if span := spanOf(&q.batch.Samples); !q.spooled && span.From < span.To {
+		if span := SpanOf(&q.batch.Samples); !q.spooled && span.From < span.To {
 			plain := batch.Batch{Producer: o.producer, Kind: batch.Resend, Stream: o.spool.Stream(), Samples: q.batch.Samples, Failing: q.batch.Failing}
 			plain.Partial = q.divided
 			o.spool.Append(plain.AppendTo(nil), span)
@@ -133,8 +133,8 @@ func (o *outbox) persist() {
 	}
 }
 
-// spanOf covers samples and their notes. From is after To if there are none.
-func spanOf(s *batch.Samples) batch.Span {
+// SpanOf covers samples and their notes. From is after To if there are none.
+func SpanOf(s *batch.Samples) batch.Span {
 	span := batch.Span{From: batch.Forever, To: batch.Never}
 	for _, t := range s.Times {
 		span = batch.Span{From: min(span.From, t-1), To: max(span.To, t)}

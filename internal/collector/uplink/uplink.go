@@ -90,7 +90,7 @@ func New(seeds []string, client *http.Client, logger *slog.Logger) (*Uplink, err
 	}
 	u := &Uplink{
 		heldUp: make(chan struct{}, 1), served: holdup.Set{KeptFor: holdup.ServedFor},
-		client: client, logger: logger, clock: clock.NewCollector(clock.Machine()), misdated: make(chan struct{}, 1),
+		client: client, logger: logger, clock: clock.NewCollector(clock.Machine().ThroughSuspensions(clock.ReadUptime)), misdated: make(chan struct{}, 1),
 		servers: newServers(seeds), allegiance: newAllegiance(seeds), label: &label{known: make(chan struct{})},
 		opened: make(chan *route, 1), stopped: make(chan struct{}), started: time.Now(),
 	}
