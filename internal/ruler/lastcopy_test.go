@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"vouch/internal/clock"
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
 )
@@ -105,6 +106,64 @@ func TestADeletionAddsNoPointToAnArchive(t *testing.T) {
 	d.Rig.Delete(`parcels`, batch.Span{From: 0, To: batch.Forever})
 	d.redoAll()
 	d.wantValues(`r`, epoch+8*archiveMinute, "archive", 5)
+}
+
+func TestAnImportAfterADeletionChangesOnlyThePointsThatTheSamplesStillGive(t *testing.T) {
+	for _, c := range []struct {
+		expr, imported string
+		deletedUntil   int64
+		want           float64
+	}{
+		{`sum by (depot) (parcels{instance="n"}) or on () vector(100)`, `unread{instance="n"}`, 60, 5},
+		{`absent(parcels{instance="n"}) or parcels`, `unread{instance="n"}`, 60, 8},
+		{`topk(1, parcels)`, `unread{instance="n"}`, 60, 5},
+		{`sum by (depot) (parcels)`, `parcels{instance="w",depot="south"}`, 60, 50},
+		{`sum(parcels)`, `parcels{instance="w"}`, 7, 50},
+	} {
+		t.Run(c.expr, func(t *testing.T) {
+			t.Parallel()
+			d := newArchiveDesk(t)
+			d.loadRetained("rules", "r", c.expr, "400d")
+			d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, "parcels{instance='n',depot='north'} 5x5 stale\nparcels{instance='s',depot='south'} 3x5 stale")...)
+			d.archiveAll()
+			d.Rig.Delete(`parcels{instance="n"}`, batch.Span{From: 0, To: epoch + c.deletedUntil*archiveMinute})
+			d.redoAll()
+			d.importAndRedo(c.imported)
+			d.wantValues(`sum(r)`, epoch+8*archiveMinute, "archive", c.want)
+		})
+	}
+}
+
+func TestARuleThatReadsItselfKeepsItsValueThoughLateSamplesMayComeForTheWholeRetention(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, epoch)
+	d.cfg.Late, d.cfg.Retention, d.cfg.Horizon = time.Hour, keeping(time.Hour), func() int64 { return 0 }
+	d.load("peak", `groups: [{name: g, interval: 1m, rules: [{record: peak, expr: max(load or peak)}]}]`)
+	d.Push(querytest.Series(t, d.Now(), 0, `load{instance="h"} 99`)...)
+	for range 240 {
+		d.Advance(time.Minute)
+		d.Push(querytest.Series(t, d.Now(), 0, `load{instance="h"} 1`)...)
+		d.archiveAll()
+	}
+	d.Retain(time.Hour)
+	if got := vectorOf(must(d.Ask("peak", querytest.At(d.Now()))))[0].F; got != 99 {
+		t.Errorf("the peak is %v", got)
+	}
+}
+
+func TestTimeOffLeavesNoStepOutOfAnArchive(t *testing.T) {
+	t.Parallel()
+	d := newArchiveDesk(t)
+	d.archiveAll()
+	const off = 5 * time.Hour
+	d.Jump(d.Now() + off.Milliseconds())
+	d.cfg.Clock = clock.NewServer("restored", clock.Machine())
+	d.cfg.Clock.Restored(time.Now().Add(-off))
+	d.cfg.Clock.Steer(1)
+	p := d.pinningOf("r")
+	if skipped := must(p.due()).Start - p.term().Through() - archiveMinute; skipped != 0 {
+		t.Errorf("%s of steps are skipped", millis(skipped))
+	}
 }
 
 func TestABackupCountsTheFilesThatItLacks(t *testing.T) {

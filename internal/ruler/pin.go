@@ -138,7 +138,7 @@ func (p *pinning) note(err error) {
 		return
 	}
 	p.steps, p.notBefore = max(1, p.steps/2), time.Now().Add(retryBlockAfter)
-	if isAsked := p.rule.Retention > 0 && !p.rule.Sent; !isAsked || errors.Is(err, context.Canceled) {
+	if p.rule.Sent || errors.Is(err, context.Canceled) {
 		return
 	}
 	if _, known := p.unarchived.Swap(p.rule.Term, "its steps are not being archived: "+err.Error()); !known {
@@ -150,8 +150,12 @@ func (p *pinning) note(err error) {
 func (p *pinning) final() (first, last int64, _ error) {
 	retention, raw, now := p.term().Retention, p.cfg.Retention().Milliseconds(), p.cfg.Engine.Now()
 	back, ahead, repeats := p.rule.Raw()
-	first = max(now-cmp.Or(raw, retention), p.cfg.Horizon()) + back
+	kept := cmp.Or(raw, retention)
+	first = max(now-kept-p.cfg.Clock.Leapt(millis(kept)).Milliseconds(), p.cfg.Horizon()) + back
 	last = now - p.cfg.Late.Milliseconds() - inFlight - ahead
+	if p.rule.ReadsItself() { // All its later steps rest on one, so that is saved before its samples go, though late ones might yet come.
+		last = max(last, first+(now-inFlight-ahead-first)/4)
+	}
 	switch {
 	case retention <= raw && !p.rule.ReadsItself():
 		return 0, 0, fmt.Errorf("%s is no longer than the cluster's --retention of %s", rule.RetentionOption, model.Duration(millis(raw)))

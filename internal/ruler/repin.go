@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -23,7 +24,7 @@ import (
 // has been raised. Every server watches for those, and evaluates the blocks that they bear on again. The first to change a file wins.
 // What is to be done is noted in the ledger, so that it outlasts the servers that have seen it. The watch goes by producers or by
 // minutes, and so finds more than has come for the rule. That must take nothing from a block whose samples have been deleted since.
-// So deletions are noted too, and a block that has fewer samples after one gives up its origin, before an import can make up for them.
+// So deletions are noted too, and after one a block notes which of its points the samples no longer give. Only the others follow later samples.
 
 // settleFor is how long such samples must have stopped coming, in milliseconds, so that an import is followed only once.
 const settleFor = 5000
@@ -138,14 +139,10 @@ func (p *pinning) redoFile(ctx context.Context, file pinned.Block, term *pinned.
 	changed := false
 	for i := 0; i < len(blocks) && err == nil; i++ {
 		old := blocks[i]
-		switch {
-		case old.From < first:
-		case term.IsRevised(old):
+		if old.From >= first && (term.IsRevised(old) || term.Erased.Touch(old)) {
 			blocks[i], err = p.redoBlock(ctx, old, term.Erased.Touch(old))
-		case term.Erased.Touch(old):
-			blocks[i], err = p.recount(ctx, old)
 		}
-		changed = changed || !slices.Equal(old.Data, blocks[i].Data) || !slices.Equal(old.Origin.Inputs, blocks[i].Origin.Inputs)
+		changed = changed || !reflect.DeepEqual(old, blocks[i])
 	}
 	if err != nil || !changed {
 		return err == nil, err
@@ -158,15 +155,6 @@ func (p *pinning) redoFile(ctx context.Context, file pinned.Block, term *pinned.
 		return false, err
 	}
 	return slices.ContainsFunc(p.term().Blocks, func(b pinned.Block) bool { return b.From == file.From && b.Redone == file.Redone }), nil
-}
-
-// recount follows a deletion. It takes a block's origin unless that is still right, and leaves its steps.
-func (p *pinning) recount(ctx context.Context, b pinned.Block) (pinned.Block, error) {
-	origin, err := p.originOf(ctx, engine.Grid{Start: b.From, End: b.To, Step: b.Step})
-	if !slices.Equal(origin.Inputs, b.Origin.Inputs) {
-		b.Origin = pinned.Origin{}
-	}
-	return b, err
 }
 
 // redoBlock is told whether there is a deletion that the block has not been checked for.
@@ -188,20 +176,30 @@ func (p *pinning) redoBlock(ctx context.Context, old pinned.Block, erased bool) 
 	if err != nil {
 		return old, err
 	}
-	isAsItWas := slices.Equal(origin.Inputs, old.Origin.Inputs) && c.HasSameSeries(was)
-	if origin.Covers(old.Origin) && (!erased || isAsItWas) {
+	origin.Kept = old.Origin.Kept
+	series := rulebook.Complement(origin.Kept.Outside(c.Series), origin.Kept.Within(was.Series))
+	if erased || !origin.Covers(old.Origin) {
+		if !p.term().IsRevised(old) {
+			series = nil
+		}
+		// If samples have both come and gone since the last look, a changed point may be due to either. So only new ones are taken.
+		series = rulebook.Complement(slices.Clone(was.Series), series)
+		origin.Kept = origin.Kept.With(series, c.Series)
+	} else if origin.Kept == nil {
 		return blockOf(c, g, origin)
 	}
-	points := was.Series.TotalSamples()
-	was.Series = rulebook.Complement(was.Series, c.Series)
-	if was.Series.TotalSamples() == points {
-		old.Origin = pinned.Origin{}
+	switch {
+	case origin.Kept == nil && slices.Equal(origin.Inputs, old.Origin.Inputs) && p.term().IsRevised(old):
+		return blockOf(c, g, origin) // What has gone was none of the rule's.
+	case pinned.Kept(nil).With(was.Series, series) == nil:
+		old.Origin = origin
 		return old, nil
 	}
+	was.Series = series
 	was.Absent = append(was.Absent, c.Absent...)
 	was.Usual = append(was.Usual, c.Usual...)
 	was.Strict = append(was.Strict, c.Strict...)
-	return blockOf(was, g, pinned.Origin{}) // No samples can stand for all of it now.
+	return blockOf(was, g, origin)
 }
 
 // reach is how far before and after a step its samples may lie.

@@ -135,8 +135,3 @@ func (one storedSeries) decode() (promql.Series, error) {
 	}
 	return s, floats.Err()
 }
-
-// HasSameSeries reports whether two have the same points, whoever is missing from them.
-func (c *Contents) HasSameSeries(other *Contents) bool {
-	return slices.Equal((&Contents{Series: c.Series}).Encode(), (&Contents{Series: other.Series}).Encode())
-}

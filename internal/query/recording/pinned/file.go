@@ -24,6 +24,7 @@ type Block struct {
 type Origin struct {
 	Rule   uint64  // a hash of the selectors behind its rule
 	Inputs []int64 // for each of those, the samples in the time that the steps read
+	Kept   Kept    // what is not made of those
 }
 
 // Covers reports whether a block of origin o may take the place of one of origin old. After a deletion, the old one is all
