@@ -56,6 +56,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A shorter interval paged for the past](a-shorter-interval-paged-for-the-past.md)
 - [A dead host's page had an error for a label](a-dead-hosts-page-had-an-error-for-a-label.md)
 - [An empty file switched alerting off](an-empty-file-switched-alerting-off.md)
+- [An import after a deletion invented archived points, or was left out](an-import-after-a-deletion-invented-archived-points.md)
 - [Dashboards were planned with texts that Grafana does not send](dashboards-were-planned-with-other-texts.md)
 - [A relabelled page lingered, or resolved falsely](delivered-pages-are-repeated.md)
 - [A refused page counted as sent, or blocked all others](delivery-is-booked-by-the-post.md)
@@ -66,6 +67,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A late episode paged nobody, paged twice, or was only a ticket](a-late-episode-was-cut-short.md)
 - [A server does not know all that the one before it has sent](a-successor-does-not-know-what-was-said.md)
 - [Recording rules' steps are not ready after a restart](rule-steps-are-not-ready-after-a-restart.md)
+- [Steps expired before they were archived](steps-expired-before-they-were-archived.md)
 - [The web page was green over refusals, and showed other numbers than it said](the-page-said-more-than-it-knew.md)
 - [Two episodes that meet at Alertmanager share one page](two-episodes-share-one-page.md)
 - [A page that was held back waited a second `for`](a-held-page-waited-a-second-for.md)

@@ -152,7 +152,7 @@ func (p *push) readLabel(wire []byte, o *owner) error {
 	if string(name) == p.label && len(value) > 0 {
 		o.producer = value
 	} else if p.ReplicaLabels.has(name) && len(value) > 0 {
-		o.replica = joinReplicas(o.replica, value)
+		o.replica = batch.JoinReplicas(o.replica, value)
 	}
 	return err
 }
@@ -172,7 +172,7 @@ func (p *push) skipLabels(wire []byte) (o owner, length int) {
 			if name := wire[length+4 : nameEnd]; string(name) == p.label {
 				o.producer = wire[nameEnd+2 : end]
 			} else if p.ReplicaLabels.has(name) {
-				o.replica = joinReplicas(o.replica, wire[nameEnd+2:end])
+				o.replica = batch.JoinReplicas(o.replica, wire[nameEnd+2:end])
 			}
 		}
 		length = end

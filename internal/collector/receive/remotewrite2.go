@@ -162,7 +162,7 @@ func (d *decoder2) decodeSeries(wire []byte) error {
 			producer = text
 		}
 		if role&namesReplica != 0 {
-			replica = joinReplicas(replica, text)
+			replica = batch.JoinReplicas(replica, text)
 		}
 		if role&namesMetric != 0 {
 			metric = text

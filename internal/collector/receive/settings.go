@@ -31,21 +31,11 @@ func (r ReplicaLabels) has(name []byte) bool {
 	return slices.ContainsFunc(r, func(label string) bool { return label == string(name) })
 }
 
-// joinReplicas adds the value of a further replica label. Where a pair federates from a pair, each way that a sample takes is a sender.
-func joinReplicas[T string | []byte](sofar, value T) T {
-	if len(sofar) == 0 {
-		return value
-	} else if len(value) == 0 {
-		return sofar
-	}
-	return T(string(sofar) + "." + string(value))
-}
-
 // valueIn returns the replica that a set's labels name, as the decoders of remote write do.
 func (r ReplicaLabels) valueIn(set labels.Labels) (value []byte) {
 	set.Range(func(l labels.Label) {
 		if slices.Contains(r, l.Name) {
-			value = joinReplicas(value, []byte(l.Value))
+			value = batch.JoinReplicas(value, []byte(l.Value))
 		}
 	})
 	return value

@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -92,6 +93,14 @@ func TestAPushgatewaysGroupHasTheSameLabelsFromAnyShard(t *testing.T) {
 	var symptom error
 	if n := seriesFromTwoShards(t, "job", "batch"); n != 1 {
 		symptom = fmt.Errorf("a group that moved became %d series", n)
+	}
+	testkit.KnownIssue(t, "labels-do-not-tell-a-shards-total", symptom)
+}
+
+func TestAShardsTotalJoinsWithItsHosts(t *testing.T) {
+	var symptom error
+	if seriesFromTwoShards(t, "job", "j") != seriesFromTwoShards(t, "instance", "h", "job", "j") {
+		symptom = errors.New("only one of them has the shard's label")
 	}
 	testkit.KnownIssue(t, "labels-do-not-tell-a-shards-total", symptom)
 }

@@ -104,6 +104,16 @@ type Stream uint32
 // A HAReplica stands for a value of the replica label. It is zero for a sender that has none.
 type HAReplica uint32
 
+// JoinReplicas adds the value of a further replica label. Where a pair federates from a pair, each way that a sample takes is a sender.
+func JoinReplicas[T string | []byte](sofar, value T) T {
+	if len(sofar) == 0 {
+		return value
+	} else if len(value) == 0 {
+		return sofar
+	}
+	return T(string(sofar) + "." + string(value))
+}
+
 // HAReplicaOf returns the Replica for a value of the replica label.
 func HAReplicaOf(value []byte) HAReplica {
 	if len(value) == 0 {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 
 	"vouch/internal/query"
@@ -14,6 +15,7 @@ import (
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/batch"
 )
 
 func TestRemoteReadIsNeverPartialInSilence(t *testing.T) {
@@ -34,7 +36,8 @@ func TestRemoteReadIsNeverPartialInSilence(t *testing.T) {
 		if selectors, err := (&handler{defaults: query.Defaults()}).certifyRead(t.Context(), c, b, []*prompb.Query{q}); err != nil {
 			got = "refused: " + call.Classify(err).Message
 		} else {
-			result, err := readSelector(t.Context(), b, selectors[0], q)
+			var result prompb.QueryResult
+			err := readSelector(t.Context(), b, selectors[0][0], q, &result)
 			got = fmt.Sprint(len(result.Timeseries), " series ", c.W.Header().Get(apiv1.CertificateHeader), err)
 		}
 		for _, text := range want {
@@ -46,7 +49,6 @@ func TestRemoteReadIsNeverPartialInSilence(t *testing.T) {
 	const both = "x{instance='steady'} 1\nx{instance='flaky'} 1"
 	went := run(both)
 	f("", 0, apiv1.Farthest, "job", "", "2 series", `"absent_count":0`, `"watermark"`)
-	f("", 0, went, "__replica__", "a", "2 series")
 	back := run("x{instance='steady'} 1")
 	for range 2 {
 		f("", 0, back, "job", "", "refused", "flaky", "min_coverage=0")
@@ -60,4 +62,39 @@ func TestRemoteReadIsNeverPartialInSilence(t *testing.T) {
 		run("x{instance='steady'} 1")
 	}
 	f("", r.Now()-60_000, r.Now(), "job", "", "refused", "flaky") // It is presumed down.
+}
+
+func TestAReplicaReadsBackJustWhatItHasSent(t *testing.T) {
+	r := querytest.New(t, 2, 1_800_000_000_000)
+	sent := [][2]string{{"p-0", "x{instance='a'} 1"}, {"p-1", "x{instance='a'} 2"}, {"p-shard-1-0", "x{prometheus_shard='1'} 3"}, {"", "x{instance='b',__replica__='saved'} 4"}}
+	for range 3 {
+		for _, each := range sent {
+			s := querytest.Series(t, r.Now(), 0, each[1])[0]
+			b := &batch.Batch{Producer: s.Metric.Get("instance"), Sender: each[0], HAReplica: batch.HAReplicaOf([]byte(each[0]))}
+			b.Samples.Add(s.Metric, s.Floats, nil)
+			r.Send(b)
+			r.Advance(2 * time.Second)
+		}
+	}
+	for replica, want := range map[string]string{
+		"p-0": `{__name__="x", instance="a"} 1 1 1`, "p-1": `{__name__="x", instance="a"} 2 2 2`, "p-shard-1-0": `{__name__="x"} 3 3 3`,
+		"saved": `{__name__="x", __replica__="saved", instance="b"} 4 4 4`, "new": "",
+	} {
+		q := &prompb.Query{EndTimestampMs: r.Now(), Matchers: []*prompb.LabelMatcher{{Name: "__name__", Value: "x"}, {Name: "__replica__", Value: replica}}}
+		parts, err := selectionsOf(t.Context(), q, nil)
+		var result prompb.QueryResult
+		for i := 0; i < len(parts) && err == nil; i++ {
+			err = readSelector(t.Context(), &dispatch.Backend{Engine: r.Engine}, parts[i], q, &result)
+		}
+		var got strings.Builder
+		for _, s := range result.Timeseries {
+			fmt.Fprint(&got, s.ToLabels(new(labels.ScratchBuilder), nil))
+			for _, sample := range s.Samples {
+				fmt.Fprint(&got, " ", sample.Value)
+			}
+		}
+		if got.String() != want || err != nil {
+			t.Errorf("%s reads %s (%v), want %s", replica, &got, err, want)
+		}
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -63,9 +62,11 @@ func (a *handler) remoteRead(ctx context.Context, c *call.Call, b *dispatch.Back
 	}
 	var reply prompb.ReadResponse
 	for i, q := range request.Queries {
-		result, err := readSelector(ctx, b, selectors[i], q)
-		if err != nil {
-			return err
+		result := &prompb.QueryResult{}
+		for _, selector := range selectors[i] {
+			if err := readSelector(ctx, b, selector, q, result); err != nil {
+				return err
+			}
 		}
 		reply.Results = append(reply.Results, result)
 	}
@@ -81,7 +82,7 @@ func (a *handler) remoteRead(ctx context.Context, c *call.Call, b *dispatch.Back
 
 // certifyRead returns the selectors of some queries. A Prometheus reads neither headers nor warnings, so what lacks samples is
 // refused unless the URL asks for what there is. The header has the certificate of the first query that lacks any, or else of the least fresh.
-func (a *handler) certifyRead(ctx context.Context, c *call.Call, b *dispatch.Backend, queries []*prompb.Query) (selectors [][]*labels.Matcher, _ error) {
+func (a *handler) certifyRead(ctx context.Context, c *call.Call, b *dispatch.Backend, queries []*prompb.Query) (selectors [][]readSelection, _ error) {
 	p := call.Params{Values: c.R.URL.Query()} // The body is no form, whatever its type says.
 	options := a.defaults
 	options.MaxStaleness = call.Param(&p, "max_staleness", options.MaxStaleness, apiv1.ParseDuration)
@@ -91,20 +92,21 @@ func (a *handler) certifyRead(ctx context.Context, c *call.Call, b *dispatch.Bac
 	}
 	var worst *certificate.Certificate
 	for _, q := range queries {
-		allowNoReplica(q, c.R.Header[batch.ReplicaLabelHeader])
-		matchers, err := matchersOf(ctx, q)
+		parts, err := selectionsOf(ctx, q, c.R.Header[batch.ReplicaLabelHeader])
 		if err != nil {
 			return nil, err
 		}
-		selectors = append(selectors, matchers)
-		found, err := b.Engine.Certify(ctx, matchers, q.StartTimestampMs, q.EndTimestampMs, options)
-		if err != nil && options.MinCoverage > 0 {
-			return nil, fmt.Errorf("%w; add ?min_coverage=0 to the URL of remote read to get what there is", err)
-		} else if refused, ok := errors.AsType[*refusal.Error](err); ok {
-			found.Refused = refused.Reason
-		}
-		if worst == nil || worst.Refused == "" && (err != nil || found.Watermark < worst.Watermark) {
-			worst = &found
+		selectors = append(selectors, parts)
+		for _, part := range parts {
+			found, err := b.Engine.Certify(ctx, part.matchers, q.StartTimestampMs, q.EndTimestampMs, options)
+			if err != nil && options.MinCoverage > 0 {
+				return nil, fmt.Errorf("%w; add ?min_coverage=0 to the URL of remote read to get what there is", err)
+			} else if refused, ok := errors.AsType[*refusal.Error](err); ok {
+				found.Refused = refused.Reason
+			}
+			if worst == nil || worst.Refused == "" && (err != nil || found.Watermark < worst.Watermark) {
+				worst = &found
+			}
 		}
 	}
 	if worst != nil {
@@ -159,25 +161,13 @@ func matchersOf(ctx context.Context, q *prompb.Query) ([]*labels.Matcher, error)
 	return call.ParseMatch(ctx, "{"+strings.Join(each, ",")+"}")
 }
 
-// allowNoReplica lets a query that asks for one replica match series without that label. A Prometheus adds all its external labels
-// to each query, and gateways have left that one out of what it sent.
-func allowNoReplica(q *prompb.Query, replicaLabels []string) {
-	if replicaLabels == nil {
-		replicaLabels = batch.DefaultReplicaLabels
-	}
-	for _, m := range q.Matchers {
-		if m.Type == prompb.LabelMatcher_EQ && slices.Contains(replicaLabels, m.Name) {
-			m.Type, m.Value = prompb.LabelMatcher_RE, regexp.QuoteMeta(m.Value)+"|"
-		}
-	}
-}
-
-func readSelector(ctx context.Context, b *dispatch.Backend, matchers []*labels.Matcher, q *prompb.Query) (*prompb.QueryResult, error) {
-	result := &prompb.QueryResult{}
+// readSelector adds to a query's result.
+func readSelector(ctx context.Context, b *dispatch.Backend, selector readSelection, q *prompb.Query, result *prompb.QueryResult) error {
 	span := storage.SelectHints{Start: max(q.StartTimestampMs, -apiv1.Farthest), End: min(q.EndTimestampMs, apiv1.Farthest)}
-	return result, eachSeries(ctx, b, matchers, span, true, func(s storage.Series) error {
+	return eachSeries(ctx, b, selector.matchers, span, true, func(s storage.Series) error {
 		series, err := readSeries(ctx, s, span)
 		if len(series.Samples)+len(series.Histograms) > 0 {
+			series.Labels = slices.DeleteFunc(series.Labels, func(l prompb.Label) bool { return selector.hasAdded(l.Name, s.Labels()) })
 			result.Timeseries = append(result.Timeseries, series)
 		}
 		return err
