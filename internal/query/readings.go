@@ -127,7 +127,7 @@ func (a *attempt) describeReading() {
 	if a.req.Reading.Kind == reading.Gone && a.completeness.Count() > 0 {
 		fleet := a.fleet()
 		a.answer.Unheard = fleet.HasUnheard(a.readSoFar(), a.grid.Start)
-		a.answer.Late = fleet.HasLate(a.readSoFar())
+		a.answer.Late = fleet.Late(a.readSoFar())
 	}
 	holes := a.holes()
 	if (a.evidence.Missing == 0 && holes == nil) || a.grid.Len() == 0 {

@@ -17,6 +17,7 @@ import (
 	"vouch/internal/query/spread"
 	"vouch/internal/sched/exact"
 	"vouch/internal/team"
+	"vouch/internal/wire/batch"
 )
 
 // A Request is an instant or a range query.
@@ -93,8 +94,8 @@ type Answer struct {
 	Away []reading.Lack
 	// Unheard says that some of the missing senders could not have been heard.
 	Unheard bool
-	// Late says that some of them are merely late.
-	Late bool
+	// Late has the times that those which are merely late have reached, if there are any.
+	Late *batch.Span
 	// Settled says that no reading from Gone on can have another value.
 	Settled bool
 	// Missed has, in a reading, the absent producers that have no successor and are not yet presumed down.

@@ -88,15 +88,6 @@ func TestAPairWhoseReplicaLabelBeginsToBeTakenOffPagesNobody(t *testing.T) {
 	}
 }
 
-func TestAHostThatIsFurtherBehindThanARulesWindowPages(t *testing.T) {
-	s := newStory(t, `alert: Full, expr: 'min_over_time(disk[1m]) > 90'`)
-	for s.second < 300 {
-		s.until(s.second+5, 5, `disk{instance="timely"} 10`)
-		s.Push(querytest.Series(t, s.Now()-90_000, 0, `disk{instance="slow"} 99`)...)
-	}
-	testkit.KnownIssue(t, "held-pages-come-late-or-never", s.unless("firing Full", true))
-}
-
 func TestAStepInLostTimeIsDecidedIfItsSamplesAreThere(t *testing.T) {
 	s := newStory(t, `alert: Hot, expr: x > 5`)
 	s.until(30, 5, `x{instance="h"} 1`)

@@ -56,3 +56,8 @@ func (x Index) Covering(l labels.Labels, visit func(Withheld)) {
 		}
 	}
 }
+
+// HasEmptyGroup reports whether some group has no producer left.
+func (x Index) HasEmptyGroup() bool {
+	return slices.ContainsFunc(x.withheld, func(w Withheld) bool { return w.Coverage == 0 })
+}

@@ -162,10 +162,17 @@ func isLate(p rosterview.Absentee, m rosterview.Missing) bool {
 	return p.State == rosterview.Live && (m.Of == nil || m.Of.Cause == rosterview.Delayed)
 }
 
-// HasLate reports whether any series that a query reads is merely late.
-func (f *Fleet) HasLate(reads batch.Span) (found bool) {
-	f.eachGap(reads, func(p rosterview.Absentee, m rosterview.Missing) { found = found || isLate(p, m) })
-	return found
+// Late returns the earliest and the latest time that a query's merely late series have reached, or nil if it has none.
+func (f *Fleet) Late(reads batch.Span) (reached *batch.Span) {
+	f.eachGap(reads, func(p rosterview.Absentee, m rosterview.Missing) {
+		if !isLate(p, m) {
+			return
+		} else if reached == nil {
+			reached = &batch.Span{From: m.From, To: m.From}
+		}
+		reached.From, reached.To = min(reached.From, m.From), max(reached.To, m.From)
+	})
+	return reached
 }
 
 // isBack reports whether series have gone on after a gap.

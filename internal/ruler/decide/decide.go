@@ -51,7 +51,8 @@ func verdictOf(holds bool) verdict {
 
 // Step decides a step, given the rule's results with the missing hosts gone. Its errors are those of Read.
 //
-// A series that is no result there, and has no alert, stays false whatever the other readings say. So it needs none.
+// A series that is no result there, and has no alert, stays false whatever the other readings say. So it needs none,
+// unless its hosts are late.
 func Step(q Question, gone *View) (o Outcome, _ error) {
 	s := step{Question: q, gone: gone}
 	for i := 0; (gone.Short.Len() > 0 || gone.Unheard) && i < len(q.Alerts); i++ {
@@ -63,7 +64,15 @@ func Step(q Question, gone *View) (o Outcome, _ error) {
 			s.confirmed.Add(gone.alertOf(a.Series))
 		}
 	}
+	var trueLate Set
+	for _, result := range s.lateResults() {
+		trueLate.Add(gone.alertOf(result.Metric))
+		o.True = append(o.True, Result{result, gone.partial(result.Metric)})
+	}
 	for _, result := range gone.Results {
+		if len(trueLate) > 0 && trueLate.Has(gone.alertOf(result.Metric)) {
+			continue
+		}
 		v := s.verdict(result.Metric, true)
 		if v == isTrue && s.raisedByOwnTrouble(result.Metric) {
 			v = unknown
@@ -81,7 +90,7 @@ func Step(q Question, gone *View) (o Outcome, _ error) {
 	}
 	for i := range q.Alerts {
 		a := &q.Alerts[i]
-		if gone.has(a.Series) || s.verdict(a.Series, false) != unknown {
+		if gone.has(a.Series) || trueLate.Has(gone.alertOf(a.Series)) || s.verdict(a.Series, false) != unknown {
 			continue
 		}
 		o.Unknown.Add(a.Series)
@@ -135,8 +144,8 @@ func (s *step) verdict(series labels.Labels, ifGone bool) verdict {
 	switch {
 	case s.Policy == rule.Fire:
 		return verdictOf(ifGone)
-	case nobodyLeft && !holed && s.Policy != rule.Hold && s.lateSamplesDecide(series, ifGone):
-		return verdictOf(ifGone)
+	case s.lateSamplesRefute(series, ifGone):
+		return isFalse
 	case s.Policy == rule.Hold && (short || holed), nobodyLeft && !ifGone, s.gone.Undecided.Has(series):
 		return unknown
 	case holed && ifGone && s.trueWhateverIsLost(series):
@@ -170,15 +179,6 @@ func (s *step) raisedByStillness(series labels.Labels) bool {
 // raisedByOwnTrouble reports whether an alert would fire only for lack of samples that the cluster could not have heard.
 func (s *step) raisedByOwnTrouble(series labels.Labels) bool {
 	return s.gone.Unheard && s.Policy != rule.Fire && !s.firing.Has(s.gone.alertOf(series)) && !s.now(reading.Heard).has(series)
-}
-
-// lateSamplesDecide reports whether a series' hosts are all merely late, and their samples give an outcome as far as they go.
-func (s *step) lateSamplesDecide(series labels.Labels, outcome bool) bool {
-	if !s.gone.Late || s.gone.Undecided.Has(series) {
-		return false
-	}
-	through, only := s.now(reading.Unreachable).onlyLateIn(series)
-	return only && s.view(reading.Reading{Kind: reading.Unreachable, At: s.Step}, s.stepUpTo(through)).says(series, outcome)
 }
 
 // stepUpTo returns the rule's last step that is not after a time.

@@ -11,6 +11,7 @@ import (
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/reading"
 	"vouch/internal/ruler/alert"
+	"vouch/internal/wire/batch"
 )
 
 // A View is a rule's results at one time, in one reading.
@@ -21,8 +22,8 @@ type View struct {
 	OneWindow bool           // and that is the same share of all the rule's windows
 	Undecided Set            // the results that depend on whether some sent series are copies
 	Away      []reading.Lack
-	Unheard   bool // some of the missing senders could not have been heard
-	Late      bool // some are merely late
+	Unheard   bool        // some of the missing senders could not have been heard
+	Late      *batch.Span // how far those have got that are merely late, if any are
 	// Settled says that every reading but Heard has these results.
 	Settled bool
 	// Named says that results which differ only in their metric's name may be different alerts.

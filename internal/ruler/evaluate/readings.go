@@ -40,8 +40,9 @@ type sight struct {
 	rule      *rule.Rule
 	grid      engine.Grid
 	gone      *query.Answer
-	views     []decide.View // of that, by step
-	carriedOn []decide.View // nil until a step needs them
+	views     []decide.View          // of that, by step
+	carriedOn []decide.View          // nil until a step needs them
+	earlier   map[int64]*decide.View // with the hosts gone, at the steps that late ones have reached
 }
 
 // see evaluates a rule on the steps of g, with the missing hosts gone. The answer has its certificate even beside an error.
@@ -83,6 +84,9 @@ func (v *sight) observation(ctx context.Context, i int, s *alert.State) (Observa
 
 // read takes a further reading. The second is taken for all the steps at once. The others only break ties, and are of one step.
 func (v *sight) read(ctx context.Context, r reading.Reading, at int64) (_ *decide.View, err error) {
+	if r.Kind == reading.Gone {
+		return v.readEarlier(ctx, at)
+	}
 	if r.Kind != reading.CarriedOn {
 		views, err := v.reread(ctx, r, engine.Grid{Start: at, End: r.At, Step: r.At - at})
 		if err != nil {
@@ -96,6 +100,20 @@ func (v *sight) read(ctx context.Context, r reading.Reading, at int64) (_ *decid
 		}
 	}
 	return &v.carriedOn[positionOf(at, v.grid)], nil
+}
+
+// readEarlier takes the first reading at a step that some late host has reached, and at once for those that others have.
+func (v *sight) readEarlier(ctx context.Context, at int64) (*decide.View, error) {
+	if v.earlier[at] != nil {
+		return v.earlier[at], nil
+	}
+	g := engine.Grid{Start: at, End: min(v.gone.Late.To, v.grid.End), Step: v.rule.Group.Interval}
+	views, err := v.reread(ctx, reading.Reading{Kind: reading.Gone}, g)
+	v.earlier = map[int64]*decide.View{}
+	for i := range views {
+		v.earlier[g.At(i)] = &views[i]
+	}
+	return v.earlier[at], err
 }
 
 func (v *sight) reread(ctx context.Context, r reading.Reading, g engine.Grid) ([]decide.View, error) {

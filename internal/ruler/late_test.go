@@ -1,0 +1,60 @@
+package ruler
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"vouch/internal/query/querytest"
+	"vouch/internal/wire/holdup"
+)
+
+// Three hosts live through the same trouble. The samples of two arrive late.
+func TestALateHostPagesAsATimelyOneDoesWhateverTheWindow(t *testing.T) {
+	for _, rule := range []string{
+		`expr: 'min_over_time(disk[1m]) > 90'`, `expr: 'max by (instance) (max_over_time(disk[20s])) > 90', for: 30s`, `expr: disk > 90`,
+		`expr: 'rate(errors[2m]) > 0.8'`, `expr: 'rate(served[2m]) < 0.3 and served offset 3m'`, `expr: 'changes(served[1m]) == 0 and served offset 2m'`,
+	} {
+		t.Run(rule, func(t *testing.T) {
+			s := newStory(t, "alert: A, "+rule)
+			delays := []int64{0, 90, 280}
+			for s.second < 900 {
+				s.until(s.second+5, 0, "")
+				for _, delay := range delays {
+					then := s.second - delay
+					bad := min(max(then-300, 0), 120)
+					used := 10
+					if 0 < bad && bad < 120 {
+						used = 99
+					}
+					text := fmt.Sprintf("disk{} %d\nerrors{} %d\nserved{} %d", used, 1000+bad, 1000+then-bad)
+					s.Push(querytest.Series(t, s.Now()-1000*delay, 0, strings.ReplaceAll(text, "{}", fmt.Sprintf(`{instance="%d"}`, delay)))...)
+				}
+			}
+			pages := map[int64][]string{}
+			for _, page := range s.heard {
+				var news string
+				var delay, at int64
+				must(fmt.Sscanf(page, "%s A %d at %d", &news, &delay, &at))
+				pages[delay] = append(pages[delay], fmt.Sprint(news, at-delay))
+			}
+			if len(pages[0]) != 2 || !slices.Equal(pages[90], pages[0]) || !slices.Equal(pages[280], pages[0]) {
+				t.Errorf("told %q", s.heard)
+			}
+			if _, state := s.named("A"); state.HeldBack {
+				t.Error("a page counts as held back")
+			}
+		})
+	}
+}
+
+func TestTheLastSamplesOfAHostThatIsHeldUpOutlastNoFor(t *testing.T) {
+	s := newStory(t, `alert: Full, expr: 'max_over_time(disk[20s]) > 90', for: 1m`)
+	const timely = `disk{instance="timely"} 10`
+	s.until(100, 5, timely+"\n"+`disk{instance="h"} 10`)
+	s.until(110, 5, timely+"\n"+`disk{instance="h"} 99`)
+	s.Limits.HeldUp = holdup.ListOf(holdup.Sender{Producer: holdup.HashOf("h")})
+	s.until(600, 5, timely)
+	wantTold(t, s.heard)
+}
