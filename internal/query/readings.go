@@ -50,6 +50,10 @@ func (q *prepared) forReadings() *marked {
 	return m
 }
 
+func (q *prepared) asksPresence() bool {
+	return len(q.up) > 0 || reading.AsksPresence(q.forReadings().expr)
+}
+
 func (a *question) scaleForReading(ctx context.Context) (err error) {
 	if scaled := a.req.Reading.Scaled(a.query.Expr, a.cfg.ProducerLabel); scaled != nil && a.query.written != nil {
 		a.query = a.query.rewritten(scaled)
@@ -145,6 +149,7 @@ func (a *attempt) describeReading() {
 		a.answer.Unknown = rule.FromHoles(holes, a.grid)
 		a.doubtPresence()
 		a.answer.OneWindow = reading.HasOneWindow(a.query.Expr)
+		a.answer.OneScrape = a.query.rules == nil && !a.query.asksPresence() && reading.IsOfOneScrape(a.query.Expr, a.cfg.ProducerLabel)
 	}
 }
 

@@ -90,6 +90,8 @@ type Answer struct {
 	Unknown []coverage.Withheld
 	// OneWindow says that what Unknown lacks is the same share of all the query's windows.
 	OneWindow bool
+	// OneScrape says that a result needs nothing of what Unknown lacks, if its own producer is complete at that step.
+	OneScrape bool
 	// Away has the selected series that are missing at the At of the reading.
 	Away []reading.Lack
 	// Unheard says that some of the missing senders could not have been heard.

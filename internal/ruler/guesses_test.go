@@ -63,6 +63,7 @@ func TestAStepInAGapIsDecidedAgainOnceThatIsJoinedUp(t *testing.T) {
 	t.Parallel()
 	pages := func(decidesInTheGap bool) int {
 		d := newDesk(t, epoch)
+		recheck := d.rechecks()
 		for step := range 40 {
 			d.Advance(15 * time.Second)
 			inGap := 20 <= step && step < 28
@@ -80,6 +81,7 @@ func TestAStepInAGapIsDecidedAgainOnceThatIsJoinedUp(t *testing.T) {
 			}
 			if step >= 10 && (decidesInTheGap || !inGap) {
 				d.catchUp()
+				recheck()
 			}
 		}
 		return len(d.told)
@@ -87,5 +89,7 @@ func TestAStepInAGapIsDecidedAgainOnceThatIsJoinedUp(t *testing.T) {
 	if pages(false) == 0 {
 		t.Fatal("a rule that catches up does not page either")
 	}
-	testkit.KnownIssue(t, "held-pages-come-late-or-never", symptomIf(pages(true) == 0, "only a rule that catches up pages"))
+	if pages(true) != pages(false) {
+		t.Error("only a rule that catches up pages")
+	}
 }

@@ -14,6 +14,7 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/query/reading"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 func TestTimeThatAnotherShardHasLostHoldsBackNoAlert(t *testing.T) {
@@ -154,4 +155,20 @@ func TestAWindowWithLostTimePagesOnlyForWhatIsTooHighAlready(t *testing.T) {
 		s.until(next, 5, fmt.Sprint(`x{instance="h"} `, next+4*max(0, next-690)))
 	}
 	wantTold(t, s.heard, "firing High at 715", "firing Flipped at 715")
+}
+
+// Both hosts are hot when the lost time begins. Only one's samples for that time are there.
+func TestAStepInLostTimeIsDecidedIfItsSamplesAreThere(t *testing.T) {
+	s := newStory(t, `alert: Hot, expr: x > 5, for: 20s`, `alert: Hottest, expr: 'max by (instance) (x) > 5', for: 20s`,
+		`alert: Windowed, expr: 'min_over_time(x[20s]) > 5'`)
+	s.until(30, 5, "x{instance='h'} 1\nx{instance='lost'} 1")
+	s.until(35, 5, "x{instance='h'} 9\nx{instance='lost'} 9")
+	for _, shard := range s.Shards {
+		shard.Lose(batch.Span{From: s.Now(), To: s.Now() + 60_000})
+	}
+	s.until(70, 5, `x{instance="h"} 9`)
+	s.until(95, 5, `x{instance="h"} 1`)
+	s.until(200, 5, "x{instance='h'} 1\nx{instance='lost'} 1")
+	testkit.KnownIssue(t, "held-pages-come-late-or-never", s.unless("firing Windowed", true))
+	wantTold(t, s.told, "firing Hot h", "firing Hottest h", "resolved Hot h", "resolved Hottest h")
 }

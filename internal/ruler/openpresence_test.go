@@ -88,16 +88,6 @@ func TestAPairWhoseReplicaLabelBeginsToBeTakenOffPagesNobody(t *testing.T) {
 	}
 }
 
-func TestAStepInLostTimeIsDecidedIfItsSamplesAreThere(t *testing.T) {
-	s := newStory(t, `alert: Hot, expr: x > 5`)
-	s.until(30, 5, `x{instance="h"} 1`)
-	s.ShardOf("h").Lose(batch.Span{From: s.Now(), To: s.Now() + 60_000})
-	s.until(45, 5, `x{instance="h"} 1`)
-	s.until(70, 5, `x{instance="h"} 9`)
-	s.until(200, 5, `x{instance="h"} 1`)
-	testkit.KnownIssue(t, "held-pages-come-late-or-never", s.unless("firing Hot", true))
-}
-
 func TestTheLastValuesOfReplacedPodsRaiseNoAlert(t *testing.T) {
 	s := newStory(t, `alert: Many, expr: 'sum(m) > 250'`)
 	for pod := range int64(6) {

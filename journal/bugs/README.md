@@ -414,7 +414,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [URLs and headers that never ended took a server to four times its memory](heads-outside-memory.md)
 - [The pods of `TestAHealthyFleet` were not always healthy](healthy-pods-lost-an-export.md)
 - [Healthy senders can be named or withheld](healthy-senders-are-withheld.md)
-- [An undecided alert pages late or never](held-pages-come-late-or-never.md)
+- [An episode in time that a restore may have lost does not page](held-pages-come-late-or-never.md)
 - [A histogram could have buckets that no float falls into](histogram-indexes.md)
 - [A sum of histograms in several schemas was rounded twice](histogram-sums-were-rounded-twice.md)
 - [A sum of native histograms can hold an observation twice](histograms-with-different-zero-buckets.md)
@@ -731,3 +731,5 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A lone query with a very long list can be refused for memory](a-query-is-refused-by-its-own-parts.md)
 - [Retracting thousands of OTLP start zeros slows their exports](retracting-start-zeros-is-slow.md)
 - [Three worlds and six seeds failed, for four causes](some-worlds-and-seeds-fail-untraced.md)
+- [A clean answer can lack a series of a pushed target that is removed and returns](some-worlds-and-seeds-fail-untraced.md)
+- [An episode that lay in unknown steps never paged](an-episode-in-unknown-steps-never-paged.md)

@@ -6,8 +6,10 @@
 
 **Cause.** Rules wait for late hosts only if all are late. This one was missing at every step, so its own group always had nobody left, and nothing could fire or resolve there.
 
-**Fix.** If all that such a group lacks is merely late, the rule is also evaluated at the last step that those samples reach. Where that agrees with the present step, it decides. Waiting for the host would have delayed everybody's pages.
+**Fix.** If all that such a group lacks is merely late, it is decided at the last step that those samples reach. Waiting for the host would have delayed everybody's pages.
 
-**Cost.** Two more readings for each step at which a late host has a result or an alert. A rule whose window is shorter than the delay is empty at the present step, and so [still does not page](held-pages-come-late-or-never.md).
+At first that step had to agree with the present one. But a window that is shorter than the delay is empty at present, and a longer one has too low a rate, so those rules still did not page.
 
-**Test.** `TestAHostThatIsSteadilyBehindHasItsAlertsDecidedOnItsSamples` in `internal/ruler`.
+**Cost.** While a rule has a group of only late hosts, each step takes one more query. It takes two further readings if such a host has a result or an alert.
+
+**Test.** `TestAHostThatIsSteadilyBehindHasItsAlertsDecidedOnItsSamples` and `TestALateHostPagesAsATimelyOneDoesWhateverTheWindow` in `internal/ruler`.

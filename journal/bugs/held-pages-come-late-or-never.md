@@ -1,11 +1,14 @@
-# An undecided alert pages late or never (open)
+# An episode in time that a restore may have lost does not page (open)
 
-**How it showed.** A host that is further behind than a rule's window is long never pages by it. Steps in a gap, or in time that a restore may have lost, are not decided again.
+**How it showed.** Two firing steps were missed after a recovery, though their samples were there.
 
-**Found by.** Independent tests on real processes.
+**Found by.** The recorder of clients' requests, on real processes.
 
-**Cause,** as read from the code. `raisedByStillness` ignores what is saved.
+**Cause.** Lost time may have had series and hosts that the roster has never seen, so every result that reads it was unknown.
 
-**Fix.** None yet.
+**Fix.** In part. A result that is computed from one host's present values fires if that host is complete at the step: its scrape is there, and the result needs nothing else.
 
-**Test.** `TestAStepInAGapIsDecidedAgainOnceThatIsJoinedUp` in `internal/ruler` is expected to fail. So are `TestAHostThatIsFurtherBehindThanARulesWindowPages` and `TestAStepInLostTimeIsDecidedIfItsSamplesAreThere`.
+**What is left.** A host that began in the lost time looks just like one that began after it. So a window over that time may be short, and a total may lack a host, with nobody named. Deciding those would page for "traffic dropped" after every restore.
+A host that is over five minutes behind is absent to the roster, and not late. It pages as down, and its other alerts wait.
+
+**Test.** `TestAStepInLostTimeIsDecidedIfItsSamplesAreThere` in `internal/ruler`. Its rule on a window is expected to fail.

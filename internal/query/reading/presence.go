@@ -231,3 +231,8 @@ func pull(s *parser.VectorSelector, path []parser.Node) int {
 func namingUp(expr parser.Expr) [][]*labels.Matcher {
 	return slices.DeleteFunc(parser.ExtractSelectors(expr), func(matchers []*labels.Matcher) bool { return !namesUp(matchers) })
 }
+
+// AsksPresence reports whether an expression that has been through [Mark] has a selector that does.
+func AsksPresence(marked parser.Expr) bool {
+	return slices.ContainsFunc(parser.ExtractSelectors(marked), func(matchers []*labels.Matcher) bool { return slices.ContainsFunc(matchers, isMark) })
+}

@@ -70,6 +70,21 @@ func HasOneWindow(expr parser.Expr) bool {
 	return plain && len(windows) == 1
 }
 
+// IsOfOneScrape reports whether each result is computed from what one producer had at the step itself.
+func IsOfOneScrape(expr parser.Expr, producerLabel string) bool {
+	present := true
+	parser.Inspect(expr, func(n parser.Node, _ []parser.Node) error {
+		switch n := n.(type) {
+		case *parser.MatrixSelector, *parser.SubqueryExpr:
+			present = false
+		case *parser.VectorSelector:
+			present = present && n.OriginalOffset == 0 && n.Timestamp == nil && n.StartOrEnd == 0
+		}
+		return nil
+	})
+	return present && plan.Local(expr, producerLabel)
+}
+
 func addsUpProducers(e parser.Node, producerLabel string) bool {
 	total, ok := e.(*parser.AggregateExpr)
 	if !ok || !slices.Contains([]parser.ItemType{parser.SUM, parser.COUNT, parser.COUNT_VALUES}, total.Op) {

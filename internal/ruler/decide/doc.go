@@ -28,6 +28,7 @@
 //     If all its hosts are merely late, their samples decide as they arrive.
 //
 // Nobody can be carried on through time that is lost. A window with much of that fires only what is too high already.
+// A scrape that is there needs none of it.
 //
 // # What must hold
 //

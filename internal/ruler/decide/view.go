@@ -20,6 +20,7 @@ type View struct {
 	Short     coverage.Index // the groups that lack too many producers
 	Unknown   coverage.Index // those that rest on what no reading can supply
 	OneWindow bool           // and that is the same share of all the rule's windows
+	OneScrape bool           // or a result needs none of it, if its host is complete
 	Undecided Set            // the results that depend on whether some sent series are copies
 	Away      []reading.Lack
 	Unheard   bool        // some of the missing senders could not have been heard
@@ -65,6 +66,12 @@ func (v *View) has(series labels.Labels) bool {
 		}
 	}
 	return v.results.Has(v.alertOf(series))
+}
+
+// Narrow keeps only some results, and only what is true at the view's own time. It comes before any other use.
+func (v *View) Narrow(to Set) {
+	v.Results = slices.DeleteFunc(v.Results, func(s promql.Sample) bool { return !to.Has(s.Metric) })
+	v.Late = nil
 }
 
 // Disputed returns the results that only one of two views has.

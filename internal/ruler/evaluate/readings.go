@@ -207,6 +207,7 @@ func viewsOf(r *rule.Rule, answer *query.Answer, g engine.Grid) []decide.View {
 			Short:     groupsAt(answer.Withheld, g.At(i)),
 			Unknown:   groupsAt(answer.Unknown, g.At(i)),
 			OneWindow: answer.OneWindow,
+			OneScrape: answer.OneScrape,
 			Away:      answer.Away,
 			Late:      answer.Late,
 			Unheard:   answer.Unheard,
