@@ -119,39 +119,41 @@ func rangeOf(matchers []*labels.Matcher, start, end int64, o Options) Request {
 }
 
 // Certify says what the samples of a selector lack from start to end, and reads none. A later call of Samples has at least
-// what it vouches for. If a producer lacks any, or some of the time was lost, the error is a refusal.
+// what it vouches for. The error is a refusal if a query of that range would withhold some series, or if the certificate cannot say what is lacking.
 func (e *Engine) Certify(ctx context.Context, matchers []*labels.Matcher, start, end int64, o Options) (certificate.Certificate, error) {
 	end = max(0, min(end, e.Now()))
 	req := rangeOf(matchers, min(max(0, start), end), end, o)
 	var lack error
 	req.takeView = func(_ context.Context, a *attempt) error {
-		lack = a.lackIn(batch.Span{From: max(0, start) - 1, To: end})
+		lack = a.lackAt(end)
 		return nil
 	}
 	answer, err := e.Query(ctx, req)
 	return answer.Certificate, cmp.Or(err, lack)
 }
 
-// lackIn returns a refusal if the attempt lacks samples in a span. A producer that went only later is named, but lacks none.
-func (a *attempt) lackIn(span batch.Span) error {
+// lackAt returns a refusal if a producer is missing at the end of the attempt's range. As in any window, an earlier gap is only named.
+func (a *attempt) lackAt(end int64) error {
 	var missing certificate.Producers
 	add := func(entry certificate.Absent) {
 		missing.AbsentCount++
 		missing.Absent = append(missing.Absent, entry)[:a.listed(missing.AbsentCount)]
 	}
-	overlaps := func(m rosterview.Missing) bool { return lackOf(m).From < span.To && lackOf(m).To > span.From }
+	overlaps := func(m rosterview.Missing) bool { return lackOf(m).From < end && end <= lackOf(m).To }
 	a.narrow()
 	for p := range a.completeness.Absent {
 		if slices.ContainsFunc(p.Missing, overlaps) {
 			add(a.entryFor(p))
 		}
 	}
-	a.warnOfLoss()
+	if a.completeness.Count() == 0 {
+		a.warnOfLoss()
+	}
 	lost := a.answer.Warnings
 	if a.viewed != nil {
 		lost = slices.Concat(lost, a.lostSteps())
 		for _, n := range a.viewed.Notes {
-			if n.Kind == tile.Absent {
+			if n.Kind == tile.Absent && n.From <= end && end <= n.To {
 				add(a.pinnedEntryFor(n.Absent))
 			}
 		}

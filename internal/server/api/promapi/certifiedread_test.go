@@ -57,7 +57,8 @@ func TestRemoteReadIsNeverPartialInSilence(t *testing.T) {
 		f("", 0, went, "job", "", "2 series")
 		run(both)
 	}
-	f("", back+60_000, r.Now(), "job", "", "2 series")
+	f("", back+60_000, r.Now(), "job", "", "2 series", `"absent_count":0`)
+	f("", 0, apiv1.Farthest, "job", "", "2 series", `"id":"flaky"`, `"state":"gap"`)
 	for range 5 {
 		run("x{instance='steady'} 1")
 	}

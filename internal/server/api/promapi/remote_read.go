@@ -80,8 +80,8 @@ func (a *handler) remoteRead(ctx context.Context, c *call.Call, b *dispatch.Back
 	return nil
 }
 
-// certifyRead returns the selectors of some queries. A Prometheus reads neither headers nor warnings, so what lacks samples is
-// refused unless the URL asks for what there is. The header has the certificate of the first query that lacks any, or else of the least fresh.
+// certifyRead returns the selectors of some queries. A Prometheus reads neither headers nor warnings, so what a query would withhold is
+// refused unless the URL asks for what there is. The header has the certificate of the first such query, or else of the one that names most, or is least fresh.
 func (a *handler) certifyRead(ctx context.Context, c *call.Call, b *dispatch.Backend, queries []*prompb.Query) (selectors [][]readSelection, _ error) {
 	p := call.Params{Values: c.R.URL.Query()} // The body is no form, whatever its type says.
 	options := a.defaults
@@ -104,7 +104,7 @@ func (a *handler) certifyRead(ctx context.Context, c *call.Call, b *dispatch.Bac
 			} else if refused, ok := errors.AsType[*refusal.Error](err); ok {
 				found.Refused = refused.Reason
 			}
-			if worst == nil || worst.Refused == "" && (err != nil || found.Watermark < worst.Watermark) {
+			if worst == nil || worst.Refused == "" && (err != nil || cmp.Or(found.Producers.AbsentCount-worst.Producers.AbsentCount, cmp.Compare(worst.Watermark, found.Watermark)) > 0) {
 				worst = &found
 			}
 		}
