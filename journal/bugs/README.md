@@ -56,6 +56,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A shorter interval paged for the past](a-shorter-interval-paged-for-the-past.md)
 - [A dead host's page had an error for a label](a-dead-hosts-page-had-an-error-for-a-label.md)
 - [An empty file switched alerting off](an-empty-file-switched-alerting-off.md)
+- [An ended OTLP histogram's sum lived on](an-ended-histograms-sum-lived-on.md)
 - [An import after a deletion invented archived points, or was left out](an-import-after-a-deletion-invented-archived-points.md)
 - [Dashboards were planned with texts that Grafana does not send](dashboards-were-planned-with-other-texts.md)
 - [A relabelled page lingered, or resolved falsely](delivered-pages-are-repeated.md)

@@ -150,6 +150,7 @@ func (s *Skimmer) histogramPoint(wire []byte) bool {
 			}
 		}
 	}
+	h.hasSum = h.hasSum || p.flags&noRecordedValue != 0
 	s.addHistogram(h)
 	return m.Err == nil && !s.isYoung(p) && s.end(p)
 }

@@ -55,6 +55,9 @@ func (s *screening) refusesNumber(point pmetric.NumberDataPoint) bool {
 
 func (s *screening) refusesHistogram(point pmetric.HistogramDataPoint) bool {
 	point.Exemplars().RemoveIf(unstorable)
+	if point.Flags().NoRecordedValue() { // It ends all of the histogram's series, and need not state a sum for that.
+		point.SetSum(0)
+	}
 	return s.refuses(point, "")
 }
 

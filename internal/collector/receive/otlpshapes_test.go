@@ -193,3 +193,27 @@ func TestAResourceThatKeepsItsShapeIsNotTranslatedAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestAHistogramsMarkerEndsItsSumThoughItStatesNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGateway(t)
+		for i := range 6 { // The later ones have a known shape.
+			export := pmetric.NewMetrics()
+			metric := export.ResourceMetrics().AppendEmpty().ScopeMetrics().AppendEmpty().Metrics().AppendEmpty()
+			metric.SetName("took")
+			metric.SetEmptyHistogram().SetAggregationTemporality(pmetric.AggregationTemporalityCumulative)
+			point := metric.Histogram().DataPoints().AppendEmpty()
+			point.SetTimestamp(pcommon.NewTimestampFromTime(time.Now()))
+			point.SetFlags(pmetric.DefaultDataPointFlags.WithNoRecordedValue(i%2 == 1))
+			if i%2 == 0 {
+				point.SetSum(1)
+			}
+			body, _ := (&pmetric.ProtoMarshaler{}).MarshalMetrics(export)
+			g.post("/v1/metrics", body, http.StatusOK, "", "Content-Type", "application/x-protobuf")
+			time.Sleep(time.Second)
+		}
+		if sums, counts := g.times("took_sum"), g.times("took_count"); len(counts) != 6 || !slices.Equal(sums, counts) {
+			t.Errorf("the sum has samples at %v, and the count at %v", sums, counts)
+		}
+	})
+}
