@@ -132,14 +132,14 @@ func (e *Engine) Certify(ctx context.Context, matchers []*labels.Matcher, start,
 	return answer.Certificate, cmp.Or(err, lack)
 }
 
-// lackAt returns a refusal if a producer is missing at the end of the attempt's range. As in any window, an earlier gap is only named.
+// lackAt returns a refusal if a producer counts against coverage at the end of the attempt's range. As in any window, an earlier gap is only named.
 func (a *attempt) lackAt(end int64) error {
 	var missing certificate.Producers
 	add := func(entry certificate.Absent) {
 		missing.AbsentCount++
 		missing.Absent = append(missing.Absent, entry)[:a.listed(missing.AbsentCount)]
 	}
-	overlaps := func(m rosterview.Missing) bool { return lackOf(m).From < end && end <= lackOf(m).To }
+	overlaps := func(m rosterview.Missing) bool { return m.From < end && end <= m.To }
 	a.narrow()
 	for p := range a.completeness.Absent {
 		if slices.ContainsFunc(p.Missing, overlaps) {

@@ -204,6 +204,7 @@ func TestAHistogramsMarkerEndsItsSumThoughItStatesNone(t *testing.T) {
 			metric.SetEmptyHistogram().SetAggregationTemporality(pmetric.AggregationTemporalityCumulative)
 			point := metric.Histogram().DataPoints().AppendEmpty()
 			point.SetTimestamp(pcommon.NewTimestampFromTime(time.Now()))
+			point.Attributes().PutStr("instance", "h")
 			point.SetFlags(pmetric.DefaultDataPointFlags.WithNoRecordedValue(i%2 == 1))
 			if i%2 == 0 {
 				point.SetSum(1)

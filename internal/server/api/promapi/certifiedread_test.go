@@ -62,7 +62,7 @@ func TestRemoteReadIsNeverPartialInSilence(t *testing.T) {
 	for range 5 {
 		run("x{instance='steady'} 1")
 	}
-	f("", r.Now()-60_000, r.Now(), "job", "", "refused", "flaky") // It is presumed down.
+	f("", r.Now()-60_000, r.Now(), "job", "", "1 series", `"id":"flaky"`) // It is presumed down.
 }
 
 func TestAReplicaReadsBackJustWhatItHasSent(t *testing.T) {
