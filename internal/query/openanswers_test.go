@@ -41,7 +41,8 @@ func TestAScrapedSeriesWithTheSendersLabelIsCountedOrNamed(t *testing.T) {
 	s := newScene(t)
 	s.senders["collector"] = &sender{series: scrapeOfA + "\nx{instance='a',job='j',__sender__='b'} 10", every: 5, scrapes: true, stream: 1}
 	s.until(100)
-	testkit.KnownIssue(t, "some-refusals-name-nobody", s.cleanUnless(`sum(x)`, 90, 11))
+	s.wantNamed(`sum(x)`, 90, true)
+	s.wantNamed(`sum(up)`, 90, false)
 }
 
 func TestADatedSeriesThatGainsItsSiblingsLabelCountsOnce(t *testing.T) {

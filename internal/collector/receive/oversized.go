@@ -25,9 +25,11 @@ func (oversizedError) Unwrap() error { return errTooLarge }
 // nameOversized has answers name a push that is refused for its size, and which its sender will drop.
 // Until the cluster has noted that, the sender is told to try again.
 func (r *receiver) nameOversized(ctx context.Context, producers []string) error {
-	if grant := access.GrantOf(ctx); grant.Team() != "" { // The note would be in every team's answers. Its known series fall silent, and are named for that.
-		return errTooLarge
-	} else if !grant.Has(access.Write) {
+	t, err := r.teamOf(ctx)
+	if err != nil {
+		return err
+	}
+	if grant := access.GrantOf(ctx); t == nil && !grant.Has(access.Write) {
 		producers = slices.DeleteFunc(producers, func(p string) bool { return grant.MayWrite(p) != nil })
 		if len(producers) == 0 {
 			producers = []string{grant.Producer}
@@ -38,6 +40,9 @@ func (r *receiver) nameOversized(ctx context.Context, producers []string) error 
 	var encoded [][]byte
 	for _, producer := range producers {
 		b := batch.Batch{Producer: producer, Kind: batch.Push, Oversized: true}
+		if t != nil {
+			b.Team = t.Selector
+		}
 		encoded = append(encoded, b.AppendTo(nil))
 	}
 	verdicts, err := r.cluster.Send(ctx, encoded)

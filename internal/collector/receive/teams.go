@@ -42,8 +42,8 @@ type pushingTeam struct {
 	checked map[uint64]bool // the fingerprints of pieces that have only its series
 }
 
-// admitTeam returns the team whose token has sent a push, or nil for any other token. Its errors have the sender keep the samples.
-func (r *receiver) admitTeam(ctx context.Context, isRetry bool) (*pushingTeam, error) {
+// teamOf returns the team whose token has sent a push, or nil for any other token. Its errors have the sender keep the samples.
+func (r *receiver) teamOf(ctx context.Context) (*pushingTeam, error) {
 	name := access.GrantOf(ctx).Team()
 	if name == "" {
 		return nil, nil
@@ -58,11 +58,16 @@ func (r *receiver) admitTeam(ctx context.Context, isRetry bool) (*pushingTeam, e
 	if !known {
 		return nil, fmt.Errorf("nothing was taken: this gateway knows no team %q; an administrator makes it with `vouch teams set`", name)
 	}
-	t := found.(*pushingTeam)
-	if !isRetry && t.samples.Overdrawn(t.MaxSamples, time.Now()) {
-		return nil, errorf(http.StatusTooManyRequests, "nothing was taken: team %s has sent more than its %d samples a second; send again later, or raise its --max-samples", name, t.MaxSamples)
+	return found.(*pushingTeam), nil
+}
+
+// admitTeam is teamOf, but refuses a team that has sent too much.
+func (r *receiver) admitTeam(ctx context.Context, isRetry bool) (*pushingTeam, error) {
+	t, err := r.teamOf(ctx)
+	if t != nil && !isRetry && t.samples.Overdrawn(t.MaxSamples, time.Now()) {
+		return nil, errorf(http.StatusTooManyRequests, "nothing was taken: team %s has sent more than its %d samples a second; send again later, or raise its --max-samples", t.Name, t.MaxSamples)
 	}
-	return t, nil
+	return t, err
 }
 
 // refreshTeams unlocks fetching. It keeps the old list while the cluster is away.

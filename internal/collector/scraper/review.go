@@ -163,6 +163,7 @@ func mayRelabel(job *config.ScrapeConfig) bool {
 func (s *sink) discover(t *target, job *config.ScrapeConfig) (reached bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.config = job
 	if t.job != job.JobName || t.tracks != job.TrackTimestampsStaleness {
 		t.job, t.tracks = job.JobName, job.TrackTimestampsStaleness
 		s.save(t)

@@ -81,7 +81,7 @@ func New(ctx context.Context, cfg *config.Config, streams *stream.Set, settings 
 		DiscoveryReloadOnStartup: true,
 		DiscoveryReloadInterval:  model.Duration(reloadEvery),
 	}
-	if s.manager, err = scrape.NewManager(options, logger, nil, nil, s.sink, prometheus.NewRegistry()); err != nil {
+	if s.manager, err = scrape.NewManager(options, slog.New(loopLog{Handler: logger.Handler(), sink: s.sink}), nil, nil, s.sink, prometheus.NewRegistry()); err != nil {
 		return nil, fmt.Errorf("cannot start scraping: %w", err)
 	}
 	return s, s.Apply(cfg)

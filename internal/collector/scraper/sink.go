@@ -33,6 +33,8 @@ type sink struct {
 	renames  atomic.Pointer[renames]
 	leaders  leaders
 	warned   sync.Once // that the folder cannot be written
+	// appenders has the *appender of each *scrape.Target whose scrape is in flight.
+	appenders sync.Map
 
 	mu      sync.Mutex // guards the rest, and comes before a target's
 	targets map[*scrape.Target]*target
@@ -59,10 +61,12 @@ func (s *sink) AppenderV2(ctx context.Context) storage.AppenderV2 {
 	s.mu.Unlock()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return &appender{
+	a := &appender{
 		sink: s, target: t, hold: s.streams.Hold(t.producers), timestamper: newTimestamper(s.streams.Clock()),
-		builder: labels.NewBuilder(labels.EmptyLabels()), scrapes: scrapes{},
+		builder: labels.NewBuilder(labels.EmptyLabels()), scrapes: scrapes{}, scraped: scraped,
 	}
+	s.appenders.Store(scraped, a)
+	return a
 }
 
 // withExternal adds the external labels that a series does not have already.
@@ -92,11 +96,13 @@ func (s scrapes) of(producer string) *stream.Scrape {
 type appender struct {
 	*sink
 	target      *target
+	scraped     *scrape.Target
 	hold        *stream.Hold
 	timestamper timestamper
 	builder     *labels.Builder
 	scrapes     scrapes
-	replicated  []replicated // not yet among those
+	replicated  []replicated    // not yet among those
+	farAhead    []labels.Labels // the series that the loop has dropped for that
 
 	// A loop ends each scrape with series of its own, from up on, and so the last of such a name is the loop's.
 	up, offered        float64
@@ -136,7 +142,7 @@ func (a *appender) Append(_ storage.SeriesRef, set labels.Labels, _, t int64, v 
 func (a *appender) add(sample stream.Sample, options storage.AOptions) {
 	producer := sample.Labels.Get(a.ProducerLabel)
 	found := a.scrapes.of(producer)
-	if slices.ContainsFunc(a.ReplicaLabels, func(name string) bool { return sample.Labels.Has(name) && !a.target.labels.Has(name) }) {
+	if a.isReplicated(sample.Labels) {
 		r := replicated{Sample: sample, producer: producer, scraped: sample.Labels}
 		r.Labels, r.replica = a.CutReplica(sample.Labels)
 		a.replicated = append(a.replicated, r)
@@ -152,10 +158,15 @@ func (a *appender) add(sample stream.Sample, options storage.AOptions) {
 	}
 }
 
+func (a *appender) isReplicated(l labels.Labels) bool {
+	return slices.ContainsFunc(a.ReplicaLabels, func(name string) bool { return l.Has(name) && !a.target.labels.Has(name) })
+}
+
 func (a *appender) Commit() error {
 	if value.IsStaleNaN(a.up) { // The loop has stopped. Whether its target has gone is for review to find.
 		return a.Rollback()
 	}
+	a.appenders.CompareAndDelete(a.scraped, a)
 	t := a.target
 	defer t.scrapes.Add(-1)
 	t.mu.Lock()
@@ -167,7 +178,7 @@ func (a *appender) Commit() error {
 	t.failed, t.dropped = a.up == 0, int(a.offered)-a.beforeUp+len(ahead)
 	t.reached = t.reached || !t.failed
 	t.see(a.scrapes)
-	for _, l := range ahead {
+	for _, l := range append(ahead, a.farAhead...) {
 		t.seeAhead(a.scrapes.of(l.Get(a.ProducerLabel)), l)
 	}
 	if producer := t.labels.Get(a.ProducerLabel); a.renames.Load().isLocal(producer) {
@@ -178,6 +189,7 @@ func (a *appender) Commit() error {
 }
 
 func (a *appender) Rollback() error {
+	a.appenders.CompareAndDelete(a.scraped, a)
 	a.hold.Commit(nil)
 	a.target.scrapes.Add(-1)
 	return nil

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/prometheus/prometheus/config"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/scrape"
@@ -35,7 +36,8 @@ type target struct {
 
 	mu       sync.Mutex // guards the rest
 	job      string
-	tracks   bool // its job has track_timestamps_staleness
+	config   *config.ScrapeConfig // of that job, once a review has listed it
+	tracks   bool                 // its job has track_timestamps_staleness
 	interval int64
 	series   map[labels.Labels]*series
 	ended    map[labels.Labels]ending // lately, so that they are still saved
@@ -130,7 +132,9 @@ func (t *target) see(found scrapes) {
 // seeAhead takes a series whose sample was dated too far ahead to be saved. It is failing, even if it has never had a good one.
 // The cluster names only series that it has, so such a one begins with a stale marker.
 func (t *target) seeAhead(scrape *stream.Scrape, l labels.Labels) {
-	if t.series[l] == nil {
+	if s := t.series[l]; s != nil && s.seen == t.last { // It has a good sample too.
+		return
+	} else if s == nil {
 		t.series[l] = new(series)
 		delete(t.ended, l)
 		if !t.tracks { // Else lack adds it.
@@ -161,7 +165,7 @@ func (t *target) isBehind(s *series, stamp int64) bool {
 
 // account adds to what a target's last scrape has found the series that it lacks, and hands all over.
 func (s *sink) account(t *target, hold *stream.Hold, found scrapes) {
-	// The library does not say which samples it drops for being dated far ahead, so any that goes as they grow in number may be one.
+	// The library only logs which samples it drops for being dated far ahead, so any that goes as they grow in number may be one.
 	inDoubt := false
 	for l, state := range t.series {
 		if !t.failed && state.seen != t.last && state.stamped > 0 {

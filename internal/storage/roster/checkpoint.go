@@ -246,6 +246,10 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 	e.PutUvarint(len(p.refused))
 	for _, s := range p.refused {
 		rosterview.PutLabels(e, s.labels)
+		if s.team != "" {
+			e.PutVarint64(teamFollows)
+			e.PutUvarintStr(s.team)
+		}
 		e.PutVarint64(s.first)
 		e.PutVarint64(s.last)
 	}
@@ -347,9 +351,16 @@ func (r *Roster) decodeHead(p *Producer, d *codec.Decoder) {
 	r.setState(p, State(head>>3))
 }
 
+// teamFollows is no time of a refusal, and so can stand before a refused series' team.
+const teamFollows = batch.Never
+
 func (r *Roster) decodeRefused(p *Producer, d *codec.Decoder) {
 	for range d.Count() {
-		s := refusedSeries{rosterview.ReadLabels(d), d.Varint64(), d.Varint64()}
+		s := refusedSeries{labels: rosterview.ReadLabels(d), first: d.Varint64()}
+		if s.first == teamFollows {
+			s.team, s.first = d.Text(), d.Varint64()
+		}
+		s.last = d.Varint64()
 		p.refused = append(p.refused, s)
 		r.refusedBytes += labelBytes(s.labels)
 	}

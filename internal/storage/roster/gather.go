@@ -9,6 +9,7 @@ import (
 	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/roster/lane"
+	"vouch/internal/storage/roster/quota"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -99,6 +100,9 @@ func (r *Roster) gather(p *Producer, g *gathering, b *batch.Batch, columns []int
 		}
 	}
 	if r.quotas.HasDrops() && r.dropsAny(p, b, columns) {
+		return false
+	}
+	if r.quotas.Has(quota.Team) && slices.ContainsFunc(columns, p.Ended) { // Its team may have no room for it.
 		return false
 	}
 	if len(g.samples) == 0 && !r.beginGathering(p, g, b) {

@@ -17,6 +17,7 @@ import (
 	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/lane"
 	"vouch/internal/storage/roster/publish"
+	"vouch/internal/storage/roster/quota"
 	"vouch/internal/wire/batch"
 )
 
@@ -41,6 +42,7 @@ type intake struct {
 	samples []Sample    // the others
 	zeros   []startZero // apart from those, until weighMadeUp
 	unsaved []Sample    // those that the store has refused
+	closing []int32     // the open series that have a stale marker, if some team has a limit
 
 	doubtful                    bool // some sample may have been sent before
 	notedPublished, notedHidden bool // see notePiece
@@ -79,6 +81,7 @@ func (in *intake) sift() {
 	}
 	next := 0
 	steady := in.steady
+	hasTeams := r.quotas.Has(quota.Team)
 	for i, end := range all.Ends {
 		if len(steady) > 0 && steady[0] == int32(i) {
 			steady = steady[1:]
@@ -87,7 +90,10 @@ func (in *intake) sift() {
 		}
 		// These take time by the length of the series' labels, so they are worked out once, and not for each sample.
 		var l, brief labels.Labels
-		var unenrolled string
+		var unenrolled, team, noRoom string
+		if hasTeams {
+			noRoom = in.countForTeam(i)
+		}
 		for ; next < int(end); next++ {
 			s := Sample{Sample: publish.Sample{T: all.Times[next], F: all.Floats[next]}}
 			if all.Histograms != nil {
@@ -116,6 +122,10 @@ func (in *intake) sift() {
 				limited = true
 			case in.columns[i] < 0 && in.names[i].Has(engine.SenderLabel):
 				why = "the label " + engine.SenderLabel + " is reserved for telling senders apart; drop it"
+				limited = true
+			case noRoom != "" && s.T > p.columns.last(in.columns[i]):
+				why = noRoom
+				limited = true
 			case !in.sender.orNil().Has(in.columns[i]):
 				if unenrolled == "" {
 					unenrolled = in.enrollInLane(i)
@@ -136,6 +146,7 @@ func (in *intake) sift() {
 			if l.IsEmpty() {
 				l = in.labelsOf(i)
 				brief = absence.Brief(l)
+				team = r.quotas.TeamOf(l)
 			}
 			if in.refused == 0 && !harmless {
 				r.view.NoteRefusal(r.clock, in.batch.Producer, why)
@@ -145,7 +156,7 @@ func (in *intake) sift() {
 				s.T = r.clock // It was really taken about now.
 			}
 			if limited {
-				in.noteRefused(s, brief, nextTaken(s.T, all.Times[next+1:end], oldest))
+				in.noteRefused(s, brief, team, nextTaken(s.T, all.Times[next+1:end], oldest))
 			}
 		}
 	}

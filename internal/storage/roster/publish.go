@@ -106,7 +106,7 @@ func (r *Roster) revise(p *Producer, from int64) {
 func (r *Roster) Delete(series []labels.Labels, span batch.Span) {
 	var deleted *absence.Unlisted
 	for _, l := range series {
-		deleted = deleted.Include(absence.Abridged(l))
+		deleted = deleted.Include(absence.Abridged(l), "")
 	}
 	r.noteDeletion(deleted, span)
 }

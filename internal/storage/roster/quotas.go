@@ -1,7 +1,10 @@
 package roster
 
 import (
+	"slices"
+
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/storage/roster/absence"
@@ -55,6 +58,37 @@ func (in *intake) isDropped(place int, t int64) bool {
 		in.producer.Foreign = max(in.producer.Foreign, min(t, batch.Forever))
 	}
 	return true
+}
+
+// countForTeam counts a known series against its team's limit if the batch opens it again, or says why it has no room.
+// It takes a place in the batch's list. A series that is failing has not ended, and so has kept its room.
+func (in *intake) countForTeam(place int) (why string) {
+	p, column, all := in.producer, in.columns[place], &in.batch.Samples
+	first, end := all.Bounds(place)
+	if column < 0 || first == end || in.batch.Imported {
+		return ""
+	}
+	newest := first + slices.Index(all.Times[first:end], slices.Max(all.Times[first:end]))
+	ends := value.IsStaleNaN(all.Floats[newest])
+	switch {
+	case ends && !p.Ended(column):
+		in.closing = append(in.closing, column)
+	case !ends && p.Ended(column) && all.Times[newest] > p.columns.last(column) && !in.isDropped(place, all.Times[newest]):
+		why = in.roster.quotas.Retake(p.name(column), in.roster.clock)
+	}
+	if in.acknowledged {
+		return ""
+	}
+	return why
+}
+
+func (in *intake) freeEnded() {
+	slices.Sort(in.closing)
+	for _, column := range slices.Compact(in.closing) {
+		if in.producer.Ended(column) {
+			in.roster.quotas.Free(in.producer.name(column))
+		}
+	}
 }
 
 // lacksMemoryFor reports whether a full server would refuse a known series if it were new.

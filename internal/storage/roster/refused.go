@@ -22,6 +22,7 @@ const maxRefusedSeries, maxRefusedBytes = 1024, 4 << 20
 // A refusedSeries is one whose samples have been refused from first to last, with no more than a lookback between two.
 type refusedSeries struct {
 	labels      labels.Labels // abridged
+	team        string        // its team's selector, if that is known
 	first, last int64
 }
 
@@ -36,7 +37,7 @@ func (p *Producer) findRefused(abridged labels.Labels) (int, bool) {
 
 // noteRefused notes a sample that a limit has refused, unless it may be a replay of one that is saved. The labels are from brief,
 // and next is from nextTaken.
-func (in *intake) noteRefused(s Sample, l labels.Labels, next int64) {
+func (in *intake) noteRefused(s Sample, l labels.Labels, team string, next int64) {
 	r := in.roster
 	p := in.producer
 	if s.T <= batch.Never || in.mayBeSaved(s) {
@@ -65,9 +66,9 @@ func (in *intake) noteRefused(s Sample, l labels.Labels, next int64) {
 	case known && s.T+rosterview.Lookback >= p.refused[i].first:
 		p.refused[i].first = s.T
 	case !known && p != r.standIn && len(p.refused) < maxRefusedSeries && r.refusedBytes+labelBytes(l) <= maxRefusedBytes:
-		p.refused, r.refusedBytes = slices.Insert(p.refused, i, refusedSeries{l, s.T, s.T}), r.refusedBytes+labelBytes(l)
+		p.refused, r.refusedBytes = slices.Insert(p.refused, i, refusedSeries{l, team, s.T, s.T}), r.refusedBytes+labelBytes(l)
 	default:
-		r.noteEpisode(s.T, s.T+rosterview.Lookback).Include(l)
+		r.noteEpisode(s.T, s.T+rosterview.Lookback).Include(l, team)
 	}
 	p.recatalog = true
 	r.touch(p)
@@ -166,7 +167,7 @@ func (r *Roster) endRefused(p *Producer, l labels.Labels, t int64) {
 func (r *Roster) closeRefused(s refusedSeries, next int64) {
 	e := s.missing(next)
 	e.Followed = e.To < s.last+rosterview.Lookback
-	r.noted.AddUnlisted(e, s.labels)
+	r.noted.AddUnlisted(e, s.labels, s.team)
 	r.refusedBytes -= labelBytes(s.labels)
 }
 
@@ -263,7 +264,7 @@ func (in *intake) mayBeSaved(s Sample) bool {
 func (p *Producer) openRefusals() []*Absence {
 	var open absence.Builder
 	for _, s := range p.refused {
-		open.AddUnlisted(s.missing(batch.Forever), s.labels)
+		open.AddUnlisted(s.missing(batch.Forever), s.labels, s.team)
 	}
 	return open.Done()
 }

@@ -127,7 +127,7 @@ func (in *intake) noteOversized() {
 	known := []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, r.label, in.batch.Producer)}
 	sent := r.clock - in.producer.Times.Overdue.Milliseconds() // or a little later
 	episode := r.noteEpisode(sent, r.clock+rosterview.Lookback)
-	episode.Unlisted = absence.Matching(known).Union(episode.Unlisted)
+	episode.Unlisted = absence.MatchingWithin(known, in.batch.Team).Union(episode.Unlisted)
 	in.producer.recatalog = true
 	r.touch(in.producer)
 	r.view.NoteRefusal(r.clock, in.batch.Producer, "a push was too large; send fewer samples at a time")

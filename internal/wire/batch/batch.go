@@ -59,6 +59,8 @@ type Batch struct {
 	Oversized bool      // Push: it has no samples, and stands for some that a gateway has refused for their size
 	Partial   bool      // Resend: it may lack some series of its scrapes, as one that was divided does
 
+	Team string // Oversized: the selector of the team whose token sent the push, or ""
+
 	MarksStarts bool // Push: Samples.Starts has all the zeros that its gateway made up
 
 	Origin  uint32  // Push: a hash of the token and the address that it came from, or 0. It is only a hint at who sent it

@@ -44,7 +44,7 @@ func flagIf(set bool, flag byte) byte {
 //	digest | any sublists, and block(series list) | runs of times | numbers | histograms
 //	block(metadata) | seal | lost | failing | plan | since
 //	held | nonce | block(notes)
-//	starts, from version 7 on
+//	starts | team, if it is oversized; both from version 7 on
 //	origin | machine | turns, if a flag says so
 //	sender | interval, each likewise
 //	import's beginning | whether that is a cut, likewise
@@ -75,8 +75,11 @@ func (b *Batch) AppendTo(dst []byte) []byte {
 	dst = binary.AppendVarint(binary.AppendUvarint(dst, b.Plan), b.Since)
 	dst = binary.AppendUvarint(binary.AppendVarint(dst, b.Held), b.Nonce)
 	dst = appendNotes(dst, b.Samples.Notes)
-	if b.MarksStarts {
+	if b.version() > sixthVersion {
 		dst = b.Samples.encodeStarts(dst)
+		if b.Oversized {
+			dst = appendBytes(dst, b.Team)
+		}
 	}
 	if flags&sourceFlag != 0 {
 		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(b.Origin)), uint64(b.Machine))
@@ -138,8 +141,12 @@ func (b *Batch) Decode(src []byte) error {
 		b.Samples.Notes = readNotes(&r, len(b.Samples.Ends))
 	}
 	b.Samples.Starts = nil
+	b.Team = ""
 	if b.MarksStarts = h.version > sixthVersion; b.MarksStarts {
 		b.Samples.readStarts(&r)
+		if b.Oversized {
+			b.Team = r.Text()
+		}
 	}
 	b.Origin = 0
 	b.Machine = 0

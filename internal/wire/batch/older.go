@@ -13,7 +13,7 @@ const firstVersion, secondVersion, thirdVersion, fifthVersion, sixthVersion = 1,
 
 // version is the oldest that can say all of a batch.
 func (b *Batch) version() byte {
-	if b.MarksStarts {
+	if b.MarksStarts || b.Oversized && b.Team != "" {
 		return version
 	}
 	return sixthVersion

@@ -147,9 +147,9 @@ func (a *Absence) mayJoin(jobs []string) bool {
 }
 
 // Include adds a series that is not listed. Its refused samples come in a row, and only the first costs anything.
-func (a *Absence) Include(abridged labels.Labels) {
+func (a *Absence) Include(abridged labels.Labels, team string) {
 	if a.Unlisted == nil || !labels.Equal(a.included, abridged) {
-		a.Unlisted, a.included = a.Unlisted.Include(abridged), abridged
+		a.Unlisted, a.included = a.Unlisted.Include(abridged, team), abridged
 	}
 }
 
@@ -171,7 +171,7 @@ func (a *Absence) Renumber(places []int32, names shape.List) *Absence {
 		if places[i] >= 0 {
 			moved.Series.Add(places[i])
 		} else {
-			moved.Unlisted = moved.Unlisted.Include(Abridged(names.At(int(i))))
+			moved.Unlisted = moved.Unlisted.Include(Abridged(names.At(int(i))), "")
 		}
 	}
 	moved.Unlisted = moved.Unlisted.Union(a.Unlisted)

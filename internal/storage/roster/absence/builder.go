@@ -24,9 +24,9 @@ func (n *Builder) Add(e Extent, series int32) {
 }
 
 // AddUnlisted can keep each job's series to themselves. Described together, one job would seem to have the other's metrics.
-func (n *Builder) AddUnlisted(e Extent, abridged labels.Labels) {
+func (n *Builder) AddUnlisted(e Extent, abridged labels.Labels, team string) {
 	job := []string{abridged.Get(model.JobLabel)}
-	n.findAmong(e, func(a *Absence) bool { return a.mayJoin(job) }).Include(abridged)
+	n.findAmong(e, func(a *Absence) bool { return a.mayJoin(job) }).Include(abridged, team)
 }
 
 func (n *Builder) Find(e Extent) *Absence {

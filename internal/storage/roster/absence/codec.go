@@ -48,7 +48,10 @@ func (u *Unlisted) Encode(e *encoding.Encbuf, known []*Absence) {
 	if place > 0 {
 		return
 	}
-	e.PutByte(bit(u.more))
+	e.PutUvarint(len(u.teams)<<1 | int(bit(u.more)))
+	for _, o := range u.teams {
+		e.PutUvarintStr(o.selector)
+	}
 	e.PutUvarint(len(u.values))
 	for _, name := range slices.Sorted(maps.Keys(u.values)) {
 		e.PutUvarintStr(name)
@@ -67,7 +70,11 @@ func ReadUnlisted(d *codec.Decoder, known []*Absence) *Unlisted {
 	if place := d.UpTo(uint64(len(known))); place > 0 {
 		return known[place-1].Unlisted
 	}
-	u := &Unlisted{more: d.Byte() != 0, values: map[string][]string{}}
+	head := d.UpTo(2 * maxTeamsBytes)
+	u := &Unlisted{more: head&1 != 0, values: map[string][]string{}}
+	for range head >> 1 {
+		u.teams = append(u.teams, ownerOf(d.Text()))
+	}
 	for range d.Count() {
 		name := d.Text()
 		values := []string(nil)

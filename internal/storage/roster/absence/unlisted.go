@@ -29,6 +29,7 @@ type Unlisted struct {
 	values  map[string][]string // in order, with "" if some series lack the label; nil if there are too many
 	more    bool                // the series may have labels that values lacks
 	metrics []uint32            // hashes of their names, in order; nil if there are too many
+	teams   teams
 }
 
 var lacksLabel = []string{""}
@@ -130,14 +131,14 @@ func (u *Unlisted) MayHave(l labels.Labels) bool {
 	return fits
 }
 
-// Include adds a series by its abridged labels. Nobody else may have seen u yet.
-func (u *Unlisted) Include(l labels.Labels) *Unlisted {
+// Include adds a series by its abridged labels, and its team's selector or "". Nobody else may have seen u yet.
+func (u *Unlisted) Include(l labels.Labels, team string) *Unlisted {
 	l = cut(l, formerlyEndlessLabels, math.MaxInt) // Format 4 has left longer ones in checkpoints.
 	var others []string                            // the values, in the series so far, of a label that is new
 	metric := MetricHash(l.Get(model.MetricNameLabel))
 	grown := false
 	if u == nil {
-		u = &Unlisted{values: map[string][]string{}, metrics: []uint32{metric}}
+		u = &Unlisted{values: map[string][]string{}, metrics: []uint32{metric}, teams: onlyTeam(team)}
 		others = []string{}
 	} else if !u.more {
 		others = lacksLabel
@@ -147,6 +148,7 @@ func (u *Unlisted) Include(l labels.Labels) *Unlisted {
 			u.values[strings.Clone(l.Name)], grown = others, true
 		}
 	})
+	u.teams = u.teams.with(team)
 	partial := l.Has(cutLabel)
 	u.more = u.more || partial
 	for name, values := range u.values {
@@ -174,7 +176,7 @@ func mostValues(name string) int {
 }
 
 func (u *Unlisted) Clone() *Unlisted {
-	return &Unlisted{maps.Clone(u.values), u.more, u.metrics}
+	return &Unlisted{maps.Clone(u.values), u.more, u.metrics, u.teams}
 }
 
 func (u *Unlisted) Union(o *Unlisted) *Unlisted {
@@ -182,6 +184,7 @@ func (u *Unlisted) Union(o *Unlisted) *Unlisted {
 		return cmp.Or(u, o)
 	}
 	both := &Unlisted{values: maps.Clone(u.values), more: u.more || o.more, metrics: unite(u.metrics, o.metrics, maxUnlistedMetrics)}
+	both.teams = u.teams.union(o.teams)
 	maps.Copy(both.values, o.values)
 	for name := range both.values {
 		both.values[name] = unite(u.ValuesOf(name), o.ValuesOf(name), mostValues(name))
@@ -234,7 +237,8 @@ func (u *Unlisted) shrink() *Unlisted {
 }
 
 func (u *Unlisted) Equal(o *Unlisted) bool {
-	return u == o || u != nil && o != nil && u.more == o.more && slices.Equal(u.metrics, o.metrics) && maps.EqualFunc(u.values, o.values, slices.Equal)
+	return u == o || u != nil && o != nil && u.more == o.more && slices.Equal(u.metrics, o.metrics) &&
+		slices.EqualFunc(u.teams, o.teams, owner.is) && maps.EqualFunc(u.values, o.values, slices.Equal)
 }
 
 // intersect returns the labels that two sets agree on.

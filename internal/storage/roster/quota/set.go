@@ -28,6 +28,9 @@ type entry struct {
 	Quota
 	Heard    int64 // when a list last had it
 	Refilled int64 // when its room last could rise
+	// Freed is the room of the series that have ended here, and that no list has offered yet: since Aged, and in the time before that.
+	Freed    [2]int `json:",omitzero"`
+	Aged     int64  `json:",omitzero"` // 0 until a list of format 7 has it
 	matchers []*labels.Matcher
 }
 
@@ -59,6 +62,11 @@ func (s *Set) Hear(list List, now int64) (hasNewDrop bool) {
 		hasNewDrop = hasNewDrop || q.Kind == Drop
 	}
 	s.entries = slices.DeleteFunc(s.entries, func(e entry) bool { return !isClusters(e.Quota) && e.Heard+life <= now })
+	for i := range s.entries {
+		if e := &s.entries[i]; e.Kind == Team && c.Basis != nil && now >= e.Aged+2*countingLag {
+			e.Freed, e.Aged = [2]int{0, e.Freed[0]}, now
+		}
+	}
 	s.drops = s.Has(Drop)
 	return hasNewDrop
 }
@@ -71,8 +79,17 @@ func (e *entry) renew(q Quota, now int64) {
 	} else {
 		e.Refilled = now
 	}
+	e.useFreed(max(0, q.Room-e.Room))
 	e.Quota = q
 	e.Heard = now
+}
+
+// useFreed takes up to so much of that room, the oldest first, and returns how much there was.
+func (e *entry) useFreed(most int) int {
+	older := min(most, e.Freed[1])
+	newer := min(most-older, e.Freed[0])
+	e.Freed = [2]int{e.Freed[0] - newer, e.Freed[1] - older}
+	return older + newer
 }
 
 // Has reports whether any quota is of a kind.
@@ -100,12 +117,27 @@ func (s *Set) Refuses(series labels.Labels) bool {
 
 // Find returns the first quota of a kind that covers a series, or nil.
 func (s *Set) Find(kind Kind, series labels.Labels) *Quota {
+	if e := s.find(kind, series); e != nil {
+		return &e.Quota
+	}
+	return nil
+}
+
+func (s *Set) find(kind Kind, series labels.Labels) *entry {
 	for i := range s.entries {
 		if e := &s.entries[i]; e.Kind == kind && engine.Matches(e.matchers, series) {
-			return &e.Quota
+			return e
 		}
 	}
 	return nil
+}
+
+// TeamOf returns the selector of the team that has a series, or "" if it knows of none.
+func (s *Set) TeamOf(series labels.Labels) string {
+	if q := s.Find(Team, series); q != nil {
+		return q.Selector
+	}
+	return ""
 }
 
 // Take counts a new series against every quota that covers it. If one has no room, it counts nothing, and says why.
@@ -122,10 +154,34 @@ func (s *Set) Take(series labels.Labels, now int64) (why string) {
 		covering = append(covering, e)
 	}
 	for _, e := range covering {
-		e.Room--
-		if e.Room == 0 { // The next lists were made before it was used up.
-			e.Refilled = now
-		}
+		e.take(now)
+	}
+	return ""
+}
+
+func (e *entry) take(now int64) {
+	e.Room--
+	if e.Room == 0 { // The next lists were made before it was used up.
+		e.Refilled = now
+	}
+}
+
+// Free takes a series that has ended, so that it can come back before any server has counted that.
+func (s *Set) Free(series labels.Labels) {
+	if e := s.find(Team, series); e != nil {
+		e.Freed[0]++
+	}
+}
+
+// Retake is Take for a series that comes back after it has ended. It has its memory already, so only its team's limit applies.
+// In format 6 none did.
+func (s *Set) Retake(series labels.Labels, now int64) (why string) {
+	switch e := s.find(Team, series); {
+	case e == nil || e.Aged == 0 || e.useFreed(1) == 1:
+	case e.Room <= 0:
+		return e.Why
+	default:
+		e.take(now)
 	}
 	return ""
 }

@@ -119,7 +119,7 @@ func (s Selector) mayMatch(u *absence.Unlisted) bool {
 		return values != nil && !slices.ContainsFunc(values, func(v string) bool {
 			return m.Matches(v) || absence.IsDigest(v) && (m.Type != labels.MatchEqual || v == absence.Abridge(m.Value))
 		})
-	})
+	}) && !u.IsOfOtherTeams(s.matchers)
 }
 
 // touches reports whether any of the selectors may select one of an absence's series.

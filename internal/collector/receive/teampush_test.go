@@ -2,7 +2,6 @@ package receive
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -10,11 +9,11 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 
 	"vouch/internal/collector/otlpwire"
 	"vouch/internal/wire/access"
-	"vouch/internal/wire/batch"
 	"vouch/tools/testkit"
 )
 
@@ -38,11 +37,11 @@ func TestATeamsOversizedPushIsNamed(t *testing.T) {
 			time.Sleep(time.Second)
 			g.write(http.StatusNoContent, "", sample(time.Now().UnixMilli(), 1, "__name__", "x", "instance", "healthy", "k", "v"))
 		}
-		var symptom error
-		if g.cluster.Named("large") == "" && g.cluster.Named(batch.UnreadPush) == "" {
-			symptom = errors.New("nobody is named")
+		for value, want := range map[string]bool{"v": true, "theirs": false} {
+			if g.cluster.NamedFor(labels.MustNewMatcher(labels.MatchEqual, "k", value), "large", time.Now().UnixMilli()-4000) != want {
+				t.Errorf("for k=%s, whether it is named is not %t", value, want)
+			}
 		}
-		testkit.KnownIssue(t, "some-refusals-name-nobody", symptom)
 	})
 }
 

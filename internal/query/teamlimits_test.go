@@ -1,0 +1,91 @@
+package query_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"vouch/internal/storage/roster/quota"
+)
+
+// overLimit has the shards refuse a selector's new series, as they do for a team that is at its --max-series.
+func (s *scene) overLimit(selector string) {
+	s.Limits.Quotas = quota.Encode(quota.Basis{}, []quota.Quota{{Kind: quota.Team, Selector: selector, Why: "it has too many"}})
+}
+
+func TestOneTeamsRefusedSeriesNameNobodyInAnothersAnswer(t *testing.T) {
+	s := newScene(t)
+	shared := &sender{series: "pod{instance='a',namespace='b'} 1", every: 5}
+	s.senders["shared"] = shared
+	s.overLimit(`{namespace=~"ci-.*"}`)
+	s.until(30)
+	shared.series += "\npod{instance='a',namespace='ci-first'} 1"
+	s.until(50)
+	s.wantNamed(`count(pod{namespace=~"ci-.*"})`, 45, true)
+	s.want(`count(pod{namespace="b"})`, 45, "1")
+	var builds strings.Builder
+	for build := range 3000 {
+		fmt.Fprintf(&builds, "\npod{instance='a',namespace='ci-%d',name='%d'} 1", build/10, build)
+	}
+	shared.series += builds.String()
+	s.until(65)
+	var many strings.Builder
+	for label := range 200 {
+		fmt.Fprintf(&many, "a%d='v',", label)
+	}
+	shared.series += "\npod{" + many.String() + "instance='a',namespace='ci-wide'} 1"
+	s.until(80)
+	for range 2 {
+		for _, at := range []int{60, 75} {
+			s.wantNamed(`count(pod{namespace="b"})`, at, false)
+			s.wantNamed(`count(pod{namespace=~"b.*"})`, at, false)
+			for _, lacking := range []string{``, `namespace="ci-7"`, `namespace=~"c.*"`, `namespace!="b"`} {
+				s.wantNamed(`count(pod{`+lacking+`})`, at, true)
+			}
+		}
+		s.Restart()
+	}
+}
+
+func TestASeriesThatHasEndedDoesNotComeBackBeyondItsTeamsLimit(t *testing.T) {
+	const series = "x{instance='a',namespace='b'} "
+	s, pusher := newScene(t), &sender{}
+	s.until(10)
+	s.send(pusher, 5, series+"1")
+	s.send(pusher, 10, series+"stale")
+	s.overLimit(`{namespace="b"}`)
+	s.until(20)
+	if s.send(pusher, 15, "y{instance='a',namespace='b'} 1") == 0 {
+		t.Fatal("a new series is taken")
+	}
+	if s.send(pusher, 20, series+"1") == 0 {
+		t.Error("the series is open again")
+	}
+	if s.send(pusher, 5, series+"1")+s.send(pusher, 7, series+"1") > 0 {
+		t.Error("a sample from before its end is refused")
+	}
+	s.until(40)
+	s.wantNamed(`sum(x)`, 20, true)
+}
+
+func TestATeamAtItsLimitKeepsTheRoomOfSeriesThatFailOrEndBriefly(t *testing.T) {
+	const up, x = "up{instance='a',job='j',namespace='b'} ", "\nx{instance='a',job='j',namespace='b'} "
+	s, pusher := newScene(t), &sender{}
+	for at := 5; at <= 200; at += 5 {
+		if at != 55 { // That one follows the marker at once.
+			s.until(at + 5)
+		}
+		scrape := up + "1" + x + "1"
+		if at == 50 {
+			scrape = up + "1" + x + "stale"
+		} else if at == 100 {
+			scrape = up + "0" + x + "stale"
+		} else if 100 < at && at < 180 {
+			scrape = up + "0"
+		}
+		if s.send(pusher, at, scrape) > 0 {
+			t.Fatalf("the scrape at %d is refused", at)
+		}
+		s.overLimit(`{namespace="b"}`)
+	}
+}
