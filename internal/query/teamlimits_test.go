@@ -53,19 +53,20 @@ func TestASeriesThatHasEndedDoesNotComeBackBeyondItsTeamsLimit(t *testing.T) {
 	s.until(10)
 	s.send(pusher, 5, series+"1")
 	s.send(pusher, 10, series+"stale")
+	s.until(400) // Until its marker is known to be no failure's, it keeps its room.
 	s.overLimit(`{namespace="b"}`)
-	s.until(20)
-	if s.send(pusher, 15, "y{instance='a',namespace='b'} 1") == 0 {
+	s.until(420)
+	if s.send(pusher, 415, "y{instance='a',namespace='b'} 1") == 0 {
 		t.Fatal("a new series is taken")
 	}
-	if s.send(pusher, 20, series+"1") == 0 {
+	if s.send(pusher, 420, series+"1") == 0 {
 		t.Error("the series is open again")
 	}
 	if s.send(pusher, 5, series+"1")+s.send(pusher, 7, series+"1") > 0 {
 		t.Error("a sample from before its end is refused")
 	}
-	s.until(40)
-	s.wantNamed(`sum(x)`, 20, true)
+	s.until(440)
+	s.wantNamed(`sum(x)`, 420, true)
 }
 
 func TestATeamAtItsLimitKeepsTheRoomOfSeriesThatFailOrEndBriefly(t *testing.T) {

@@ -652,7 +652,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Some reads are clean and too short](some-reads-are-clean-and-short.md)
 - [Remote read was partial in silence](remote-read-was-partial-in-silence.md)
 - [Archives, `vouch_server_up` and remote read are outside cuts](some-reads-are-outside-cuts.md)
-- [Some refused samples name nobody](some-refusals-name-nobody.md)
+- [Some refused samples named nobody](some-refusals-name-nobody.md)
 - [One push of histograms with no bucket in common stalled a shard](sparse-histograms-stalled-shard.md)
 - [`vouch status` said only "catching up" of a shard that waited for a dead server](status-hid-the-source-of-a-move.md)
 - [Some steps of the manual and the chart fail](steps-of-the-manual-fail.md)
@@ -664,6 +664,8 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A server whose machine had been suspended answered without acknowledged samples](suspended-server-outstayed-lease.md)
 - [A target that discovery dropped while its collector was down paged as dead](target-removed-while-collector-was-down-paged.md)
 - [One team can affect another](teams-reach-each-other.md)
+- [One team's limit blanked another's panels](one-teams-limit-blanked-anothers-panels.md)
+- [Series that had ended came back beyond their team's limit](ended-series-passed-a-teams-limit.md)
 - [A team's rule was held to its selector only by its text](a-teams-rule-was-held-only-by-its-text.md)
 - [A team saw another's names in certificates and help texts](a-team-saw-anothers-names.md)
 - [A template could resolve its alert, or grow without bound](templates-disturb-alerts.md)
@@ -729,7 +731,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [An OTLP counter whose start is younger than its total fakes a spike](a-young-start-with-an-old-total.md)
 - [An archive keeps a sent series at its rule's interval](an-archive-keeps-sent-series-at-its-own-interval.md)
 - [A push with only foreign series stops a vmagent](a-foreign-push-stops-a-vmagent.md)
-- [A lone query with a very long list can be refused for memory](a-query-is-refused-by-its-own-parts.md)
+- [A lone query with a very long list was refused for memory](a-query-is-refused-by-its-own-parts.md)
 - [Retracting thousands of OTLP start zeros slows their exports](retracting-start-zeros-is-slow.md)
 - [Three worlds and six seeds failed, for four causes](some-worlds-and-seeds-fail-untraced.md)
 - [A clean answer can lack a series of a pushed target that is removed and returns](some-worlds-and-seeds-fail-untraced.md)

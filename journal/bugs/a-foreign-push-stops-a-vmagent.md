@@ -1,4 +1,4 @@
-# A push with only foreign series stops a vmagent (open)
+# A push with only foreign series stops a vmagent (a limit)
 
 **How it showed.** It is what [an earlier fix](one-foreign-series-stopped-a-vmagent.md) left. A push of which nothing may be saved gets a 403. vmagent sends such a push again, and nothing newer.
 
@@ -6,6 +6,6 @@
 
 **Cause.** vmagent drops a push only at 400, 409 and 415.
 
-**Fix.** None yet. Other clients are promised the 403.
+**Fix.** None. The 403 is promised, and a sender with the wrong token sends just such pushes. With a 400, that vmagent would drop all the samples that it now keeps until it has the right token.
 
-**Test.** `TestAPushWithOnlyForeignSeriesGetsAStatusAtWhichVmagentDropsIt` is expected to fail.
+**Test.** `TestAPushWithOnlyForeignSeriesIsForbidden` pins the status.

@@ -7,9 +7,12 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
@@ -26,6 +29,9 @@ type handler struct {
 	// other servers, so two servers with one budget each could wait for each other.
 	budget  *exact.Budget
 	hanging func() bool
+
+	exprs     parses[parser.Expr]
+	selectors parses[[]*labels.Matcher]
 }
 
 // NewHandler serves the paths under PathPrefix, within a budget of its own. The zero Config is
@@ -35,7 +41,7 @@ func NewHandler(open func(ctx context.Context, shard int, position uint64) (*sha
 	if hanging == nil {
 		hanging = func() bool { return false }
 	}
-	return &handler{open, exact.NewBudget(limits), hanging}
+	return &handler{open: open, budget: exact.NewBudget(limits), hanging: hanging}
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -67,21 +73,26 @@ func (h *handler) serve(ctx context.Context, op operation, req *request, out *re
 	}
 	defer release()
 	if op == opEvaluate {
-		return evaluate(h.budget.InTurns(ctx, req.Claim), s, req, out)
+		text := string(req.Expr)
+		price := func() (meter.Cost, error) { return engine.ParseCost(text) }
+		parse := func() (parser.Expr, error) { return engine.Parse(text) }
+		return h.exprs.use(ctx, text, price, parse, func(expr parser.Expr) error {
+			return evaluate(h.budget.InTurns(ctx, req.Claim), s, req, expr, out)
+		})
 	}
 	raw := s.At(req.Position, req.Through)
 	if req.Latest {
 		raw = s.Latest()
 	}
-	return read(ctx, raw, op, req, out)
+	text := textOf(req.Matchers)
+	price := func() (meter.Cost, error) { return engine.CompileCost(len(text)), nil }
+	compile := func() ([]*labels.Matcher, error) { return decodeMatchers(req.Matchers) }
+	return h.selectors.use(ctx, text, price, compile, func(matchers []*labels.Matcher) error {
+		return read(ctx, raw, op, req, slices.Clone(matchers), out)
+	})
 }
 
-func evaluate(ctx context.Context, s *shard.Shard, req *request, out *replyWriter) error {
-	text := string(req.Expr)
-	expr, err := engine.ParseFor(ctx, text)
-	if err != nil {
-		return err
-	}
+func evaluate(ctx context.Context, s *shard.Shard, req *request, expr parser.Expr, out *replyWriter) error {
 	m, annos, err := s.Evaluate(ctx, shard.Evaluation{
 		Position: req.Position, Through: req.Through, Expr: expr, Condense: req.Condense, EverySample: req.EverySample,
 		Grid: req.Grid, Lookback: req.Lookback, MaxSamples: req.MaxSamples,
@@ -89,6 +100,7 @@ func evaluate(ctx context.Context, s *shard.Shard, req *request, out *replyWrite
 	for i := 0; i < len(m) && err == nil; i++ {
 		err = out.sendSeries(m[i])
 	}
+	text := string(req.Expr)
 	for _, anno := range annos {
 		if err == nil {
 			err = out.sendJSON(kindAnnotation, newAnnotation(anno, text))
@@ -97,16 +109,7 @@ func evaluate(ctx context.Context, s *shard.Shard, req *request, out *replyWrite
 	return err
 }
 
-func read(ctx context.Context, raw storage.Queryable, op operation, req *request, out *replyWriter) error {
-	for _, m := range req.Matchers {
-		if err := meter.Charge(ctx, engine.CompileCost(len(m.Value))); err != nil {
-			return err
-		}
-	}
-	matchers, err := decodeMatchers(req.Matchers)
-	if err != nil {
-		return err
-	}
+func read(ctx context.Context, raw storage.Queryable, op operation, req *request, matchers []*labels.Matcher, out *replyWriter) error {
 	q, err := raw.Querier(req.From, req.To)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -58,9 +59,12 @@ func TestThePartsOfAQueryFitARoomThatHoldsItsSelector(t *testing.T) {
 		t.Fatalf("one part alone: %v", err)
 	}
 	toCome.Store(shards)
-	symptom := part(0)
+	refused := part(0)
 	for len(failures) > 0 {
-		symptom = cmp.Or(symptom, <-failures)
+		refused = cmp.Or(refused, <-failures)
 	}
-	testkit.KnownIssue(t, "a-query-is-refused-by-its-own-parts", symptom)
+	if refused != nil {
+		t.Error(refused)
+	}
+	testkit.Within(time.Minute)(t, "the room is given back", func() bool { return room.Used() == 0 })
 }

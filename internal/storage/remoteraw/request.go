@@ -1,6 +1,8 @@
 package remoteraw
 
 import (
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -58,6 +60,15 @@ func encodeMatchers(matchers []*labels.Matcher) (encoded []matcher) {
 		encoded = append(encoded, matcher{m.Type, []byte(m.Name), []byte(m.Value)})
 	}
 	return encoded
+}
+
+// textOf is the same only for equal matchers.
+func textOf(encoded []matcher) string {
+	var text strings.Builder
+	for _, m := range encoded {
+		fmt.Fprintf(&text, "%d %d %d %s%s", m.Type, len(m.Name), len(m.Value), m.Name, m.Value)
+	}
+	return text.String()
 }
 
 func decodeMatchers(encoded []matcher) (matchers []*labels.Matcher, err error) {

@@ -161,7 +161,6 @@ func (r *Roster) takeResolved(p *Producer, b *batch.Batch, series resolved) batc
 	}
 	if in.sender != nil {
 		in.passToLane()
-		in.freeEnded()
 	}
 	r.account(p)
 	r.conclude(p)

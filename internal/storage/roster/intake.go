@@ -42,7 +42,6 @@ type intake struct {
 	samples []Sample    // the others
 	zeros   []startZero // apart from those, until weighMadeUp
 	unsaved []Sample    // those that the store has refused
-	closing []int32     // the open series that have a stale marker, if some team has a limit
 
 	doubtful                    bool // some sample may have been sent before
 	notedPublished, notedHidden bool // see notePiece

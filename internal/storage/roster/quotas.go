@@ -18,6 +18,7 @@ import (
 // back with no sample, so that has to be done again wherever one has been revived.
 func (r *Roster) hearQuotas(list quota.List) {
 	hasNewDrop := r.quotas.Hear(list, r.clock)
+	r.watchEndings()
 	if list == "" || !r.quotas.HasDrops() {
 		return
 	}
@@ -65,29 +66,23 @@ func (in *intake) isDropped(place int, t int64) bool {
 func (in *intake) countForTeam(place int) (why string) {
 	p, column, all := in.producer, in.columns[place], &in.batch.Samples
 	first, end := all.Bounds(place)
-	if column < 0 || first == end || in.batch.Imported {
+	if column < 0 || !p.Ended(column) || first == end || in.batch.Imported || in.acknowledged {
 		return ""
 	}
 	newest := first + slices.Index(all.Times[first:end], slices.Max(all.Times[first:end]))
-	ends := value.IsStaleNaN(all.Floats[newest])
-	switch {
-	case ends && !p.Ended(column):
-		in.closing = append(in.closing, column)
-	case !ends && p.Ended(column) && all.Times[newest] > p.columns.last(column) && !in.isDropped(place, all.Times[newest]):
-		why = in.roster.quotas.Retake(p.name(column), in.roster.clock)
-	}
-	if in.acknowledged {
+	t := all.Times[newest]
+	if value.IsStaleNaN(all.Floats[newest]) || t <= p.columns.last(column) || in.isDropped(place, t) {
 		return ""
 	}
-	return why
+	return in.roster.quotas.Retake(p.name(column), in.roster.clock)
 }
 
-func (in *intake) freeEnded() {
-	slices.Sort(in.closing)
-	for _, column := range slices.Compact(in.closing) {
-		if in.producer.Ended(column) {
-			in.roster.quotas.Free(in.producer.name(column))
-		}
+// watchEndings has the quotas told of the series that end, while some team has a limit.
+func (r *Roster) watchEndings() {
+	if !r.quotas.Has(quota.Team) {
+		r.log.OnEnd = nil
+	} else if r.log.OnEnd == nil {
+		r.log.OnEnd = r.quotas.Free
 	}
 }
 

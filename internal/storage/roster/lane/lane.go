@@ -27,6 +27,8 @@ type Log struct {
 	Wait, Late, Ahead int64 // see roster.Limits
 	MaxSeries         int
 
+	OnEnd func(series labels.Labels) // if not nil, it is told of each that ends for its last sender
+
 	NoShortcuts bool // for the tests that compare steady.go with the whole way
 }
 
@@ -82,6 +84,9 @@ func (c *Common) removeSender(column int32) {
 	c.senders[column]--
 	if c.senders[column] == 0 {
 		c.active--
+		if c.OnEnd != nil {
+			c.OnEnd(c.Labels.At(int(column)))
+		}
 	}
 }
 
