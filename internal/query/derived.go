@@ -27,7 +27,7 @@ type Derived interface {
 	// Builtin has the samples of the cluster's own metrics.
 	Builtin() storage.Queryable
 	// AlertNames returns those that the cluster's own ALERTS can have.
-	AlertNames() map[string]bool
+	AlertNames() ownseries.AlertNames
 	// HasAlerts reports whether there are any.
 	HasAlerts() bool
 	// Undecided looks at the alerting rules whose ALERTS the selectors may see. It returns the first step that one has yet

@@ -51,16 +51,19 @@ func (a *attempt) sentAlerts(sent *sentSeries, matchers []*labels.Matcher) []str
 	if !isAlerts && a.inReading() { // It would not read the warning.
 		return nil
 	}
-	ours := sync.OnceValue(func() map[string]bool {
+	ours := sync.OnceValue(func() ownseries.AlertNames {
 		if a.derived == nil {
 			return nil
 		}
 		return a.derived.AlertNames()
 	})
 	names := map[string]bool{}
+	copied := map[string]bool{} // A name is seen whole or not at all, and a copy would count twice.
 	leftOut := false
 	sent.Series(append(slices.Clip(matchers), labels.MustNewMatcher(labels.MatchEqual, engine.SentOnly, "")), func(l labels.Labels) bool {
-		if name := l.Get(model.AlertNameLabel); isAlerts && name != "" && !ours()[name] && len(names) < ownseries.MaxSentAlerts {
+		if name := l.Get(model.AlertNameLabel); isAlerts && name != "" && ours().Has(l) {
+			copied[regexp.QuoteMeta(name)], leftOut = true, true
+		} else if isAlerts && name != "" && len(names) < ownseries.MaxSentAlerts {
 			names[regexp.QuoteMeta(name)] = true
 		} else {
 			leftOut = true
@@ -70,6 +73,7 @@ func (a *attempt) sentAlerts(sent *sentSeries, matchers []*labels.Matcher) []str
 	if leftOut {
 		sent.LeftOut((&parser.VectorSelector{LabelMatchers: matchers}).String())
 	}
+	maps.DeleteFunc(names, func(name string, _ bool) bool { return copied[name] })
 	return slices.Sorted(maps.Keys(names))
 }
 

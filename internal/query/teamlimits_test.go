@@ -2,9 +2,11 @@ package query_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
+	"vouch/internal/storage/roster"
 	"vouch/internal/storage/roster/quota"
 )
 
@@ -43,6 +45,7 @@ func TestOneTeamsRefusedSeriesNameNobodyInAnothersAnswer(t *testing.T) {
 				s.wantNamed(`count(pod{`+lacking+`})`, at, true)
 			}
 		}
+		s.Checkpoint()
 		s.Restart()
 	}
 }
@@ -88,5 +91,33 @@ func TestATeamAtItsLimitKeepsTheRoomOfSeriesThatFailOrEndBriefly(t *testing.T) {
 			t.Fatalf("the scrape at %d is refused", at)
 		}
 		s.overLimit(`{namespace="b"}`)
+	}
+}
+
+func TestNoTeamUsesUpAProducersLimitsAndAllTogetherOnlyDoubleThem(t *testing.T) {
+	for name, limit := range map[string]func(*roster.Limits){
+		"series": func(l *roster.Limits) { l.MaxSeries = 10 },
+		"labels": func(l *roster.Limits) { l.MaxLabelBytes = 1100 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, pusher := newScene(t), &sender{}
+			limit(&s.Limits)
+			s.Limits.Quotas = quota.EncodeWithTeams(quota.Basis{}, nil, []string{`{namespace="a"}`, `{namespace="b"}`, `{namespace="c"}`})
+			s.until(10)
+			s.Limits.Quotas = quota.Encode(quota.Basis{}, nil)
+			var taken []int
+			for _, team := range []string{"a", "b", "c", "a"} {
+				var text strings.Builder
+				for i := range 30 {
+					fmt.Fprintf(&text, "x{instance='a',namespace='%s',n='%d%02d'} 1\n", team, len(taken), i)
+				}
+				taken = append(taken, 30-s.send(pusher, 10, strings.TrimSpace(text.String())))
+				s.Checkpoint()
+				s.Restart()
+			}
+			if !slices.Equal(taken, []int{10, 10, 0, 0}) {
+				t.Errorf("the teams got %v series in turn", taken)
+			}
+		})
 	}
 }

@@ -49,15 +49,17 @@ func (r *Ruler) HasAlerts() bool {
 }
 
 // AlertNames implements query.Derived.
-func (r *Ruler) AlertNames() map[string]bool {
+func (r *Ruler) AlertNames() ownseries.AlertNames {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	names := map[string]bool{}
+	names := ownseries.AlertNames{}
 	for _, each := range r.ledger.Rules().Alerting {
-		names[each.Name] = true
+		names[each.Name] = append(names[each.Name], r.teamOf(each))
 	}
 	for _, e := range r.ledger.Ended { // Its rule may have been deleted.
-		names[e.Labels.Get(labels.AlertName)] = true
+		if name := e.Labels.Get(labels.AlertName); !names.Has(e.Labels) {
+			names[name] = append(names[name], r.ownerOf(e.Labels))
+		}
 	}
 	return names
 }

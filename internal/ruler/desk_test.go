@@ -23,6 +23,7 @@ import (
 	"vouch/internal/log/shardlog"
 	"vouch/internal/log/statelog"
 	"vouch/internal/query"
+	"vouch/internal/query/control"
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/evaluate"
@@ -72,6 +73,7 @@ func deskOn(t testing.TB, rig *querytest.Rig) *desk {
 		cfg:    Config{Engine: rig.Engine, Options: query.Defaults(), Overdue: rig.Limits.Overdue, Registry: prometheus.NewRegistry(), Logger: quiet, ArchiveFiles: alone(t)},
 		ledger: alert.NewLedger(), applied: make(chan struct{}),
 	}
+	r.cfg.Control = control.New(control.Config{ProducerLabel: querytest.Label, Logger: quiet})
 	r.metrics = newMetrics(r)
 	r.notifier = r.newNotifier()
 	r.evaluator = evaluate.New(rig.Engine, r.cfg.Options, "")

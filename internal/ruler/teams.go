@@ -5,6 +5,8 @@ import (
 	"context"
 	"strings"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/meter"
@@ -23,6 +25,16 @@ func (r *Ruler) teamOf(each *rule.Rule) *team.Team {
 		return t
 	}
 	return team.Within(each.Within)
+}
+
+// ownerOf returns the team that has a series now, or nil.
+func (r *Ruler) ownerOf(series labels.Labels) *team.Team {
+	for _, t := range r.cfg.Control.Policy().Teams() {
+		if t.Owns(series) {
+			return t
+		}
+	}
+	return nil
 }
 
 // followTeams confines each team's files to its present selector.

@@ -124,5 +124,5 @@ func TestATeamCannotUseUpTheLimitOfAnothersProducer(t *testing.T) {
 		harness.Eventually(t, func() error { return push(team, "first") })
 	}
 	harness.Must(t, push("zebra", "second"))
-	testkit.KnownIssue(t, "teams-share-a-producers-limits", push("ours", "second"))
+	harness.Eventually(t, func() error { return push("ours", "second") })
 }

@@ -2,6 +2,7 @@ package ownseries
 
 import (
 	"context"
+	"slices"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -9,12 +10,21 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/spread"
+	"vouch/internal/team"
 )
 
 // An AlertSource has the cluster's own series, and the names of its alerting rules.
 type AlertSource interface {
 	Builtin() storage.Queryable
-	AlertNames() map[string]bool
+	AlertNames() AlertNames
+}
+
+// AlertNames has, for the name of each of the cluster's own alerts, the teams that have such a rule. Nil stands for the whole cluster.
+type AlertNames map[string][]*team.Team
+
+// Has reports whether a series of ALERTS is one that the cluster may make itself.
+func (n AlertNames) Has(series labels.Labels) bool {
+	return slices.ContainsFunc(n[series.Get(model.AlertNameLabel)], func(t *team.Team) bool { return t.Owns(series) })
 }
 
 // WithAlerts lets the patterns for names see the cluster's own ALERTS, in place of those that were sent for the same rules.
@@ -33,7 +43,7 @@ func WithAlerts(saved storage.Queryable, from AlertSource, anyName, byName bool)
 type alertsQuerier struct {
 	storage.Querier
 	own             storage.Querier
-	names           func() map[string]bool
+	names           func() AlertNames
 	anyName, byName bool
 }
 
@@ -55,12 +65,12 @@ func (q alertsQuerier) Select(ctx context.Context, sorted bool, hints *storage.S
 // othersAlerts leaves out the ALERTS that have some names.
 type othersAlerts struct {
 	storage.SeriesSet
-	ours map[string]bool
+	ours AlertNames
 }
 
 func (s othersAlerts) Next() bool {
 	for s.SeriesSet.Next() {
-		if l := s.At().Labels(); l.Get(model.MetricNameLabel) != Alerts || !s.ours[l.Get(model.AlertNameLabel)] {
+		if l := s.At().Labels(); l.Get(model.MetricNameLabel) != Alerts || !s.ours.Has(l) {
 			return true
 		}
 	}

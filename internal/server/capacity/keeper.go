@@ -59,6 +59,7 @@ func (k *Keeper) SeriesOf(team string) int {
 func (k *Keeper) Run(ctx context.Context, cfg Config) {
 	var count counter
 	var heap backstop
+	var lists lister
 	spare := reserve{size: cfg.Reserve}
 	for starting := true; pause.For(ctx, countEvery); {
 		policy, basis := cfg.Policy()
@@ -87,6 +88,6 @@ func (k *Keeper) Run(ctx context.Context, cfg Config) {
 			why := fmt.Sprintf("a server's memory is full, and %.300s has grown most, so it gets no new series; drop or delete some, raise --memory or add servers", o)
 			quotas = append(quotas, quota.Quota{Kind: quota.Memory, Selector: o.selector(), Why: why})
 		}
-		k.latest.Store(&verdict{quotas: quota.Encode(basis, quotas), exhausted: exhausted, series: maps.Clone(count.series)})
+		k.latest.Store(&verdict{quotas: lists.next(policy, basis, quotas, starting), exhausted: exhausted, series: maps.Clone(count.series)})
 	}
 }

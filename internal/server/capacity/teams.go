@@ -3,6 +3,7 @@ package capacity
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/shape"
@@ -84,4 +85,28 @@ func quotasOf(policy *team.Policy, series map[string]int) (quotas []quota.Quota)
 		quotas = append(quotas, quota.Quota{Kind: quota.Drop, Selector: d.Selector})
 	}
 	return quotas
+}
+
+// Of every so many lists, the first few have all teams. In each tick, they would swell the logs.
+const teamsEvery, teamsFor = time.Minute / countEvery, 5 * time.Second / countEvery
+
+// A lister makes a server's lists, one after each count.
+type lister struct {
+	changed int64
+	made    int // since the teams changed, or the server's shards were open
+}
+
+func (l *lister) next(policy *team.Policy, basis quota.Basis, quotas []quota.Quota, starting bool) quota.List {
+	if starting || basis.Changed != l.changed {
+		*l = lister{changed: basis.Changed}
+	}
+	l.made++
+	if (l.made-1)%int(teamsEvery) >= int(teamsFor) {
+		return quota.Encode(basis, quotas)
+	}
+	var selectors []string
+	for _, t := range policy.Teams() {
+		selectors = append(selectors, t.Selector)
+	}
+	return quota.EncodeWithTeams(basis, quotas, selectors)
 }

@@ -115,8 +115,7 @@ func (r *Roster) dropColumns(p *Producer, old absence.Set) {
 		p.splice.Renumber(places, names.At)
 	}
 	r.setAbsences(p, absence.Renumbered(p.absences, places, names))
-	p.override = len(r.overrides) - 1
-	r.classify(p, p.Labels.List)
+	r.reclassify(p)
 	p.generation++
 	p.renumbered++
 }

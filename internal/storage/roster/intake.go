@@ -145,7 +145,7 @@ func (in *intake) sift() {
 			if l.IsEmpty() {
 				l = in.labelsOf(i)
 				brief = absence.Brief(l)
-				team = r.quotas.TeamOf(l)
+				team = r.teamOfRefused(l)
 			}
 			if in.refused == 0 && !harmless {
 				r.view.NoteRefusal(r.clock, in.batch.Producer, why)

@@ -139,9 +139,18 @@ func (r *Roster) setLimits(l Limits) {
 	}
 	r.overrides, _ = l.overrides() // A server does not start with a bad one.
 	for _, p := range r.producers {
-		p.override = len(r.overrides) - 1
-		r.classify(p, p.Labels.List)
+		r.reclassify(p)
 	}
+}
+
+// reclassify is classify for all of a producer's series, as if they were new.
+func (r *Roster) reclassify(p *Producer) {
+	if p.tenants.dividedBy != "" {
+		p.recatalog = true
+		r.touch(p)
+	}
+	p.override, p.tenants = len(r.overrides)-1, tenants{}
+	r.classify(p, p.Labels.List)
 }
 
 // classify gives a producer the times of the first override that matches any of its series, given the new ones.
@@ -154,7 +163,9 @@ func (r *Roster) classify(p *Producer, names shape.List) {
 		}
 	}
 	t, members := r.overrides[p.override].Times, member.For(p.ID, r.limits.Members, r.limits.Hosts)
-	if t != p.Times || members != p.Members {
+	divided := p.tenants.dividedBy
+	r.findTenants(p, names)
+	if t != p.Times || members != p.Members || divided != p.tenants.dividedBy {
 		p.Times = t
 		p.Members = members
 		p.recatalog = true
@@ -175,11 +186,21 @@ func (r *Roster) overLimit(p *Producer, l labels.Labels, ending int) string {
 		return fmt.Sprintf("it has more than %d labels", maxLabels)
 	case r.under(PressureCritical):
 		return memoryIsFull
-	case p.Active()-ending >= r.limits.MaxSeries:
+	case r.overProducersLimit(p, l, ending, tenantsShare{}) == "":
+		return ""
+	}
+	return r.overProducersLimit(p, l, ending, r.othersShare(p, l))
+}
+
+// overProducersLimit leaves some of the producer's series out of the count.
+func (r *Roster) overProducersLimit(p *Producer, l labels.Labels, ending int, without tenantsShare) string {
+	room, ofHost := r.limits.MaxLabelBytes+without.bytes-labelBytes(l), r.hosts.HostOf(p.ID).Bytes
+	switch {
+	case p.Active()-ending-without.series >= r.limits.MaxSeries:
 		return fmt.Sprintf("its producer already has %d series, the limit; drop some or raise it", p.Active()-ending)
-	case p.bytes+labelBytes(l) > r.limits.MaxLabelBytes:
+	case p.bytes > room:
 		return fmt.Sprintf("its producer's labels already take %d KiB, the limit; drop some series or raise it", p.bytes>>10)
-	case (r.hosts.HostOf(p.ID).Bytes+labelBytes(l) > r.limits.MaxLabelBytes || r.hosts.IsFull(p.ID, r.clock)):
+	case ofHost > room || ofHost <= r.limits.MaxLabelBytes && r.hosts.IsFull(p.ID, r.clock):
 		return fmt.Sprintf("the labels of its host's ports already take %d KiB, the limit; drop some series or raise it", r.limits.MaxLabelBytes>>10)
 	}
 	return ""

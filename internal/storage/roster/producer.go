@@ -58,7 +58,8 @@ type Producer struct {
 	unshownGaps []*Absence // the end of that list, which is from unshown.go
 
 	// The rest follows from the above, or is not in checkpoints.
-	override     int            // where in the roster's overrides its times come from
+	override     int // where in the roster's overrides its times come from
+	tenants      tenants
 	bytes        int            // see labelBytes
 	charged      hostload.Usage // to its host; see account
 	missingUntil int64          // the end of the last of its absences

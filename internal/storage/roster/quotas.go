@@ -17,8 +17,14 @@ import (
 // hearQuotas ends the series that are dropped, so that nobody misses them. A failing scrape may bring an ended series
 // back with no sample, so that has to be done again wherever one has been revived.
 func (r *Roster) hearQuotas(list quota.List) {
+	teams := r.quotas.Teams()
 	hasNewDrop := r.quotas.Hear(list, r.clock)
 	r.watchEndings()
+	if !slices.Equal(teams, r.quotas.Teams()) {
+		for _, p := range r.producers {
+			r.reclassify(p)
+		}
+	}
 	if list == "" || !r.quotas.HasDrops() {
 		return
 	}

@@ -246,8 +246,7 @@ func (r *Roster) add(id string, index int) *Producer {
 			r.tellLanes()
 		}
 	}
-	p.override = len(r.overrides) - 1
-	r.classify(p, p.Labels.List)
+	r.reclassify(p)
 	r.account(p)
 	r.touch(p)
 	r.mu.Lock()

@@ -37,11 +37,21 @@ type Basis struct {
 type contents struct {
 	Basis  *Basis // nil in format 6
 	Quotas []Quota
+	Teams  []string `json:",omitzero"` // the selectors of all, or nil if the list does not say
 }
 
 // Encode makes a list.
 func Encode(basis Basis, quotas []Quota) List {
-	text, _ := json.Marshal(contents{&basis, quotas}) // Strings and numbers cannot fail.
+	return contents{Basis: &basis, Quotas: quotas}.encode()
+}
+
+// EncodeWithTeams makes a list that also has the selectors of all teams. A shard keeps those until another list has them.
+func EncodeWithTeams(basis Basis, quotas []Quota, teams []string) List {
+	return contents{&basis, quotas, append([]string{}, teams...)}.encode()
+}
+
+func (c contents) encode() List {
+	text, _ := json.Marshal(c) // Strings and numbers cannot fail.
 	return List(text)
 }
 

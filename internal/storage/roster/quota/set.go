@@ -20,6 +20,7 @@ const (
 // A Set is the quotas that are in force in a shard. The zero value has none.
 type Set struct {
 	entries []entry
+	teams   teams
 	drops   bool
 	changed int64 // the latest of any list's basis
 }
@@ -45,6 +46,9 @@ func (s *Set) Hear(list List, now int64) (hasNewDrop bool) {
 	isClusters := func(q Quota) bool { return q.Kind != Memory && c.Basis != nil }
 	if c.Basis != nil && c.Basis.Known >= s.changed {
 		s.changed = max(s.changed, c.Basis.Changed)
+		if c.Teams != nil {
+			s.teams.set(c.Teams)
+		}
 		s.entries = slices.DeleteFunc(s.entries, func(e entry) bool { return isClusters(e.Quota) && !slices.ContainsFunc(c.Quotas, e.is) })
 	} else {
 		c.Quotas = slices.DeleteFunc(c.Quotas, isClusters)
@@ -132,14 +136,6 @@ func (s *Set) find(kind Kind, series labels.Labels) *entry {
 	return nil
 }
 
-// TeamOf returns the selector of the team that has a series, or "" if it knows of none.
-func (s *Set) TeamOf(series labels.Labels) string {
-	if q := s.Find(Team, series); q != nil {
-		return q.Selector
-	}
-	return ""
-}
-
 // Take counts a new series against every quota that covers it. If one has no room, it counts nothing, and says why.
 func (s *Set) Take(series labels.Labels, now int64) (why string) {
 	covering := make([]*entry, 0, 4)
@@ -189,14 +185,15 @@ func (s *Set) Retake(series labels.Labels, now int64) (why string) {
 type savedSet struct {
 	Entries []entry
 	Changed int64
+	Teams   []string `json:",omitempty"`
 }
 
 // Checkpoint encodes the set.
 func (s *Set) Checkpoint() []byte {
-	if len(s.entries) == 0 && s.changed == 0 {
+	if len(s.entries)+len(s.Teams()) == 0 && s.changed == 0 {
 		return nil
 	}
-	text, _ := json.Marshal(savedSet{append([]entry{}, s.entries...), s.changed}) // Strings and numbers cannot fail.
+	text, _ := json.Marshal(savedSet{append([]entry{}, s.entries...), s.changed, s.Teams()}) // Strings and numbers cannot fail.
 	return text
 }
 
@@ -214,6 +211,7 @@ func (s *Set) Restore(checkpoint []byte) (err error) {
 		return err
 	}
 	s.entries, s.changed = saved.Entries, saved.Changed
+	s.teams.set(saved.Teams)
 	for i := range s.entries {
 		if s.entries[i].matchers, err = engine.ParseSelector(s.entries[i].Selector); err != nil {
 			return err

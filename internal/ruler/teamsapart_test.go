@@ -1,22 +1,23 @@
 package ruler
 
 import (
+	"errors"
 	"testing"
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
-	"vouch/tools/testkit"
+	"vouch/internal/storage/roster/quota"
 )
 
 func TestATeamsDeadHostPagesThoughAnotherTeamHasItsInstance(t *testing.T) {
 	s := newStory(t, `alert: HostDead, expr: 'vouch_producer_absent{depot="b"} or vouch_producer_incomplete{depot="b"}'`)
+	s.Limits.Quotas = quota.EncodeWithTeams(quota.Basis{}, nil, []string{`{depot="a"}`, `{depot="b"}`})
 	const others = `up{instance="redis",job="j",depot="a"} 1`
 	s.until(100, 5, others+"\n"+`up{instance="redis",job="j",depot="b"} 1`+"\n"+`up{instance="own",job="j",depot="b"} 1`)
 	s.until(300, 5, others)
-	if err := s.unless("firing HostDead bown", true); err != nil {
+	if err := errors.Join(s.unless("firing HostDead bown", true), s.unless("firing HostDead bredis", true)); err != nil {
 		t.Fatal(err)
 	}
-	testkit.KnownIssue(t, "teams-reach-each-other", s.unless("firing HostDead bredis", true))
 }
 
 func TestATeamsRuleDoesNotHideAnothersPushedAlertOfThatName(t *testing.T) {
@@ -29,5 +30,13 @@ func TestATeamsRuleDoesNotHideAnothersPushedAlertOfThatName(t *testing.T) {
 		t.Fatal(err)
 	}
 	d.record(alert.Record{Edit: &alert.Edit{Basis: d.ledger.Edited(), Put: teamsFile(teamOfDepots("a"), `{alert: Hot, expr: load > 5}`)}})
-	testkit.KnownIssue(t, "teams-reach-each-other", shown())
+	if err := shown(); err != nil {
+		t.Error(err)
+	}
+	d.pushSteps(4, `ALERTS{alertname="Hot",alertstate="firing",instance="g",depot="a"} 1`)
+	for _, copies := range []string{`ALERTS{depot="a"}`, `ALERTS and on (depot) label_replace(vector(1), "depot", "a", "", "")`} {
+		if err := differs(values(must(d.Ask(copies, querytest.At(d.Now()), querytest.MinCoverage(0))))); err != nil {
+			t.Errorf("%s has the team's own copy: %v", copies, err)
+		}
+	}
 }
