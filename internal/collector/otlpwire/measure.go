@@ -13,28 +13,36 @@ import (
 // and values nest without end. So a push is measured first.
 const (
 	MaxMessages = 600_000
-	MaxPoints   = 80_000 // and metrics; translating one costs far more than unmarshalling it
+	MaxPoints   = 80_000    // and metrics; translating one costs far more than unmarshalling it
+	MaxBuckets  = 4_000_000 // of exponential histograms, each of which may be one byte on the wire
 	maxDepth    = 100
 	// AlwaysLight is a size up to which an export in protobuf cannot have too many messages.
 	AlwaysLight = MaxMessages
 )
 
-// ErrTooLarge means that an export has too many messages, or nests them too deeply.
+// ErrTooLarge means that an export has too many messages or buckets, or nests them too deeply.
 var ErrTooLarge = errors.New("the export is too large to unmarshal")
 
-// UnmarshalProto measures an export first.
-func UnmarshalProto(wire []byte) (pmetric.Metrics, error) {
-	if err := MeasureProto(wire); err != nil {
+// What a message and a bucket take once they are unmarshalled, about.
+const messageBytes, bucketBytes = 160, 10
+
+// UnmarshalProto measures an export first, and tells charge how many bytes it will take.
+func UnmarshalProto(wire []byte, charge func(bytes int)) (pmetric.Metrics, error) {
+	size, err := MeasureProto(wire)
+	if err != nil {
 		return pmetric.Metrics{}, err
 	}
+	charge(size)
 	return (&pmetric.ProtoUnmarshaler{}).UnmarshalMetrics(wire)
 }
 
-// UnmarshalJSON measures an export first.
-func UnmarshalJSON(text []byte) (pmetric.Metrics, error) {
-	if err := measureJSON(text); err != nil {
+// UnmarshalJSON is UnmarshalProto for JSON.
+func UnmarshalJSON(text []byte, charge func(bytes int)) (pmetric.Metrics, error) {
+	size, err := measureJSON(text)
+	if err != nil {
 		return pmetric.Metrics{}, err
 	}
+	charge(size)
 	return (&pmetric.JSONUnmarshaler{}).UnmarshalMetrics(withReadableValues(text))
 }
 
@@ -56,6 +64,7 @@ const (
 	histogramPointKind
 	exponentialKind
 	exponentialPointKind
+	bucketsKind
 	summaryKind
 	summaryPointKind
 	exemplarKind
@@ -78,7 +87,7 @@ var fieldsOf = [...][]messageKind{
 	histogramKind:        {1: histogramPointKind},
 	histogramPointKind:   {8: exemplarKind, 9: attributeKind},
 	exponentialKind:      {1: exponentialPointKind},
-	exponentialPointKind: {1: attributeKind, 8: leafKind, 9: leafKind, 11: exemplarKind},
+	exponentialPointKind: {1: attributeKind, 8: bucketsKind, 9: bucketsKind, 11: exemplarKind},
 	summaryKind:          {1: summaryPointKind},
 	summaryPointKind:     {6: leafKind, 7: attributeKind},
 	exemplarKind:         {7: attributeKind},
@@ -88,10 +97,10 @@ var fieldsOf = [...][]messageKind{
 	mapKind:              {1: attributeKind},
 }
 
-// MeasureProto fails for an export that is too large, or is not protobuf.
-func MeasureProto(wire []byte) error {
+// MeasureProto returns the bytes that an export takes unmarshalled. It fails for one that is too large, or is not protobuf.
+func MeasureProto(wire []byte) (size int, _ error) {
 	const attributesPerMessage = 4 // in the memory that they take
-	weight := 0
+	weight, buckets := 0, 0
 	var walk func(wire []byte, kind messageKind, depth int) error
 	walk = func(wire []byte, kind messageKind, depth int) error {
 		if kind == attributeKind || kind == valueKind {
@@ -106,18 +115,37 @@ func MeasureProto(wire []byte) error {
 		for m.Next() {
 			fields := fieldsOf[kind]
 			number := m.Tag >> 3
-			if m.Tag&7 == codec.Nested && number < uint64(len(fields)) && fields[number] != noMessage {
+			if kind == bucketsKind && number == 2 {
+				if buckets += countVarints(&m); buckets > MaxBuckets {
+					return ErrTooLarge
+				}
+			} else if m.Tag&7 == codec.Nested && number < uint64(len(fields)) && fields[number] != noMessage {
 				m.Fail(walk(m.Bytes, fields[number], depth+1))
 			}
 		}
 		return m.Err
 	}
-	return walk(wire, requestKind, 0)
+	err := walk(wire, requestKind, 0)
+	return len(wire) + weight*messageBytes/attributesPerMessage + buckets*bucketBytes, err
 }
 
-// measureJSON leaves the syntax to the unmarshaller. A null can stand for a message too.
-func measureJSON(text []byte) error {
-	messages := 0
+// countVarints counts those in the current field, which may be packed.
+func countVarints(m *codec.Message) (n int) {
+	if m.Tag&7 != codec.Nested {
+		return 1
+	}
+	for _, b := range m.Bytes {
+		if b < 0x80 {
+			n++
+		}
+	}
+	return n
+}
+
+// measureJSON leaves the syntax to the unmarshaller. A null can stand for a message too, and any comma for a bucket.
+func measureJSON(text []byte) (int, error) {
+	messages, buckets := 0, 0
+	size := func() int { return len(text) + messages*messageBytes + buckets*bucketBytes }
 	depth := 0
 	quoted := false
 	for i := 0; i < len(text); i++ {
@@ -128,7 +156,9 @@ func measureJSON(text []byte) error {
 			i++
 		case quoted:
 		case c == 'n' && depth == 0:
-			return checkEnd(text[min(i+len("null"), len(text)):])
+			return 0, checkEnd(text[min(i+len("null"), len(text)):])
+		case c == ',':
+			buckets++
 		case c == 'n':
 			messages++
 		case c == '{' || c == '[':
@@ -137,14 +167,14 @@ func measureJSON(text []byte) error {
 		case c == '}' || c == ']':
 			depth = max(0, depth-1)
 			if depth == 0 { // The unmarshaller stops here.
-				return checkEnd(text[i+1:])
+				return size(), checkEnd(text[i+1:])
 			}
 		}
-		if messages > MaxMessages || depth > maxDepth {
-			return ErrTooLarge
+		if messages > MaxMessages || buckets > MaxBuckets || depth > maxDepth {
+			return 0, ErrTooLarge
 		}
 	}
-	return nil
+	return size(), nil
 }
 
 func checkEnd(rest []byte) error {

@@ -22,6 +22,8 @@ const (
 // decoders lends out the memory in which pushes are decoded. A push's producers are not known before, so the smallest goes first.
 // But a small one can be slow to decode, so one that waits gains on those that come after it.
 type decoders struct {
+	room translationRoom
+
 	mu      sync.Mutex // guards the rest
 	free    []*push    // the last one used is the first to be used again, while it is in the processor's cache
 	waiting share.Queue[chan *push]
@@ -82,7 +84,9 @@ func (d *decoders) leave(turn chan *push) {
 }
 
 func (d *decoders) release(p *push) {
-	if !p.worthKeeping() {
+	keep := p.worthKeeping()
+	d.room.vacate(p)
+	if !keep {
 		*p = *newPush()
 	}
 	d.mu.Lock()

@@ -124,6 +124,7 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 	p.reset(label, r.currentSettings())
 	p.origin = originOf(ctx)
 	p.lists = r.seriesLists
+	p.room = &r.decoders.room
 	p.shapes = nil
 	if only == nil && sender == nil {
 		p.shapes = &r.shapes

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/klauspost/compress/snappy"
 	"go.opentelemetry.io/collector/pdata/pmetric"
@@ -17,7 +18,6 @@ import (
 
 	"vouch/internal/collector/otlpwire"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // checked is a cluster that demands batches that a shard can read, each of one producer.
@@ -148,6 +148,7 @@ func TestBombsAreRefusedInBoundedMemory(t *testing.T) {
 	otlp("empty points", metric(nil, field(10, bytes.Repeat(field(1), 4_000_000), cumulative)))
 	otlp("as many empty points as allowed", metric(nil, field(10, bytes.Repeat(field(1), otlpwire.MaxMessages-10), cumulative)))
 	otlp("as many empty points as are translated", append(metric(nil), metric(nil, field(10, bytes.Repeat(field(1), otlpwire.MaxPoints-10), cumulative))...))
+	otlp("buckets of one byte", metric(nil, field(10, bytes.Repeat(field(1, field(8, field(2, make([]byte, 1<<20)))), 30), cumulative)))
 	otlp("metrics of no type", field(1, field(2, bytes.Repeat(field(2, field(1, []byte("m"))), otlpwire.MaxMessages-10))))
 	otlp("empty resources", bytes.Repeat(field(1), 4_000_000))
 	otlp("nested values", metric(attribute(1, "k", nestedArrays(700_000)), field(5, field(1))))
@@ -174,9 +175,59 @@ func TestAnExportWithinEveryBoundIsTranslatedInBoundedMemory(t *testing.T) {
 	runtime.ReadMemStats(&before)
 	offer(t, "/v1/metrics", protobuf, "gzip", body)
 	runtime.ReadMemStats(&after)
-	var symptom error
 	if took := after.TotalAlloc - before.TotalAlloc; took > decoderBytes {
-		symptom = fmt.Errorf("%d KiB took %d MiB", len(body)>>10, took>>20)
+		t.Errorf("%d KiB took %d MiB", len(body)>>10, took>>20)
 	}
-	testkit.KnownIssue(t, "otlp-swells-in-a-gateway", symptom)
+}
+
+func TestLargeExportsWaitForRoomAndHoldNoMoreThanTheyTake(t *testing.T) {
+	histograms := func(kind protowire.Number, points int, fields ...[]byte) []byte {
+		var all []byte
+		for i := range points {
+			attribute := field(map[protowire.Number]protowire.Number{9: 9, 10: 1}[kind], field(1, []byte("i")), field(2, field(1, fmt.Append(nil, i))))
+			all = append(all, field(1, attribute, slices.Concat(fields...))...)
+		}
+		return field(1, field(2, field(2, field(1, []byte("h")), field(kind, all, []byte{2 << 3, 2}))))
+	}
+	liveHeap := func() int {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return int(m.HeapAlloc)
+	}
+	for name, export := range map[string][]byte{
+		"bounds":  histograms(9, 20_000, field(6, make([]byte, 8*16)), field(7, make([]byte, 8*15))),
+		"buckets": histograms(10, 24_000, binary.LittleEndian.AppendUint64([]byte{4<<3 | 1}, 160), field(8, field(2, bytes.Repeat([]byte{1}, 160)))),
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var room translationRoom
+			translated := make(chan *push, 3)
+			translate := func(body []byte) {
+				p := newPush()
+				p.reset("instance", defaults)
+				p.room = &room
+				if err := p.decodeOTLP(body, false, (*push).decodeProtoExport); err != nil || p.refusals.count() > 0 {
+					t.Error(name, err, p.refusals.reasons)
+				}
+				translated <- p
+			}
+			before := liveHeap()
+			translate(export)
+			first := <-translated
+			if held := liveHeap() - before; held > first.taken+freeTranslationBytes {
+				t.Errorf("%s: it holds %d MiB, and has room for %d", name, held>>20, first.taken>>20)
+			}
+			go translate(export)
+			go translate(export)
+			synctest.Wait()
+			if len(translated) == 2 {
+				t.Errorf("%s: three are held at once", name)
+			}
+			translate(histograms(9, 10, field(6, make([]byte, 8))))
+			room.vacate(first)
+			for range 3 {
+				room.vacate(<-translated)
+			}
+		})
+	}
 }

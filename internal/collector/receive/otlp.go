@@ -89,8 +89,11 @@ func (p *push) countPoints(n int) error {
 	return nil
 }
 
-func (p *push) decodeExport(body []byte, unmarshal func([]byte) (pmetric.Metrics, error)) error {
-	metrics, err := unmarshal(body)
+func (p *push) decodeExport(body []byte, unmarshal func([]byte, func(int)) (pmetric.Metrics, error)) error {
+	metrics, err := unmarshal(body, func(bytes int) {
+		p.unmarshalled = bytes
+		p.awaitRoom()
+	})
 	if err != nil {
 		return err
 	}
@@ -239,6 +242,7 @@ func (a *otlpAppender) Append(_ storage.SeriesRef, set labels.Labels, since, t i
 	set.Range(func(l labels.Label) { p.arena = appendLabel(p.arena, l.Name, l.Value) })
 	wire := p.arena[start:]
 	p.labelBytes += len(wire)
+	p.awaitRoom()
 	if !ended && hasStartZero(options.Metadata.Type, set, since, t) {
 		if err := p.addStartZero(wire, since, h); err != nil {
 			return 0, err

@@ -69,7 +69,8 @@ func (p *push) decodeProtoExport(body []byte) error {
 func (p *push) skimExport(body []byte) error {
 	m := codec.Message{Rest: body}
 	if len(body) > otlpwire.AlwaysLight {
-		m.Fail(otlpwire.MeasureProto(body))
+		_, err := otlpwire.MeasureProto(body)
+		m.Fail(err)
 	}
 	for before := body; m.Next(); before = m.Rest {
 		alone := before[:len(before)-len(m.Rest)]

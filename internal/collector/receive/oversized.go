@@ -84,7 +84,7 @@ func instanceOf(resource []byte) string {
 		return ""
 	}
 	alone := appendField(nil, 1, appendField(nil, 1, resource))
-	metrics, err := otlpwire.UnmarshalProto(alone)
+	metrics, err := otlpwire.UnmarshalProto(alone, func(int) {})
 	if err != nil {
 		return ""
 	}

@@ -46,6 +46,8 @@ type push struct {
 	inflated []byte // the request, which series may alias
 	arena    []byte // the labels of protocols other than remote write 1.0
 	refusals refusals
+	room     *translationRoom
+	taken    int // of that
 
 	samples batch.Samples // the columns only
 	amounts
@@ -80,7 +82,7 @@ type push struct {
 }
 
 // amounts are how much a push has of the things that have limits.
-type amounts struct{ histograms, buckets, series, points, labelBytes, exemplars, exemplarBytes int }
+type amounts struct{ histograms, buckets, series, points, labelBytes, exemplars, exemplarBytes, unmarshalled int }
 
 func newPush() *push { return &push{} }
 
@@ -112,7 +114,9 @@ func (p *push) reset(label string, settings Settings) {
 }
 
 // worthKeeping keeps one huge push from pinning its memory for good.
-func (p *push) worthKeeping() bool { return cap(p.inflated)+cap(p.arena)+cap(p.skimmer.Shape) <= 4<<20 }
+func (p *push) worthKeeping() bool {
+	return cap(p.inflated)+cap(p.arena)+cap(p.skimmer.Shape) <= 4<<20 && p.taken <= translationBytes/maxDecoders
+}
 
 // inflate fills p.inflated.
 func (p *push) inflate(by func(room, body []byte, limit int) ([]byte, error), body []byte) (err error) {
