@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/roster/quota"
+	"vouch/tools/testkit"
 )
 
 // overLimit has the shards refuse a selector's new series, as they do for a team that is at its --max-series.
@@ -120,4 +122,19 @@ func TestNoTeamUsesUpAProducersLimitsAndAllTogetherOnlyDoubleThem(t *testing.T) 
 			}
 		})
 	}
+}
+
+func TestATeamCannotUseUpTheLimitOfAnothersHost(t *testing.T) {
+	s, pusher := newScene(t), &sender{}
+	s.Limits.MaxLabelBytes = 1100
+	s.Limits.Quotas = quota.EncodeWithTeams(quota.Basis{}, nil, []string{`{namespace="a"}`, `{namespace="b"}`})
+	s.until(10)
+	for port := range 200 {
+		s.send(pusher, 10, fmt.Sprintf("x{instance='h:%d',namespace='a'} 1", port))
+	}
+	var symptom error
+	if s.send(pusher, 10, "x{instance='h:9100',namespace='b'} 1") > 0 {
+		symptom = errors.New("its first series is refused")
+	}
+	testkit.KnownIssue(t, "teams-share-a-producers-limits", symptom)
 }

@@ -7,6 +7,7 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/storage/roster/quota"
+	"vouch/tools/testkit"
 )
 
 func TestATeamsDeadHostPagesThoughAnotherTeamHasItsInstance(t *testing.T) {
@@ -39,4 +40,13 @@ func TestATeamsRuleDoesNotHideAnothersPushedAlertOfThatName(t *testing.T) {
 			t.Errorf("%s has the team's own copy: %v", copies, err)
 		}
 	}
+}
+
+func TestATeamsSeriesWithoutAnUpDoesNotMuteAnothersHost(t *testing.T) {
+	s := newStory(t, `alert: HostDead, expr: 'vouch_producer_absent{depot="b"}'`)
+	s.Limits.Quotas = quota.EncodeWithTeams(quota.Basis{}, nil, []string{`{depot="a"}`, `{depot="b"}`})
+	const others = `x{instance="redis",job="j",depot="a"} 1`
+	s.until(100, 5, others+"\n"+`up{instance="redis",job="j",depot="b"} 1`)
+	s.until(300, 5, others)
+	testkit.KnownIssue(t, "teams-reach-each-other", s.unless("firing HostDead bredis", true))
 }

@@ -410,7 +410,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [`changes` of a gauge histogram rose after a checkpoint](gauge-histogram-changes-too-high.md)
 - [Gone producers keep memory](gone-producers-keep-memory.md)
 - [Teams share a producer's limits, and their rules have no budget](teams-share-a-producers-limits.md)
-- [An administrator's rule file is read into a tree outside the budget](an-administrators-yaml-is-outside-the-budget.md)
+- [An administrator's rule file was read into a tree outside the budget](an-administrators-yaml-is-outside-the-budget.md)
 - [Half of the servers kept their old rules if the members changed while they were cut off](half-keep-old-rules-as-members-change.md)
 - [URLs and headers that never ended took a server to four times its memory](heads-outside-memory.md)
 - [The pods of `TestAHealthyFleet` were not always healthy](healthy-pods-lost-an-export.md)
@@ -524,7 +524,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [One bad OTLP point dropped the rest of its metric, which then became a clean 0](otlp-bad-point-drops-good-ones.md)
 - [An OTLP point without a time cost half a second, and the whole push](otlp-point-without-a-time.md)
 - [An OTLP point without a value was saved as 0, and a second export in a body was dropped](otlp-point-without-a-value.md)
-- [Hostile OTLP exports can take a gateway to a gigabyte](otlp-swells-in-a-gateway.md)
+- [Hostile OTLP exports took a gateway to gigabytes](otlp-swells-in-a-gateway.md)
 - [A kubelet's lost sample can be clean among other faults](a-dated-loss-among-other-faults.md)
 - [A lost zone took archives with it](a-lost-zone-took-archives-with-it.md)
 - [Deleting a rule gave its archive a namesake's shorter retention](a-namesake-shortened-a-deleted-archive.md)
@@ -664,6 +664,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A server whose machine had been suspended answered without acknowledged samples](suspended-server-outstayed-lease.md)
 - [A target that discovery dropped while its collector was down paged as dead](target-removed-while-collector-was-down-paged.md)
 - [One team can affect another](teams-reach-each-other.md)
+- [A shared instance or alert name hid a team's own](a-shared-name-hid-a-teams-own.md)
 - [One team's limit blanked another's panels](one-teams-limit-blanked-anothers-panels.md)
 - [Series that had ended came back beyond their team's limit](ended-series-passed-a-teams-limit.md)
 - [A team's rule was held to its selector only by its text](a-teams-rule-was-held-only-by-its-text.md)

@@ -1,11 +1,11 @@
 # One team can affect another (open)
 
-**How it showed.** A shared `instance` mutes `HostDead`. Its rule hides another's pushed `ALERTS` of that name, and its `vouch_retention` archives another's series. Any writer can change a metric's help.
+**How it showed.** Its `vouch_retention` archives another's series of that name, and any writer can change a metric's help. Series that it sends under another's `instance`, with no `up` of its own, keep that producer from being absent.
 
-**Found by.** Independent tests on real processes.
+**Found by.** Independent tests on real processes. The last is what [a fix](a-shared-name-hid-a-teams-own.md) left.
 
-**Cause,** as read from the code. Ownership is judged for a whole producer, or a whole name.
+**Cause.** Archives and descriptions go by a whole name. Series without an `up` look like those that one kube-state-metrics has for many teams.
 
 **Fix.** None yet.
 
-**Test.** `TestATeamsDeadHostPagesThoughAnotherTeamHasItsInstance` and `TestATeamsRuleDoesNotHideAnothersPushedAlertOfThatName` are expected to fail.
+**Test.** `TestATeamsSeriesWithoutAnUpDoesNotMuteAnothersHost` is expected to fail.

@@ -20,7 +20,6 @@ import (
 	"vouch/internal/server/api"
 	"vouch/internal/storage/remoteraw"
 	"vouch/tools/harness"
-	"vouch/tools/testkit"
 )
 
 // A costlyInput is under a megabyte, and would take a hundred to parse.
@@ -77,7 +76,6 @@ func TestNoRouteTakesMoreMemoryThanARequestMay(t *testing.T) {
 		harness.Must(t, err)
 		return int64(total)
 	}
-	var administratorsYAML error
 	try := func(holder string, from caller, method, path string) {
 		for _, in := range costlyInputs(method) {
 			before := allocated()
@@ -86,11 +84,8 @@ func TestNoRouteTakesMoreMemoryThanARequestMay(t *testing.T) {
 			if took <= size.Requests()/2 {
 				continue
 			}
-			err := fmt.Errorf("%s %s took %d MiB for %s from %s, and gave %d %.200s", method, path, took>>20, in.name, holder, status, reply)
-			if holder != "admin" || in.name != "many nodes" || !strings.HasPrefix(path, "/api/v1/rules/files") {
-				t.Fatal(err) // What it has accepted would count against the later ones.
-			}
-			administratorsYAML = err
+			// What it has accepted would count against the later ones.
+			t.Fatalf("%s %s took %d MiB for %s from %s, and gave %d %.200s", method, path, took>>20, in.name, holder, status, reply)
 		}
 	}
 	routes := api.New(api.Config{Registry: prometheus.NewRegistry()}).Routes()
@@ -107,7 +102,6 @@ func TestNoRouteTakesMoreMemoryThanARequestMay(t *testing.T) {
 	for _, operation := range []string{"evaluate", "samples", "series", "names", "values"} {
 		try("a peer", anonymous(t, c.Cluster).withCertificate(c.Credentials, "servers/server-0"), "POST", remoteraw.PathPrefix+operation)
 	}
-	testkit.KnownIssue(t, "an-administrators-yaml-is-outside-the-budget", administratorsYAML)
 }
 
 func TestATeamCannotUseUpTheLimitOfAnothersProducer(t *testing.T) {

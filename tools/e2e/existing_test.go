@@ -85,7 +85,10 @@ func (c shared) testGRPC(t *testing.T) {
 	harness.Eventually(t, func() error { return lacks(export(host.authorization, "mine", "other"), "rejected 1") })
 	harness.Must(t, lacks(export(host.authorization, "other"), "PermissionDenied", "writes only producer"))
 	harness.Must(t, lacks(export("", "mine"), "Unauthenticated"))
-	harness.Must(t, lacks(export(c.as(t, "teams/ours/write").authorization, strings.Repeat("x", 33<<20)), "ResourceExhausted", "too large"))
+	harness.Must(t, lacks(export(c.as(t, "teams/zebra/write").authorization, strings.Repeat("x", 33<<20)), "ResourceExhausted", "too large"))
+	c.await(t, "teams/zebra/read", "unheard_of # min_coverage=0", "a push that was too large")
+	c.await(t, "teams/ours/read", "unheard_of", `"absent_count":0`)
+	harness.Must(t, lacks(export(c.as(t, "teams/ours/write").authorization, "mine"), "PermissionDenied", "only team ours"))
 }
 
 func TestAnExportByGRPCIsToBeSentAgainWhileTheClusterIsAway(t *testing.T) {

@@ -50,3 +50,22 @@ func FromJSON(content []byte) []byte {
 		return []byte(character)
 	})
 }
+
+// TreeBytes is about the most memory that Documents takes for a file. The library builds the whole tree before
+// anybody can count it, but each node needs some punctuation. This counts that, in texts too.
+func TreeBytes(content []byte) int64 {
+	const nodeBytes, textCopies = 200, 4
+	isWord := func(i int) bool {
+		return 0 <= i && i < len(content) && (content[i] == '_' || 'a' <= content[i]|' ' && content[i]|' ' <= 'z' || '0' <= content[i] && content[i] <= '9')
+	}
+	var nodes int64
+	for i, c := range content {
+		switch {
+		case c == ',' || c == '[' || c == '{' || c == '-' && !isWord(i+1):
+			nodes++
+		case c == '?' || c == ':' && !(isWord(i-1) && isWord(i+1)):
+			nodes += 2
+		}
+	}
+	return nodes*nodeBytes + textCopies*int64(len(content))
+}

@@ -8,6 +8,7 @@ import (
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/yamlfile"
 )
 
 // maxRuleFiles is the most in one request.
@@ -48,17 +49,13 @@ func putRuleFiles(ctx context.Context, c *call.Call, b *dispatch.Backend) error 
 	if err != nil {
 		return err
 	}
-	if err := chargeTeamsYAML(ctx, c, contents); err != nil {
+	if err := chargeYAML(ctx, contents); err != nil {
 		return err
 	}
 	return RulesChanged(c, b.Ruler.PutAll(ctx, contents, remove...))
 }
 
-// chargeTeamsYAML spares an administrator. The cost is that of the worst file, and would refuse a cluster's large, plain ones.
-func chargeTeamsYAML(ctx context.Context, c *call.Call, contents map[string][]byte) error {
-	if c.Team() == nil {
-		return nil
-	}
+func chargeYAML(ctx context.Context, contents map[string][]byte) error {
 	if err := meter.Charge(ctx, yamlCost(contents)); err != nil {
 		return call.ChangeFailed(err)
 	}
@@ -67,9 +64,9 @@ func chargeTeamsYAML(ctx context.Context, c *call.Call, contents map[string][]by
 
 // yamlCost is for reading files one after another.
 func yamlCost(contents map[string][]byte) (cost meter.Cost) {
-	const parsedBytes, parsingWork = 100, 30 // for each byte of a file
+	const parsingWork = 30 // for each byte of a file
 	for _, content := range contents {
-		cost.Bytes = max(cost.Bytes, parsedBytes*int64(len(content)))
+		cost.Bytes = max(cost.Bytes, yamlfile.TreeBytes(content))
 		cost.Work += parsingWork * int64(len(content))
 	}
 	return cost

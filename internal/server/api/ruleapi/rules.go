@@ -163,7 +163,7 @@ func listRuleFiles(c *call.Call, l *alert.Ledger) error {
 }
 
 func putRuleFile(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
-	if err := chargeTeamsYAML(ctx, c, map[string][]byte{c.StoredName(): c.Body}); err != nil {
+	if err := chargeYAML(ctx, map[string][]byte{c.StoredName(): c.Body}); err != nil {
 		return err
 	}
 	return RulesChanged(c, b.Ruler.Put(ctx, c.StoredName(), c.Body))
