@@ -34,6 +34,6 @@ A gateway with four decoders, on three cores beside its server, got each export 
 | a service name of 4 MiB | 1,106 MiB | 485 MiB |
 | 8,192 histograms of 15 bounds | 607 MiB | 451 MiB |
 
-**Cost.** COSTLINE
+**Cost.** A gateway that is flooded with very large exports collects garbage more often. Of the last kind it took 47 to 57 in seven runs, against 70 to 90 in five. `GOMEMLIMIT` replaces the soft limit. Empty buckets now count towards the 4 million of a push.
 
 **Test.** `TestAnExportWithinEveryBoundIsTranslatedInBoundedMemory`, `TestLargeExportsWaitForRoomAndHoldNoMoreThanTheyTake` and `TestBombsAreRefusedInBoundedMemory`.
