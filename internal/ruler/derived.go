@@ -57,7 +57,8 @@ func (r *Ruler) AlertNames() ownseries.AlertNames {
 		names[each.Name] = append(names[each.Name], r.teamOf(each))
 	}
 	for _, e := range r.ledger.Ended { // Its rule may have been deleted.
-		if name := e.Labels.Get(labels.AlertName); !names.Has(e.Labels) {
+		if !names.Has(e.Labels) {
+			name := e.Labels.Get(labels.AlertName)
 			names[name] = append(names[name], r.ownerOf(e.Labels))
 		}
 	}

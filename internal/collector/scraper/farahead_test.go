@@ -50,7 +50,7 @@ func TestSeriesThatHaveAlwaysBeenOverTenMinutesAheadAreNamedByTheirLabels(t *tes
 				var ahead atomic.Int64
 				ahead.Store(time.Hour.Milliseconds())
 				server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-					parser, format := expfmt.NewTextParser(model.UTF8Validation), expfmt.NegotiateIncludingOpenMetrics(r.Header)
+					parser, format := expfmt.NewTextParser(model.UTF8Validation), expfmt.NegotiateAccept(r.Header, expfmt.DefaultOpenMetricsAcceptedFormats()...)
 					families, _ := parser.TextToMetricFamilies(strings.NewReader(strings.ReplaceAll(datedPage, "@", fmt.Sprint(time.Now().UnixMilli()+ahead.Load()))))
 					w.Header().Set("Content-Type", string(format))
 					out := expfmt.NewEncoder(w, format)
