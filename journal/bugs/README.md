@@ -49,6 +49,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A pair that federated from a pair was a lasting conflict](a-pair-that-federates-a-pair.md)
 - [A second scraper's samples counted twice if they came before its first up](a-scrape-before-its-first-up-counted-twice.md)
 - [Some spellings of a rule did not page for a dead host](a-spelling-holds-a-dead-hosts-page.md)
+- [A starting server made a gateway save OTLP points without their instance](a-starting-server-changed-otlp-labels.md)
 - [A target is missing from clean answers between two senders](a-target-between-two-senders.md)
 - [A rule that reads itself had no readings](a-cycle-had-no-readings.md)
 - [`vouch drop` overlooked alerts on series that are yet to come](a-drop-overlooked-series-to-come.md)

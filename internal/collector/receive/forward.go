@@ -105,7 +105,7 @@ func (r *receiver) awaitTurn(ctx context.Context, out *outgoing, bytes int) (sen
 // prepare turns a push into batches. If only is set, it is for those producers alone, with their series lists.
 func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, only map[string]bool) (*outgoing, error) {
 	label := r.cluster.ProducerLabel()
-	if label == "" {
+	if label == "" || r.cluster.Founded() < 0 { // Both decide a series' labels.
 		return nil, errNotReady
 	}
 	sender, err := r.admitTeam(ctx, only != nil)

@@ -237,9 +237,12 @@ func (u *Uplink) ProducerLabel() string {
 	}
 }
 
-// Founded is format.Founded of the cluster, once Connected.
+// Founded is format.Founded of the cluster, or -1 until some server has told its history.
 func (u *Uplink) Founded() int {
-	history, _ := u.history.Load().(string)
+	history, known := u.history.Load().(string)
+	if !known {
+		return -1
+	}
 	name, _, _ := strings.Cut(history, "/")
 	return format.Founded(name)
 }
@@ -284,7 +287,7 @@ func (r *route) discover(ctx context.Context) {
 		if r.label.name != "" && r.ProducerLabel() == "" {
 			close(r.label.known) // Not sooner, or the first batch could go to the seed, which would then stay preferred.
 		}
-		starting := err != nil && described.Load() && !r.servers.knowOwners()
+		starting := err != nil && described.Load() && (!r.servers.knowOwners() || r.Founded() < 0)
 		if r.ProducerLabel() != "" && starting { // Until the owners are known, most batches have to be passed on.
 			pause.For(ctx, forOwners.Next())
 			continue
@@ -340,13 +343,19 @@ func (r *route) learn(ctx context.Context, reply []byte) error {
 			}
 		}
 	}
-	if strings.Trim(cluster.History, "/") != "" {
+	// A server that is starting knows little. What another has said still holds.
+	hasHistory := strings.Trim(cluster.History, "/") != ""
+	if hasHistory {
 		r.keepMembers(cluster.Servers)
+	}
+	if hasHistory || cluster.Serving {
+		r.history.Store(cluster.History)
+	}
+	if cluster.Serving {
+		r.retention.Store(int64(cluster.Retention))
 	}
 	r.servers.learn(cluster.Servers, owners)
 	r.turnover.Store(cluster.Turnover)
-	r.retention.Store(int64(cluster.Retention))
-	r.history.Store(cluster.History)
 	if cluster.Clock.Doubt { // Nothing may be sent before its timestamps have been checked.
 		return errors.New("it does not know the time")
 	} else if cluster.Clock.Wall != 0 && r.clock.Unconfirmed() && !r.pollTime(ctx) {

@@ -823,3 +823,21 @@ func TestNothingIsSentWhileTheSeedsAreOfDifferentClusters(t *testing.T) {
 		}
 	})
 }
+
+func TestAServerThatIsStartingTellsNothingOfTheClustersHistory(t *testing.T) {
+	u, err := New([]string{"http://a"}, nil, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := func(reply string, founded int, retention time.Duration) {
+		t.Helper()
+		_ = u.first.learn(t.Context(), []byte(`{"producer_label": "instance"`+reply+`}`)) // It fails for one that is starting.
+		if u.Founded() != founded || u.Retention() != retention {
+			t.Errorf("after %q it was founded in format %d, and keeps %s", reply, u.Founded(), u.Retention())
+		}
+	}
+	f(``, -1, 0)
+	f(`, "serving": true, "history": "12v7/1", "retention": "1h"`, 7, time.Hour)
+	f(``, 7, time.Hour)
+	f(`, "history": "/"`, 7, time.Hour)
+}
