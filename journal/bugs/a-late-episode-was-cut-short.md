@@ -12,4 +12,4 @@
 
 **What is left.** An episode that was first sent after its end still moves to `vouch_episode` if the next begins while it is on show. Its page says that it is over, and nothing else makes Alertmanager speak up for the next.
 
-**Tests.** `TestNoOutageShortensAnEpisode`, `TestALateEpisodeThatHasPagedDoesNotPageAgainBesideTheNext` and `TestAListOfMissedEpisodesIsRoutedAsTheyWouldHaveBeen`.
+**Tests.** `TestNoOutageShortensAnEpisode`, `TestTheNextEpisodeNeitherCutsALateOneShortNorMakesItPageAgain` and `TestAListOfMissedEpisodesIsRoutedAsTheyWouldHaveBeen`.

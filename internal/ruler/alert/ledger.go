@@ -33,6 +33,8 @@ type Record struct {
 	Receipts Receipts `json:",omitempty"`
 	// ReceiptsOf is as in the Outbox. Before format 7 there are none.
 	ReceiptsOf map[Destination]Receipts `json:",omitempty"`
+	// Labellings are those of the server that the ledger lacks.
+	Labellings []string `json:",omitempty"`
 	// Leaps are those of the writer's clock. They make no archived step older.
 	Leaps clock.Leaps `json:",omitzero"`
 
@@ -100,6 +102,7 @@ type Ledger struct {
 	Ended       []*Occurrence // oldest first, like Corrections
 	Corrections []Correction
 	Outbox      Outbox          `json:",omitzero"`
+	Labellings  Labellings      `json:",omitempty"`
 	Mismatch    *Mismatch       `json:",omitempty"` // the last
 	Terms       pinned.Terms    `json:",omitempty"`
 	Archives    pinned.Archives `json:",omitempty"`
@@ -169,6 +172,7 @@ func (l *Ledger) Apply(position uint64, logTime int64, r *Record) (e Effects) {
 	}
 	if r.Server != "" {
 		l.hear(r)
+		l.noteLabellings(r.Labellings)
 	}
 	if r.Mismatch != nil {
 		l.noteMismatch(*r.Mismatch)

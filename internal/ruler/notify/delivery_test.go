@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/prometheus/common/model"
@@ -73,6 +74,36 @@ alerting:
 	}
 }
 
+func TestManyRefusedAlertsHoldUpNoLaterPage(t *testing.T) {
+	for name, dislikes := range map[string]func(notifier.Alert) bool{
+		"in full":       func(a notifier.Alert) bool { return a.Labels.Get("instance") != "h" && !a.Annotations.Has(refusedNote) },
+		"in every form": func(a notifier.Alert) bool { return a.Labels.Get("instance") != "h" },
+	} {
+		inWorld(t, func(w *world) {
+			w.refuseAt("am", http.StatusBadRequest, dislikes)
+			w.start("a").setWay(way{takes: 100 * time.Millisecond})
+			w.firing = func(second int) []string {
+				hosts := during(10)(second)
+				for i := range 100 {
+					hosts = append(hosts, fmt.Sprint("odd", i))
+				}
+				return hosts
+			}
+			w.until(13)
+			if !slices.ContainsFunc(w.heard("am", "A"), func(a arrival) bool { return a.Labels.Get("instance") == "h" }) {
+				t.Errorf("%s: the page has waited for 3 s", name)
+			}
+			w.until(150)
+			w.change(func() {
+				held, outbox := len(w.ams["am"].held), w.ledger.Outbox
+				if (held == 101) != (name == "in full") || outbox.Receipts.Through() != outbox.Raised {
+					t.Errorf("%s: Alertmanager has %d alerts, and the outbox is %+v", name, held, outbox)
+				}
+			})
+		})
+	}
+}
+
 func TestAnAlertThatIsRefusedInEveryFormIsReportedAndTriedAgain(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.refuseAt("am", http.StatusBadRequest, func(notifier.Alert) bool { return true })
@@ -87,6 +118,21 @@ func TestAnAlertThatIsRefusedInEveryFormIsReportedAndTriedAgain(t *testing.T) {
 		if a.mute() != "" || slices.ContainsFunc(w.heard("am", "A"), func(a arrival) bool { return !a.Annotations.Has("a") }) {
 			t.Errorf("it has sent %v, and says %q", w.heard("am", "A"), a.mute())
 		}
+	})
+}
+
+func TestAnEpisodeThatEndsWhileItIsRefusedIsSentLater(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.refuseAt("am", http.StatusBadRequest, func(notifier.Alert) bool { return true })
+		a := w.start("a")
+		w.firing = during(10, 30)
+		w.until(100)
+		if tries := testutil.ToFloat64(a.errors); tries > 30 {
+			t.Errorf("it has been posted %v times", tries)
+		}
+		w.refuseAt("am", 0, nil)
+		w.until(300)
+		w.expect("am", "A", "fires 120, ends 140")
 	})
 }
 
@@ -137,17 +183,6 @@ func TestNoOutageShortensAnEpisode(t *testing.T) {
 			w.expectFiring(back+41, "")
 		})
 	}
-}
-
-func TestALateEpisodeThatHasPagedDoesNotPageAgainBesideTheNext(t *testing.T) {
-	inEachOutage(t, func(w *world, outage func(from, to int)) {
-		w.firing = during(10, 100, 105, 110)
-		outage(5, 40)
-		w.expectFiring(104, "10")
-		w.expectFiring(106, "105")
-		w.expectFiring(128, "105")
-		w.expectFiring(131, "")
-	})
 }
 
 func TestAReloadEndsAlertsUnderTheirOldLabels(t *testing.T) {
@@ -220,21 +255,27 @@ func FuzzNoAlertOrDestinationHoldsUpAnother(f *testing.F) {
 }
 
 func TestARestartWithNewLabelsEndsAlertsUnderTheirOldOnes(t *testing.T) {
-	var err error
-	inWorld(t, func(w *world) {
-		w.start("a")
-		w.firing = during(10, 50)
-		w.until(20)
-		w.kill("a")
-		w.alerting = "global: {external_labels: {site: north}}\n" + oneAlertmanager
-		w.start("a")
-		w.until(400)
-		old := slices.DeleteFunc(w.heard("am", "A"), func(a arrival) bool { return a.Labels.Has("site") })
-		if last := old[len(old)-1]; !last.Resolved() {
-			err = fmt.Errorf("it fires until %d s", w.second(last.EndsAt))
+	configs := []string{
+		oneAlertmanager,
+		"global: {external_labels: {site: north}}\n" + oneAlertmanager,
+		strings.Replace(oneAlertmanager, "{", "{alert_relabel_configs: [{source_labels: [instance], regex: '(h)', target_label: host}], ", 1),
+		strings.Replace(oneAlertmanager, "[{", "[{alert_relabel_configs: [{action: labeldrop, regex: instance}], ", 1),
+	}
+	for i, before := range configs {
+		for _, successor := range []string{"a", "b"} {
+			inWorld(t, func(w *world) {
+				w.alerting = before
+				w.start("a")
+				w.firing = during(10, 50)
+				w.until(20)
+				w.kill("a")
+				w.alerting = configs[(i+1)%len(configs)]
+				w.start(successor)
+				w.expectFiring(49, "10, 10")
+				w.expectFiring(51, "")
+			})
 		}
-	})
-	testkit.KnownIssue(t, "a-successor-does-not-know-what-was-said", err)
+	}
 }
 
 func TestAServerThatDiesBeforeItsReceiptRepeatsNoEpisode(t *testing.T) {

@@ -1,6 +1,7 @@
 package notify
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -24,6 +25,9 @@ const (
 func (c *composer) messageOf(e *alert.Occurrence) *message {
 	m := &message{status: status{e.FiredAt, e.EndedAt}, identity: c.identities.of(e.Labels), episode: e, shownUntil: e.EndedAt}
 	m.sentAt, m.owed = c.firstSent(e.Raised)
+	if last, found := c.putOff.find(e); found {
+		m.sentAt, m.unsent = cmp.Or(last.sentAt, c.now+c.lag), last.sentAt == 0
+	}
 	return m
 }
 

@@ -2,6 +2,7 @@ package notify
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -105,15 +106,23 @@ func TestAnEpisodeThatIsOverDoesNotPassForTheRestOfOneThatHadPaged(t *testing.T)
 	})
 }
 
-func TestTheNextEpisodeDoesNotCutALateOneShort(t *testing.T) {
-	inEachOutage(t, func(w *world, outage func(from, to int)) {
-		w.firing = during(10, 50, 62, 70)
-		outage(5, 60)
-		w.expectFiring(61, "10")
-		w.expectFiring(63, "10 apart, 62")
-		w.expectFiring(98, "10 apart")
-		w.expectFiring(101, "")
-	})
+func TestTheNextEpisodeNeitherCutsALateOneShortNorMakesItPageAgain(t *testing.T) {
+	for _, c := range []struct {
+		episodes []int
+		back     int
+		firing   map[int]string
+	}{
+		{[]int{10, 50, 62, 70}, 60, map[int]string{61: "10", 63: "10 apart, 62", 98: "10 apart", 101: ""}},
+		{[]int{10, 100, 105, 110}, 40, map[int]string{104: "10", 106: "105", 128: "105", 131: ""}}, // The first has paged while it fired.
+	} {
+		inEachOutage(t, func(w *world, outage func(from, to int)) {
+			w.firing = during(c.episodes...)
+			outage(5, c.back)
+			for _, second := range slices.Sorted(maps.Keys(c.firing)) {
+				w.expectFiring(second, c.firing[second])
+			}
+		})
+	}
 }
 
 func TestEpisodesThatAreSentInTimeHaveOnlyTheAlertsLabels(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -34,6 +35,7 @@ type link struct {
 	notifier     *Notifier
 	to           *alertmanager
 	destination  *destination
+	labelling    string
 	news         chan struct{}
 	failure      atomic.Pointer[failure] // the last, unless a success has followed
 	refused      atomic.Pointer[failure] // the last alert that was taken in no form
@@ -43,15 +45,18 @@ type link struct {
 	*said
 	client     *http.Client
 	identities identities
-	role       role      // at the last look
-	resentAt   time.Time // whatever was accepted before this is due again
-	lag        int64     // see arrivedLate
-	wary       bool      // a post might hang, and arrive out of date
+	former     map[string]*identities // by labelling; see addFormerEndings
+	role       role                   // at the last look
+	resentAt   time.Time              // whatever was accepted before this is due again
+	lag        int64                  // see arrivedLate
+	wary       bool                   // a post might hang, and arrive out of date
+	searching  bool                   // the last round left suspects that are owed, and so gave no receipt
 }
 
 // said is what a server has posted to one Alertmanager. It outlasts a reload.
 type said struct {
 	told    map[string]word
+	putOff  putOff
 	lost    alert.Span // the ledger's, of which told speaks
 	spokeAt time.Time  // when it last had the role to speak
 }
@@ -61,6 +66,8 @@ type word struct {
 	*message
 	answeredAt time.Time // zero if the post failed, and so may or may not have arrived
 	refusals   int       // of posts that had only this alert
+	among      int       // while it is a suspect, the most alerts that a post with it may have
+	settled    bool      // the episode has been accepted, or reported as refused
 }
 
 type failure struct {
@@ -75,10 +82,11 @@ func newLink(n *Notifier, to *alertmanager, a *destination) *link {
 		notifier:    n,
 		to:          to,
 		destination: a,
+		labelling:   labellingOf(to),
 		news:        make(chan struct{}, 1),
 		sent:        n.sent.WithLabelValues(to.url.String()),
 		errors:      n.errors.WithLabelValues(to.url.String()),
-		said:        &said{told: map[string]word{}},
+		said:        &said{told: map[string]word{}, putOff: putOff{}},
 		identities:  identities{to: to},
 	}
 }
@@ -136,16 +144,24 @@ func (l *link) round(ctx context.Context) (done bool, err error) {
 		}
 		return false, nil
 	}
-	if err := l.postAll(ctx, l.endingsBefore(due), v.now); err != nil {
+	if _, err := l.postFor(ctx, math.MaxInt64, l.endingsBefore(due), v.now); err != nil {
 		return false, err
 	}
 	all := due
-	for len(due) > 0 && (due[0].owed || time.Since(began) < staleAfter) {
-		if due, err = l.postSome(ctx, due, v.now); err != nil {
-			break
-		}
+	isSuspect := func(m *message) bool { return l.told[m.key].among > 0 }
+	suspects := slices.DeleteFunc(slices.Clone(all), func(m *message) bool { return !isSuspect(m) })
+	due = slices.DeleteFunc(slices.Clone(all), isSuspect)
+	for len(due) > 0 && err == nil && (due[0].owed || time.Since(began) < staleAfter) {
+		var refused []*message
+		refused, due, err = l.postSome(ctx, due, v.now)
+		suspects = append(suspects, refused...)
 	}
-	if v.role >= standIn && (len(due) == 0 || !due[0].owed) {
+	if err == nil { // The search can take minutes, so it gives way to news.
+		suspects, err = l.postFor(ctx, staleAfter, suspects, v.now)
+	}
+	l.searching = err == nil && slices.ContainsFunc(suspects, isOwed)
+	due = append(due, suspects...)
+	if v.role >= standIn && !slices.ContainsFunc(due, isOwed) {
 		if took := time.Since(began).Milliseconds(); arrivedLate(all, v.now, took) {
 			l.lag = 4 * took
 		} else {
@@ -155,6 +171,8 @@ func (l *link) round(ctx context.Context) (done bool, err error) {
 	}
 	return len(due) == 0, err
 }
+
+func isOwed(m *message) bool { return m.owed }
 
 // arrivedLate reports whether the posts have used up half of the time for which some episode was to be shown as firing.
 // That is no delivery, and the next post allows for the delay.
@@ -191,9 +209,11 @@ func (l *link) wanted(v view) map[string]*message {
 			v.unknown = alert.UnknownRules{}
 		}
 	}
-	c := composer{view: v, lag: l.lag, externalURL: l.notifier.cfg.ExternalURL, identities: &l.identities}
+	maps.DeleteFunc(l.putOff, func(_ episodeKey, a attempt) bool { return time.Since(a.made) > validFor*time.Millisecond })
+	c := composer{view: v, putOff: l.putOff, lag: l.lag, externalURL: l.notifier.cfg.ExternalURL, identities: &l.identities}
 	c.receipts = [2]alert.Receipts{v.outbox.For(l.destination.id), l.destination.receiptsIn(v.lost)}
 	wanted := c.compose()
+	l.addFormerEndings(wanted, c)
 	for _, a := range l.notifier.ownAlerts() {
 		if wanted[l.identities.of(a.Labels).key] == nil {
 			c.addBuiltin(a, 0).own = true
@@ -228,10 +248,12 @@ func (l *link) due(v view) []*message {
 	for key, m := range l.wanted(v) {
 		last, told := l.told[key]
 		onlyCorrects := v.role == follower && !m.own
+		m.owed = m.owed && !(l.searching && last.settles(m))
 		switch {
 		case onlyCorrects && (!told || (last.status == m.status && !last.answeredAt.IsZero())):
 		case m.owed && !onlyCorrects:
 			owed = append(owed, m)
+		case m.unsent && told && last.answeredAt.Compare(l.resentAt) >= 0:
 		case !told || last.status != m.status || last.answeredAt.IsZero():
 			changed = append(changed, m)
 		case m.repeated && last.answeredAt.Before(l.repeatBefore(m)):
@@ -250,26 +272,40 @@ func (l *link) repeatBefore(m *message) time.Time {
 	return l.resentAt
 }
 
-// postSome posts as many messages as fit in one request, and returns those that are still due.
-func (l *link) postSome(ctx context.Context, due []*message, now int64) ([]*message, error) {
+// postSome posts as many messages as fit in one request. Those that it returns are still due.
+func (l *link) postSome(ctx context.Context, due []*message, now int64) (refused, rest []*message, err error) {
 	var p payload
 	taken := 0
-	for ; taken < len(due) && !p.full(); taken++ {
+	among := l.told[due[0].key].among
+	for ; taken < min(len(due), cmp.Or(among, len(due))) && l.told[due[taken].key].among == among && !p.full(); taken++ {
 		m, cfg := due[taken], &l.notifier.cfg
 		p.add(cfg.inForm(cfg.body(m, now), l.told[m.key].form()))
 	}
-	if err := l.deliver(ctx, due[:taken], p, now); err != nil {
-		return due, err
+	if refused, err = l.deliver(ctx, due[:taken], p); err != nil {
+		return nil, due, err
 	}
-	return due[taken:], nil
+	return refused, due[taken:], nil
 }
 
-func (l *link) postAll(ctx context.Context, due []*message, now int64) (err error) {
-	for len(due) > 0 && err == nil {
-		due, err = l.postSome(ctx, due, now)
+// postFor goes on until each message is accepted or reported, or its time is up. It returns the rest.
+// Those that are owed come first, and of them the ones that are nearest to an answer.
+func (l *link) postFor(ctx context.Context, longest time.Duration, due []*message, now int64) (_ []*message, err error) {
+	rank := func(m *message) int {
+		if m.owed {
+			return l.told[m.key].among
+		}
+		return l.told[m.key].among + alertsInPost
 	}
-	return err
+	slices.SortStableFunc(due, func(a, b *message) int { return cmp.Compare(rank(a), rank(b)) })
+	for began := time.Now(); len(due) > 0 && err == nil && time.Since(began) < longest; {
+		var refused []*message
+		refused, due, err = l.postSome(ctx, due, now)
+		due = append(refused, due...)
+	}
+	return due, err
 }
+
+func (w word) settles(m *message) bool { return w.settled && w.startsAt == m.startsAt }
 
 // postAlerts posts the payload of some messages, and notes that they have been told.
 func (l *link) postAlerts(ctx context.Context, some []*message, p payload) error {
@@ -285,7 +321,16 @@ func (l *link) postAlerts(ctx context.Context, some []*message, p payload) error
 		l.errors.Add(float64(len(some)))
 	}
 	for _, m := range some {
-		l.told[m.key] = word{m, answeredAt, l.told[m.key].refusals}
+		w := l.told[m.key]
+		w.settled = err == nil || w.settles(m)
+		w.message, w.answeredAt = m, answeredAt
+		if err == nil {
+			w.among = 0
+			if m.unsent {
+				l.putOff.note(m, m.sentAt)
+			}
+		}
+		l.told[m.key] = w
 	}
 	return err
 }

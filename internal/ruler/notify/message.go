@@ -38,6 +38,7 @@ type message struct {
 
 	sentAt   int64 // when the episode was first accepted, or now
 	owed     bool  // no Alertmanager of the destination has accepted it
+	unsent   bool  // nor has this one, though a receipt may say so; see putOff
 	repeated bool  // it is sent again from time to time
 
 	shownUntil int64             // when an episode that is over stops being sent as firing
@@ -91,6 +92,7 @@ type composer struct {
 	lag         int64             // how long the next post is expected to take
 	receipts    [2]alert.Receipts // the destination's: in the ledger, and from this server, which may be ahead
 	identities  *identities
+	putOff      putOff
 
 	messages map[string]*message
 	missed   []*message

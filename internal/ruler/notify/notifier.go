@@ -197,5 +197,10 @@ func (n *Notifier) Report(heartbeat *alert.Record) {
 			each[id] = d.receiptsIn(ledger.Lost)
 		}
 		heartbeat.Receipts, heartbeat.ReceiptsOf = ledger.Outbox.News(each)
+		for _, l := range links {
+			if ledger.Labellings.Lacks(l.labelling, ledger.Now) && !slices.Contains(heartbeat.Labellings, l.labelling) {
+				heartbeat.Labellings = append(heartbeat.Labellings, l.labelling)
+			}
+		}
 	})
 }

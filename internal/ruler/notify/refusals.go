@@ -11,6 +11,8 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/notifier"
+
+	"vouch/internal/ruler/alert"
 )
 
 // A form is how much of an alert is posted. One that is refused is tried in the next form, so that somebody is still paged.
@@ -37,25 +39,31 @@ func isRefusal(err error) bool {
 	return is
 }
 
-// deliver fails unless each message has been accepted, or reported as refused.
-// An answer does not say which alerts it objects to, so a post that is refused is halved.
-func (l *link) deliver(ctx context.Context, some []*message, p payload, now int64) error {
-	err := l.postAlerts(ctx, some, p)
-	if !isRefusal(err) {
-		return err
+// deliver makes one post. If that is refused, it returns the messages, which are still due.
+// An answer does not say which alerts it objects to, so they are then suspects, and go in posts of half the size.
+func (l *link) deliver(ctx context.Context, some []*message, p payload) (suspects []*message, _ error) {
+	refused := l.postAlerts(ctx, some, p)
+	if !isRefusal(refused) {
+		return nil, refused
 	}
 	if err := l.post(ctx, emptyPost); err != nil { // Then the alerts are not to blame.
 		l.errors.Add(float64(len(some)))
-		return err
+		return nil, err
 	}
-	if len(some) > 1 {
-		if err := l.postAll(ctx, some[:len(some)/2], now); err != nil {
-			return err
-		}
-		return l.postAll(ctx, some[len(some)/2:], now)
+	for _, m := range some {
+		w := l.told[m.key]
+		w.among = (len(some) + 1) / 2
+		l.told[m.key] = w
 	}
+	if len(some) == 1 && !l.hasAnotherTry(some[0], refused) {
+		return nil, nil
+	}
+	return some, nil
+}
+
+// hasAnotherTry notes that a message was refused by itself. If it has none, it is reported.
+func (l *link) hasAnotherTry(m *message, err error) bool {
 	l.errors.Inc()
-	m := some[0]
 	w := l.told[m.key]
 	w.refusals++
 	l.told[m.key] = w
@@ -64,13 +72,42 @@ func (l *link) deliver(ctx context.Context, some []*message, p payload, now int6
 		if w.form() == trimmed {
 			l.notifier.cfg.Logger.Warn("Alertmanager refuses an alert; sending less of it", "alertmanager", l.to.url.String(), "alert", name, "err", err)
 		}
-		return l.postAll(ctx, some, now)
+		return true
 	}
 	if !l.refused.Swap(&failure{fmt.Errorf("the alert %s is refused: %w", name, err), time.Now()}).counts() {
 		l.notifier.cfg.Logger.Error("Alertmanager refuses an alert in every form, so it pages nobody", "alertmanager", l.to.url.String(), "alert", name, "err", err)
 	}
-	l.told[m.key] = word{message: m, answeredAt: time.Now()} // It is tried afresh when it would have been repeated.
-	return nil
+	l.putOff.note(m, 0)
+	l.told[m.key] = word{message: m, answeredAt: time.Now(), settled: true} // It is tried afresh when it would have been repeated.
+	return false
+}
+
+// putOff has the episodes that were refused in every form. A receipt covers them, lest they hold up others, so only the link knows that they are unsent.
+type putOff map[episodeKey]attempt
+
+type episodeKey struct {
+	labels  string
+	firedAt int64
+}
+
+type attempt struct {
+	made   time.Time
+	sentAt int64 // 0 unless it was accepted
+}
+
+func episodeKeyOf(e *alert.Occurrence) episodeKey { return episodeKey{keyOf(e.Labels), e.FiredAt} }
+
+func (p putOff) note(m *message, sentAt int64) {
+	if m.episode != nil && (m.owed || m.unsent) {
+		p[episodeKeyOf(m.episode)] = attempt{time.Now(), sentAt}
+	}
+}
+
+func (p putOff) find(e *alert.Occurrence) (last attempt, found bool) {
+	if len(p) > 0 {
+		last, found = p[episodeKeyOf(e)]
+	}
+	return last, found
 }
 
 // lastTry is after so many refusals. The whole alert is tried twice, lest a passing fault change its labels.

@@ -19,11 +19,12 @@ const (
 
 // A view is what a link needs of the ledger at one moment.
 type view struct {
-	role    role
-	now     int64
-	lost    alert.Span
-	outbox  alert.Outbox
-	noRules bool
+	role       role
+	now        int64
+	lost       alert.Span
+	outbox     alert.Outbox
+	noRules    bool
+	labellings alert.Labellings
 
 	ended    []*alert.Occurrence // oldest first
 	firing   []*alert.Occurrence
@@ -72,6 +73,7 @@ func (n *Notifier) look(correcting bool) (v view) {
 
 func (v *view) takeAlerts(l *alert.Ledger, plain bool) {
 	v.outbox = l.Outbox
+	v.labellings = l.Labellings
 	v.mismatch = l.Mismatch
 	for _, e := range l.Ended {
 		if e.FiredAt == 0 {

@@ -144,6 +144,7 @@ type server struct {
 type way struct {
 	refused bool
 	opensAt time.Time // a post hangs until then, unless it is given up
+	takes   time.Duration
 }
 
 func (w *world) start(name string, options ...func(*Config)) *server {
@@ -209,7 +210,7 @@ func (s *server) RoundTrip(r *http.Request) (*http.Response, error) {
 		if way.refused {
 			return nil, errors.New("connection refused")
 		}
-		if wait := time.Until(way.opensAt); wait > 0 {
+		if wait := max(way.takes, time.Until(way.opensAt)); wait > 0 {
 			select {
 			case <-r.Context().Done():
 				return nil, r.Context().Err()
