@@ -3,7 +3,10 @@ package alerts_test
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,5 +62,23 @@ func TestLiveRulesPageWhileOthersCatchUpTenHours(t *testing.T) {
 		t.Errorf("each rule should have fired at the one step of the spike: %v", fired.Data.Series)
 	}
 	w.await(t, "firing Slow") // The rest can be over before its `for` is.
-	w.checkBeats(from, to, steady)
+	harness.Eventually(t, func() error {
+		listed := map[string]int{}
+		for _, p := range w.all() {
+			for line := range strings.Lines(p.Annotations["description"]) {
+				if p.Labels["alertname"] == missedList && p.Status == "firing" && strings.HasPrefix(line, `{alertname="Old"`) {
+					listed[line]++
+				} else {
+					return fmt.Errorf("%s says %q", p, line)
+				}
+			}
+		}
+		if len(listed) != rules || slices.Max(slices.Collect(maps.Values(listed))) > 1 {
+			return fmt.Errorf("each rule's episode should be listed once: %v", listed)
+		}
+		return nil
+	})
+	w.checkBeats(from, to, steady, missedList)
 }
+
+const missedList = "VouchAlertsMissed"

@@ -77,11 +77,12 @@ func TestTheWebhookHearsEveryBeatOnceWhileServersFail(t *testing.T) {
 	w.checkBeats(from, time.Now(), steady)
 }
 
-func (w *ward) checkBeats(from, to time.Time, steady page) {
+// checkBeats holds the whole record to what the beats call for, but for the alerts that the caller has checked.
+func (w *ward) checkBeats(from, to time.Time, steady page, checked ...string) {
 	for beat := range int64(beats) {
 		w.checkBeat(beat, from.Unix(), to.Unix())
 	}
-	w.checkTheRest(steady)
+	w.checkTheRest(steady, checked)
 }
 
 func TestADeadHostPagesAndIsNamedInOtherPages(t *testing.T) {
@@ -183,9 +184,12 @@ func (w *ward) checkBeat(beat, from, to int64) {
 	}
 }
 
-func (w *ward) checkTheRest(steady page) {
+func (w *ward) checkTheRest(steady page, checked []string) {
 	var others []string
 	for _, p := range w.all() {
+		if slices.Contains(checked, p.Labels["alertname"]) {
+			continue
+		}
 		if !strings.HasPrefix(p.Labels["alertname"], "Beat") {
 			others = append(others, fmt.Sprint(p, " after ", p.StartsAt.Sub(steady.StartsAt)))
 		}

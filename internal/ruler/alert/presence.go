@@ -21,7 +21,7 @@ func (l *Ledger) ServersAway(members []string, externalURL string) (all []Alert)
 			continue
 		}
 		all = append(all, Alert{ActiveAt: s.Heard, FiredAt: s.Heard, Instance: Instance{
-			Labels: labels.FromStrings(labels.AlertName, "VouchServerAway", "server", name, "severity", "ticket"),
+			Labels: labels.FromStrings(labels.AlertName, "VouchServerAway", "server", name, "severity", "none"),
 			Annotations: labels.FromStrings(
 				"summary", fmt.Sprintf("%s is down or cut off, and the others decide its rules.", name),
 				"runbook_url", externalURL+"/runbook/VouchServerAway",
