@@ -48,7 +48,7 @@ const gatewayDownAfter = 25 * time.Second
 // gatewayAlerts has one for each gateway that has gone, while some host that fell silent with it is still silent.
 func gatewayAlerts(gone []holdup.Gateway, shards []shard.Reader, externalURL string) (all []alert.Alert) {
 	for _, g := range gone {
-		lacksItsHosts := func(s shard.Reader) bool { return s.Roster().LacksAnyHeldSince(g.Heard) }
+		lacksItsHosts := func(s shard.Reader) bool { return s.Roster().LacksAnyHeldSince(g.Heard, g.HeldUntil()) }
 		if g.Missed >= gatewayDownAfter && slices.ContainsFunc(shards, lacksItsHosts) {
 			all = append(all, alert.GatewayDown(g.Name, int64(g.Heard)*1000, externalURL))
 		}

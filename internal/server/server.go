@@ -288,6 +288,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		return err
 	}
 	b.Keepers = stateMachines{s, b.Store, store.Streams(cfg.Shards)}
+	keepGateways := keepGoneGateways(cfg.Dir, &b.HoldUps)
 	s.backend.Store(b)
 
 	var running sync.WaitGroup
@@ -314,6 +315,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		spare.AddThreads(ctx, func() bool { return budget.Usage().Samples > 0 || program.Working.Used() > largeView })
 	})
 	running.Go(func() { b.Ruler.Run(ctx) })
+	running.Go(func() { keepGateways(ctx) })
 	running.Go(func() { s.reloadOnSignal(ctx, b.Ruler) })
 	running.Go(func() { checker.Run(ctx, b.Engine, b.Ruler.ReportMismatch) })
 	running.Go(func() { b.Store.SettleDisputes(ctx, b.Ruler.ReportMismatch) })

@@ -6,7 +6,7 @@
 
 **Cause.** It asks Alertmanager for a recent alert of the cluster's, and there was none. With `--plain-notifications` it did not recognize them even if there were some, and now does, by their links.
 
-**Fix.** The majority knows that a server is away. After 90 s it raises the ticket `VouchServerAway`, whose watermark is the sign. The cut-off server could not mend this alone: to keep quiet would lose the one page that says that all alerting has stopped.
+**Fix.** The majority knows that a server is away. After 90 s it raises `VouchServerAway`, whose watermark is the sign. The cut-off server could not mend this alone: to keep quiet would lose the one page that says that all alerting has stopped.
 
 **Cost.** A ticket for each server that is away for that long, beside the example's `VouchServerDown`.
 

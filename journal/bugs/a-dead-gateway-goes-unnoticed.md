@@ -4,8 +4,13 @@
 
 **Found by.** The tester of [an earlier fix](own-trouble-pages-healthy-hosts.md), on real processes.
 
-**Cause.** Servers know gateways only in memory. And `holdup.Set.isServed` tells senders apart by address alone, so it takes these for ones that have found another gateway.
+**Cause.** Servers knew gateways only in memory. And they told senders apart by address alone, so they took these for ones that had found another gateway.
 
-**Fix.** None has been tried, for lack of time. Servers would have to save the gateways that they know, and leave it to the roster to tell which hosts have found another.
+**Fix.** A server keeps the gateways that it misses in a file. And a gateway reports with each address the least hash among its producers, which is the same wherever one sender pushes.
+Leaving it all to the roster was the other way. Each rollout of gateways behind a balancer would then excuse any host that died in those seconds, and page for the gateway.
 
-**Test.** `TestADeadGatewayIsMissedThoughAnotherServesTheSameAddress` in `internal/wire/holdup` is expected to fail. No test shows the restart.
+**What is left.** A server that stops within 3 s of the gateway has not missed it yet.
+
+**Cost.** One hash for each producer of a push. The second part takes new gateways.
+
+**Tests.** `TestADeadGatewayIsMissedThoughAnotherServesTheSameAddress` and `TestARestartNeitherEndsNorRenewsTheExcuseOfADeadGateway` in `internal/wire/holdup`. `TestAGatewayThatDiesWithTheServersIsMissed` is expected to fail.

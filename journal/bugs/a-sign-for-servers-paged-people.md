@@ -4,7 +4,7 @@
 
 **Found by.** The long tests of `tools/alerts`.
 
-**Cause.** It was a ticket, and the example has one receiver. The alert is only a sign for the server that is cut off, and the example's rules already page for a server that is down.
+**Cause.** It was a ticket, and the example has one receiver. The alert is only a sign for the server that is cut off, and the example's rules already report a server that is down.
 
 **Fix.** Its `severity` is `none`.
 

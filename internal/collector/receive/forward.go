@@ -63,6 +63,7 @@ func (r *receiver) forward(ctx context.Context, proto protocol, body []byte, hel
 		return counts{}, err
 	}
 	defer out.release()
+	r.noteServed(ctx, out.batches)
 	r.beginWaiting(ctx, out)
 	defer r.endWaiting(out)
 	result := result{refusals: out.refusals, since: time.Now()}

@@ -19,11 +19,17 @@ func (r *receiver) heldUp(ctx context.Context, newest int64, awaited bool) {
 }
 
 // A SenderTracker is a Cluster that wants to know who pushes here, for when this gateway has gone.
-type SenderTracker interface{ Serves(origin uint32) }
+type SenderTracker interface{ Serves(origin, witness uint32) }
 
-func (r *receiver) noteServed(ctx context.Context) {
+func (r *receiver) noteServed(ctx context.Context, batches []pending) {
+	witness := uint32(holdup.NoWitness)
+	for i := range batches {
+		if producer := batches[i].producer; producer != "" { // Every sender has the one with no name.
+			witness = min(witness, holdup.HashOf(producer))
+		}
+	}
 	if tracker, ok := r.cluster.(SenderTracker); ok {
-		tracker.Serves(originOf(ctx).hash)
+		tracker.Serves(originOf(ctx).hash, witness)
 	}
 }
 

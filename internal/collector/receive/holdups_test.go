@@ -63,8 +63,8 @@ type throttlingCluster struct {
 	served, held atomic.Uint32
 }
 
-func (c *throttlingCluster) Serves(origin uint32)   { c.served.Store(origin) }
-func (c *throttlingCluster) HeldUp(s holdup.Sender) { c.held.Store(s.Origin) }
+func (c *throttlingCluster) Serves(origin, _ uint32) { c.served.Store(origin) }
+func (c *throttlingCluster) HeldUp(s holdup.Sender)  { c.held.Store(s.Origin) }
 
 func (*throttlingCluster) Teams(context.Context) ([]apiv1.Team, error) {
 	team := apiv1.Team{Name: "a", Selector: `{team="a"}`}

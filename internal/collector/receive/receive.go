@@ -106,7 +106,7 @@ func (r *receiver) endpoint(negotiate func(http.Header) (protocol, error)) http.
 		defer held.Release()
 		var saved counts
 		ctx := withOrigin(req)
-		r.noteServed(ctx)
+		r.noteServed(ctx, nil)
 		body, err := readBody(w, req, &held)
 		if err == nil {
 			saved, err = r.forward(ctx, proto, body, &held)

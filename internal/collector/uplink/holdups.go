@@ -56,7 +56,9 @@ func (u *Uplink) reportHoldUps(ctx context.Context) {
 }
 
 // Serves notes that a sender has pushed to this gateway.
-func (u *Uplink) Serves(origin uint32) { u.served.Note(holdup.Sender{Origin: origin}) }
+func (u *Uplink) Serves(origin, witness uint32) {
+	u.served.Note(holdup.Sender{Origin: origin, StuckAt: witness})
+}
 
 // ReportServed tells every server whose pushes this gateway takes, until ctx ends.
 func (u *Uplink) ReportServed(ctx context.Context, gateway string) {

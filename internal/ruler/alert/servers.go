@@ -57,7 +57,7 @@ func (s Server) heartbeat(now, downFrom int64, able bool) Server {
 
 // Break comes before the first record after a restore or a recovery. The heartbeats since the last are lost with all else.
 func (l *Ledger) Break() {
-	l.Labellings = nil // The cluster that made the backup may still be using them.
+	l.Labellings = nil          // The cluster that made the backup may still be using them.
 	if l.Members.Changed != 0 { // A ledger of format 4 has no members, and must not have this.
 		l.Lost = Span{l.Now, undated}
 		for _, name := range l.Members.Current() { // One that has never been heard is down, unlike one that only the restored cluster has.

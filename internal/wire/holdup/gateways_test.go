@@ -43,16 +43,49 @@ func TestAGatewayThatHasGoneHoldsUpItsOwnSendersForAWhile(t *testing.T) {
 }
 
 func TestADeadGatewayIsMissedThoughAnotherServesTheSameAddress(t *testing.T) {
+	for witness, missed := range map[uint32]int{HashOf("another"): 1, HashOf("h"): 0, NoWitness: 0, 0: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			var s Set
+			s.HearGateway("dies", ListOf(Sender{Origin: 1, StuckAt: HashOf("h")}), time.Now())
+			time.Sleep(time.Minute)
+			s.HearGateway("lives", ListOf(Sender{Origin: 1, StuckAt: witness}), time.Now())
+			if gone := s.Gone(); len(gone) != missed {
+				t.Errorf("beside the witness %d, these are missed: %v", witness, gone)
+			}
+		})
+	}
+}
+
+func TestARestartNeitherEndsNorRenewsTheExcuseOfADeadGateway(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var s Set
-		behindNAT := ListOf(Sender{Origin: 1})
-		s.HearGateway("dies", behindNAT, time.Now())
-		time.Sleep(time.Minute)
-		s.HearGateway("lives", behindNAT, time.Now())
-		var symptom error
-		if len(s.Gone()) == 0 {
-			symptom = errors.New("the dead gateway is not missed, so it neither pages nor excuses its hosts")
+		steady, restarting := new(Set), new(Set)
+		for _, s := range []*Set{steady, restarting} {
+			s.HearGateway("dies", ListOf(Sender{Origin: 1}), time.Now())
 		}
-		testkit.KnownIssue(t, "a-dead-gateway-goes-unnoticed", symptom)
+		for range 30 {
+			time.Sleep(5 * time.Second)
+			saved := restarting.SaveGone()
+			steady.Gone()
+			restarting = new(Set)
+			restarting.LoadGone(saved)
+			time.Sleep(time.Second)
+			if got, want := restarting.List(), steady.List(); got != want {
+				t.Fatalf("got %q, want %q", got, want)
+			}
+		}
 	})
+}
+
+func TestAGatewayThatDiesWithTheServersIsMissed(t *testing.T) {
+	var symptom error
+	synctest.Test(t, func(*testing.T) {
+		var before, after Set
+		before.HearGateway("dies", ListOf(Sender{Origin: 1}), time.Now())
+		after.LoadGone(before.SaveGone())
+		time.Sleep(time.Minute)
+		if after.List() == "" {
+			symptom = errors.New("its hosts are not excused")
+		}
+	})
+	testkit.KnownIssue(t, "a-dead-gateway-goes-unnoticed", symptom)
 }

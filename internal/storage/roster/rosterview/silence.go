@@ -100,13 +100,15 @@ func clearOf(outages []batch.Span, from int64) int64 {
 }
 
 // LacksAnyHeldSince reports whether a producer is absent that was being excused just after a time, in seconds.
-func (r *View) LacksAnyHeldSince(since uint32) bool {
+// One that is absent only in part counts if it was still kept waiting at a later time. Else it may lack something for another reason.
+func (r *View) LacksAnyHeldSince(since, later uint32) bool {
 	const noticedWithin = 10
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	for p := range r.unsteady {
 		row := &r.published[p.Index]
-		if at := since + noticedWithin; row.Excuse.Held.From <= at && at < row.Excuse.Held.Until && (row.Waited || row.Through < int64(at)*1000) {
+		inPart := row.Waited && row.Excuse.Held.Until >= later+SilentAfter/1000
+		if at := since + noticedWithin; row.Excuse.Held.From <= at && at < row.Excuse.Held.Until && (inPart || !row.Waited && row.Through < int64(at)*1000) {
 			return true
 		}
 	}
