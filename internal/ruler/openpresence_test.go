@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/holdup"
@@ -105,4 +106,24 @@ func TestAnotherRulerGetsAnErrorOrTheAlertOfADarkDepot(t *testing.T) {
 		symptom = fmt.Errorf("the query succeeds with only %v", answer.Value)
 	}
 	testkit.KnownIssue(t, "other-rulers-resolve-withheld-alerts", symptom)
+}
+
+func TestARulerThatSaysWhatItIsKeepsTheAlertOfADarkDepot(t *testing.T) {
+	s := newStory(t, hostDown)
+	const dark = `x{instance="dark",depot="e"} 9`
+	s.until(30, 5, hostUp+"\n"+dark+"\n"+`x{instance="cooled",depot="f"} 7`)
+	s.until(60, 5, hostUp+"\n"+dark+"\n"+`x{instance="cooled",depot="f"} 0`)
+	for _, second := range []int64{65, 80, 120, 900} {
+		s.until(second, 5, hostUp)
+		req := query.Request{Expr: "sum by (depot) (x) > 0", Grid: querytest.At(s.Now()), Options: query.Defaults()}
+		answer := must(query.KeepingLastKnown(t.Context(), s.Engine, req))
+		if err := differs(values(answer), 1, 9); err != nil {
+			t.Fatalf("at %d s: %v", second, err)
+		}
+		for _, result := range vectorOf(answer) {
+			if !slices.Contains(values(must(s.Ask(req.Expr, querytest.At(result.T)))), result.F) {
+				t.Errorf("at %d s it has %v, which is no answer for that time", second, result)
+			}
+		}
+	}
 }

@@ -6,6 +6,10 @@
 
 **Cause.** Such rulers read neither warnings nor the certificate.
 
-**Fix.** None yet. Refusing their requests whenever a group is withheld would keep every other depot from paging while one is dark.
+**Fix.** For requests with `FromAlert: true`, which Grafana's alerting sends: a result that is withheld gets its last value from before that, dated at its own time. Refusing them whenever a group is withheld would keep every other depot from paging while one is dark.
 
-**Test.** `TestAnotherRulerGetsAnErrorOrTheAlertOfADarkDepot` in `internal/ruler`, which is expected to fail.
+**What is left.** Other rulers' requests look like a dashboard's, which must not get an old value.
+
+**Cost.** A range query over 15 minutes for each such request, while something is withheld. It was tried with the header, and not with a real Grafana.
+
+**Tests.** `TestARulerThatSaysWhatItIsKeepsTheAlertOfADarkDepot`, and `TestAnotherRulerGetsAnErrorOrTheAlertOfADarkDepot` in `internal/ruler`, which is expected to fail.
