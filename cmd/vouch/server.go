@@ -179,8 +179,7 @@ func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 	durationVar(f, &t.SlowQuery, "slow-query", "log the queries that take this long; 0s for none")
 	// A barrier makes an answer safe whatever the clocks do, and with a server killed the p99 of acks was 961 ms in place of 1,631.
 	// It is off because the dashboards' p99 went from 15 ms to 109, and from 26 to 1,141 with that server killed, at 5.4 cores in place
-	// of 3.6 (one run each). Turn it on if two of four or more servers can be paused together with all their clocks, as virtual machines
-	// on one host can: journal/leases.md and journal/bugs/two-machines-paused-together.md.
+	// of 3.6 (one run each). Turn it on if the servers' clocks cannot be trusted to run at the same rate: journal/leases.md.
 	f.BoolVar(&t.BarrierReads, "barrier-reads", false, "confirm each query through the log, in place of holding a lease")
 
 	alertingFlags(f, &t.Alerting)

@@ -467,7 +467,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Time that was lost in format 4 was clean again after a restart](lost-time-was-forgotten-in-format-4.md)
 - [Samples that Vouch made up displaced real ones, and faked spikes](made-up-samples-pass-for-real-ones.md)
 - [A rollback of under 2 s was not noticed](a-short-rollback-was-not-noticed.md)
-- [Most servers that are paused together can answer without a late sample](most-servers-paused-together.md)
+- [Most servers that were paused together could answer without a late sample](most-servers-paused-together.md)
 - [A null in OTLP's JSON became a sum of 0, or lost its export](a-null-sum-was-a-zero.md)
 - [One Prometheus of a pair read nothing by remote read](a-replica-read-nothing-back.md)
 - [A healthy cAdvisor behind an OpenTelemetry Collector was withheld](a-cadvisor-by-otlp-was-withheld.md)

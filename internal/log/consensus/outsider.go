@@ -24,6 +24,16 @@ func (n *Node) absentees() []placement.Member {
 	})
 }
 
+// AbsentAtRecovery names the members that were out of touch when this history began.
+func (n *Node) AbsentAtRecovery() (names []string) {
+	if steps := n.clusterMetadata.Steps; len(steps) > 0 {
+		for _, m := range steps[len(steps)-1].Absent {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
 // OutsidersToAsk returns those whose Standing is wanted after this tick.
 func (n *Node) OutsidersToAsk() (outsiders []placement.Member) {
 	if n.ticks%askTicks != 1 {

@@ -61,6 +61,13 @@ func (l *Log) askOutsiders() {
 	}
 }
 
+// AbsentAtRecovery is [consensus.Node.AbsentAtRecovery].
+func (l *Log) AbsentAtRecovery() []string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.node.AbsentAtRecovery()
+}
+
 // HearClaim is [consensus.Node.HearClaim].
 func (l *Log) HearClaim(standing []byte) (holds bool) {
 	l.do(func() {

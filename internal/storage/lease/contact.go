@@ -29,6 +29,7 @@ type Contacts struct {
 	started time.Duration
 	offset  time.Duration // is added to the times that it sends, so that it takes no earlier process's echo for its own
 	peers   map[string]*contact
+	lapsed  time.Duration // see Lapsed
 }
 
 type contact struct {
@@ -43,6 +44,7 @@ type contact struct {
 	// leads has the least by which the peer's heartbeats were dated ahead of our clock, since leadsFrom and in the period before.
 	leads     [2]time.Duration
 	leadsFrom time.Duration
+	pace      pace
 }
 
 // noteLead keeps that of every heartbeat that may have been the last before a tick that is still good.
@@ -87,6 +89,7 @@ func (c *Contacts) hear(h Heartbeat, now time.Duration) (echoed time.Duration) {
 	if now >= p.heard+Silence {
 		p.session = c.offset + now
 	}
+	p.pace.hear(h.Sent, now)
 	p.last = h
 	p.heard = now
 	p.echoed = -1

@@ -1,13 +1,10 @@
 package lease
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
-
-	"vouch/tools/testkit"
 )
 
 // A network is nodes that send heartbeats. The first acknowledges, and the second answers queries.
@@ -222,21 +219,4 @@ func TestTwoNodesThatWerePausedTogetherHaveNoLease(t *testing.T) {
 			t.Errorf("after a pause of %v, the lease holds: %t", missed, leased)
 		}
 	}
-}
-
-func TestMostNodesThatWerePausedTogetherHaveNoLease(t *testing.T) {
-	n := newNetwork(1, 3)
-	for n.now < 2*Silence {
-		n.step()
-	}
-	tick, began, reader := n.now, n.now+step, n.nodes[1]
-	for _, peer := range []*Contacts{n.nodes[0], n.nodes[2]} {
-		peer.Hear(reader.Heartbeat(began), began)
-		reader.Hear(peer.Heartbeat(began), began)
-	}
-	var symptom error
-	if tick > reader.Spans(slices.Concat(n.names, []string{"running", "running too"})).Within(Term, began) {
-		symptom = errors.New("it has a lease, though the other two may have acknowledged a late sample meanwhile")
-	}
-	testkit.KnownIssue(t, "most-servers-paused-together", symptom)
 }

@@ -24,6 +24,9 @@ func TestAHeldBatchIsAcknowledgedWithoutASecondTripThroughTheLog(t *testing.T) {
 		verdicts, err := nodes[0].store.Load().SubmitPromptly(t.Context(), encoded)
 		return err == nil && verdicts[0].Outcome == batch.Held
 	})
+	// A lease lapses only while a second node runs.
+	r := nodes[0].replicaOf(fmt.Sprint("new-", round))
+	r.peers.awaitRelease(t.Context(), r.peers.hold(), r.core.Load().Position(), nodes[0].store.Load().contacts.Lapsed)
 	nodes[1].stop()
 	for _, n := range nodes[1:] { // A member of the log outlives its store.
 		n.cfg.Log.Close()

@@ -88,16 +88,16 @@ func (p *peers) hold() lease.Hold {
 }
 
 // awaitRelease reports whether, before ctx ended, everyone in hold published position or lost their lease.
-func (p *peers) awaitRelease(ctx context.Context, hold lease.Hold, position uint64) bool {
+func (p *peers) awaitRelease(ctx context.Context, hold lease.Hold, position uint64, lapsed func() time.Duration) bool {
 	for {
 		reported := p.reported.Next()
 		p.mu.Lock()
-		wait := p.leases.ReleaseTime(hold, position) - now()
+		release := p.leases.ReleaseTime(hold, position)
 		p.mu.Unlock()
-		if wait <= 0 || ctx.Err() != nil {
-			return wait <= 0
+		if released := release <= lapsed(); released || ctx.Err() != nil {
+			return released
 		}
-		pause.Until(ctx, reported, wait)
+		pause.Until(ctx, reported, max(release-now(), lease.HeartbeatEvery/4))
 	}
 }
 

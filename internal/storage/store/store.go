@@ -188,7 +188,7 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 		s.handles[i].replica.noteClosed()
 	}
 	s.suspensions = contact.NewSuspensions(clock.Machine())
-	s.contacts = contact.New(contact.Config{Name: cfg.Name, Log: cfg.Log, Topic: s.topic(heartbeatTopic), Notes: cfg.Notes, BarrierReads: cfg.BarrierReads, Revoke: s.revoke}, s.suspensions)
+	s.contacts = contact.New(contact.Config{Name: cfg.Name, Log: cfg.Log, Topic: s.topic(heartbeatTopic), Notes: cfg.Notes, Absent: cfg.Log.AbsentAtRecovery(), BarrierReads: cfg.BarrierReads, Revoke: s.revoke}, s.suspensions)
 	s.readers.Store(new(make([]shard.Reader, cfg.Shards)))
 	s.routes.Store(new(s.chooseRoutes()))
 	s.mux = s.newMux()

@@ -214,7 +214,7 @@ func (r *relay) awaitAll(ctx context.Context, batches []logwriter.PendingBatch, 
 func (r *relay) awaitRelease(ctx context.Context, one unreleased, began int64) bool {
 	i := one.place
 	switch {
-	case r.handles[r.shards[i]].replica.peers.awaitRelease(ctx, one.hold, one.After):
+	case r.handles[r.shards[i]].replica.peers.awaitRelease(ctx, one.hold, one.After, r.contacts.Lapsed):
 		r.verdicts[i] = one.Verdict
 		return true
 	case r.promptly:

@@ -3,6 +3,7 @@ package contact
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,8 @@ type Config struct {
 	Log   *shardlog.Log
 	Topic string // of the heartbeats
 	Notes Notes  // may be nil
+	// Absent are the members that were out of touch at the last recovery.
+	Absent []string
 	// BarrierReads says that the server holds no leases.
 	BarrierReads bool
 	// Revoke hears of a peer whose ticks up to a time give it no lease any more.
@@ -37,6 +40,7 @@ type Contacts struct {
 	cfg         Config
 	suspensions *Suspensions
 	spans       atomic.Pointer[lease.Spans]
+	lapsed      atomic.Int64
 	changed     pause.Signal
 	echoes      echoes
 
@@ -62,6 +66,9 @@ func (c *Contacts) Run(ctx context.Context) {
 
 // Spans says when the server has been in contact with its peers.
 func (c *Contacts) Spans() *lease.Spans { return c.spans.Load() }
+
+// Lapsed returns the time up to which the leases of other servers have run out.
+func (c *Contacts) Lapsed() time.Duration { return min(uptime.Now(), time.Duration(c.lapsed.Load())) }
 
 // NextHeartbeat returns a channel that is closed when one has been heard.
 func (c *Contacts) NextHeartbeat() <-chan struct{} { return c.changed.Next() }
@@ -136,6 +143,17 @@ func (c *Contacts) TimeOf(reading time.Duration) time.Time {
 	return at.Add(reading - uptime.Of(at))
 }
 
+// mayBePaused leaves out the members that have been given up, or revisions would wait for them for good. The caller holds mu.
+func (c *Contacts) mayBePaused(all []shardlog.Member) []string {
+	names := make([]string, 0, len(all))
+	for _, m := range all {
+		if givenUp := m.Dead || slices.Contains(c.cfg.Absent, m.Name) && !c.known.HasHeard(m.Name); !m.Joining && !m.Leaving && !givenUp {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
 // HearHeartbeat is given this node's own too.
 func (c *Contacts) HearHeartbeat(data []byte) {
 	var heartbeat lease.Heartbeat
@@ -158,6 +176,7 @@ func (c *Contacts) HearHeartbeat(data []byte) {
 	if heartbeat.From != c.cfg.Name {
 		echoed = c.known.Hear(heartbeat, uptime.Now())
 	}
+	c.lapsed.Store(int64(c.known.Lapsed(c.mayBePaused(all))))
 	spans := c.known.Spans(settled)
 	before := c.spans.Swap(&spans)
 	c.known.Revoked(members, uptime.Now(), func(name string, through time.Duration) { revoked[name] = through })
