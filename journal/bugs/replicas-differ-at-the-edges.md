@@ -1,11 +1,11 @@
 # Servers can differ under `--retention-bytes`, or call a planned query `unplanned` (open)
 
-**How it showed.** The first warns, and the second takes replicas that are out of reach. If history that only some replicas keep is damaged on all of those, answers have only the retention's warning.
+**How it showed.** The first warns, and the second takes replicas that are out of reach.
 
 **Found by.** A review of what the documents and tests admit.
 
 **Cause,** as read from the code. Each answers by what its own replicas have.
 
-**Fix.** None yet.
+**Fix.** None. Two ways were thought through, and neither was built. To hide on all replicas what one has dropped would let one small disk take away history that two others keep. To read it from those would need the dropped series' labels and summaries too, and answers would still differ while they are away.
 
 **Test.** `TestReplicasServeTheSameSamplesOnceOneHasDroppedSomeForItsSize` is expected to fail.

@@ -51,7 +51,7 @@ type (
 	repairReply struct {
 		Chunks  []byte
 		Holes   []bundle.Span // where the peer's own copy is damaged, or past retention
-		Horizon int64         // see keptFrom
+		Horizon int64         // before which all replicas drop samples. Of what only the peer has dropped, the asker may have had the last copy
 		// Unreadable says that the peer may have more on another try.
 		Unreadable bool
 	}
@@ -99,7 +99,7 @@ func (db *DB) borrow(ctx context.Context, r *bundle.ReadBuffer, through uint64) 
 			return fmt.Errorf("%w in %s, or its disk fails reads just now, and no other replica can stand in", ErrDamaged, db.cfg.Dir)
 		}
 		for _, span := range spans {
-			if span.First < horizon { // Some replica has dropped this for the retention, so it is not lost, and answers already warn of it.
+			if span.First < horizon { // This replica drops it for the retention, so it is not lost.
 				db.RaiseHorizon(min(span.Last+1, horizon))
 				span.First = horizon
 			}
@@ -185,9 +185,9 @@ func (db *DB) serveRepair(into *repairReply, r *bundle.ReadBuffer, w want, mask 
 	if err != nil {
 		return err
 	}
-	into.Horizon = db.keptFrom()
-	if into.Horizon > w.Span.First {
-		into.Holes = append(into.Holes, bundle.Span{First: w.Span.First, Last: into.Horizon - 1})
+	into.Horizon = keptFrom(db.Horizon(), db.Floor())
+	if kept := db.keptFrom(); kept > w.Span.First {
+		into.Holes = append(into.Holes, bundle.Span{First: w.Span.First, Last: kept - 1})
 	}
 	r.JoinLostSpans()
 	for _, h := range r.LostSpans {

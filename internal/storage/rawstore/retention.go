@@ -61,7 +61,7 @@ func keptFrom(horizon, droppedBefore int64) int64 {
 	return min(horizon, droppedBefore)
 }
 
-func (db *DB) keptFrom() int64 { return keptFrom(db.Horizon(), max(db.WholeFrom(), db.DueWholeFrom())) }
+func (db *DB) keptFrom() int64 { return keptFrom(db.Horizon(), max(db.Floor(), db.DueWholeFrom())) }
 
 // mayDropBefore reports whether the log allows that. A DB that has no log needs no leave.
 func (db *DB) mayDropBefore(t int64) bool { return t <= db.WholeFrom() || db.cfg.Peers == alone{} }

@@ -158,7 +158,7 @@ type Shortfall struct {
 func SnapshotShortfall(snapshot io.Reader) (s Shortfall, state []byte, _ error) {
 	m, _, err := receiveManifest(snapshot)
 	dropped := slices.Max(append(m.Dropped, m.Thinned))
-	s.KeptFrom = keptFrom(m.Horizon, max(m.WholeFrom, m.Floor, dropped))
+	s.KeptFrom = keptFrom(m.Horizon, max(m.Floor, dropped))
 	for _, f := range m.Files {
 		s.LostSpans = append(s.LostSpans, f.lostFrom(s.KeptFrom)...)
 	}
