@@ -730,6 +730,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [An external label muted a moved alert](an-external-label-muted-a-moved-alert.md)
 - [A server refused a configuration with Docker discovery](a-server-refused-docker-discovery.md)
 - [Pruning could delete the last backup from before a loss](pruning-goes-by-counts.md)
+- [A write token could make up witnesses and receipts](a-write-token-was-believed.md)
 - [Damage to history that only some replicas keep was not counted as a loss](the-last-copy-of-old-history-went-unnoticed.md)
 - [An OTLP counter whose start is younger than its total fakes a spike](a-young-start-with-an-old-total.md)
 - [An archive keeps a sent series at its rule's interval](an-archive-keeps-sent-series-at-its-own-interval.md)

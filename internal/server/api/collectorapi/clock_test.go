@@ -13,6 +13,7 @@ import (
 	"vouch/internal/clock"
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
+	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
 )
 
@@ -61,6 +62,29 @@ func TestOneSenderDoesNotOutnumberTheOtherWitnessesOfAJump(t *testing.T) {
 		if err := a.Clock.Doubt(); err != nil {
 			t.Errorf("beside ten collectors of %s: %v", version, err)
 		}
+	}
+}
+
+func TestAWriteTokenHasOneVoiceAtAnAddress(t *testing.T) {
+	wall, monotonic := 1_800_000_000*time.Second, time.Duration(0)
+	a := handlerWith(clock.NewServer("s", func() (_, _ time.Duration) { return wall + monotonic, monotonic }))
+	hear := func(host int, g access.Grant, name string, now time.Duration) {
+		r := &http.Request{RemoteAddr: fmt.Sprintf("10.0.0.%d:1", host), Header: http.Header{}}
+		r.Header.Set(batch.WitnessHeader, fmt.Sprint(name, " ", now.Milliseconds()))
+		a.hearWitness(&call.Call{R: access.WithGrant(r, g)})
+	}
+	a.Clock.Steer(1)
+	wall += time.Hour
+	for ; monotonic < 2*time.Minute; monotonic += time.Second {
+		a.Clock.Steer(1)
+		hear(1, access.Grant{Role: access.Host, Producer: "1"}, "host", wall+monotonic)
+		hear(2, access.Grant{Role: access.Write}, "gateway", wall+monotonic)
+		for i := range 100 { // One of them is the host's name.
+			hear(0, access.Grant{Role: access.Write}, fmt.Sprint(i), wall+monotonic-time.Hour)
+		}
+	}
+	if err := a.Clock.Doubt(); err != nil {
+		t.Errorf("beside two true witnesses: %v", err)
 	}
 }
 

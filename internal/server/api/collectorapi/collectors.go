@@ -80,13 +80,13 @@ func (a *handler) holdUps(c *call.Call) error {
 	return nil
 }
 
-// giveReceipt signs that of a host, which could otherwise make one up and have time named as lost for everybody.
-// Whoever may write anything is believed without.
+// giveReceipt signs it, or a sender could make one up and have time named as lost for everybody.
+// On an open port all count as members, and are believed without.
 func (a *handler) giveReceipt(c *call.Call, receipt string) {
 	if receipt == "" {
 		return
 	}
-	if !access.GrantOf(c.R.Context()).Has(access.Write) {
+	if !access.GrantOf(c.R.Context()).Has(access.Member) {
 		receipt += "." + a.port.Credentials.Sign(receipt)
 	}
 	c.W.Header()[batch.ReceiptHeader] = []string{receipt}
@@ -97,13 +97,15 @@ func (a *handler) judgeReceipt(r *http.Request, b *dispatch.Backend) bool {
 	done := true
 	shown := r.Header.Values(batch.ReceiptHeader)
 	for _, signed := range shown[:min(len(shown), 2)] {
-		receipt, signature, _ := strings.Cut(signed, ".")
-		believed := func() bool {
-			return access.GrantOf(r.Context()).Has(access.Write) || a.port.Credentials.MemberSigned(receipt, signature)
-		}
-		done = b.Store.JudgeReceipt(receipt, believed) && done
+		receipt, _, _ := strings.Cut(signed, ".")
+		done = b.Store.JudgeReceipt(receipt, func() bool { return a.believes(r, signed) }) && done
 	}
 	return done
+}
+
+func (a *handler) believes(r *http.Request, signed string) bool {
+	receipt, signature, _ := strings.Cut(signed, ".")
+	return access.GrantOf(r.Context()).Has(access.Member) || a.port.Credentials.MemberSigned(receipt, signature)
 }
 
 // noteCaller finds the first collector to have told all that it knows of an earlier cluster.
