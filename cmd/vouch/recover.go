@@ -1,12 +1,18 @@
 package main
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"vouch/internal/cli/render"
+	"vouch/internal/log/consensus"
+	"vouch/internal/sched/pause"
 	"vouch/internal/wire/apiv1"
 )
 
@@ -39,10 +45,48 @@ do not recover if a lost disk may come back. One lost disk of three needs none o
 			return err
 		case !recovery.Confirm:
 			return errors.New("nothing has been changed; to give that up and carry on, run this again with --yes")
-		case wait > 0:
-			return await(cmd, r, wait, settledFor, func(s apiv1.Status) string { return s.Placement.Unsettled })
+		case len(recovery.Without) > 0:
+			err = seeThrough(cmd.Context(), r.Recover, recovery, losses)
 		}
-		return nil
+		if err != nil || wait <= 0 {
+			return err
+		}
+		return await(cmd, r, wait, settledFor, func(s apiv1.Status) string { return s.Placement.Unsettled })
 	}
 	return cmd
+}
+
+const (
+	// survivorWait allows for a survivor's restart.
+	survivorWait = 2 * time.Minute
+	// stalledAfter is ample for a survivor that is in touch to begin its group.
+	stalledAfter = 5 * time.Second
+)
+
+// seeThrough returns once no log is lost any more. A survivor that has rebooted, and restarts before it hears of a recovery, may not
+// do without absent servers on an old word. The operator's holds while this runs, so it is given again if that gives up nothing more.
+func seeThrough(ctx context.Context, ask func(context.Context, apiv1.Recovery) ([]apiv1.Loss, error), recovery apiv1.Recovery, agreed []apiv1.Loss) error {
+	ctx, cancel := context.WithTimeout(ctx, survivorWait)
+	defer cancel()
+	isNew := func(l apiv1.Loss) bool {
+		return !slices.ContainsFunc(agreed, func(a apiv1.Loss) bool {
+			return a.Stream == l.Stream && a.Survivor == l.Survivor && a.Kept == l.Kept && a.Blanked == l.Blanked
+		})
+	}
+	for moved := time.Now(); pause.For(ctx, waitPoll); {
+		left, err := ask(ctx, apiv1.Recovery{Without: recovery.Without})
+		switch {
+		case err != nil && strings.Contains(err.Error(), consensus.ErrNothingLost.Error()):
+			return nil
+		case err != nil:
+			moved = time.Now()
+		case time.Since(moved) < stalledAfter:
+		case slices.ContainsFunc(left, isNew):
+			return errors.New("the recovery has begun, but more has been lost since; run this again without --yes to see what")
+		default:
+			_, _ = ask(ctx, recovery) // The next plan shows whether it was taken.
+			moved = time.Now()
+		}
+	}
+	return fmt.Errorf("the recovery has begun, but not every survivor has taken it up within %s; start those that are down, and run this again", survivorWait)
 }

@@ -181,7 +181,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A reload that raises the interval of a pushing Prometheus leaves some targets a clean hole](a-raised-interval-leaves-a-hole.md)
 - [A ramp that had ended passed for a trend, and confirmed a false page](a-ramp-that-had-ended-passed-for-a-trend.md)
 - [A ratio of two recorded names never paged while hosts were missing](a-ratio-of-recorded-names-never-paged.md)
-- [A recovery must be run again if its survivor has rebooted, and restarts before it hears of it](a-recovery-after-a-reboot-can-need-a-second.md)
+- [A recovery had to be run again if its survivor had rebooted, and restarted before it heard of it](a-recovery-after-a-reboot-can-need-a-second.md)
 - [After a recovery, an alert that had just resolved went on firing, and its next episode paged nobody](a-recovery-dropped-unsent-resolutions.md)
 - [A recovery resolved `VouchServerDown` for a server that was still dead](a-recovery-forgot-a-dead-server.md)
 - [`vouch recover` told the operator to start a server that was running, or to do without it](a-recovery-waited-for-a-running-server.md)

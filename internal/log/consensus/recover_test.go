@@ -770,17 +770,22 @@ func TestARecoveryAfterARebootGoesOnThoughItsSurvivorRestartsBeforeItHears(t *te
 	w.start(survivor)
 	w.idle(5 * second)
 	survivor.Freeze()
-	if loss := w.recover(asked, "c")[0]; loss.Survivor != "a" {
+	agreed := w.recover(asked, "c")
+	if loss := agreed[0]; loss.Survivor != "a" {
 		t.Fatalf("the plan has %+v", loss)
 	}
 	w.stop(survivor)
 	w.start(survivor)
-	symptom := w.stall(asked)
-	if symptom != nil {
-		w.recover(asked, "c")
-		w.progress(survivor, asked)
+	if w.stall(asked) != nil { // The command then repeats it, if the plan is the same.
+		for _, again := range w.recover(asked, "c") {
+			if !slices.ContainsFunc(agreed, func(l consensus.Loss) bool {
+				return l.Stream == again.Stream && l.Survivor == again.Survivor && l.Kept == again.Kept && l.Blanked == again.Blanked
+			}) {
+				t.Errorf("%+v is not among %+v", again, agreed)
+			}
+		}
 	}
-	testkit.KnownIssue(t, "a-recovery-after-a-reboot-can-need-a-second", symptom)
+	w.progress(survivor, asked)
 }
 
 // The survivor's volume goes back to before the recovery, so it seems to have missed that. Only the member that was not waited for knows better.
