@@ -80,6 +80,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	cfg.Port.Credentials.FallBackOn(func() (time.Time, bool) { return link.Clock().Now(), !link.Clock().Unchecked() })
 	if cfg.Dir != "" {
 		link.Remember(filepath.Join(cfg.Dir, clusterFile))
 	}

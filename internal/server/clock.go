@@ -29,6 +29,11 @@ func (c Config) openClock() *clock.Clock {
 	return opened
 }
 
+func (s *server) clusterTime() (_ time.Time, current bool) {
+	current = s.clock.Doubt() == nil
+	return s.clock.Now(), current
+}
+
 // steerClock acts on the readings that the probes of peers bring, until ctx ends.
 func (s *server) steerClock(ctx context.Context) {
 	var logged error

@@ -104,6 +104,7 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 	}
 	defer lock.Release()
 	s.cfg, s.members, s.clock, s.registry = cfg, newMembers(cfg), cfg.openClock(), prometheus.NewRegistry()
+	cfg.Port.Credentials.FallBackOn(s.clusterTime)
 	s.checkup.Store(new(checkup))
 	s.archives = &filestore.Store{Dir: filepath.Join(cfg.Dir, "archives"), Peers: s.members.otherURLs, OtherZones: s.members.urlsInOtherZones, Client: cfg.Port.Credentials.Client()}
 	s.memory.Size, s.memory.Requests, s.memory.Caches = cfg.Memory, s.requestBytes, s.cacheBytes

@@ -7,9 +7,11 @@
 **Cause.** Certificates and tokens were checked by the wall clock.
 
 **Fix.** For a process that is running. Once its wall clock leaves the validity of its own credentials, it counts the time from their loading.
-One that starts with such a clock has no other time to go by, and to check no dates would let expired credentials in. A server or gateway then says so and stops, and a collector keeps its samples.
-The cluster's time would not do: it comes over the very connections that are to be checked, and a machine that was suspended would refuse renewed certificates for good.
+One that starts with a clock before its own credentials were made knows that this is wrong. It reaches the servers by the time at which they were made, or the last that it has saved, and goes by the cluster's time once it has heard that. Until then it answers every token with 503.
+What stays open is a start with a clock past their end. That looks like credentials that have expired, so a server or gateway says so and stops, and a collector keeps its samples.
+The cluster's time alone would not do: it comes over the very connections that are to be checked, and a machine that was suspended would refuse renewed certificates for good.
 
-**Test.** `TestAServerWhoseClockIsSetFarOffStillKnowsItsPeersAndClients`. `TestAServerStartsWithAClockThatIsFarOff` is expected to fail.
+**Test.** `TestAServerWhoseClockIsSetFarOffStillKnowsItsPeersAndClients` and `TestAServerStartsWithAClockThatIsFarOff`. `TestAServerStartsWithAClockThatIsFarAhead` is expected to fail.
 
 **What it cost.** A machine whose own credentials expire while it is suspended judges others' as if it had not been.
+Until a node with such a slow clock has heard the time, it accepts a server's certificate that has expired since the last time that it knows.

@@ -45,7 +45,8 @@ type Credentials struct {
 
 	founded, loaded time.Time // when the authority was made, and when these were first read
 	wallClock       func() time.Time
-	now             func() time.Time // the plausibleTime of these, or of those that they were made from
+	cluster         atomic.Pointer[ClusterTime] // see FallBackOn
+	now             func() time.Time            // the plausibleTime of these, or of those that they were made from
 
 	latest  atomic.Pointer[contents]
 	reading sync.Mutex // held by whoever reads the folder again
@@ -140,7 +141,12 @@ func (c *Credentials) parse(in *contents) (err error) {
 	}
 	cert, err := tls.X509KeyPair(in.files[CertFile], in.files[KeyFile])
 	if err == nil {
-		_, err = cert.Leaf.Verify(x509.VerifyOptions{Roots: c.roots})
+		at := time.Now()
+		if c.latest.Load() == nil && at.Before(cert.Leaf.NotBefore) { // A renewal from the future must not replace what works.
+			at = cert.Leaf.NotBefore
+			slog.Warn("this machine's clock is before its certificate was made; correct that clock, or the one of the machine that made it", "folder", c.dir, "valid_from", at)
+		}
+		_, err = cert.Leaf.Verify(x509.VerifyOptions{Roots: c.roots, CurrentTime: at})
 	}
 	in.cert = &cert
 	return err

@@ -100,6 +100,9 @@ func (p Port) Guard(next http.Handler, needs func(*http.Request) Role, refuse fu
 			w.Header().Set("Connection", "close")
 		}
 		switch {
+		case errors.Is(err, errTimeUnknown) && need != Anyone:
+			w.Header().Set("Retry-After", "1")
+			refuse(w, withoutBody(w, r), http.StatusServiceUnavailable, err)
 		case err != nil && need != Anyone:
 			w.Header()["Www-Authenticate"] = challenges(r)
 			refuse(w, withoutBody(w, r), http.StatusUnauthorized, err)
@@ -176,12 +179,15 @@ func (v *verifier) identify(r *http.Request) (Grant, error) {
 		return Grant{}, errors.New("this needs a token; send it as a bearer token or as the password of basic auth, or give --credentials")
 	}
 	c, err := v.verify(token)
+	now, sure := v.judgeTime()
 	switch {
 	case err != nil:
 		return Grant{}, err
 	case v.current().revoked[c.ID]:
 		return Grant{}, fmt.Errorf("token %s has been revoked; get another from `vouch certs`", c.ID)
-	case !v.now().Before(c.ExpiresAt.Time):
+	case !sure:
+		return Grant{}, errTimeUnknown
+	case !now.Before(c.ExpiresAt.Time):
 		return Grant{}, fmt.Errorf("token %s %w at %s; get another from `vouch certs --renew`", c.ID, ErrExpired, c.ExpiresAt.UTC().Format(time.RFC3339))
 	}
 	v.callers.saw(c)

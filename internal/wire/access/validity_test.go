@@ -46,10 +46,34 @@ func TestAServerWhoseClockIsSetFarOffStillKnowsItsPeersAndClients(t *testing.T) 
 }
 
 func TestAServerStartsWithAClockThatIsFarOff(t *testing.T) {
-	dir, holder := t.TempDir(), ForServer("a", "127.0.0.1")
+	dir, holder, now := t.TempDir(), ForServer("a", "127.0.0.1"), time.Now()
 	issued(t, dir, holder)
+	right := issued(t, dir, ForServer("b", "127.0.0.1"))
+	right.wallClock = func() time.Time { return now }
+	r := httptest.NewRequest("GET", "/", nil)
+	r.Header.Set("Authorization", "Bearer "+issued(t, dir, ForRole(Read)).current().token)
 	synctest.Test(t, func(t *testing.T) { // It is the year 2000 there.
-		_, err := Load(filepath.Join(dir, holder.Folder))
-		testkit.KnownIssue(t, "a-clock-outside-its-certificates", err)
+		wrong, err := Load(filepath.Join(dir, holder.Folder))
+		if err != nil {
+			t.Fatal(err)
+		}
+		var heard time.Time
+		wrong.FallBackOn(func() (time.Time, bool) { return heard, !heard.IsZero() })
+		if err := errors.Join(shakeHands(wrong, right), shakeHands(right, wrong)); err != nil {
+			t.Error(err)
+		}
+		for at, want := range map[time.Time]error{{}: errTimeUnknown, now: nil, now.Add(2 * DefaultLife): ErrExpired} {
+			heard = at
+			if _, err := (Port{Credentials: wrong}).identifier()(r); !errors.Is(err, want) {
+				t.Errorf("with the cluster at %v, a token gets %v", at, err)
+			}
+		}
 	})
+}
+
+func TestAServerStartsWithAClockThatIsFarAhead(t *testing.T) {
+	dir, holder := t.TempDir(), ForServer("a", "127.0.0.1")
+	synctest.Test(t, func(t *testing.T) { issued(t, dir, holder) }) // Take that for the true time.
+	_, err := Load(filepath.Join(dir, holder.Folder))
+	testkit.KnownIssue(t, "a-clock-outside-its-certificates", err)
 }
