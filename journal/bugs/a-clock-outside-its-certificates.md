@@ -8,7 +8,7 @@
 
 **Fix.** For a process that is running. Once its wall clock leaves the validity of its own credentials, it counts the time from their loading.
 One that starts with a clock before its own credentials were made knows that this is wrong. It reaches the servers by the time at which they were made, or the last that it has saved, and goes by the cluster's time once it has heard that. Until then it answers every token with 503.
-What stays open is a start with a clock past their end. That looks like credentials that have expired, so a server or gateway says so and stops, and a collector keeps its samples.
+What stays open is a start with a clock past their end. That looks like credentials that have expired, so a server or gateway says so and stops, and a collector keeps its samples. So does one with a slow clock, if the servers' certificates were made long after its authority.
 The cluster's time alone would not do: it comes over the very connections that are to be checked, and a machine that was suspended would refuse renewed certificates for good.
 
 **Test.** `TestAServerWhoseClockIsSetFarOffStillKnowsItsPeersAndClients` and `TestAServerStartsWithAClockThatIsFarOff`. `TestAServerStartsWithAClockThatIsFarAhead` is expected to fail.
