@@ -41,6 +41,8 @@ type Config struct {
 	Distant func(context.Context, []shard.Place, []slabs.ReadRequest, []slabs.ReadResponse) error
 	// Order, if not nil, asks a shard's writer to repair some views ahead of its next round.
 	Order func(shard.Place, []plan.ID) *shard.Repair
+	// RepairsRest, if not nil, is for how long no such repair will begin for a client.
+	RepairsRest func() time.Duration
 	// Former, if not nil, may have a reader for a position from before its shard moved.
 	Former func(shard.Place) shard.Reader
 	// Horizon, if not nil, covers the retention of all that has been read so far, here or from other servers.

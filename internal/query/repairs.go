@@ -47,7 +47,9 @@ func (a *attempt) awaitServed(ctx context.Context) error {
 		if err := scope.Fill(ctx, a.shards[i].Roster()); err != nil {
 			return err
 		}
-		if u, found := a.findUnrepaired(i, scope); found {
+		if u, found := a.findUnrepaired(i, scope); found && a.wouldWaitInVain(u) {
+			return errLate
+		} else if found {
 			awaited = append(awaited, u)
 		}
 	}
@@ -55,6 +57,10 @@ func (a *attempt) awaitServed(ctx context.Context) error {
 		return a.cutBeforeRevisions(awaited)
 	}
 	return a.awaitRepairs(ctx, awaited)
+}
+
+func (a *attempt) wouldWaitInVain(u unrepaired) bool {
+	return !u.optional && a.req.isClients() && a.cfg.RepairsRest != nil && a.cfg.RepairsRest() > servedWait/2
 }
 
 func hasUnserved(s shard.Reader) bool { return s.Roster().LastRevision() > s.Served() }

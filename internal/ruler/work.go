@@ -17,6 +17,7 @@ import (
 const (
 	// A slot rests after a step that could not be taken: briefly at first, as its summaries are mostly about to come.
 	firstRetry, retryAfter = 50 * time.Millisecond, 400 * time.Millisecond
+	longestRetry           = 10 * time.Second
 	evalTimeout            = 2 * time.Minute
 	queueLength            = 1 << 15
 	// farWorkers mostly wait for other servers, and what they ask of one at the same time goes in one request.
@@ -141,8 +142,17 @@ func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source
 	default:
 		r.askedTooEarly.Store(s.step())
 		s.tries++
-		r.release(s, min(time.Duration(s.tries)*firstRetry, retryAfter))
+		r.release(s, restAfterTries(s.tries, late))
 	}
+}
+
+// restAfterTries follows so many tries at one step. Thousands of rules catch up together after an outage, and
+// their tries would otherwise take the cores from the summaries for which they wait.
+func restAfterTries(tries int, catchingUp bool) time.Duration {
+	if catchingUp {
+		return min(retryAfter<<min(tries-1, 8), longestRetry)
+	}
+	return min(time.Duration(tries)*firstRetry, retryAfter)
 }
 
 // prepare is a worker's job, since finding a rule's producers can take milliseconds.

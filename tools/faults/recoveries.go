@@ -20,6 +20,7 @@ import (
 // ofRecoveries are the scenarios in which the cluster must get back on its feet while the load stays on.
 var ofRecoveries = []scenario{
 	{name: "blackout", about: "all of four servers are down for three minutes, with rules and 400 heavy panels", script: withAlerts(blackout), servers: 4, demands: healthyFleet},
+	{name: "short-of-cores", about: "senders with 16 queues are a minute behind as the gateways restart, and all servers share one core", script: shortOfCores, short: true},
 	{name: "outage", about: "all of four servers are down for 20 s, and most producers are absent before their backlogs come", script: outage, servers: 4, shards: 4, short: true},
 	{name: "rollout", about: "those panels are asked before they are backfilled, beside the others", script: rollout, demands: overloaded},
 	{name: "power-cut", about: "all lose power and two return, three times", script: func(s *stage) { powerCut(s, false) }, flags: []string{"--trust-volume"}, ownDisks: allServers, demands: healthyFleet, needsRoot: true},
@@ -61,6 +62,14 @@ func outage(s *stage) {
 		s.wait(20)
 		bulk.Hold(0)
 		bulk.AwaitSummaries(s.ctx)
+	})
+}
+
+func shortOfCores(s *stage) {
+	defer s.ShareOneCore(s.Servers...)()
+	s.load.CatchUp(s.ctx, func() {
+		s.Kill(s.Gateways...)
+		s.StartAll()
 	})
 }
 

@@ -3,7 +3,9 @@ package receive
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,69 +13,140 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
+	"vouch/internal/wire/holdup"
 )
 
-// catchUp has eight senders at one address begin 45 s behind, at a gateway that has just started. Each of their queues has one push
-// under way, with 1.4 s of its samples. It returns how far behind the last queue is after a time.
-func catchUp(t *testing.T, within time.Duration, save func(isLate bool)) (worst time.Duration) {
-	const senders, queues, carried = 8, 16, 1400 * time.Millisecond
-	g := &gateway{T: t, handler: Handler(clusterFunc(func(encoded [][]byte) ([]batch.Verdict, error) {
-		save(time.Since(time.UnixMilli(batch.SpanOf(encoded[0]).To)) > backlogAfter)
-		return saveAll(encoded)
-	}), defaults)}
+// catchUp has eight senders at one address begin about 45 s behind, at a gateway that has just started. Each of their queues has one push
+// under way, with 1.4 s of its samples. The first sender takes a further time for each. It returns how far behind each is in the end.
+func catchUp(t *testing.T, within, firstTakes time.Duration, cluster Cluster) (behind [8]time.Duration) {
+	const queues, carried = 16, 1400 * time.Millisecond
+	g := &gateway{T: t, handler: Handler(cluster, defaults)}
 	began := time.Now()
 	var mu sync.Mutex
 	var all sync.WaitGroup
-	for queue := range senders * queues {
+	for queue := range len(behind) * queues {
+		sender := queue % len(behind)
 		all.Go(func() {
-			at := began.Add(-45 * time.Second)
+			at := began.Add(-45*time.Second - time.Duration(queue%5)*carried)
 			for ; time.Since(began) < within; at = at.Add(carried) {
 				time.Sleep(time.Until(at))
-				var push []prompb.TimeSeries
-				for host := range 2 {
-					names := []prompb.Label{{Name: "__name__", Value: fmt.Sprint("x", queue)}, {Name: "instance", Value: fmt.Sprintf("h%d-%d", queue%senders, host)}}
-					push = append(push, prompb.TimeSeries{Labels: names, Samples: []prompb.Sample{{Timestamp: at.UnixMilli()}}})
+				if sender == 0 {
+					time.Sleep(firstTakes)
 				}
-				g.write(http.StatusNoContent, "", push...)
+				g.write(http.StatusNoContent, "", piecesOf(sender, queue, at)...)
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			worst = max(worst, time.Since(at))
+			behind[sender] = max(behind[sender], time.Since(at))
 		})
 	}
 	all.Wait()
-	return worst
+	return behind
 }
 
-// shortOfCores saves one push at a time, of which one is due every 11 ms. For a while at first, each takes a further 3 s.
-func shortOfCores(slowFor time.Duration) (save func(isLate bool)) {
-	cores, began := make(chan struct{}, 1), time.Now()
-	cost := map[bool]time.Duration{false: 3 * time.Millisecond, true: 12 * time.Millisecond}
-	return func(isLate bool) {
-		if time.Since(began) < slowFor {
-			time.Sleep(3 * time.Second)
-		}
-		cores <- struct{}{}
-		time.Sleep(cost[isLate])
-		<-cores
+// piecesOf is a push with one queue's share of two hosts' scrapes.
+func piecesOf(sender, queue int, at time.Time) (push []prompb.TimeSeries) {
+	for host := range 2 {
+		names := []prompb.Label{{Name: "__name__", Value: fmt.Sprint("x", queue)}, {Name: "instance", Value: fmt.Sprintf("h%d-%d", sender, host)}}
+		push = append(push, prompb.TimeSeries{Labels: names, Samples: []prompb.Sample{{Timestamp: at.UnixMilli(), Value: float64(queue)}}})
+	}
+	return push
+}
+
+// A pressedCluster always says that late samples wait for its cores.
+type pressedCluster struct {
+	clusterFunc
+	awaited atomic.Bool // it has been told to wait for a sender
+}
+
+func (*pressedCluster) IsPressed() bool { return true }
+
+func (c *pressedCluster) HeldUp(s holdup.Sender) {
+	if s.Awaited {
+		c.awaited.Store(true)
 	}
 }
 
-func TestSendersCatchUpTogetherOnAClusterThatIsOnlyFarAway(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		if behind := catchUp(t, 3*time.Minute, func(bool) { time.Sleep(700 * time.Millisecond) }); behind > 2*time.Second {
-			t.Errorf("a queue is still %s behind", behind)
+// shortOfCores saves one request at a time. A push is due every 11 ms, and takes 3. Each late scrape in a request takes 4.5 more.
+func shortOfCores() *pressedCluster {
+	cores := make(chan struct{}, 1)
+	return &pressedCluster{clusterFunc: func(encoded [][]byte) ([]batch.Verdict, error) {
+		late := map[string]bool{}
+		for _, e := range encoded {
+			if at := batch.SpanOf(e).To; time.Since(time.UnixMilli(at)) > backlogAfter {
+				late[fmt.Sprint(string(batch.ProducerIn(e)), " ", at)] = true
+			}
 		}
+		cores <- struct{}{}
+		time.Sleep(time.Duration(len(encoded)+3*len(late)) * 1500 * time.Microsecond)
+		<-cores
+		return saveAll(encoded)
+	}}
+}
+
+func TestSendersCatchUpTogetherOnAClusterThatIsOnlyFarAway(t *testing.T) {
+	farAway := clusterFunc(func(encoded [][]byte) ([]batch.Verdict, error) {
+		time.Sleep(700 * time.Millisecond)
+		return saveAll(encoded)
 	})
+	for _, cluster := range []Cluster{farAway, &pressedCluster{clusterFunc: farAway}} {
+		synctest.Test(t, func(t *testing.T) {
+			if behind := catchUp(t, 3*time.Minute, 0, cluster); slices.Max(behind[:]) > 2*time.Second {
+				t.Errorf("with a %T, the senders are still %v behind", cluster, behind)
+			}
+		})
+	}
 }
 
 func TestSendersCatchUpWithinTwoMinutesThoughCoresAreShort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var symptom error
-		if behind := catchUp(t, 2*time.Minute, shortOfCores(6*time.Second)); behind > 2*time.Second {
-			symptom = fmt.Errorf("a queue is still %s behind", behind)
+		cluster := shortOfCores()
+		if behind := catchUp(t, 2*time.Minute, 0, cluster); slices.Max(behind[:]) > 2*time.Second {
+			t.Errorf("the senders are still %v behind", behind)
 		}
-		testkit.KnownIssue(t, "a-backlog-sustains-itself", symptom)
+		if !cluster.awaited.Load() {
+			t.Error("the cluster has held the senders back, and answers were not told to wait for them")
+		}
+	})
+}
+
+func TestASenderThatCannotCatchUpHoldsBackNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if behind := catchUp(t, 2*time.Minute, 2*time.Second, shortOfCores()); slices.Max(behind[1:]) > 2*time.Second {
+			t.Errorf("the senders are still %v behind", behind)
+		}
+	})
+}
+
+func TestEachPushOfAConvoyGetsItsOwnVerdicts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var requests atomic.Int64
+		g := &gateway{T: t, handler: Handler(&pressedCluster{clusterFunc: func(encoded [][]byte) ([]batch.Verdict, error) {
+			requests.Add(1)
+			time.Sleep(time.Second)
+			verdicts, _ := saveAll(encoded)
+			for i, e := range encoded {
+				var b batch.Batch
+				if b.Decode(e) != nil || int(b.Samples.Floats[0])%3 == 0 {
+					verdicts[i] = batch.Verdict{Outcome: batch.Invalid, Detail: fmt.Sprint("queue ", b.Samples.Floats)}
+				}
+			}
+			return verdicts, nil
+		}}, defaults)}
+		var all sync.WaitGroup
+		for queue := range 16 {
+			all.Go(func() {
+				push := piecesOf(0, queue, time.Now().Add(-time.Minute-time.Duration(queue%2)*time.Second))
+				if queue%3 == 0 {
+					g.write(http.StatusBadRequest, fmt.Sprintf("queue [%d]", queue), push...)
+				} else {
+					g.write(http.StatusNoContent, "", push...)
+				}
+			})
+		}
+		all.Wait()
+		if requests.Load() > 3 {
+			t.Errorf("16 pushes took %d requests", requests.Load())
+		}
 	})
 }

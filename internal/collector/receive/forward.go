@@ -94,8 +94,7 @@ func (r *receiver) forward(ctx context.Context, proto protocol, body []byte, hel
 // so it gains only while acks come sooner than that. Any wait here would put it further behind.
 func (r *receiver) awaitTurn(ctx context.Context, out *outgoing, bytes int) (sending context.Context, done func(saved bool)) {
 	first, now := out.batches[0].producer, r.cluster.Clock().Now().UnixMilli()
-	isAnotherHost := func(b pending) bool { return b.producer != "" && batch.HostOf(b.producer) != batch.HostOf(first) }
-	if slices.ContainsFunc(out.batches, isAnotherHost) {
+	if out.hasSeveralHosts() {
 		return r.backlogs.mark(ctx, first, now, out.newest), func(bool) {}
 	}
 	out.inLine.Store(true)
@@ -145,7 +144,7 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 	out.intervals = &r.intervals
 	out.refusals = p.refusals
 	if len(p.samples.Times) > 0 {
-		out.newest = slices.Max(p.samples.Times)
+		out.oldest, out.newest = slices.Min(p.samples.Times), slices.Max(p.samples.Times)
 	}
 	confined := !access.GrantOf(ctx).Has(access.Write) // to one host, and then it says nothing about others
 	if !confined {
@@ -201,11 +200,13 @@ type result struct {
 // send tries some of a push's batches once. With an error, it returns those whose verdicts say to send them again.
 func (r *receiver) send(ctx context.Context, out *outgoing, these shipment, result *result) (left shipment, _ error) {
 	began := time.Now()
-	verdicts, err := r.cluster.Send(ctx, these.encoded)
+	verdicts, err := r.convoys.send(ctx, out, these.encoded)
 	defer func() {
 		r.backlogs.sent(r.cluster.Clock().Now().UnixMilli(), time.Since(began), err != nil && ctx.Err() == nil)
 		if err != nil {
 			r.heldUp(ctx, out.newest, r.othersWait(ctx, out, verdicts))
+		} else if r.isHeldBack(ctx, out, time.Since(began)) {
+			r.heldUp(ctx, out.newest, true)
 		}
 	}()
 	if err != nil {

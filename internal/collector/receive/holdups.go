@@ -70,7 +70,7 @@ func (r *receiver) reportStuck() {
 	defer w.mu.Unlock()
 	for out, push := range w.pushes {
 		if time.Since(push.since) >= stuckAfter {
-			r.heldUp(push.ctx, out.newest, r.isAwaited(push.ctx, out))
+			r.heldUp(push.ctx, out.newest, r.isAwaited(push.ctx, out) || r.isHeldBack(push.ctx, out, time.Since(push.since)))
 		}
 	}
 	w.watched = len(w.pushes) > 0
@@ -87,4 +87,10 @@ func (r *receiver) isAwaited(ctx context.Context, out *outgoing) bool {
 	}
 	grant := access.GrantOf(ctx)
 	return grant.Has(access.Write) || r.crowd.Refuse(grant.Producer, time.Since(r.started))
+}
+
+// isHeldBack reports whether a sender fails to make up ground because the servers lack cores. Its queue gains only what a push's
+// samples span beyond the time that it waits here.
+func (r *receiver) isHeldBack(ctx context.Context, out *outgoing, waited time.Duration) bool {
+	return 2*waited.Milliseconds() > out.newest-out.oldest && r.convoys.takes(out) && access.GrantOf(ctx).Has(access.Write)
 }

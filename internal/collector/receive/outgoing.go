@@ -19,10 +19,17 @@ type outgoing struct {
 	refusals
 	shipment
 	bytes  int
-	newest int64  // the time of its newest sample
+	oldest int64  // the time of its oldest sample,
+	newest int64  // and of its newest
 	room   []byte // has the latest of encoded
 
 	inLine atomic.Bool // it is part of a backlog, and waits for its turn
+}
+
+func (o *outgoing) hasSeveralHosts() bool {
+	return slices.ContainsFunc(o.batches, func(b pending) bool {
+		return b.producer != "" && batch.HostOf(b.producer) != batch.HostOf(o.batches[0].producer)
+	})
 }
 
 // A shipment is batches that are sent together.

@@ -63,6 +63,7 @@ type receiver struct {
 	library     sublist.Library
 	shapes      knownShapes
 	backlogs    backlogs
+	convoys     convoys
 	teams       knownTeams
 	waiting     waitingPushes
 	crowd       share.Crowd // of the hosts that push with tokens of their own
@@ -85,6 +86,7 @@ func newReceiver(cluster Cluster, settings Settings, memory int64) *receiver {
 		settings:    settings,
 		seriesLists: newSeriesLists(),
 		backlogs:    backlogs{maxBytes: int(memory / 2)},
+		convoys:     convoys{cluster: cluster},
 	}
 }
 

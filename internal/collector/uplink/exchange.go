@@ -218,6 +218,9 @@ func (r *route) call(ctx context.Context, s *server, path string, body []byte) (
 		r.keepReceipt(s, receipt, req.Header.Values(batch.ReceiptHeader))
 	}
 	r.hearTime(resp.Header, time.Since(sent))
+	if resp.Header.Get(batch.PressedHeader) != "" {
+		r.pressedUntil.Store(int64(time.Since(r.started) + pressedFor))
+	}
 	r.hearTurnover(resp.Header.Get(batch.TurnoverHeader))
 	return reply, nil
 }

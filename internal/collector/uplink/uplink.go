@@ -58,6 +58,7 @@ type Uplink struct {
 	authFailure        atomic.Pointer[authFailure]
 	counters           counters
 	producersPerServer atomic.Int64
+	pressedUntil       atomic.Int64 // since started
 
 	first   *route      // it has servers
 	opened  chan *route // for Run to start
@@ -97,6 +98,14 @@ func New(seeds []string, client *http.Client, logger *slog.Logger) (*Uplink, err
 	u.first = u.newRoute(u.servers)
 	u.routes = []*route{u.first}
 	return u, nil
+}
+
+// pressedFor is how long a server's word on that holds.
+const pressedFor = 5 * time.Second
+
+// IsPressed reports whether late samples have lately had to wait for some server's cores.
+func (u *Uplink) IsPressed() bool {
+	return time.Since(u.started) < time.Duration(u.pressedUntil.Load())
 }
 
 type backlogKey struct{}

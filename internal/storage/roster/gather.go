@@ -22,12 +22,16 @@ import (
 //
 // It is acknowledged as usual, since it is in the log, and in any checkpoint. Whatever else is about to happen to the producer,
 // be it another batch, a timer or a leap of the clock, admits what has been gathered first. Its verdict is final by then.
+//
+// A piece of a backlog mostly fails the first condition. It is then gathered only until its record ends, which is before any verdict is given.
 
 const (
 	// longestGathering is a little more than the five seconds for which a Prometheus lets a request fill.
 	longestGathering = 6000
-	// oldestGathered is the age of the oldest piece that is gathered.
-	oldestGathered = 60_000
+	// oldestGathered is the age of the oldest piece that is gathered. Answers wait nearly as long for a sender after an outage.
+	oldestGathered = 4 * 60_000
+	// youngestOfBacklog is the age from which a piece that cannot wait beyond its record is gathered within that.
+	youngestOfBacklog = 10_000
 	// GatheredWithin is more than the age of any sample that is acknowledged, and not yet in the store.
 	GatheredWithin = 2 * oldestGathered
 	// spareBuffers bounds the memory, in samples, that is kept for the next scrapes.
@@ -105,7 +109,7 @@ func (r *Roster) gather(p *Producer, g *gathering, b *batch.Batch, columns []int
 	if r.quotas.Has(quota.Team) && slices.ContainsFunc(columns, p.Ended) { // Its team may have no room for it.
 		return false
 	}
-	if len(g.samples) == 0 && !r.beginGathering(p, g, b) {
+	if len(g.samples) == 0 && !r.beginGathering(p, g, b) && !r.beginGatheringInRecord(p, g, b) {
 		return false
 	}
 	if p.splice != nil && p.Shared && !p.senderOf(evidence.SenderOf(b)).HasAll(columns) {
@@ -180,6 +184,29 @@ func (r *Roster) beginGathering(p *Producer, g *gathering, b *batch.Batch) bool 
 	}
 	r.restsUntil[p.Index] = min(r.restsUntil[p.Index], g.until)
 	return len(b.Samples.Floats) < g.need && r.clock < g.until
+}
+
+// beginGatheringInRecord reports whether a batch of a backlog is worth keeping back until its record ends.
+func (r *Roster) beginGatheringInRecord(p *Producer, g *gathering, b *batch.Batch) bool {
+	from := p.senderOf(evidence.SenderOf(b))
+	isLate := g.t <= r.clock-youngestOfBacklog || p.mayBeNamed()
+	if from == nil || !isLate || 2*len(b.Samples.Floats) > from.Progress().Open {
+		return false
+	}
+	g.need = math.MaxInt32
+	g.until = r.clock
+	r.inRecord = append(r.inRecord, p)
+	r.holdAcks(p) // It may turn out to be a revision.
+	return true
+}
+
+// EndRecord admits what was gathered only for the current record. Its verdicts must not be given before that is published.
+func (r *Roster) EndRecord() {
+	for _, p := range r.inRecord {
+		r.admitGathered(p)
+	}
+	clear(r.inRecord)
+	r.inRecord = r.inRecord[:0]
 }
 
 // noteAdmitted follows a batch that was not gathered. g is its gathering, or nil.
@@ -305,6 +332,7 @@ func (m *gatherer) returnBuffer(buffer []gatheredSample) {
 
 // gatherer is a roster's memory for all this.
 type gatherer struct {
+	inRecord     []*Producer // see EndRecord
 	gathered     batch.Batch
 	gatheredList seriesList
 	sublisted    seriesList // see resolveSublists

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/holdup"
 )
 
 // A splitTarget has 100 series, which come in ten pieces.
@@ -65,6 +66,55 @@ func TestPiecesAreStoredTogetherOrInTime(t *testing.T) {
 	s.until(start + 60_500 + longestGathering)
 	if got := s.saved[s.series[3]]; len(got) != 2 {
 		t.Errorf("a piece whose scrape has stalled has left %v", got)
+	}
+}
+
+// A backlog's pieces are revisions, so each must be stored by the end of its record, and its verdict must wait for that.
+func TestLatePiecesOfOneRecordAreStoredTogether(t *testing.T) {
+	s := newSplitTarget()
+	s.until(start + 110_000)
+	for piece := range 7 {
+		if v := s.send(piece, start+50_000, 1); v.Outcome != batch.Saved || len(s.saved) > 0 || s.producers[0].revisedAt != s.position {
+			t.Fatalf("piece %d gets %+v, and waits for position %d of %d; %d series are stored", piece, v, s.producers[0].revisedAt, s.position, len(s.saved))
+		}
+	}
+	s.Publish()
+	if len(s.saved) != 70 || s.View().LastRevision() != s.position {
+		t.Errorf("%d series are stored, and the last revision is %d of %d", len(s.saved), s.View().LastRevision(), s.position)
+	}
+}
+
+func TestPiecesThatAnswersWaitForAreGatheredAfterAnOutage(t *testing.T) {
+	s := newSplitTarget()
+	s.Publish()
+	s.Begin(s.position+1, start+140_000)
+	for piece := range 10 {
+		if len(s.saved) > 0 {
+			t.Fatalf("%d series are stored before piece %d", len(s.saved), piece)
+		}
+		s.send(piece, start+50_000, 1)
+		s.Publish()
+		s.Begin(s.position+1, s.clock+100)
+	}
+	if len(s.saved) != 100 {
+		t.Errorf("%d series are stored", len(s.saved))
+	}
+}
+
+func TestALagThatTheClusterCausesIsNoUsualDelay(t *testing.T) {
+	for _, heldBack := range []bool{false, true} {
+		s := newSplitTarget()
+		for at := int64(start + 50_000); at < start+120_000; at += 10_000 {
+			s.until(at + 60_000)
+			for piece := range 10 {
+				s.send(piece, at, 1)
+			}
+			s.until(s.clock + 1000)
+			s.noteHoldUps(holdup.ListOf(holdup.Sender{Awaited: heldBack}))
+		}
+		if p := s.producers[0]; (p.lateDelay == 0) != heldBack {
+			t.Errorf("held back: %v; the producer is %v, with a usual delay of %d ms", heldBack, p.state, p.lateDelay.Millis())
+		}
 	}
 }
 

@@ -30,6 +30,7 @@ func (p *Producer) progress(position uint64) rosterview.Progress {
 
 // Publish lets readers see the roster at the current position.
 func (r *Roster) Publish() {
+	r.EndRecord()
 	for _, p := range r.touched {
 		p.showPublishers()
 		item := rosterview.Row{Progress: p.progress(r.position), Earliest: p.earliest, Arrived: p.Arrived, Producer: &p.trail}

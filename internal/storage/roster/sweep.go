@@ -18,10 +18,13 @@ func (r *Roster) sweep() {
 // rest works out until when judge would do nothing.
 func (r *Roster) rest(p *Producer) {
 	r.wake(p)
-	if p.state == Absent || p.postponed != nil {
+	if p.postponed != nil {
 		return
 	}
 	until := batch.Forever
+	if p.state == Absent {
+		until = p.heard + p.Times.Retire.Milliseconds()
+	}
 	for _, l := range p.Lanes {
 		until = min(until, l.RestsUntil())
 	}

@@ -26,7 +26,12 @@ func (r *Roster) noteHoldUps(list holdup.List) {
 		}
 	}
 	for _, p := range r.producers {
-		if p.state != Live && !r.isExcused(p) {
+		if isDraining := p.state == Absent && r.clock < p.heard+rosterview.SilentAfter/3; isDraining { // noteBacklog renews its excuse.
+			for _, l := range p.Lanes {
+				l.HoldBack(byOrigin[l.Origin()])
+			}
+			continue
+		} else if p.state != Live && !r.isExcused(p) {
 			continue
 		}
 		for s := range p.lanes {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 
@@ -229,7 +230,8 @@ func (s *Shard) Publish() error {
 	if s.err != nil || !s.unpublished {
 		return s.err
 	}
-	s.err = s.raw.flush()
+	s.roster.EndRecord()
+	s.err = cmp.Or(s.roster.Err(), s.raw.flush())
 	if s.err == nil {
 		s.show()
 		s.unpublished = false

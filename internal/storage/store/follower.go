@@ -40,8 +40,8 @@ type follower struct {
 
 	reported  uint64 // the position that our peers were last told
 	reportDue bool
-	ours      []applied // since the last Publish
-	late      int       // batches, likewise
+	ours      []applied   // since the last Publish
+	late      lateBatches // likewise
 
 	record logrecord.Record
 }
@@ -137,7 +137,7 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 		return fmt.Errorf("cannot publish: %w", err)
 	}
 	f.store.noteBacklog(f.late, f.record.Time)
-	f.late = 0
+	f.late = lateBatches{}
 	f.advanced.Raise()
 	if f.core.Roster().LastRevision() >= entries[0].Position {
 		f.revised.Raise()
@@ -249,9 +249,7 @@ func (f *follower) admit(b *batch.Batch, undecoded error) (d logwriter.Decision,
 	if f.converting {
 		f.lists.complete(b)
 	}
-	if isOfBacklog(b, f.record.Time) {
-		f.late++
-	}
+	f.late.note(b, f.record.Time)
 	f.checkpointer.samples += len(b.Samples.Times)
 	d.Verdict, d.After, err = f.core.Admit(b)
 	if b.Kind == batch.Sequenced && f.mayHaveBeenSaved(d.Verdict.Outcome) { // Then its collector will not send it again.

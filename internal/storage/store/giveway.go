@@ -18,8 +18,10 @@ import (
 const (
 	// mostStragglers is how many late batches may come together without being a backlog.
 	mostStragglers = 32
-	// pressedFor bridges the lulls in a backlog.
-	pressedFor = 2 * time.Second
+	// pressedFor bridges the lulls in a backlog. Those grow with the time that its records wait, by up to longestLull.
+	pressedFor, longestLull = 2 * time.Second, 4 * time.Second
+	// A backlog is over once samples are younger than tailAfter, or longestTail after they were last over a step old.
+	tailAfter, longestTail = 4 * time.Second, 30 * time.Second
 	// longestGivingWay bounds a rest, so that a backlog which never ends starves nothing.
 	longestGivingWay = time.Minute
 )
@@ -36,17 +38,28 @@ func restsFor(kind slabs.Kind) time.Duration {
 type rightOfWay struct {
 	mu           sync.Mutex // guards the rest
 	pressedUntil time.Duration
+	tailUntil    time.Duration
 	restsUntil   map[slabs.Kind]time.Duration
 }
 
+// isBacklog takes more late batches than stragglers would be. Many senders are always a little late, so that counts only after a backlog.
+func (r *rightOfWay) isBacklog(late lateBatches, t time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if late.ofBacklog > mostStragglers {
+		r.tailUntil = t + longestTail
+	}
+	return t < r.tailUntil
+}
+
 // press says that late samples have had to wait for cores.
-func (r *rightOfWay) press(t time.Duration) {
+func (r *rightOfWay) press(t, waited time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if t >= r.pressedUntil {
 		r.restsUntil = map[slabs.Kind]time.Duration{}
 	}
-	r.pressedUntil = t + pressedFor
+	r.pressedUntil = max(r.pressedUntil, t+pressedFor+min(2*waited, longestLull))
 }
 
 // charge follows some work.
@@ -65,19 +78,46 @@ func (r *rightOfWay) restLeft(kind slabs.Kind, t time.Duration) time.Duration {
 	return min(r.pressedUntil, r.restsUntil[kind]) - t
 }
 
-// isOfBacklog reports whether a batch is, that was written at a time of the cluster's.
-func isOfBacklog(b *batch.Batch, written int64) bool {
-	return !b.Imported && len(b.Samples.Times) > 0 && b.Samples.Times[0] < written-plan.BaseStep.Milliseconds()
-}
+// lateBatches counts those of a backlog, and those of its tail, which are only a little late and still as dear.
+type lateBatches struct{ ofBacklog, ofTail int }
 
-// noteBacklog follows the publication of so many such batches at once.
-// A slow disk or link is no reason to give way, since that would not help.
-func (s *Store) noteBacklog(batches int, written int64) {
-	haveWaited := batches > mostStragglers && s.cfg.Clock.Now().Sub(time.UnixMilli(written)) > promptWait/2
-	if haveWaited && (s.cfg.Turns.IsCrowded() || s.cfg.Spare.Busy()) {
-		s.rightOfWay.press(now())
+// note takes a batch that was written at a time of the cluster's.
+func (l *lateBatches) note(b *batch.Batch, written int64) {
+	if b.Imported || len(b.Samples.Times) == 0 {
+		return
+	}
+	if age := written - b.Samples.Times[0]; age > plan.BaseStep.Milliseconds() {
+		l.ofBacklog++
+	} else if age > tailAfter.Milliseconds() {
+		l.ofTail++
 	}
 }
+
+// isLatePiece reports whether a pushed batch is of one scrape in a backlog.
+func isLatePiece(h batch.Header, span batch.Span, now int64) bool {
+	return h.Kind == batch.Push && !h.Imported && span.To-span.From <= 1 && span.To < now-tailAfter.Milliseconds()
+}
+
+// noteBacklog follows the publication of some such batches at once.
+// A slow disk or link is no reason to give way, since that would not help.
+func (s *Store) noteBacklog(late lateBatches, written int64) {
+	if late.ofBacklog+late.ofTail <= mostStragglers || !s.rightOfWay.isBacklog(late, now()) {
+		return
+	}
+	if waited := s.cfg.Clock.Now().Sub(time.UnixMilli(written)); waited > promptWait/2 && (s.cfg.Turns.IsCrowded() || s.cfg.Spare.Busy()) {
+		s.rightOfWay.press(now(), waited)
+	}
+}
+
+// IsPressed reports whether late samples have lately had to wait for cores.
+func (s *Store) IsPressed() bool {
+	s.rightOfWay.mu.Lock()
+	defer s.rightOfWay.mu.Unlock()
+	return now() < s.rightOfWay.pressedUntil
+}
+
+// RepairsRest is for how much longer the repairs that dashboards order have to give way, if it is positive.
+func (s *Store) RepairsRest() time.Duration { return s.rightOfWay.restLeft(slabs.Awaited, now()) }
 
 // giveWay returns when a kind of work may begin, and says how long that took.
 func (s *summarizer) giveWay(ctx context.Context, kind slabs.Kind) time.Duration {

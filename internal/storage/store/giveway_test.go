@@ -14,7 +14,7 @@ func TestRepairsRestOnlyWhileLateSamplesWaitForCores(t *testing.T) {
 		var ran time.Duration
 		for at := time.Duration(0); at < span; at += job {
 			if at < pressedUntil {
-				r.press(at)
+				r.press(at, 0)
 				r.charge(slabs.History, at-job, at) // One kind's debts are not another's.
 			}
 			if r.restLeft(kind, at) <= 0 {

@@ -75,6 +75,7 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 		held        []string // producers
 		revisions   []unreleased
 		mayBeHeld   = !how.promptly && s.held.any()
+		pressed     = s.IsPressed()
 		prefetching errgroup.Group
 	)
 	prefetching.SetLimit(prefetchesOfRequest)
@@ -103,13 +104,15 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 			}
 		}
 		replica := s.handles[index].replica
-		if rereads := replica.rereads(h.Producer, h.Span(encoded), began); how.promptly && (rereads || slices.Contains(held, h.Producer)) {
+		span := h.Span(encoded)
+		if rereads := replica.rereads(h.Producer, span, began); how.promptly && (rereads || slices.Contains(held, h.Producer)) {
 			r.verdicts[i].Outcome, held = batch.Held, append(held, h.Producer) // It comes again, in a request that nobody else waits for.
 		} else {
 			if rereads {
 				prefetching.Go(func() error { replica.prefetch(whilePrefetching, encoded); return nil })
 			}
 			batches[i] = logwriter.PendingBatch{Encoded: encoded, Producer: h.Producer, Series: replica.seriesOf(h.Producer), Kind: h.Kind, Probe: batch.IsProbe(h, encoded), Waiting: &waiting}
+			batches[i].Owed = pressed && batches[i].Series > 0 && isLatePiece(h, span, began)
 			byShard[index] = append(byShard[index], &batches[i])
 		}
 	}

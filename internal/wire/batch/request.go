@@ -130,3 +130,6 @@ func DecodeVerdicts(src []byte) ([]Verdict, error) {
 	}
 	return verdicts, nil
 }
+
+// PressedHeader comes with verdicts while late samples are kept waiting for the server's cores.
+const PressedHeader = "Vouch-Pressed"

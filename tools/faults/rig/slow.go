@@ -3,9 +3,13 @@ package rig
 import (
 	"context"
 	"fmt"
+	"os"
+	"strconv"
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // SlowDisk has each of a process's syncs take longer, until mend. It needs strace.
@@ -32,6 +36,29 @@ func (r *Rig) SlowProcessor(p *Process, period time.Duration) (mend func()) {
 		throttling.Wait()
 		r.record.Note("mend processor", p.Name, "")
 	}
+}
+
+// ShareOneCore has some processes run on the same core, until mend.
+func (r *Rig) ShareOneCore(all ...*Process) (mend func()) {
+	var ours, one unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &ours) // It fails only on a bad argument.
+	for core := 0; one.Count() == 0; core++ {
+		if ours.IsSet(core) {
+			one.Set(core)
+		}
+	}
+	move := func(to *unix.CPUSet) {
+		for _, p := range all {
+			r.record.Note("cores", p.Name, strconv.Itoa(to.Count()))
+			threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", p.cmd.Process.Pid)) // If it has ended, its watcher says so.
+			for _, thread := range threads {
+				id, _ := strconv.Atoi(thread.Name())
+				_ = unix.SchedSetaffinity(id, to) // The thread may have ended.
+			}
+		}
+	}
+	move(&one)
+	return func() { move(&ours) }
 }
 
 // SlowLink drops some percent of the packets of a server's connections, both ways, until Heal.

@@ -46,6 +46,9 @@ func (a *handler) batches(c *call.Call) error {
 	if in := b.Log.Placement(); in.Version > 0 {
 		c.W.Header()[batch.TurnoverHeader] = []string{strconv.Itoa(in.Turnover())}
 	}
+	if b.Store.IsPressed() {
+		c.W.Header()[batch.PressedHeader] = []string{"1"}
+	}
 	if a.judgeReceipt(c.R, b) {
 		a.giveReceipt(c, b.Store.Receipt(encoded, verdicts, asked))
 	}

@@ -42,6 +42,16 @@ func (l *Lane) HoldUp(sender holdup.Sender) bool {
 	return true
 }
 
+// HoldBack is HoldUp for an absent lane whose backlog is coming. While the cluster keeps that from making up ground, its lag
+// is steady, and would pass for the sender's usual delay. Each scrape would then cost several times as much.
+func (l *Lane) HoldBack(senders []holdup.Sender) {
+	for _, sender := range senders {
+		if sender.Awaited && !l.IsTooFarBehind() {
+			l.arrears.heldUp = l.Clock
+		}
+	}
+}
+
 // noteProgress follows a batch that had news.
 func (l *Lane) noteProgress() {
 	a, overdue := &l.arrears, l.Times.Overdue.Milliseconds()

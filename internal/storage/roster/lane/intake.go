@@ -240,7 +240,8 @@ func (in *Intake) Finish() Outcome {
 }
 
 func (in *Intake) onlyDrains() bool {
-	isPiece := in.news && len(in.Events) == 0 && 2*len(in.columns) <= in.size && in.size > manySeries
+	isPart := 2*len(in.columns) <= in.size || len(in.columns) < in.open // Several queues' pieces may have been gathered.
+	isPiece := in.news && len(in.Events) == 0 && isPart && in.size > manySeries
 	carriesOn := in.state == Live && !in.eventful
 	if !isPiece || !in.isRemoteWrite() || in.Shared || in.state == Retired || carriesOn {
 		return false

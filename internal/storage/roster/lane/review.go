@@ -216,10 +216,12 @@ func (l *Lane) RestsUntil() int64 {
 	switch {
 	case l.state == Retired:
 		return batch.Forever
-	case l.state == Absent, l.ReviewIsDue():
+	case l.state == Absent && (l.Shared || l.reviewed <= l.due+l.Times.Overdue.Milliseconds()), l.ReviewIsDue():
 		return 0
+	case l.state == Absent:
+		return l.heard + FinishedFor
 	}
-	return l.due + l.Times.Overdue.Milliseconds()
+	return max(l.due, l.listening()) + l.Times.Overdue.Milliseconds()
 }
 
 // HasUnreviewedNews reports whether a review has been put off.

@@ -155,7 +155,7 @@ func (l *Lane) CalmUntil() int64 {
 	case l.state == Absent, l.opening.at != 0, l.ReviewIsDue():
 		return l.Clock
 	}
-	return l.due + l.Times.Overdue.Milliseconds()/2
+	return max(l.due, l.listening()) + l.Times.Overdue.Milliseconds()/2
 }
 
 // Prefetch asks for the memory that steady samples of some columns need: what the lane points to or, with deeper, what that does.

@@ -37,6 +37,7 @@ type PendingBatch struct {
 	Series   int // that its producer has
 	Kind     batch.Kind
 	Probe    bool
+	Owed     bool            // it is of a backlog that would never drain on what the server has to spare
 	Waiting  *sync.WaitGroup // counts the pending batches of its call that are still in a write queue
 
 	queued    time.Duration
@@ -111,7 +112,7 @@ func (l *writeQueue) addAll(batches []*PendingBatch, t time.Duration) {
 		batches[n-1].last = true
 		for _, k := range batches[:n] {
 			if !k.Probe {
-				l.add(k, t, bytes <= modestBytes && k.Kind != batch.Push && k.Kind != batch.Resend)
+				l.add(k, t, bytes <= modestBytes && (k.Owed || k.Kind != batch.Push && k.Kind != batch.Resend))
 			} else if k.granted = l.backlogAdmission.probe(k.host(), t); !k.granted {
 				l.refuse(k, t)
 			}
