@@ -35,7 +35,8 @@ var (
 	healthyFleet   = record.Demands{NobodyAbsent: true}
 )
 
-var scenarios = slices.Concat(ofThree, ofMany, ofChanges, ofZones, ofHealing, ofUpgrades, ofCompounds, ofRecoveries, ofProducers, ofSummaries)
+// scenarios start in this order, the longest first.
+var scenarios = slices.Concat(ofRecoveries, ofThree, ofMany, ofChanges, ofZones, ofHealing, ofUpgrades, ofCompounds, ofProducers, ofSummaries)
 
 // ofThree are the scenarios in which every server holds every shard.
 var ofThree = []scenario{
@@ -55,7 +56,7 @@ var ofThree = []scenario{
 	{name: "full-disk", about: "one server's disk fills up, and later all do", script: fullDisk, needsRoot: true, smallDisks: true},
 	{name: "gateways", about: "gateways are killed, one at a time and together", script: gateways, demands: oneServerLost},
 	{name: "stragglers", about: "somebody is late in every window", script: stragglers, demands: stragglersOnly},
-	{name: "twins", about: "a host has two collectors", script: twins, demands: stragglersOnly},
+	{name: "twins", about: "a host has two collectors", script: twins, demands: stragglersOnly, short: true},
 	{name: "depot", about: "a depot is cut off, and backfills", script: depot, needsRoot: true},
 	{name: "clocks", about: "a pusher is three minutes slow and one half a minute fast", script: clocks, cast: skew, demands: stragglersOnly},
 	{name: "query-flood", about: "one-off queries at 20 times the budget, and every series for a day", script: queryFlood, demands: overloaded},
