@@ -67,7 +67,7 @@ These were reckoned, and not built.
 - At first a rule forbade the shards to put its step off. With slabs, each rule that came early then had the writer compute its view alone. Now that is so only with a small plan.
 - Once one rule had asked too early, the others waited up to a second for the shards to finish the step. They mostly waited all of it: the median page took 0.8 to 1.1 s, against 0.1 to 0.3 on the old build. With 200 ms it took 0.3 s.
 - Steps ahead are wasted on a host that is sending its backlog, so it no longer gets them. That was not measured. Before it, second readings took up to 37% of starved servers' CPU under a large backlog.
-- A fuzz test holds the kept shares to readings from raw samples. It fails if revisions are ignored, but not if deletions are, so that guard is untested.
+- A fuzz test holds the kept shares to readings from raw samples. It fails if revisions are ignored, but not if deletions are. `TestADeletionEndsTheKeptShareOfASilentHost` does.
 
 ## Reading less of a missing host
 

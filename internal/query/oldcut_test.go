@@ -8,7 +8,9 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
+	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/refusal"
+	"vouch/tools/testkit"
 )
 
 // anOldCut returns an answer from summaries, after which a late sample has changed the sum.
@@ -49,4 +51,25 @@ func TestACutIsRefusedOnceEveryServerHasRestarted(t *testing.T) {
 	if onlyRefusedAs(t, refusal.CutExpired, err) == nil {
 		t.Error("the cut is answered; take the limit out of docs/known-issues.md")
 	}
+}
+
+func TestACutFromSummariesOutlastsLargeRepairs(t *testing.T) {
+	r, first := anOldCut(t)
+	budget := slabs.DefaultBudget()
+	budget.ShardBytes = 16 << 10 // So the steps that a repair replaces are many for their room.
+	for _, s := range r.Shards {
+		s.Summaries().SetBudget(budget)
+	}
+	for range 30 {
+		r.Advance(time.Second)
+		r.Backfill()
+		if _, err := refresh(r, `sum(x)`, querytest.At(epoch), certificate.Auto, first.Certificate.Cut); err != nil {
+			t.Fatal(err)
+		}
+	}
+	a, err := refresh(r, `sum(x)`, querytest.At(epoch), certificate.Summary, first.Certificate.Cut)
+	if err == nil && string(a.Data) != string(first.Data) {
+		t.Fatalf("got %s, want %s", a.Data, first.Data)
+	}
+	testkit.KnownIssue(t, "late-samples-end-some-cuts", onlyRefusedAs(t, refusal.CutExpired, err))
 }

@@ -118,6 +118,24 @@ func FuzzKeptSharesChangeNoReading(fuzz *testing.F) {
 	})
 }
 
+func TestADeletionEndsTheKeptShareOfASilentHost(t *testing.T) {
+	const expr = `sum(rate(x_total[5m]))`
+	f, carriedOn := newDarkFleet(t, 1, 1, 6, expr), reading.Reading{Kind: reading.CarriedOn}
+	for step := range 16 {
+		f.dark[1] = step >= 8
+		f.step()
+		if step == 13 {
+			f.Delete(`{instance="1"}`, batch.Span{From: epoch, To: epoch + 60_000})
+		}
+		f.Backfill()
+		want, _ := f.read(expr, carriedOn, nil, certificate.Exact)
+		got, err := f.read(expr, carriedOn, f.watches[expr], certificate.Auto)
+		if step > 11 && (err != nil || querytest.Flatten(got.Value).Differences(querytest.Flatten(want.Value), 1e-12) != nil) {
+			t.Fatalf("at step %d it is %v (%v), and from raw samples %v", step, got.Value, err, want.Value)
+		}
+	}
+}
+
 func TestSilentHostsAreReadOnceForManySteps(t *testing.T) {
 	const expr, hosts = `sum(rate(x_total[5m]))`, 40
 	f, carriedOn := newDarkFleet(t, 1, 1, hosts, expr), reading.Reading{Kind: reading.CarriedOn}

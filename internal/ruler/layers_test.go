@@ -275,11 +275,13 @@ func FuzzLayeredRulesEqualARecordingMadeInOrder(f *testing.F) {
 	for seed := range uint64(3) {
 		f.Add(seed)
 	}
+	f.Add(uint64(115)) // It waits for new steps.
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		t.Parallel()
 		const hosts = 6
 		// A rule that reads itself begins a day before it is loaded.
 		w := &layeredWorld{desk: newDesk(t, epoch), t: t, rng: rand.New(rand.NewPCG(seed, 0)), stock: enginetest.Stock(t), spools: make([][]promql.Series, hosts), until: make([]int64, hosts)}
+		w.WhileWaiting = w.Backfill // A query may also wait for new steps that were put off.
 		w.ledger.Now = epoch + 24*3600_000
 		w.layers, w.kinds = randomLayers(w.rng), []reading.Kind{reading.None, reading.Gone, reading.CarriedOn}
 		w.loadLayers()

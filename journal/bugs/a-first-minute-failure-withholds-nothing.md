@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Test.** None yet.
+**Test.** `TestATargetThatFailsOnItsReturnCountsAgainstCoverage` in `internal/query` is expected to fail.

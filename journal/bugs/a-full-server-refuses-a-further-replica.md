@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Test.** None yet.
+**Test.** `TestAFullServerTakesKnownSeriesFromAFurtherReplica` in `internal/storage/roster` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Test.** None yet.
+**Test.** `TestAPagesLinkShowsWhatTheRuleHad` in `internal/ruler` is expected to fail.

@@ -1,11 +1,11 @@
 # Very large aggregations withhold more than their coverage demands (open)
 
-**How it showed.** An aggregation over more than 256 rules is withheld wherever one of its series is. A long graph withholds its older points that lacked any producer. The manual had made an exception of this, where it had been promised otherwise.
+**How it showed.** An aggregation over more than 256 rules is withheld wherever one of its series is. So is one over a single rule, if its `offset` is no multiple of the rule's interval. A long graph withholds its older points that lacked any producer. The manual had made an exception of this, where it had been promised otherwise.
 
 **Found by.** An independent comparison of the promises of two releases.
 
-**Cause.** Finding which producers fed each group is bounded, and beyond the bound the safe side is taken.
+**Cause.** Finding which producers fed each group is bounded, and beyond the bound the safe side is taken. An odd offset would need the rule's steps to be told from the query's.
 
 **Fix.** None yet. Series' lifetimes would have to be in the store's index.
 
-**Test.** None yet.
+**Test.** `TestASumOverManyRulesIsShownWithoutOneHost` in `internal/ruler` is expected to fail. It has no long graph.

@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Test.** None yet.
+**Test.** `TestARulesStepsAreReadyAfterARestart` in `internal/ruler` is expected to fail. In place of very many rules, it leaves the request no time for one.

@@ -16,6 +16,7 @@ var ofMany = []scenario{
 	{name: "many-brief", about: "of five servers, one is killed, and then one cut off", script: manyBrief, servers: 5, shards: 5, demands: oneOfManyLost, needsRoot: true, short: true},
 	{name: "many-kill", about: "each of six servers in turn is killed; the third loses its disk", script: kill, servers: 6, shards: 12, demands: oneOfManyLost},
 	{name: "many-pause", about: "each of five in turn is frozen", script: pause, servers: 5, shards: 10, demands: oneOfManyLost},
+	{name: "many-feeds", about: "of five, each holder of the one shard is frozen for far longer than an outage may last", script: manyFeeds, servers: 5, shards: 1, demands: oneOfManyLost},
 	{name: "many-partition", about: "each of five in turn is cut off from all but the clients", script: partition, servers: 5, shards: 10, demands: oneOfManyLost, needsRoot: true},
 	{name: "many-one-way", about: "of seven, servers cannot send, or cannot hear", script: manyOneWay, servers: 7, shards: 14, demands: oneOfManyLost, needsRoot: true},
 	{name: "many-no-http", about: "of six, servers keep the log but lose the others' HTTP ports", script: cutFrom(rig.HTTP), servers: 6, shards: 12, demands: oneOfManyLost, needsRoot: true},
@@ -116,6 +117,16 @@ func manyShardLost(s *stage) {
 		s.Kill(lost...)
 		s.wait(20)
 		s.reviveAll(lost...)
+		s.wait(8)
+	}
+}
+
+// manyFeeds stalls every mirror's feed, whichever holder it comes from.
+func manyFeeds(s *stage) {
+	for _, holder := range s.holding(3, has("shard-0")) {
+		s.Pause(holder)
+		s.wait(30)
+		s.Resume(holder)
 		s.wait(8)
 	}
 }

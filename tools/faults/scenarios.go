@@ -47,6 +47,7 @@ var ofThree = []scenario{
 	{name: "kill", about: "each server in turn is killed; the last loses its disk", script: kill, demands: oneServerLost, short: true},
 	{name: "collectors", about: "collectors die with their spools intact, cut short, old and gone", script: collectors, demands: stragglersOnly, needsRoot: true, short: true},
 	{name: "kill-all", about: "all servers are killed at once, then every process", script: killAll, short: true},
+	{name: "kill-uncommitted", about: "all servers lose each other's log, and are killed with writes in flight", script: killUncommitted, needsRoot: true},
 	{name: "pause", about: "each server in turn is frozen", script: pause, demands: oneServerLost},
 	{name: "suspend", about: "each server's machine in turn is suspended, so that its monotonic clock stands still", script: suspend, demands: oneServerLost, needsRoot: true},
 	{name: "failing-reads", about: "reads of samples and of the log fail for a while, on one server and then on all; needs strace", script: failingReads, demands: healthyFleet, needsRoot: true},
@@ -215,6 +216,20 @@ func killAll(s *stage) {
 	s.wait(2)
 	s.StartAll()
 	s.wait(15)
+}
+
+// killUncommitted makes sure of what killAll meets only by luck: writes that servers have taken, and that no other disk has.
+func killUncommitted(s *stage) {
+	for range 2 {
+		for i := range s.Servers[1:] {
+			s.Separate(rig.Log, s.Servers[i:i+1], s.Servers[i+1:])
+		}
+		s.wait(3)
+		s.Kill(s.Servers...)
+		s.Heal()
+		s.StartAll()
+		s.wait(15)
+	}
 }
 
 // secondFailure first leaves a server that is behind as the only one up. Then it lets an empty server

@@ -106,9 +106,13 @@ func (s *server) ask(p panel, req query.Request) exchange {
 			grain = max(grain, other.Step.Milliseconds())
 		}
 	}
-	if err := s.oracle.Check(oracle.Query{Expr: req.Expr, Judged: p.judged, Start: g.Start, End: g.End, Step: g.Step, Now: s.now, Grain: grain,
-		MaxStaleness: req.MaxStaleness.Milliseconds(), MinCoverage: req.MinCoverage}, x.Answer); err != nil {
-		s.fail("%v\n%s answered %s", err, s.name, x)
+	caution, wrong := s.oracle.Check(oracle.Query{Expr: req.Expr, Judged: p.judged, Start: g.Start, End: g.End, Step: g.Step, Now: s.now, Grain: grain,
+		MaxStaleness: req.MaxStaleness.Milliseconds(), MinCoverage: req.MinCoverage}, x.Answer)
+	if wrong != nil {
+		s.fail("%v\n%s answered %s", wrong, s.name, x)
+	}
+	if caution != nil && s.caution == nil {
+		s.caution = fmt.Errorf("at %s: %w\n%s answered %s", clock(s.now), caution, s.name, x)
 	}
 	if x.Plan != s.plan.Version {
 		s.fail("%s runs plan %d, and answered %s", s.name, s.plan.Version, x)

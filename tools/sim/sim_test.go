@@ -209,6 +209,13 @@ func TestSeedsThatEndAtALimit(t *testing.T) {
 	}
 }
 
+func TestMereCautionHidesNoLaterFailure(t *testing.T) {
+	const seed, later = 16001244, "something worse"
+	s := newScenario(seed, t.TempDir())
+	endsWith(t, seed, s.playAs("TestSeedsThatEndAtALimit", func() { s.happen(); s.fail(later) }), later)
+	endsWith(t, seed, s.caution, "is said to have a gap")
+}
+
 func endsWith(t *testing.T, seed uint64, err error, symptom string) {
 	t.Helper()
 	if err == nil || !strings.Contains(err.Error(), symptom) {

@@ -66,6 +66,7 @@ type world struct {
 
 	story   []string
 	reached map[string]int // how often each rare thing happened
+	caution error          // the first answer that was too cautious
 }
 
 // A failure ends a world's run, by way of a panic.
@@ -90,6 +91,7 @@ func newWorld(s setup) *world {
 }
 
 // play runs what happens in a world, closes it, and returns the first broken promise.
+// It goes on after an answer that is only too cautious, and returns that if nothing worse follows.
 func (w *world) play(happenings func()) (err error) {
 	defer func() {
 		if r := recover(); r != nil {
@@ -104,7 +106,7 @@ func (w *world) play(happenings func()) (err error) {
 		}
 	}()
 	happenings()
-	return nil
+	return w.caution
 }
 
 func (w *world) fail(format string, args ...any) { panic(failure(fmt.Sprintf(format, args...))) }

@@ -49,6 +49,8 @@ type Rig struct {
 	Limits shard.Limits // take effect at the next tick
 	// AfterDistant, if not nil, is called after each read of summaries through a mirror.
 	AfterDistant func()
+	// WhileWaiting is what the shards' writers do while a query waits for them. At first it is ServeReaders, which brings no new steps.
+	WhileWaiting func()
 	// Distance is how long a mirror takes to reach its shard, for raw samples and the like.
 	Distance time.Duration
 	// Lost has the times that shards have lost in format 4.
@@ -79,12 +81,13 @@ func New(t testing.TB, shards int, start int64) *Rig {
 	}
 	t.Cleanup(r.Close)
 	distant := mirrortest.Client(func(i int) *shard.Shard { return r.Shards[i] })
+	r.WhileWaiting = r.ServeReaders
 	r.Budget = exact.NewBudget(exact.Config{})
 	r.Engine = query.New(query.Config{
 		ProducerLabel: Label,
 		Shards:        r.mixed,
 		Retention:     func() time.Duration { return r.Limits.Keep },
-		Summarize:     r.ServeReaders,
+		Summarize:     func() { r.WhileWaiting() },
 		Distant: func(ctx context.Context, places []shard.Place, requests []slabs.ReadRequest, responses []slabs.ReadResponse) error {
 			err := distant.Read(ctx, places, requests, responses)
 			if r.AfterDistant != nil {

@@ -1,6 +1,7 @@
 package turns_test
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -91,5 +92,39 @@ func TestATaskThatDoesNotYieldHoldsNobodyUpForLong(t *testing.T) {
 		expect(t, q, map[turns.Class]int64{turns.History: 950})
 		stuck.Stop()
 		expect(t, q, map[turns.Class]int64{turns.History: 1000})
+	})
+}
+
+func TestAlertsKeepTheirShareInAFloodOfQueries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := turns.New(3, 3, nil)
+		defer flood(q, 100, turns.OneOff, turns.Recurring).Wait()
+		time.Sleep(time.Second)
+		expect(t, q, map[turns.Class]int64{turns.Alerts: 3000 * 8 / 13})
+	})
+}
+
+// flood runs so many tasks of each class for three seconds.
+func flood(q *turns.Queue, each int, classes ...turns.Class) *sync.WaitGroup {
+	tasks, until := new(sync.WaitGroup), time.Now().Add(3*time.Second)
+	for _, class := range slices.Repeat(classes, each) {
+		tasks.Go(func() { work(q.Task(class), until, new(atomic.Int64)) })
+	}
+	return tasks
+}
+
+func TestABriefTaskOfAnIdleClassOvertakesAll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := turns.New(3, 3, nil)
+		defer flood(q, 30, turns.Awaited, turns.NewSteps, turns.Repairs).Wait()
+		for _, class := range []turns.Class{turns.Alerts, turns.Recurring, turns.OneOff} {
+			time.Sleep(500 * time.Millisecond)
+			task, asked := q.Task(class), time.Now()
+			task.Yield()
+			if waited := time.Since(asked); waited > 3*time.Millisecond {
+				t.Errorf("class %d has waited for %v", class, waited)
+			}
+			task.Stop()
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 // A pairedTarget is scraped every 10 s. Replica 2 is 4 s after replica 1.
@@ -98,4 +100,16 @@ func TestAFullServerTakesNoFurtherReplicaUntilItIsNeeded(t *testing.T) {
 	if v := s.send(2, s.clock); v.Refused != 0 {
 		t.Errorf("once the other is silent, it gets %+v", v)
 	}
+}
+
+func TestAFullServerTakesKnownSeriesFromAFurtherReplica(t *testing.T) {
+	s := newPairedTarget()
+	s.scrape(1, 1)
+	s.limits.Pressure = PressureCritical
+	s.scrape(1, 1)
+	var symptom error
+	if v := s.send(2, s.clock); v.Refused > 0 {
+		symptom = errors.New(v.Detail)
+	}
+	testkit.KnownIssue(t, "a-full-server-refuses-a-further-replica", symptom)
 }

@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -139,41 +140,46 @@ func (f *bulkFleet) explains(a *answer) error {
 	if end := slices.IndexFunc(inFlight, func(w *bulkWrite) bool { return w.sent.After(a.returned) }); end >= 0 {
 		inFlight = inFlight[:end]
 	}
-	for _, spread := range []int{0, mostOvertaking / 4, mostOvertaking} {
-		if err == nil || want.fitsWithSomeOf(a, inFlight, nil, spread) {
-			return nil
-		}
+	if err == nil || want.fitsWithSomeOf(a, inFlight) {
+		return nil
 	}
 	return err
 }
 
-// mostOvertaking is how many late samples are written in the 2 s that a query may wait for a shard's repairs.
-const mostOvertaking = 20
-
-// fitsWithSomeOf tries the first few writes of each shard that is not closed. A query that waits cuts that shard later than
-// the others. So after the first write that it lacks, it may have other shards' among the next spread.
-func (s *totals) fitsWithSomeOf(a *answer, writes []*bulkWrite, closed []uint64, spread int) bool {
-	s = s.clone()
-	for i, w := range writes {
-		if slices.Contains(closed, w.shard) {
-			continue
-		}
-		next := writes[i+1 : min(len(writes), i+1+spread)]
-		if len(next) > 0 && s.fitsWithSomeOf(a, next, append(slices.Clip(closed), w.shard), spread) {
-			return true
-		}
-		s.add(w)
-		if a.compare(s.Result) == nil {
-			return true
-		}
+// fitsWithSomeOf tries the first few writes of each shard. A query that waits for one cuts it later than the others, by however long it waits.
+func (s *totals) fitsWithSomeOf(a *answer, writes []*bulkWrite) bool {
+	if !a.liesBetween(s.Result, s.with(writes...).Result) {
+		return false
 	}
-	return false
+	if len(writes) == 0 {
+		return a.compare(s.Result) == nil
+	}
+	ofOtherShards := slices.DeleteFunc(slices.Clone(writes), func(w *bulkWrite) bool { return w.shard == writes[0].shard })
+	return s.with(writes[0]).fitsWithSomeOf(a, writes[1:]) || s.fitsWithSomeOf(a, ofOtherShards)
 }
 
-func (s *totals) clone() *totals {
+// liesBetween spares most of the search: each further write moves a point the same way.
+func (a *answer) liesBetween(withNone, withAll oracle.Result) bool {
+	for key, series := range a.got {
+		for t, got := range series.Points {
+			from, had := point(withNone, key, t)
+			to, has := point(withAll, key, t)
+			slack := (1e-9 + 2*a.Error.Bound) * math.Abs(got)
+			if !has || had && (got < min(from, to)-slack || got > max(from, to)+slack) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+func (s *totals) with(writes ...*bulkWrite) *totals {
 	clone := &totals{s.grid, s.function, s.window, oracle.Result{}}
 	for _, series := range s.Result {
 		maps.Copy(clone.At(series.Labels), series.Points)
+	}
+	for _, w := range writes {
+		clone.add(w)
 	}
 	return clone
 }

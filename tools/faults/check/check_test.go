@@ -12,6 +12,7 @@ import (
 
 	"vouch/tools/faults/record"
 	"vouch/tools/faults/workload"
+	"vouch/tools/oracle"
 )
 
 // These are the corners of the checks that no scenario or seeded bug reaches.
@@ -117,5 +118,31 @@ func TestOnlyAnotherShardsLateSampleMayOvertakeOneInFlight(t *testing.T) {
 	slices.Sort(cuts)
 	if want := []string{"[0 1 2 3]", "[0 1 2]", "[0 1 3]", "[0 1]", "[0 2]", "[0]"}; !slices.Equal(cuts, want) {
 		t.Errorf("an answer may have the samples %v, want %v", cuts, want)
+	}
+}
+
+func TestABulkAnswerMayCutItsShardsFarApartButSkipsNoSampleOfOne(t *testing.T) {
+	const shards, seconds = 6, 10
+	var inFlight []*bulkWrite
+	for i := range 8 * seconds {
+		w := newBulkWrite(workload.BulkProducer(i*7%workload.BulkProducers), int64(i*37%100), float64(1000+i*i))
+		w.shard = uint64(i % shards)
+		inFlight = append(inFlight, w)
+	}
+	none := &totals{grid{start: 0, end: 100, step: 10}, "sum_over_time", 20, oracle.Result{}}
+	fits := func(has func(i int) bool) bool {
+		got := none
+		for i, w := range inFlight {
+			if has(i) {
+				got = got.with(w)
+			}
+		}
+		return none.fitsWithSomeOf(&answer{Certificate: new(record.Certificate), got: got.Result}, inFlight)
+	}
+	if !fits(func(i int) bool { return i < 3 || i%shards == 1 || i%shards == 2 && i < 40 }) {
+		t.Error("an answer that waited for two shards is taken for wrong")
+	}
+	if fits(func(i int) bool { return i != 40 }) {
+		t.Error("an answer may skip a sample")
 	}
 }

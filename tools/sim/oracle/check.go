@@ -54,13 +54,15 @@ type check struct {
 	reach     int64
 	windows   batch.Span
 	named     map[string]certificate.Absent
+	caution   error
 }
 
-// Check holds an answer, or a refusal as stale or incomplete, to the promises.
-func (o *Oracle) Check(q Query, a Answer) error {
+// Check holds an answer, or a refusal as stale or incomplete, to the promises. It returns apart how the answer names, withholds or
+// waits more than it may. That breaks a promise too, but misleads nobody, and so must not keep the rest from being checked.
+func (o *Oracle) Check(q Query, a Answer) (caution, wrong error) {
 	expr, err := language.ParseExpr(q.Expr)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	c := &check{Query: q, Answer: a, selectors: parser.ExtractSelectors(expr), watermark: millis(a.Watermark), named: map[string]certificate.Absent{}}
 	c.reach = reach(expr)
@@ -72,7 +74,16 @@ func (o *Oracle) Check(q Query, a Answer) error {
 	for _, p := range a.Producers.Absent {
 		c.named[p.ID] = p
 	}
-	if err := errors.Join(c.checkFresh(o), c.checkProducers()); err != nil || a.Refused == refusal.Stale {
+	wrong = c.checkAll(o)
+	return c.caution, wrong
+}
+
+func (c *check) tooCautious(format string, args ...any) {
+	c.caution = cmp.Or(c.caution, fmt.Errorf(format, args...))
+}
+
+func (c *check) checkAll(o *Oracle) error {
+	if err := errors.Join(c.checkFresh(o), c.checkProducers()); err != nil || c.Refused == refusal.Stale {
 		return err
 	}
 	c.End = min(c.End, c.watermark)
@@ -116,7 +127,7 @@ func (c *check) checkFresh(o *Oracle) error {
 		least -= c.Grain
 	}
 	if c.watermark < least {
-		return fmt.Errorf("the watermark %d is held back by more than anyone may be overdue", c.watermark)
+		c.tooCautious("the watermark %d is held back by more than anyone may be overdue", c.watermark)
 	}
 	return nil
 }
@@ -133,20 +144,21 @@ func (c *check) checkProducers() error {
 			continue // Such a refusal has no window, and names whoever is missing now.
 		case len(v.matching) == 0 || v.mustBeRetired():
 			if named {
-				return fmt.Errorf("%s is named, but is retired or cannot match", v.id)
+				c.tooCautious("%s is named, but is retired or cannot match", v.id)
 			}
 			continue
 		case named && millis(a.Through) != v.shownThrough:
 			return fmt.Errorf("%s is said to be in up to %v, but its newest sample is at %d", v.id, a.Through, v.shownThrough)
-		case away && v.punctual() && !v.justRestored() && v.delay() <= c.Query.MaxStaleness:
-			return fmt.Errorf("%s is called %s, but is on time", v.id, a.State)
-		case a.State == "down" && v.now().clock <= v.countsUntil() && !v.partly(),
-			a.State == "absent" && v.now().clock > v.shownThrough+v.limits.Down && v.delay() <= v.limits.Overdue/2:
-			return fmt.Errorf("%s is called %s, %d ms after its last sample", v.id, a.State, v.now().clock-v.through)
+		case a.State == "down" && v.now().clock <= v.countsUntil() && !v.partly():
+			return fmt.Errorf("%s is called down, %d ms after its last sample", v.id, v.now().clock-v.through)
 		case !away && v.known() && v.overdue():
 			return fmt.Errorf("%s has been silent for %d ms, and is not called absent", v.id, v.silence())
+		case away && v.punctual() && !v.justRestored() && v.delay() <= c.Query.MaxStaleness:
+			c.tooCautious("%s is called %s, but is on time", v.id, a.State)
+		case a.State == "absent" && v.now().clock > v.shownThrough+v.limits.Down && v.delay() <= v.limits.Overdue/2:
+			c.tooCautious("%s is called absent, %d ms after its last sample", v.id, v.now().clock-v.through)
 		case named && !away && !v.mayLack(labels.EmptyLabels(), c.windows):
-			return fmt.Errorf("%s is said to have a gap, but lacks nothing that the query reads", v.id)
+			c.tooCautious("%s is said to have a gap, but lacks nothing that the query reads", v.id)
 		}
 		if !away {
 			most++
@@ -267,8 +279,12 @@ func (c *check) checkCoverage(group labels.Labels, t int64, shown bool) error {
 	covered := func(complete, missing int) bool {
 		return missing == 0 || complete > 0 && (missing == 1 && c.MinCoverage < 1 || float64(complete)/float64(complete+missing) >= c.MinCoverage)
 	}
-	if shown && !covered(complete[1], missing[0]) || !shown && covered(complete[0], missing[1]) {
-		return fmt.Errorf("shown is %t with %v complete and %v missing producers", shown, complete, missing)
+	const symptom = "shown is %t with %v complete and %v missing producers"
+	if shown && !covered(complete[1], missing[0]) {
+		return fmt.Errorf(symptom, shown, complete, missing)
+	}
+	if !shown && covered(complete[0], missing[1]) {
+		c.tooCautious("{%s %d}: "+symptom, group, t, shown, complete, missing)
 	}
 	return nil
 }

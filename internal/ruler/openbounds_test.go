@@ -1,0 +1,97 @@
+package ruler
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"vouch/internal/query"
+	"vouch/internal/query/querytest"
+	"vouch/internal/wire/refusal"
+	"vouch/tools/testkit"
+)
+
+func TestAPagesLinkShowsWhatTheRuleHad(t *testing.T) {
+	t.Parallel()
+	d, _ := watchPods(t, six("p", halfGone), 60, hostDown, `alert: Loaded, expr: load > 0`)
+	linked := func(alert string) []float64 {
+		link := must(url.Parse(d.annotationsSent(alert).Get("vouch_answer"))).Query()
+		at := int64(1000 * must(strconv.ParseFloat(link.Get("time"), 64)))
+		return values(must(d.Ask(link.Get("query"), querytest.At(at), querytest.MinCoverage(0), func(r *query.Request) { r.Cut = link.Get("cut") })))
+	}
+	if len(linked("Loaded")) == 0 {
+		t.Fatal("the link of a rule on saved samples shows nothing")
+	}
+	testkit.KnownIssue(t, "a-pages-link-lacks-its-reading", differs(linked("Down"), 0, 0, 0))
+}
+
+func TestASumOverManyRulesIsShownWithoutOneHost(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, epoch)
+	hosts := newHosts(20, 1)
+	for second := int64(0); second <= 300; second++ {
+		d.Jump(epoch + 1000*second)
+		for _, h := range hosts[min(1, second/100):] {
+			d.Push(h.scrape(d.Now(), 1, 1)...)
+		}
+	}
+	withheld := func(rules int, expr string) error {
+		var all []string
+		for i := range rules {
+			all = append(all, fmt.Sprintf("{record: part, expr: 2 * load, labels: {n: '%d'}}", i))
+		}
+		d.load("rules", "groups: [{name: g, interval: 15s, rules: ["+strings.Join(all, ",")+"]}]")
+		a, err := d.Ask(expr, querytest.At(epoch+270_000))
+		if err != nil && a.Certificate.Refused != refusal.Incomplete {
+			t.Fatal(err)
+		}
+		return symptomIf(len(values(a)) == 0, "%s over %d rules is withheld, though it has 19 of 20 hosts", expr, rules)
+	}
+	for _, expr := range []string{`sum(part)`, `sum(part offset 15s)`} {
+		if err := withheld(1, expr); err != nil {
+			t.Error(err)
+		}
+	}
+	testkit.KnownIssue(t, "large-aggregations-withhold-too-much", withheld(1, `sum(part offset 10s)`))
+	testkit.KnownIssue(t, "large-aggregations-withhold-too-much", withheld(257, `sum(part)`))
+}
+
+func TestAMeanOverHoursOfARecordedSeriesPagesForTheHostsThatAreLeft(t *testing.T) {
+	s := newStory(t, `record: twice, expr: 2 * load`,
+		`alert: Raw, expr: '2 * sum(sum_over_time(load[2h])) / sum(count_over_time(load[2h])) > 50'`,
+		`alert: Short, expr: 'sum(sum_over_time(twice[30m])) / sum(count_over_time(twice[30m])) > 50'`,
+		`alert: Long, expr: 'sum(sum_over_time(twice[2h])) / sum(count_over_time(twice[2h])) > 50'`)
+	s.until(60, 5, "load{instance='left'} 10\nload{instance='gone'} 10")
+	s.until(300, 5, "load{instance='left'} 40")
+	for _, page := range []string{"firing Raw", "firing Short"} {
+		if err := s.unless(page, true); err != nil {
+			t.Error(err)
+		}
+	}
+	testkit.KnownIssue(t, "long-recorded-windows-hold-a-page", s.unless("firing Long", true))
+}
+
+// outOfTime leaves a request no time for rules' histories, as if there were very many, but never ends it.
+type outOfTime struct{ context.Context }
+
+func (outOfTime) Deadline() (time.Time, bool) { return time.Now(), true }
+
+func TestARulesStepsAreReadyAfterARestart(t *testing.T) {
+	s := newStory(t, `record: twice, expr: 2 * load`)
+	s.until(1800, 30, `load{instance="h"} 1`)
+	req := query.Request{Expr: `count_over_time(twice[30m])`, Grid: querytest.At(s.Now() - 30_000), Options: query.Defaults()}
+	must(s.Engine.Query(t.Context(), req))
+	must(s.Engine.Query(outOfTime{t.Context()}, req))
+	s.Checkpoint()
+	s.Restart()
+	s.Backfill()
+	a, err := s.Engine.Query(outOfTime{t.Context()}, req)
+	if err != nil && a.Certificate.Refused != refusal.Overloaded {
+		t.Fatal(err)
+	}
+	testkit.KnownIssue(t, "rule-steps-are-not-ready-after-a-restart", err)
+}
