@@ -4,11 +4,13 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"runtime/debug"
 	"syscall"
 
+	"vouch/internal/cli/render"
 	"vouch/internal/wire/format"
 
 	"github.com/spf13/cobra"
@@ -18,10 +20,19 @@ func main() {
 	syscall.Umask(0o077) // Whatever we or a library write is private to its owner.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // A second signal ends the process at once.
-	if err := rootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "vouch:", err)
-		os.Exit(1)
+	os.Exit(runCommand(ctx, os.Args[1:], os.Stdout, os.Stderr))
+}
+
+func runCommand(ctx context.Context, args []string, stdout, stderr io.Writer) (status int) {
+	root := rootCommand()
+	root.SetArgs(args)
+	root.SetOut(render.Harmless(stdout))
+	root.SetErr(render.Harmless(stderr))
+	if err := root.ExecuteContext(ctx); err != nil {
+		fmt.Fprintln(root.ErrOrStderr(), "vouch:", err)
+		return 1
 	}
+	return 0
 }
 
 func rootCommand() *cobra.Command {

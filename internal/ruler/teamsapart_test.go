@@ -7,6 +7,9 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/storage/roster/quota"
+	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/team"
+	"vouch/internal/wire/apiv1"
 	"vouch/tools/testkit"
 )
 
@@ -18,6 +21,10 @@ func TestATeamsDeadHostPagesThoughAnotherTeamHasItsInstance(t *testing.T) {
 	s.until(300, 5, others)
 	if err := errors.Join(s.unless("firing HostDead bown", true), s.unless("firing HostDead bredis", true)); err != nil {
 		t.Fatal(err)
+	}
+	sources := must(s.Engine.Fleet(t.Context()))[1].Sources()
+	if len(sources) != 2 || sources[0].State != rosterview.Live || sources[1].State != rosterview.Absent || sources[1].Labels.Get("depot") != "b" {
+		t.Errorf("the teams' fleets have %v", sources)
 	}
 }
 
@@ -49,4 +56,17 @@ func TestATeamsSeriesWithoutAnUpDoesNotMuteAnothersHost(t *testing.T) {
 	s.until(100, 5, others+"\n"+`up{instance="redis",job="j",depot="b"} 1`)
 	s.until(300, 5, others)
 	testkit.KnownIssue(t, "teams-reach-each-other", s.unless("firing HostDead bredis", true))
+}
+
+func TestATeamsAlertGoesOnFiringAsItsSelectorWidensAndNarrows(t *testing.T) {
+	d := newDesk(t, epoch)
+	exact := must(team.New(apiv1.Team{Name: "a", Selector: `{depot="a"}`}))
+	for _, now := range []*team.Team{exact, teamOfDepots("a|b"), exact} {
+		files := d.ledger.Rules().Successors(teamsFile(now, `{alert: Hot, expr: load > 5, for: 30s}`))
+		d.record(alert.Record{Edit: &alert.Edit{Basis: d.ledger.Edited(), Put: files}})
+		d.pushSteps(16, `load{instance="h",depot="a"} 9`)
+		if len(d.told) != 1 {
+			t.Fatalf("under %s, the pages are %q", now.Selector, d.told)
+		}
+	}
 }

@@ -665,6 +665,10 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A server whose machine had been suspended answered without acknowledged samples](suspended-server-outstayed-lease.md)
 - [A target that discovery dropped while its collector was down paged as dead](target-removed-while-collector-was-down-paged.md)
 - [One team can affect another](teams-reach-each-other.md)
+- [A team's text could control the administrator's terminal](a-teams-text-controlled-the-terminal.md)
+- [Widening a team's selector resolved its alerts](a-widened-team-resolved-its-alerts.md)
+- [A template's regular expression exhausted the memory](a-templates-pattern-exhausted-memory.md)
+- [A team's refused `up` made its target's failure clean](a-teams-refused-up-made-failures-clean.md)
 - [A shared instance or alert name hid a team's own](a-shared-name-hid-a-teams-own.md)
 - [One team's limit blanked another's panels](one-teams-limit-blanked-anothers-panels.md)
 - [Series that had ended came back beyond their team's limit](ended-series-passed-a-teams-limit.md)

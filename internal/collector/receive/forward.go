@@ -135,8 +135,9 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 		}
 		return nil, err
 	}
+	sent := p.pieces
 	if sender != nil {
-		p.confineToTeam(sender, only != nil)
+		p.confineToTeam(sender, only != nil, r.cluster.Clock().Now().UnixMilli())
 	} else {
 		p.confine(access.GrantOf(ctx))
 	}
@@ -174,6 +175,9 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 	}
 	for i := 0; confined && i < len(out.encoded); i++ { // The servers see only the gateway's token.
 		batch.Confine(out.encoded[i])
+	}
+	if sender != nil && only == nil { // These are the gateway's own word.
+		out.addForeignTurns(p, sent)
 	}
 	return out, nil
 }

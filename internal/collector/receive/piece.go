@@ -25,6 +25,7 @@ type piece struct {
 	described     bool
 
 	metadata []batch.Metadata // that came apart from any series
+	turns    []batch.Turn     // of the ups that its team may not write
 
 	exemplars     []batch.Exemplar
 	exemplarBytes int

@@ -2,6 +2,7 @@ package receive
 
 import (
 	"bytes"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 
 	"vouch/internal/collector/otlpwire"
@@ -50,5 +52,51 @@ func TestAPushWithOnlyForeignSeriesIsForbidden(t *testing.T) {
 	g.handler.ServeHTTP(reply, httptest.NewRequest(http.MethodPost, RemoteWritePath, bytes.NewReader(body)))
 	if reply.Code != http.StatusForbidden {
 		t.Errorf("it gets a %d: %s", reply.Code, reply.Body)
+	}
+}
+
+func TestAFailureIsNamedThoughATeamMayNotWriteItsUp(t *testing.T) {
+	marker := math.Float64frombits(value.StaleNaN)
+	for name, c := range map[string]struct {
+		up    float64
+		named bool
+	}{"it fails": {0, true}, "its series ends": {1, false}, "it is removed": {marker, false}} {
+		for _, apart := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				g := newTeamsGateway(t)
+				scrape := func(up float64, load ...float64) int64 {
+					time.Sleep(2 * time.Second)
+					now := time.Now().UnixMilli()
+					all := []prompb.TimeSeries{sample(now, up, "__name__", "up", "instance", "a", "job", "j"), sample(now, 1, "__name__", "up", "instance", "foreign")}
+					for _, v := range load {
+						all = append(all, sample(now, v, "__name__", "load", "instance", "a", "job", "j", "k", "v"))
+					}
+					if apart || load == nil {
+						g.write(http.StatusNoContent, "", all[2:]...)
+						g.write(http.StatusForbidden, "only team", all[:2]...)
+					} else {
+						g.write(http.StatusBadRequest, "only team", all...)
+					}
+					return now
+				}
+				for range 10 {
+					scrape(1, 10)
+				}
+				stopped := scrape(c.up, marker)
+				for i := 0; i < 10 && !value.IsStaleNaN(c.up); i++ {
+					scrape(c.up)
+				}
+				if g.cluster.NamedAt("a", stopped+1000) != c.named {
+					t.Errorf("%s, apart=%t: whether it is named is not %t", name, apart, c.named)
+				}
+				var back int64
+				for range 10 {
+					back = scrape(1, 10)
+				}
+				if g.cluster.NamedAt("a", back) || g.cluster.Named("foreign") != "" || len(g.cluster.Saved()) != 1 {
+					t.Errorf("%s, apart=%t: somebody is named in the end, or more is saved than load: %v", name, apart, g.cluster.Saved())
+				}
+			})
+		}
 	}
 }

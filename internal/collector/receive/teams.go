@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/common/model"
+
 	"vouch/internal/team"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
@@ -99,7 +101,7 @@ func (r *receiver) refreshTeams(ctx context.Context) {
 }
 
 // confineToTeam refuses the series that are not the team's. It reads the labels only of pieces that it has not seen before.
-func (p *push) confineToTeam(t *pushingTeam, isRetry bool) {
+func (p *push) confineToTeam(t *pushingTeam, isRetry bool, now int64) {
 	if !isRetry {
 		t.samples.Use(int64(len(p.samples.Times)))
 	}
@@ -108,7 +110,7 @@ func (p *push) confineToTeam(t *pushingTeam, isRetry bool) {
 		g := &p.pieces[i]
 		g.exemplars = slices.DeleteFunc(g.exemplars, func(e batch.Exemplar) bool { return !t.Owns(e.Series) })
 		if !t.hasChecked(g) {
-			p.refuseOthersSeries(g, t)
+			p.refuseOthersSeries(g, t, now)
 		}
 		onlyDescribes := len(g.metadata) > 0 && g.producer == ""
 		if len(g.series)+len(g.exemplars) > 0 || onlyDescribes {
@@ -125,7 +127,7 @@ func (t *pushingTeam) hasChecked(g *piece) bool {
 	return t.checked[g.fingerprint]
 }
 
-func (p *push) refuseOthersSeries(g *piece, t *pushingTeam) {
+func (p *push) refuseOthersSeries(g *piece, t *pushingTeam, now int64) {
 	g.fingerprint = 0
 	g.series = slices.DeleteFunc(g.series, func(s series) bool {
 		set, err := p.parser.parse(p.dialect.labelsOf(&s))
@@ -138,6 +140,9 @@ func (p *push) refuseOthersSeries(g *piece, t *pushingTeam) {
 		} else if err == nil {
 			err = fmt.Errorf("this token writes only team %s's series, which match %s", t.Name, t.Selector)
 			p.refusals.forbidden = true
+			if set.Get(model.MetricNameLabel) == "up" {
+				p.noteForeignUp(g, &s, set, now)
+			}
 		}
 		p.refusals.addMany(p.countSent(&s), "%s: %v", seriesName{p.dialect, s.wire}, err)
 		p.incomplete[g.stream] = true

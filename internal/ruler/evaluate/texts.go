@@ -15,6 +15,8 @@ import (
 	"github.com/prometheus/prometheus/util/strutil"
 	"golang.org/x/text/cases"
 	"golang.org/x/text/language"
+
+	"vouch/internal/promql/engine"
 )
 
 const (
@@ -22,6 +24,8 @@ const (
 	maxTemplateText = 4 << 20
 	// maxTemplateBytes bounds all that one expansion makes. A list that is built with print is made anew for each item.
 	maxTemplateBytes = 256 << 20
+	// These are sizes of regular expressions. Compiling a usual one is not counted, since a loop may do that for each host.
+	maxTemplatePattern, usualTemplatePattern = 50_000, 1000
 )
 
 var (
@@ -53,10 +57,14 @@ func (t *texts) funcs() template.FuncMap {
 		"printf": func(format string, args ...any) (string, error) {
 			return t.make(formattedBytes(format, args), func() string { return fmt.Sprintf(format, args...) })
 		},
+		"match": func(pattern, text string) (bool, error) {
+			re, err := t.compile(pattern, text, regexp.Compile)
+			return err == nil && re.MatchString(text), err
+		},
 		"reReplaceAll": func(pattern, with, text string) (string, error) {
-			re := regexp.MustCompile(pattern) // A template makes an error of a panic.
-			if matchingBytes(re) > 4*maxTemplateText {
-				return "", errLargePattern
+			re, err := t.compile(pattern, text, mustCompile)
+			if err != nil {
+				return "", err
 			}
 			bytes, references := 0, strings.Count(with, "$")
 			rest := re.ReplaceAllStringFunc(text, func(match string) string {
@@ -67,6 +75,26 @@ func (t *texts) funcs() template.FuncMap {
 		},
 	}
 }
+
+// compile judges a pattern first, since each counted repeat is written out in compiling. The time to match a text counts as bytes.
+func (t *texts) compile(pattern, text string, by func(string) (*regexp.Regexp, error)) (*regexp.Regexp, error) {
+	const stepsPerByte = 4
+	size := engine.PatternSize(pattern)
+	if size > maxTemplatePattern {
+		return nil, errLargePattern
+	}
+	if err := t.take(int(engine.CompileCost(max(0, size-usualTemplatePattern)).Bytes) + size*len(text)/stepsPerByte); err != nil {
+		return nil, err
+	}
+	re, err := by(pattern)
+	if err == nil && matchingBytes(re) > 4*maxTemplateText {
+		return nil, errLargePattern
+	}
+	return re, err
+}
+
+// mustCompile gives the error that Prometheus gives, since a template makes one of a panic.
+func mustCompile(pattern string) (*regexp.Regexp, error) { return regexp.MustCompile(pattern), nil }
 
 func title(text string) string {
 	return cases.Title(language.AmericanEnglish, cases.NoLower).String(text)

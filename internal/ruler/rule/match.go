@@ -5,18 +5,23 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/team"
 )
 
 // match returns the earlier version of each rule that has one. It has the same file, group, name and labels.
 // Among namesakes, the most alike go together, so that no rule is taken for another because of its place.
 func match(before, after []*Rule) map[*Rule]*Rule {
 	earlier, taken := make(map[*Rule]*Rule, len(after)), make(map[*Rule]bool, len(before))
-	pair := func(group func(*Group) string, likeness func(*Rule) string) {
+	pair := func(group func(*Group) string, labelsOf func(*Rule) labels.Labels, likeness func(*Rule) string) {
+		if len(taken) == min(len(before), len(after)) {
+			return
+		}
 		keyOf := func(r *Rule) [5]string {
-			return [5]string{r.File, group(r.Group), r.Name, fmt.Sprint(r.Records, r.Labels), likeness(r)}
+			return [5]string{r.File, group(r.Group), r.Name, fmt.Sprint(r.Records, labelsOf(r)), likeness(r)}
 		}
 		free := map[[5]string][]*Rule{}
 		for _, r := range before {
@@ -35,12 +40,29 @@ func match(before, after []*Rule) map[*Rule]*Rule {
 			}
 		}
 	}
-	for _, group := range []func(*Group) string{(*Group).fullName, (*Group).writtenName} {
-		for _, likeness := range likenesses {
-			pair(group, likeness)
+	for _, labelsOf := range []func(*Rule) labels.Labels{func(r *Rule) labels.Labels { return r.Labels }, (*Rule).unstampedLabels} {
+		for _, group := range []func(*Group) string{(*Group).fullName, (*Group).writtenName} {
+			for _, likeness := range likenesses {
+				pair(group, labelsOf, likeness)
+			}
 		}
 	}
 	return earlier
+}
+
+// unstampedLabels lack those that its team gives to all its rules, which come and go with the team's selector.
+func (r *Rule) unstampedLabels() labels.Labels {
+	t := team.Within(r.Within)
+	if t == nil {
+		return r.Labels
+	}
+	own := labels.NewBuilder(r.Labels)
+	for _, m := range t.Matchers {
+		if m.Type == labels.MatchEqual {
+			own.Del(m.Name)
+		}
+	}
+	return own.Labels()
 }
 
 // likenesses are what namesakes may have in common, from the most to the least.

@@ -56,6 +56,8 @@ func (r *Roster) producerFor(b *batch.Batch) (*Producer, batch.Verdict) {
 		return nil, batch.Verdict{Outcome: batch.Invalid, Detail: fmt.Sprintf("there is no producer %q", b.Producer)}
 	case b.Kind == batch.Retire || b.Kind == batch.Sequenced:
 		return nil, batch.Verdict{Outcome: batch.Gap}
+	case len(b.Turns) > 0 && len(b.Samples.Ends) == 0: // No lane could use them.
+		return nil, batch.Verdict{Outcome: batch.Saved}
 	case len(b.Producer) > batch.MaxProducerBytes:
 		return nil, batch.Verdict{Outcome: batch.Invalid, Detail: batch.CheckProducer(b.Producer).Error()}
 	case r.noRoomFor(b) == "":

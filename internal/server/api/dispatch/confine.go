@@ -22,6 +22,12 @@ import (
 func (b *Backend) Producers(ctx context.Context, c *call.Call) ([]rosterview.Member, error) {
 	all, err := b.Engine.Fleet(ctx)
 	t := c.Team()
+	for _, whole := range all {
+		if !t.Owns(whole.Labels) {
+			all = append(all, whole.Sources()...)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b rosterview.Member) int { return strings.Compare(a.ID, b.ID) })
 	return slices.DeleteFunc(all, func(m rosterview.Member) bool { return !t.Owns(m.Labels) }), err
 }
 

@@ -1,0 +1,46 @@
+package receive
+
+import (
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+
+	"vouch/internal/storage/roster/via"
+	"vouch/internal/wire/batch"
+)
+
+// A target whose samples carry a team's labels themselves has an up that lacks them, and which the team may not write.
+// Only that tells the target's failures from endings. So it is not saved, but its outcomes go to the team's lane.
+
+const (
+	// maxForeignTurns is for one piece. A Prometheus has fewer of one target in a request.
+	maxForeignTurns = 2000
+	// maxTurnAhead is in milliseconds.
+	maxTurnAhead = 60_000
+)
+
+// noteForeignUp takes an up that is refused.
+func (p *push) noteForeignUp(g *piece, s *series, up labels.Labels, now int64) {
+	target := via.Address{}.Target(xxhash.Sum64String(up.Get(model.JobLabel) + "\xff" + g.producer))
+	for i := s.from; i < s.to && len(g.turns) < maxForeignTurns; i++ {
+		turn := batch.Turn{Target: target, At: p.samples.Times[i], Binds: true}
+		if v := p.samples.Floats[i]; value.IsStaleNaN(v) {
+			turn.Outcome = batch.ScrapeRemoved
+		} else if v == 0 {
+			turn.Outcome = batch.ScrapeFailed
+		}
+		if 0 < turn.At && turn.At <= now+maxTurnAhead {
+			g.turns = append(g.turns, turn)
+		}
+	}
+}
+
+// addForeignTurns comes after the pieces, since turns begin no lane.
+func (o *outgoing) addForeignTurns(p *push, pieces []piece) {
+	for i := range pieces {
+		if g := &pieces[i]; len(g.turns) > 0 && batch.CheckProducer(g.producer) == nil {
+			o.add(p, &batch.Batch{Producer: g.producer, HAReplica: g.replica, Stream: g.stream, Turns: g.turns}, pending{})
+		}
+	}
+}

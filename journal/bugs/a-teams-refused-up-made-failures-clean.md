@@ -1,0 +1,13 @@
+# A team's refused `up` made its target's failure clean
+
+**How it showed.** A Prometheus pushed with a team's token. Its exporters' samples carried the team's label themselves, so their `up` lacked it, and was refused. When one failed, the sum was a clean 10 for 20.
+
+**Found by.** An independent tester, on real processes.
+
+**Cause.** Stale markers from a sender with no `up` look like an ending.
+
+**Fix.** The gateway still refuses that `up`, but tells its outcomes to the producer's lane, as servers do for a Pushgateway's. Giving it the team's labels would have saved a series that nobody sent, and a team with a pattern has no such labels.
+
+**Cost.** One more small batch for each such target in a push.
+
+**Test.** `TestAFailureIsNamedThoughATeamMayNotWriteItsUp`.
