@@ -7,6 +7,7 @@ import (
 
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/team"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 )
@@ -32,16 +33,25 @@ func (e *Engine) Metadata(ctx context.Context) ([]batch.Metadata, error) {
 }
 
 // Fleet returns every producer, sorted by ID.
-func (e *Engine) Fleet(ctx context.Context) ([]rosterview.Member, error) {
+func (e *Engine) Fleet(ctx context.Context) ([]rosterview.Member, error) { return e.FleetOf(ctx, nil) }
+
+// FleetOf is Fleet for a team, which may be nil. Of a producer that it shares, it gets its own members.
+func (e *Engine) FleetOf(ctx context.Context, t *team.Team) ([]rosterview.Member, error) {
 	shards, err := e.Shards(ctx)
 	var all []rosterview.Member
 	for _, s := range shards {
 		had := len(all)
 		all = s.Roster().Members(all)
+		for _, whole := range all[had:] {
+			if !t.Owns(whole.Labels) {
+				all = append(all, s.Roster().Sources(whole)...)
+			}
+		}
 		if err := meter.Charge(ctx, meter.Cost{Bytes: copiedBytes * int64(len(all)-had)}); err != nil {
 			return nil, err
 		}
 	}
+	all = slices.DeleteFunc(all, func(m rosterview.Member) bool { return !t.Owns(m.Labels) })
 	slices.SortFunc(all, func(a, b rosterview.Member) int { return strings.Compare(a.ID, b.ID) })
 	return all, err
 }

@@ -22,9 +22,11 @@ func TestATeamsDeadHostPagesThoughAnotherTeamHasItsInstance(t *testing.T) {
 	if err := errors.Join(s.unless("firing HostDead bown", true), s.unless("firing HostDead bredis", true)); err != nil {
 		t.Fatal(err)
 	}
-	sources := must(s.Engine.Fleet(t.Context()))[1].Sources()
-	if len(sources) != 2 || sources[0].State != rosterview.Live || sources[1].State != rosterview.Absent || sources[1].Labels.Get("depot") != "b" {
-		t.Errorf("the teams' fleets have %v", sources)
+	for depot, want := range map[string]rosterview.State{"a": rosterview.Live, "b": rosterview.Absent} {
+		fleet := must(s.Engine.FleetOf(t.Context(), teamOfDepots(depot)))
+		if n := len(fleet); n == 0 || fleet[n-1].ID != "redis" || fleet[n-1].State != want {
+			t.Errorf("the fleet of %s is %v", depot, fleet)
+		}
 	}
 }
 

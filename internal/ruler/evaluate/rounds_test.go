@@ -202,8 +202,8 @@ func TestWhatATemplateMakesForArgumentsCounts(t *testing.T) {
 	}
 	for text, want := range map[string]string{
 		`{{$p := "` + strings.Repeat("(a?)", 2000) + `"}}{{reReplaceAll $p "$1" "aaa"}}`:               "is too large>",
-		`{{$p := "` + strings.Repeat("a{0,800}", 500) + `"}}{{match $p "x"}}`:                                      "is too large>",
-		`{{$p := "` + strings.Repeat("a{0,800}", 500) + `"}}{{reReplaceAll $p "" "x"}}`:                            "is too large>",
+		`{{$p := "` + strings.Repeat("a{0,800}", 500) + `"}}{{match $p "x"}}`:                          "is too large>",
+		`{{$p := "` + strings.Repeat("a{0,800}", 500) + `"}}{{reReplaceAll $p "" "x"}}`:                "is too large>",
 		`{{range 1000}}{{match "` + strings.Repeat("a{900}", 10) + `" "x"}}{{end}}`:                    "in all>",
 		`{{match "^a{2}" "aab"}} {{match "^a{3}" "aab"}}`:                                              "true false",
 		`{{printf "%.*f / %.*f (%*d)" 2 1.0 2 2.0 3 4}}`:                                               "1.00 / 2.00 (  4)",

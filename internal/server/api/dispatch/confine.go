@@ -20,15 +20,7 @@ import (
 // Each function here returns the part of something that the call's team may see, and all of it if the call has no team.
 
 func (b *Backend) Producers(ctx context.Context, c *call.Call) ([]rosterview.Member, error) {
-	all, err := b.Engine.Fleet(ctx)
-	t := c.Team()
-	for _, whole := range all {
-		if !t.Owns(whole.Labels) {
-			all = append(all, whole.Sources()...)
-		}
-	}
-	slices.SortStableFunc(all, func(a, b rosterview.Member) int { return strings.Compare(a.ID, b.ID) })
-	return slices.DeleteFunc(all, func(m rosterview.Member) bool { return !t.Owns(m.Labels) }), err
+	return b.Engine.FleetOf(ctx, c.Team())
 }
 
 // BuiltinAlerts are about the whole cluster, and name anybody's rules.

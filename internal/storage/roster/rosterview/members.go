@@ -277,3 +277,31 @@ func (c *Catalog) retiredAt() int64 {
 	}
 	return at
 }
+
+// Sources returns a row for each of a producer's members, or none unless it has several.
+func (r *View) Sources(m Member) (all []Member) {
+	if !m.Catalog.isDivided() {
+		return nil
+	}
+	live := r.IsLive(m.ID)
+	for _, c := range m.Catalog.divide().members {
+		own := m
+		own.Labels, own.Series, own.Catalog = c.Common, c.names.Len(), c
+		last, silent := c.silentSince()
+		if !c.hasActive() {
+			own.State, own.Through = Retired, min(m.Through, c.lastEnded())
+		} else if silent && live {
+			own.State, own.Through = Absent, min(m.Through, last)
+			if m.Through > last+c.times.Down.Milliseconds() {
+				own.State = Down
+			}
+		} else if live {
+			own.State = Live
+		}
+		if own.State != m.State || !slices.ContainsFunc(c.absences, func(a *Absence) bool { return a.To >= m.Through }) {
+			own.Lacking = ""
+		}
+		all = append(all, own)
+	}
+	return all
+}

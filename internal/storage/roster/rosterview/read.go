@@ -141,7 +141,6 @@ type Member struct {
 	Lacking       string // see published.lacking
 	Catalog       *Catalog
 	Interval      int64 // the shortest among its series, or 0
-	waited        bool  // some of it is live
 }
 
 // Members appends the newest published state of every producer that has a series, or is being refused some.
@@ -150,7 +149,7 @@ func (r *View) Members(dst []Member) []Member {
 	defer r.mu.RUnlock()
 	for _, p := range r.published {
 		now := r.publications[len(r.publications)-1]
-		m := Member{p.Catalog.ID, p.Catalog.Common, p.State, p.Seal, p.Through, p.Catalog.names.Len(), p.lacking(now.Clock), p.Catalog, int64(p.Interval), p.Waited}
+		m := Member{p.Catalog.ID, p.Catalog.Common, p.State, p.Seal, p.Through, p.Catalog.names.Len(), p.lacking(now.Clock), p.Catalog, int64(p.Interval)}
 		if m.State == Absent && now.Clock > m.Through+p.Catalog.times.Down.Milliseconds() {
 			m.State = Down
 		}
@@ -159,33 +158,6 @@ func (r *View) Members(dst []Member) []Member {
 		}
 	}
 	return dst
-}
-
-// Sources returns a row for each of the producer's members, or none unless it has several.
-func (m Member) Sources() (all []Member) {
-	if !m.Catalog.isDivided() {
-		return nil
-	}
-	for _, c := range m.Catalog.divide().members {
-		own := m
-		own.Labels, own.Series, own.Catalog = c.Common, c.names.Len(), c
-		last, silent := c.silentSince()
-		if !c.hasActive() {
-			own.State, own.Through = Retired, min(m.Through, c.lastEnded())
-		} else if silent && m.waited {
-			own.State, own.Through = Absent, min(m.Through, last)
-			if m.Through > last+c.times.Down.Milliseconds() {
-				own.State = Down
-			}
-		} else if m.waited {
-			own.State = Live
-		}
-		if own.State != m.State || !slices.ContainsFunc(c.absences, func(a *Absence) bool { return a.To >= m.Through }) {
-			own.Lacking = ""
-		}
-		all = append(all, own)
-	}
-	return all
 }
 
 // Earliest is the time of the oldest sample that any of its producers has had, or batch.Forever. It looks at each of them.
