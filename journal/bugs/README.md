@@ -747,3 +747,4 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Alerts that Alertmanager refused held up later pages](refused-alerts-held-up-a-page.md)
 - [An episode that ended while it was refused never paged](an-episode-that-ended-while-refused.md)
 - [The alert that a cut-off server reads paged people too](a-sign-for-servers-paged-people.md)
+- [Failed scrapes in a backlog were clean if their requests overtook each other](overtaken-exports-hid-a-failure.md)

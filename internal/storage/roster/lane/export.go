@@ -20,6 +20,9 @@ func (in *Intake) leaveOut() {
 	if !in.news || in.batch.Partial || in.stream.splits || in.Unsure || in.interval == 0 {
 		return
 	}
+	if in.scrapes.IsFailing() { // A scrape that fails has no series at all. Their stale markers may be in an export that it has overtaken.
+		return
+	}
 	oldest := SpanOf(in.Samples).From
 	every, first := batch.Forever, in.interval // the interval of the exports, and that of a series with one sample
 	if quickest := in.quickest(); quickest != 0 {

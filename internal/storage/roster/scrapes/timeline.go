@@ -126,6 +126,20 @@ func (l timeline[V]) stepBefore(t int64) int64 {
 	return step
 }
 
+// shortestStep returns the shortest gap in or before the runs that have begun by a time, or batch.Forever.
+func (l timeline[V]) shortestStep(by int64) int64 {
+	step := batch.Forever
+	for i := 0; i < len(l) && l[i].first <= by; i++ {
+		if i > 0 {
+			step = min(step, l[i].first-l[i-1].last)
+		}
+		if l[i].gaps > 0 {
+			step = min(step, l[i].step())
+		}
+	}
+	return step
+}
+
 // add reports whether the time is new. One that is not keeps its value.
 func (l *timeline[V]) add(t int64, v V) bool {
 	one := run[V]{first: t, last: t, value: v}

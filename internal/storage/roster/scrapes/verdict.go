@@ -279,6 +279,9 @@ func (d *derivation) mayLackTurn(t *target, by tie, before, after int64) bool {
 	if later := t.turns.after(after); later != batch.Forever {
 		step = min(step, later-after)
 	}
+	if t.up == elsewhere { // The lane has only some of its turns, so those near the marker need not be in a row.
+		step = min(step, t.turns.shortestStep(before))
+	}
 	switch {
 	case step == batch.Forever:
 		return by >= byLabels

@@ -241,10 +241,11 @@ func (l *Listener) needs(f feed) (turns []batch.Turn) {
 		bound = true
 	}
 	for _, m := range l.Markers {
-		if l.hasHeardSuccess(f[0].Target, m.At) {
+		_, marked := f.search(m.At)
+		lacksOwnTurn := marked && !l.has(batch.Turn{Target: f[0].Target, At: m.At})
+		if !lacksOwnTurn && l.hasHeardSuccess(f[0].Target, m.At) {
 			continue
 		}
-		_, marked := f.search(m.At)
 		_, followed := f.search(m.Follows)
 		around := f.unfolded(m.At).around(m.At)
 		failed := slices.ContainsFunc(around, func(t batch.Turn) bool { return t.Outcome == batch.ScrapeFailed })
