@@ -82,16 +82,16 @@ func FuzzAFailureIsNamedInWhateverOrderItsScrapesArrive(f *testing.F) {
 				w.send(s, turn)
 			}
 		}
-		named := ""
+		var named strings.Builder
 		for turn := range len(w.turns) - 1 {
 			a, err := s.Ask(`sum(x)`, querytest.At(w.time(turn)+w.every/2), querytest.MinCoverage(0))
 			if err != nil {
 				t.Fatal(err)
 			}
-			named += map[bool]string{true: "x", false: "."}[len(a.Certificate.Producers.Absent) > 0]
+			named.WriteString(map[bool]string{true: "x", false: "."}[len(a.Certificate.Producers.Absent) > 0])
 		}
-		if !strings.HasPrefix(w.turns, named) {
-			t.Errorf("%+v\nfailed %s\nnamed  %s", w, w.turns, named)
+		if !strings.HasPrefix(w.turns, named.String()) {
+			t.Errorf("%+v\nfailed %s\nnamed  %s", w, w.turns, named.String())
 		}
 	})
 }
