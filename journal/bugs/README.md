@@ -76,7 +76,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A series that its target recovers without is named if that comes in a backlog](an-ending-in-a-backlog-is-named.md)
 - [A long graph of new series took a server far past its memory](empty-steps-took-memory.md)
 - [Full disks could take minutes to be freed](full-disks-are-freed-late.md)
-- [A disk that is lost in a new cluster's first seconds can take a recovery](a-disk-lost-during-the-founding.md)
+- [A disk that was lost in a new cluster's first seconds could take a recovery](a-disk-lost-during-the-founding.md)
 - [A template that doubled a text, or YAML's aliases, exhausted a server's memory](a-doubled-text-and-aliases-swelled.md)
 - [A reboot beside one bad disk named healthy hosts, and left rules undecided](a-doubt-was-taken-for-a-loss.md)
 - [A server skipped the end of an unreleased build's log if its `server.json` had been deleted](a-drafts-log-was-skipped.md)

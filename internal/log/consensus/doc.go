@@ -15,7 +15,7 @@
 //	voters A B C, learner B'      A is back, and has committed this with C
 //	voters A B' C                 B' has caught up
 //
-// A move to another member is the same three lines, and so is the founding, in which the first founder
+// A move to another member is the same three lines, and so is a recovery, in which the survivor
 // starts as the only voter. guard.go notices bad disks, and reconcile.go changes the groups.
 //
 // A snapshot of a whole volume shows no sign of its age. The machine's memory knows it, unless that has rebooted. The

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"vouch/internal/log/placement"
-	"vouch/internal/wire/format"
 )
 
 // A History is one unbroken line of the logs' contents. Positions of two histories cannot be compared.
@@ -35,6 +34,9 @@ type clusterMetadata struct {
 type step struct {
 	ID    uint64
 	Forks map[string]fork `json:",omitempty"`
+
+	// Founders is for the first step. Clusters from before format 7 began with one voter, and have none.
+	Founders []founder `json:",omitempty"`
 
 	// These are for repeatRecovery, and no part of the history's name.
 	At      int64    `json:",omitempty"` // Unix ms.
@@ -360,49 +362,6 @@ func (n *Node) isOutvoted(theirs *clusterMetadata) bool {
 	return later && 2*gone > others
 }
 
-// mayFound reports whether this member is the first of the founders, and all are here with nothing.
-func (n *Node) mayFound() bool {
-	own := n.Placement()
-	if n.clusterMetadata.id() != 0 || n.cfg.Abandoned != "" || own.Version != 0 || own.Members[0].Name != n.cfg.Name || n.ticks < foundTicks && !n.alone() {
-		return false
-	}
-	for _, m := range own.Members[1:] {
-		p := n.peer(m.Name)
-		if p == nil || !p.fresh() || p.clusterMetadata == nil || !slices.Equal(p.clusterMetadata.Placement.Names(), own.Names()) {
-			return false
-		}
-	}
-	return !slices.ContainsFunc(n.peers, func(p *peer) bool { return p.fresh() && p.history != 0 })
-}
-
-// found makes this member the only voter of every stream, in one write. The owners are then added as any replica is.
-func (n *Node) found() {
-	c := n.clusterMetadata
-	c.Born, c.Steps = n.now, []step{{ID: n.cfg.Rand() | 1}}
-	for _, p := range n.peers {
-		if len(c.Bases) == 0 && p.clusterMetadata != nil {
-			c.Cluster = p.clusterMetadata.Cluster
-			c.Bases = p.clusterMetadata.Bases
-		}
-	}
-	c.Placement = c.Placement.Zoned(n.foundersZones())
-	c.Cluster = cmp.Or(c.Cluster, format.ClusterName(n.cfg.Rand()))
-	n.setClusterMetadata(c)
-	for stream, name := range n.streams {
-		n.newReplica(stream, State{ID: n.newID()}).seed(c.Bases[name])
-	}
-	n.restateAndQuiet()
-}
-
-// foundersZones asks each peer's own first placement, as a founder is told no zone but its own.
-func (n *Node) foundersZones() map[string]string {
-	zoneOf := map[string]string{}
-	for _, m := range n.Placement().Members[1:] {
-		zoneOf[m.Name] = n.peer(m.Name).clusterMetadata.Placement.Member(m.Name).Zone
-	}
-	return zoneOf
-}
-
 // adopt takes another history, with the replicas that still hold in it.
 func (n *Node) adopt(next clusterMetadata) {
 	was := n.clusterMetadata
@@ -458,6 +417,9 @@ func (n *Node) adopt(next clusterMetadata) {
 		case generation != was.generation(name):
 			n.fork(stream, r, next.Steps[generation-1].Forks[name])
 		}
+	}
+	if was.id() == 0 {
+		n.seedAsFounder(was.Placement)
 	}
 	n.restateAndQuiet()
 	if n.joined {

@@ -166,7 +166,7 @@ func (r *replica) take(member string, p Proposal) bool {
 	return true
 }
 
-// isThin reports whether a group takes no appends. One that is just founded or recovered has one voter,
+// isThin reports whether a group takes no appends. One that is just recovered has one voter,
 // and one disk is no place for what is acknowledged.
 func (n *Node) isThin(stream int, c Conf) bool { return 2*len(c.Voters) <= len(n.owners(stream)) }
 

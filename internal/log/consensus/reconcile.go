@@ -12,7 +12,7 @@ import (
 const calmReviews = 6
 
 // reconcile has a leader take one step towards the group that should be: each owner's present replica, and no
-// other. This is how a group is founded, how a replica moves, and how a lost or doubtful disk is replaced.
+// other. This is how a recovered group grows, how a replica moves, and how a lost or doubtful disk is replaced.
 func (r *replica) reconcile() {
 	if r.Applied < r.changing {
 		return

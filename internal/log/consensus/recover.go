@@ -166,7 +166,7 @@ func (n *Node) Recover(losses []Loss) {
 	// No name comes twice, as each fork has the random Boot of a process that leaves the old history.
 	name := fnv.New64a()
 	_ = json.NewEncoder(name).Encode(step{ID: next.id(), Forks: forks}) // Plain values cannot fail.
-	next.Steps = append(slices.Clip(next.Steps), step{name.Sum64() | 1, forks, n.now, without, n.absentees()})
+	next.Steps = append(slices.Clip(next.Steps), step{name.Sum64() | 1, forks, nil, n.now, without, n.absentees()})
 	n.adopt(next)
 }
 

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"vouch/internal/log/consensus"
-	"vouch/tools/testkit"
 )
 
 // eachSeed runs a story on a few clusters.
@@ -955,7 +954,6 @@ func TestALogThatWaitsForABadDisksEntriesCanBeRecovered(t *testing.T) {
 	})
 }
 
-// A group of one voter acknowledges nothing, so there is nothing to lose.
 func TestAFoundingGoesOnThoughItsFirstVoterLosesItsDisk(t *testing.T) {
 	w := newWorld(t, 1, 3)
 	w.start(w.Members...)
@@ -966,11 +964,33 @@ func TestAFoundingGoesOnThoughItsFirstVoterLosesItsDisk(t *testing.T) {
 	w.wipe(first)
 	w.start(first)
 	w.run(20 * second)
-	var symptom error
-	if losses, err := other.Node.PlanRecovery(nil); err == nil {
-		symptom = fmt.Errorf("%d logs wait for a recovery", len(losses))
-		other.Do(func(n *consensus.Node) { n.Recover(losses) })
-	}
 	w.settle()
-	testkit.KnownIssue(t, "a-disk-lost-during-the-founding", symptom)
+}
+
+func TestAFoundingGoesOnThroughAnyOneLostDiskOrAnyRestarts(t *testing.T) {
+	for i := range *seeds {
+		seed := *firstSeed + i
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, seed, 3+int(seed%3))
+			w.Delay = 1 + w.Rand.Int64N(40)
+			w.start(w.Members...)
+			for w.Members[0].Node.History() == (consensus.History{}) {
+				w.run(1)
+			}
+			w.run(w.Rand.Int64N(1 << w.Rand.IntN(11)))
+			m := slices.Clone(w.Members)
+			w.Rand.Shuffle(len(m), func(i, j int) { m[i], m[j] = m[j], m[i] })
+			if seed%2 == 0 {
+				m = m[:1]
+				w.wipe(m...)
+			} else {
+				m = m[:1+w.Rand.IntN(len(m))]
+				w.stop(m...)
+			}
+			w.run(w.Rand.Int64N(3 * second))
+			w.start(m...)
+			w.settle()
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -152,7 +153,7 @@ func (n *Node) load(saved *Replay) error {
 	case n.alone() && (lost || damagedEntries > 0) && !n.cfg.Consent:
 		return fmt.Errorf("the log of %s is damaged or old, and has no other replica; restore a backup, or start it with --force-join and lose what it lacks", n.cfg.Name)
 	case c.id() == 0:
-		n.run.Disk = n.cfg.Rand()
+		n.run.Disk = cmp.Or(n.run.Disk, n.cfg.Rand()) // A founding may count on it already. See seedAsFounder.
 	case lost || n.alone() && damagedEntries > 0:
 		n.distrustDisk("its last writes are damaged or missing")
 	case saved.Copied:

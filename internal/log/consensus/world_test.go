@@ -308,6 +308,9 @@ func (w *world) recover(through *member, without ...string) []consensus.Loss {
 	})
 	was := through.Node.History()
 	through.Do(func(n *consensus.Node) { n.Recover(losses) })
+	if w.known[was] == nil { // No entry had been committed.
+		return losses
+	}
 	for stream, name := range streams {
 		for position, data := range w.known[was].data[stream] {
 			if through.Node.Inherits(was, name, position) {
