@@ -2,6 +2,7 @@ package publish_test
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 	"testing"
 
@@ -213,4 +214,42 @@ func TestSourcesThatWriteByTurnsConflict(t *testing.T) {
 	f("a successor", false, scrapes(1, 203, 400, 10), false)
 	f("a pusher beside a scraper", true, scrapes(1, 53, 200, 10), true)
 	f("one stray push", true, scrapes(1, 53, 54, 10), false)
+}
+
+func TestABacklogFillsTheTurnOfItsLeadersFailure(t *testing.T) {
+	for phase := int64(1); phase < 10; phase++ {
+		standby := scrapes(1, 20+phase, 400, 10)
+		for i := 8; i < len(standby); i++ {
+			standby[i].arrives = max(standby[i].arrives, 300*second)
+		}
+		standby[7].F = stale
+		p := newProducer(named("x_total"))
+		p.play(slices.Concat(scrapes(0, 0, 200, 10), []message{punctual(0, 0, 200, stale)}, standby))
+		values := slices.DeleteFunc(p.published(0), publish.Sample.IsMarker)
+		for i, s := range values[1:] {
+			if s.T-values[i].T > 15*second {
+				t.Errorf("%d s apart: nothing is published between %d and %d", phase, values[i].T, s.T)
+			}
+		}
+	}
+}
+
+func TestALateValueIsNamedUntilItIsPublished(t *testing.T) {
+	for phase := int64(1); phase < 10; phase++ {
+		for _, until := range []int64{200, 210, 230} {
+			backlog := scrapes(1, 190+phase, until, 10)
+			p := newProducer(named("x_total"))
+			p.play(append(scrapes(0, 0, 200, 10), scrapes(1, 20+phase, 190, 10)...))
+			p.keepsDelays, p.senders[0].Replica, p.senders[1].Replica = true, true, true
+			for _, m := range backlog {
+				m.arrives = 250 * second
+				p.deliver(m)
+			}
+			before, vouched := len(p.published(0)), min(p.splice.Hold(), p.splice.Unsealed(0)-1)
+			p.runUntil(400 * second)
+			if added := p.published(0)[before:]; len(added) > 0 && added[0].T <= vouched {
+				t.Errorf("%d s apart, until %d: answers were clean without the value of %d", phase, until, added[0].T)
+			}
+		}
+	}
 }

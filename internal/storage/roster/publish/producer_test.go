@@ -44,6 +44,8 @@ type storedKey struct {
 
 // A producer is the least that a Splice needs around it: a store, and each lane's interval and delay.
 type producer struct {
+	keepsDelays bool // as a lane does through a backlog
+
 	names   []labels.Labels
 	senders []publish.Sender
 	kind    model.MetricType
@@ -141,24 +143,30 @@ func (p *producer) published(i int32) []publish.Sample { return p.stored[storedK
 func (p *producer) play(messages []message) {
 	slices.SortStableFunc(messages, func(a, b message) int { return cmp.Compare(a.arrives, b.arrives) })
 	for _, m := range messages {
-		p.runUntil(m.arrives)
-		if p.restart {
-			p.restore()
-		}
-		sender := p.senders[m.lane].Name
-		if p.splice.Offer(m.lane, m.column, m.T, m.IsMarker(), m.arrives) {
-			sender = ""
-		}
-		p.store(m.column, sender, m.Sample)
-		p.sent[m.lane][m.column] = insert(p.sent[m.lane][m.column], m.Sample)
-		p.delays[m.lane][m.column] = max(0, m.arrives-m.T)
-		p.settle(m.arrives)
+		p.deliver(m)
 	}
 	p.runUntil(batch.Forever - 1)
 	for i, span := range p.splice.Unpublished {
 		p.named[i] = append(p.named[i], span)
 	}
 	p.named[0] = append(p.named[0], p.conflicts...)
+}
+
+func (p *producer) deliver(m message) {
+	p.runUntil(m.arrives)
+	if p.restart {
+		p.restore()
+	}
+	sender := p.senders[m.lane].Name
+	if p.splice.Offer(m.lane, m.column, m.T, m.IsMarker(), m.arrives) {
+		sender = ""
+	}
+	p.store(m.column, sender, m.Sample)
+	p.sent[m.lane][m.column] = insert(p.sent[m.lane][m.column], m.Sample)
+	if !p.keepsDelays {
+		p.delays[m.lane][m.column] = max(0, m.arrives-m.T)
+	}
+	p.settle(m.arrives)
 }
 
 func (p *producer) runUntil(now int64) {

@@ -75,7 +75,7 @@ func (r *round) joins(i int32, old, next reading, doubt, interval int64) bool {
 	}
 	// A fall of the new lane within doubt may be one that the old lane saw up to doubt before that, and an interval.
 	if fell(old, old.T-3*doubt) {
-		return r.joinsAfterReset(i, old, next, doubt)
+		return r.joinsAfterReset(i, old, next, doubt, interval)
 	}
 	return !isFall(old.Sample, next.Sample) || fell(next, old.T-doubt)
 }

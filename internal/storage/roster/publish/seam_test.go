@@ -185,3 +185,23 @@ func TestOnlyWhatMayBeACounterIsHeldToItsSeam(t *testing.T) {
 	f("x_bucket", "", true, true)
 	f("up", "", false, false)
 }
+
+func TestAStandbyThatMissedAResetCanTakeOver(t *testing.T) {
+	t.Parallel()
+	skews, between := []int64{0, 0, -23, -3, 3, 23, 60}, []int64{25, 40, 70}
+	for c := range choices(10, 7, 20, 3, 3, 2, 16) { // The last only makes the choice denser.
+		w := failover{phase: int64(c[0]), skew: skews[c[1]], reset: int64(150 + 7*c[2]), step: 1, outage: c[4]}
+		w.earlier = w.reset - between[c[3]]
+		isMissed := func(m message) bool {
+			return m.lane == 1 && m.arrives < w.reset*second && (m.arrives > (w.earlier-10)*second || c[5] == 1)
+		}
+		p := newProducer(named("x_total"))
+		p.play(slices.DeleteFunc(w.messages(), isMissed))
+		if faults := p.faults(); faults != nil || countFalls(p.published(0)) > 2 {
+			t.Errorf("%+v: %d falls, and the faults %v", w, countFalls(p.published(0)), faults)
+		}
+		if w.skew == 0 && len(p.named[0]) > 0 {
+			t.Errorf("%+v is named for %v", w, p.named[0])
+		}
+	}
+}

@@ -26,13 +26,29 @@ func (s *Splice) endsForAllReplicas(lane Lane, i int32) bool {
 // That is so if it came late. The time is batch.Forever if there is none.
 func (s *Splice) Unsealed(i int32) int64 {
 	c := &s.columns[i]
+	first := batch.Forever
 	for _, w := range c.waiting {
+		if w.marker || w.holds {
+			continue
+		}
+		interval := s.orPresumed(s.source.Standing(w.lane, i).Interval, i)
+		// One that is a little before the leader's turn takes its place if the leader misses it.
+		standsIn := interval != 0 && w.t >= c.last+leastGap(interval)
+		if standsIn {
+			first = min(first, w.t)
+		}
 		mayFillHole := w.t < c.since
-		if !w.marker && !w.holds && (mayFillHole || c.isTurn(w.t, s.orPresumed(s.source.Standing(w.lane, i).Interval, i))) {
-			return w.t
+		if mayFillHole || c.isTurn(w.t, interval) || standsIn && s.hadMissedTurn(i, interval, w.arrived) {
+			return min(first, w.t)
 		}
 	}
 	return batch.Forever
+}
+
+// hadMissedTurn reports whether the next value of a column's owner was overdue at a time.
+func (s *Splice) hadMissedTurn(i int32, interval, now int64) bool {
+	c := &s.columns[i]
+	return c.owner != nobody && now > c.last+interval+s.source.Standing(c.owner, i).Delay+turnWait
 }
 
 // MayBeUnsealed reports whether Unsealed has a time for a column, or may once the lanes have taken what was offered.

@@ -152,8 +152,7 @@ func (r *round) isSupplied(q queued, published []Sample, interval int64) bool {
 		return !other
 	}
 	before, after := neighbours(valuesOf(published), q.t)
-	_, next := neighbours(published, q.t)
-	noRoom := before.isValue() && next.T < before.T+interval*3/2
+	noRoom := before.isValue() && after.T < before.T+interval*3/2
 	tooLate := after.T < q.t+leastGapBefore(interval) || !before.isValue() && after.T < q.t+leastGap(interval)
 	tooEarly := q.t < before.T+leastGap(interval)
 	return (noRoom || tooEarly) && rivals(before) || (noRoom || tooLate) && rivals(after)
