@@ -562,6 +562,10 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Scrapes of one replica got a 2xx, though the cluster had them from neither](pair-drops-scrapes.md)
 - [A pair's first scrape after a hole was saved twice if its replicas were nearly half an interval apart](pair-half-an-interval-apart-after-a-hole.md)
 - [A pair hid a counter after a reset](pair-hid-a-counter-after-a-reset.md)
+- [A pair hid a counter after a reset that its standby had missed](pair-hid-a-counter-after-a-missed-reset.md)
+- [A pair hid the scrape before a marker](pair-hid-the-scrape-before-a-marker.md)
+- [A pair was clean while a backlog waited](pair-was-clean-while-a-backlog-waited.md)
+- [A restart changed who had been up](a-restart-changed-who-had-been-up.md)
 - [A pair's first scrape was saved twice if its replicas were nearly half an interval apart](pair-half-an-interval-apart.md)
 - [Importing one of a pair doubled the time in which both had pushed](pair-import-doubles.md)
 - [A pair was clean without a late scrape](pair-was-clean-without-a-late-scrape.md)

@@ -6,6 +6,6 @@
 
 **Cause.** A live host's history began with the replica's first publication, but an absence that went on reached further back. A union of stores also dropped their warnings.
 
-**Fix.** The series begins for all hosts when every shard's history does. A query for the time before a restart warns, for `vouch_producer_absent` too. The history itself is still not saved.
+**Fix.** The series begins for all hosts when every shard's history does. A query for a time that the server lacks warns, for `vouch_producer_absent` too. [A later fix](a-restart-changed-who-had-been-up.md) saves the history.
 
-**Test.** `TestARestartedServerSaysFromWhenItKnowsWhoWasUp` in `internal/ruler`.
+**Test.** `TestARestartedServerSaysFromWhenItKnowsWhoWasUp` in `internal/ruler`, and `TestAViewThatLacksItsPastPassesThatOn`.

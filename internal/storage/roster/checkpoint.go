@@ -176,6 +176,9 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	if sinceFormat5 && d.Len() > 0 {
 		r.savedSilences = rosterview.ReadOutages(&d.Decoder)
 	}
+	if format > checkpointOfFormat6 && d.Len() > 0 {
+		r.view.SetPrelude(rosterview.ReadPrelude(&d.Decoder))
+	}
 	if d.End() != nil {
 		return nil, errDamaged
 	}

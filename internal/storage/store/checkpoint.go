@@ -91,6 +91,7 @@ func (c *checkpointer) start() error {
 	working := c.core.WorkingRoster()
 	draft, late := working.DraftCheckpoint(), working.AppendLate(nil, c.replica.trimmed.Load())
 	late = working.AppendSilences(late, c.replica.silences.all())
+	late = working.View().Prelude().AppendTo(late)
 	state := rawstore.State{Position: c.core.Position(), Format: format.Current}
 	saving := make(chan error, 1)
 	go func() {

@@ -118,3 +118,13 @@ func (d *LabelDecoder) Names() []labels.Labels {
 	}
 	return names
 }
+
+func putExcuse(e *encoding.Encbuf, x Excuse) {
+	e.PutUvarint64(uint64(x.Until)<<1 | uint64(bit(x.Fresh)))
+	e.PutVarint64(x.Held.packed())
+}
+
+func readExcuse(d *codec.Decoder) Excuse {
+	packed := d.Uvarint64()
+	return Excuse{Until: uint32(packed >> 1), Fresh: packed&1 != 0, Held: unpackHold(d.Varint64())}
+}

@@ -16,11 +16,11 @@ import (
 //
 //	format  after  position clock  outages...  lost...  failures...  revised minutes...  metadata...  dropped metadata...  producers...  revisions...  deletions, to the end
 //
-// A snapshot is the delta from nothing, and has 0 for after.
+// A snapshot is the delta from nothing, and has 0 and a Prelude for after.
 type Delta []byte
 
 const (
-	deltaFormat = 9 // 6 to 8 were in no release, and are refused
+	deltaFormat = 10 // 6 to 8 were in no release, and are refused
 	// A mirror that is further behind than either of these starts again from a snapshot.
 	deltaLife     = 30_000
 	maxDeltaBytes = 16 << 20
@@ -72,6 +72,7 @@ func (r *View) Deltas(dst []Delta, after uint64) (_ []Delta, through uint64) {
 		return dst, now.Position
 	}
 	b := Update{Publication: now, Metadata: r.metadata.list(), items: slices.Clone(r.published), Outages: r.shownOutages, Lost: r.shownLost(), Turns: r.feeds.All(), Minutes: r.shownMinutes}
+	b.prelude = r.nextPrelude()
 	r.mu.RUnlock()
 	return append(dst, b.encode(0, nil)), now.Position
 }
@@ -81,6 +82,9 @@ func (b *Update) encode(after uint64, has []Row) Delta {
 	e := LabelEncoder{Encbuf: encoding.Encbuf{B: make([]byte, 0, 32+24*len(b.items))}}
 	e.PutByte(deltaFormat)
 	e.PutUvarint64(after)
+	if after == 0 {
+		e.B = b.prelude.AppendTo(e.B)
+	}
 	e.PutUvarint64(b.Position)
 	e.PutVarint64(b.Clock)
 	e.PutByte(bit(b.Awaited))
@@ -118,8 +122,7 @@ func (b *Update) encode(after uint64, has []Row) Delta {
 			e.PutUvarint(int(item.LateLag))
 		}
 		if item.State == Absent {
-			e.PutUvarint64(uint64(item.Excuse.Until)<<1 | uint64(bit(item.Excuse.Fresh)))
-			e.PutVarint64(item.Excuse.Held.packed())
+			putExcuse(&e.Encbuf, item.Excuse)
 		}
 		e.putCatalog(old, item.Catalog)
 	}

@@ -52,6 +52,7 @@ func (m *Mirror) Apply(delta Delta) error {
 	r, after := m.roster, d.Uvarint64()
 	if after == 0 {
 		r = New(m.label)
+		r.SetPrelude(ReadPrelude(&d.Decoder))
 	}
 	b := d.update(r.published)
 	if d.End() != nil || after != 0 && after != m.position || b.Position <= m.Position() {
@@ -108,8 +109,7 @@ func (d *LabelDecoder) update(has []Row) (b Update) {
 		}
 		item.Excuse = Excuse{}
 		if item.State == Absent {
-			packed := d.Uvarint64()
-			item.Excuse = Excuse{Until: uint32(packed >> 1), Fresh: packed&1 != 0, Held: unpackHold(d.Varint64())}
+			item.Excuse = readExcuse(&d.Decoder)
 		}
 		item.Catalog = d.catalog(item.Producer.ID, item.Earliest, item.Forgotten, item.Catalog)
 		if !d.Require(item.State < Down && item.Catalog != nil) {

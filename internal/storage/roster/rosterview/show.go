@@ -48,6 +48,7 @@ type Update struct {
 	Lost        Losses          // all of them
 	Turns       []batch.Turn    // see package via
 	Minutes     []RevisedMinute // all of them, if they have changed
+	prelude     *Prelude        // of a snapshot
 }
 
 // A transition is what follows from a row that has done more than carry on. Thousands can come in one update, so that is worked
@@ -101,7 +102,7 @@ func (r *View) show(b *Update, transitions []transition) {
 		r.shownMinutes = b.Minutes
 	}
 	r.publications = append(r.publications, b.Publication)
-	r.expirePublications(b.Clock - CutLife.Milliseconds() - TidyEvery)
+	r.expirePublications(keptFrom(b.Clock))
 	r.noteStateChanges(b)
 	for i, item := range b.items {
 		p := item.Producer
@@ -157,6 +158,8 @@ func (r *View) LastAwaited() uint64 { return max(r.awaitedAt.Load(), r.LastRevis
 
 // LastBirth returns the last position at which some producer got its first sample. Any goroutine may call it.
 func (r *View) LastBirth() uint64 { return r.bornAt.Load() }
+
+func keptFrom(clock int64) int64 { return clock - CutLife.Milliseconds() - TidyEvery }
 
 // expirePublications keeps the newest, and those from a time on.
 func (r *View) expirePublications(from int64) {

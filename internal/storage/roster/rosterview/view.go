@@ -57,6 +57,7 @@ type View struct {
 	deltas       deltaLog
 	index        index
 	resumedAt    uint64              // the first position, if it had producers already
+	prelude      *Prelude            // or nil, as it is once that position has expired
 	unsteady     map[*Trail]struct{} // absent, or in another state at some position that is kept
 }
 

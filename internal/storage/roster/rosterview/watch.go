@@ -78,12 +78,12 @@ type Change struct {
 // noteStateChanges keeps the cost of asking who was absent from growing with the roster. It comes before
 // the update's items are shown.
 func (r *View) noteStateChanges(b *Update) {
-	if len(r.publications) == 1 && len(b.items) > 0 {
+	if len(r.publications) == 1 && len(b.items) > 0 && r.prelude == nil {
 		r.resumedAt = b.Position
 	}
 	if n := len(r.publications); n > 1 && r.publications[n-2].Clock/TidyEvery != b.Clock/TidyEvery {
 		maps.DeleteFunc(r.unsteady, func(p *Trail, _ struct{}) bool {
-			return p.lastTransition <= r.oldest && r.published[p.Index].State != Absent && !r.published[p.Index].mayLackMember()
+			return r.prelude == nil && p.lastTransition <= r.oldest && r.published[p.Index].State != Absent && !r.published[p.Index].mayLackMember()
 		})
 	}
 	for _, item := range b.items {
@@ -102,6 +102,11 @@ func (r *View) noteStateChanges(b *Update) {
 		if was.State == Absent || item.State == Absent {
 			r.unsteady[p] = struct{}{}
 		}
+	}
+	if r.prelude != nil && b.Position == r.began {
+		r.joinPrelude(b)
+	} else if r.publications[0].Position > r.resumedAt {
+		r.prelude = nil
 	}
 }
 
@@ -122,13 +127,20 @@ func (r *View) Remembers() int64 {
 	if len(r.publications) == 0 {
 		return batch.Never
 	}
-	return r.publications[0].Clock
+	return r.firstRemembered().Clock
 }
 
 // LacksItsPast reports whether the view began with producers that it knows no past of, and has expired nothing since.
 func (r *View) LacksItsPast() bool {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
+	return r.lacksItsPast()
+}
+
+func (r *View) lacksItsPast() bool {
+	if r.prelude != nil && len(r.publications) > 0 {
+		return r.prelude.partial && r.firstRemembered().Clock == r.prelude.publications[0].Clock
+	}
 	return r.resumedAt != 0 && len(r.publications) > 0 && r.publications[0].Position <= r.resumedAt
 }
 
@@ -142,7 +154,7 @@ func (r *View) Presence(position uint64, since, overdue int64, absentees bool, v
 	if len(r.publications) == 0 {
 		return
 	}
-	first := r.publications[max(0, sort.Search(len(r.publications), func(i int) bool { return r.publications[i].Clock > since || r.publications[i].Position > position })-1)]
+	first := r.rememberedBy(since, position)
 	var changes []Change
 	trace := func(p *Row) {
 		then, known := p.at(position)
@@ -181,31 +193,34 @@ func (r *View) Presence(position uint64, since, overdue int64, absentees bool, v
 
 // appendChanges goes back from some progress to the one that held at a position.
 func (r *View) appendChanges(changes []Change, p *Row, from Progress, position uint64, overdue int64, absentees bool) []Change {
-	first, last := from, from // of the time in one state that is being traced back
-	arrived := min(p.Arrived, r.clockAt(from.Position))
-	for s := range p.earlier {
-		if s.Position >= from.Position {
-			continue
-		} else if s.Through == batch.Never || first.Position <= position && first.State != Absent {
-			break
-		}
-		if s.State != first.State {
+	var first, last Progress // of the time in one state that is being traced back
+	arrived, wasLive := min(p.Arrived, r.clockAt(from.Position)), false
+	r.eachProgress(p, func(s Progress) bool {
+		switch {
+		case s.Position > from.Position:
+			return true
+		case last.Position == 0:
+			last = s
+		case s.Through == batch.Never, first.Position <= position && first.State != Absent:
+			return false
+		case s.State != first.State && first.Position <= position:
+			wasLive = s.State == Live
+			return false
+		case s.State != first.State:
 			changes = append(changes, r.changeTo(arrived, first, last, s.State == Live, overdue, absentees))
 			last = s
-			if first.Position <= position {
-				return changes
-			}
 		}
 		first = s
-	}
-	return append(changes, r.changeTo(arrived, first, last, false, overdue, absentees))
+		return true
+	})
+	return append(changes, r.changeTo(arrived, first, last, wasLive, overdue, absentees))
 }
 
 func (r *View) changeTo(arrived int64, first, last Progress, wasLive bool, overdue int64, absentees bool) Change {
 	c := Change{r.clockAt(first.Position), first.State}
 	switch {
 	case c.State != Absent:
-	case first.Position <= r.publications[0].Position: // It began before all that is kept.
+	case first.Position <= r.firstRemembered().Position: // It began before all that is kept.
 		c.At = max(min(c.At, first.Through+overdue), arrived+overdue)
 	case !wasLive: // A newcomer is absent until it has caught up, which is no news unless it falls silent.
 		c.At = r.clockAt(last.Position) + overdue
@@ -222,7 +237,11 @@ func (r *View) changeTo(arrived int64, first, last Progress, wasLive bool, overd
 
 // clockAt returns the time of a position, or of the oldest that is kept.
 func (r *View) clockAt(position uint64) int64 {
-	return r.publications[sort.Search(len(r.publications)-1, func(i int) bool { return r.publications[i].Position >= position })].Clock
+	all := r.publications
+	if r.prelude != nil && position < r.resumedAt {
+		all = r.prelude.publications
+	}
+	return all[sort.Search(len(all)-1, func(i int) bool { return all[i].Position >= position })].Clock
 }
 
 // Absences visits what producers lacked, at a position, of the time after since. visit must not call the roster.
