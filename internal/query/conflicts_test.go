@@ -411,3 +411,16 @@ func TestTwoResourcesWithEqualPointsAreAConflict(t *testing.T) {
 	s.want(`sum(x)`, 95, `incomplete; a conflict {__name__="x"}`)
 	s.want(`sum(target_info)`, 95, "1")
 }
+
+func TestAConflictIsNamedOnlyWhileItLasts(t *testing.T) {
+	s := newScene(t)
+	s.senders["one"] = &sender{series: "x{instance='a'} 2", every: 10, stream: 1}
+	s.until(95)
+	s.senders["other"] = &sender{series: "x{instance='a'} 3", every: 10, stream: 3}
+	s.until(155)
+	delete(s.senders, "other")
+	s.until(300)
+	s.wantConflict(`sum(x)`, 20, 88, false)
+	s.wantConflict(`sum(x)`, 100, 158, true)
+	s.wantConflict(`sum(x)`, 180, 290, false)
+}

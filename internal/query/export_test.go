@@ -2,7 +2,9 @@ package query
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"time"
 
 	"vouch/internal/sched/admission"
 )
@@ -52,3 +54,18 @@ func (e *Engine) ForgetExchanges() { e.shares.sweep(e.Now() + 2*sharesLife) }
 
 // ShrinkRoom leaves so much memory to all requests together.
 func ShrinkRoom(e *Engine, bytes int64) { e.room.Bytes = bytes }
+
+// StepsRead answers a request, and returns how many of its steps did not come from the results cache, and how often it had to retry.
+// It fails if that cache has ever sent away the viewers who were waiting for it.
+func (e *Engine) StepsRead(ctx context.Context, req Request) (steps, retries int, _ error) {
+	a, err := e.attemptUntilServed(ctx, req)
+	if err == nil {
+		if m := a.resultsCache(a.variant); m != nil && m.failures.Load() > 0 {
+			err = errors.New("the results cache has counted a failure")
+		}
+	}
+	return a.evidence.ReadSteps, a.wait.retries, err
+}
+
+// FirstRetry is how long a request would wait for summaries before its second attempt.
+func (e *Engine) FirstRetry(req Request) time.Duration { return e.newAttempt(req).retryAfter() }
