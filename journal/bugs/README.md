@@ -538,7 +538,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [An import erased archived steps whose samples had been deleted](an-import-made-up-for-a-deletion.md)
 - [Vouch's own trouble paged for healthy hosts](own-trouble-pages-healthy-hosts.md)
 - [A gateway that came and went kept a dead host from paging](a-flapping-gateway-mutes-a-dead-host.md)
-- [A dead gateway can go unnoticed, and page its healthy hosts](a-dead-gateway-goes-unnoticed.md)
+- [A dead gateway could go unnoticed, and page its healthy hosts](a-dead-gateway-goes-unnoticed.md)
 - [Alerts that another ruler evaluates resolve when their group is withheld](other-rulers-resolve-withheld-alerts.md)
 - [After a restore, pushed hosts that were removed since the backup page as dead](a-restore-pages-removed-pushers.md)
 - [The example rules missed hosts that died behind a central collector](example-rules-missed-scraped-hosts.md)

@@ -10,6 +10,7 @@
 [paged for a removed target, and named its host, without end](removed-failing-target.md), and would break the promise that such a series ends after five minutes.
 
 **Why it stays.** A silent target now [lapses only if its own sender carries on](../ending-on-proof.md), which a gateway tells by the requests' origin. Behind one proxy, two senders can have the same.
+External labels and hosts' tokens already tell them apart. A token's ID would add little, since senders share the one write token. Nor was the user agent added to the origin: while gateways are upgraded, one sender would pass for two.
 
 **Test.** `TestADeadAgentBesideAProberPagesAfterFiveMinutes` is expected to fail. `TestASilentTargetLapsesOnlyIfItsOwnSenderCarriesOn`. `TestAnAgentThatDiesBehindAProbersProxyEndsLikeADroppedJob` has the twins, and `TestADeadAgentsUpIsZeroForFiveMinutesBesideAProber` what rules see.
 

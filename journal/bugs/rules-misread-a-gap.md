@@ -6,7 +6,9 @@
 
 **Cause,** as read from the code. Those inputs are not read both ways.
 
-**Fix.** None yet.
+**Fix.** For rare events, in part: a counter that has risen two or three times in 10 minutes goes on making its last rise as often. With fewer rises, those minutes show no pace.
+
+A deploy that changes an unknown label sends what one service does that dies as another starts, and to excuse that would lose its page. Keeping a dark host's alerts for ever would keep those of every machine that was removed without markers.
 
 **Test.** `TestTheArchiveOfACycleKeepsNoDipThatAGapMade` in `internal/ruler` is expected to fail. So are `TestADeployThatChangesAnUnknownLabelPagesNobody` and `TestAnAlertOfADarkHostOutlastsAQuarterOfAnHour`.
-`TestARuleOnRareEventsDoesNotPageForAHostThatIsCutOff` is expected to fail.
+`TestARuleOnEventsThatAreTenMinutesApartDoesNotPageForAHostThatIsCutOff` is too. `TestARuleOnRareEventsDoesNotPageForAHostThatIsCutOff` shows the fix.

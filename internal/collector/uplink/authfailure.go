@@ -28,8 +28,8 @@ func (u *Uplink) Denied() error {
 	if d := u.authFailure.Load(); d != nil && (d.whole || time.Since(d.at) < deniedFor) {
 		return errors.New(d.why)
 	}
-	if theirs := u.clusterFormat.Load(); theirs != 0 && theirs < format.Current {
-		return fmt.Errorf("it writes format %d, and the cluster is in %d; upgrade the servers first", format.Current, theirs)
+	if u.serversAreTooOld() {
+		return fmt.Errorf("it writes format %d, and the cluster is in %d; upgrade the servers first", format.Current, u.clusterFormat.Load())
 	}
 	return nil
 }
@@ -54,4 +54,9 @@ func (u *Uplink) hearVerdicts(encoded [][]byte, verdicts []batch.Verdict) {
 			u.authFailure.Store(&authFailure{why: v.Detail, at: time.Now()})
 		}
 	}
+}
+
+func (u *Uplink) serversAreTooOld() bool {
+	theirs := u.clusterFormat.Load()
+	return theirs != 0 && theirs < format.Current
 }

@@ -8,7 +8,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"vouch/internal/wire/batch"
 	"vouch/internal/wire/format"
+	"vouch/internal/wire/holdup"
 )
 
 func TestACollectorIsDeniedWhileTheServersAreTooOld(t *testing.T) {
@@ -30,5 +32,23 @@ func TestACollectorIsDeniedWhileTheServersAreTooOld(t *testing.T) {
 			t.Errorf("with servers of format %d: %v", theirs.Load(), err)
 		}
 		theirs.Store(format.Current)
+	}
+}
+
+func TestServersThatAreTooOldHearWhomTheyKeepWaiting(t *testing.T) {
+	servers := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(format.Header, fmt.Sprint(format.Current-1))
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	defer servers.Close()
+	u, err := New([]string{servers.URL}, servers.Client(), slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	go u.Run(t.Context())
+	encoded := numbered(1)
+	_, _ = u.Send(t.Context(), [][]byte{encoded})
+	if got, want := u.holdUps.List(), holdup.ListOf(holdup.Sender{Producer: holdup.HashOf(string(batch.ProducerIn(encoded)))}); got != want {
+		t.Errorf("it reports %q, want %q", got, want)
 	}
 }

@@ -133,6 +133,8 @@ func (r *route) send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, er
 		if errors.Is(err, errNoRoom) {
 			g := access.GrantOf(ctx) // A few hosts may not keep answers waiting.
 			r.turnedAway(encoded, g.Has(access.Write) || r.crowd.Refuse(g.Producer, time.Since(r.started)))
+		} else if err != nil && r.serversAreTooOld() { // They still take its word that the hosts are waiting.
+			r.turnedAway(encoded, false)
 		}
 		r.counters.count(len(o.encoded), got, err)
 		r.refund(o.encoded, got, err)

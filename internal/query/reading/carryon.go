@@ -128,6 +128,7 @@ type course struct {
 	every      int64
 	from, to   promql.Sample   // whose slope it keeps
 	repeats    []promql.Sample // instead, if it has none
+	stepwise   bool            // it makes the rise between those two all at once, and as often
 	joins      bool            // it can have gone straight to the next
 	looksFar   bool            // the last trendSamples did not settle it
 }
@@ -148,8 +149,10 @@ func (p *patch) courseOf(values []promql.Sample, next promql.Sample) course {
 		c.from, c.to = slopeOf(recent)
 	case p.counter && c.from.F == c.to.F: // It may count something that happens every minute or two.
 		c.looksFar = true
-		if early, late := slopeOf(recent); rises(early, late) {
+		if early, late := slopeOf(recent); early.F < late.F {
 			c.from, c.to = early, late
+		} else if early, late, rare := lastRareEvents(recent); rare {
+			c.from, c.to, c.stepwise = early, late, true
 		}
 	}
 	if p.serves {
@@ -172,6 +175,9 @@ func (c *course) at(t, gapEnds int64) promql.Sample {
 		return again
 	case c.joins && c.next.T-joinWithin <= gapEnds:
 		return along(c.last, &c.last, &c.next, t)
+	case c.stepwise:
+		events := (t - c.to.T) / (c.to.T - c.from.T)
+		return promql.Sample{T: t, F: c.last.F + float64(events)*(c.to.F-c.from.F)}
 	}
 	return along(c.last, &c.from, &c.to, t)
 }
@@ -232,6 +238,22 @@ func slopeOf(all []promql.Sample) (from, to promql.Sample) {
 	default:
 		return middle, end
 	}
+}
+
+// lastRareEvents returns the last two rises of a counter that has too few for a slope, unless it has stopped since.
+// A slope would not do: a window that has always had an event would have only a part of one.
+func lastRareEvents(all []promql.Sample) (earlier, later promql.Sample, found bool) {
+	events := 0
+	for i := 1; i < len(all); i++ {
+		if all[i].H != nil || !rises(all[i-1], all[i]) || math.IsInf(all[i].F, 0) {
+			events = 0
+		} else if all[i].F > all[i-1].F {
+			earlier, later = later, all[i]
+			events++
+		}
+	}
+	still := all[len(all)-1].T - later.T
+	return earlier, later, events >= 2 && events < trendSamples-1 && still <= 2*(later.T-earlier.T)
 }
 
 // rises reports whether a counter could have gone from one sample to the next.

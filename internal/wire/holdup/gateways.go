@@ -36,19 +36,21 @@ type Gateway struct {
 	Missed time.Duration
 
 	senders         []Sender  // by origin
+	served          List      // the same
+	undated         bool      // it has not reported since this server started, which is its Heard
 	reported, found time.Time // found is when it was first seen to be gone
 }
 
 // HearGateway takes a gateway's report, at a time of the cluster.
 func (s *Set) HearGateway(name string, served List, now time.Time) {
-	g := &Gateway{Name: name, Heard: uint32(now.Unix()), reported: time.Now()}
-	g.senders = slices.SortedFunc(served.All, byOrigin)
-	s.addGateway(g)
+	s.addGateway(&Gateway{Name: name, Heard: uint32(now.Unix()), served: served, reported: time.Now()})
 }
 
 func byOrigin(a, b Sender) int { return cmp.Compare(a.Origin, b.Origin) }
 
 func (s *Set) addGateway(g *Gateway) {
+	g.senders = slices.SortedFunc(g.served.All, byOrigin)
+	g.served = ListOf(g.senders...)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.gateways == nil {
@@ -73,7 +75,7 @@ func (s *Set) Gone() (gone []Gateway) {
 			g.found = time.Now()
 		}
 		if stranded := slices.DeleteFunc(slices.Clone(g.senders), s.isServed); len(stranded) > 0 {
-			gone = append(gone, Gateway{Name: g.Name, Heard: g.Heard, Missed: time.Since(g.found), senders: stranded, found: g.found})
+			gone = append(gone, Gateway{Name: g.Name, Heard: g.Heard, Missed: time.Since(g.found), senders: stranded, undated: g.undated})
 		}
 	}
 	return gone
@@ -104,6 +106,9 @@ func (s *Set) behindGone() (all []Sender) {
 	for _, g := range s.Gone() {
 		for i := 0; g.Missed < goneHoldsFor && i < len(g.senders); i++ {
 			sender := Sender{Origin: g.senders[i].Origin, StuckAt: g.Heard, Stranded: true}
+			if g.undated {
+				sender = Sender{Origin: sender.Origin}
+			}
 			if len(all) >= Most {
 				all = append(all, sender.widened())
 				break
@@ -114,37 +119,55 @@ func (s *Set) behindGone() (all []Sender) {
 	return all
 }
 
-// A goneGateway is what a server keeps of one through its own restart.
-type goneGateway struct {
+// A savedGateway is what a server keeps of one through its own restart. Its times are by the server's own clock, in seconds.
+type savedGateway struct {
 	Name    string
-	Heard   uint32
-	Found   int64 // by the server's own clock, in seconds
 	Senders List
+	Alive   int64 `json:",omitempty"` // roughly when it last reported, unless it had gone
+
+	Heard uint32 `json:",omitempty"`
+	Found int64  `json:",omitempty"`
 }
 
-// SaveGone returns the gateways that have gone, or nil. The bytes change only when those do.
-func (s *Set) SaveGone() []byte {
-	var all []goneGateway
-	for _, g := range s.Gone() {
-		all = append(all, goneGateway{g.Name, g.Heard, g.found.Unix(), ListOf(g.senders...)})
+// SaveGateways returns nil if there are none. The bytes seldom change.
+func (s *Set) SaveGateways() []byte {
+	s.Gone()
+	s.mu.Lock()
+	var all []savedGateway
+	for _, name := range slices.Sorted(maps.Keys(s.gateways)) {
+		switch g := s.gateways[name]; {
+		case len(g.senders) == 0, g.undated: // Else each restart would excuse its hosts anew.
+		case g.found.IsZero():
+			all = append(all, savedGateway{Name: name, Senders: g.served, Alive: g.reported.Truncate(goneKeptFor / 3).Unix()})
+		default:
+			all = append(all, savedGateway{Name: name, Senders: g.served, Heard: g.Heard, Found: g.found.Unix()})
+		}
 	}
+	s.mu.Unlock()
 	if all == nil {
 		return nil
 	}
-	slices.SortFunc(all, func(a, b goneGateway) int { return cmp.Compare(a.Name, b.Name) })
 	saved, _ := json.Marshal(all) // It is plain data.
 	return saved
 }
 
-// LoadGone takes what SaveGone has returned, before any report. Bytes that are damaged excuse nobody.
-func (s *Set) LoadGone(saved []byte) {
-	var all []goneGateway
+// LoadGateways takes what SaveGateways has returned, before any report. Bytes that are damaged excuse nobody.
+func (s *Set) LoadGateways(saved []byte) {
+	var all []savedGateway
 	if json.Unmarshal(saved, &all) != nil {
 		return
 	}
-	for _, g := range all {
-		now := time.Now()
-		found := now.Add(-max(0, now.Sub(time.Unix(g.Found, 0))))
-		s.addGateway(&Gateway{Name: g.Name, Heard: g.Heard, senders: slices.Collect(g.Senders.All), reported: found.Add(-goneAfter), found: found})
+	now := time.Now()
+	for _, was := range all {
+		g := &Gateway{Name: was.Name, Heard: was.Heard, served: was.Senders, reported: now}
+		age := max(0, now.Sub(time.Unix(max(was.Found, was.Alive), 0)))
+		if was.Found == 0 {
+			g.Heard, g.undated = uint32(now.Unix()), true
+		} else {
+			g.found, g.reported = now.Add(-age), now.Add(-age-goneAfter)
+		}
+		if age < goneKeptFor {
+			s.addGateway(g)
+		}
 	}
 }

@@ -1,13 +1,10 @@
 package holdup
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"vouch/tools/testkit"
 )
 
 func TestAGatewayThatHasGoneHoldsUpItsOwnSendersForAWhile(t *testing.T) {
@@ -64,10 +61,10 @@ func TestARestartNeitherEndsNorRenewsTheExcuseOfADeadGateway(t *testing.T) {
 		}
 		for range 30 {
 			time.Sleep(5 * time.Second)
-			saved := restarting.SaveGone()
+			saved := restarting.SaveGateways()
 			steady.Gone()
 			restarting = new(Set)
-			restarting.LoadGone(saved)
+			restarting.LoadGateways(saved)
 			time.Sleep(time.Second)
 			if got, want := restarting.List(), steady.List(); got != want {
 				t.Fatalf("got %q, want %q", got, want)
@@ -77,15 +74,16 @@ func TestARestartNeitherEndsNorRenewsTheExcuseOfADeadGateway(t *testing.T) {
 }
 
 func TestAGatewayThatDiesWithTheServersIsMissed(t *testing.T) {
-	var symptom error
-	synctest.Test(t, func(*testing.T) {
+	synctest.Test(t, func(t *testing.T) {
 		var before, after Set
-		before.HearGateway("dies", ListOf(Sender{Origin: 1}), time.Now())
-		after.LoadGone(before.SaveGone())
-		time.Sleep(time.Minute)
-		if after.List() == "" {
-			symptom = errors.New("its hosts are not excused")
+		own := ListOf(Sender{Origin: 1})
+		before.HearGateway("dies", own, time.Now())
+		after.LoadGateways(before.SaveGateways())
+		for _, want := range []List{"", own, own, ""} {
+			if got := after.List(); got != want {
+				t.Fatalf("got %q, want %q", got, want)
+			}
+			time.Sleep(time.Minute)
 		}
 	})
-	testkit.KnownIssue(t, "a-dead-gateway-goes-unnoticed", symptom)
 }
