@@ -181,6 +181,24 @@ func TestADeadGatewayPagesAndExcusesOnlyHostsThatFellSilentWithIt(t *testing.T) 
 	f(115, 0, "firing Down da at 150") // It had found another gateway, or only one server misses this one.
 }
 
+func TestAGatewayThatDiesWithTheServersExcusesItsHostsAfterwards(t *testing.T) {
+	s := newStory(t, hostDown)
+	host := crossedHost{name: "d", instance: "a", origin: troubledOrigin, diesAt: 100}
+	for s.second < 100 {
+		s.until(s.second+5, 5, hostUp)
+		host.push(s)
+	}
+	s.stopFor(60)
+	started := uint32(s.Now()/1000 - 2)
+	s.until(163, 5, hostUp)
+	s.Limits.HeldUp = holdup.ListOf(holdup.Sender{Origin: troubledOrigin, StuckAt: started, Stranded: true})
+	s.until(250, 5, hostUp)
+	wantTold(t, s.heard)
+	s.Limits.HeldUp = ""
+	s.until(300, 5, hostUp)
+	wantTold(t, s.told, "firing Down da")
+}
+
 func TestAGatewayThatGoesRenewsOnlyTheExcuseOfAHostThatWasWaitingForIt(t *testing.T) {
 	strandedAt := func(s *story, second int64) holdup.List {
 		return holdup.ListOf(holdup.Sender{Origin: troubledOrigin, StuckAt: uint32(s.Now()/1000 - s.second + second), Stranded: true})

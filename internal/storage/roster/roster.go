@@ -163,7 +163,7 @@ func (r *Roster) Tick(limits Limits, pauses bool) {
 		r.pressedUntil[level] = r.clock + pressureLife
 	}
 	r.hosts.NoteFull(limits.FullHosts, r.clock, r.clock+pressureLife)
-	r.noteHoldUps(limits.HeldUp)
+	r.noteHoldUps(r.backdated(limits.HeldUp))
 	r.hearQuotas(limits.Quotas)
 	limits.Quotas = ""
 	limits.HeldUp = ""

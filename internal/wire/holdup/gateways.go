@@ -75,7 +75,7 @@ func (s *Set) Gone() (gone []Gateway) {
 			g.found = time.Now()
 		}
 		if stranded := slices.DeleteFunc(slices.Clone(g.senders), s.isServed); len(stranded) > 0 {
-			gone = append(gone, Gateway{Name: g.Name, Heard: g.Heard, Missed: time.Since(g.found), senders: stranded, undated: g.undated})
+			gone = append(gone, Gateway{Name: g.Name, Heard: g.Heard, Missed: time.Since(g.found), senders: stranded})
 		}
 	}
 	return gone
@@ -106,9 +106,6 @@ func (s *Set) behindGone() (all []Sender) {
 	for _, g := range s.Gone() {
 		for i := 0; g.Missed < goneHoldsFor && i < len(g.senders); i++ {
 			sender := Sender{Origin: g.senders[i].Origin, StuckAt: g.Heard, Stranded: true}
-			if g.undated {
-				sender = Sender{Origin: sender.Origin}
-			}
 			if len(all) >= Most {
 				all = append(all, sender.widened())
 				break

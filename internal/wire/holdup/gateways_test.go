@@ -76,8 +76,8 @@ func TestARestartNeitherEndsNorRenewsTheExcuseOfADeadGateway(t *testing.T) {
 func TestAGatewayThatDiesWithTheServersIsMissed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var before, after Set
-		own := ListOf(Sender{Origin: 1})
-		before.HearGateway("dies", own, time.Now())
+		before.HearGateway("dies", ListOf(Sender{Origin: 1}), time.Now())
+		own := ListOf(Sender{Origin: 1, StuckAt: uint32(time.Now().Unix()), Stranded: true})
 		after.LoadGateways(before.SaveGateways())
 		for _, want := range []List{"", own, own, ""} {
 			if got := after.List(); got != want {
