@@ -171,9 +171,6 @@ func (w *Watch) Deleted(shards []shard.Reader, after []uint64) batch.Span {
 // ReadsUp reports whether the query can select `up`.
 func (w *Watch) ReadsUp() bool { return len(w.query().up) > 0 }
 
-// AsksPresence reports whether the query may be true merely because samples are missing.
-func (w *Watch) AsksPresence() bool { return w.query().asksPresence() }
-
 // ReadsOnlyUp reports whether it selects nothing else.
 func (w *Watch) ReadsOnlyUp() bool {
 	return w.ReadsUp() && len(w.query().up) == len(w.query().selectors) &&

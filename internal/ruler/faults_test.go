@@ -123,13 +123,13 @@ func score(told, want []string) (wrong, missed []string) {
 func (d *desk) corrections(positions []uint64) []alert.Correction {
 	for _, r := range d.rules.Load().Rules {
 		if from := d.watch(r).FirstRevised(d.readers(), positions, 0); !r.Records && from != settled {
-			d.record(alert.Record{Corrections: must(d.evaluator.Review(d.t.Context(), &d.slot(r).task, d.state(r.ID), from)).Corrections})
+			d.record(alert.Record{Corrections: must(d.evaluator.Review(d.t.Context(), &d.slot(r).task, d.state(r.ID), from))})
 		}
 	}
 	return d.ledger.Corrections
 }
 
-// What happens while a depot cannot be seen is not paged at the time. It must leave a correction.
+// What happens while a depot cannot be seen is never paged. It must leave a correction instead.
 func TestFaultsPageNobodyFalsely(t *testing.T) {
 	for _, f := range faults {
 		t.Run(f.name, func(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"vouch/internal/query/querytest"
-	"vouch/internal/ruler/alert"
 	"vouch/internal/wire/holdup"
 )
 
@@ -19,11 +18,9 @@ func TestALateHostPagesAsATimelyOneDoesWhateverTheWindow(t *testing.T) {
 	} {
 		t.Run(rule, func(t *testing.T) {
 			s := newStory(t, "alert: A, "+rule)
-			recheck := s.rechecks()
 			delays := []int64{0, 90, 280}
 			for s.second < 900 {
 				s.until(s.second+5, 0, "")
-				recheck()
 				for _, delay := range delays {
 					then := s.second - delay
 					bad := min(max(then-300, 0), 120)
@@ -60,56 +57,4 @@ func TestTheLastSamplesOfAHostThatIsHeldUpOutlastNoFor(t *testing.T) {
 	s.Limits.HeldUp = holdup.ListOf(holdup.Sender{Producer: holdup.HashOf("h")})
 	s.until(600, 5, timely)
 	wantTold(t, s.heard)
-}
-
-// rechecks returns what runs one round of the check against late samples.
-func (d *desk) rechecks() func() {
-	c := rechecker{Ruler: d.Ruler}
-	return func() {
-		var share []*slot
-		for _, r := range d.rules.Load().Alerting {
-			share = append(share, d.slot(r))
-		}
-		d.share.Store(&share)
-		c.review(d.t.Context(), func(r alert.Record) error {
-			d.record(r)
-			d.record(r) // as by another server
-			return nil
-		})
-		c.note(d.readers())
-	}
-}
-
-// A host is cut off from second 100 to 300. Its backlog then comes at once, or piece by piece.
-func TestAnEpisodeOfAHostThatIsCutOffPagesOnce(t *testing.T) {
-	for _, c := range []struct {
-		hot   [][2]int64
-		pages int
-	}{
-		{nil, 0}, {[][2]int64{{150, 200}}, 0}, {[][2]int64{{120, 170}, {180, 230}}, 0},
-		{[][2]int64{{150, 250}}, 1}, {[][2]int64{{70, 150}}, 1}, {[][2]int64{{20, 200}}, 1}, {[][2]int64{{260, 350}}, 1},
-		{[][2]int64{{150, 500}}, 1}, {[][2]int64{{110, 190}, {200, 280}}, 2},
-	} {
-		for _, piece := range []int64{25, 1000} {
-			t.Run(fmt.Sprint(c.hot, piece), func(t *testing.T) {
-				s := newStory(t, `alert: Hot, expr: x > 5, for: 1m`, `alert: Still, expr: 'changes(moves[30s]) == 0 and moves offset 1m'`)
-				recheck := s.rechecks()
-				for sent := int64(0); s.second < 600; recheck() {
-					s.until(s.second+5, 5, `x{instance="other"} 1`)
-					for end := min(s.second, sent+piece); sent < end && (s.second <= 100 || s.second >= 300); {
-						sent += 5
-						x := 1
-						if slices.ContainsFunc(c.hot, func(hot [2]int64) bool { return hot[0] <= sent && sent < hot[1] }) {
-							x = 9
-						}
-						s.Push(querytest.Series(t, epoch+1000*sent, 0, fmt.Sprintf("x{instance='h'} %d\nmoves{instance='h'} %d", x, sent%2))...)
-					}
-				}
-				wantTold(t, s.told, slices.Repeat([]string{"firing Hot h", "resolved Hot h"}, c.pages)...)
-				if len(c.hot) > 0 && c.hot[0][0] > 100 {
-					s.wantValues("ALERTS", epoch+240_000, "")
-				}
-			})
-		}
-	}
 }

@@ -747,7 +747,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Retracting thousands of OTLP start zeros slows their exports](retracting-start-zeros-is-slow.md)
 - [Three worlds and six seeds failed, for four causes](some-worlds-and-seeds-fail-untraced.md)
 - [A clean answer can lack a series of a pushed target that is removed and returns](some-worlds-and-seeds-fail-untraced.md)
-- [An episode that lay in unknown steps never paged](an-episode-in-unknown-steps-never-paged.md)
+- [An episode that lies in unknown steps never pages](an-episode-in-unknown-steps-never-paged.md)
 - [Alerts that Alertmanager refused held up later pages](refused-alerts-held-up-a-page.md)
 - [An episode that ended while it was refused never paged](an-episode-that-ended-while-refused.md)
 - [The alert that a cut-off server reads paged people too](a-sign-for-servers-paged-people.md)

@@ -1,17 +1,12 @@
-# An episode that lay in unknown steps never paged
+# An episode that lies in unknown steps never pages (open)
 
 **How it showed.** A host was cut off for 200 s, and was too hot for 100 of them. Its backlog arrived, and nobody was paged. So it was for a total that was too low during a gap, once the gap was joined up. A `for` that had paused could also run out of true steps.
 
 **Found by.** The project's own developers, by reading.
 
-**Cause.** A step is decided once. One that was unknown and turned out true was only listed as a correction, and a gap that was joined up caused no review at all.
+**Cause.** A step is decided once. One that was unknown and turns out true is only listed as a correction, and a gap that is joined up causes no review at all.
 
-**Fix.** A review that finds such a step plays the last 15 minutes again for that series. An episode that is over goes to the outbox, unless its alert has fired since it began. The ledger checks that too, so two servers cannot both raise it. A rule is also reviewed when it has stopped holding a result back.
+**Fix.** One was built, and undone. A review that found such a step played the last 15 minutes again for that series. An episode that was over went to the outbox, unless its alert had fired since it began. That paged once for each real episode, on real processes too.
+But the manual promises that a dark depot is one page, and that nobody is paged for the past. `TestADarkDepotIsOnePage` has a real spike of errors in the dark, and failed when that was sent afterwards. So this fix needs a change of those promises.
 
-Rewinding the rule's state was the other way. It would have changed `ALERTS` under cuts that had been given out.
-
-**Limits.** No such page rests on a partial group. Rules on `up` or on presence are left out, since the roster remembers only the last excuse for a host's silence.
-
-**Cost.** One more range query for each review that finds such a step, and a new kind of record in format 7.
-
-**Tests.** `TestAnEpisodeOfAHostThatIsCutOffPagesOnce` and `TestAStepInAGapIsDecidedAgainOnceThatIsJoinedUp` in `internal/ruler`.
+**Test.** `TestAStepInAGapIsDecidedAgainOnceThatIsJoinedUp` in `internal/ruler` is expected to fail.

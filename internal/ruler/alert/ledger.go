@@ -41,7 +41,6 @@ type Record struct {
 	Edit        *Edit            `json:",omitempty"`
 	Decisions   Decisions        `json:",omitempty"`
 	Corrections []Correction     `json:",omitempty"`
-	Belated     []Occurrence     `json:",omitempty"`
 	Mismatch    *Mismatch        `json:",omitempty"`
 	Addition    *Addition        `json:",omitempty"`
 	Pin         *pinned.Addition `json:",omitempty"`
@@ -81,8 +80,6 @@ type Occurrence struct {
 	EndedAt  int64 `json:",omitempty"`
 	// ResolvedAt is the ledger's time when that step was decided, which is much later after an outage. Format 4 has none.
 	ResolvedAt int64 `json:",omitempty"`
-	// Belated is set if it came to light only after its steps had been left unknown. It is sent, but ALERTS keeps what was decided.
-	Belated bool `json:",omitempty"`
 }
 
 // OccurrenceOf describes an alert that has not ended.
@@ -199,7 +196,6 @@ func (l *Ledger) Apply(position uint64, logTime int64, r *Record) (e Effects) {
 	for _, c := range r.Corrections {
 		l.correct(c, &e)
 	}
-	l.raiseBelated(r.Belated, &e)
 	l.noteReceipts(r)
 	l.trimEnded()
 	return e

@@ -164,7 +164,7 @@ func Alerts(l *alert.Ledger, mint int64) []Timeline {
 		}
 	}
 	for _, e := range l.Ended {
-		if e.EndedAt >= mint && !e.Belated {
+		if e.EndedAt >= mint {
 			occurrence(e, e.EndedAt)
 		}
 	}

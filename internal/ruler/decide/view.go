@@ -68,12 +68,6 @@ func (v *View) has(series labels.Labels) bool {
 	return v.results.Has(v.alertOf(series))
 }
 
-// Narrow keeps only some results, and only what is true at the view's own time. It comes before any other use.
-func (v *View) Narrow(to Set) {
-	v.Results = slices.DeleteFunc(v.Results, func(s promql.Sample) bool { return !to.Has(s.Metric) })
-	v.Late = nil
-}
-
 // Disputed returns the results that only one of two views has.
 func Disputed(a, b *View) promql.Vector {
 	return slices.DeleteFunc(slices.Concat(a.Results, b.Results), func(s promql.Sample) bool { return a.has(s.Metric) && b.has(s.Metric) })

@@ -7,8 +7,7 @@
 //	observe   expand the templates of each true result, and hold the whole to its bounds
 //
 // The outcome is an alert.Decision, which package ruler writes to the log. A rule that is far behind gets many
-// steps from one range query, and [Evaluator.Review] compares past decisions with samples that came late,
-// and finds the episodes that unknown steps have hidden.
+// steps from one range query, and [Evaluator.Review] compares past decisions with samples that came late.
 //
 // This package keeps no state of alerts, and starts no goroutine.
 package evaluate
