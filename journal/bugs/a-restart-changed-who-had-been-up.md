@@ -11,3 +11,5 @@
 **Test.** `TestAViewThatBeginsLateKnowsWhoWasPresent` holds restarted views and new mirrors to one that has seen everything.
 
 **Cost.** A checkpoint or a snapshot walks the history of each producer that has changed its state in the last 16 minutes, and has about 30 bytes for each change. Deltas have format 10. A checkpoint of format 6 has no prelude, so answers still warn after that upgrade.
+
+**No bug.** The same checker called a page for a healthy host false. In the record that was kept, the test had stopped that host's sender 41 s before the page, and left the servers running for its audits. The page was true.

@@ -2,6 +2,7 @@ package publish_test
 
 import (
 	"flag"
+	"fmt"
 	"iter"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/histogram"
 
 	"vouch/internal/storage/roster/publish"
+	"vouch/tools/testkit"
 )
 
 var oneWorldIn = flag.Int("one-in", 211, "try one world in so many, which should be a prime; 1 tries all, in seven minutes")
@@ -204,4 +206,15 @@ func TestAStandbyThatMissedAResetCanTakeOver(t *testing.T) {
 			t.Errorf("%+v is named for %v", w, p.named[0])
 		}
 	}
+}
+
+func TestAStandbyThatHasNoSignOfAResetCanTakeOver(t *testing.T) {
+	all := failover{phase: 3, reset: 280, step: 1}.messages()
+	p := newProducer(named("x_total"))
+	p.play(slices.DeleteFunc(all, func(m message) bool { return m.lane == 1 && m.T < 300*second }))
+	var symptom error
+	if len(p.named[0]) > 0 {
+		symptom = fmt.Errorf("%d of 60 scrapes are published", len(p.published(0)))
+	}
+	testkit.KnownIssue(t, "a-standby-with-no-sign-of-a-reset", symptom)
 }
