@@ -7,8 +7,10 @@ import (
 	"strings"
 	"testing"
 
+	"vouch/internal/query/querytest"
 	"vouch/internal/storage/roster"
 	"vouch/internal/storage/roster/quota"
+	"vouch/internal/wire/batch"
 	"vouch/tools/testkit"
 )
 
@@ -137,4 +139,38 @@ func TestATeamCannotUseUpTheLimitOfAnothersHost(t *testing.T) {
 		symptom = errors.New("its first series is refused")
 	}
 	testkit.KnownIssue(t, "teams-share-a-producers-limits", symptom)
+}
+
+func TestATeamsPushgatewayFailsOnlyItsOwnTeamsSeries(t *testing.T) {
+	for _, c := range []struct {
+		ups, outcome string
+		named        bool
+	}{{"a", "0", true}, {"a", "1", false}, {"b", "0", false}, {"nobody", "0", false}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			s := newScene(t)
+			s.Limits.Quotas = quota.EncodeWithTeams(quota.Basis{}, nil, []string{`{namespace="a"}`, `{namespace="b"}`})
+			push := func(confined bool, at int, text string) {
+				series := querytest.Series(t, fromStart(at)-123, 0, text)[0]
+				b := batch.Batch{Producer: series.Metric.Get("instance"), Confined: confined}
+				b.Samples.Add(series.Metric, series.Floats, nil)
+				s.Send(&b)
+			}
+			for at := 5; at <= 100; at += 5 {
+				s.until(at)
+				value, up := "1", "1"
+				if at >= 60 {
+					value, up = "stale", c.outcome
+				}
+				if at <= 60 {
+					push(true, at, "x{instance='worker',namespace='a'} "+value)
+					push(true, at, "y{instance='host',namespace='nobody'} "+value)
+					push(false, at, "y{instance='stranger'} "+value)
+				}
+				push(true, at, "up{instance='gateway',namespace='"+c.ups+"'} "+up)
+				s.MatchFailures()
+			}
+			s.wantNamed(`sum(x)`, 90, c.named)
+			s.wantNamed(`sum(y)`, 90, false)
+		})
+	}
 }

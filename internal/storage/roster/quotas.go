@@ -19,7 +19,7 @@ import (
 func (r *Roster) hearQuotas(list quota.List) {
 	teams := r.quotas.Teams()
 	hasNewDrop := r.quotas.Hear(list, r.clock)
-	r.watchEndings()
+	r.tellLanesOfTeams()
 	if !slices.Equal(teams, r.quotas.Teams()) {
 		for _, p := range r.producers {
 			r.reclassify(p)
@@ -83,8 +83,13 @@ func (in *intake) countForTeam(place int) (why string) {
 	return in.roster.quotas.Retake(p.name(column), in.roster.clock)
 }
 
-// watchEndings has the quotas told of the series that end, while some team has a limit.
-func (r *Roster) watchEndings() {
+// tellLanesOfTeams also has the quotas told of the series that end, while some team has a limit.
+func (r *Roster) tellLanesOfTeams() {
+	if len(r.quotas.Teams()) == 0 {
+		r.log.TeamOf = nil
+	} else if r.log.TeamOf == nil {
+		r.log.TeamOf = r.quotas.TeamOf
+	}
 	if !r.quotas.Has(quota.Team) {
 		r.log.OnEnd = nil
 	} else if r.log.OnEnd == nil {

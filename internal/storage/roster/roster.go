@@ -179,8 +179,8 @@ func (r *Roster) Tick(limits Limits, pauses bool) {
 func (r *Roster) tellLanes() {
 	r.log = lane.Log{Position: r.position, Clock: r.clock, Listening: r.listening, Outages: r.outages, Restored: int64(r.epochFloor),
 		Wait: r.limits.Wait.Milliseconds(), Late: r.limits.Late.Milliseconds(), Ahead: r.limits.Ahead.Milliseconds(), MaxSeries: r.limits.MaxSeries,
-		NoShortcuts: r.log.NoShortcuts, OnEnd: r.log.OnEnd}
-	r.watchEndings()
+		NoShortcuts: r.log.NoShortcuts, OnEnd: r.log.OnEnd, TeamOf: r.log.TeamOf}
+	r.tellLanesOfTeams()
 }
 
 // View is what the roster has published. Any goroutine may read it.

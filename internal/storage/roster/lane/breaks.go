@@ -296,7 +296,7 @@ func (l *Lane) derive() (changed bool) {
 	var replaced []Ending
 	named := l.scrapes.Review(facts{l}, func(i int32, b scrapes.Break, v scrapes.Verdict) {
 		if v.Bare {
-			l.noteBare(b)
+			l.noteBare(i, b)
 		}
 		if v.Replaced != 0 && l.collector() == nil {
 			replaced = append(replaced, Ending{i, v.Replaced})
@@ -324,9 +324,9 @@ func (l *Lane) derive() (changed bool) {
 
 // restoreDerived is derive for a lane from a checkpoint, whose series have their statuses already.
 func (l *Lane) restoreDerived() {
-	l.scrapes.Review(facts{l}, func(_ int32, b scrapes.Break, v scrapes.Verdict) {
+	l.scrapes.Review(facts{l}, func(i int32, b scrapes.Break, v scrapes.Verdict) {
 		if v.Bare {
-			l.noteBare(b)
+			l.noteBare(i, b)
 		}
 	})
 	l.forgetDerived()

@@ -28,27 +28,54 @@ type shown struct {
 	turns   []batch.Turn
 	bare    []via.Pair // its markers that no up of its own speaks for, in order
 	offered via.Pair
-	listens bool // either has changed
+	teams   []uint32 // of the series of both, where a confined sender has pushed them
+	listens bool     // either has changed
 }
 
 // speaksOfOthers reports whether a batch may be a part of a scrape that had other producers' series too. Nothing that a
-// host's token sends is, or it could have others named.
+// host's token sends is, or it could have others named. What a team's token sends is, but only for that team; see feedOf.
 func (in *Intake) speaksOfOthers() bool {
-	return in.batch.Kind == batch.Push && !in.batch.Imported && !in.batch.Confined
+	return in.batch.Kind == batch.Push && !in.batch.Imported && (!in.batch.Confined || in.TeamOf != nil)
 }
 
 func (l *Lane) isRelayed() bool {
-	return !l.confined && l.Sender.Kind != evidence.Import
+	return (!l.confined || l.TeamOf != nil && l.collector() == nil) && l.Sender.Kind != evidence.Import
 }
 
-// feedOf is the same for a target under any labels.
+// teamOf returns a hash of a series' team, or 0 if it has none.
+func (l *Lane) teamOf(i int32) uint32 {
+	if l.TeamOf != nil {
+		if team := l.TeamOf(l.Labels.At(int(i))); team != "" {
+			return uint32(xxhash.Sum64String(team)) | 1
+		}
+	}
+	return 0
+}
+
+// listenFor takes a series for which the lane has something new to show.
+func (l *Lane) listenFor(i int32) {
+	l.listens = true
+	if !l.confined {
+		return
+	}
+	if team := l.teamOf(i); team != 0 && !slices.Contains(l.teams, team) {
+		l.teams = append(slices.Clip(l.teams), team)
+	}
+}
+
+// feedOf is the same for a target under any labels. It is 0 if no other lane may hear of it.
 func (l *Lane) feedOf(up int32) uint64 {
 	var d xxhash.Digest
 	d.ResetWithSeed(uint64(l.Sender.ID))
 	_, _ = d.WriteString(l.Producer)
 	_, _ = d.Write(binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64), uint64(len(l.Producer))))
 	_, _ = d.WriteString(l.job(up))
-	return l.address().Target(d.Sum64())
+	if !l.confined {
+		return l.address().Target(d.Sum64())
+	} else if team := l.teamOf(up); team != 0 {
+		return via.TeamsTarget(team, d.Sum64())
+	}
+	return 0
 }
 
 // showTurn shows every turn of a target that has other producers' series. Of any other it shows those around a failure.
@@ -101,7 +128,7 @@ func (l *Lane) showTurns(up int32, since int64) {
 // showSequels shows another lane's failures as further turns of the targets that this one has let go. Only this one's
 // timestamps lead to their series.
 func (l *Lane) showSequels(next *Lane, byJob map[string][]scrapes.Outage) {
-	if next == l || !l.isRelayed() || !next.isRelayed() {
+	if next == l || !l.isRelayed() || !next.isRelayed() || next.confined {
 		return
 	}
 	for up := range l.ups.All {
@@ -145,12 +172,12 @@ func (l *Lane) showAllTurns() {
 
 // TakeTurns returns those that are to be shown, since the last call.
 func (l *Lane) TakeTurns() []batch.Turn {
-	turns := l.turns
+	turns := slices.DeleteFunc(l.turns, func(t batch.Turn) bool { return t.Target == 0 })
 	l.turns = nil
 	return turns
 }
 
-func (l *Lane) noteBare(b scrapes.Break) {
+func (l *Lane) noteBare(series int32, b scrapes.Break) {
 	marker := via.Pair{Follows: b.Follows, At: b.At}
 	i, known := slices.BinarySearchFunc(l.bare, marker, func(a, b via.Pair) int {
 		return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.Follows, b.Follows))
@@ -158,7 +185,7 @@ func (l *Lane) noteBare(b scrapes.Break) {
 	if !known && l.isRelayed() && (i > 0 || len(l.bare) < maxBare) && !l.isAnswered(marker) {
 		l.bare = slices.Insert(l.bare, i, marker)
 		l.bare = l.bare[max(0, len(l.bare)-maxBare):]
-		l.listens = true
+		l.listenFor(series)
 	}
 }
 
@@ -183,7 +210,7 @@ func (in *Intake) offerTimes() {
 	if n := len(samples); n > 1 && samples[n-2].Series == sample.Series {
 		in.offered.Follows = samples[n-2].T
 	}
-	in.listens = true
+	in.listenFor(sample.Series)
 }
 
 // awaitBinding is for a stale marker that no up speaks for. It reports whether the lane is so new that it may yet be bound,
@@ -215,7 +242,8 @@ func (l *Lane) TakeListener() *via.Listener {
 		return nil
 	}
 	l.listens = false
-	return &via.Listener{Address: l.address(), Values: l.offered, Markers: slices.Clone(l.bare), Heard: l.scrapes.Heard()}
+	return &via.Listener{Address: l.address(), Values: l.offered, Markers: slices.Clone(l.bare), Heard: l.scrapes.Heard(),
+		Teams: l.teams, Confined: l.confined}
 }
 
 // hadOnlyOwnSeries reports whether a pushed target's failure can explain no other producer's stale markers.

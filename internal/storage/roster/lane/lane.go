@@ -27,7 +27,8 @@ type Log struct {
 	Wait, Late, Ahead int64 // see roster.Limits
 	MaxSeries         int
 
-	OnEnd func(series labels.Labels) // if not nil, it is told of each that ends for its last sender
+	OnEnd  func(series labels.Labels)        // if not nil, it is told of each that ends for its last sender
+	TeamOf func(series labels.Labels) string // nil if the cluster has no teams
 
 	NoShortcuts bool // for the tests that compare steady.go with the whole way
 }

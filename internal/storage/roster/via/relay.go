@@ -29,11 +29,17 @@ func (a Address) Target(hash uint64) uint64 {
 	return hash &^ (1 << 32)
 }
 
-func (a Address) mayHave(target uint64) bool {
-	if a.Collector {
-		return uint32(target>>32) == a.Sender|1
+// TeamsTarget is Target for a pusher that may speak only of one team's series. It takes a hash of that team.
+func TeamsTarget(team uint32, hash uint64) uint64 {
+	return Address{Collector: true, Sender: team}.Target(hash)
+}
+
+func (l *Listener) mayHave(target uint64) bool {
+	isFrom := func(scope uint32) bool { return uint32(target>>32) == scope|1 }
+	if l.Collector {
+		return isFrom(l.Sender)
 	}
-	return target>>32&1 == 0
+	return target>>32&1 == 0 && !l.Confined || slices.ContainsFunc(l.Teams, isFrom)
 }
 
 func (a Address) batch(turns []batch.Turn) batch.Batch {
@@ -56,6 +62,9 @@ type Listener struct {
 	Values  Pair         // by which it may be bound, or zero
 	Markers []Pair       // each ends with a stale marker
 	Heard   []batch.Turn // of other producers' targets
+
+	Teams    []uint32 // of those series; see TeamsTarget
+	Confined bool     // it hears only of those teams' targets
 }
 
 // Listeners are those of one shard. The zero value is ready, and safe for concurrent use.
