@@ -28,6 +28,7 @@ type backlog struct {
 	t      *testing.T
 	engine *query.Engine
 	sent   int64
+	rest   time.Duration // of the repairs
 	// afterRepair is called when a request has been filled, before its reply arrives.
 	afterRepair func()
 }
@@ -59,6 +60,7 @@ func newBacklog(t *testing.T, writers []string, exprs ...string) *backlog {
 		ProducerLabel: querytest.Label,
 		Shards:        func(context.Context) ([]shard.Reader, error) { return b.Readers(), nil },
 		Order:         orderer.Order,
+		RepairsRest:   func() time.Duration { return b.rest },
 		Plan:          func() *plan.Plan { return planned },
 		Saw:           func(string, plan.Query) {},
 		Budget:        exact.NewBudget(exact.Config{}),
@@ -118,6 +120,23 @@ func TestUnderABacklogAQueryHasItsOwnViewsRepairedAndSeesAllThatWasSaved(t *test
 		}
 		if b.Shards[0].Served() != served {
 			t.Error("an order has moved the served position, which stands for all views")
+		}
+	})
+}
+
+func TestWhileRepairsGiveWayOnlyAQueryOnLateHostsIsRefusedAndAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const all, punctual = `sum(sum_over_time(x[1m]))`, `sum(sum_over_time(x{instance=~"h[4-9]"}[1m]))`
+		b := newBacklog(t, []string{"copying"}, all, punctual)
+		b.rest = time.Minute
+		b.sendLate()
+		began := time.Now()
+		_, err := b.ask(all)
+		if refused, ok := errors.AsType[*refusal.Error](err); !ok || refused.Reason != refusal.Overloaded || time.Since(began) > 0 {
+			t.Errorf("after %s it got %v", time.Since(began), err)
+		}
+		if _, err := b.ask(punctual); err != nil {
+			t.Error(err)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -42,6 +43,27 @@ func (d *desk) live(minutes int, each func()) {
 			d.Push(querytest.Series(d.t, d.Now(), 0, fmt.Sprintf(`x{instance="h%d"} %d`, i, x[i]))...)
 		}
 		each()
+	}
+}
+
+func TestRulesLeaveTheCoresToWhatTheyWaitFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for pressed, want := range map[bool]time.Duration{false: 0, true: 30 * time.Millisecond} {
+			r, began := &Ruler{cfg: Config{Pressed: func() bool { return pressed }}}, time.Now()
+			if r.leaveCoresToBacklog(t.Context(), 10*time.Millisecond); time.Since(began) != want {
+				t.Errorf("pressed: %v; a worker rests for %s, want %s", pressed, time.Since(began), want)
+			}
+			if s := new(slot); r.awaitsBacklog(s, epoch) != pressed || r.awaitsBacklog(s, epoch+60_000) {
+				t.Errorf("pressed: %v; a rule that is catching up waits without cause, or for too long", pressed)
+			}
+		}
+	})
+	tries := 1
+	for waited := time.Duration(0); waited < time.Minute; tries++ {
+		waited += restAfterTries(tries, true)
+	}
+	if tries > 12 || restAfterTries(1000, false) > time.Second {
+		t.Errorf("a rule that is catching up asks %d times in a minute, and a live one rests for %s", tries, restAfterTries(1000, false))
 	}
 }
 

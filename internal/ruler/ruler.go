@@ -53,7 +53,9 @@ type Config struct {
 	// GoneGateways, if not nil, lists those that have stopped reporting to this server.
 	GoneGateways func() []holdup.Gateway
 	// Awake, if not nil, says after when a lease must have begun, for no pause of this machine to have ended it.
-	Awake        func(ctx context.Context, term time.Duration) time.Time
+	Awake func(ctx context.Context, term time.Duration) time.Time
+	// Pressed, if not nil, reports whether late samples are waiting for cores.
+	Pressed      func() bool
 	Log          statelog.Log
 	ArchiveFiles *filestore.Store
 	Control      *control.Control

@@ -43,6 +43,7 @@ type slot struct {
 	excused    time.Time // when a stand-in last saw a reason not to take the next
 	completed  int64     // when its step was first seen to be complete, or 0
 	tries      int       // at that step
+	gaveWay    int64     // when it began to wait for a backlog, if it is still catching up
 	task       evaluate.Task
 	dispatched time.Time // when it was last found ready
 	decisions  []alert.Decision

@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -20,6 +21,8 @@ const (
 	longestRetry           = 10 * time.Second
 	evalTimeout            = 2 * time.Minute
 	queueLength            = 1 << 15
+	// See awaitsBacklog.
+	backlogPoll, longestGivingWay = 2 * time.Second, time.Minute
 	// farWorkers mostly wait for other servers, and what they ask of one at the same time goes in one request.
 	farWorkers = 96
 	// exactWorkers wait in the exact path's budget, which decides how many of them run.
@@ -71,7 +74,9 @@ func (r *Ruler) work(ctx context.Context) {
 		for range workers {
 			wg.Go(func() {
 				for s := takeSlot(ctx, queue, other); s != nil; s = takeSlot(ctx, queue, other) {
+					began := time.Now()
 					r.evaluate(ctx, s, source)
+					r.leaveCoresToBacklog(ctx, time.Since(began))
 				}
 			})
 		}
@@ -93,6 +98,25 @@ func (r *Ruler) work(ctx context.Context) {
 	standInPool(standInWorkers, r.standInFast, certificate.Summary, r.fastIsWanted)
 	standInPool(exactStandInWorkers, r.standInSlow, certificate.Auto, r.exactIsWanted)
 }
+
+// leaveCoresToBacklog keeps a worker to a quarter of its time while late samples wait for cores. A step costs many times
+// as much while some of its hosts are behind, so the rules would otherwise keep them behind.
+func (r *Ruler) leaveCoresToBacklog(ctx context.Context, worked time.Duration) {
+	if r.isPressed() {
+		pause.For(ctx, min(3*worked, time.Second))
+	}
+}
+
+// awaitsBacklog has a rule that is catching up wait until the backlog has ended, which makes its steps cheap, but not for long.
+func (r *Ruler) awaitsBacklog(s *slot, now int64) bool {
+	if !r.isPressed() {
+		return false
+	}
+	s.gaveWay = cmp.Or(s.gaveWay, now)
+	return now < s.gaveWay+longestGivingWay.Milliseconds()
+}
+
+func (r *Ruler) isPressed() bool { return r.cfg.Pressed != nil && r.cfg.Pressed() }
 
 // takeSlot serves two queues alike, however long either is. It returns nil once the context has ended.
 func takeSlot(ctx context.Context, queue, other <-chan *slot) (s *slot) {
@@ -119,6 +143,12 @@ func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source
 	}
 	now := r.now()
 	late := evaluate.Behind(s.rule, state, now)
+	if !late {
+		s.gaveWay = 0
+	} else if r.awaitsBacklog(s, now) {
+		r.release(s, backlogPoll)
+		return
+	}
 	if _, builtin := watch.Builtin(); builtin {
 		source = certificate.Auto // It reads no raw samples.
 	}

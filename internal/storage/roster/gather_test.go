@@ -12,6 +12,7 @@ import (
 
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/holdup"
+	"vouch/tools/testkit"
 )
 
 // A splitTarget has 100 series, which come in ten pieces.
@@ -42,7 +43,11 @@ func (s splitTarget) until(now int64) {
 }
 
 func (s splitTarget) send(piece int, at int64, value float64) batch.Verdict {
-	b := batch.Batch{Producer: "h"}
+	return s.sendAs(0, piece, at, value)
+}
+
+func (s splitTarget) sendAs(replica batch.HAReplica, piece int, at int64, value float64) batch.Verdict {
+	b := batch.Batch{Producer: "h", HAReplica: replica}
 	for i := piece; i < len(s.series); i += 10 {
 		b.Samples.Add(s.series[i], []promql.FPoint{{T: at, F: value}}, nil)
 	}
@@ -116,6 +121,35 @@ func TestALagThatTheClusterCausesIsNoUsualDelay(t *testing.T) {
 			t.Errorf("held back: %v; the producer is %v, with a usual delay of %d ms", heldBack, p.state, p.lateDelay.Millis())
 		}
 	}
+}
+
+func TestAPairsBacklogReadsNoMoreSamplesThanItsPunctualScrapes(t *testing.T) {
+	readsOf := func(behind int64) (reads int) {
+		s, sent := newSplitTarget(), [20]int64{}
+		for at := int64(start + 50_000); at < start+400_000; at += 10_000 {
+			if at == start+200_000 {
+				s.onRead = func() { reads++ }
+			}
+			for piece := range 20 {
+				s.until(at + int64(piece)*100)
+				due := at
+				if at >= start+200_000 { // Each queue is behind by another time.
+					due -= behind * int64(2+piece*7%5) / 6
+				}
+				for ; start+50_000+sent[piece] <= due; sent[piece] += 10_000 {
+					s.sendAs(batch.HAReplica(1+piece%2), piece/2, start+50_000+sent[piece], 1)
+				}
+			}
+		}
+		return reads
+	}
+	var symptom error
+	if punctual, late := readsOf(0), readsOf(60_000); late > 2*punctual+100 {
+		symptom = fmt.Errorf("series are read %d times, and %d times if the same scrapes are punctual", late, punctual)
+	} else {
+		t.Log(punctual, late)
+	}
+	testkit.KnownIssue(t, "a-backlog-of-pairs-sustains-itself", symptom)
 }
 
 func TestASecondValueForAGatheredSampleIsRefused(t *testing.T) {

@@ -119,11 +119,12 @@ func queuedPieces(rng *rand.Rand, scrapes [queuedTurns][]*queuedSample, replicas
 // A queuedShard is a roster with all its samples.
 type queuedShard struct {
 	*Roster
-	saved map[labels.Labels][]promql.FPoint
+	onRead func()
+	saved  map[labels.Labels][]promql.FPoint
 }
 
 func newQueuedShard() *queuedShard {
-	s := &queuedShard{saved: map[labels.Labels][]promql.FPoint{}}
+	s := &queuedShard{saved: map[labels.Labels][]promql.FPoint{}, onRead: func() {}}
 	s.open(New("instance"))
 	return s
 }
@@ -137,7 +138,7 @@ func (s *queuedShard) open(r *Roster) {
 		s.saved[l] = slices.DeleteFunc(s.saved[l], func(p promql.FPoint) bool { return p.T == t })
 	}
 	s.Roster = r
-	s.Attach(testStore{put: put, remove: remove, saved: func(l labels.Labels) []promql.FPoint { return s.saved[l] }}, nil)
+	s.Attach(testStore{put: put, remove: remove, saved: func(l labels.Labels) []promql.FPoint { s.onRead(); return s.saved[l] }}, nil)
 	s.Publish()
 }
 

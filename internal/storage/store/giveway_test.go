@@ -32,3 +32,12 @@ func TestRepairsRestOnlyWhileLateSamplesWaitForCores(t *testing.T) {
 		t.Errorf("repairs have %.2f of the time in calm, and %.2f if the first tenth has a backlog", calm, after)
 	}
 }
+
+func TestSamplesThatAreALittleLateCountOnlyJustAfterABacklog(t *testing.T) {
+	var r rightOfWay
+	tail := lateBatches{ofTail: 100}
+	got := [...]bool{r.isBacklog(tail, 0), r.isBacklog(lateBatches{ofBacklog: 100}, 0), r.isBacklog(tail, longestTail/2), r.isBacklog(tail, longestTail)}
+	if got != [...]bool{false, true, true, false} {
+		t.Errorf("before, in, just after and long after a backlog: %v", got)
+	}
+}

@@ -401,3 +401,18 @@ func TestWritersAppendInOneGroupCommit(t *testing.T) {
 		wantQuiet(t, b, RecordSpacing/2)
 	})
 }
+
+func TestAnOwedPieceIsUsualThoughItsHostsRateIsUnknownButAFloodOfThemIsNot(t *testing.T) {
+	var queue writeQueue
+	isOverQuota := func(host string, owed bool, pieces int) bool {
+		var k *PendingBatch
+		for range pieces {
+			k = &PendingBatch{Encoded: make([]byte, 4<<10), Producer: host, Kind: batch.Push, Owed: owed, Waiting: new(sync.WaitGroup)}
+			queue.addAll([]*PendingBatch{k}, 0)
+		}
+		return k.overQuota
+	}
+	if got := [...]bool{isOverQuota("a", false, 1), isOverQuota("b", true, 10), isOverQuota("c", true, 300)}; got != [...]bool{true, false, true} {
+		t.Errorf("over quota, of a plain piece, owed ones and a flood: %v", got)
+	}
+}
