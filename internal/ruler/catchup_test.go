@@ -50,7 +50,8 @@ func TestRulesLeaveTheCoresToWhatTheyWaitFor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for pressed, want := range map[bool]time.Duration{false: 0, true: 30 * time.Millisecond} {
 			r, began := &Ruler{cfg: Config{Pressed: func() bool { return pressed }}}, time.Now()
-			if r.leaveCoresToBacklog(t.Context(), 10*time.Millisecond); time.Since(began) != want {
+			r.leaveCoresToBacklog(t.Context(), 10*time.Millisecond)
+			if time.Since(began) != want {
 				t.Errorf("pressed: %v; a worker rests for %s, want %s", pressed, time.Since(began), want)
 			}
 			if s := new(slot); r.awaitsBacklog(s, epoch) != pressed || r.awaitsBacklog(s, epoch+60_000) {

@@ -1,34 +1,46 @@
-# A busy cluster may never make up a short gap in pushes (open)
+# A busy cluster never made up a short gap in pushes
 
 **How it showed.** 5,000 hosts pushed through eight Prometheus-like senders to three servers, which calm kept 60% busy on two cores. After 45 s without the gateway, the backlog grew for good.
-Every dashboard failed, most pages never came, healthy hosts were named, and the servers called themselves full.
+Every dashboard failed, most pages never came, healthy hosts were named, and the servers called themselves full. With pairs of senders [it still can](a-backlog-of-pairs-sustains-itself.md).
 
 **Found by.** Independent tests on real processes.
 
-**Cause.** A queue has one push in flight, with 1.4 s of its samples, so it gains only while acks come sooner. Two things kept them slower.
+**Cause.** A queue has one push in flight, with 1.4 s of its samples, so it gains only while acks come sooner. Several things kept them slower.
 
-- A late piece of a scrape costs the shards several times what a punctual one does, since it is not gathered and its host is judged again and again. With all senders late, the cores carried half of the live rate.
-- Repairs took a third of the servers' time, mostly for queries that were then refused, and were out of date at once.
+- A punctual scrape's 16 pieces are gathered after their acks. A late piece must be stored first, so each went the whole way alone. The queues also drifted apart, and a host was judged again and again with half a scrape. A late scrape cost about seven times what a punctual one did.
+- A lag that did not shrink was learned as the sender's usual delay. The host then counted as live and delayed, and was judged twice for each scrape.
+- A backlog was over its hosts' usual rates, which a restarted process does not even know. So it got only what was to spare.
+- Repairs, rules and queries took the rest. A rule's step is dear while some of its hosts are behind, and the queries were refused in the end.
 
-**Fix.** Two changes were tried, and only the second is kept.
+**Fix.** A server is *pressed* while late samples wait for its cores, and says so in its replies. Only the first change applies at other times too.
 
-- While acks took over 500 ms, a gateway let only some late senders go, each with all its queues. Those were soon punctual and cheap.
-- While a backlog waits for cores, repairs and backfills rest nine times as long as they have run. New steps and the repairs of rules' views rest three times as long, and the latter no longer queue behind the dashboards'.
+- A shard gathers the late pieces of one record, and stores them before any of their verdicts. After an outage, while answers wait for a host, its pieces are gathered as usual. Absent hosts' timers rest.
+- A gateway sends each sender's late pushes as a *convoy*: one request at a time with all its queues, which keeps them in step. No sender waits for another.
+- If a convoy's ack is too slow for the sender to gain, the gateway reports that the cluster is holding it up. Live hosts are then waited for, and no delay is learned.
+- A known host's late pieces are within its quota.
+- Repairs and backfills rest nine times as long as they have run. New steps, rules and their repairs rest three times as long. A rule that is over a minute behind waits up to another for the backlog to end.
+- A query whose repair will not begin in time is refused at once.
 
-Each row is one run, beside other work on the machine.
+A rule that is catching up also backs off, to 10 s, while its summaries are missing.
 
-| build | scrapes owed, from 39,000, after 150 s |
-| --- | --- |
-| before | 87,000 |
-| repairs give way | 105,000, on a busier machine: **that alone was no cure** |
-| and senders go in turn | 48,000 |
-| and rules' repairs rest three times as long, not once | none after 185 s |
+Each row is one run on two cores, of which calm took 70 to 80%. Other work shared the machine, and like runs differed by half. So no row shows what one change gains alone.
 
-**Why the turns were undone.** An independent test put 0.3 to 0.9 s of delay before an idle server. Twelve senders that had caught up in 20 s were now up to 122 s behind after 100 s, since uneven acks passed for overload.
-And senders that could never catch up kept their turns, which starved healthy ones. After a minute without all servers, one run with turns had not begun to catch up four minutes later.
-The next try should have the servers say that they lack cores, and take the turn from a sender that loses ground. The code is `convoy.go` of `1329bf26`.
+| build, each with those above | gap | result |
+| --- | --- | --- |
+| repairs give way, and nothing else | 45 s | 0.4 times the live rate; 107 of 125 pages never came |
+| no quota at all | 45 s | 0.4 to 0.9 times |
+| gathering within a record | 45 s | 0.3 to 0.7 times: **no gain by itself** |
+| convoys | 45 s | 2 to 3 times; dashboards were back after 85 s |
+| the same with quotas, whether or not late pieces were exempt | 60 s | 1.7 times at first, and then often under 1 |
+| no delay is learned; 4,400 hosts from here on | 60 s | 2.5 times at first, and 1.1 once rules took a third of the cores |
+| rules rest | 60 s | drained after 130 s |
+| late rules wait | 60 s | drained after 55 s; dashboards were back after 70 s, and every page came |
 
-**Test.** `TestRepairsRestOnlyWhileLateSamplesWaitForCores` and `TestARulesRepairWaitsForNoDashboards`. Rests of 7 and 31 times gained nothing that one run could show.
-`TestSendersCatchUpWithinTwoMinutesThoughCoresAreShort` is expected to fail. It has a real gateway, but only a model of what the servers cost.
+**What failed.** An earlier gateway let only some late senders go while acks took over 500 ms. That drained the backlog in 185 s. But 0.3 to 0.9 s of delay before an idle server passed for overload,
+and senders that could never catch up kept their turns, which starved healthy ones. The code is `convoy.go` of `1329bf26`. Rests of 7 and 31 times gained nothing that one run could show.
 
-**What it cost.** While cores are short, more dashboards get a 429 during a backlog, and new steps can be a minute late.
+**Test.** `TestSendersCatchUpWithinTwoMinutesThoughCoresAreShort` has a real gateway, and a model of what the servers cost. `TestLatePiecesOfOneRecordAreStoredTogether`, `TestALagThatTheClusterCausesIsNoUsualDelay`
+and `TestRulesLeaveTheCoresToWhatTheyWaitFor` have the other parts. The fault suite's `short-of-cores` checks such a backlog on real processes, but is too small to stay stuck without the fix.
+
+**What it cost.** While a server is pressed, panels that cover the late hosts get a 429, new steps can be a minute late, and so can the pages of rules that are already behind.
+In the last run, pages came after 43 s at the median and 115 s at most. A host that dies behind the same address as a sender that is held up is named only once that sender has got past its last sample.
