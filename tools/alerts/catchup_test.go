@@ -63,8 +63,12 @@ func TestLiveRulesPageWhileOthersCatchUpTenHours(t *testing.T) {
 	}
 	w.await(t, "firing Slow") // The rest can be over before its `for` is.
 	harness.Eventually(t, func() error {
-		listed := map[string]int{}
+		alerts := map[string]page{} // Alertmanager repeats a whole group each time that it grows.
 		for _, p := range w.all() {
+			alerts[fmt.Sprint(p.Labels)] = p
+		}
+		listed := map[string]int{}
+		for _, p := range alerts {
 			for line := range strings.Lines(p.Annotations["description"]) {
 				if p.Labels["alertname"] == missedList && p.Status == "firing" && strings.HasPrefix(line, `{alertname="Old"`) {
 					listed[line]++
