@@ -564,6 +564,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A pair's first scrape after a hole was saved twice if its replicas were nearly half an interval apart](pair-half-an-interval-apart-after-a-hole.md)
 - [A pair hid a counter after a reset](pair-hid-a-counter-after-a-reset.md)
 - [A pair hid a counter after a reset that its standby had missed](pair-hid-a-counter-after-a-missed-reset.md)
+- [A leader's marker outlasts its standby's backlog (open)](a-leaders-marker-outlasts-a-backlog.md)
 - [A standby with no sign of a reset is hidden (open)](a-standby-with-no-sign-of-a-reset.md)
 - [An OTLP series that ended in lost time keeps an older value (open)](an-otlp-series-that-ended-in-lost-time.md)
 - [A pair hid the scrape before a marker](pair-hid-the-scrape-before-a-marker.md)

@@ -2,11 +2,13 @@ package publish_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
 	"vouch/internal/storage/roster/publish"
+	"vouch/tools/testkit"
 )
 
 // punctual is a sample that arrives at its time, in seconds.
@@ -216,15 +218,29 @@ func TestSourcesThatWriteByTurnsConflict(t *testing.T) {
 	f("one stray push", true, scrapes(1, 53, 54, 10), false)
 }
 
+// failBeforeBacklog has the leader fail at 200 s, and the standby send that time only later.
+func failBeforeBacklog(phase int64) *producer {
+	standby := scrapes(1, 20+phase, 400, 10)
+	for i := 8; i < len(standby); i++ {
+		standby[i].arrives = max(standby[i].arrives, 300*second)
+	}
+	standby[7].F = stale
+	p := newProducer(named("x_total"))
+	p.play(slices.Concat(scrapes(0, 0, 200, 10), []message{punctual(0, 0, 200, stale)}, standby))
+	return p
+}
+
+func TestABacklogTakesBackItsLeadersMarker(t *testing.T) {
+	var symptom error
+	if p := failBeforeBacklog(3); !shows(p.published(0), 201*second) {
+		symptom = fmt.Errorf("the series is left out after the marker, and named for %v", p.named[0])
+	}
+	testkit.KnownIssue(t, "a-leaders-marker-outlasts-a-backlog", symptom)
+}
+
 func TestABacklogFillsTheTurnOfItsLeadersFailure(t *testing.T) {
 	for phase := int64(1); phase < 10; phase++ {
-		standby := scrapes(1, 20+phase, 400, 10)
-		for i := 8; i < len(standby); i++ {
-			standby[i].arrives = max(standby[i].arrives, 300*second)
-		}
-		standby[7].F = stale
-		p := newProducer(named("x_total"))
-		p.play(slices.Concat(scrapes(0, 0, 200, 10), []message{punctual(0, 0, 200, stale)}, standby))
+		p := failBeforeBacklog(phase)
 		values := slices.DeleteFunc(p.published(0), publish.Sample.IsMarker)
 		for i, s := range values[1:] {
 			if s.T-values[i].T > 15*second {
