@@ -1,4 +1,4 @@
-# A busy cluster never made up a short gap in pushes
+# A busy cluster can take minutes to recover from a short gap in pushes (open)
 
 **How it showed.** 5,000 hosts pushed through eight Prometheus-like senders to three servers, which calm kept 60% busy on two cores. After 45 s without the gateway, the backlog grew for good.
 Every dashboard failed, most pages never came, healthy hosts were named, and the servers called themselves full. With pairs of senders [it still can](a-backlog-of-pairs-sustains-itself.md).
@@ -12,7 +12,7 @@ Every dashboard failed, most pages never came, healthy hosts were named, and the
 - A backlog was over its hosts' usual rates, which a restarted process does not even know. So it got only what was to spare.
 - Repairs, rules and queries took the rest. A rule's step is dear while some of its hosts are behind, and the queries were refused in the end.
 
-**Fix.** A server is *pressed* while late samples wait for its cores, and says so in its replies. Only the first change applies at other times too.
+**Fix.** In part: the backlog now shrinks, and every page comes. A server is *pressed* while late samples wait for its cores, and says so in its replies. Only the first change applies at other times too.
 
 - A shard gathers the late pieces of one record, and stores them before any of their verdicts. After an outage, while answers wait for a host, its pieces are gathered as usual. Absent hosts' timers rest.
 - A gateway sends each sender's late pushes as a *convoy*: one request at a time with all its queues, which keeps them in step. No sender waits for another.
@@ -35,6 +35,11 @@ Each row is one run on two cores, of which calm took 70 to 80%. Other work share
 | no delay is learned; 4,400 hosts from here on | 60 s | 2.5 times at first, and 1.1 once rules took a third of the cores |
 | rules rest | 60 s | drained after 130 s |
 | late rules wait | 60 s | drained after 55 s; dashboards were back after 70 s, and every page came |
+| the same with 5,000 hosts | 45 s | drained after 130 s, and every page came; **dashboards were not back after 180 s** |
+
+**What is left.** The promise is two minutes. The last 15 s of a backlog drain slowly, and the repairs and rules that have waited then keep the cores full.
+After a minute without all servers, an earlier build took 30 s to replay its logs, and had drained the backlog after 130 s. Dashboards were not back after 170 s, since the summaries were still being built again.
+No test of CI is large enough to show either.
 
 **What failed.** An earlier gateway let only some late senders go while acks took over 500 ms. That drained the backlog in 185 s. But 0.3 to 0.9 s of delay before an idle server passed for overload,
 and senders that could never catch up kept their turns, which starved healthy ones. The code is `convoy.go` of `1329bf26`. Rests of 7 and 31 times gained nothing that one run could show.
@@ -43,4 +48,4 @@ and senders that could never catch up kept their turns, which starved healthy on
 and `TestRulesLeaveTheCoresToWhatTheyWaitFor` have the other parts. The fault suite's `short-of-cores` checks such a backlog on real processes, but is too small to stay stuck without the fix.
 
 **What it cost.** While a server is pressed, panels that cover the late hosts get a 429, new steps can be a minute late, and so can the pages of rules that are already behind.
-In the last run, pages came after 43 s at the median and 115 s at most. A host that dies behind the same address as a sender that is held up is named only once that sender has got past its last sample.
+With 4,400 hosts, pages came after 43 s at the median and 115 s at most. A host that dies behind the same address as a sender that is held up is named only once that sender has got past its last sample.
