@@ -13,6 +13,7 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/holdup"
+	"vouch/internal/wire/refusal"
 	"vouch/tools/testkit"
 )
 
@@ -115,15 +116,16 @@ func TestARulerThatSaysWhatItIsKeepsTheAlertOfADarkDepot(t *testing.T) {
 	s.until(60, 5, hostUp+"\n"+dark+"\n"+`x{instance="cooled",depot="f"} 0`)
 	for _, second := range []int64{65, 80, 120, 900} {
 		s.until(second, 5, hostUp)
-		req := query.Request{Expr: "sum by (depot) (x) > 0", Grid: querytest.At(s.Now()), Options: query.Defaults()}
-		answer := must(query.KeepingLastKnown(t.Context(), s.Engine, req))
-		if err := differs(values(answer), 1, 9); err != nil {
-			t.Fatalf("at %d s: %v", second, err)
+		ask := func(expr string) (*query.Answer, error) {
+			return query.ForAnotherRuler(t.Context(), s.Engine, query.Request{Expr: expr, Grid: querytest.At(s.Now()), Options: query.Defaults()})
 		}
-		for _, result := range vectorOf(answer) {
-			if !slices.Contains(values(must(s.Ask(req.Expr, querytest.At(result.T)))), result.F) {
-				t.Errorf("at %d s it has %v, which is no answer for that time", second, result)
+		if answer, err := ask("sum by (depot) (x) > 0"); answer.Certificate.Refused != refusal.Incomplete {
+			if err := differs(values(must(answer, err)), 1, 9); err != nil {
+				t.Fatalf("at %d s: %v", second, err)
 			}
+		}
+		if err := differs(values(must(ask("sum by (depot) (x) == 1"))), 1); err != nil {
+			t.Fatalf("at %d s, with no alert in the dark: %v", second, err)
 		}
 	}
 }

@@ -6,10 +6,11 @@
 
 **Cause.** Such rulers read neither warnings nor the certificate.
 
-**Fix.** For requests with `FromAlert: true`, which Grafana's alerting sends: a result that is withheld gets its last value from before that, dated at its own time. Refusing them whenever a group is withheld would keep every other depot from paging while one is dark.
+**Fix.** An instant query with `FromAlert: true`, which Grafana's alerting sends, is refused while a result that it had is withheld. Refusing for any withheld group would stop most alerts of a large fleet.
+Giving such a result its last value was built first, and undone: it was up to 15 minutes older than `max_staleness` allows, and could have paged.
 
 **What is left.** Other rulers' requests look like a dashboard's, which must not get an old value.
 
-**Cost.** A range query over 15 minutes for each such request, while something is withheld. It was tried with the header, and not with a real Grafana.
+**Cost.** The rule's other results do not page meanwhile, for up to 15 minutes. A range query over 15 minutes for each such request, while something is withheld. It was tried with the header, and not with a real Grafana.
 
 **Tests.** `TestARulerThatSaysWhatItIsKeepsTheAlertOfADarkDepot`, and `TestAnotherRulerGetsAnErrorOrTheAlertOfADarkDepot` in `internal/ruler`, which is expected to fail.

@@ -114,7 +114,7 @@ func (a *handler) answer(ctx context.Context, c *call.Call, req query.Request) (
 	defer a.QueryLog.End(&c.Logged)
 	ask := query.KeepingStarts
 	if c.R.Header.Get(apiv1.RulerHeader) == "true" {
-		ask = query.KeepingLastKnown
+		ask = query.ForAnotherRuler
 	}
 	answer, err := ask(a.Allowing(ctx, c), b.Engine, req)
 	if err == nil && answer.Certificate.Certified != nil {
