@@ -162,7 +162,7 @@ func TestHistoryComesInFromPrometheusAndGoesOutByRemoteRead(t *testing.T) {
 	}
 	succeeds(t, c, append(command, "--match", "queue"), "Imported 2119 samples")
 
-	_, reader := startPrometheus(t, t.TempDir(), fmt.Sprintf("remote_read: [{url: %q, read_recent: true}]", c.Push[0]+"/api/v1/read?min_coverage=0"))
+	_, reader := startPrometheus(t, t.TempDir(), fmt.Sprintf("remote_read: [{url: %q, read_recent: true}]", c.Push[0]+"/api/v1/read"))
 	for _, base := range append(c.Query, reader) {
 		if got := answers(base); !reflect.DeepEqual(got, want) {
 			t.Errorf("%s answers\n%.1000v\nand Prometheus answered\n%.1000v", base, fmt.Sprint(got), fmt.Sprint(want))

@@ -68,9 +68,13 @@ func (c *pressedCluster) HeldUp(s holdup.Sender) {
 }
 
 // shortOfCores saves one request at a time. A push is due every 11 ms, and takes 3. Each late scrape in a request takes 4.5 more.
+// For the first 6 s, each request takes a further 3 s.
 func shortOfCores() *pressedCluster {
-	cores := make(chan struct{}, 1)
+	cores, began := make(chan struct{}, 1), time.Now()
 	return &pressedCluster{clusterFunc: func(encoded [][]byte) ([]batch.Verdict, error) {
+		if time.Since(began) < 6*time.Second {
+			time.Sleep(3 * time.Second)
+		}
 		late := map[string]bool{}
 		for _, e := range encoded {
 			if at := batch.SpanOf(e).To; time.Since(time.UnixMilli(at)) > backlogAfter {
