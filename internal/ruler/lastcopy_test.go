@@ -11,6 +11,7 @@ import (
 	"vouch/internal/clock"
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 func (d *desk) loadRetained(file, name, expr, retention string) {
@@ -190,4 +191,14 @@ func TestTheLedgerHasADeletionBeforeThatIsAcknowledged(t *testing.T) {
 			t.Errorf("after a deletion of %s, the steps to check are %+v", selector, term.Erased)
 		}
 	}
+}
+
+func TestAnImportStraightAfterADeletionInventsNoArchivedPoint(t *testing.T) {
+	d := newArchiveDesk(t)
+	d.loadRetained("rules", "r", `sum by (depot) (parcels) or on () vector(100)`, "400d")
+	d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, "parcels{instance='n',depot='north'} 5x5 stale")...)
+	d.archiveAll()
+	d.Rig.Delete(`parcels`, batch.Span{From: 0, To: epoch + 60*archiveMinute})
+	d.importAndRedo(`unread{instance="n"}`)
+	testkit.KnownIssue(t, "an-import-straight-after-a-deletion-invents-points", differs(values(must(d.Ask(`sum(r)`, querytest.At(epoch+8*archiveMinute)))), 5))
 }

@@ -7,7 +7,7 @@
 **Cause.** A deletion made a whole block unverifiable. From then on the block took each new point of any evaluation, though that lacked the deleted samples, and no changed one.
 
 **Fix.** After a deletion the block is evaluated once more, and notes for each series the steps at which the samples no longer give what it has. Those are kept, with or without a point. All others follow later samples.
-If samples come within the five seconds before that look, nothing tells their effect from the deletion's, and the block takes the new points as before. A `topk` can gain an imported series that a deleted one had outranked.
+[Samples that come before that look](an-import-straight-after-a-deletion-invents-points.md) still invent points.
 
 **Test.** `TestAnImportAfterADeletionChangesOnlyThePointsThatTheSamplesStillGive`.
 

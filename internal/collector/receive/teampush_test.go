@@ -2,6 +2,7 @@ package receive
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -15,6 +16,7 @@ import (
 
 	"vouch/internal/collector/otlpwire"
 	"vouch/internal/wire/access"
+	"vouch/tools/testkit"
 )
 
 // newTeamsGateway takes every push as one of the team that has k="v".
@@ -45,14 +47,27 @@ func TestATeamsOversizedPushIsNamed(t *testing.T) {
 	})
 }
 
-func TestAPushWithOnlyForeignSeriesIsForbidden(t *testing.T) {
-	g := newTeamsGateway(t)
+func (g *gateway) pushForeign() (status int) {
 	body := compress(&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{sample(g.now, 1, "__name__", "x", "instance", "a", "k", "theirs")}})
 	reply := httptest.NewRecorder()
 	g.handler.ServeHTTP(reply, httptest.NewRequest(http.MethodPost, RemoteWritePath, bytes.NewReader(body)))
-	if reply.Code != http.StatusForbidden {
-		t.Errorf("it gets a %d: %s", reply.Code, reply.Body)
+	return reply.Code
+}
+
+func TestAPushWithOnlyForeignSeriesIsForbidden(t *testing.T) {
+	if status := newTeamsGateway(t).pushForeign(); status != http.StatusForbidden {
+		t.Errorf("it gets a %d", status)
 	}
+}
+
+func TestAForeignPushAmongSavedOnesDoesNotStopAVmagent(t *testing.T) {
+	g := newTeamsGateway(t)
+	g.write(http.StatusNoContent, "", sample(g.now, 1, "__name__", "x", "instance", "a", "k", "v"))
+	var symptom error
+	if g.pushForeign() == http.StatusForbidden {
+		symptom = errors.New("it gets a 403")
+	}
+	testkit.KnownIssue(t, "a-foreign-push-stops-a-vmagent", symptom)
 }
 
 func TestAFailureIsNamedThoughATeamMayNotWriteItsUp(t *testing.T) {
