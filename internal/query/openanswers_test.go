@@ -72,19 +72,6 @@ func TestAPushedSeriesWhoseMarkerARestoreHasLostNamesNobody(t *testing.T) {
 	testkit.KnownIssue(t, "a-restore-loses-a-pushed-marker", s.namedInVain(`sum(x)`, 250))
 }
 
-// Prometheus 2 keeps a bound as the target spells it, and a collector writes it as Prometheus 3 does.
-func TestAHistogramThatMovesFromPrometheus2NamesNobody(t *testing.T) {
-	const scrape = "up{instance='a',job='j'} 1\nh_bucket{instance='a',job='j',le='%s'} 1\nh_bucket{instance='a',job='j',le='+Inf'} 2"
-	s := newScene(t)
-	s.senders["prometheus"] = &sender{series: fmt.Sprintf(scrape, "1"), every: 5}
-	s.until(60)
-	s.senders["collector"] = &sender{series: fmt.Sprintf(scrape, "1.0"), every: 5, scrapes: true, stream: 1}
-	s.until(120)
-	delete(s.senders, "prometheus")
-	s.until(200)
-	testkit.KnownIssue(t, "healthy-senders-are-withheld", s.namedInVain(`histogram_quantile(0.5, sum by (le) (h_bucket))`, 190))
-}
-
 func TestAHealthyKubeletWhoseClockIsTwentySecondsBehindNamesNobody(t *testing.T) {
 	for _, behind := range []int{0, 20} {
 		t.Run(fmt.Sprint(behind), func(t *testing.T) {

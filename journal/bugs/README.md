@@ -758,3 +758,5 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [An episode that ended while it was refused never paged](an-episode-that-ended-while-refused.md)
 - [The alert that a cut-off server reads paged people too](a-sign-for-servers-paged-people.md)
 - [Failed scrapes in a backlog were clean if their requests overtook each other](overtaken-exports-hid-a-failure.md)
+- [A move from Prometheus 2 withheld histograms](a-respelled-bucket-was-missing.md)
+- [A failover in a pair's first moments was named](a-new-pairs-failover-was-named.md)

@@ -233,7 +233,7 @@ func (c *comparison) timesHidden(v *view, place int) (hidden spans) {
 			owed = owed.with(a.Span)
 		}
 	}
-	for _, part := range owed.withoutAll(c.shown[place]) {
+	for _, part := range v.unlessRespelled(column, owed.withoutAll(c.shown[place])) {
 		if part.To <= part.From+c.skew {
 			hidden = append(hidden, part)
 		} else {

@@ -35,6 +35,7 @@ func (p *Producer) unshown(claims []claim, named []*Absence) []*Absence {
 		if plain[i] != nil {
 			continue
 		}
+		claims[0].nameChangesOfSpelling(&found, i, p.shownUntil)
 		k := kindOf(i)
 		holes, known := holesOf[k]
 		if !known || k == 0 {
@@ -122,7 +123,7 @@ func (p *Producer) unshownOf(column int32, claims []claim, named []*Absence) (ga
 			break
 		}
 	}
-	holes = holes.withoutAll(shown).withoutAll(provenGone(column, claims))
+	holes = claims[0].unlessRespelled(column, holes.withoutAll(shown).withoutAll(provenGone(column, claims)))
 	interval = cmp.Or(interval, p.interval, lane.FirstInterval)
 	for _, hole := range holes {
 		grace := interval + absence.Jitter(interval) + slack // Two healthy senders see a series begin or end up to that far apart.

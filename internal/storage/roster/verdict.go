@@ -63,6 +63,7 @@ func (p *Producer) compareLanes() {
 type claim struct {
 	*sender
 	splice   *publish.Splice
+	all      []claim // the producer's
 	absences []*Absence
 	away     map[int32][]batch.Span // the steps, by column
 	beside   []*Absence             // those that overlap the other lane's absence in hand
@@ -80,6 +81,9 @@ func (p *Producer) claims() (all []claim) {
 			}
 		}
 		all = append(all, c)
+	}
+	for n := range all {
+		all[n].all = all
 	}
 	return all
 }
@@ -172,7 +176,7 @@ func uncoveredParts(e absence.Extent, column int32, own claim, others []claim) (
 			}
 		}
 	}
-	for _, span := range rest {
+	for _, span := range own.unlessRespelled(column, rest) {
 		part := e
 		part.Span = span
 		seam := part.Span != e.Span && isSeam(part, own.Times)
@@ -203,7 +207,7 @@ func liveFrom(column int32, others []claim) int64 {
 // shownAfter returns a lane's cover, or, if a stale marker was published at a time, the parts of it in which the lane is published.
 func (c claim) shownAfter(marker int64, column int32, cover spans) spans {
 	owners := c.splice.Owners(column)
-	wasThere := cover[0].From < marker-c.Wait && c.Sender.Kind != evidence.Import // A lane that is alone publishes its markers itself.
+	wasThere := cover[0].From < marker && c.Sender.Kind != evidence.Import // A lane that is alone publishes its markers itself.
 	if owners.At(marker) != "" && wasThere {
 		return cover
 	}

@@ -25,6 +25,7 @@ const (
 func (r *round) nameHoles(q queued, interval int64, f fate) {
 	interval = max(interval, r.intervalAt(q.lane, q.column, q.t))
 	since, continued := r.previousValue(q, interval)
+	continued = continued && !r.isRespelled(q, around(since, interval/2))
 	if !continued {
 		since = q.t
 	}

@@ -57,6 +57,8 @@ type group struct {
 	key     uint64
 	columns []int32
 	writers []writer
+
+	spellings map[int32][]int32 // nil until it is needed; see Respellings
 }
 
 // A writer is a lane that has published in a group.
@@ -173,6 +175,7 @@ func (s *Splice) enter(i int32, key uint64) {
 	}
 	place, _ := slices.BinarySearch(g.columns, i)
 	g.columns = slices.Insert(g.columns, place, i)
+	g.spellings = nil
 	s.columns[i].group = g
 }
 
@@ -309,6 +312,9 @@ func (s *Splice) Owners(i int32) Owners {
 	}
 	return s.schedule.of(c.key)
 }
+
+// Oldest returns the time of the first sample of a published series, or batch.Forever.
+func (s *Splice) Oldest(i int32) int64 { return s.columns[i].first }
 
 // Newest describes the newest sample of a published series. Its time is batch.Never if there is none.
 func (s *Splice) Newest(i int32) (t int64, lane Lane, marker bool) {

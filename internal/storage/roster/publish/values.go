@@ -43,7 +43,7 @@ func (r *round) decideScraped(q queued, sample Sample) (due int64) {
 		return due
 	} else if lacks {
 		// A lane's first value of a series is let pass until its next, since one of a healthy pair is always the first to see a change.
-		if _, continued := r.previousValue(q, interval); continued || r.isShown(q.column, q.t) {
+		if _, continued := r.previousValue(q, interval); continued && !r.isRespelled(q, around(q.t, interval/2)) || r.isShown(q.column, q.t) {
 			r.nameHoles(q, interval, wasWithheld)
 		}
 		if !before.IsMarker() && r.isShown(q.column, q.t) {

@@ -1,0 +1,93 @@
+package query_test
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/query/querytest"
+	"vouch/internal/wire/batch"
+)
+
+// One replica fails three scrapes. The other has them all, but may be heard only later, when the first's marker is in answers for good.
+func TestAFailoverIsNamedOnlyWhereItsMarkerIsPublished(t *testing.T) {
+	for _, fails := range []int64{15_000, 30_000, 120_000} {
+		for _, heard := range []int64{0, 200_000, 1500_000} {
+			t.Run(fmt.Sprint(fails, " ", heard), func(t *testing.T) {
+				const failed, end = "up{instance='a',job='j'} 0", 4000_000
+				a, b := batch.Batch{HAReplica: 1}, batch.Batch{HAReplica: 2}
+				all := arrivals(t, []stint{
+					{series: scrapeOfA, as: a, from: 5000, to: end, every: 5000, lost: func(at int64) bool { return fails <= at && at <= fails+10_000 }},
+					{series: failed + "\nx{instance='a',job='j'} stale", as: a, from: fails, to: fails, every: 5000},
+					{series: failed, as: a, from: fails + 5000, to: fails + 10_000, every: 5000},
+				})
+				for _, push := range arrivals(t, []stint{{series: scrapeOfA, as: b, from: 7000, to: end, every: 5000}}) {
+					push.at = max(push.at, heard)
+					all = append(all, push)
+				}
+				slices.SortStableFunc(all, func(a, b arrival) int { return cmp.Compare(a.at, b.at) })
+				s := newScene(t)
+				for _, push := range all {
+					s.deliver(push)
+					if push.at != max(heard, fails)+40_000 && push.at != end {
+						continue
+					}
+					for at := fails - 5000; at < fails+20_000; at += 1000 {
+						answer, err := s.Ask(`x`, querytest.At(epoch+at), querytest.MinCoverage(0))
+						shown, named := answer.Value.(promql.Vector), answer.Certificate.Producers.Absent
+						if err != nil || len(shown)+len(named) == 0 || heard == 0 && len(named) > 0 {
+							t.Errorf("at %d, the answer for %d is %v, and names %v (%v)", push.at, at, shown, named, err)
+						}
+					}
+				}
+			})
+		}
+	}
+}
+
+// Prometheus 2 keeps a bound as the target spells it, and a collector writes it as Prometheus 3 does.
+func TestAHistogramThatMovesFromPrometheus2IsNeverWithheld(t *testing.T) {
+	const scrape = "up{instance='a',job='j'} 1\nh_bucket{instance='a',job='j',le='%s'} 1\nh_bucket{instance='a',job='j',le='+Inf'} 2"
+	for _, stops := range []int{60, 70, 200} {
+		for phase := range int64(5) {
+			for _, bound := range []string{"1.0", "2.0"} {
+				t.Run(fmt.Sprint(stops, phase, " ", bound), func(t *testing.T) {
+					s := newScene(t)
+					for _, push := range arrivals(t, []stint{{series: fmt.Sprintf(scrape, "1"), from: 5000 - phase*1000, to: int64(stops) * 1000, every: 5000}}) {
+						s.until(int(push.at / 1000))
+						s.deliver(push)
+						if push.at > 55_000 && len(s.senders) == 0 {
+							s.senders["collector"] = &sender{series: fmt.Sprintf(scrape, bound), every: 5, scrapes: true, stream: 1}
+						}
+					}
+					for _, now := range []int{stops + 30, 900, 4000} {
+						s.until(now)
+						for at := 50; bound == "1.0" && at < min(now, 600); at += 1 + max(0, at-stops-15)/3 {
+							s.wantRespelled(at, stops)
+						}
+					}
+					s.wantNamed(`sum(h_bucket)`, stops+60, bound != "1.0")
+					delete(s.senders, "collector")
+					s.until(4100)
+					s.wantNamed(`h_bucket{le!="+Inf"}`, 4090, true)
+				})
+			}
+		}
+	}
+}
+
+// wantRespelled demands each bucket once. Only a rate over the change of spelling is to warn, which comes within two intervals of a time.
+func (s *scene) wantRespelled(at, stopped int) {
+	a, err := s.Ask(`sum(h_bucket)`, querytest.At(fromStart(at)+500), querytest.MinCoverage(1))
+	if v, _ := a.Value.(promql.Vector); len(v) != 1 || v[0].F != 3 || a.Certificate.Producers.AbsentCount > 0 {
+		s.t.Fatalf("the sum for %d is %v, and names %v (%v)", at, v, a.Certificate.Producers.Absent, err)
+	}
+	a, err = s.Ask(`sum(rate(h_bucket[1m]))`, querytest.At(fromStart(at)+500), querytest.MinCoverage(1))
+	warns := a.Certificate.Producers.AbsentCount > 0
+	if err != nil || warns && (at < stopped || at >= stopped+70) || !warns && stopped+10 <= at && at < stopped+55 {
+		s.t.Fatalf("the rate for %d names %v (%v)", at, a.Certificate.Producers.Absent, err)
+	}
+}

@@ -1,0 +1,69 @@
+package publish
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/wire/batch"
+)
+
+// A Prometheus 2 keeps a bucket's bound as the target spells it, and other scrapers write le="1" as le="1.0". So it is with a quantile.
+
+// A boundKey is what such series have in common, besides their group.
+type boundKey struct {
+	others uint64 // labels
+	label  string
+	bound  float64
+}
+
+func boundKeyOf(name labels.Labels) (_ boundKey, bounded bool) {
+	for _, label := range [...]string{model.BucketLabel, model.QuantileLabel} {
+		if text := name.Get(label); text != "" {
+			bound, err := strconv.ParseFloat(text, 64)
+			others, _ := name.HashWithoutLabels(nil, label)
+			return boundKey{others, label, bound}, err == nil
+		}
+	}
+	return boundKey{}, false
+}
+
+// Respellings returns the series that differ from one only in that, and that none of its own senders has.
+func (s *Splice) Respellings(i int32) []int32 {
+	c := &s.columns[i]
+	if c.group == nil {
+		return nil
+	}
+	if c.group.spellings == nil {
+		if _, bounded := boundKeyOf(s.source.Labels(i)); !bounded {
+			return nil
+		}
+		s.findSpellings(c.group)
+	}
+	return slices.DeleteFunc(slices.Clone(c.group.spellings[i]), func(other int32) bool { return other == i || s.columns[other].lanes()&c.lanes() != 0 })
+}
+
+func (s *Splice) findSpellings(g *group) {
+	byKey := map[boundKey][]int32{}
+	for _, i := range g.columns {
+		if key, bounded := boundKeyOf(s.source.Labels(i)); bounded {
+			byKey[key] = append(byKey[key], i)
+		}
+	}
+	g.spellings = map[int32][]int32{}
+	for _, alike := range byKey {
+		for n := 0; len(alike) > 1 && n < len(alike); n++ {
+			g.spellings[alike[n]] = alike
+		}
+	}
+}
+
+// isRespelled reports whether a rival has published a value's scrape under another spelling.
+func (r *round) isRespelled(q queued, scrape batch.Span) bool {
+	return slices.ContainsFunc(r.Respellings(q.column), func(other int32) bool {
+		_, found := r.rivalsValue(q.lane, other, scrape)
+		return found
+	})
+}
