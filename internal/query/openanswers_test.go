@@ -58,20 +58,6 @@ func TestADatedSeriesThatGainsItsSiblingsLabelCountsOnce(t *testing.T) {
 	testkit.KnownIssue(t, "relabelled-dated-series-before-their-up", s.cleanUnless(`count(x)`, 368, 2))
 }
 
-func TestAPushedSeriesWhoseMarkerARestoreHasLostNamesNobody(t *testing.T) {
-	const kept, gone = `x{instance="a",k="1"} 1`, `x{instance="a",k="2"} `
-	s := newScene(t).play(arrivals(t, []stint{
-		{series: kept, from: 5000, to: 100_000, every: 5000},
-		{series: gone + "2", from: 5000, to: 100_000, every: 5000},
-		{series: gone + "stale", from: 105_000, to: 105_000, every: 1, lost: turn(105_000)},
-	}))
-	s.ShardOf("a").Restored(fromStart(130))
-	s.Jump(fromStart(130))
-	s.senders["stays"] = &sender{series: kept, every: 5}
-	s.until(250)
-	testkit.KnownIssue(t, "a-restore-loses-a-pushed-marker", s.namedInVain(`sum(x)`, 250))
-}
-
 func TestAHealthyKubeletWhoseClockIsTwentySecondsBehindNamesNobody(t *testing.T) {
 	for _, behind := range []int{0, 20} {
 		t.Run(fmt.Sprint(behind), func(t *testing.T) {

@@ -3,6 +3,9 @@ package query_test
 import (
 	"testing"
 
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
 )
 
@@ -62,4 +65,34 @@ func TestAnEndingInTheMillisecondOfAFailureIsNamedLikeAPushgatewaysSeries(t *tes
 		s.MatchFailures()
 	}
 	s.wantNamed(`sum(x)`, 65, true)
+}
+
+func TestWithoutACountAMarkerThatARestoreHasLostSoonWithholdsNothing(t *testing.T) {
+	const kept, gone = `x{instance="a",k="1"} 1`, `x{instance="a",k="2"} 2`
+	for _, sequel := range []string{"ended", "backlog", "jittered backlog", "lost"} {
+		t.Run(sequel, func(t *testing.T) {
+			s := newScene(t, `sum(x)`).play(arrivals(t, []stint{{series: kept + "\n" + gone, from: 5000, to: 100_000, every: 5000}}))
+			s.ShardOf("a").Restored(fromStart(130))
+			s.Jump(fromStart(130))
+			s.senders["stays"] = &sender{series: kept, every: 5}
+			s.until(220)
+			s.want(`sum(x)`, 215, `1; a gap {k="2"}`)
+			stalled, want := &sender{series: gone, every: 5}, "1"
+			if sequel != "ended" {
+				s.senders["stalled"], want = stalled, "3"
+			}
+			for at := map[string]int{"backlog": 105, "jittered backlog": 106}[sequel]; 0 < at && at <= 221; at += 5 {
+				s.send(stalled, at, gone)
+			}
+			s.until(500)
+			s.want(`sum(x)`, 500, want)
+			for at := 100; sequel != "ended" && at < 300; at++ {
+				a, _ := s.Ask(`x{k="2"}`, querytest.At(fromStart(at)), querytest.MinCoverage(0))
+				shown, named := len(a.Value.(promql.Vector)) > 0, a.Certificate.Producers.AbsentCount > 0
+				if !shown && !named || named && (at >= 225 || at >= 110 && sequel != "lost") {
+					t.Errorf("the answer for %d is %v, and names %v", at, a.Value, a.Certificate.Producers.Absent)
+				}
+			}
+		})
+	}
 }

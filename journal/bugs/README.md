@@ -207,7 +207,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A rollback of all volumes stayed unnamed if the servers restarted before a collector called](a-restart-forgot-a-rollback.md)
 - [The small fleet's test failed now and then after a collector's restart](a-restart-in-the-small-fleet.md)
 - [A collector that was restarted between two scrapes paged as a dead host](a-restarted-collector-paged-as-a-dead-host.md)
-- [A pushed series whose stale marker a restore has lost is named for five minutes](a-restore-loses-a-pushed-marker.md)
+- [A pushed series whose stale marker a restore has lost withheld its groups for five minutes](a-restore-loses-a-pushed-marker.md)
 - [After a restore, a series that was sent again excused its neighbour's gap](lost-time-passed-for-a-changed-label.md)
 - [After a restore, a target that was removed since the backup pages as a dead host](a-restore-loses-a-removal.md)
 - [A restore paged for hosts that only an import had sent](a-restore-paged-for-imported-hosts.md)

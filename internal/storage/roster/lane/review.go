@@ -68,7 +68,7 @@ func (v *review) weigh(i int32) {
 	s := v.at(i)
 	_, due := v.expectOf(i)
 	timely, late := v.timeliness(s, due, v.state == Live)
-	if late && v.endWithResource(i) || (late || v.isPassedOver(s)) && s.last < v.newest && v.endOnProof(i) {
+	if late && v.endWithResource(i) || (late || v.isPassedOver(s)) && s.last < v.newest && (v.endOnProof(i) || v.endIfMarkerWasLost(i)) {
 		return
 	}
 	if late && s.last < v.newest && (s.status != overdue || v.proves) {

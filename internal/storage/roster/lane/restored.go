@@ -1,0 +1,27 @@
+package lane
+
+import (
+	"vouch/internal/storage/roster/absence"
+	"vouch/internal/wire/batch"
+)
+
+// backWithin is how long a sender's queues may take after a restore until each has been heard.
+const backWithin = 60_000
+
+// endIfMarkerWasLost is for a pushed series that is late. If the rest of its member is back after a restore, it has most likely ended
+// since the backup. So it leaves answers, and counts against no group. But its queue may have stalled, so it stays named for as long as any overdue one.
+func (v *review) endIfMarkerWasLost(i int32) (ended bool) {
+	s := v.at(i)
+	if s.heardAt() >= v.Restored || v.collector() != nil || s.has(isUp|stale) || s.imported() || !s.timed() {
+		return false
+	}
+	back := max(v.Restored, v.listening()) + s.interval()
+	if !v.proves || v.carriedOn()[source{v.memberOf(i), v.job(i), true}] <= back+backWithin || v.judged.Fails(i, s.last) {
+		return false
+	}
+	lost := v.missingOf(i, absence.Gap, v.Restored)
+	v.noted.Add(lost, i)
+	v.noted.Add(absence.Extent{Cause: absence.Gap, Span: batch.Span{From: v.Restored, To: back + endAfter}, Untimed: true}, i)
+	v.endBy(i, s.last+s.interval(), true)
+	return true
+}
