@@ -91,3 +91,33 @@ func (s *scene) wantRespelled(at, stopped int) {
 		s.t.Fatalf("the rate for %d names %v (%v)", at, a.Certificate.Producers.Absent, err)
 	}
 }
+
+// Damage has cost a collector its stream's number and a part of its spool, with the marker of a series that ended at 80.
+func TestASeriesEndsThoughItsCollectorsFolderWasDamaged(t *testing.T) {
+	const old = "\nqueue{instance='a',job='j'} 1"
+	for _, first := range []int64{55_000, 65_000} {
+		for _, lostFrom := range []int64{60_000, 65_000, 70_000, 80_000} {
+			for _, lostUntil := range []int64{80_000, 100_000} {
+				t.Run(fmt.Sprint(first, lostFrom, lostUntil), func(t *testing.T) {
+					s := newScene(t)
+					s.senders["collector"] = &sender{series: scrapeOfA + old, every: 5, scrapes: true, stream: 1}
+					s.until(60)
+					clear(s.senders)
+					s.until(104)
+					resend, lost := batch.Batch{Kind: batch.Resend, Stream: 3}, func(at int64) bool { return lostFrom <= at && at <= lostUntil }
+					for _, spooled := range arrivals(t, []stint{
+						{series: scrapeOfA + old, as: resend, from: first, to: 75_000, every: 5000, lost: lost},
+						{series: scrapeOfA, as: resend, from: 80_000, to: 100_000, every: 5000, lost: lost},
+					}) {
+						spooled.at = 104_000
+						s.deliver(spooled)
+					}
+					s.senders["collector"] = &sender{series: scrapeOfA, every: 5, scrapes: true, stream: 3}
+					s.until(220) // Two minutes are promised.
+					s.want(`count({__name__=~"x|queue"})`, 215, "1")
+					s.wantNamed(`count_over_time(queue[30s])`, 90, true)
+				})
+			}
+		}
+	}
+}

@@ -416,7 +416,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Half of the servers kept their old rules if the members changed while they were cut off](half-keep-old-rules-as-members-change.md)
 - [URLs and headers that never ended took a server to four times its memory](heads-outside-memory.md)
 - [The pods of `TestAHealthyFleet` were not always healthy](healthy-pods-lost-an-export.md)
-- [Healthy senders can be named or withheld](healthy-senders-are-withheld.md)
+- [A collector whose folder was damaged left an ended series absent](a-damaged-collector-left-a-series-absent.md)
 - [An episode in time that a restore may have lost does not page](held-pages-come-late-or-never.md)
 - [A histogram could have buckets that no float falls into](histogram-indexes.md)
 - [A sum of histograms in several schemas was rounded twice](histogram-sums-were-rounded-twice.md)

@@ -217,7 +217,7 @@ func (v *review) yields(i int32) bool {
 func (v *review) yieldsTo(other *Lane, i int32) bool {
 	s := v.at(i)
 	theirs := other.at(i)
-	marked := theirs.status == ended && (theirs.has(stale) || theirs.has(stamped)) && !other.isUnconfirmed(i)
+	marked := theirs.status == ended && (theirs.has(stale) || theirs.has(stamped) || other.hasProvenEnd(i, s.last)) && !other.isUnconfirmed(i)
 	catchesUp := v.now <= s.heardAt()+v.overdue
 	switch {
 	case s.imported(): // History is owed only up to where the series is live, or the rest of the history ends.
@@ -238,6 +238,12 @@ func (v *review) yieldsTo(other *Lane, i int32) bool {
 		return false
 	}
 	return true
+}
+
+// hasProvenEnd reports whether a collector has had a series until one of its whole scrapes after a time lacked that. This says as much as its marker would have.
+func (l *Lane) hasProvenEnd(i int32, after int64) bool {
+	b, stopped := l.scrapes.Stopped(i)
+	return stopped && !b.Inherited && b.At > after && l.collector() != nil && l.Has(i) && l.at(i).status == ended && !l.at(i).has(stale)
 }
 
 // isUnconfirmed reports whether a series is still named because it did not come back with its target.
@@ -307,7 +313,7 @@ func (l *Lane) isRemovedBySuccessor(other *Lane, i int32) bool {
 // batch.Forever. It is attested once that collector has gone on for long enough.
 func (v *review) lackedBy(other *Lane, i int32) (at int64, attested bool) {
 	s := v.at(i)
-	if s.has(isUp) || !v.isQuietOn(i) || !v.isFollowedBy(other, i) || !v.isOnTurn(i) {
+	if s.has(isUp) || !v.isQuietOn(i) || !v.isFollowedBy(other, i) && !other.hasProvenEnd(i, s.last) || !v.isOnTurn(i) {
 		return batch.Forever, false
 	}
 	if v.others[other] == nil {
