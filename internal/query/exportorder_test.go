@@ -67,9 +67,6 @@ func FuzzAFailureIsNamedInWhateverOrderItsScrapesArrive(f *testing.F) {
 			w.order = append(w.order, turn)
 		}
 		held := w.order[:[]int{3, 10, len(w.order)}[rng.IntN(3)]] // by consumers that are backing off
-		if w.exported {
-			held = held[:min(len(held), 10)]
-		}
 		rng.Shuffle(len(held), func(i, j int) { held[i], held[j] = held[j], held[i] })
 		w.order = slices.Concat(held[:1], w.order[len(held):], held[1:])
 		s, waiting, slow := newScene(t), w.order, rng.IntN(2) == 0

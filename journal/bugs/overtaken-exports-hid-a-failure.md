@@ -12,4 +12,6 @@
 
 **Fix.** An export ends nothing while its target is failing. A marker's own turn is always relayed. The interval of another producer's target is the shortest gap that has been heard of.
 
+The test also found that a shuffled backlog could pass for two senders, and stay named as a `conflict`. A pattern of gaps now proves nothing if it is only some of the turns of a schedule that the series has kept whole.
+
 **Test.** `FuzzAFailureIsNamedInWhateverOrderItsScrapesArrive` demands that just the failed scrapes are named. Some of its seeds fail for each mistake.

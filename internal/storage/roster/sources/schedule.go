@@ -2,6 +2,9 @@ package sources
 
 import "slices"
 
+// timerPrecision is how far from its turn a timer fires, if nothing holds it up.
+const timerPrecision = 25
+
 // KeepsOneSchedule reports whether one scraper can have had some times: their gaps are multiples of an interval that it has shown twice in a row.
 func KeepsOneSchedule(times []int64) bool {
 	gaps := gapsOf(times)
@@ -48,7 +51,6 @@ func sharedPeriod(times []int64, repeats int) int64 {
 
 // isRepeated reports whether the periods before that of the last few times have those same times and no others, but for some to spare.
 func isRepeated(times []int64, few, repeats, spare int) bool {
-	const timerPrecision = 25
 	last := len(times) - 1
 	period := times[last] - times[last-few]
 	slack := min(timerPrecision, period/100)
@@ -69,4 +71,27 @@ func isRepeated(times []int64, few, repeats, spare int) bool {
 		}
 	}
 	return true
+}
+
+// isThinned reports whether the last period of some times is only some of the turns of a schedule that they have kept whole for as long before.
+// One sender makes such a pattern while its requests overtake each other.
+func isThinned(times []int64, period int64) bool {
+	gaps := gapsOf(times)
+	first, _ := slices.BinarySearch(times, times[len(times)-1]-period)
+	interval := slices.Min(gaps[first:])
+	slack := min(2*timerPrecision, interval/20)
+	if slices.ContainsFunc(gaps[first:], func(gap int64) bool { return (gap+slack)%interval > 2*slack }) {
+		return false
+	}
+	whole := int64(0)
+	for _, gap := range gaps {
+		whole += gap
+		if max(gap-interval, interval-gap) > slack {
+			whole = 0
+		}
+		if whole >= period {
+			return true
+		}
+	}
+	return false
 }

@@ -136,8 +136,9 @@ func (w *Witness) Judge(samples batch.Span, count int, near int64, timesIn func(
 	if is.Loopback {
 		repeats = 2
 	}
-	period := sharedPeriod(timesIn(batch.Span{From: t - Reach, To: t}), repeats)
-	return period != 0 && w.Prove(t-int64(repeats+1)*period, t, period, is)
+	times := timesIn(batch.Span{From: t - Reach, To: t})
+	period := sharedPeriod(times, repeats)
+	return period != 0 && !isThinned(times, period) && w.Prove(t-int64(repeats+1)*period, t, period, is)
 }
 
 func (w *Witness) longestGap() (gap int64) {
