@@ -44,7 +44,7 @@ func TestAnImportIsInTheArchiveOfACycleOrIsNamed(t *testing.T) {
 func TestTheArchiveOfACycleKeepsNoDipThatAGapMade(t *testing.T) {
 	t.Parallel()
 	d := newArchiveDesk(t)
-	d.load("lowest", fmt.Sprintf(`groups: [{name: g, interval: 1m, rules: [{record: hosts, expr: 'sum(max_over_time(load[1m]) * 0 + 1) and vector(time()) > %d'},
+	d.load("lowest", fmt.Sprintf(`groups: [{name: g, interval: 1m, rules: [{record: hosts, expr: 'sum(max_over_time(load[1m]) * 0 + 1) and max(timestamp(load)) > %d'},
   {record: lowest, expr: hosts < lowest or lowest or hosts}]}]`, epoch/1000+120))
 	carriedOn := func() float64 {
 		req := query.Request{Expr: "lowest", Grid: querytest.At(d.Now()), Options: query.Defaults(), Quiet: true, Reading: reading.Reading{Kind: reading.CarriedOn}}
