@@ -8,7 +8,7 @@ A finding comes from reading unless it says that something was run. **Three chec
 | test | what it had lost |
 | --- | --- |
 | `TestThePlansBudgetIsAFlagAndOutlastsARestart` | All of it, since a new file took the name of its own. Nothing else tested the flag. |
-| `TestHistoryComesInFromPrometheusAndGoesOutByRemoteRead` | Its Prometheus read with `min_coverage=0`. It passes with the default, also if the read comes 45 s later. |
+| `TestHistoryComesInFromPrometheusAndGoesOutByRemoteRead` | Its Prometheus read with `min_coverage=0`. It passes with the default, also if the read comes 45 s later. Under load its last read, of a target that had just stopped, was refused once, so that one keeps the parameter. |
 | `TestSendersCatchUpWithinTwoMinutesThoughCoresAreShort` | The 3 s that each ack took at first. Eight runs pass with them. Its new model charges a lone push what the old one did. |
 
 ## Looser, within the promises

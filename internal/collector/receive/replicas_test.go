@@ -231,8 +231,10 @@ func TestEveryHoleIsFilledHoweverLateTheOtherReplicaSends(t *testing.T) {
 						followed = append(followed, failed...)
 					}
 					g.play(2*end+time.Minute, func(time.Duration) {}, followed, g.scrapes("x", 2, phase, end, interval, end))
-					if got, want := len(g.cluster.Saved()[`{__name__="x", instance="h"}`].Floats), int(end/interval); got < want || got > want+1 {
-						t.Errorf("%d samples are saved for %d scrapes", got, want)
+					saved := g.cluster.Saved()[`{__name__="x", instance="h"}`].Floats
+					values := slices.DeleteFunc(saved, func(p promql.FPoint) bool { return value.IsStaleNaN(p.F) })
+					if got, want := len(values), int(end/interval); got < want || got > want+1 || len(saved) > got+1 {
+						t.Errorf("%d values and %d markers are saved for %d scrapes", got, len(saved)-got, want)
 					}
 				})
 			})

@@ -120,6 +120,7 @@ func TestAScrapeInPiecesIsReviewedOnceAndSealedByItsLastPiece(t *testing.T) {
 			r.Begin(r.WorkingRoster().Position()+1, now)
 			r.admitOrFail(t, b)
 			b.Samples.SeriesList = nil // The shard must remember the lists of all the pieces.
+			r.WorkingRoster().EndRecord()
 			p := r.WorkingRoster().Producers()[0]
 			if p.Lanes[0].Progress().Reviewed == now {
 				reviews++
