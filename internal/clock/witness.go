@@ -33,7 +33,6 @@ type witness struct {
 	origin, heard time.Duration
 	canTell       bool
 	address       string
-	shares        bool // see HearSharer
 }
 
 // NotePush tells a collector the newest timestamp of a push, in Unix milliseconds.
@@ -70,14 +69,7 @@ func (c *Clock) Testify() int64 {
 }
 
 // HearWitness gives a server what a collector has testified, or 0. It matters only while a jump is on trial.
-func (c *Clock) HearWitness(name, address string, now int64) { c.hear(name, address, now, false) }
-
-// HearSharer is HearWitness for one that may have made up its name. All such at an address have one voice, which is that of most of them.
-func (c *Clock) HearSharer(name, address string, now int64) {
-	c.hear(address+" "+name, address, now, true)
-}
-
-func (c *Clock) hear(name, address string, now int64, shares bool) {
+func (c *Clock) HearWitness(name, address string, now int64) {
 	if c == nil {
 		return
 	}
@@ -85,7 +77,7 @@ func (c *Clock) hear(name, address string, now int64, shares bool) {
 	defer c.mu.Unlock()
 	if _, known := c.witnesses[name]; c.outvoted && (known || c.hasRoomFor(address)) {
 		_, monotonic := c.source()
-		c.witnesses[name] = witness{millis(now) - monotonic, monotonic, now != 0, address, shares}
+		c.witnesses[name] = witness{millis(now) - monotonic, monotonic, now != 0, address}
 	}
 }
 
@@ -106,30 +98,14 @@ func (c *Clock) hasRoomFor(address string) bool {
 func (c *Clock) countWitnesses(monotonic time.Duration) {
 	maps.DeleteFunc(c.witnesses, func(_ string, w witness) bool { return !c.outvoted || monotonic-w.heard > witnessLife })
 	c.testimony = Testimony{}
-	shared := map[string]Testimony{}
 	for _, w := range c.witnesses {
-		against := w.canTell && c.proposed-w.origin > longestWait
-		if w.shares {
-			shared[w.address] = shared[w.address].with(against)
+		if w.canTell && c.proposed-w.origin > longestWait {
+			c.testimony.Against++
 		} else {
-			c.testimony = c.testimony.with(against)
+			c.testimony.For++
 		}
 	}
-	for _, t := range shared {
-		c.testimony = c.testimony.with(t.isAgainst())
-	}
 }
-
-func (t Testimony) with(against bool) Testimony {
-	if against {
-		t.Against++
-	} else {
-		t.For++
-	}
-	return t
-}
-
-func (t Testimony) isAgainst() bool { return t.Against > 0 && t.Against >= t.For }
 
 // contested reports whether half of all servers' witnesses are behind the jump. A collector sends to one server, and the first that follows takes the others along.
 func (c *Clock) contested() bool {
@@ -138,5 +114,5 @@ func (c *Clock) contested() bool {
 		all.For += p.testimony.For
 		all.Against += p.testimony.Against
 	}
-	return all.isAgainst()
+	return all.Against > 0 && all.Against >= all.For
 }

@@ -6,9 +6,10 @@
 
 **Cause.** Only hosts' and teams' tokens were held to one voice and to signed receipts.
 
-**Fix.** Receipts are signed for every token. All who use a write token at one address have one voice, which is that of most of them.
+**Fix.** Receipts are signed for every token. Witnesses [stay open](one-paused-host-holds-up-a-tiny-fleet.md).
+One voice for each address was built, and undone. An independent test had two wrong clocks outvote six right ones behind one address, and samples were then saved ten minutes ahead.
 One voice for each token was rejected. The chart gives all collectors the same token, so two paused gateways would hold up a fleet of any size.
 
-**Test.** `TestAWriteTokenHasOneVoiceAtAnAddress` and `TestAReceiptIsSignedForEveryToken`.
+**Test.** `TestAReceiptIsSignedForEveryToken`.
 
 **Cost.** One ECDSA signature for each reply to a gateway, and under 1 KB for each receipt in a header. A gateway's receipt from before the upgrade is not believed.

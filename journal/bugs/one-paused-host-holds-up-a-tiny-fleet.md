@@ -10,4 +10,4 @@
 
 **Test.** `TestOneOfTwoHostsThatKeptItsTimeIsBelievedLikeOneThatIsRight` in `internal/clock` shows that the readings are the same, and that both are refused.
 
-**Open again.** It was listed as a limit, but [a second reading](../changed-checks-7.md#limits-whose-proof-does-not-hold) found that no twin covers all of it. [The part of the write token](a-write-token-was-believed.md) is fixed.
+**Open again.** It was listed as a limit, but [a second reading](../changed-checks-7.md#limits-whose-proof-does-not-hold) found that no twin covers all of it. A write token can pass for eight collectors from each address, and [a fix for that](a-write-token-was-believed.md) was undone. `TestAWriteTokenHasOneVoiceAtAnAddress` is expected to fail.

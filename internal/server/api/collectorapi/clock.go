@@ -21,7 +21,6 @@ func (a *handler) tellTime(c *call.Call) {
 }
 
 // hearWitness takes a collector's word on the time. A host's token has one voice, however many names it gives.
-// A write token has one at each address, since a whole fleet may share it.
 func (a *handler) hearWitness(c *call.Call) {
 	name, text, _ := strings.Cut(c.R.Header.Get(batch.WitnessHeader), " ")
 	address, _, _ := net.SplitHostPort(c.R.RemoteAddr)
@@ -30,11 +29,7 @@ func (a *handler) hearWitness(c *call.Call) {
 		text = "0"
 	}
 	if now, err := strconv.ParseInt(text, 10, 64); err == nil {
-		grant, hear := access.GrantOf(c.R.Context()), a.Clock.HearWitness
-		if grant.Producer == "" && !grant.Has(access.Member) {
-			hear = a.Clock.HearSharer
-		}
-		hear(cmp.Or(grant.Producer, strings.Clone(batch.Shorten(name, maxHostName))), address, now)
+		a.Clock.HearWitness(cmp.Or(access.GrantOf(c.R.Context()).Producer, strings.Clone(batch.Shorten(name, maxHostName))), address, now)
 	}
 }
 
