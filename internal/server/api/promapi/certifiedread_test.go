@@ -67,7 +67,7 @@ func TestRemoteReadIsNeverPartialInSilence(t *testing.T) {
 
 func TestAReplicaReadsBackJustWhatItHasSent(t *testing.T) {
 	r := querytest.New(t, 2, 1_800_000_000_000)
-	sent := [][2]string{{"p-0", "x{instance='a'} 1"}, {"p-1", "x{instance='a'} 2"}, {"p-shard-1-0", "x{prometheus_shard='1'} 3"}, {"", "x{instance='b',__replica__='saved'} 4"}}
+	sent := [][2]string{{"p-0", "x{instance='a'} 1"}, {"replica-us-east-1a", "x{instance='a'} 2"}, {"p-shard-1-0", "x{prometheus_shard='1'} 3"}, {"", "x{instance='b',__replica__='saved'} 4"}}
 	for range 3 {
 		for _, each := range sent {
 			s := querytest.Series(t, r.Now(), 0, each[1])[0]
@@ -78,7 +78,7 @@ func TestAReplicaReadsBackJustWhatItHasSent(t *testing.T) {
 		}
 	}
 	for replica, want := range map[string]string{
-		"p-0": `{__name__="x", instance="a"} 1 1 1`, "p-1": `{__name__="x", instance="a"} 2 2 2`, "p-shard-1-0": `{__name__="x"} 3 3 3`,
+		"p-0": `{__name__="x", instance="a"} 1 1 1`, "replica-us-east-1a": `{__name__="x", instance="a"} 2 2 2`, "p-shard-1-0": `{__name__="x"} 3 3 3`,
 		"saved": `{__name__="x", __replica__="saved", instance="b"} 4 4 4`, "new": "",
 	} {
 		q := &prompb.Query{EndTimestampMs: r.Now(), Matchers: []*prompb.LabelMatcher{{Name: "__name__", Value: "x"}, {Name: "__replica__", Value: replica}}}

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/storage/roster/sendername"
 	"vouch/internal/wire/batch"
 )
 
@@ -41,7 +42,7 @@ func selectionsOf(ctx context.Context, q *prompb.Query, replicaLabels []string) 
 	}
 	all := []readSelection{{matchers: asked}}
 	if sender != "" {
-		all = append(all, readSelection{append(sent, labels.MustNewMatcher(labels.MatchEqual, engine.SenderLabel, sender)), true})
+		all = append(all, readSelection{append(sent, labels.MustNewMatcher(labels.MatchEqual, engine.SenderLabel, sendername.OfReplica(sender))), true})
 	}
 	return all, nil
 }

@@ -41,10 +41,18 @@ func (k *Book) Learn(stored string, from evidence.Sender, b *batch.Batch, clock 
 		name = kind + "-" + name + "-" + id
 	case from.Kind != evidence.Replica, batch.HAReplicaOf([]byte(name)) != b.HAReplica:
 		return
-	case isStoredName(name): // It must not pass for another sender.
-		name = kind + "-" + name + "-" + id
+	default:
+		name = OfReplica(name)
 	}
 	k.add(stored, name, clock)
+}
+
+// OfReplica returns the name by which a replica is selected, given its replica label. It must not pass for another sender.
+func OfReplica(label string) string {
+	if !isStoredName(label) {
+		return label
+	}
+	return fmt.Sprintf("%s-%s-%08x", kindNames[evidence.Replica], label, uint32(batch.HAReplicaOf([]byte(label))))
 }
 
 func isStoredName(name string) bool {
