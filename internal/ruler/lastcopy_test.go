@@ -118,14 +118,15 @@ func TestAnImportAfterADeletionChangesOnlyThePointsThatTheSamplesStillGive(t *te
 		{`sum by (depot) (parcels{instance="n"}) or on () vector(100)`, `unread{instance="n"}`, 60, 5},
 		{`absent(parcels{instance="n"}) or parcels`, `unread{instance="n"}`, 60, 8},
 		{`topk(1, parcels)`, `unread{instance="n"}`, 60, 5},
-		{`sum by (depot) (parcels)`, `parcels{instance="w",depot="south"}`, 60, 50},
-		{`sum(parcels)`, `parcels{instance="w"}`, 7, 50},
+		{`sum by (depot) (parcels)`, `parcels{instance="w",depot="west"}`, 60, 50},
+		{`avg(parcels < bool 9)`, `parcels{instance="w"}`, 60, 1},
+		{`sum(parcels)`, `parcels{instance="w"}`, 1, 50},
 	} {
 		t.Run(c.expr, func(t *testing.T) {
 			t.Parallel()
 			d := newArchiveDesk(t)
 			d.loadRetained("rules", "r", c.expr, "400d")
-			d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, "parcels{instance='n',depot='north'} 5x5 stale\nparcels{instance='s',depot='south'} 3x5 stale")...)
+			d.Push(querytest.Series(t, epoch, time.Minute, "parcels{instance='n',depot='north'} 5x10 stale\nparcels{instance='s',depot='south'} 3x10 stale")...)
 			d.archiveAll()
 			d.Rig.Delete(`parcels{instance="n"}`, batch.Span{From: 0, To: epoch + c.deletedUntil*archiveMinute})
 			d.redoAll()

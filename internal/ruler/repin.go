@@ -184,14 +184,20 @@ func (p *pinning) redoBlock(ctx context.Context, old pinned.Block, erased bool) 
 		}
 		// If samples have both come and gone since the last look, a changed point may be due to either. So only new ones are taken.
 		series = rulebook.Complement(slices.Clone(was.Series), series)
-		origin.Kept = origin.Kept.With(series, c.Series)
+		lost := p.term().Erased
+		if !lost.Touch(old) { // Nobody has seen when.
+			lost = pinned.Steps{From: old.From, To: old.To}
+		} else if slices.Equal(origin.Inputs, old.Origin.Inputs) && !pinned.Differ(was.Series, c.Series) {
+			lost = pinned.Steps{}
+		}
+		origin.Kept = origin.Kept.With(series, c.Series, lost, old.Step)
 	} else if origin.Kept == nil {
 		return blockOf(c, g, origin)
 	}
 	switch {
 	case origin.Kept == nil && slices.Equal(origin.Inputs, old.Origin.Inputs) && p.term().IsRevised(old):
 		return blockOf(c, g, origin) // What has gone was none of the rule's.
-	case pinned.Kept(nil).With(was.Series, series) == nil:
+	case !pinned.Differ(was.Series, series):
 		old.Origin = origin
 		return old, nil
 	}

@@ -40,25 +40,45 @@ func valuesOf(all promql.Matrix) map[place]any {
 	return values
 }
 
-// With adds where a block's series differ from what the samples give now.
-func (k Kept) With(archived, evaluated promql.Matrix) (all Kept) {
-	steps := map[uint64]Steps{}
-	for _, s := range k {
-		steps[s.Series] = s.Steps
-	}
+// Differ reports whether two sets of series have different points.
+func Differ(a, b promql.Matrix) bool { return !maps.Equal(valuesOf(a), valuesOf(b)) }
+
+// With adds where a block's series differ from what the samples give now. It also adds each point at the steps that have
+// lost samples, since a mean may be the same without them, and yet not once others have come.
+func (k Kept) With(archived, evaluated promql.Matrix, erased Steps, step int64) Kept {
 	was, is := valuesOf(archived), valuesOf(evaluated)
+	var added []place
 	for _, side := range []map[place]any{was, is} {
 		for at := range side {
-			if was[at] != is[at] {
-				known := steps[at.series]
-				steps[at.series] = Steps{earliest(known.From, at.step), max(known.To, at.step)}
+			if (was[at] != is[at] || erased.has(at.step)) && !k.has(at) {
+				added = append(added, at)
 			}
 		}
 	}
-	for _, series := range slices.Sorted(maps.Keys(steps)) {
-		all = append(all, KeptSeries{series, steps[series]})
+	slices.SortFunc(added, func(a, b place) int { return cmp.Or(cmp.Compare(a.series, b.series), cmp.Compare(a.step, b.step)) })
+	var runs Kept
+	for _, at := range added {
+		if last := len(runs) - 1; last >= 0 && runs[last].Series == at.series && at.step <= runs[last].Steps.To+step {
+			runs[last].Steps.To = at.step
+		} else {
+			runs = append(runs, KeptSeries{at.series, Steps{at.step, at.step}})
+		}
 	}
-	return all
+	runs = append(runs, k...)
+	slices.SortStableFunc(runs, func(a, b KeptSeries) int { return cmp.Compare(a.Series, b.Series) })
+	return runs
+}
+
+func (s Steps) has(t int64) bool { return s.From <= t && t <= s.To }
+
+func (k Kept) has(at place) bool {
+	i, _ := slices.BinarySearchFunc(k, at.series, func(each KeptSeries, series uint64) int { return cmp.Compare(each.Series, series) })
+	for ; i < len(k) && k[i].Series == at.series; i++ {
+		if k[i].Steps.has(at.step) {
+			return true
+		}
+	}
+	return false
 }
 
 // Within returns the points that are kept, and Outside the others.
@@ -67,8 +87,8 @@ func (k Kept) Outside(all promql.Matrix) promql.Matrix { return k.choose(all, fa
 
 func (k Kept) choose(all promql.Matrix, within bool) (chosen promql.Matrix) {
 	for _, s := range all {
-		i, found := slices.BinarySearchFunc(k, labels.StableHash(s.Metric), func(each KeptSeries, series uint64) int { return cmp.Compare(each.Series, series) })
-		goes := func(t int64) bool { return within != (found && k[i].Steps.From <= t && t <= k[i].Steps.To) }
+		series := labels.StableHash(s.Metric)
+		goes := func(t int64) bool { return within != k.has(place{series, t}) }
 		s.Floats = slices.DeleteFunc(slices.Clone(s.Floats), func(p promql.FPoint) bool { return goes(p.T) })
 		s.Histograms = slices.DeleteFunc(slices.Clone(s.Histograms), func(p promql.HPoint) bool { return goes(p.T) })
 		if len(s.Floats)+len(s.Histograms) > 0 {
