@@ -10,6 +10,7 @@ import (
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 // One replica fails three scrapes. The other has them all, but may be heard only later, when the first's marker is in answers for good.
@@ -119,5 +120,38 @@ func TestASeriesEndsThoughItsCollectorsFolderWasDamaged(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+func TestATargetThatGoesSoonAfterItsCollectorLostItsFolderIsNotNamed(t *testing.T) {
+	for name, stream := range map[string]batch.Stream{"its folder": 1, "an empty folder": 2} {
+		t.Run(name, func(t *testing.T) {
+			with := func(value string) string {
+				return scrapeOfA + "\nup{instance='a',job='gone'} " + value + "\nqueue{instance='a',job='gone'} " + value
+			}
+			s := newScene(t)
+			s.senders["collector"] = &sender{series: with("1"), every: 5, scrapes: true, stream: 1}
+			s.until(60)
+			next := &sender{series: with("1"), every: 5, scrapes: true, stream: stream}
+			s.senders["collector"] = next
+			s.until(120)
+			next.series = with("stale")
+			s.until(125)
+			next.series = scrapeOfA
+			s.until(200)
+			a, err := s.Ask(`count(up)`, querytest.At(fromStart(190)), querytest.MinCoverage(0))
+			if err != nil {
+				t.Fatal(err)
+			}
+			var symptom error
+			if named := a.Certificate.Producers.Absent; len(named) > 0 {
+				symptom = fmt.Errorf("the answer names %v", named)
+			}
+			if stream == 2 {
+				testkit.KnownIssue(t, "a-removal-after-a-lost-folder-is-named", symptom)
+			} else if symptom != nil {
+				t.Error(symptom)
+			}
+		})
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/holdup"
+	"vouch/tools/testkit"
 )
 
 // Three hosts live through the same trouble. The samples of two arrive late.
@@ -57,4 +58,17 @@ func TestTheLastSamplesOfAHostThatIsHeldUpOutlastNoFor(t *testing.T) {
 	s.Limits.HeldUp = holdup.ListOf(holdup.Sender{Producer: holdup.HashOf("h")})
 	s.until(600, 5, timely)
 	wantTold(t, s.heard)
+}
+
+func TestAHostThatIsSevenMinutesLatePagesByAShortWindow(t *testing.T) {
+	s := newStory(t, `alert: Full, expr: 'min_over_time(disk[1m]) > 90'`)
+	for s.second < 900 {
+		s.until(s.second+5, 5, `disk{instance="timely"} 10`)
+		s.Push(querytest.Series(t, s.Now()-280_000, 0, `disk{instance="near"} 99`)...)
+		s.Push(querytest.Series(t, s.Now()-420_000, 0, `disk{instance="far"} 99`)...)
+	}
+	if err := s.unless("firing Full near", true); err != nil {
+		t.Fatal(err)
+	}
+	testkit.KnownIssue(t, "a-very-late-host-does-not-page", s.unless("firing Full far", true))
 }

@@ -3,6 +3,7 @@ package ruler
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
@@ -71,4 +72,20 @@ func TestATeamsAlertGoesOnFiringAsItsSelectorWidensAndNarrows(t *testing.T) {
 			t.Fatalf("under %s, the pages are %q", now.Selector, d.told)
 		}
 	}
+}
+
+func TestATeamsRetentionArchivesNoSeriesOfAnothers(t *testing.T) {
+	left := func(recorded string) []float64 {
+		d := newArchiveDesk(t)
+		d.Push(querytest.Series(t, epoch+1000, time.Minute, `queue{depot="b",instance="broker"} 7x20`)...)
+		files := teamsFile(teamOfDepots("d0"), `{record: `+recorded+`, expr: sum by (depot) (load), labels: {vouch_retention: 30d}}`)
+		d.record(alert.Record{Edit: &alert.Edit{Basis: d.ledger.Edited(), Put: files}})
+		d.archiveAll()
+		d.expire()
+		return values(must(d.Ask(`queue{depot="b"}`, querytest.At(epoch+10*archiveMinute), querytest.MinCoverage(0))))
+	}
+	if err := differs(left("other")); err != nil {
+		t.Fatal(err)
+	}
+	testkit.KnownIssue(t, "teams-reach-each-other", differs(left("queue")))
 }

@@ -17,10 +17,12 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A collector that took over from one of a pair saved its replica label](a-collector-saved-the-replica-label.md)
 - [A collector's failed scrape could be a clean zero](a-collectors-failed-scrape-was-a-clean-zero.md)
 - [A collector's receipt could go unheeded, so that a loss was not named](a-collectors-receipt-went-unheeded.md)
+- [A declared query is `unplanned` while its summaries are out of reach](a-declared-query-is-unplanned-out-of-reach.md)
 - [`vouch drop up` said that nothing would change, and made failures clean](a-drop-of-up-hid-failures.md)
 - [A Pushgateway's last failure was clean if it came in one backlog with its removal](a-failure-before-a-removal-was-clean.md)
 - [A group that was deleted during an outage stayed failing](a-feed-forgot-its-good-turns.md)
 - [A target that fails in its first minute withholds nothing](a-first-minute-failure-withholds-nothing.md)
+- [A flapping Pushgateway that is sent by OTLP is named for too long](a-flapping-pushgateway-is-named-too-long.md)
 - [A full server refuses known series from a further replica](a-full-server-refuses-a-further-replica.md)
 - [A failure was a clean ending if its up came last, or a Collector sent it](a-guess-is-kept-as-proof.md)
 - [The receipt for a held verdict could show a loss that never was](a-held-verdicts-receipt-showed-a-false-loss.md)
@@ -45,24 +47,29 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A late sender is not waited for once another has ended a series](a-late-sender-of-an-ended-series.md)
 - [A stalled series was ended by a scrape that only seemed whole](a-miscounted-scrape-ended-a-stalled-series.md)
 - [An upgrade paged for every host of an Operator's pair](a-move-or-an-upgrade-pages.md)
-- [A move can mute an alert without a word](a-move-or-a-drop-mutes-alerts.md)
 - [A page's link does not have the rule's reading](a-pages-link-lacks-its-reading.md)
+- [A pair is named around one replica's failed scrape](a-pair-is-named-around-a-failed-scrape.md)
 - [A pair that federated from a pair was a lasting conflict](a-pair-that-federates-a-pair.md)
+- [A recovery can state too late a position for its loss](a-recovery-overstates-what-it-keeps.md)
+- [A target that goes soon after its collector lost its folder is named](a-removal-after-a-lost-folder-is-named.md)
 - [A second scraper's samples counted twice if they came before its first up](a-scrape-before-its-first-up-counted-twice.md)
 - [Some spellings of a rule did not page for a dead host](a-spelling-holds-a-dead-hosts-page.md)
 - [A starting server made a gateway save OTLP points without their instance](a-starting-server-changed-otlp-labels.md)
 - [A target is missing from clean answers between two senders](a-target-between-two-senders.md)
 - [A rule that reads itself had no readings](a-cycle-had-no-readings.md)
 - [`vouch drop` overlooked alerts on series that are yet to come](a-drop-overlooked-series-to-come.md)
+- [A host that is over 330 s late never pages by a short window](a-very-late-host-does-not-page.md)
 - [An edit resolved another rule's alert](an-edit-disturbs-other-alerts.md)
 - [A shorter interval paged for the past](a-shorter-interval-paged-for-the-past.md)
 - [A dead host's page had an error for a label](a-dead-hosts-page-had-an-error-for-a-label.md)
 - [An empty file switched alerting off](an-empty-file-switched-alerting-off.md)
 - [An ended OTLP histogram's sum lived on](an-ended-histograms-sum-lived-on.md)
 - [An import after a deletion invented archived points, or was left out](an-import-after-a-deletion-invented-archived-points.md)
+- [A `helm upgrade` from 0.3 pages its first node's targets](an-upgrade-from-0.3-pages-its-first-node.md)
 - [Dashboards were planned with texts that Grafana does not send](dashboards-were-planned-with-other-texts.md)
 - [A relabelled page lingered, or resolved falsely](delivered-pages-are-repeated.md)
 - [A refused page counted as sent, or blocked all others](delivery-is-booked-by-the-post.md)
+- [Hosts that version 0.2 imported page as dead](hosts-that-0.2-imported-page.md)
 - [Very large aggregations withhold more than their coverage demands](large-aggregations-withhold-too-much.md)
 - [Late samples end some cuts early](late-samples-end-some-cuts.md)
 - [A long window on a recorded series holds a page back](long-recorded-windows-hold-a-page.md)
@@ -564,9 +571,9 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A pair's first scrape after a hole was saved twice if its replicas were nearly half an interval apart](pair-half-an-interval-apart-after-a-hole.md)
 - [A pair hid a counter after a reset](pair-hid-a-counter-after-a-reset.md)
 - [A pair hid a counter after a reset that its standby had missed](pair-hid-a-counter-after-a-missed-reset.md)
-- [A leader's marker outlasts its standby's backlog (open)](a-leaders-marker-outlasts-a-backlog.md)
-- [A standby with no sign of a reset is hidden (open)](a-standby-with-no-sign-of-a-reset.md)
-- [An OTLP series that ended in lost time keeps an older value (open)](an-otlp-series-that-ended-in-lost-time.md)
+- [A leader's marker outlasts its standby's backlog](a-leaders-marker-outlasts-a-backlog.md)
+- [A standby with no sign of a reset is hidden](a-standby-with-no-sign-of-a-reset.md)
+- [An OTLP series that ended in lost time keeps an older value](an-otlp-series-that-ended-in-lost-time.md)
 - [A pair hid the scrape before a marker](pair-hid-the-scrape-before-a-marker.md)
 - [A pair was clean while a backlog waited](pair-was-clean-while-a-backlog-waited.md)
 - [A restart changed who had been up](a-restart-changed-who-had-been-up.md)
@@ -616,7 +623,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A removed target ended series that were still being scraped](removed-target-ended-anothers-series.md)
 - [A renewed certificate lacked the address that it was given](renewal-ignored-a-new-address.md)
 - [Deleted samples stayed on a replica that had repaired their file](repair-kept-deleted-samples.md)
-- [Servers can differ under `--retention-bytes`, or call a planned query `unplanned`](replicas-differ-at-the-edges.md)
+- [Servers can differ under `--retention-bytes`](replicas-differ-at-the-edges.md)
 - [Replicas diverged after one had dropped an old file](replicas-diverge-after-retention.md)
 - [Three requests that Prometheus takes got a 400](requests-that-prometheus-takes-were-refused.md)
 - [Small requests swelled a hundredfold as they were decoded, and lists as they were encoded](requests-that-swelled.md)
@@ -752,7 +759,6 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A lone query with a very long list was refused for memory](a-query-is-refused-by-its-own-parts.md)
 - [Retracting thousands of OTLP start zeros slows their exports](retracting-start-zeros-is-slow.md)
 - [Three worlds and six seeds failed, for four causes](some-worlds-and-seeds-fail-untraced.md)
-- [A clean answer can lack a series of a pushed target that is removed and returns](some-worlds-and-seeds-fail-untraced.md)
 - [An episode that lies in unknown steps never pages](an-episode-in-unknown-steps-never-paged.md)
 - [Alerts that Alertmanager refused held up later pages](refused-alerts-held-up-a-page.md)
 - [An episode that ended while it was refused never paged](an-episode-that-ended-while-refused.md)

@@ -14,4 +14,4 @@ The rules for lost disks are unchanged. To reason from the voters that survivors
 **Cost.** A founder that restarts just before it hears of the founding needs both other owners to catch up from.
 
 **Seen on the way.** `TestTwoDisksThatAreLostAsTheVotersChangeForkNothing` fails 3 of its first 6,000 seeds: 151, 1525 and 2485. Before this change it failed alike at 7857 and 8024, and at none of the first 3,000.
-In 151, the position with two entries is the last that the recovery's survivor keeps. The test seems to hold an entry that the survivor had not applied to what the two lost disks had committed. That was not traced further.
+That is [another bug](a-recovery-overstates-what-it-keeps.md), and no fork.

@@ -9,6 +9,5 @@
 **Fix.** In part. A result that is computed from one host's present values fires if that host is complete at the step: its scrape is there, and the result needs nothing else.
 
 **What is left.** A host that began in the lost time looks just like one that began after it. So a window over that time may be short, and a total may lack a host, with nobody named. Deciding those would page for "traffic dropped" after every restore.
-A host that is over five minutes behind is absent to the roster, and not late. It pages as down, and its other alerts wait.
 
 **Test.** `TestAStepInLostTimeIsDecidedIfItsSamplesAreThere` in `internal/ruler`. Its rule on a window is expected to fail.

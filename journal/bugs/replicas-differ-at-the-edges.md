@@ -1,6 +1,6 @@
-# Servers can differ under `--retention-bytes`, or call a planned query `unplanned` (open)
+# Servers can differ under `--retention-bytes` (open)
 
-**How it showed.** The first warns, and the second takes replicas that are out of reach.
+**How it showed.** One server answers with old samples that another has dropped. The shorter answer warns.
 
 **Found by.** A review of what the documents and tests admit.
 

@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Test.** `TestATeamsSeriesWithoutAnUpDoesNotMuteAnothersHost` is expected to fail.
+**Test.** `TestATeamsRetentionArchivesNoSeriesOfAnothers`, `TestAnotherWriterCannotDescribeATeamsMetric` and `TestATeamsSeriesWithoutAnUpDoesNotMuteAnothersHost` are expected to fail.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"vouch/internal/log/consensus"
+	"vouch/tools/testkit"
 )
 
 // eachSeed runs a story on a few clusters.
@@ -887,43 +888,58 @@ func TestTwoDisksThatAreLostAsTheVotersChangeForkNothing(t *testing.T) {
 		seed := *firstSeed + i
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			w := newWorld(t, seed, 3)
-			w.start(w.Members...)
-			if seed%3 > 0 { // Otherwise the change is the founding.
-				w.settle()
-			}
-			switch other := w.Members[1+w.Rand.IntN(2)]; seed % 3 {
-			case 1:
-				w.join(w.Members[0])
-				w.leave(w.Members[0], other)
-			case 2:
-				w.moveToNewDisks(other)
-			}
-			w.Delay = 1 + w.Rand.Int64N(40)
-			changes := func(m *member) bool {
-				conf := m.Node.Status(0).Replicas[m.Config.Name].Conf
-				return len(conf.Outgoing) > 0 || seed%3 == 0 && len(conf.Voters) == 3
-			}
-			for end := w.now + 10*second; w.now < end && !slices.ContainsFunc(w.running(), changes); {
-				w.run(1)
-			}
-			m := slices.Clone(w.Members)
-			w.Rand.Shuffle(len(m), func(i, j int) { m[i], m[j] = m[j], m[i] })
-			for _, sound := range m[2:] {
-				w.run(w.Rand.Int64N(2 * w.Delay))
-				w.stop(sound)
-			}
-			w.run(w.Rand.Int64N(2 * second))
-			w.wipe(m[0], m[1])
-			w.start(m...)
-			w.run(5 * second)
-			through := w.running()[0]
-			if _, err := through.Node.PlanRecovery(nil); !errors.Is(err, consensus.ErrNothingLost) {
-				w.recover(through)
-			}
-			w.settle()
+			newWorld(t, seed, 3).loseTwoDisksAsTheVotersChange(seed)
 		})
 	}
+}
+
+func (w *world) loseTwoDisksAsTheVotersChange(seed uint64) {
+	w.start(w.Members...)
+	if seed%3 > 0 { // Otherwise the change is the founding.
+		w.settle()
+	}
+	switch other := w.Members[1+w.Rand.IntN(2)]; seed % 3 {
+	case 1:
+		w.join(w.Members[0])
+		w.leave(w.Members[0], other)
+	case 2:
+		w.moveToNewDisks(other)
+	}
+	w.Delay = 1 + w.Rand.Int64N(40)
+	changes := func(m *member) bool {
+		conf := m.Node.Status(0).Replicas[m.Config.Name].Conf
+		return len(conf.Outgoing) > 0 || seed%3 == 0 && len(conf.Voters) == 3
+	}
+	for end := w.now + 10*second; w.now < end && !slices.ContainsFunc(w.running(), changes); {
+		w.run(1)
+	}
+	m := slices.Clone(w.Members)
+	w.Rand.Shuffle(len(m), func(i, j int) { m[i], m[j] = m[j], m[i] })
+	for _, sound := range m[2:] {
+		w.run(w.Rand.Int64N(2 * w.Delay))
+		w.stop(sound)
+	}
+	w.run(w.Rand.Int64N(2 * second))
+	w.wipe(m[0], m[1])
+	w.start(m...)
+	w.run(5 * second)
+	through := w.running()[0]
+	if _, err := through.Node.PlanRecovery(nil); !errors.Is(err, consensus.ErrNothingLost) {
+		w.recover(through)
+	}
+	w.settle()
+}
+
+func TestARecoveryKeepsWhatWasCommittedUpToThePositionThatItStates(t *testing.T) {
+	const seed = 151
+	w := newWorld(t, seed, 3)
+	w.control = true
+	w.loseTwoDisksAsTheVotersChange(seed)
+	var symptom error
+	if len(w.forks) > 0 {
+		symptom = errors.New(w.forks[0])
+	}
+	testkit.KnownIssue(t, "a-recovery-overstates-what-it-keeps", symptom)
 }
 
 // A member has resumed, and votes for no worse log than the best. The disk with that is then found to be old, and cannot stand.

@@ -17,6 +17,7 @@ import (
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/team"
 	"vouch/internal/wire/apiv1"
+	"vouch/tools/testkit"
 )
 
 // A member is a server whose state a test sets.
@@ -45,8 +46,7 @@ func TestADeclaredQueryIsUnplannedOnlyWhileAReadyServerLacksIt(t *testing.T) {
 		"no tables": backend(func(r *querytest.Rig) { r.Declare(declared); r.Shards[0].Summaries().SetPlan(&plan.Plan{}) }),
 		"no answer": nil,
 	}
-	f := func(ready bool, own, peers, want string) {
-		t.Helper()
+	ask := func(ready bool, own, peers string) *httptest.ResponseRecorder {
 		serve := func(m *member) *API {
 			return New(Config{Node: m, Defaults: query.Defaults(), Timeout: time.Minute, Registry: prometheus.NewRegistry()})
 		}
@@ -58,6 +58,11 @@ func TestADeclaredQueryIsUnplannedOnlyWhileAReadyServerLacksIt(t *testing.T) {
 		w := httptest.NewRecorder()
 		serve(&member{starting{dispatch.Peer{URL: peer.URL, Alive: t.Context()}}, backends[own], ready}).
 			ServeHTTP(w, httptest.NewRequest("GET", fmt.Sprint("/api/v1/query?query=sum(x)&source=summary&time=", at/1000), nil))
+		return w
+	}
+	f := func(ready bool, own, peers, want string) {
+		t.Helper()
+		w := ask(ready, own, peers)
 		if got := w.Header().Get(apiv1.RefusedHeader); got != want || want == "" && w.Code != 200 {
 			t.Errorf("ready %t with %s, and a peer with %s: refused as %q, want %q: %.200s", ready, own, peers, got, want, w.Body)
 		}
@@ -72,6 +77,12 @@ func TestADeclaredQueryIsUnplannedOnlyWhileAReadyServerLacksIt(t *testing.T) {
 	f(true, "no tables", "no tables", "unplanned")
 	f(true, "old plan", "old plan", "unplanned")
 	f(false, "old plan", "old plan", "unplanned")
+
+	var symptom error
+	if w := ask(true, "no tables", "no answer"); w.Header().Get(apiv1.RefusedHeader) == "unplanned" {
+		symptom = fmt.Errorf("with the only peer out of reach, a declared query is unplanned: %.200s", w.Body)
+	}
+	testkit.KnownIssue(t, "a-declared-query-is-unplanned-out-of-reach", symptom)
 }
 
 func TestAPeerIsToldWhoseRequestItServes(t *testing.T) {

@@ -2,6 +2,7 @@ package promapi
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/team"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 func TestMetadataTakesMinusOneForNoLimit(t *testing.T) {
@@ -45,10 +47,32 @@ func TestATeamGetsNoHelpThatMayBeAnothers(t *testing.T) {
 		}
 		r.Send(b)
 	}
+	if reply := ourMetadata(t, r); strings.Contains(reply, "zebra") || !strings.Contains(reply, "Of ours") || !strings.Contains(reply, "common") {
+		t.Error(reply)
+	}
+}
+
+// ourMetadata returns the reply that the team "ours" gets.
+func ourMetadata(t *testing.T, r *querytest.Rig) string {
+	t.Helper()
 	ctx := team.With(t.Context(), team.Within(`{team="ours"}`))
 	w := httptest.NewRecorder()
-	err := metadata(ctx, &call.Call{W: w, R: httptest.NewRequestWithContext(ctx, "GET", "/", nil)}, &dispatch.Backend{Engine: r.Engine})
-	if reply := w.Body.String(); err != nil || strings.Contains(reply, "zebra") || !strings.Contains(reply, "Of ours") || !strings.Contains(reply, "common") {
-		t.Errorf("%s: %v", reply, err)
+	if err := metadata(ctx, &call.Call{W: w, R: httptest.NewRequestWithContext(ctx, "GET", "/", nil)}, &dispatch.Backend{Engine: r.Engine}); err != nil {
+		t.Fatal(err)
 	}
+	return w.Body.String()
+}
+
+func TestAnotherWriterCannotDescribeATeamsMetric(t *testing.T) {
+	r := querytest.New(t, 1, querytest.Epoch)
+	r.Push(querytest.Series(t, r.Now(), 0, `x{instance="ours",team="ours"} 1`)...)
+	b := &batch.Batch{Producer: "zebra", Kind: batch.Push, Metadata: []batch.Metadata{{Metric: "x", Type: "gauge", Help: "Of zebra"}}}
+	s := querytest.Series(t, r.Now(), 0, `y{instance="zebra",team="zebra"} 1`)[0]
+	b.Samples.Add(s.Metric, s.Floats, nil)
+	r.Send(b)
+	var symptom error
+	if reply := ourMetadata(t, r); strings.Contains(reply, "zebra") {
+		symptom = fmt.Errorf("the team gets %s", reply)
+	}
+	testkit.KnownIssue(t, "teams-reach-each-other", symptom)
 }
