@@ -14,3 +14,5 @@ Asking Alertmanager what it holds was the other way, but that cannot tell this c
 **Cost.** A few hundred bytes in the log every five minutes. Servers whose labels differ post each resolution once for each set.
 
 **Tests.** `TestARestartWithNewLabelsEndsAlertsUnderTheirOldOnes`. `TestAServerThatDiesBeforeItsReceiptRepeatsNoEpisode` is expected to fail.
+
+**A bug of that fix.** Every ending was sent under the former labels for an hour, which resolved the pages of another cluster that had kept them. An independent test found that. Now only episodes from before the server's start are. `TestAnEpisodeAfterARestartEndsNothingUnderTheOldLabels` shows it.

@@ -278,6 +278,22 @@ func TestARestartWithNewLabelsEndsAlertsUnderTheirOldOnes(t *testing.T) {
 	}
 }
 
+func TestAnEpisodeAfterARestartEndsNothingUnderTheOldLabels(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start("a")
+		w.firing = during(30, 50)
+		w.until(20)
+		w.kill("a")
+		w.alerting = "global: {external_labels: {site: north}}\n" + oneAlertmanager
+		w.start("a")
+		w.until(60)
+		heard := w.heard("am", "A")
+		if len(heard) == 0 || slices.ContainsFunc(heard, func(a arrival) bool { return !strings.Contains(fmt.Sprint(a.Labels), "north") }) {
+			t.Errorf("Alertmanager has heard %v", heard)
+		}
+	})
+}
+
 func TestAServerThatDiesBeforeItsReceiptRepeatsNoEpisode(t *testing.T) {
 	var err error
 	inWorld(t, func(w *world) {

@@ -1,6 +1,7 @@
 package notify
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -33,7 +34,9 @@ func identitiesBy(text string) *identities {
 }
 
 // addFormerEndings adds the resolutions under the labellings that this server does not have. They page nobody where the alert is unknown.
+// But another sender may have those labels now, so they are only for the episodes that had begun when this server first looked.
 func (l *link) addFormerEndings(wanted map[string]*message, c composer) {
+	l.firstLook = cmp.Or(l.firstLook, c.now)
 	known := l.former
 	l.former = map[string]*identities{}
 	for text := range c.labellings {
@@ -51,7 +54,7 @@ func (l *link) addFormerEndings(wanted map[string]*message, c composer) {
 		c.identities.beginLook()
 		for key, m := range c.compose() {
 			isOver := m.episode != nil && m.endsAt != 0 && m.endsAt <= c.now
-			if isOver && wanted[key] == nil && !l.identities.of(m.episode.Labels).dropped {
+			if isOver && m.startsAt <= l.firstLook && wanted[key] == nil && !l.identities.of(m.episode.Labels).dropped {
 				m.owed, m.repeated = false, false
 				wanted[key] = m
 			} else if last, told := l.told[key]; told && wanted[key] == nil && last.startsAt != m.startsAt {

@@ -46,6 +46,7 @@ type link struct {
 	client     *http.Client
 	identities identities
 	former     map[string]*identities // by labelling; see addFormerEndings
+	firstLook  int64                  // when it first looked for those
 	role       role                   // at the last look
 	resentAt   time.Time              // whatever was accepted before this is due again
 	lag        int64                  // see arrivedLate
