@@ -52,6 +52,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A pair that federated from a pair was a lasting conflict](a-pair-that-federates-a-pair.md)
 - [A recovery can state too late a position for its loss](a-recovery-overstates-what-it-keeps.md)
 - [A target that goes soon after its collector lost its folder is named](a-removal-after-a-lost-folder-is-named.md)
+- [A host that dies as its gateway is replaced pages late](a-replaced-gateway-delays-a-page.md)
 - [A second scraper's samples counted twice if they came before its first up](a-scrape-before-its-first-up-counted-twice.md)
 - [Some spellings of a rule did not page for a dead host](a-spelling-holds-a-dead-hosts-page.md)
 - [A starting server made a gateway save OTLP points without their instance](a-starting-server-changed-otlp-labels.md)

@@ -49,3 +49,5 @@ and `TestRulesLeaveTheCoresToWhatTheyWaitFor` have the other parts. The fault su
 
 **What it cost.** While a server is pressed, panels that cover the late hosts get a 429, new steps can be a minute late, and so can the pages of rules that are already behind.
 With 4,400 hosts, pages came after 43 s at the median and 115 s at most. A host that dies behind the same address as a sender that is held up is named only once that sender has got past its last sample.
+
+**A bug of the fix.** Any slow late push made answers wait for all hosts at its address. An independent test pushed 12 hours of history through a proxy, and one dead host then stopped every page. Only a push of the last three minutes counts now, as `TestABackfillDoesNotKeepAnswersWaitingForItsAddress` shows.

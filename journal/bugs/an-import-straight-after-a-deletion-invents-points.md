@@ -2,6 +2,7 @@
 
 **How it showed.** It is what [an earlier fix](an-import-after-a-deletion-invented-archived-points.md) left. The archive of `sum by (depot) (parcels) or on () vector(100)` summed to 105, where it had been 5.
 By reading, a `topk` can also gain an imported series that a deleted one had outranked, however late the import comes.
+Several deletions within those five seconds also count as one, so a later import is left out of the steps between them.
 
 **Found by.** The author of that fix. [A second reading](../changed-checks-11.md) reproduced it.
 

@@ -90,7 +90,8 @@ func (r *receiver) isAwaited(ctx context.Context, out *outgoing) bool {
 }
 
 // isHeldBack reports whether a sender fails to make up ground because the servers lack cores. Its queue gains only what a push's
-// samples span beyond the time that it waits here.
+// samples span beyond the time that it waits here. One that is further behind than answers wait, as with a backfill, holds back nobody at its address.
 func (r *receiver) isHeldBack(ctx context.Context, out *outgoing, waited time.Duration) bool {
-	return 2*waited.Milliseconds() > out.newest-out.oldest && r.convoys.takes(out) && access.GrantOf(ctx).Has(access.Write)
+	isRecent := r.cluster.Clock().Now().UnixMilli() <= out.newest+holdup.MaxCatchUp
+	return isRecent && 2*waited.Milliseconds() > out.newest-out.oldest && r.convoys.takes(out) && access.GrantOf(ctx).Has(access.Write)
 }

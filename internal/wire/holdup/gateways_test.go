@@ -1,10 +1,13 @@
 package holdup
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"vouch/tools/testkit"
 )
 
 func TestAGatewayThatHasGoneHoldsUpItsOwnSendersForAWhile(t *testing.T) {
@@ -85,5 +88,19 @@ func TestAGatewayThatDiesWithTheServersIsMissed(t *testing.T) {
 			}
 			time.Sleep(time.Minute)
 		}
+	})
+}
+
+func TestAGatewayIsNotMissedOnceAnotherHasItsSendersAndMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s Set
+		s.HearGateway("removed", ListOf(Sender{Origin: 1, StuckAt: max(HashOf("a"), HashOf("b"))}), time.Now())
+		time.Sleep(time.Minute)
+		s.HearGateway("has both", ListOf(Sender{Origin: 1, StuckAt: min(HashOf("a"), HashOf("b"))}), time.Now())
+		var symptom error
+		if gone := s.Gone(); gone != nil {
+			symptom = fmt.Errorf("%s is missed", gone[0].Name)
+		}
+		testkit.KnownIssue(t, "a-replaced-gateway-delays-a-page", symptom)
 	})
 }

@@ -152,3 +152,7 @@ func (s *Set) List() List {
 	}
 	return ListOf(append(all, stranded...)...)
 }
+
+// MaxCatchUp is how long after the cluster's trouble answers wait for a sender that is catching up. One slow host must
+// not keep the whole fleet's answers stale, so it is then named. It still pages only if it stops.
+const MaxCatchUp = 3 * 60_000

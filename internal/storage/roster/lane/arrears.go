@@ -6,9 +6,7 @@ import "vouch/internal/wire/holdup"
 // the cluster last stood in its way and, after that, from each batch with which it makes up ground.
 
 const (
-	// maxCatchUp is how long after the cluster's trouble answers wait for a sender that is catching up. One slow host must
-	// not keep the whole fleet's answers stale, so it is then named. It still pages only if it stops.
-	maxCatchUp = 3 * 60_000
+	maxCatchUp = holdup.MaxCatchUp
 	// A sender is catching up if its lag shrinks by at least a second in so many.
 	slowestGain = 4
 )
