@@ -89,3 +89,18 @@ func TestATeamsRetentionArchivesNoSeriesOfAnothers(t *testing.T) {
 	}
 	testkit.KnownIssue(t, "teams-reach-each-other", differs(left("queue")))
 }
+
+func TestARecordedSeriesDoesNotPageAHostThatTeamsShare(t *testing.T) {
+	for others, pages := range map[string]bool{``: false, `,depot="c"`: false, `,cluster="elsewhere"`: true} {
+		t.Run(others, func(t *testing.T) {
+			s := newStory(t, `alert: HostDead, expr: vouch_producer_absent`)
+			s.Limits.Quotas = quota.EncodeWithTeams(quota.Basis{}, nil, []string{`{depot="a"}`})
+			const ups = `up{instance="node",job="j",depot="a"} 1` + "\n" + `up{instance="node",job="k",depot="b"} 1`
+			s.until(100, 5, ups+"\n"+`recorded{instance="node"`+others+`} 1`)
+			s.until(600, 5, ups)
+			if err := s.unless("firing HostDead", pages); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}

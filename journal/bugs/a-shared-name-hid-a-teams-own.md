@@ -12,3 +12,7 @@ Making those labels member labels everywhere would have split every source that 
 **Cost.** For 5 s in each minute, and after a change, ticks carry all teams' selectors. A host with targets of two teams counts as two sources, and pages for each.
 
 **Test.** `TestATeamsDeadHostPagesThoughAnotherTeamHasItsInstance` and `TestATeamsRuleDoesNotHideAnothersPushedAlertOfThatName`.
+
+**A false page that the fix caused.** An independent tester found that a recorded `sum by (instance)` of such a host became a third member, which paged when its rule was deleted or slowed.
+A member with no `up`, which only teams' labels set apart from one with an `up`, is now absent only with its producer. Its series are still named, and it still counts as a source.
+Putting them into a team's member would have taken away the labels by which that team is paged. `TestARecordedSeriesDoesNotPageAHostThatTeamsShare` shows it.

@@ -11,3 +11,9 @@
 **Cost.** One more small batch for each such target in a push.
 
 **Test.** `TestAFailureIsNamedThoughATeamMayNotWriteItsUp`.
+
+**A Pushgateway's series were left out.** An independent tester found that the outcomes reached only the `up`'s own producer. Series under other instances passed for ended, so at `--max-series` they lost their room for good.
+The shard now relays those outcomes to that team's lanes. A flag of format 7 tells them from relayed ones. `TestAPushgatewaysRefusedUpSpeaksForItsTeamsSeries` shows it.
+
+**A false page that the fix caused.** The same tester found that `HostDead` paged for a failed scrape, since no series of the producer was on time.
+A failed scrape now keeps it live until the next is overdue, as a saved `up` does. `TestAProducerIsLiveForAsLongAsItsRefusedUpComes` shows it. [One side effect is open](a-refused-count-proves-no-ending.md).

@@ -1,6 +1,8 @@
 package receive
 
 import (
+	"fmt"
+
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -11,7 +13,7 @@ import (
 )
 
 // A target whose samples carry a team's labels themselves has an up that lacks them, and which the team may not write.
-// Only that tells the target's failures from endings. So it is not saved, but its outcomes go to the team's lane.
+// Only that tells the target's failures from endings. So it is not saved, but its outcomes go to the team's lanes.
 
 const (
 	// maxForeignTurns is for one piece. A Prometheus has fewer of one target in a request.
@@ -21,10 +23,11 @@ const (
 )
 
 // noteForeignUp takes an up that is refused.
-func (p *push) noteForeignUp(g *piece, s *series, up labels.Labels, now int64) {
-	target := via.Address{}.Target(xxhash.Sum64String(up.Get(model.JobLabel) + "\xff" + g.producer))
+func (p *push) noteForeignUp(g *piece, s *series, up labels.Labels, selector string, now int64) {
+	name := fmt.Sprintf("%d %s\xff%s", g.replica, up.Get(model.JobLabel), g.producer)
+	target := via.TeamsTarget(via.Team(selector), xxhash.Sum64String(name))
 	for i := s.from; i < s.to && len(g.turns) < maxForeignTurns; i++ {
-		turn := batch.Turn{Target: target, At: p.samples.Times[i], Binds: true}
+		turn := batch.Turn{Target: target, At: p.samples.Times[i], Binds: true, Unsaved: true}
 		if v := p.samples.Floats[i]; value.IsStaleNaN(v) {
 			turn.Outcome = batch.ScrapeRemoved
 		} else if v == 0 {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 
 	"vouch/internal/collector/otlpwire"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/access"
 	"vouch/tools/testkit"
 )
@@ -29,16 +31,21 @@ func newTeamsGateway(t *testing.T) *gateway {
 	return g
 }
 
+// pushHealthy lets some seconds pass, in which the cluster is seen to listen.
+func (g *gateway) pushHealthy(seconds int) {
+	for range seconds {
+		time.Sleep(time.Second)
+		g.write(http.StatusNoContent, "", sample(time.Now().UnixMilli(), 1, "__name__", "x", "instance", "healthy", "k", "v"))
+	}
+}
+
 func TestATeamsOversizedPushIsNamed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := newTeamsGateway(t)
 		resource := field(1, field(1, field(1, []byte(instanceAttribute)), field(2, field(1, []byte("large")))))
 		metrics := field(2, bytes.Repeat(field(2), otlpwire.MaxPoints+1))
 		g.post(OTLPPath, field(1, resource, metrics), http.StatusRequestEntityTooLarge, "too large", "Content-Type", protobufType)
-		for range 5 {
-			time.Sleep(time.Second)
-			g.write(http.StatusNoContent, "", sample(time.Now().UnixMilli(), 1, "__name__", "x", "instance", "healthy", "k", "v"))
-		}
+		g.pushHealthy(5)
 		for value, want := range map[string]bool{"v": true, "theirs": false} {
 			if g.cluster.NamedFor(labels.MustNewMatcher(labels.MatchEqual, "k", value), "large", time.Now().UnixMilli()-4000) != want {
 				t.Errorf("for k=%s, whether it is named is not %t", value, want)
@@ -114,4 +121,83 @@ func TestAFailureIsNamedThoughATeamMayNotWriteItsUp(t *testing.T) {
 			})
 		}
 	}
+}
+
+// scrapeWithForeignUp pushes a scrape of the target a, and returns its time. Its first series are under an instance, with one value.
+func (g *gateway) scrapeWithForeignUp(up float64, instance string, series int, v float64) int64 {
+	g.pushHealthy(5)
+	now := time.Now().UnixMilli() - 123
+	var all []prompb.TimeSeries
+	for n := range series {
+		all = append(all, sample(now, v, "__name__", "load", "instance", instance, "job", "j", "k", "v", "n", strconv.Itoa(n)))
+	}
+	g.write(http.StatusNoContent, "", all...)
+	g.write(http.StatusForbidden, "only team", sample(now, up, "__name__", "up", "instance", "a", "job", "j"))
+	return now
+}
+
+// failWithForeignUp has that target succeed for a while, and then fail for two minutes. It returns a time in the middle of those.
+func (g *gateway) failWithForeignUp(instance string, series int) int64 {
+	for range 10 {
+		g.scrapeWithForeignUp(1, instance, series, 1)
+	}
+	stopped := g.scrapeWithForeignUp(0, instance, series, math.Float64frombits(value.StaleNaN))
+	for range 24 {
+		g.scrapeWithForeignUp(0, instance, 0, 0)
+	}
+	return stopped + 60_000
+}
+
+func TestAPushgatewaysRefusedUpSpeaksForItsTeamsSeries(t *testing.T) {
+	for selector, want := range map[string]bool{`{k="v"}`: true, `{job="j"}`: false} {
+		synctest.Test(t, func(t *testing.T) {
+			g := newTeamsGateway(t)
+			g.cluster.SetTeams(selector)
+			if g.cluster.NamedAt("worker", g.failWithForeignUp("worker", 2)) != want {
+				t.Errorf("if its series are those of %s, whether they fail is not %t", selector, want)
+			}
+		})
+	}
+}
+
+func TestAProducerIsLiveForAsLongAsItsRefusedUpComes(t *testing.T) {
+	for _, series := range []int{2, 200} {
+		synctest.Test(t, func(t *testing.T) {
+			g := newTeamsGateway(t)
+			want := func(when string, state rosterview.State) {
+				if got := g.cluster.Member("a").State; got != state {
+					t.Errorf("with %d series, it is %v %s", series, got, when)
+				}
+			}
+			if failing := g.failWithForeignUp("a", series); g.cluster.Watermark() < failing {
+				t.Error("its failure holds the watermark")
+			}
+			want("while it fails", rosterview.Live)
+			g.pushHealthy(60)
+			want("after its sender's death", rosterview.Absent)
+			g.scrapeWithForeignUp(0, "a", 0, 0)
+			want("after its sender's return", rosterview.Live)
+		})
+	}
+}
+
+func TestATargetWithARefusedUpMayComeBackWithFewerSeries(t *testing.T) {
+	var symptom error
+	synctest.Test(t, func(t *testing.T) {
+		g := newTeamsGateway(t)
+		g.failWithForeignUp("a", 2)
+		namedAfter := func(scrapes int) bool {
+			for range scrapes - 1 {
+				g.scrapeWithForeignUp(1, "a", 1, 1)
+			}
+			return g.cluster.NamedAt("a", g.scrapeWithForeignUp(1, "a", 1, 1))
+		}
+		if namedAfter(12) {
+			symptom = errors.New("it is named a minute after its return")
+		}
+		if namedAfter(52) {
+			t.Error("it is named for over five minutes")
+		}
+	})
+	testkit.KnownIssue(t, "a-refused-count-proves-no-ending", symptom)
 }

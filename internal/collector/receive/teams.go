@@ -141,7 +141,7 @@ func (p *push) refuseOthersSeries(g *piece, t *pushingTeam, now int64) {
 			err = fmt.Errorf("this token writes only team %s's series, which match %s", t.Name, t.Selector)
 			p.refusals.forbidden = true
 			if set.Get(model.MetricNameLabel) == "up" {
-				p.noteForeignUp(g, &s, set, now)
+				p.noteForeignUp(g, &s, set, t.Selector, now)
 			}
 		}
 		p.refusals.addMany(p.countSent(&s), "%s: %v", seriesName{p.dialect, s.wire}, err)

@@ -22,6 +22,7 @@ import (
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
+	"vouch/internal/storage/roster/quota"
 	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/apiv1"
@@ -60,6 +61,7 @@ type Cluster struct {
 	noteless []batch.Span // see DropNotes
 	admitted []Admission
 	noRelay  bool
+	quotas   quota.List
 }
 
 // An Admission is a batch, as it arrived, and the verdict on it.
@@ -204,6 +206,13 @@ func (c *Cluster) receive(encoded [][]byte) ([]batch.Verdict, error) {
 	}
 }
 
+// SetTeams tells the shard of teams, by their selectors.
+func (c *Cluster) SetTeams(selectors ...string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.quotas = quota.EncodeWithTeams(quota.Basis{}, nil, selectors)
+}
+
 // HoldTurns keeps back what servers relay between producers, until release is called. A real server takes a moment for that.
 func (c *Cluster) HoldTurns() (release func()) {
 	c.mu.Lock()
@@ -231,7 +240,9 @@ func (c *Cluster) apply(encoded [][]byte) (verdicts []batch.Verdict) {
 	now := time.Now()
 	position := c.shard.Position()
 	c.shard.Begin(position+1, now.UnixMilli())
-	c.shard.Tick(roster.DefaultLimits(), false)
+	limits := roster.DefaultLimits()
+	limits.Quotas = c.quotas
+	c.shard.Tick(limits, false)
 	c.shard.Begin(position+2, now.UnixMilli())
 	for _, e := range encoded {
 		if len(e) > batch.MaxBytes {

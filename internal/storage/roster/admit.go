@@ -18,6 +18,7 @@ func (r *Roster) Admit(b *batch.Batch) (taken *Producer, v batch.Verdict, after 
 
 // admit is Admit, also for a batch that has been acknowledged before.
 func (r *Roster) admit(b *batch.Batch, acknowledged bool) (taken *Producer, v batch.Verdict, after uint64) {
+	r.showUnsavedUps(b)
 	p, v := r.producerFor(b)
 	if p == nil {
 		return nil, v, 0

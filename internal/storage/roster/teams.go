@@ -34,7 +34,7 @@ func (r *Roster) findTenants(p *Producer, names shape.List) {
 			t.ofTargets = append(t.ofTargets, team)
 		}
 		if len(t.ofTargets) > 1 {
-			t.dividedBy = "," + r.quotas.TeamLabels()
+			t.dividedBy = r.quotas.TeamLabels().OfTeams()
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"slices"
 	"strings"
 
 	"vouch/internal/wire/codec"
@@ -13,7 +14,7 @@ const firstVersion, secondVersion, thirdVersion, fifthVersion, sixthVersion = 1,
 
 // version is the oldest that can say all of a batch.
 func (b *Batch) version() byte {
-	if b.MarksStarts || b.Oversized && b.Team != "" {
+	if b.MarksStarts || b.Oversized && b.Team != "" || slices.ContainsFunc(b.Turns, func(t Turn) bool { return t.Unsaved }) {
 		return version
 	}
 	return sixthVersion

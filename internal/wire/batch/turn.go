@@ -23,6 +23,7 @@ type Turn struct {
 	At      int64
 	Outcome ScrapeOutcome
 	Binds   bool // every turn of the target can be had, so stale markers may wait for theirs
+	Unsaved bool // it is a gateway's word of an up of the batch's own producer, which the pusher's team may not write
 
 	// A turn may stand for earlier ones too. So many lie evenly between the one at Since and this, and all have its outcome.
 	Between int32
@@ -30,7 +31,7 @@ type Turn struct {
 }
 
 // The first byte of a turn's encoding has these, and the outcome.
-const turnBinds, turnHasOthers, turnOutcome = 1, 8, 6
+const turnBinds, turnHasOthers, turnUnsaved, turnOutcome = 1, 8, 16, 6
 
 // AppendTurns appends the encoding of a list.
 func AppendTurns(dst []byte, turns []Turn) []byte {
@@ -40,6 +41,9 @@ func AppendTurns(dst []byte, turns []Turn) []byte {
 		head := byte(t.Outcome) << 1
 		if t.Binds {
 			head |= turnBinds
+		}
+		if t.Unsaved {
+			head |= turnUnsaved
 		}
 		if t.Between > 0 {
 			head |= turnHasOthers
@@ -59,8 +63,9 @@ func ReadTurns(r *codec.Decoder) (turns []Turn) {
 	const leastBytes = 10
 	var last int64
 	for range r.CountOf(leastBytes) {
-		head := r.UpTo(turnHasOthers | turnOutcome | turnBinds)
+		head := r.UpTo(turnUnsaved | turnHasOthers | turnOutcome | turnBinds)
 		t := Turn{Target: r.Le64(), At: last + r.Varint64(), Outcome: ScrapeOutcome(head & turnOutcome >> 1), Binds: head&turnBinds != 0}
+		t.Unsaved = head&turnUnsaved != 0
 		r.Require(t.Outcome <= ScrapeRemoved)
 		if head&turnHasOthers != 0 {
 			t.Between = int32(r.UpTo(math.MaxInt32))

@@ -77,6 +77,7 @@ func (in *Intake) hearUps() {
 	}
 	for _, turn := range in.batch.Turns {
 		if !in.batch.Confined {
+			in.failsAnew = in.failsAnew || turn.Unsaved && turn.Outcome == scrapes.Failed && in.open > 0 && !in.scrapes.FailedAt(turn.At)
 			in.scrapes.Hear(turn)
 			in.listens = true
 			in.reopened = true

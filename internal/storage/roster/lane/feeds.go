@@ -46,7 +46,7 @@ func (l *Lane) isRelayed() bool {
 func (l *Lane) teamOf(i int32) uint32 {
 	if l.TeamOf != nil {
 		if team := l.TeamOf(l.Labels.At(int(i))); team != "" {
-			return uint32(xxhash.Sum64String(team)) | 1
+			return via.Team(team)
 		}
 	}
 	return 0

@@ -103,6 +103,7 @@ type Intake struct {
 	filled    bool         // a sample has shrunk an absence
 	news      bool         // a sample is the newest of its series
 	strayNews bool         // so is a stray
+	failsAnew bool         // so is a failed scrape whose up is not saved
 	urgent    bool         // one has shown its series where it seemed to be away
 	eventful  bool         // one has done more than carry its series on
 	newcomer  bool         // see noteNewcomer
@@ -227,7 +228,7 @@ func (in *Intake) Finish() Outcome {
 		in.inheritAll()
 	}
 	in.record()
-	if in.news {
+	if in.news || in.failsAnew {
 		in.heard = in.Clock
 	}
 	drains := in.onlyDrains()
@@ -236,7 +237,7 @@ func (in *Intake) Finish() Outcome {
 	} else if in.news || in.filled {
 		in.unreviewed += int64(len(in.Samples) + in.carried)
 	}
-	return Outcome{Drains: drains, News: in.news || in.strayNews, MayWait: in.mayWait(), Review: in.reopened || in.news && !in.mayPutOffReview()}
+	return Outcome{Drains: drains, News: in.news || in.strayNews || in.failsAnew, MayWait: in.mayWait(), Review: in.reopened || in.news && !in.mayPutOffReview()}
 }
 
 func (in *Intake) onlyDrains() bool {

@@ -57,6 +57,7 @@ func (v *review) readMarker(i int32) bool {
 		return true
 	case verdict.State != scrapes.Ended:
 		v.followCollector(v.collector())
+		v.followUnsavedUps(s)
 		v.setStatus(s, failing)
 	case verdict.Recovered == 0 && verdict.Bare && v.awaitBinding(s):
 		return true
@@ -72,6 +73,17 @@ func (v *review) readMarker(i int32) bool {
 		v.setStatus(s, ended)
 	}
 	return false
+}
+
+// followUnsavedUps keeps a failing series' producer live for as long as its target's up would, had that been saved.
+func (v *review) followUnsavedUps(s *series) {
+	for last, interval := range v.scrapes.UnsavedFailures {
+		interval = cmp.Or(s.usual(0), interval, FirstInterval)
+		due := last + interval + v.delayOf(s).millis()
+		if timely, _ := v.timeliness(s, due, v.state == Live); timely {
+			v.timely, v.complete, v.next = true, min(v.complete, shortOf(last, interval)+v.lead(s)), min(v.next, due)
+		}
+	}
 }
 
 // endOnProof is for a series that is late, and has no stale marker. It reports whether a scrape has shown what became of it.

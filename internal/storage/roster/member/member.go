@@ -32,6 +32,18 @@ func For(producer string, always, hosts Labels) Labels {
 	return always + "," + hosts + "," + batch.SenderShardLabel
 }
 
+// teamsFollow comes before the labels that only tell teams apart. Check allows no such name.
+const teamsFollow = ";"
+
+// OfTeams returns what to append to a producer's labels so that these, which teams go by, divide it too.
+func (m Labels) OfTeams() Labels { return "," + teamsFollow + "," + m }
+
+// WithoutTeams undoes that.
+func (m Labels) WithoutTeams() Labels {
+	own, _, _ := strings.Cut(string(m), teamsFollow)
+	return Labels(own)
+}
+
 func (m Labels) names(yield func(string) bool) {
 	for name := range strings.SplitSeq(string(m), ",") {
 		name = strings.TrimSpace(name)

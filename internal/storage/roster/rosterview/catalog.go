@@ -39,6 +39,7 @@ type Catalog struct {
 	forgotten  int64    // see lane.Common.Forgotten
 	base       *Catalog // nil if it is its own
 	whole      *Catalog // its producer's, if it is a member's base
+	follows    bool     // it is a member that is absent only with its producer; see findFollowers
 
 	jobs       atomic.Pointer[[]labels.Labels] // worked out when first asked for
 	kind       atomic.Pointer[string]          // likewise

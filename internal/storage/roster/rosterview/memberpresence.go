@@ -30,7 +30,7 @@ func (r *View) appendMemberChanges(changes []Change, m *Catalog, producer *Progr
 	for _, a := range m.absences {
 		switch {
 		case a.Cause != Overdue && a.Cause != Gap, a.Imported(), !a.Reason.IsSilence(), len(a.Series) == 0, !a.Open() && m.mayBePause(a):
-		case m.hasUp(a.Series), !a.Open() && m.hasOnly(a.Series) && (m.hasActive() || a.To >= m.retiredAt()):
+		case m.hasUp(a.Series), !a.Open() && m.stopsWith(a.Series) && (m.hasActive() || a.To >= m.retiredAt()):
 			note(a.Extent)
 		case silent && a.Open() && (last == nil || a.From > last.From):
 			last = a

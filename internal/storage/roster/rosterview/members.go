@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/promql/shape"
 	"vouch/internal/storage/roster/absence"
+	"vouch/internal/storage/roster/member"
 	"vouch/internal/wire/batch"
 )
 
@@ -137,12 +138,30 @@ func (c *Catalog) divideSeries() *division {
 			d.places[i] = memberPlace{int32(n), int32(place)}
 		}
 	}
+	d.findFollowers(c.times.Members.WithoutTeams())
 	for _, pause := range c.pauses {
 		for m, some := range d.split(pause.series) {
 			m.pauses = append(m.pauses, &earlierPause{pause.Interlude, some})
 		}
 	}
 	return d
+}
+
+// findFollowers finds the members that have no up, and that only teams' labels set apart from one that has. Such series, as
+// recorded ones, are no source of their own. Among a team's they would take away the labels that make that member the team's.
+func (d *division) findFollowers(by member.Labels) {
+	scraped := map[uint64]bool{}
+	var rest []*Catalog
+	for _, m := range d.members {
+		if !slices.ContainsFunc(m.entries, func(e CatalogEntry) bool { return e.metric == upMetric }) {
+			rest = append(rest, m)
+		} else if m.hasActive() {
+			scraped[by.Key(m.Member)] = true
+		}
+	}
+	for _, m := range rest {
+		m.follows = scraped[by.Key(m.Member)]
+	}
 }
 
 // newMember returns the catalog of some series, without absences and earlier pauses.
@@ -190,7 +209,7 @@ func (d *division) withoutAbsences() *division {
 	for _, m := range d.members {
 		if len(m.entries) > 0 {
 			later.members = append(later.members, &Catalog{ID: m.ID, Member: m.Member, key: m.key, Common: m.Common, Born: m.Born,
-				names: m.names, entries: m.entries, pauses: m.pauses, forgotten: m.forgotten, base: m})
+				names: m.names, entries: m.entries, pauses: m.pauses, forgotten: m.forgotten, follows: m.follows, base: m})
 		}
 	}
 	return later
@@ -236,14 +255,14 @@ func (d *division) memberOfUnlisted(c *Catalog, a *Absence) *Catalog {
 
 func (c *Catalog) hasActive() bool { return slices.ContainsFunc(c.entries, CatalogEntry.active) }
 
-// hasOnly reports whether all of the catalog's active series are among some.
-func (c *Catalog) hasOnly(series absence.Set) bool {
+// stopsWith reports whether a member is absent while some series are: all of its active ones are among them, and it follows nobody.
+func (c *Catalog) stopsWith(series absence.Set) bool {
 	for i, e := range c.entries {
 		if e.active() && !series.Has(int32(i)) {
 			return false
 		}
 	}
-	return true
+	return !c.follows
 }
 
 // silentSince returns the time of a member's last sample, if all of its active series are overdue.
@@ -256,7 +275,7 @@ func (c *Catalog) silentSince() (last int64, silent bool) {
 			last = max(last, a.From-absence.ShortOf(0, a.Interval))
 		}
 	}
-	return max(last, c.lastEnded()), overdue != nil && c.hasOnly(overdue)
+	return max(last, c.lastEnded()), overdue != nil && c.stopsWith(overdue)
 }
 
 // lastEnded is no earlier than any sample of the series that have ended.

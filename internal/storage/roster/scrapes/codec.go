@@ -17,7 +17,7 @@ func (l *Lane) Encode(e *encoding.Encbuf) {
 	for _, t := range l.targets {
 		e.PutVarint64(int64(t.up))
 		e.PutUvarint64(t.feed)
-		putFlags(e, t.bound)
+		putFlags(e, t.bound, t.unsaved)
 		e.PutUvarint32(t.origin)
 		e.PutVarint64(t.givenUp)
 		t.turns.encode(e)
@@ -70,7 +70,7 @@ func (l *Lane) Decode(d *codec.Decoder, columns int) {
 	l.sealed = d.Varint64()
 	for range d.Count() {
 		t := target{up: Column(d.Varint64()), feed: d.Uvarint64()}
-		readFlags(d, &t.bound)
+		readFlags(d, &t.bound, &t.unsaved)
 		t.origin = d.Uvarint32()
 		t.givenUp = d.Varint64()
 		t.turns = decodeTimeline[Outcome](d)

@@ -49,12 +49,29 @@ func (l *Lane) Hear(turn batch.Turn) {
 		l.members = members{}
 	}
 	l.targets[i].bound = l.targets[i].bound || turn.Binds
+	l.targets[i].unsaved = l.targets[i].unsaved || turn.Unsaved
 	if turn.Outcome == Removed && !l.targets[i].turns.has(turn.At) {
 		l.takeBackGivingUp(&l.targets[i], turn.At)
 	}
 	l.targets[i].turns.add(turn.At, turn.Outcome)
 	l.overlong = l.overlong || len(l.targets[i].turns) > maxRuns+keptRuns
 	l.allChanged = true
+}
+
+// UnsavedFailures yields the last turn of each failing target whose up is not saved, and its interval, or 0 if that is not known.
+func (l *Lane) UnsavedFailures(yield func(last, interval int64) bool) {
+	for _, t := range l.targets[:len(l.targets)-len(l.own())] {
+		if !t.unsaved || !t.fails() {
+			continue
+		}
+		last, interval := t.turns.last(), int64(0)
+		if before := t.turns.before(last); before != batch.Never {
+			interval = last - before
+		}
+		if !yield(last, interval) {
+			return
+		}
+	}
 }
 
 // takeBackGivingUp is for a target's removal that the collector's sign-off has overtaken, as it mostly does, since a relay takes a moment.

@@ -48,6 +48,7 @@ type target struct {
 	up      Column // or elsewhere
 	feed    uint64 // if it is elsewhere, its batch.Turn.Target
 	bound   bool   // likewise; see batch.Turn.Binds
+	unsaved bool   // likewise; see batch.Turn.Unsaved
 	turns   timeline[Outcome]
 	origin  uint32 // see batch.Batch.Origin; that of its newest turn
 	givenUp int64  // when the roster stopped waiting for its next turn, or 0

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
+
 	"vouch/internal/wire/batch"
 )
 
@@ -28,6 +30,9 @@ func (a Address) Target(hash uint64) uint64 {
 	}
 	return hash &^ (1 << 32)
 }
+
+// Team returns the hash of a team's selector, which is never 0.
+func Team(selector string) uint32 { return uint32(xxhash.Sum64String(selector)) | 1 }
 
 // TeamsTarget is Target for a pusher that may speak only of one team's series. It takes a hash of that team.
 func TeamsTarget(team uint32, hash uint64) uint64 {
