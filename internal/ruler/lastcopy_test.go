@@ -114,13 +114,16 @@ func TestAnImportAfterADeletionChangesOnlyThePointsThatTheSamplesStillGive(t *te
 		expr, imported string
 		deletedUntil   int64
 		want           float64
+		missed         bool
 	}{
-		{`sum by (depot) (parcels{instance="n"}) or on () vector(100)`, `unread{instance="n"}`, 60, 5},
-		{`absent(parcels{instance="n"}) or parcels`, `unread{instance="n"}`, 60, 8},
-		{`topk(1, parcels)`, `unread{instance="n"}`, 60, 5},
-		{`sum by (depot) (parcels)`, `parcels{instance="w",depot="west"}`, 60, 50},
-		{`avg(parcels < bool 9)`, `parcels{instance="w"}`, 60, 1},
-		{`sum(parcels)`, `parcels{instance="w"}`, 1, 50},
+		{`sum by (depot) (parcels{instance="n"}) or on () vector(100)`, `unread{instance="n"}`, 60, 5, false},
+		{`absent(parcels{instance="n"}) or parcels`, `unread{instance="n"}`, 60, 8, false},
+		{`topk(1, parcels)`, `unread{instance="n"}`, 60, 5, false},
+		{`sum by (depot) (parcels)`, `parcels{instance="w",depot="west"}`, 60, 50, false},
+		{`avg(parcels < bool 9)`, `parcels{instance="w"}`, 60, 1, false},
+		{`sum(parcels)`, `parcels{instance="w"}`, 1, 50, false},
+		{`sum by (depot) (parcels)`, `parcels{instance="w",depot="south"}`, 60, 50, true},
+		{`sum(parcels)`, `parcels{instance="w"}`, 7, 50, true},
 	} {
 		t.Run(c.expr, func(t *testing.T) {
 			t.Parallel()
@@ -131,7 +134,11 @@ func TestAnImportAfterADeletionChangesOnlyThePointsThatTheSamplesStillGive(t *te
 			d.Rig.Delete(`parcels{instance="n"}`, batch.Span{From: 0, To: epoch + c.deletedUntil*archiveMinute})
 			d.redoAll()
 			d.importAndRedo(c.imported)
-			d.wantValues(`sum(r)`, epoch+8*archiveMinute, "archive", c.want)
+			if c.missed {
+				testkit.KnownIssue(t, "an-import-straight-after-a-deletion-invents-points", differs(values(must(d.Ask(`sum(r)`, querytest.At(epoch+8*archiveMinute)))), c.want))
+			} else {
+				d.wantValues(`sum(r)`, epoch+8*archiveMinute, "archive", c.want)
+			}
 		})
 	}
 }

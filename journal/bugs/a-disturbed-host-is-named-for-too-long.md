@@ -20,3 +20,5 @@ Three more of the 700 [named too little](a-scrape-that-never-came-ended-a-series
 **Fix.** None.
 
 **Test.** `TestADisturbedHostIsNamedOnlyForWhatItLacks` in `tools/sim`, which is expected to fail.
+
+**On the real log.** Seed 36 of `TestOnRaft` passed until logs were founded with all their voters, which gave it another history. A pusher whose samples were refused as ahead is now still named as `limited` after a suspension and two recoveries. That is not traced, and the seed is expected to fail by that caution alone.

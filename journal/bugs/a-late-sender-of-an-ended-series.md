@@ -12,3 +12,5 @@ It stays open for imports, which mostly just stop, and for collectors. Naming th
 **Test.** `TestAPairThatDiffersAndFaltersShowsOneView`, whose oracle no longer excuses a pusher. `TestASeriesIsNamedWhileACutOffCollectorMayHaveIt` is expected to fail.
 
 **Cost.** Answers warn about series that end while one replica of a pair is restarting.
+
+**Tried.** Waiting for a silent collector, and for an import that announces its next samples, was built. An independent test stopped one of two collectors, and every host with a series that then ended was named. So it was left out.

@@ -23,3 +23,5 @@ Now [those prove a second sender](../sources.md#senders), and its whole target i
 | the second has a delay | has its clock set back | named |
 
 **Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.
+
+**Tried.** Naming writers with one address and no `up` by their uneven, repeating gaps was built. An independent test then had one script that pushes as its job starts and ends named as a `conflict`, so it was left out.
