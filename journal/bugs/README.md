@@ -23,6 +23,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A group that was deleted during an outage stayed failing](a-feed-forgot-its-good-turns.md)
 - [A target that fails in its first minute withholds nothing](a-first-minute-failure-withholds-nothing.md)
 - [A flapping Pushgateway that is sent by OTLP is named for too long](a-flapping-pushgateway-is-named-too-long.md)
+- [A flood of short-lived producers passes the memory flag](a-flood-of-pods-passes-memory.md)
 - [A full server refuses known series from a further replica](a-full-server-refuses-a-further-replica.md)
 - [A failure was a clean ending if its up came last, or a Collector sent it](a-guess-is-kept-as-proof.md)
 - [The receipt for a held verdict could show a loss that never was](a-held-verdicts-receipt-showed-a-false-loss.md)
@@ -74,6 +75,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Very large aggregations withhold more than their coverage demands](large-aggregations-withhold-too-much.md)
 - [Late samples end some cuts early](late-samples-end-some-cuts.md)
 - [A long window on a recorded series holds a page back](long-recorded-windows-hold-a-page.md)
+- [One answer about a histogram is refused after a move from Prometheus 2](one-answer-is-refused-after-a-move.md)
 - [With two sets of Alertmanagers, a page was lost or repeated](receipts-were-not-by-destination.md)
 - [A late episode paged nobody, paged twice, or was only a ticket](a-late-episode-was-cut-short.md)
 - [A server does not know all that the one before it has sent](a-successor-does-not-know-what-was-said.md)
@@ -238,6 +240,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [The Prometheus Operator's shards passed for a pair](operator-shards-passed-for-a-pair.md)
 - [The label of an Operator's shard broke joins, and counted a host twice](a-shards-label-broke-joins.md)
 - [An Operator's shards can count a moved group twice, or a divided host by half](labels-do-not-tell-a-shards-total.md)
+- [Two worlds with a second sender are clean and empty](two-worlds-are-clean-and-empty.md)
 - [YAML's anchors crashed the reader of rule files](yaml-anchors-crashed-the-reader.md)
 - [An alert with a long expression crashed every server that notified](a-long-expression-crashed-the-notifier.md)
 - [A recording rule that has `end()` inside a subquery and keeps its own results always fails](a-rule-with-end-cannot-keep-its-results.md)
