@@ -2,14 +2,18 @@ package ruler
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"vouch/internal/clock"
 	"vouch/internal/query/querytest"
+	"vouch/internal/ruler/alert"
 	"vouch/internal/wire/batch"
 	"vouch/tools/testkit"
 )
@@ -192,16 +196,63 @@ func TestTheLedgerHasADeletionBeforeThatIsAcknowledged(t *testing.T) {
 	d := newArchiveDesk(t)
 	d.archiveAll()
 	p := d.pinningOf("r")
+	savingNoFile := func(ctx context.Context, r alert.Record) error {
+		if r.Pin != nil {
+			return errors.New("no room")
+		}
+		return p.submit(ctx, r)
+	}
 	for _, selector := range []string{"latency", "load"} {
 		erase := func() error { d.Rig.Delete(selector, batch.Span{From: 0, To: batch.Forever}); return nil }
-		must(0, d.noteDeletion(t.Context(), erase, p.submit))
+		must(0, d.noteDeletion(t.Context(), erase, savingNoFile))
 		if term := p.term(); term.Erased.Touch(term.Blocks[0]) != (selector == "load") {
 			t.Errorf("after a deletion of %s, the steps to check are %+v", selector, term.Erased)
 		}
 	}
 }
 
-func TestAnImportStraightAfterADeletionInventsNoArchivedPoint(t *testing.T) {
+func TestAnImportStraightBeforeOrAfterADeletionIsArchivedAsIfThereWereTimeBetween(t *testing.T) {
+	for _, expr := range []string{
+		`sum by (depot) (parcels{depot="north"}) or on () vector(100)`, `absent(parcels{instance="n"}) or parcels`, `sum by (depot) (parcels)`, `sum(parcels)`, `avg(parcels)`,
+	} {
+		for _, order := range []string{"import delete", "delete import"} {
+			t.Run(expr+" "+order, func(t *testing.T) {
+				t.Parallel()
+				archived := func(slowly bool) string {
+					d := newArchiveDesk(t)
+					d.loadRetained("rules", "r", expr, "400d")
+					d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, "parcels{instance='n',depot='north'} 5x25 stale")...)
+					d.archiveAll()
+					other := d.pinningOf("r") // It stands for a server that looks only after both.
+					must(0, other.reportRevisions(t.Context()))
+					for step := range strings.FieldsSeq(order) {
+						if step == "import" {
+							d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, "parcels{instance='w',depot='west'} 42x25 stale")...)
+						} else {
+							erase := func() error {
+								d.Rig.Delete(`parcels{instance="n"}`, batch.Span{To: epoch + 9*archiveMinute})
+								return nil
+							}
+							must(0, d.noteDeletion(t.Context(), erase, other.submit))
+						}
+						if slowly {
+							must(0, other.reportRevisions(t.Context()))
+							d.redoAll()
+						}
+					}
+					must(0, other.reportRevisions(t.Context()))
+					d.redoAll()
+					return outcome(d.Ask(`r`, minutes(5, 30, time.Minute)))
+				}
+				if got, want := archived(false), archived(true); got != want {
+					t.Errorf("got %s\nwant %s", got, want)
+				}
+			})
+		}
+	}
+}
+
+func TestAnImportDuringADeletionInventsNoArchivedPoint(t *testing.T) {
 	d := newArchiveDesk(t)
 	d.loadRetained("rules", "r", `sum by (depot) (parcels) or on () vector(100)`, "400d")
 	d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, "parcels{instance='n',depot='north'} 5x5 stale")...)

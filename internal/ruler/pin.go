@@ -59,6 +59,7 @@ func (r *Ruler) pin(ctx context.Context) {
 			gone := book.Terms[serial] == nil || book.Terms[serial].Query == nil
 			if gone {
 				r.unarchived.Delete(serial)
+				r.watched.Delete(serial)
 			}
 			return gone
 		})

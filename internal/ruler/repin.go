@@ -1,7 +1,6 @@
 package ruler
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"reflect"
@@ -54,6 +53,11 @@ func (p *pinning) reportRevisions(ctx context.Context) error {
 	} else if len(term.Blocks) > 0 {
 		copy(after, term.Watched)
 	}
+	for i, reported := range term.Watched { // A second report would mix up a deletion with the samples before or after it.
+		if i < len(after) && reported <= newest[i] {
+			after[i] = max(after[i], reported)
+		}
+	}
 	back, ahead := p.reach()
 	final := max(term.Through(), p.cfg.Engine.Now()-p.cfg.Late.Milliseconds()-inFlight) // Some server may be evaluating the steps up to there.
 	revision := pinned.Revision{Term: p.rule.Term, Watched: newest}
@@ -69,6 +73,7 @@ func (p *pinning) reportRevisions(ctx context.Context) error {
 	}
 	if err == nil {
 		p.positions = newest
+		p.watched.Store(p.rule.Term, newest)
 	}
 	return err
 }
@@ -81,36 +86,7 @@ func positionsOf(shards []shard.Reader) []uint64 {
 	return positions
 }
 
-// NoteDeletion runs a deletion of samples, and returns once the ledger has it for each archive that it may bear on.
-// The watch alone would miss one that all servers' restart follows at once, since the shards keep no record of it.
-func (r *Ruler) NoteDeletion(ctx context.Context, erase func() error) error {
-	return r.noteDeletion(ctx, erase, r.submit)
-}
-
-func (r *Ruler) noteDeletion(ctx context.Context, erase func() error, submit func(context.Context, alert.Record) error) error {
-	var all []*pinning
-	for _, each := range r.KnownRecordings().Book().Terms {
-		if each.Query != nil && each.IsPinned() {
-			all = append(all, &pinning{Ruler: r, rule: each, submit: submit})
-		}
-	}
-	if len(all) == 0 {
-		return erase()
-	}
-	shards, err := r.cfg.Engine.Shards(ctx)
-	if err != nil {
-		return err
-	}
-	before := positionsOf(shards)
-	err = erase()
-	for _, p := range all {
-		p.positions = before
-		err = cmp.Or(err, p.reportRevisions(ctx)) // One that has failed may have taken effect in part.
-	}
-	return err
-}
-
-// redo evaluates the revised blocks again, as far as their samples have not expired. It commits a file at a time.
+// redo follows the revisions once they have stopped coming.
 func (p *pinning) redo(ctx context.Context) error {
 	term := p.term()
 	now := p.cfg.Engine.Now()
@@ -118,9 +94,25 @@ func (p *pinning) redo(ctx context.Context) error {
 		p.seen = term.RevisedAt
 		p.seenAt = now
 	}
-	first, _, err := p.final()
-	if term.Revised == 0 && term.Erased.From == 0 || now-p.seenAt < settleFor || err != nil {
+	if !p.isBehind() || now-p.seenAt < settleFor {
 		return nil
+	}
+	return p.follow(ctx)
+}
+
+// isBehind reports whether the term has revisions that can be followed.
+func (p *pinning) isBehind() bool {
+	term := p.term()
+	_, _, err := p.final()
+	return (term.Revised != 0 || term.Erased.From != 0) && err == nil && p.cfg.Clock.Doubt() == nil
+}
+
+// follow evaluates the revised blocks again, as far as their samples have not expired. It commits a file at a time.
+func (p *pinning) follow(ctx context.Context) error {
+	term := p.term()
+	first, _, err := p.final()
+	if err != nil {
+		return err
 	}
 	for _, file := range term.Blocks {
 		// Each step of a rule that reads itself rests on all before it, whose samples may be gone. So it stays as it was pinned.

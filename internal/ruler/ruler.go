@@ -102,6 +102,7 @@ type Ruler struct {
 	recordings recordings
 	tended     atomic.Bool
 	unarchived sync.Map // by the serial of a term, why its steps are not being archived
+	watched    sync.Map // likewise, the shards' positions up to which this server has reported its revisions
 
 	queues
 	askedTooEarly atomic.Int64 // the step that a worker last could not take

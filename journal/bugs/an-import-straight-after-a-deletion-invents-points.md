@@ -8,6 +8,10 @@ Several deletions within those five seconds also count as one, so a later import
 
 **Cause.** A block looks for what a deletion has changed up to five seconds after it. If samples have come by then, it cannot tell their effect from the deletion's, and takes every new point.
 
-**Fix.** None yet. The log has the order of the two, so what is left to try is to look at the samples as they were between them.
+**Fix,** in part. The request for a deletion has the archives follow earlier imports first, and look at the deletion before it is acknowledged. No server reports again what the ledger already has.
+Each half gets a quarter of the request's time, since an archive must not keep samples from being deleted. That leaves large archives, and imports that run meanwhile.
+Reading at a cut between the two does not work: the shards refuse a cut across a deletion, and keep none through a restart.
 
-**Test.** `TestAnImportStraightAfterADeletionInventsNoArchivedPoint` in `internal/ruler` is expected to fail. So are two cases of `TestAnImportAfterADeletionChangesOnlyThePointsThatTheSamplesStillGive`. Nothing tests the `topk`.
+**Cost.** With archived rules, a deletion can take up to 12 s longer.
+
+**Test.** `TestAnImportStraightBeforeOrAfterADeletionIsArchivedAsIfThereWereTimeBetween` in `internal/ruler`. `TestAnImportDuringADeletionInventsNoArchivedPoint` is expected to fail. So are two cases of `TestAnImportAfterADeletionChangesOnlyThePointsThatTheSamplesStillGive`. Nothing tests the `topk`.
