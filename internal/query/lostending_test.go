@@ -1,7 +1,6 @@
 package query_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -9,7 +8,6 @@ import (
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // The backup is from 100 s. The exports until the restore are lost, and x had its last value in one of them.
@@ -28,14 +26,15 @@ func TestAnOTLPSeriesThatEndedInLostTimeIsNotClean(t *testing.T) {
 	export(5, 100, "x", "y")
 	s.ShardOf("a").Restored(fromStart(200))
 	s.Jump(fromStart(200))
-	export(205, 320, "y")
-	a, err := s.Ask(`sum(x)`, querytest.At(fromStart(300)))
-	if err != nil {
-		t.Fatal(err)
+	export(205, 620, "y")
+	for _, c := range []struct {
+		expr   string
+		at     int
+		warned bool
+	}{{`sum(x)`, 300, true}, {`sum(x)`, 490, true}, {`sum(x)`, 600, false}, {`sum(y)`, 300, false}} {
+		a, err := s.Ask(c.expr, querytest.At(fromStart(c.at)))
+		if err != nil || len(a.Warnings) > 0 != c.warned || len(a.Withheld) > 0 {
+			t.Errorf("%s at %d s withholds %v, and has the warnings %q (%v)", c.expr, c.at, a.Withheld, a.Warnings, err)
+		}
 	}
-	var symptom error
-	if len(a.Warnings) == 0 {
-		symptom = fmt.Errorf("the sum is a clean %v", a.Value)
-	}
-	testkit.KnownIssue(t, "an-otlp-series-that-ended-in-lost-time", symptom)
 }

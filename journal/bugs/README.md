@@ -577,7 +577,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A pair hid a counter after a reset that its standby had missed](pair-hid-a-counter-after-a-missed-reset.md)
 - [A leader's marker outlasts its standby's backlog](a-leaders-marker-outlasts-a-backlog.md)
 - [A standby with no sign of a reset is hidden](a-standby-with-no-sign-of-a-reset.md)
-- [An OTLP series that ended in lost time keeps an older value](an-otlp-series-that-ended-in-lost-time.md)
+- [An OTLP series that ended in lost time kept an older value](an-otlp-series-that-ended-in-lost-time.md)
 - [A pair hid the scrape before a marker](pair-hid-the-scrape-before-a-marker.md)
 - [A pair was clean while a backlog waited](pair-was-clean-while-a-backlog-waited.md)
 - [A restart changed who had been up](a-restart-changed-who-had-been-up.md)

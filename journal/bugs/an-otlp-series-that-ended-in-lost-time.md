@@ -1,4 +1,4 @@
-# An OTLP series that ended in lost time keeps an older value (open)
+# An OTLP series that ended in lost time kept an older value
 
 **How it showed.** A sender's backlog was acknowledged after a backup, and had the last four samples of a series. From 46 s after the restore, `sum by (instance)` was clean with the backup's last value.
 
@@ -6,7 +6,9 @@
 
 **Cause.** An export ends a series without a marker, so its last value stays in the lookback for five minutes. The series is named only until the first export that lacks it, and a plain selector warns of lost time only for one interval more.
 
-**Not fixed.** Two ways were weighed, and neither was built. Naming the series for its lookback would withhold its groups for five minutes after a restore, where two are promised. Warning every plain selector for five minutes is what `TestLostTimeIsNamedEvenForSeriesThatWereNeverSeen` forbids.
-A warning for only the queries that select such a series would do. That needs the catalog to say which series ended without a marker, right after an absence with the reason `Lost`.
+**Fix.** If the first export after a restore lacks a series, and exports are missing before it, the series is named for a lookback. As for remote write, that counts against no group.
+Warning every plain selector for five minutes was weighed, and would have named answers that lack nothing.
 
-**Test.** `TestAnOTLPSeriesThatEndedInLostTimeIsNotClean`, which is expected to fail.
+**Cost.** Queries of such a series warn for five minutes.
+
+**Test.** `TestAnOTLPSeriesThatEndedInLostTimeIsNotClean`.

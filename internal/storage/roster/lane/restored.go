@@ -21,7 +21,13 @@ func (v *review) endIfMarkerWasLost(i int32) (ended bool) {
 	}
 	lost := v.missingOf(i, absence.Gap, v.Restored)
 	v.noted.Add(lost, i)
-	v.noted.Add(absence.Extent{Cause: absence.Gap, Span: batch.Span{From: v.Restored, To: back + endAfter}, Untimed: true}, i)
+	v.doubtLookback(i, batch.Span{From: v.Restored, To: back})
 	v.endBy(i, s.last+s.interval(), true)
 	return true
+}
+
+// doubtLookback names a series for some time, and for as long after it as a sample would be read. That counts against no group.
+func (l *Lane) doubtLookback(i int32, span batch.Span) {
+	span.To += endAfter
+	l.noted.Add(absence.Extent{Cause: absence.Gap, Span: span, Untimed: true}, i)
 }
