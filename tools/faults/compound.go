@@ -18,8 +18,8 @@ var ofCompounds = []scenario{
 	{name: "backup", about: "a server of four is killed during a backup, which five empty ones then restore", script: backUp, servers: 4, demands: oneOfManyLost, short: true},
 	{name: "gateway-reads", about: "clients ask the gateways too, while servers are killed, frozen and cut off", script: gatewayReads, demands: oneOfManyLost, needsRoot: true},
 	{name: "prefetch", about: "gateway-reads on six, under a plan so large that new steps are prefetched", script: prefetch, servers: 6, shards: 6, demands: oneOfManyLost, needsRoot: true},
-	{name: "prefetch-delete", about: "likewise, while series are being deleted", script: prefetchDelete, servers: 6, shards: 6, demands: oneOfManyLost, needsRoot: true, short: true},
-	{name: "pair", about: "a pair of Prometheus servers fails over as a server is killed, and back as one is frozen", script: pair, servers: 4, demands: oneOfManyLost, short: true},
+	{name: "prefetch-delete", about: "likewise, while series are being deleted", script: prefetchDelete, servers: 6, shards: 6, demands: oneOfManyLost, needsRoot: true, short: true, seconds: 120},
+	{name: "pair", about: "a pair of Prometheus servers fails over as a server is killed, and back as one is frozen", script: pair, servers: 4, demands: oneOfManyLost, short: true, seconds: 180},
 }
 
 func stormKill(s *stage) {

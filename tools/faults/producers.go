@@ -13,7 +13,7 @@ import (
 // ofProducers are the scenarios in which samples go missing before any server has seen them.
 var ofProducers = []scenario{
 	{name: "producers", about: "scrapes fail, collectors die, queues stall, limits refuse, and pods come and go", script: producers(func(*stage) {}),
-		flags: lowLimits, demands: oneServerLost, short: true},
+		flags: lowLimits, demands: oneServerLost, short: true, seconds: 105},
 	{name: "producers-kill", about: "likewise, on five, of which one is killed and then one frozen", script: producers(killThenFreeze),
 		flags: lowLimits, servers: 5, shards: 10, demands: oneOfManyLost},
 }

@@ -24,7 +24,7 @@ var ofRecoveries = []scenario{
 	{name: "outage", about: "all of four servers are down for 20 s, and most producers are absent before their backlogs come", script: outage, servers: 4, shards: 4, short: true},
 	{name: "rollout", about: "those panels are asked before they are backfilled, beside the others", script: rollout, demands: overloaded},
 	{name: "power-cut", about: "all lose power and two return, three times", script: func(s *stage) { powerCut(s, false) }, flags: []string{"--trust-volume"}, ownDisks: allServers, demands: healthyFleet, needsRoot: true},
-	{name: "power-cut-all", about: "likewise without --trust-volume, so the two wait for the third", script: func(s *stage) { powerCut(s, true) }, ownDisks: allServers, demands: healthyFleet, needsRoot: true, short: true},
+	{name: "power-cut-all", about: "likewise without --trust-volume, so the two wait for the third", script: func(s *stage) { powerCut(s, true) }, ownDisks: allServers, demands: healthyFleet, needsRoot: true, short: true, seconds: 270},
 	{name: "silent-third", about: "one server stays silent while the other two restart, three times", script: silentThird, demands: healthyFleet},
 	{name: "host-power-cut", about: "hosts lose power while they spool", script: hostPowerCut, ownDisks: func(s *stage) []*rig.Process { return s.Hosts[:3] }, needsRoot: true, short: true},
 	{name: "backlogs", about: "collectors, and then servers, are killed as joined backlogs are delivered", script: backlogs, needsRoot: true},

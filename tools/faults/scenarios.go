@@ -23,6 +23,7 @@ type scenario struct {
 	flags           []string // for the servers
 	older           bool     // all processes begin on the last release
 	short           bool
+	seconds         int // about how long it takes, if it is among the longest, which start first
 	needsRoot       bool
 	smallDisks      bool
 	ownDisks        func(*stage) []*rig.Process // those whose power will be cut
@@ -35,14 +36,13 @@ var (
 	healthyFleet   = record.Demands{NobodyAbsent: true}
 )
 
-// scenarios start in this order, the longest first.
 var scenarios = slices.Concat(ofRecoveries, ofThree, ofMany, ofChanges, ofZones, ofHealing, ofUpgrades, ofCompounds, ofProducers, ofSummaries)
 
 // ofThree are the scenarios in which every server holds every shard.
 var ofThree = []scenario{
 	{name: "wipe-trimmed", about: "a server loses its disk after the log was trimmed; then another dies", script: wipeTrimmed, demands: oneServerLost},
 	{name: "old-disk", about: "a server comes back with an old copy of its disk, twice", script: oldDisk, demands: oneServerLost},
-	{name: "partition", about: "each server in turn is cut off from all but the clients", script: partition, demands: oneServerLost, needsRoot: true, short: true},
+	{name: "partition", about: "each server in turn is cut off from all but the clients", script: partition, demands: oneServerLost, needsRoot: true, short: true, seconds: 105},
 	{name: "one-way", about: "a server cannot send, then one cannot hear, then one link fails", script: oneWay, demands: oneServerLost, needsRoot: true},
 	{name: "kill", about: "each server in turn is killed; the last loses its disk", script: kill, demands: oneServerLost, short: true},
 	{name: "collectors", about: "collectors die with their spools intact, cut short, old and gone", script: collectors, demands: stragglersOnly, needsRoot: true, short: true},
@@ -65,7 +65,7 @@ var ofThree = []scenario{
 	{name: "cardinality", about: "a pusher and a host each emit a million new series", script: cardinality, demands: overloaded},
 	{name: "alerts-kill", about: "kill, with alerts pending and firing", script: withAlerts(kill), demands: oneServerLost},
 	{name: "alerts-kill-all", about: "kill-all, likewise", script: withAlerts(killAll)},
-	{name: "alerts-pause", about: "pause, likewise", script: withAlerts(pause), demands: oneServerLost, short: true},
+	{name: "alerts-pause", about: "pause, likewise", script: withAlerts(pause), demands: oneServerLost, short: true, seconds: 105},
 	{name: "alerts-partition", about: "partition, likewise", script: withAlerts(partition), demands: oneServerLost, needsRoot: true},
 	{name: "alerts-one-way", about: "one-way, likewise", script: withAlerts(oneWay), demands: oneServerLost, needsRoot: true},
 	{name: "alerts-old-disk", about: "old-disk, likewise", script: withAlerts(oldDisk), demands: oneServerLost},

@@ -119,6 +119,7 @@ func choose(names []string, short bool) ([]scenario, error) {
 	if len(names) == 0 {
 		chosen = slices.DeleteFunc(slices.Clone(scenarios), func(s scenario) bool { return short && !s.short })
 	}
+	slices.SortStableFunc(chosen, func(a, b scenario) int { return b.seconds - a.seconds })
 	return chosen, nil
 }
 

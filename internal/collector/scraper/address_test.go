@@ -61,6 +61,7 @@ func forStories(t *testing.T, stories map[string]story, check func(s *site, last
 
 // The markers of the old address have the time of its next turn. The up gets one too, unless a scrape of the new address is saved by then.
 func TestAPushedTargetThatFailsAtANewAddressIsNamed(t *testing.T) {
+	t.Parallel()
 	forStories(t, map[string]story{
 		"before the old turn": {{7, 7, 0, onlyUp}, {17, 17, 0, onlyUp}, {21, 10, marker, onlyX}, {27, 27, 0, onlyUp}},
 		"after the old turn":  {{13, 13, 0, onlyUp}, {21, 10, marker, onlyX}, {23, 23, 0, onlyUp}},
@@ -78,6 +79,7 @@ func TestAPushedTargetThatFailsAtANewAddressIsNamed(t *testing.T) {
 }
 
 func TestWhatEndsAroundANewAddressIsNotNamed(t *testing.T) {
+	t.Parallel()
 	forStories(t, map[string]story{
 		"the target is removed":    {{21, 10, marker, upAndX}},
 		"the new address lacks it": {{13, 13, 1, onlyUp}, {21, 10, marker, onlyX}, {23, 23, 1, onlyUp}},
@@ -93,6 +95,7 @@ func TestWhatEndsAroundANewAddressIsNotNamed(t *testing.T) {
 }
 
 func TestATargetThatIsBackLongAfterItsRemovalIsNamedJustWhileItFails(t *testing.T) {
+	t.Parallel()
 	forStories(t, map[string]story{"": {{21, 10, marker, upAndX}, {57, 57, 0, onlyUp}}}, func(s *site, last int64) {
 		for at := last + 15_000; at < last+570_000; at += 5000 {
 			if named := s.namedForX(at); named != (at > last+57_000) {

@@ -59,6 +59,7 @@ func TestARestartKeepsTheOutageOfATargetWhoseTimestampsAreTracked(t *testing.T) 
 
 // The new collector never has a sample of x. Its first scrape comes before the removal, or after the old one's stale markers.
 func TestAFailingTargetThatMovesIsStillFailing(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{"plain", "stamped", "tracked"} {
 		for _, failures := range []int{0, 3} {
 			for _, overlap := range []time.Duration{33, 27, 5, -4, -12, -27} {
@@ -77,6 +78,7 @@ func TestAFailingTargetThatMovesIsStillFailing(t *testing.T) {
 
 // With honor_labels, the new collector does not even know which producers its target has.
 func TestAFailingTargetThatMovesIsStillFailingForOtherProducers(t *testing.T) {
+	t.Parallel()
 	for _, kind := range []string{"plain", "stamped", "tracked"} {
 		for _, name := range []string{"x@pod", "x@h"} {
 			for _, overlap := range []time.Duration{33, 27, 5, -12, -27, -90} {

@@ -11,6 +11,7 @@ import (
 // A collector of 0.3 that starts while the cluster is away spools in an older format, which has no notes. In each story,
 // 1 and 0 are scrapes by their ups, the cluster is away between the brackets, and R is a restart of the collector.
 func TestAFailureOfAStampedSeriesIsNamedThoughSomeScrapesHaveNoNotes(t *testing.T) {
+	t.Parallel()
 	play := func(s *site, story, name, interval string) {
 		type scrape struct {
 			at     int64

@@ -117,6 +117,7 @@ func (s *site) namedForX(at int64) bool {
 }
 
 func TestATargetThatMovesToOrFromAPrometheusIsNeverCleanAndAbsent(t *testing.T) {
+	t.Parallel()
 	forMoves(t, func(*rand.Rand, *turn, *turn) {}, func(s *site, start int64) {
 		for time.Sleep(190 * time.Second); ago(0) < start+400_000; time.Sleep(2 * time.Second) {
 			if s.hides(ago(0)) {
@@ -135,6 +136,7 @@ func TestATargetThatMovesToOrFromAPrometheusIsNeverCleanAndAbsent(t *testing.T) 
 
 // The old sender may have failed too, and the next may come only when that has let the target go.
 func TestATargetThatMovesToOrFromAPrometheusIsFailingIfItsNextSenderCannotReachIt(t *testing.T) {
+	t.Parallel()
 	forMoves(t, func(r *rand.Rand, old, next *turn) {
 		old.failsAt, next.failsAt = time.Duration(r.IntN(2))*130*time.Second, 1
 		next.from += time.Duration(r.IntN(3)) * 100 * time.Second

@@ -78,6 +78,7 @@ func FuzzWhatIsWithheldIsThatOfTheNaiveTwin(f *testing.F) {
 	}
 	f.Add(uint64(177)) // A series is presumed down before its partner in a join ends.
 	f.Fuzz(func(t *testing.T, seed uint64) {
+		t.Parallel()
 		rng := rand.New(rand.NewPCG(seed, 0))
 		fleet, calm := rostertest.New(rng, 1+rng.IntN(3), 2+rng.IntN(40)), 20+rng.IntN(300)
 		var panels []*panel

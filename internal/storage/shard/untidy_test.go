@@ -137,6 +137,7 @@ func playUntidyLog(t *testing.T, seed uint64, r *replica, before func(record int
 var untidyLogs = flag.Uint64("untidy-logs", 4, "how many random logs of untidy senders to play")
 
 func TestReplicasOfUntidySendersAgreeWheneverTheyRestart(t *testing.T) {
+	t.Parallel()
 	for seed := range *untidyLogs {
 		play := func(every int) []string {
 			r := openReplica(t)

@@ -54,6 +54,7 @@ var stories = map[string]story{
 // TestAPieceCostsNothingForItsProducersOtherSeries counts every statement that is executed, and every byte that is allocated, so that
 // it finds a walk wherever one is. The same samples come in few pieces and in many.
 func TestAPieceCostsNothingForItsProducersOtherSeries(t *testing.T) {
+	t.Parallel()
 	binary := filepath.Join(t.TempDir(), "counting")
 	build := exec.Command("go", "test", "-c", "-o", binary, "-covermode=count", "-coverpkg=vouch/internal/storage/...,vouch/internal/promql/shape,slices,maps")
 	if out, err := build.CombinedOutput(); err != nil {
