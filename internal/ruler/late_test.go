@@ -1,14 +1,15 @@
 package ruler
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/holdup"
-	"vouch/tools/testkit"
 )
 
 // Three hosts live through the same trouble. The samples of two arrive late.
@@ -67,8 +68,55 @@ func TestAHostThatIsSevenMinutesLatePagesByAShortWindow(t *testing.T) {
 		s.Push(querytest.Series(t, s.Now()-280_000, 0, `disk{instance="near"} 99`)...)
 		s.Push(querytest.Series(t, s.Now()-420_000, 0, `disk{instance="far"} 99`)...)
 	}
-	if err := s.unless("firing Full near", true); err != nil {
-		t.Fatal(err)
+	if err := errors.Join(s.unless("firing Full near", true), s.unless("firing Full far", true)); err != nil {
+		t.Error(err)
 	}
-	testkit.KnownIssue(t, "a-very-late-host-does-not-page", s.unless("firing Full far", true))
+}
+
+// The disk is full for one scrape in every 35 s, wherever that falls in a burst, and later for 200 s.
+func TestALateHostThatSendsInBurstsPagesOnceItsSamplesHavePassedTheFor(t *testing.T) {
+	for _, burst := range []int64{10, 25, 60} {
+		for _, requests := range []int64{1, burst / 5} {
+			t.Run(fmt.Sprint(requests, " requests every ", burst), func(t *testing.T) {
+				s := newStory(t, `alert: Full, expr: disk > 90, for: 20s`)
+				for s.second < 800 {
+					s.until(s.second+burst, 5, `disk{instance="timely",job="a"} 10`)
+					var values []string
+					for then := s.second - burst + 5; then <= s.second; then += 5 {
+						used := "10"
+						if then < 350 && then%35 == 0 || 400 <= then && then < 600 {
+							used = "99"
+						}
+						values = append(values, used)
+					}
+					at := s.Now() - 80_000 - (burst-5)*1000
+					for some := range slices.Chunk(values, len(values)/int(requests)) {
+						s.Push(querytest.Series(t, at, 5*time.Second, `disk{instance="late",job="b"} `+strings.Join(some, " "))...)
+						at += int64(len(some)) * 5000
+					}
+				}
+				var fired, resolved int64
+				if _, err := fmt.Sscanf(strings.Join(s.heard, ", ")+".", "firing Full late at %d, resolved Full late at %d.", &fired, &resolved); err != nil ||
+					fired < 420 || fired > 425+burst || resolved < 600 || resolved > 605+burst {
+					t.Errorf("told %q", s.heard)
+				}
+			})
+		}
+	}
+}
+
+func TestABacklogThatDrainsSlowlyPagesForNothingInThePast(t *testing.T) {
+	s := newStory(t, `alert: Full, expr: disk > 90`)
+	const timely = `disk{instance="timely"} 10`
+	s.until(100, 5, timely+"\n"+`disk{instance="h"} 10`)
+	s.until(400, 5, timely)
+	for then := int64(105); then <= s.second; then += 5 {
+		used := 10
+		if 250 < then && then < 350 {
+			used = 99
+		}
+		s.Push(querytest.Series(t, epoch+1000*then, 0, fmt.Sprintf(`disk{instance="h"} %d`, used))...)
+		s.until(s.second+2, 5, timely)
+	}
+	wantTold(t, s.heard)
 }

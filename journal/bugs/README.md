@@ -60,7 +60,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A target is missing from clean answers between two senders](a-target-between-two-senders.md)
 - [A rule that reads itself had no readings](a-cycle-had-no-readings.md)
 - [`vouch drop` overlooked alerts on series that are yet to come](a-drop-overlooked-series-to-come.md)
-- [A host that is over 330 s late never pages by a short window](a-very-late-host-does-not-page.md)
+- [A host that was over 330 s late, or late and in bursts, never paged](a-very-late-host-does-not-page.md)
 - [An edit resolved another rule's alert](an-edit-disturbs-other-alerts.md)
 - [A shorter interval paged for the past](a-shorter-interval-paged-for-the-past.md)
 - [A dead host's page had an error for a label](a-dead-hosts-page-had-an-error-for-a-label.md)

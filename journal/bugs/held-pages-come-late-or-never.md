@@ -11,5 +11,3 @@
 **What is left.** A host that began in the lost time looks just like one that began after it. So a window over that time may be short, and a total may lack a host, with nobody named. Deciding those would page for "traffic dropped" after every restore.
 
 **Test.** `TestAStepInLostTimeIsDecidedIfItsSamplesAreThere` in `internal/ruler`. Its rule on a window is expected to fail.
-
-**Late hosts that batch.** An independent test had hosts 60 to 80 s late that sent every 10 to 25 s. They raised only a `VouchRulesUnknown` ticket, even once they were down. That is not traced, and has no test.

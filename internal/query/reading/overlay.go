@@ -159,7 +159,7 @@ func isOpen(m rosterview.Missing) bool { return m.Of == nil || m.Of.Open() }
 
 // isLate reports whether series keep coming, but too late to be waited for.
 func isLate(p rosterview.Absentee, m rosterview.Missing) bool {
-	return p.State == rosterview.Live && (m.Of == nil || m.Of.Cause == rosterview.Delayed)
+	return p.State == rosterview.Live && (m.Of == nil || m.Of.Cause == rosterview.Delayed) || m.Of == nil && p.Trails()
 }
 
 // Late returns the earliest and the latest time that a query's merely late series have reached, or nil if it has none.

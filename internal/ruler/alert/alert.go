@@ -130,6 +130,11 @@ type Alert struct {
 // Pages reports whether Alertmanager is told of the alert.
 func (a *Alert) Pages() bool { return a.FiredAt != 0 && !a.Held }
 
+// IsRipe reports whether the alert is pending, and has waited for as long as its rule's `for` by a step.
+func (a *Alert) IsRipe(step, wait int64) bool {
+	return a.FiredAt == 0 && step-a.ActiveAt-a.Paused >= wait
+}
+
 // Phase is "pending" or "firing".
 func (a *Alert) Phase() string {
 	if a.FiredAt == 0 {
@@ -201,7 +206,7 @@ func (s *State) next(r *rule.Rule, d *Decision, now int64, position uint64) (_ *
 		holds[d.True[i].Key()] = &d.True[i]
 	}
 	keep := func(a Alert) {
-		if a.FiredAt == 0 && a.TrueSince != 0 && d.Step-a.ActiveAt-a.Paused >= r.For {
+		if a.TrueSince != 0 && a.IsRipe(d.Step, r.For) {
 			a.FiredAt = d.Step
 			a.Held = true
 		}

@@ -12,6 +12,7 @@ import (
 // A Question is one step of one rule.
 type Question struct {
 	Step, Interval int64
+	For            int64
 	Alerts         []alert.Alert // that the rule has
 	Policy         rule.Policy
 	ProducerLabel  string
@@ -67,7 +68,11 @@ func Step(q Question, gone *View) (o Outcome, _ error) {
 	var trueLate Set
 	for _, result := range s.lateResults() {
 		trueLate.Add(gone.alertOf(result.Metric))
-		o.True = append(o.True, Result{result, gone.partial(result.Metric)})
+		if s.outrunsItsSamples(result.Metric) {
+			o.Unknown.Add(result.Metric)
+		} else {
+			o.True = append(o.True, Result{result, gone.partial(result.Metric)})
+		}
 	}
 	for _, result := range gone.Results {
 		if len(trueLate) > 0 && trueLate.Has(gone.alertOf(result.Metric)) {
@@ -107,6 +112,7 @@ type step struct {
 	gone      *View
 	firing    Set // empty unless some group falls short, or some sender is unheard
 	confirmed Set // those of them that were true at the last step
+	ripe      Set // the alerts that fire if they are true; nil until asked for
 	views     map[viewKey]*View
 	err       error // the first of Read. The verdicts are then of no use
 }

@@ -68,6 +68,7 @@ func (v *sight) observation(ctx context.Context, i int, s *alert.State) (Observa
 	outcome, err := decide.Step(decide.Question{
 		Step:          step,
 		Interval:      v.rule.Group.Interval,
+		For:           v.rule.For,
 		Alerts:        s.Alerts,
 		Policy:        v.rule.WhenPartial(),
 		ProducerLabel: v.engine.ProducerLabel(),

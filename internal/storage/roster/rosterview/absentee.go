@@ -33,6 +33,7 @@ type Absentee struct {
 	waited, repaired bool
 	interval         int64 // the shortest among its series
 	excuse           Excuse
+	trailing         trailing
 
 	// What follows from Missing.
 	latest  latestAbsence

@@ -77,6 +77,7 @@ func (r *View) transitionsOf(b *Update) (all []transition) {
 			t.undo = newCatalogUndo(b.Position, was.Catalog, now.Catalog)
 		}
 		t.absentee = absenteeOf(now.Producer.Index, now.Catalog, &now.Progress)
+		t.absentee.follow(was.absentee, b.Clock)
 		all = append(all, t)
 	}
 	return all

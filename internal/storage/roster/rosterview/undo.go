@@ -196,6 +196,9 @@ func (p *Row) absenteeAt(position uint64) (Progress, *Catalog, *Absentee) {
 	if past == nil || past.progress != progress.Position {
 		c := p.catalogAt(position)
 		past = &pastState{progress: progress.Position, askedAt: position, base: c.Base(), absentee: absenteeOf(p.Producer.Index, c, &progress)}
+		if past.absentee != nil && p.absentee != nil {
+			past.absentee.trailing = p.absentee.trailing
+		}
 		p.Producer.past.Store(past)
 	}
 	return progress, past.base, past.absentee
