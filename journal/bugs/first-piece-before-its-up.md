@@ -6,8 +6,8 @@
 
 **Cause.** Until its `up` comes the sender is no scraper, and its sample is a stray. Only a typed counter waited for the `up`, and it stayed a stray even then.
 
-**Fix.** Any sample that would fake a reset waits for up to 10 s after its time, and one with the time of its lane's first `up` is judged as a scrape. A sample that fakes none is still published at once, and counts twice. To make it wait would hold answers back after every stray push; that was not tried.
+**Fix.** Any sample that would fake a reset waits for up to 10 s after its time, and so does a sender's first sample of a scraped series. One with the time of its lane's first `up` is judged as a scrape. If the `up` takes longer, the doubled scrape is named as a conflict when it comes.
 
-**Test.** `TestASecondSendersFirstPieceFakesNoReset`. `TestASecondSendersFirstPieceIsNotCountedTwice` is expected to fail.
+**Test.** `TestASecondSendersFirstPieceFakesNoReset` and `TestASecondSendersFirstPieceIsNotCountedTwice`. `TestASecondSendersFirstPieceIsNotCountedTwiceHoweverLateItsUp` is expected to fail: until its `up` comes, such a piece is the same as a stray push, which must be shown.
 
-**Cost.** A stray push that lowers an untyped counter holds answers back for up to 10 s.
+**Cost.** The first stray push into a scraped series, or one that lowers an untyped counter, holds answers back for up to 10 s.

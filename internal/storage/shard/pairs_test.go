@@ -106,8 +106,8 @@ func TestASlowTargetOfAPairBeginsOnceBesideAQuickOne(t *testing.T) {
 }
 
 // joinBeforeUp has a sender with no replica label join a's target. Its scrapes are dated just before a's and read just after,
-// and its up comes 2 s after x, which gains so much a second.
-func joinBeforeUp(t *testing.T, gain int64) error {
+// and its up comes some seconds after x, which gains so much a second.
+func joinBeforeUp(t *testing.T, gain, lag int64) error {
 	r := openReplica(t)
 	send := func(replica batch.HAReplica, metric string, at, value int64) {
 		b := batch.Batch{Producer: "h", HAReplica: replica}
@@ -121,8 +121,8 @@ func joinBeforeUp(t *testing.T, gain int64) error {
 			send(1, "x", now, gain*second)
 		case second > 60 && second%10 == 3:
 			send(0, "x", now-3100, gain*(second-2))
-		case second > 60 && second%10 == 5:
-			send(0, "up", now-5100, 1)
+		case second-lag > 60 && (second-lag)%10 == 3:
+			send(0, "up", now-3100-1000*lag, 1)
 		}
 	})
 	must(0, r.Publish())
@@ -133,11 +133,17 @@ func joinBeforeUp(t *testing.T, gain int64) error {
 }
 
 func TestASecondSendersFirstPieceFakesNoReset(t *testing.T) {
-	if err := joinBeforeUp(t, 1); err != nil {
+	if err := joinBeforeUp(t, 1, 2); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestASecondSendersFirstPieceIsNotCountedTwice(t *testing.T) {
-	testkit.KnownIssue(t, "first-piece-before-its-up", joinBeforeUp(t, 0))
+	if err := joinBeforeUp(t, 0, 2); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestASecondSendersFirstPieceIsNotCountedTwiceHoweverLateItsUp(t *testing.T) {
+	testkit.KnownIssue(t, "first-piece-before-its-up", joinBeforeUp(t, 0, 12))
 }

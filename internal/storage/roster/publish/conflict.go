@@ -9,7 +9,7 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// upWait is how long after its time a pushed sample that would fake a reset waits for an up, which would make its sender a scraper.
+// upWait is how long after its time a pushed sample may wait for an up, which would make its sender a scraper.
 const upWait = 10_000
 
 // longestTurn is the longest interval at which pushes into a scraped series are a second source of it.
@@ -28,8 +28,7 @@ func (r *round) decidePushed(q queued, sample Sample) (due int64) {
 		return decided
 	}
 	// It is acknowledged, so it may wait only while it keeps answers from covering its time.
-	mayBeScraped := q.holds && r.meetsScraper(q.column) && KindOf(r.source, q.column, sample) != model.MetricTypeGauge
-	if due := min(q.arrived, q.t) + upWait; mayBeScraped && r.mayWait(q, due) && !r.fits(q, sample, interval) {
+	if due := min(q.arrived, q.t) + upWait; q.holds && r.meetsScraper(q.column) && r.mayWait(q, due) && r.awaitsUp(q, sample, interval) {
 		return due
 	}
 	before, after := neighbours(published, q.t)
@@ -43,6 +42,14 @@ func (r *round) decidePushed(q queued, sample Sample) (due int64) {
 	}
 	r.queueEndings(q.column, q.t)
 	return decided
+}
+
+// awaitsUp reports whether a value that is pushed into a scraped series may be of its sender's first scrape, or would fake a reset.
+func (r *round) awaitsUp(q queued, sample Sample, interval int64) bool {
+	if own := r.source.Standing(q.lane, q.column); own.Stray && own.First == q.t {
+		return true
+	}
+	return KindOf(r.source, q.column, sample) != model.MetricTypeGauge && !r.fits(q, sample, interval)
 }
 
 // isOfFirstScrape reports whether a sample has the time of its lane's first up. Then it is no stray, though it may have come before that.
