@@ -53,7 +53,7 @@ Without the second condition every new container of a kubelet would name its hos
 
 ## What is left
 
-- The comparison is sure of the last 15 minutes. Older backfill has only the splice's own naming and `unshown.go`.
+- The comparison is sure of [the last two hours](bugs/an-old-backlog-was-not-compared.md). Older backfill has only the splice's own naming and `unshown.go`.
 - Two scrapers that never shared a series, and give one label different values, are two targets.
 - If the first scrape under new labels fails, both `up`s are shown until the old one's marker, as in that Prometheus.
 - [A healthy pair is sometimes named](bugs/a-healthy-pair-is-named.md), as it was before.

@@ -206,6 +206,9 @@ func (in *intake) passToLane() {
 	in.rejudgeYoung()
 	outcome := learner.Finish()
 	in.holdConflicts()
+	if p.Shared && !b.Imported {
+		p.reopenUnshown(learner.Events)
+	}
 	if outcome.News {
 		r.change.revises = r.change.revises || p.state != Live
 		if p.Arrived == p.heard {

@@ -211,12 +211,31 @@ func claimOf(sender string, claims []claim) *claim {
 	return nil
 }
 
+// longestBacklog is about how long a Prometheus keeps what it could not send.
+const longestBacklog = 2 * 3600_000
+
+// reopenUnshown has a time that was settled judged again, if a late sender's series has begun or ended in it.
+// The lanes must still know that time.
+func (p *Producer) reopenUnshown(events []lane.Event) {
+	for _, e := range events {
+		if max(p.Clock-longestBacklog, p.Forgotten, p.released) < e.T && e.T <= p.shownUntil {
+			p.shownUntil = e.T - 1
+			p.Changed = true
+		}
+	}
+}
+
 // settleUnshown keeps for good what was unshown before a time, since lanes do not remember their past for long.
 func (r *Roster) settleUnshown(p *Producer, before int64) {
-	old := slices.DeleteFunc(slices.Clone(p.unshownGaps), func(a *Absence) bool { return a.To > before })
+	for s := range p.lanes {
+		if g := s.Progress(); g.State == lane.Absent && g.Heard > r.clock-p.Times.Overdue.Milliseconds() { // The rest of its backlog may close a gap.
+			before = min(before, max(p.shownUntil, r.clock-longestBacklog))
+		}
+	}
+	old := slices.DeleteFunc(slices.Clone(p.unshownGaps), func(a *Absence) bool { return a.To > before || slices.ContainsFunc(p.absences, a.Equal) })
 	p.shownUntil = max(p.shownUntil, before)
 	if p.splice != nil {
-		p.splice.ForgetBreaks(before - cutLife.Milliseconds()) // A gap that is still open may have begun with one.
+		p.splice.ForgetBreaks(r.clock - longestBacklog - cutLife.Milliseconds()) // A gap that is still open may have begun with one.
 	}
 	if len(old) > 0 {
 		r.setAbsences(p, absence.Bounded(slices.Concat(p.absences, old), r.clock))
