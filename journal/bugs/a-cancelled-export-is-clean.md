@@ -6,6 +6,6 @@
 
 **Cause.** The SDK's last export comes a moment after the one that it has cancelled, and passes for that.
 
-**Fix.** None. A last export that is merely late sends the same, so naming it would name healthy pods.
+**Fix.** None. A last export that is merely late sends the same, so naming it would name healthy pods. Nothing comes after either, so waiting would show no more.
 
-**Test.** `TestAnExportThatAShutdownCancelsIsNamed`, which is expected to fail.
+**Test.** `TestAnExportThatAShutdownCancelsIsNamed`, which has the twins, and is expected to fail.
