@@ -7,10 +7,14 @@
 **Cause.** A sender that is late looks like one that has died, and was taken for that.
 
 **Fix.** For pushers, the series is named while the silent one has sent nothing as new as the ending, for up to five minutes after its last sample. That counts against no group.
-It stays open for imports, which mostly just stop, and for collectors. Naming those would name each series that ends when a collector's pod is replaced.
+An import announces each series' next sample, and is waited for in the same way until that has come. One that has finished names nothing.
+If the other sender has been heard since, the rest of its last turn is named. The marker used to hide that value in a clean answer.
 
-**Test.** `TestAPairThatDiffersAndFaltersShowsOneView`, whose oracle no longer excuses a pusher. `TestASeriesIsNamedWhileACutOffCollectorMayHaveIt` is expected to fail.
+**What is left.** A silent collector is not waited for. One that is cut off has sent the same as a redundant one that was stopped, or whose pod was replaced.
+Naming both was built. Six tests of replaced collectors then named healthy hosts. With those left out, an independent tester stopped one of two collectors, and every host with a series that then ended was named for five minutes. So it was undone.
+The answer is wrong only if the two collectors begin to differ just while one is cut off, and it is put right when that one is back.
 
-**Cost.** Answers warn about series that end while one replica of a pair is restarting.
+**Test.** `TestAPairThatDiffersAndFaltersShowsOneView`, `TestASeriesThatALiveSenderHasEndedIsNamedUntilTheImportHasIt` and `TestAnothersEndingHidesNoValueOfAReplicaInACleanAnswer`.
+`TestACollectorThatIsCutOffIsNotWaitedForLikeOneThatWasStopped` has the twins, and is expected to fail.
 
-**Tried.** Waiting for a silent collector, and for an import that announces its next samples, was built. An independent test stopped one of two collectors, and every host with a series that then ended was named. So it was left out.
+**Cost.** Answers warn about series that end while one replica of a pair is restarting. An import sends one more note for each series and slice.

@@ -2,7 +2,6 @@ package worlds
 
 import (
 	"errors"
-	"fmt"
 	"reflect"
 	"slices"
 	"testing"
@@ -33,13 +32,35 @@ func TestAReplicaThatSlowsDownIsFailedOverLikeOneThatDied(t *testing.T) {
 	}
 }
 
-func TestASeriesIsNamedWhileACutOffCollectorMayHaveIt(t *testing.T) {
-	w, record, _ := judge(t, "collector:oo,lag=25 collector:er,phase=3,joins=1")
-	var symptom error
-	for _, a := range record.Live {
-		if a.Metric == w.Metric() && a.Caveat == "" && len(a.Samples) == 0 {
-			symptom = fmt.Errorf("at %d, an answer is clean and empty", a.Now)
+func TestACollectorThatIsCutOffIsNotWaitedForLikeOneThatWasStopped(t *testing.T) {
+	const back = 115
+	const other = " collector:ee,phase=3"
+	_, stopped, _ := judge(t, "collector:dd"+other)
+	w, cutOff, _ := judge(t, "collector:oo,lag=45"+other)
+	sent := func(record *world.Record) map[world.Sample]bool {
+		all := map[world.Sample]bool{}
+		for _, d := range record.Deliveries {
+			for _, s := range d.Samples {
+				if d.Now < back {
+					all[s] = true
+				}
+			}
 		}
+		return all
+	}
+	if !reflect.DeepEqual(sent(stopped), sent(cutOff)) {
+		t.Errorf("the worlds can be told apart:\n%v\n%v", sent(stopped), sent(cutOff))
+	}
+	if slices.ContainsFunc(stopped.History, func(a world.Answer) bool { return a.At > 80 && a.Caveat != "" }) {
+		t.Error("a host is named since a redundant collector has stopped")
+	}
+	isCleanAndEmpty := func(a world.Answer) bool { return a.Metric == w.Metric() && a.Caveat == "" && len(a.Samples) == 0 }
+	if slices.ContainsFunc(cutOff.History, isCleanAndEmpty) {
+		t.Error("an answer is clean and empty after the collector is back")
+	}
+	var symptom error
+	if slices.ContainsFunc(cutOff.Live, isCleanAndEmpty) {
+		symptom = errors.New("an answer is clean and empty while the collector is cut off")
 	}
 	testkit.KnownIssue(t, "a-late-sender-of-an-ended-series", symptom)
 }

@@ -44,6 +44,11 @@ func moved(t *testing.T, all, pushed []promql.Series, matchers ...*labels.Matche
 
 // movedInSlices leaves their length to the reader if it is 0.
 func movedInSlices(t *testing.T, length int64, all, pushed []promql.Series, matchers ...*labels.Matcher) move {
+	return movedWatching(t, length, all, pushed, func(move, int64) {}, matchers...)
+}
+
+// movedWatching shows the cluster after each slice, with the end of that.
+func movedWatching(t *testing.T, length int64, all, pushed []promql.Series, watch func(move, int64), matchers ...*labels.Matcher) move {
 	p := newPrometheus(t)
 	defer p.Close()
 	appender, end := p.Appender(t.Context()), int64(0)
@@ -67,7 +72,7 @@ func movedInSlices(t *testing.T, length int64, all, pushed []promql.Series, matc
 	}
 	m := move{querytest.New(t, 1, end+1000), t, end}
 	m.Push(pushed...)
-	r := newReader(p, Job{Matchers: matchers}, querytest.Label)
+	r := newReader(p, Job{To: end, Matchers: matchers}, querytest.Label)
 	r.length = cmp.Or(length, r.length)
 	check(t, r.each(t.Context(), began, end, func(s *slice) error {
 		r.length = cmp.Or(length, r.length)
@@ -81,6 +86,7 @@ func movedInSlices(t *testing.T, length int64, all, pushed []promql.Series, matc
 				return nil
 			}))
 		}
+		watch(m, s.end)
 		return nil
 	}))
 	return m
@@ -193,6 +199,33 @@ func TestALossIsNamedInQuickHistoryThatJitters(t *testing.T) {
 		check(t, err)
 		if named := a.Certificate.Producers.AbsentCount > 0; named != lost {
 			t.Errorf("with a gap of %d ms, named is %t", gap, named)
+		}
+	}
+}
+
+// The live sender keeps less than the Prometheus that is imported.
+func TestASeriesThatALiveSenderHasEndedIsNamedUntilTheImportHasIt(t *testing.T) {
+	const target = `{instance="a",job="j"} `
+	live := querytest.Series(t, began+16*step+4000, step*time.Millisecond, "up"+target+"1x30\nqueue"+target+"1x5 stale")
+	for history, want := range map[string]int{"1x46": 1, "1x22 stale": 0} {
+		ask := func(m move) (series, named int) {
+			answer, err := m.Ask("queue", querytest.At(began+28*step))
+			check(t, err)
+			return len(engine.ToMatrix(answer.Value)), answer.Certificate.Producers.AbsentCount
+		}
+		stops := 0
+		m := movedWatching(t, 20*step, scraped(t, "up"+target+"1x46\nqueue"+target+history), live, func(m move, through int64) {
+			if through < began+22*step {
+				stops++
+				m.Advance(12 * time.Second)
+				m.Restart()
+				if _, named := ask(m); named == 0 {
+					t.Errorf("%s: the answer is clean while the import has stopped", history)
+				}
+			}
+		})
+		if series, named := ask(m); series != want || named != 0 || stops == 0 {
+			t.Errorf("%s: after %d stops there are %d series, and %d producers are named", history, stops, series, named)
 		}
 	}
 }

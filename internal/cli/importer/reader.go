@@ -166,8 +166,8 @@ func addSeries(to *batch.Samples, name labels.Labels, one *batch.Samples, n int,
 	to.Add(name, nil, nil)
 }
 
-// notes gives a series' interval at the first of n samples, wherever it changes, and wherever the series is back after
-// a stale marker. All of its samples up to a time are in one, and it reads on from there if it must.
+// notes gives a series' interval at the first of n samples, wherever it changes, wherever the series is back after
+// a stale marker, and at the next sample that the job has. All of its samples up to a time are in one, and it reads on from there if it must.
 func (r *reader) notes(ctx context.Context, name labels.Labels, one *batch.Samples, n int, through int64) (notes []batch.Note, err error) {
 	key := name.Hash()
 	readOn := false
@@ -188,13 +188,12 @@ func (r *reader) notes(ctx context.Context, name labels.Labels, one *batch.Sampl
 			notes = append(notes, batch.Note{T: t, Interval: uint32(interval), Kind: batch.Scraped})
 		}
 	}
-	if isMarker(one, n-1) { // Or the shard would expect nothing more of it, and take its later holes for clean.
-		if len(one.Times) == n && err == nil {
-			err = r.readOn(ctx, name, one, through, math.MaxInt64)
-		}
-		if len(one.Times) > n {
-			notes = append(notes, batch.Note{T: one.Times[n], Interval: uint32(interval), Kind: batch.Scraped})
-		}
+	if isMarker(one, n-1) && len(one.Times) == n && err == nil {
+		err = r.readOn(ctx, name, one, through, math.MaxInt64)
+	}
+	// Or the shard would expect nothing more of it, and take its later holes for clean.
+	if len(one.Times) > n && (isMarker(one, n-1) || one.Times[n] <= r.job.To) {
+		notes = append(notes, batch.Note{T: one.Times[n], Interval: uint32(interval), Kind: batch.Scraped})
 	}
 	r.paces[key] = pace{one.Times[n-1], interval}
 	return notes, err

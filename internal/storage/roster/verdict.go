@@ -103,7 +103,7 @@ func (p *Producer) judgeLanes() (verdict []*Absence) {
 		}
 	}
 	if p.Shared {
-		p.unshownGaps = append(p.unshown(claims, verdict), p.unsealed()...)
+		p.unshownGaps = slices.Concat(p.unshown(claims, verdict), p.unsealed(), p.moves(claims))
 	}
 	return append(verdict, p.unshownGaps...)
 }
@@ -167,7 +167,7 @@ func uncoveredParts(e absence.Extent, column int32, own claim, others []claim) (
 		}
 		for _, away := range other.away[column] { // Another's successful scrape ends a series for a sender that is silent.
 			if e.Cause != Failing && e.From < away.From && e.Overlaps(away) && other.EndedBy(column, away.From+1) {
-				unheard := own.Unheard(away.From + 1)
+				unheard := own.Unheard(column, away.From+1)
 				unheard.To = min(unheard.To, away.To)
 				for _, unheard.Span = range rest.within(unheard.Span) {
 					parts = append(parts, unheard)

@@ -58,7 +58,10 @@ func (l *Lane) Encode(e *encoding.Encbuf) {
 	l.encodeRhythms(e)
 	l.encodeCounts(e)
 	e.PutByte(bit(l.confined))
-	e.PutByte(bit(l.succeeded))
+	e.PutByte(bit(l.promised != 0)<<1 | bit(l.succeeded))
+	if l.promised != 0 {
+		e.PutVarint64(l.promised)
+	}
 	l.scrapes.Encode(e)
 }
 
@@ -94,7 +97,11 @@ func Decode(d *codec.Decoder, producer *Common) *Lane {
 	l.decodeRhythms(d)
 	l.decodeCounts(d)
 	l.confined = d.Byte() != 0
-	l.succeeded = d.Byte() != 0
+	tail := d.Byte()
+	l.succeeded = tail&1 != 0
+	if tail&2 != 0 {
+		l.promised = d.Varint64()
+	}
 	l.scrapes.Decode(d, l.Labels.Len())
 	l.restoreDerived()
 	return l

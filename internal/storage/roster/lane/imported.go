@@ -3,6 +3,7 @@ package lane
 import (
 	"slices"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/wire/batch"
 )
@@ -14,7 +15,7 @@ import (
 func (s *series) imported() bool { return s.sender == evidence.Import }
 
 // readIntervals gives each of an import's samples, which are in order, the interval of the last note at or before it.
-// The note that follows a stale marker says when its series is back.
+// The note that follows a stale marker says when its series is back, and one after a series' last value that the import has more.
 func (in *Intake) readIntervals() {
 	var notes []batch.Note
 	for _, n := range in.batch.Samples.Notes {
@@ -34,8 +35,32 @@ func (in *Intake) readIntervals() {
 		if last.Series == uint32(s.Series) {
 			s.stated = int32(min(last.Interval, MaxGap))
 		}
-		if s.IsMarker() && len(notes) > 0 && notes[0].Series == uint32(s.Series) {
+		switch {
+		case len(notes) == 0 || notes[0].Series != uint32(s.Series):
+		case s.IsMarker():
 			s.resumes = notes[0].T
+		default:
+			in.promised = max(in.promised, notes[0].T)
+		}
+	}
+	in.Changed = in.Changed || in.Shared && !in.isWholeImport()
+}
+
+// isWholeImport reports whether the lane is an import's, and has all that this has announced.
+func (l *Lane) isWholeImport() bool {
+	return l.Sender.Kind == evidence.Import && l.promised <= l.newest
+}
+
+// addUnimported names the time after the last samples of an import that has stopped. A live sender's scrape may have ended a series that it still has.
+func (l *Lane) addUnimported(open *absence.Builder) {
+	if l.Sender.Kind != evidence.Import || l.isWholeImport() {
+		return
+	}
+	for i, s := range l.all {
+		if s.status == ended && !s.has(stale) && s.last != batch.Never {
+			e := s.missing(absence.Overdue, s.last+endAfter)
+			e.Untimed = true
+			open.Add(e, i)
 		}
 	}
 }

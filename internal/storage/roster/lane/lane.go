@@ -120,6 +120,7 @@ type Lane struct {
 	heard          int64 // the log time of its last news
 	revived        int64 // when it last became live
 	interval       int64 // the shortest usual interval among its series; at first its producer's
+	promised       int64 // the newest sample that an import has announced, or 0
 
 	arrears arrears
 

@@ -371,21 +371,34 @@ func (v *review) endBy(i int32, at int64, hearsay bool) {
 }
 
 // Unheard is for a series that another sender's scrape has ended at a time. It returns the steps for which this one may yet turn out
-// to have it: it pushes, has sent nothing as new as that, and has not been silent for long enough to lapse.
-func (l *Lane) Unheard(ended int64) absence.Extent {
-	pushes := l.Sender.Kind == evidence.Replica || l.Sender.Kind == evidence.Anonymous
-	if !pushes || l.newest >= ended || l.newest+endAfter < ended {
+// to have it: until its own next turn if it has been heard since, and otherwise until it lapses.
+// A collector that is silent is not waited for, since one that was stopped says no goodbye.
+func (l *Lane) Unheard(column int32, ended int64) absence.Extent {
+	c := l.collector()
+	heard := l.newest >= ended || c != nil && c.sealed >= ended
+	if c != nil && !heard || !l.Has(column) || l.Sender.Kind == evidence.Export || l.isWholeImport() {
 		return absence.Extent{}
 	}
-	return absence.Extent{Cause: absence.Overdue, Span: batch.Span{From: ended - 1, To: l.newest + endAfter}, Untimed: true}
+	until := l.newest + endAfter
+	if heard {
+		until = shortOf(l.at(column).last, l.at(column).usual(0))
+	}
+	if until <= ended || l.Last(column) >= ended {
+		return absence.Extent{}
+	}
+	return absence.Extent{Cause: absence.Overdue, Span: batch.Span{From: ended - 1, To: until}, Untimed: true}
 }
 
 // addUnheard names such series. They do not count against coverage.
 func (l *Lane) addUnheard(open *absence.Builder) {
-	if !l.Shared || l.newest >= l.Through || !l.scrapes.HasBreaks() {
+	if !l.Shared || l.newest >= l.Through {
+		return
+	}
+	l.addUnimported(open)
+	if !l.scrapes.HasBreaks() {
 		return
 	}
 	for i, ended := range l.scrapes.Hearsay {
-		open.Add(l.Unheard(ended), i)
+		open.Add(l.Unheard(i, ended), i)
 	}
 }
