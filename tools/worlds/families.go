@@ -74,6 +74,16 @@ var Families = []Family{
 	{"counters", []string{
 		"replica:[ofdr][ofd]{|,slow=8|,lag=25} replica:[ofd][od],phase=[37]{|,slow=8|,skew=20|,skew=50|,skew=-20} counter=1 {|reset=55|reset=68|reset=75|reset=85}",
 	}},
+	{"resets", []string{
+		"replica:[ofdr][ofd][od]{|,slow=8|,lag=25} replica:[ofd][od][od],phase=[37]{|,slow=8|,skew=20|,skew=-20} counter=1 reset={25|45|68} again={72|85|95}",
+	}},
+	{"deletions", []string{
+		"{pusher|collector}:[ofdrle][ofdrle]{|,lag=25} delete={65|75|85|105} upto={45|200}",
+		"{replica|collector}:[ofdrle][ofdrle]{|,lag=25} replica:[ofdrle][ofdrle],phase=[37] delete={65|75|85|105} upto={45|200} {|counter=1|restart=7}",
+	}},
+	{"late", []string{
+		"replica:[ofdrleg][ofdrleg],lag={1000|2000} replica:[ofdrleg][ofdrleg],phase=[37]{|,lag=1100}",
+	}},
 	{"pieces", []string{
 		"pusher:[ofdrle][ofdrle] wide={3|50} spread=[15] {|count=1}",
 		"replica:[ofdrle][ofdrle] replica:[ofdrle][ofdrle],phase=[37] wide=4 spread=[15] {|count=1}",

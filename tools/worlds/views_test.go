@@ -92,3 +92,11 @@ func TestAPairThatRelabelsTogetherLeavesNoGap(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldBacklogIsHeldToOneViewToo(t *testing.T) {
+	enumerate(t, Family{Patterns: []string{"replica:{el|fo|gl},lag={1000|2000} replica:{el|eo},phase=3"}}.Names(), false)
+}
+
+func TestAnothersEndingHidesNoValueOfAReplicaInACleanAnswer(t *testing.T) {
+	enumerate(t, Family{Patterns: []string{"replica:el replica:ld,phase=[37] {|counter=1}"}}.Names(), false)
+}

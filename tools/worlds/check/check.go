@@ -95,7 +95,7 @@ func (o *oracle) deliveries() {
 			o.fail(Refused, "at %d, %s: %s", d.Now, world.Name(d.Sender), d.Refusal)
 		}
 		for _, s := range d.Samples {
-			if !o.saved(d.Sender, s, d.Now) {
+			if !o.knows(d.Sender, s, d.Now) {
 				o.heard[d.Sender][s] = d.Now
 			}
 		}
@@ -104,6 +104,16 @@ func (o *oracle) deliveries() {
 
 // saved reports whether the cluster should have a sender's sample by now.
 func (o *oracle) saved(sender int, s world.Sample, now int) bool {
+	return o.knows(sender, s, now) && !(o.isDeleted(s.Series, s.T, now) && o.heard[sender][s] <= o.Delete)
+}
+
+// isDeleted reports whether a deletion has by now covered a time of a series.
+func (o *oracle) isDeleted(series world.Series, t, now int) bool {
+	return o.Delete != 0 && o.Delete <= now && series.Exposed() && t <= min(o.UpTo, o.Delete)
+}
+
+// knows is also true of a sample that has been deleted.
+func (o *oracle) knows(sender int, s world.Sample, now int) bool {
 	at, ok := o.heard[sender][s]
 	undone := o.Backup < at && at < o.Restore && o.Restore <= now
 	return ok && at <= now && !undone

@@ -33,11 +33,16 @@ func (o *oracle) answer(a world.Answer) {
 			o.fail(Surplus, "asked at %d: %d of %v at %d", a.Now, n, series, a.At)
 		}
 		for sender := range o.Senders {
-			if n == 0 && o.owes(sender, series, a) {
+			if n == 0 && !o.mayRestOnDeleted(series, a) && o.owes(sender, series, a) {
 				o.fail(Absent, "asked at %d: no %v at %d, which %s has", a.Now, series, a.At, world.Name(sender))
 			}
 		}
 	}
+}
+
+// mayRestOnDeleted reports whether the value that an answer would have shown may have been deleted.
+func (o *oracle) mayRestOnDeleted(series world.Series, a world.Answer) bool {
+	return o.isDeleted(series, a.At-o.longest*3/2, a.Now)
 }
 
 // outdated reports whether a value is shown past its turn. It may stand in for half an interval more, if some sender has a newer one by then.
@@ -59,7 +64,7 @@ func (o *oracle) outdated(series world.Series, t, at int) bool {
 // untimed reports whether a value is a series' first, and at most one more has come. A series with a longer interval has sent the same.
 func (o *oracle) untimed(series world.Series, t int, a world.Answer) bool {
 	return o.everySender(func(sender int) bool {
-		saved := slices.DeleteFunc(slices.Clone(o.stored[sender][series]), func(s world.Sample) bool { return !o.saved(sender, s, a.Now) })
+		saved := slices.DeleteFunc(slices.Clone(o.stored[sender][series]), func(s world.Sample) bool { return !o.knows(sender, s, a.Now) })
 		return len(saved) == 0 || len(saved) <= 2 && saved[0].T >= t && saved[len(saved)-1].V != world.Marker
 	})
 }
@@ -211,7 +216,7 @@ func (o *oracle) saidGoodbye(sender int) bool {
 		return world.Act(s.Script[len(s.Script)-1]) == world.Removed // It remembers its targets through a restart.
 	}
 	for _, samples := range o.stored[sender] {
-		if last := samples[len(samples)-1]; last.V != world.Marker || !o.saved(sender, last, o.End()) {
+		if last := samples[len(samples)-1]; last.V != world.Marker || !o.knows(sender, last, o.End()) {
 			return false
 		}
 	}

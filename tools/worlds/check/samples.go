@@ -60,7 +60,7 @@ func (o *oracle) published() {
 		if o.Counter == 1 && s.Series.Exposed() && s.V < before.V {
 			falls[s.Series]++
 		}
-		if falls[s.Series] > min(o.Reset, 1) {
+		if falls[s.Series] > min(o.Reset, 1)+min(o.Again, 1) {
 			o.fail(FalseReset, "%v and then %v", before, s)
 		}
 	}
@@ -93,7 +93,7 @@ func (o *oracle) windows() {
 			}
 		}
 		length := w.To - w.From
-		tooFew := held && w.To < o.Begin()+lapse && n < length/o.longest-1
+		tooFew := held && w.To < o.Begin()+lapse && n < length/o.longest-1 && !o.isDeleted(world.Series{Metric: o.Metric()}, w.From, o.End())
 		if tooFew || n > (length+o.shortest-1)/o.shortest+1 {
 			o.fail(Miscounted, "%d samples after %d and up to %d", n, w.From, w.To)
 		}

@@ -59,12 +59,12 @@ func (o *oracle) sendsTheSame(twin world.World, sender, now int) bool {
 		inTwin[m.Sample] = true
 		undone := o.Backup < m.Due && m.Due < o.Restore && o.Restore <= now
 		timed := o.Senders[sender].Kind != world.Collector
-		if timed && m.Due <= now && !undone && !o.saved(sender, m.Sample, now) {
+		if timed && m.Due <= now && !undone && !o.knows(sender, m.Sample, now) {
 			return false
 		}
 	}
 	for s := range o.heard[sender] {
-		if o.saved(sender, s, now) && !inTwin[s] {
+		if o.knows(sender, s, now) && !inTwin[s] {
 			return false
 		}
 	}

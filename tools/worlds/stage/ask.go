@@ -19,6 +19,9 @@ import (
 
 const plannedStep = 5
 
+// cutLife is for how long a cut is promised to repeat its answer.
+const cutLife = 15 * 60
+
 func (s *stage) plannedExpr() string { return "sum(" + s.selector(s.Metric()) + ")" }
 
 // selector leaves a neighbour's series out.
@@ -80,7 +83,7 @@ func (s *stage) askHistory() {
 // readAgain repeats one of the record's reads at its cut, unless that may have expired.
 func (s *stage) readAgain(i int) {
 	first := &s.record.Reads[i]
-	if s.cuts[i] != "" && s.Restart == 0 && first.Now >= s.Restore {
+	if s.cuts[i] != "" && s.Restart == 0 && first.Now >= max(s.Restore, s.Delete) && s.now() < first.Now+cutLife {
 		again, _ := s.read(first.Now, s.cuts[i])
 		first.AtCut = append(first.AtCut, again)
 	}

@@ -68,6 +68,13 @@ func (c *cluster) restore() {
 	}
 }
 
+func (c *cluster) delete() {
+	s := c.stage
+	c.each(func(rig *querytest.Rig) {
+		rig.Delete(s.selector(s.Metric()), batch.Span{From: batch.Never, To: s.millis(s.UpTo)})
+	})
+}
+
 // relay does the servers' work in the background.
 func (c *cluster) relay() {
 	c.each(func(rig *querytest.Rig) {

@@ -69,6 +69,9 @@ func (s *stage) play() {
 		}
 		synctest.Wait()
 		s.cluster.relay()
+		if now == s.Delete {
+			s.cluster.delete()
+		}
 		if s.asksAt(now) && s.knowsAllQueues(now) {
 			s.askLive(now)
 		}

@@ -71,8 +71,10 @@ func (w World) page(sender int, turn Turn) (page []Sample) {
 	s := w.Senders[sender]
 	read := turn.T - s.Skew + s.Slow
 	v := 100_000 + 10*read + sender
-	if w.Reset != 0 && read >= w.Reset {
-		v = 10*(read-w.Reset+1) + sender
+	for n, reset := range []int{w.Reset, w.Again} {
+		if reset != 0 && read >= reset {
+			v = 10*(read-reset+1) + sender + 5*n
+		}
 	}
 	for i := range w.Wide {
 		if series := (Series{w.Metric(), i, turn.Act.Relabels()}); !turn.Act.Lacks(series) {

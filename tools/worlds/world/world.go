@@ -98,6 +98,7 @@ type World struct {
 	Count   int // if 1, each scrape says how many samples it had, as a collector's always does
 	Counter int // if 1, the series are counters
 	Reset   int // if not 0, they fall to zero at this time
+	Again   int // and at this later one
 	Via     int // if 1, they have another instance than their up, as a Pushgateway's do
 	Beside  int // if not 0, the first sender also pushes a healthy target of the same instance, which differs by one of Neighbours
 	Tail    int // how much longer than usual the world goes on
@@ -106,6 +107,8 @@ type World struct {
 	Restart int // if not 0, the servers restart from a checkpoint whenever the time is a multiple of this
 	Backup  int // a backup is made at this time,
 	Restore int // and if this is not 0, restored then
+	Delete  int // if not 0, the samples of the exposed series are deleted at this time,
+	UpTo    int // up to this one
 	Planned int // if 1, summaries are kept
 }
 
@@ -127,7 +130,7 @@ func (s *Sender) settings() map[string]*int {
 func (w *World) settings() map[string]*int {
 	return map[string]*int{
 		"wide": &w.Wide, "from": &w.From, "until": &w.Until, "spread": &w.Spread, "count": &w.Count, "counter": &w.Counter, "reset": &w.Reset, "via": &w.Via, "tail": &w.Tail, "beside": &w.Beside,
-		"repeat": &w.Repeat, "restart": &w.Restart, "backup": &w.Backup, "restore": &w.Restore, "planned": &w.Planned,
+		"repeat": &w.Repeat, "restart": &w.Restart, "backup": &w.Backup, "restore": &w.Restore, "planned": &w.Planned, "again": &w.Again, "delete": &w.Delete, "upto": &w.UpTo,
 	}
 }
 
