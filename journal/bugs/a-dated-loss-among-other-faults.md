@@ -40,4 +40,4 @@ And one run on other seeds lost a request of two samples, one of them a new cont
 
 **Test.** `TestALossBesideAnotherFaultIsNamed`, `TestEveryLossAmongOtherFaultsIsNamed`, `TestALossThatOutlastsItsSeriesIsNamedToItsEnd`, and the twins of `TestAContainersLostFirstSampleIsCleanLikeALaterStartIfNothingElseIsLost`.
 
-**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.
+**Why not the safe answer.** Each new container would be named for the scrape before its first. The scrape's count could tell the two apart, if its sender drops no series in `write_relabel_configs`. That has not been tried.

@@ -14,4 +14,4 @@ Naming the hole afterwards would come after any page. A marker that closely foll
 
 **Test.** `TestTheHoleOfARaisedIntervalIsNamedOnceTheTargetIsBack`. `TestARaisedIntervalIsCleanLikeARemovalUntilItsNextScrape` has the twins.
 
-**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.
+**Why not the safe answer.** Each removed pod would be named, or hold answers back, for an interval that nobody knows yet. The job's other targets may show the reload sooner by moving their turns, but they are mostly in other shards. To relay that has not been tried.

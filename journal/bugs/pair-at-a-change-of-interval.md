@@ -17,4 +17,4 @@ Only the scrape at which the interval changes can still be passed over, since it
 `TestAPairThatRaisesItsIntervalGainsNoScrape` is expected to fail.
 `TestAReplicaThatSlowsDownIsFailedOverLikeOneThatDied` and `TestAPairThatLosesEveryOtherScrapeSendsWhatOneThatHasSlowedDownDoes` each play two worlds, and compare what they sent.
 
-**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.
+**Why not the safe answer.** One scrape more at a failover is what [pairs](../../docs/pairs.md) are allowed. A second could be named once the followed replica proves alive. That has not been tried.

@@ -24,4 +24,4 @@ A relabelling also leaves a warning on the half minute around it, for good.
 **Test.** `TestADatedSeriesIsNeverCleanBesideItsSuccessor`, `TestAContainerWhoseLabelsAreItsPodsAndMoreNamesNobody`, and for what is left `TestALabelThatSiblingsHaveLooksLikeANewContainer`.
 `TestADatedSeriesThatGainsItsSiblingsLabelCountsOnce` is expected to fail.
 
-**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.
+**Why not the safe answer.** A kubelet's new container has its pod's labels and more, so most pods that start would name their node. Up to an interval of 30 s answers wait instead, and beyond that the time is named when the new `up` comes.

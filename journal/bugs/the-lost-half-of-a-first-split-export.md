@@ -12,4 +12,4 @@
 
 **Cost.** The rule is part of format 5.
 
-**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.
+**Why not the safe answer.** Answers wait 2 s for the other half. To wait for the next export would make them a minute older at each ending. The series' return is no evidence either, since an SDK leaves out a gauge that it has not observed.
