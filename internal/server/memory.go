@@ -24,6 +24,7 @@ func (s *server) pressureOnShards() roster.Pressure {
 func (s *server) keepCapacity(ctx context.Context, b *dispatch.Backend) {
 	const reserveShare = 12 // of the hard limit
 	s.capacity.Run(ctx, capacity.Config{
+		Name:    s.cfg.Name,
 		Rosters: b.Store.Rosters,
 		Policy: func() (*team.Policy, quota.Basis) {
 			if !b.Control.Ready() {
@@ -31,13 +32,16 @@ func (s *server) keepCapacity(ctx context.Context, b *dispatch.Backend) {
 			}
 			return b.Control.DatedPolicy()
 		},
-		Excess:  func() int64 { return s.memory.Pressing() - s.cfg.Memory.HardLimit() },
+		Excess:  func() int64 { return s.pressing() - s.cfg.Memory.HardLimit() },
 		Reserve: s.cfg.Memory.HardLimit() / reserveShare,
 	})
 }
 
+// pressing is what counts against the soft and the hard limit.
+func (s *server) pressing() int64 { return s.memory.Pressing() + s.capacity.Promised() }
+
 func (s *server) pressure() roster.Pressure {
-	switch kept := s.memory.Pressing(); {
+	switch kept := s.pressing(); {
 	case kept > s.cfg.Memory.HardLimit():
 		return roster.PressureCritical
 	case kept > s.cfg.Memory.SoftLimit():

@@ -23,7 +23,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A group that was deleted during an outage stayed failing](a-feed-forgot-its-good-turns.md)
 - [A target that fails in its first minute withholds nothing](a-first-minute-failure-withholds-nothing.md)
 - [A flapping Pushgateway that is sent by OTLP is named for too long](a-flapping-pushgateway-is-named-too-long.md)
-- [A flood of short-lived producers passes the memory flag](a-flood-of-pods-passes-memory.md)
+- [A flood of short-lived producers passed the memory flag](a-flood-of-pods-passes-memory.md)
 - [A full server refuses known series from a further replica](a-full-server-refuses-a-further-replica.md)
 - [A failure was a clean ending if its up came last, or a Collector sent it](a-guess-is-kept-as-proof.md)
 - [The receipt for a held verdict could show a loss that never was](a-held-verdicts-receipt-showed-a-false-loss.md)

@@ -11,12 +11,17 @@ import (
 // A series is taken to need seriesBytes, and labelCopies times the labels that it does not share with the rest of its producer.
 const seriesBytes, labelCopies = 300, 2
 
+// producerBytes is what a producer needs beside its series, from its first sample until it has retired.
+// It takes leavingBytes of those only as it goes, for its absences and its last catalogs, and nothing can refuse them then.
+const producerBytes, leavingBytes = 8 << 10, 2 << 10
+
 // A counter follows the rosters' catalogs. A pass costs one comparison for each producer, and a look at each new series.
 type counter struct {
 	bytes    map[owner]int64
 	changed  map[owner]int64 // the same of those that the last update has counted again, with 0 for one that has gone
 	teams    []*team.Team
 	series   map[string]int // active ones, by team
+	staying  int            // producers that have an active series
 	shards   [][]counted    // by producer
 	catalogs []*rosterview.Catalog
 }
@@ -68,10 +73,21 @@ func namesOf(catalog *rosterview.Catalog) shape.List {
 	return catalog.Names()
 }
 
+// countStaying is 1 for a producer that has yet to go.
+func countStaying(catalog *rosterview.Catalog) int {
+	for i := range namesOf(catalog).Len() {
+		if catalog.IsActive(i) {
+			return 1
+		}
+	}
+	return 0
+}
+
 func (c *counter) recount(p *counted, catalog *rosterview.Catalog) {
 	before := namesOf(p.catalog)
 	names := namesOf(catalog)
 	c.addTeams(p, -1)
+	c.staying += countStaying(catalog) - countStaying(p.catalog)
 	known := before.Len()
 	if !names.Extends(before) {
 		c.addBytes(p, -1)
@@ -114,6 +130,9 @@ func (p *counted) weigh(added shape.List) {
 	}
 	common := owner{}.with(added.Common())
 	last, run := common.with(added.Shapes()[0]), int64(0) // Most series have the owner of the one before.
+	if len(p.bytes) == 0 {
+		run = producerBytes
+	}
 	for _, series := range added.Shapes() {
 		if next := common.with(series); next != last {
 			bytes[last] += run

@@ -18,6 +18,7 @@ const countEvery = 250 * time.Millisecond
 
 // Config ties a keeper to its server.
 type Config struct {
+	Name    string
 	Rosters func() []*rosterview.View          // by shard; nil where the server has none yet
 	Policy  func() (*team.Policy, quota.Basis) // nil until the server knows it
 	Excess  func() int64                       // bytes by which its memory is over the limit; positive while it is full
@@ -30,6 +31,7 @@ type Keeper struct{ latest atomic.Pointer[verdict] }
 type verdict struct {
 	quotas    quota.List
 	exhausted bool
+	promised  int64
 	series    map[string]int // by team
 }
 
@@ -45,6 +47,14 @@ func (k *Keeper) Quotas() quota.List {
 func (k *Keeper) HasReserve() bool {
 	v := k.latest.Load()
 	return v != nil && !v.exhausted
+}
+
+// Promised is the memory that the producers will still take as they go.
+func (k *Keeper) Promised() int64 {
+	if v := k.latest.Load(); v != nil {
+		return v.promised
+	}
+	return 0
 }
 
 // SeriesOf counts those of a team that have not ended.
@@ -83,11 +93,19 @@ func (k *Keeper) Run(ctx context.Context, cfg Config) {
 		if heap.isPassed(excess, cfg.Reserve*3/2, time.Now()) {
 			exhausted = true
 		}
-		quotas := quotasOf(policy, count.series)
+		quotas := append(quotasOf(policy, count.series), cfg.roomForProducers(excess, len(rosters)))
 		for _, o := range refused {
 			why := fmt.Sprintf("a server's memory is full, and %.300s has grown most, so it gets no new series; drop or delete some, raise --memory or add servers", o)
 			quotas = append(quotas, quota.Quota{Kind: quota.Memory, Selector: o.selector(), Why: why})
 		}
-		k.latest.Store(&verdict{quotas: lists.next(policy, basis, quotas, starting), exhausted: exhausted, series: maps.Clone(count.series)})
+		k.latest.Store(&verdict{quotas: lists.next(policy, basis, quotas, starting), exhausted: exhausted,
+			promised: int64(count.staying) * leavingBytes, series: maps.Clone(count.series)})
 	}
+}
+
+// roomForProducers is for each of so many shards. The heap shows new producers only seconds later, and a flood
+// of them would pass the limit by then. So they get half of what is left, and the next wait for a new measurement.
+func (cfg Config) roomForProducers(excess int64, shards int) quota.Quota {
+	left := max(0, -excess) + cfg.Reserve
+	return quota.Quota{Kind: quota.Producers, Selector: cfg.Name, Room: max(1, int(left/2/producerBytes)/max(1, shards))}
 }

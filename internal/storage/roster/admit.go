@@ -19,7 +19,7 @@ func (r *Roster) Admit(b *batch.Batch) (taken *Producer, v batch.Verdict, after 
 // admit is Admit, also for a batch that has been acknowledged before.
 func (r *Roster) admit(b *batch.Batch, acknowledged bool) (taken *Producer, v batch.Verdict, after uint64) {
 	r.showUnsavedUps(b)
-	p, v := r.producerFor(b)
+	p, v := r.producerFor(b, acknowledged)
 	if p == nil {
 		return nil, v, 0
 	}
@@ -49,7 +49,7 @@ func (r *Roster) admit(b *batch.Batch, acknowledged bool) (taken *Producer, v ba
 }
 
 // producerFor adds a batch's producer if it is new. Without one, the verdict is final.
-func (r *Roster) producerFor(b *batch.Batch) (*Producer, batch.Verdict) {
+func (r *Roster) producerFor(b *batch.Batch, acknowledged bool) (*Producer, batch.Verdict) {
 	p := r.ahead.find(r, b.Producer)
 	switch {
 	case p != nil:
@@ -62,6 +62,9 @@ func (r *Roster) producerFor(b *batch.Batch) (*Producer, batch.Verdict) {
 	case len(b.Producer) > batch.MaxProducerBytes:
 		return nil, batch.Verdict{Outcome: batch.Invalid, Detail: batch.CheckProducer(b.Producer).Error()}
 	case r.noRoomFor(b) == "":
+		if !r.quotas.TakeProducer() && !acknowledged && !r.lacksMemoryForProducer(b) { // A later tick says whether it fits.
+			return nil, batch.Verdict{Outcome: batch.Busy}
+		}
 		p = r.add(b.Producer, r.indexFor(b.Producer))
 		p.heard = r.clock
 		p.Arrived = r.clock

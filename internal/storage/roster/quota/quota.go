@@ -10,15 +10,16 @@ type Kind uint8
 
 // The kinds.
 const (
-	Memory Kind = iota // a full server has no room for these series
-	Team               // their team has a limit
-	Drop               // an administrator has said that nobody needs them
+	Memory    Kind = iota // a full server has no room for these series
+	Team                  // their team has a limit
+	Drop                  // an administrator has said that nobody needs them
+	Producers             // a server has room for only so many new ones until it has measured those
 )
 
 // A Quota restricts the series that its selector matches.
 type Quota struct {
-	Kind     Kind `json:",omitempty"`
-	Selector string
+	Kind     Kind   `json:",omitempty"`
+	Selector string // for Producers, the server's name instead
 	Room     int    `json:",omitempty"` // for new series
 	Why      string `json:",omitempty"` // what a sender is told once there is none
 }

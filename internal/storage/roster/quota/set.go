@@ -43,7 +43,7 @@ func (s *Set) Hear(list List, now int64) (hasNewDrop bool) {
 	if err != nil {
 		return false
 	}
-	isClusters := func(q Quota) bool { return q.Kind != Memory && c.Basis != nil }
+	isClusters := func(q Quota) bool { return (q.Kind == Team || q.Kind == Drop) && c.Basis != nil }
 	if c.Basis != nil && c.Basis.Known >= s.changed {
 		s.changed = max(s.changed, c.Basis.Changed)
 		if c.Teams != nil {
@@ -58,7 +58,7 @@ func (s *Set) Hear(list List, now int64) (hasNewDrop bool) {
 			s.entries[i].renew(q, now)
 			continue
 		}
-		matchers, err := engine.ParseSelector(q.Selector)
+		matchers, err := q.parse()
 		if err != nil {
 			continue
 		}
@@ -73,6 +73,18 @@ func (s *Set) Hear(list List, now int64) (hasNewDrop bool) {
 	}
 	s.drops = s.Has(Drop)
 	return hasNewDrop
+}
+
+func (q Quota) parse() ([]*labels.Matcher, error) {
+	if q.Kind == Producers {
+		return nil, nil
+	}
+	return engine.ParseSelector(q.Selector)
+}
+
+// limits reports whether a new series needs some of its room.
+func (e *entry) limits(series labels.Labels) bool {
+	return (e.Kind == Memory || e.Kind == Team) && engine.Matches(e.matchers, series)
 }
 
 func (e *entry) is(q Quota) bool { return e.Kind == q.Kind && e.Selector == q.Selector }
@@ -116,7 +128,7 @@ func (s *Set) Drops() (all [][]*labels.Matcher) {
 
 // Refuses reports whether Take would.
 func (s *Set) Refuses(series labels.Labels) bool {
-	return slices.ContainsFunc(s.entries, func(e entry) bool { return e.Kind != Drop && e.Room <= 0 && engine.Matches(e.matchers, series) })
+	return slices.ContainsFunc(s.entries, func(e entry) bool { return e.Room <= 0 && e.limits(series) })
 }
 
 // Find returns the first quota of a kind that covers a series, or nil.
@@ -141,7 +153,7 @@ func (s *Set) Take(series labels.Labels, now int64) (why string) {
 	covering := make([]*entry, 0, 4)
 	for i := range s.entries {
 		e := &s.entries[i]
-		if e.Kind == Drop || !engine.Matches(e.matchers, series) {
+		if !e.limits(series) {
 			continue
 		}
 		if e.Room <= 0 {
@@ -153,6 +165,19 @@ func (s *Set) Take(series labels.Labels, now int64) (why string) {
 		e.take(now)
 	}
 	return ""
+}
+
+// TakeProducer counts a new producer against the room of every server. If one has none, it counts nothing.
+func (s *Set) TakeProducer() bool {
+	if slices.ContainsFunc(s.entries, func(e entry) bool { return e.Kind == Producers && e.Room <= 0 }) {
+		return false
+	}
+	for i := range s.entries {
+		if e := &s.entries[i]; e.Kind == Producers {
+			e.Room--
+		}
+	}
+	return true
 }
 
 func (e *entry) take(now int64) {
@@ -213,7 +238,7 @@ func (s *Set) Restore(checkpoint []byte) (err error) {
 	s.entries, s.changed = saved.Entries, saved.Changed
 	s.teams.set(saved.Teams)
 	for i := range s.entries {
-		if s.entries[i].matchers, err = engine.ParseSelector(s.entries[i].Selector); err != nil {
+		if s.entries[i].matchers, err = s.entries[i].parse(); err != nil {
 			return err
 		}
 	}
