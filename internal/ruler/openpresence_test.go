@@ -42,6 +42,43 @@ func TestADeadAgentBesideAProberPagesAfterFiveMinutes(t *testing.T) {
 	testkit.KnownIssue(t, "a-dead-agent-beside-a-prober", s.unless("firing Down", true))
 }
 
+func TestADeadAgentPagesBesideAProberThatIsAnotherProgram(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, after uint16 // the prober's program, if it is there
+		pages         bool
+	}{
+		"another program":                     {2, 2, true},
+		"which is upgraded":                   {2, 3, true},
+		"an upgrade drops one job":            {1, 2, false},
+		"an upgrade gives the job a new name": {0, 2, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, hostDown+", for: 5m")
+			push := func(job string, program uint16) {
+				b := batch.Batch{Producer: "a", Kind: batch.Push, Origin: 7, Program: program}
+				b.Samples.Add(labels.FromStrings("__name__", "up", "instance", "a", "job", job), []promql.FPoint{{T: s.Now(), F: 1}}, nil)
+				s.Send(&b)
+			}
+			for s.second < 100 {
+				s.until(s.second+5, 0, "")
+				push("node", 1)
+				if c.before != 0 {
+					push("probe", c.before)
+				}
+			}
+			s.Checkpoint()
+			s.Restart()
+			for s.second < 600 {
+				s.until(s.second+5, 0, "")
+				push("probe", c.after)
+			}
+			if err := s.unless("firing Down", c.pages); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
 func TestAHostThatDiesBehindASenderThatStaysRefusedPages(t *testing.T) {
 	s := newStory(t, hostDown)
 	s.until(100, 5, hostUp)

@@ -18,15 +18,17 @@ type originKey struct{}
 // An origin is where a request is from.
 type origin struct {
 	hash    uint32        // see batch.Batch.Origin
+	program uint16        // see batch.Batch.Program
 	machine batch.Machine // that it means by localhost
 }
 
 // withOrigin returns a request's context, with its origin. One sender has many connections, and
-// keeps its address when it is upgraded, so neither the port nor the user agent is a part of that.
+// keeps its address when it is upgraded, so neither the port nor the user agent is a part of its hash.
 func withOrigin(req *http.Request) context.Context {
 	host := clientOf(req)
 	hash := xxhash.Sum64String(host + " " + access.GrantOf(req.Context()).Producer)
-	return context.WithValue(req.Context(), originKey{}, origin{uint32(hash) | 1, batch.MachineOf(host, 0)})
+	program := max(uint16(xxhash.Sum64String(req.UserAgent())), 1)
+	return context.WithValue(req.Context(), originKey{}, origin{uint32(hash) | 1, program, batch.MachineOf(host, 0)})
 }
 
 // clientOf is the same through whichever proxies a request has come. A sender that lies about it can only have its own series named.

@@ -48,3 +48,14 @@ func TestAPushForLocalhostSaysWhichMachineItIsFromWhateverItsProxy(t *testing.T)
 		t.Errorf("the machines are %d, %d, %d and %d", b[0].Machine, b[1].Machine, b[2].Machine, b[3].Machine)
 	}
 }
+
+func TestAPushSaysWhichProgramItIsFrom(t *testing.T) {
+	g := newGateway(t)
+	for _, agent := range []string{"Prometheus/3.5.0", "Prometheus/3.5.0", "vmagent"} {
+		body := compress(&prompb.WriteRequest{Timeseries: []prompb.TimeSeries{sample(g.now, 1, "__name__", "up", "instance", "a")}})
+		g.post(RemoteWritePath, body, http.StatusNoContent, "", "User-Agent", agent)
+	}
+	if b := g.cluster.Admitted(); b[0].Program != b[1].Program || b[0].Program == b[2].Program || b[0].Origin != b[2].Origin {
+		t.Errorf("the batches are %+v", b)
+	}
+}

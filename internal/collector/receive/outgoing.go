@@ -188,6 +188,7 @@ func (p *push) newBatch(g *piece) *batch.Batch {
 	b.Exemplars = g.exemplars
 	b.Sender = g.sender
 	b.Origin = p.origin.hash
+	b.Program = p.origin.program
 	b.Machine = 0
 	if batch.IsLoopback(g.producer) {
 		b.Machine = p.origin.machine

@@ -52,6 +52,7 @@ type gathering struct {
 type envelope struct {
 	replica  batch.HAReplica
 	origin   uint32
+	program  uint16
 	confined bool
 }
 
@@ -64,7 +65,7 @@ type gatheredSample struct {
 func envelopeOf(b *batch.Batch) (_ envelope, plain bool) {
 	remoteWrite := b.Kind == batch.Push && !b.Imported && b.Stream == 0
 	saysMore := b.Oversized || b.Machine != 0 || len(b.Turns)+len(b.Failing)+len(b.Lost) > 0
-	return envelope{b.HAReplica, b.Origin, b.Confined}, remoteWrite && !saysMore && b.Samples.Histograms == nil
+	return envelope{b.HAReplica, b.Origin, b.Program, b.Confined}, remoteWrite && !saysMore && b.Samples.Histograms == nil
 }
 
 // IsGathering reports whether some of the producer's acknowledged samples have yet to be admitted.
@@ -268,6 +269,7 @@ func (m *gatherer) assemble(p *Producer, g *gathering) *batch.Batch {
 	b.Producer = p.ID
 	b.HAReplica = g.replica
 	b.Origin = g.origin
+	b.Program = g.program
 	b.Confined = g.confined
 	times := resized(b.Samples.Times, n)
 	ends := resized(b.Samples.Ends, n)
@@ -348,7 +350,7 @@ func (g *gathering) encode(e *encoding.Encbuf) {
 		return
 	}
 	e.PutUvarint32(uint32(g.replica))
-	e.PutUvarint32(g.origin)
+	e.PutUvarint64(batch.PackOrigin(g.origin, g.program))
 	e.PutByte(bit(g.confined))
 	e.PutUvarint(len(g.seen))
 	for _, word := range g.seen {
@@ -368,7 +370,9 @@ func (g *gathering) decode(d *codec.Decoder, series int) {
 	if g.t == 0 {
 		return
 	}
-	g.envelope = envelope{batch.HAReplica(d.Uvarint32()), d.Uvarint32(), d.Byte() != 0}
+	g.replica = batch.HAReplica(d.Uvarint32())
+	g.origin, g.program = batch.ReadOrigin(d)
+	g.confined = d.Byte() != 0
 	for range d.Count() {
 		g.seen = append(g.seen, d.Be64())
 	}

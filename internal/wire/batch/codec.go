@@ -45,7 +45,7 @@ func flagIf(set bool, flag byte) byte {
 //	block(metadata) | seal | lost | failing | plan | since
 //	held | nonce | block(notes)
 //	starts | team, if it is oversized; both from version 7 on
-//	origin | machine | turns, if a flag says so
+//	origin, with the program from version 7 on | machine | turns, if a flag says so
 //	sender | interval, each likewise
 //	import's beginning | whether that is a cut, likewise
 //	for each step with partials: step | block(view list) | its digest | rows
@@ -54,7 +54,7 @@ func flagIf(set bool, flag byte) byte {
 // Integers are varints, and strings and lists follow their length. Blocks are compressed.
 func (b *Batch) AppendTo(dst []byte) []byte {
 	flags := flagIf(b.Imported, importedFlag) | flagIf(b.Confined, confinedFlag) | flagIf(b.Partial, partialFlag)
-	flags |= flagIf(b.Origin != 0 || b.Machine != 0 || len(b.Turns) > 0, sourceFlag)
+	flags |= flagIf(b.Origin != 0 || b.Program != 0 || b.Machine != 0 || len(b.Turns) > 0, sourceFlag)
 	flags |= flagIf(b.Sender != "" && len(b.Sender) <= maxSenderBytes, senderFlag) | flagIf(b.Interval != 0, intervalFlag)
 	flags |= flagIf(b.Oversized, oversizedFlag)
 	flags |= flagIf(b.Import.From != 0, importFlag)
@@ -82,7 +82,7 @@ func (b *Batch) AppendTo(dst []byte) []byte {
 		}
 	}
 	if flags&sourceFlag != 0 {
-		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(b.Origin)), uint64(b.Machine))
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, PackOrigin(b.Origin, b.Program)), uint64(b.Machine))
 		dst = AppendTurns(dst, b.Turns)
 	}
 	if flags&senderFlag != 0 {
@@ -148,11 +148,12 @@ func (b *Batch) Decode(src []byte) error {
 			b.Team = r.Text()
 		}
 	}
-	b.Origin = 0
+	b.Origin, b.Program = 0, 0
 	b.Machine = 0
 	b.Turns = nil
 	if h.flags&sourceFlag != 0 {
-		b.Origin = uint32(r.UpTo(math.MaxUint32))
+		b.Origin, b.Program = ReadOrigin(&r)
+		r.Require(b.Program == 0 || h.version > sixthVersion)
 		b.Machine = Machine(r.Uvarint64())
 		b.Turns = ReadTurns(&r)
 	}
@@ -183,6 +184,16 @@ func (b *Batch) Decode(src []byte) error {
 		return fmt.Errorf("cannot decode batch: %w", err)
 	}
 	return nil
+}
+
+// PackOrigin returns the one number as which an origin and a program are encoded.
+func PackOrigin(origin uint32, program uint16) uint64 { return uint64(program)<<32 | uint64(origin) }
+
+// ReadOrigin reads that number.
+func ReadOrigin(r *codec.Decoder) (origin uint32, program uint16) {
+	packed := r.Uvarint64()
+	r.Require(packed>>48 == 0)
+	return uint32(packed), uint16(packed >> 32)
 }
 
 // ProducerOf reads just enough of an encoded batch to route it.

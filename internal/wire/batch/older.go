@@ -9,12 +9,12 @@ import (
 
 // Earlier versions of a batch are still read: logs and spools have them, and older collectors send them.
 // The first had no streams. It and the second had one block of partials, which is passed over. The third lacks Held, Nonce
-// and the notes. The fourth was in no release. The fifth was the last without flags. The sixth lacks only the starts.
+// and the notes. The fourth was in no release. The fifth was the last without flags. The sixth lacks only the starts and the program.
 const firstVersion, secondVersion, thirdVersion, fifthVersion, sixthVersion = 1, 2, 3, 5, 6
 
 // version is the oldest that can say all of a batch.
 func (b *Batch) version() byte {
-	if b.MarksStarts || b.Oversized && b.Team != "" || slices.ContainsFunc(b.Turns, func(t Turn) bool { return t.Unsaved }) {
+	if b.MarksStarts || b.Program != 0 || b.Oversized && b.Team != "" || slices.ContainsFunc(b.Turns, func(t Turn) bool { return t.Unsaved }) {
 		return version
 	}
 	return sixthVersion

@@ -170,7 +170,7 @@ func (in *Intake) hearUp(s *Sample) {
 		in.showTurn(s, changes)
 	}
 	if in.batch.Origin != 0 && !s.Doubtful {
-		in.scrapes.SetOrigin(s.Series, in.batch.Origin)
+		in.scrapes.SetOrigin(s.Series, in.batch.Origin, in.batch.Program)
 	}
 }
 

@@ -94,7 +94,7 @@ func (v *review) isRemovedUnmarked(up int32) bool {
 		return removed
 	}
 	s := v.at(up)
-	origin := v.scrapes.Origin(up)
+	origin, program := v.scrapes.Origin(up)
 	removed := false
 	anyUp := false
 	sameJob := false
@@ -102,10 +102,11 @@ func (v *review) isRemovedUnmarked(up int32) bool {
 		anyUp = true
 		replaces := v.job(live.up) == v.job(up) && v.memberOf(live.up) == v.memberOf(up)
 		sameJob = sameJob || replaces
-		switch sameOrigin := origin == 0 || origin == live.lane.scrapes.Origin(live.up); {
-		case replaces && sameOrigin && live.lane.at(live.up).first > s.last:
-			removed = true
-		case sameOrigin && v.withoutJob(live.up) == v.withoutJob(up):
+		theirOrigin, theirProgram := live.lane.scrapes.Origin(live.up)
+		switch follows := live.lane.at(live.up).first > s.last; {
+		case origin != 0 && origin != theirOrigin:
+		case !follows && min(program, theirProgram) != 0 && program != theirProgram: // One sender is never two programs at once.
+		case replaces && follows, v.withoutJob(live.up) == v.withoutJob(up):
 			removed = true
 		}
 	}

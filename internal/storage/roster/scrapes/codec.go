@@ -18,7 +18,7 @@ func (l *Lane) Encode(e *encoding.Encbuf) {
 		e.PutVarint64(int64(t.up))
 		e.PutUvarint64(t.feed)
 		putFlags(e, t.bound, t.unsaved)
-		e.PutUvarint32(t.origin)
+		e.PutUvarint64(batch.PackOrigin(t.origin, t.program))
 		e.PutVarint64(t.givenUp)
 		t.turns.encode(e)
 	}
@@ -71,7 +71,7 @@ func (l *Lane) Decode(d *codec.Decoder, columns int) {
 	for range d.Count() {
 		t := target{up: Column(d.Varint64()), feed: d.Uvarint64()}
 		readFlags(d, &t.bound, &t.unsaved)
-		t.origin = d.Uvarint32()
+		t.origin, t.program = batch.ReadOrigin(d)
 		t.givenUp = d.Varint64()
 		t.turns = decodeTimeline[Outcome](d)
 		if d.Require(len(t.turns) > 0 && elsewhere <= t.up && int(t.up) < columns) {

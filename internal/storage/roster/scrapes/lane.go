@@ -51,6 +51,7 @@ type target struct {
 	unsaved bool   // likewise; see batch.Turn.Unsaved
 	turns   timeline[Outcome]
 	origin  uint32 // see batch.Batch.Origin; that of its newest turn
+	program uint16 // likewise
 	givenUp int64  // when the roster stopped waiting for its next turn, or 0
 }
 
@@ -148,17 +149,18 @@ func (t *target) isRoutine(at int64, outcome Outcome, newest int64) bool {
 	return earlier > newest && before == outcome && t.turns[len(t.turns)-1].value == outcome
 }
 
-// SetOrigin takes that of an up's newest sample. If that has changed, its sender has a new address, and so have its silent targets.
-func (l *Lane) SetOrigin(up Column, origin uint32) {
+// SetOrigin takes the origin and the program of an up's newest sample. If one has changed, its sender has a new
+// address or version, and so have its silent targets.
+func (l *Lane) SetOrigin(up Column, origin uint32, program uint16) {
 	i, known := l.find(up)
-	if !known || l.targets[i].origin == origin {
+	if !known || l.targets[i].origin == origin && l.targets[i].program == program {
 		return
 	}
-	former := l.targets[i].origin
-	l.targets[i].origin = origin
-	for n := 0; former != 0 && n < min(len(l.targets), maxFamily); n++ {
-		if l.targets[n].origin == former {
-			l.targets[n].origin = origin
+	formerOrigin, formerProgram := l.targets[i].origin, l.targets[i].program
+	l.targets[i].origin, l.targets[i].program = origin, program
+	for n := 0; formerOrigin != 0 && n < min(len(l.targets), maxFamily); n++ {
+		if t := &l.targets[n]; t.origin == formerOrigin && t.program == formerProgram {
+			t.origin, t.program = origin, program
 		}
 	}
 }
@@ -166,12 +168,12 @@ func (l *Lane) SetOrigin(up Column, origin uint32) {
 // HasBreaks reports whether it keeps any, of any series.
 func (l *Lane) HasBreaks() bool { return l.kept > 0 }
 
-// Origin is 0 if it is not known.
-func (l *Lane) Origin(up Column) uint32 {
+// Origin has 0 for what is not known.
+func (l *Lane) Origin(up Column) (origin uint32, program uint16) {
 	if i, known := l.find(up); known {
-		return l.targets[i].origin
+		return l.targets[i].origin, l.targets[i].program
 	}
-	return 0
+	return 0, 0
 }
 
 // GiveUpTarget says that no more is expected of an up. Its next sample takes that back.
