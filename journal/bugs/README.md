@@ -761,7 +761,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [An OTLP counter whose start is younger than its total fakes a spike](a-young-start-with-an-old-total.md)
 - [An archive keeps a sent series at its rule's interval](an-archive-keeps-sent-series-at-its-own-interval.md)
 - [An import straight after a deletion invents archived points](an-import-straight-after-a-deletion-invents-points.md)
-- [A push with only foreign series stops a vmagent](a-foreign-push-stops-a-vmagent.md)
+- [A push with only foreign series stopped a vmagent](a-foreign-push-stops-a-vmagent.md)
 - [A lone query with a very long list was refused for memory](a-query-is-refused-by-its-own-parts.md)
 - [Retracting thousands of OTLP start zeros slows their exports](retracting-start-zeros-is-slow.md)
 - [Three worlds and six seeds failed, for four causes](some-worlds-and-seeds-fail-untraced.md)

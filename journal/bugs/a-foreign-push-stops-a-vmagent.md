@@ -1,12 +1,16 @@
-# A push with only foreign series stops a vmagent (open)
+# A push with only foreign series stopped a vmagent
 
-**How it showed.** It is what [an earlier fix](one-foreign-series-stopped-a-vmagent.md) left. A push of which nothing may be saved gets a 403. vmagent sends such a push again, and nothing newer.
+**How it showed.** It is what [an earlier fix](one-foreign-series-stopped-a-vmagent.md) left. A push of which nothing may be saved got a 403. vmagent sent such a push again, and nothing newer.
 
 **Found by.** A developer.
 
 **Cause.** vmagent drops a push only at 400, 409 and 415.
 
-**Fix.** None yet. The 403 is promised, and a sender with the wrong token sends just such pushes. With a 400, that vmagent would drop all the samples that it now keeps until it has the right token.
-That twin covers only a sender of which nothing is saved. A 400 for one whose token has just had other pushes saved from the same address is left to try.
+**Fix.** The first reply is still the 403 that is promised. The same bytes get a 400 when they come again, if the gateway has saved a push of that token and address in the last 15 minutes.
+A 400 for all would have a vmagent with the wrong token drop the samples that it keeps until it has the right one.
 
-**Test.** `TestAPushWithOnlyForeignSeriesIsForbidden` pins the status, and `TestAForeignPushAmongSavedOnesDoesNotStopAVmagent` is expected to fail.
+**What is left.** A gateway that restarts between two tries has seen nothing of that sender but a foreign push, just as with a wrong token. That queue waits until another of the sender's queues gets a push saved. vmagent has two for each core.
+
+**Cost.** A lock for each push of a team's or a host's token. Of two vmagents with one token and address, one that should have another token loses its samples.
+
+**Test.** `TestAForeignPushAmongSavedOnesDoesNotStopAVmagent`, and `TestAPushWithOnlyForeignSeriesIsForbidden` for the wrong token.

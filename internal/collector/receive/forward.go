@@ -39,7 +39,11 @@ func (r *refusals) addMany(samples int, format string, args ...any) {
 
 func (r *refusals) count() int { return len(r.reasons) + r.more }
 
-// err is a 403 only if nothing was saved. Some senders repeat a push that gets one, and send nothing else meanwhile.
+func (r *result) hasSaved() bool { return r.saved.floats+r.saved.histograms > 0 }
+
+func (r *result) isForbidden() bool { return r.forbidden && !r.hasSaved() }
+
+// err is a 403 only if nothing was saved; see forbiddenPushes.
 func (r *result) err() error {
 	if len(r.reasons) == 0 {
 		return nil
@@ -49,7 +53,7 @@ func (r *result) err() error {
 		text += fmt.Sprintf("\nand %d more", r.more)
 	}
 	status := http.StatusBadRequest
-	if r.forbidden && r.saved.floats+r.saved.histograms == 0 {
+	if r.isForbidden() {
 		status = http.StatusForbidden
 	}
 	return statusError{status, fmt.Errorf("these were not taken, and the rest is saved:\n%s", text), r.samples}
@@ -85,6 +89,9 @@ func (r *receiver) forward(ctx context.Context, proto protocol, body []byte, hel
 		}
 	}
 	result.decided = true
+	if !access.GrantOf(ctx).Has(access.Write) && r.forbidden.isStuck(originOf(ctx), body, &result, time.Now()) {
+		result.forbidden = false
+	}
 	return result.saved, result.err()
 }
 

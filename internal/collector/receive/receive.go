@@ -65,6 +65,7 @@ type receiver struct {
 	backlogs    backlogs
 	convoys     convoys
 	teams       knownTeams
+	forbidden   forbiddenPushes
 	waiting     waitingPushes
 	crowd       share.Crowd // of the hosts that push with tokens of their own
 	tooBusyFor  share.Crowd // of the hosts in the write token's pushes that the cluster was too busy for

@@ -62,19 +62,20 @@ func (g *gateway) pushForeign() (status int) {
 }
 
 func TestAPushWithOnlyForeignSeriesIsForbidden(t *testing.T) {
-	if status := newTeamsGateway(t).pushForeign(); status != http.StatusForbidden {
-		t.Errorf("it gets a %d", status)
+	g := newTeamsGateway(t)
+	for range 3 {
+		if status := g.pushForeign(); status != http.StatusForbidden {
+			t.Errorf("it gets a %d", status)
+		}
 	}
 }
 
 func TestAForeignPushAmongSavedOnesDoesNotStopAVmagent(t *testing.T) {
 	g := newTeamsGateway(t)
 	g.write(http.StatusNoContent, "", sample(g.now, 1, "__name__", "x", "instance", "a", "k", "v"))
-	var symptom error
-	if g.pushForeign() == http.StatusForbidden {
-		symptom = errors.New("it gets a 403")
+	if first, again := g.pushForeign(), g.pushForeign(); first != http.StatusForbidden || again != http.StatusBadRequest {
+		t.Errorf("it gets a %d, and then a %d", first, again)
 	}
-	testkit.KnownIssue(t, "a-foreign-push-stops-a-vmagent", symptom)
 }
 
 func TestAFailureIsNamedThoughATeamMayNotWriteItsUp(t *testing.T) {
