@@ -117,7 +117,12 @@ func (a *cutState) excused() *rosterview.Completeness {
 	if a.completeness.Count() == 0 {
 		return a.completeness
 	}
-	return coverage.Excuse(a.completeness, a.Replacements(a.shards))
+	replacements := a.Replacements(a.shards)
+	if !a.req.AwaitsDown {
+		return coverage.Excuse(a.completeness, replacements)
+	}
+	awaited := a.completeness.With(func(p *rosterview.Absentee) *rosterview.Absentee { return p.Awaited(a.grid.End) })
+	return coverage.Excuse(awaited, replacements)
 }
 
 // describeReading says what the value of a reading rests on, since nothing has been left out of it.
@@ -132,6 +137,7 @@ func (a *attempt) describeReading() {
 		fleet := a.fleet()
 		a.answer.Unheard = fleet.HasUnheard(a.readSoFar(), a.grid.Start)
 		a.answer.Late = fleet.Late(a.readSoFar())
+		a.answer.Down = a.completeness.PresumesDown(a.grid.End)
 	}
 	holes := a.holes()
 	if (a.evidence.Missing == 0 && holes == nil) || a.grid.Len() == 0 {

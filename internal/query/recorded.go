@@ -214,6 +214,9 @@ func (a *cutState) withheldOf(v *recording.View, least float64) (_ []coverage.Wi
 	if least == 0 || a.evidence.Missing == 0 && !v.HasEvidence() {
 		return nil, false
 	}
+	if a.req.AwaitsDown {
+		v.JudgeAnew()
+	}
 	cache := &a.query.selectorState.Coverage
 	return v.Withheld(a.cfg.ProducerLabel, func(rule *coverage.Rule, g engine.Grid) ([]coverage.Withheld, bool) {
 		switch {

@@ -34,6 +34,8 @@ type Request struct {
 	Own bool
 	// Reading, unless it is zero, says what to assume of the missing samples. Nothing is then left out of the value.
 	Reading reading.Reading
+	// AwaitsDown has a reading hold the producers that are presumed down against their groups, until they retire.
+	AwaitsDown bool
 	// Watch, if not nil, is that of Expr. The answer is then a rule's: it has no closing sentences, and never stops short of an instant.
 	Watch *Watch
 
@@ -96,6 +98,8 @@ type Answer struct {
 	Away []reading.Lack
 	// Unheard says that some of the missing senders could not have been heard.
 	Unheard bool
+	// Down says that some are presumed down, and so are in no group.
+	Down bool
 	// Late has the times that those which are merely late have reached, if there are any.
 	Late *batch.Span
 	// Settled says that no reading from Gone on can have another value.

@@ -106,10 +106,29 @@ func TestADeployThatChangesAnUnknownLabelPagesNobody(t *testing.T) {
 }
 
 func TestAnAlertOfADarkHostOutlastsAQuarterOfAnHour(t *testing.T) {
-	s := newStory(t, `alert: Hot, expr: x > 5`)
-	s.until(60, 5, hostUp+"\n"+`up{instance="dark"} 1`+"\n"+`x{instance="dark"} 9`)
-	s.until(1100, 5, hostUp)
-	testkit.KnownIssue(t, "rules-misread-a-gap", s.unless("resolved Hot", false))
+	const dark = `up{instance="dark",depot="e"} 1` + "\n" + `x{instance="dark",depot="e",tenant="t"} 9`
+	endings := map[string]string{"it is back": strings.Replace(dark, " 9", " 1", 1), "it is removed": strings.NewReplacer(" 9", " stale", " 1", " stale").Replace(dark)}
+	for name, ending := range endings {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, `alert: Hot, expr: x > 5`, `alert: Long, expr: 'min_over_time(x[16m]) > 5'`, `alert: Tenant, expr: sum by (tenant) (x) > 5`,
+				`record: r, expr: sum by (depot) (x)`, `alert: Recorded, expr: r > 5`, `alert: Fleet, expr: sum(x) > 5`)
+			s.until(60, 5, hostUp+"\n"+dark)
+			s.until(1100, 5, hostUp)
+			wantTold(t, s.heard[5:], "resolved Fleet at 965") // It has a host left to go by.
+			s.until(1101, 1, ending)
+			s.until(1110, 5, hostUp)
+			if len(s.heard) != 10 {
+				t.Errorf("told %q", s.heard)
+			}
+		})
+	}
+}
+
+func TestAnAlertOfAReplacedHostIsNotKeptForAnotherThatIsDown(t *testing.T) {
+	s := newStory(t, `alert: Hot, expr: 'max_over_time(x[16m]) > 5'`)
+	s.until(60, 5, hostUp+"\n"+`x{instance="old",job="j"} 9`)
+	s.until(1100, 5, `x{instance="new",job="j"} 1`)
+	wantTold(t, s.heard[1:], "resolved Hot old at 1020")
 }
 
 // A gateway of 0.3 kept the label, and a newer one takes it for the replica's name.

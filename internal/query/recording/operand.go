@@ -24,6 +24,9 @@ type operand struct {
 	intervals   []int64 // of the rules behind it, with 1 for a selector on saved samples
 }
 
+// JudgeAnew has even a bare selector judged on the producers behind it, by a judge that is stricter than that of the rules' own steps.
+func (v *View) JudgeAnew() { v.anew = true }
+
 // operand returns one of the view's. The query keeps it, unless it depends on the request.
 func (v *View) operand(e parser.Expr, producerLabel string, withSent bool) *operand {
 	type key struct {
@@ -64,7 +67,7 @@ func (v *View) canSeeThrough(operand parser.Expr) (can, sent bool) {
 			reads, past, sent = true, past || slices.ContainsFunc(rd.parts, isPast), sent || rd.sent
 		}
 	})
-	return reads && !past && rulebook.SelectorOf(operand) == nil, sent
+	return reads && !past && (v.anew || rulebook.SelectorOf(operand) == nil), sent
 }
 
 // judge withholds a result wherever the last step of one of the intervals lacks too much.

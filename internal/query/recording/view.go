@@ -31,6 +31,7 @@ type View struct {
 	expr    parser.Expr
 	grid    engine.Grid
 	lens    Lens
+	anew    bool    // see JudgeAnew
 	reads   []*read // by the places of their uses; nil where the query has no use
 	rawFrom int64   // of its other selectors
 

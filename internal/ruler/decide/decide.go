@@ -18,6 +18,8 @@ type Question struct {
 	ProducerLabel  string
 	// Read evaluates the rule at a time. Every call is for the same cut.
 	Read func(r reading.Reading, at int64) (*View, error)
+	// AwaitDown takes the first reading again, but with the hosts that are presumed down still in their groups.
+	AwaitDown func() (*View, error)
 }
 
 // An Outcome is the answer to a question. An alert that it does not list is false.
@@ -95,7 +97,10 @@ func Step(q Question, gone *View) (o Outcome, _ error) {
 	}
 	for i := range q.Alerts {
 		a := &q.Alerts[i]
-		if gone.has(a.Series) || trueLate.Has(gone.alertOf(a.Series)) || s.verdict(a.Series, false) != unknown {
+		if gone.has(a.Series) || trueLate.Has(gone.alertOf(a.Series)) {
+			continue
+		}
+		if s.verdict(a.Series, false) != unknown && (a.FiredAt == 0 || !s.isStillDark(a.Series)) {
 			continue
 		}
 		o.Unknown.Add(a.Series)
@@ -110,9 +115,10 @@ func Step(q Question, gone *View) (o Outcome, _ error) {
 type step struct {
 	Question
 	gone      *View
-	firing    Set // empty unless some group falls short, or some sender is unheard
-	confirmed Set // those of them that were true at the last step
-	ripe      Set // the alerts that fire if they are true; nil until asked for
+	firing    Set   // empty unless some group falls short, or some sender is unheard
+	confirmed Set   // those of them that were true at the last step
+	ripe      Set   // the alerts that fire if they are true; nil until asked for
+	awaited   *View // nil until asked for
 	views     map[viewKey]*View
 	err       error // the first of Read. The verdicts are then of no use
 }
@@ -174,6 +180,21 @@ func (s *step) verdict(series labels.Labels, ifGone bool) verdict {
 		return trueOfSurvivors
 	}
 	return unknown
+}
+
+// isStillDark reports whether a series' group has nobody left but hosts that are presumed down. That is no sign that its trouble is over.
+func (s *step) isStillDark(series labels.Labels) bool {
+	if !s.gone.Down || s.gone.Settled || s.lateSamplesRefute(series, false) {
+		return false
+	}
+	if s.awaited == nil && s.err == nil {
+		s.awaited, s.err = s.AwaitDown()
+	}
+	if s.err != nil {
+		return false
+	}
+	share, _ := s.awaited.share(series)
+	return share == 0
 }
 
 // raisedByStillness reports whether an alert would fire for what the missing series do not do, as in changes(x[5m]) == 0.

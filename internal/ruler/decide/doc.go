@@ -23,7 +23,7 @@
 //     But nothing fires only for lack of samples that the cluster itself could not have heard.
 //  2. An overloaded survivor must page, though the values that are carried on keep a mean low. So after 45 s, an alert fires if
 //     it is true of any number of hosts like those that are left, and was not true of them when the others went.
-//  3. Made-up samples cannot stand for much of a group. So one with nobody left resolves nothing, and one that falls short fires
+//  3. Made-up samples cannot stand for much of a group. So one with nobody left resolves nothing until they retire, and one that falls short fires
 //     only what is true without the missing hosts too, or what their saved samples have made too high already.
 //     If all its hosts are merely late, their samples decide as they arrive.
 //

@@ -24,6 +24,7 @@ type View struct {
 	Undecided Set            // the results that depend on whether some sent series are copies
 	Away      []reading.Lack
 	Unheard   bool        // some of the missing senders could not have been heard
+	Down      bool        // some are presumed down
 	Late      *batch.Span // how far those have got that are merely late, if any are
 	// Settled says that every reading but Heard has these results.
 	Settled bool

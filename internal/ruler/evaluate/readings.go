@@ -42,6 +42,7 @@ type sight struct {
 	gone      *query.Answer
 	views     []decide.View          // of that, by step
 	carriedOn []decide.View          // nil until a step needs them
+	awaited   []decide.View          // likewise
 	earlier   map[int64]*decide.View // with the hosts gone, at the steps that late ones have reached
 }
 
@@ -73,6 +74,7 @@ func (v *sight) observation(ctx context.Context, i int, s *alert.State) (Observa
 		Policy:        v.rule.WhenPartial(),
 		ProducerLabel: v.engine.ProducerLabel(),
 		Read:          func(r reading.Reading, at int64) (*decide.View, error) { return v.read(ctx, r, at) },
+		AwaitDown:     func() (*decide.View, error) { return v.awaitDown(ctx, i) },
 	}, gone)
 	return Observation{
 		Outcome:     outcome,
@@ -117,13 +119,29 @@ func (v *sight) readEarlier(ctx context.Context, at int64) (*decide.View, error)
 	return v.earlier[at], err
 }
 
+// awaitDown is for the step at a position in the grid, and at once for the others.
+func (v *sight) awaitDown(ctx context.Context, i int) (_ *decide.View, err error) {
+	if v.awaited == nil {
+		if v.awaited, err = v.askAgain(ctx, v.grid, func(req *query.Request) { req.AwaitsDown = true }); err != nil {
+			return nil, err
+		}
+	}
+	return &v.awaited[i], nil
+}
+
 func (v *sight) reread(ctx context.Context, r reading.Reading, g engine.Grid) ([]decide.View, error) {
-	answer, err := v.engine.Reread(ctx, v.gone, func(req *query.Request) {
+	return v.askAgain(ctx, g, func(req *query.Request) {
 		req.Reading = r
-		req.Grid = g
 		if r.Kind == reading.Survivors { // Their page says what share they are, however large.
 			req.MinCoverage = 1
 		}
+	})
+}
+
+func (v *sight) askAgain(ctx context.Context, g engine.Grid, change func(*query.Request)) ([]decide.View, error) {
+	answer, err := v.engine.Reread(ctx, v.gone, func(req *query.Request) {
+		req.Grid = g
+		change(req)
 	})
 	switch {
 	case engine.IsClash(err) && v.grid.Len() == 1:
@@ -210,6 +228,7 @@ func viewsOf(r *rule.Rule, answer *query.Answer, g engine.Grid) []decide.View {
 			OneWindow: answer.OneWindow,
 			OneScrape: answer.OneScrape,
 			Away:      answer.Away,
+			Down:      answer.Down,
 			Late:      answer.Late,
 			Unheard:   answer.Unheard,
 			Settled:   answer.Settled,

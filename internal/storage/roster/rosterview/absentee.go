@@ -163,6 +163,24 @@ func (a *Absentee) Unexcused(m Missing) (_ Missing, excused bool) {
 	return Missing{plain.Counted(a.times.Down.Milliseconds()), m.Of}, true
 }
 
+// Awaited returns the absentee as it would be at a time if nobody were ever presumed down. That is itself, if it has not been.
+func (a *Absentee) Awaited(at int64) *Absentee {
+	presumed := func(m Missing) bool {
+		return m.From < m.To && m.To < at && (m.Of == nil || m.Of.Open() && !m.Of.Imported())
+	}
+	if a.State == Retired || a.excuse.Until == EverExcused.Until || !slices.ContainsFunc(a.Missing, presumed) {
+		return a
+	}
+	awaited := *a
+	awaited.Gone, awaited.Missing = max(a.Gone, at), slices.Clone(a.Missing)
+	for i, m := range a.Missing {
+		if presumed(m) {
+			awaited.Missing[i].To = at
+		}
+	}
+	return awaited.shared()
+}
+
 // absent reports whether the samples are not waited for at this cut. Every answer that they could match says so.
 func (m Missing) absent() bool { return m.Of == nil || m.Of.Open() && m.Of.Cause <= Delayed }
 

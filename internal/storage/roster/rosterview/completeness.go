@@ -115,6 +115,13 @@ func (g *Completeness) Grade() (weakest evidence.Grade, found bool) {
 	return 0, false
 }
 
+// PresumesDown reports whether some silence has lasted for too long to count against coverage at a time.
+func (g *Completeness) PresumesDown(at int64) bool {
+	return slices.ContainsFunc(g.Lists, func(r *ProducerList) bool {
+		return slices.ContainsFunc(r.Absentees, func(a *Absentee) bool { return a.Awaited(at) != a })
+	})
+}
+
 // Count is how many producers Absent has.
 func (g *Completeness) Count() (n int) {
 	for _, r := range g.Lists {

@@ -1,0 +1,16 @@
+# A dark host's alert resolved after 15 minutes
+
+**How it showed.** `x > 5` fired for a host, and its depot went dark. A quarter of an hour later the alert resolved, though nothing had been heard.
+
+**Found by.** The project's own developers, who had listed it as a choice.
+
+**Cause.** A host that is presumed down is in no group. So the alert's group was no longer withheld, and had no result, which reads as false.
+
+**Fix.** Before a firing alert resolves while some host is presumed down, its group is judged again with those hosts in it. If it has no other, the alert is unknown.
+That is the coverage of answers, so it holds for any grouping, and behind recorded names. A host that is retired or replaced keeps nothing, which bounds this by `--retire-after`.
+
+**What was not done.** A group with hosts left still does without the dark ones after 15 minutes. Otherwise one dead host would keep a fleet's alert open for a day, and hide its next episode.
+
+**Test.** `TestAnAlertOfADarkHostOutlastsAQuarterOfAnHour` in `internal/ruler`. `TestAnAlertOfAReplacedHostIsNotKeptForAnotherThatIsDown` has the healthy case.
+
+**Cost.** A machine that is removed without markers or a successor, while an alert about it fires, keeps that alert and a `VouchRulesUnknown` ticket until it is retired. Its rule takes one more query at each step meanwhile.
