@@ -5,7 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"vouch/internal/log/shardlog"
+	"vouch/internal/log/statelog"
+	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
+	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/storage/roster/quota"
 	"vouch/internal/storage/roster/rosterview"
@@ -75,19 +79,28 @@ func TestATeamsAlertGoesOnFiringAsItsSelectorWidensAndNarrows(t *testing.T) {
 }
 
 func TestATeamsRetentionArchivesNoSeriesOfAnothers(t *testing.T) {
-	left := func(recorded string) []float64 {
+	for _, isOld := range []bool{false, true} {
 		d := newArchiveDesk(t)
-		d.Push(querytest.Series(t, epoch+1000, time.Minute, `queue{depot="b",instance="broker"} 7x20`)...)
-		files := teamsFile(teamOfDepots("d0"), `{record: `+recorded+`, expr: sum by (depot) (load), labels: {vouch_retention: 30d}}`)
-		d.record(alert.Record{Edit: &alert.Edit{Basis: d.ledger.Edited(), Put: files}})
+		d.Push(querytest.Series(t, epoch+1000, time.Minute, `queue{depot="b",instance="broker"} 7x20`+"\n"+`queue{depot="d0",instance="own"} 8x20`)...)
+		files := teamsFile(teamOfDepots("d0"), `{record: queue, expr: sum by (depot) (load), labels: {vouch_retention: 30d}}`)
+		edit := &alert.Edit{Basis: d.ledger.Edited(), Put: files}
+		edit.Terms = d.changeOf(d.ledger, edit.Against(d.ledger.Rules()))
+		want := []float64{8}
+		for i := range edit.Terms.Begin {
+			if b := &edit.Terms.Begin[i]; isOld && b.Sent {
+				b.Within, b.Unshared = "", false
+				b.Expr = rulebook.Selector(rulebook.SentOnly(must(engine.ParseSelector(`queue`))))
+				want = []float64{7, 8}
+			}
+		}
+		d.apply(shardlog.Entry{Position: d.ledger.Position + 1, Data: statelog.EncodeQuickly(&entry{Record: alert.Record{Edit: edit}, Time: d.Now()})})
 		d.archiveAll()
 		d.expire()
-		return values(must(d.Ask(`queue{depot="b"}`, querytest.At(epoch+10*archiveMinute), querytest.MinCoverage(0))))
+		left := values(must(d.Ask(`sort(queue{instance!=""})`, querytest.At(epoch+10*archiveMinute), querytest.MinCoverage(0))))
+		if err := differs(left, want...); err != nil {
+			t.Errorf("with a term from format 6: %t: %v", isOld, err)
+		}
 	}
-	if err := differs(left("other")); err != nil {
-		t.Fatal(err)
-	}
-	testkit.KnownIssue(t, "teams-reach-each-other", differs(left("queue")))
 }
 
 func TestARecordedSeriesDoesNotPageAHostThatTeamsShare(t *testing.T) {
@@ -102,5 +115,20 @@ func TestARecordedSeriesDoesNotPageAHostThatTeamsShare(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+func TestTheClustersRetentionAndATeamsEachKeepWhatWasSent(t *testing.T) {
+	d := newArchiveDesk(t)
+	d.Push(querytest.Series(t, epoch+1000, time.Minute, `queue{depot="b",instance="broker"} 7x20`+"\n"+`queue{depot="d0",instance="own"} 8x20`)...)
+	const text = `{record: queue, expr: sum by (depot) (load), labels: {vouch_retention: 30d}}`
+	d.record(alert.Record{Edit: &alert.Edit{Basis: d.ledger.Edited(), Put: teamsFile(teamOfDepots("d0"), text)}})
+	d.archiveAll()
+	d.load("all.yml", `groups: [{name: g, rules: [`+text+`]}]`)
+	d.record(alert.Record{Edit: &alert.Edit{Basis: d.ledger.Edited(), Put: teamsFile(teamOfDepots("d0|d1"), text)}})
+	d.archiveAll()
+	d.expire()
+	if err := differs(values(must(d.Ask(`sort(queue{instance!=""})`, querytest.At(epoch+10*archiveMinute), querytest.MinCoverage(0)))), 7, 8); err != nil {
+		t.Error(err)
 	}
 }

@@ -23,6 +23,8 @@ type Definition struct {
 	Retention int64 `json:",omitempty"`
 	// Within is the selector of the team whose rule it is, if any. It says which rules share the retention.
 	Within string `json:",omitempty"`
+	// Unshared is false for a Sent rule from format 6, which serves the rules of all teams at once.
+	Unshared bool `json:",omitempty"`
 }
 
 // ID is the same for definitions that differ at most in their retention, and who shares it.

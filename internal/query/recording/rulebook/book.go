@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -118,7 +117,7 @@ func (b *Book) newNode(d pinned.Definition, order int, earlier *Book) *node {
 
 func (b *Book) loadedNodes(c Contents, earlier *Book) (all []*node) {
 	archived := c.Terms.Archived()
-	for _, d := range withSent(c.Rules) {
+	for _, d := range withSent(c.Rules, c.Terms) {
 		id := d.ID()
 		if twin := b.loaded[id]; twin != nil { // This rule would only repeat its results.
 			twin.Retention = max(twin.Retention, d.Retention)
@@ -133,34 +132,6 @@ func (b *Book) loadedNodes(c Contents, earlier *Book) (all []*node) {
 			n.serial = serial
 			n.term = t
 		}
-	}
-	return all
-}
-
-// withSent gives a team's rules of one name the longest of their retentions, and adds the rule that pins what is sent under that name.
-// The retention of a rule that is no team's holds for every team.
-func withSent(rules []pinned.Definition) []pinned.Definition {
-	type namesakes struct{ name, within string }
-	longest := map[namesakes]int64{}
-	sent := map[string]pinned.Definition{}
-	for _, d := range rules {
-		if d.Retention > 0 {
-			own := namesakes{d.Name, d.Within}
-			longest[own] = max(longest[own], d.Retention)
-			s := sent[d.Name]
-			sent[d.Name] = pinned.Definition{Retention: max(s.Retention, d.Retention), Interval: min(cmp.Or(s.Interval, d.Interval), d.Interval)}
-		}
-	}
-	all := slices.Clone(rules)
-	for i, d := range all {
-		all[i].Retention = max(longest[namesakes{d.Name, d.Within}], longest[namesakes{name: d.Name}])
-	}
-	for _, name := range slices.Sorted(maps.Keys(sent)) {
-		d := sent[name]
-		d.Name = name
-		d.Sent = true
-		d.Expr = Selector(SentOnly([]*labels.Matcher{Equal(model.MetricNameLabel, name)}))
-		all = append(all, d)
 	}
 	return all
 }

@@ -70,7 +70,7 @@ func (e *edit) retain(serial pinned.Serial, n *node) {
 	e.Retention[serial] = retention
 	alike := slices.DeleteFunc(slices.Clone(e.byName[n.Name]), func(other pinned.Serial) bool {
 		t := e.terms[other]
-		return t.Sent != n.Sent || t.Within != n.Within || !labels.Equal(t.Labels, n.Labels) || !t.HasPast()
+		return t.Sent != n.Sent || !labels.Equal(t.Labels, n.Labels) || !t.HasPast() || !haveOneOwner(&t.Definition, &n.Definition)
 	})
 	own := e.earlierVersions(serial, alike)
 	for _, other := range alike {
@@ -106,7 +106,8 @@ func (e *edit) begin(n *node) {
 		t := e.terms[serial]
 		_, ends := e.End[serial]
 		switch {
-		case unchanged || t.Sent != n.Sent:
+		case unchanged || t.Sent != n.Sent || !ends && t.Until == 0:
+		case areApart(&t.Definition, &n.Definition), t.Sent && !haveOneOwner(&t.Definition, &n.Definition):
 		case ends && differ(t.Labels, n.Labels) && e.hasSuccessor(t):
 		case ends && t.HasPast():
 			b.Succeeds = true
