@@ -19,6 +19,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A collector's receipt could go unheeded, so that a loss was not named](a-collectors-receipt-went-unheeded.md)
 - [A dark host's alert resolved after 15 minutes](a-dark-hosts-alert-resolved.md)
 - [A declared query is `unplanned` while its summaries are out of reach](a-declared-query-is-unplanned-out-of-reach.md)
+- [A declared query was `unplanned` while its summaries were out of reach](a-declared-query-is-unplanned-out-of-reach.md)
 - [`vouch drop up` said that nothing would change, and made failures clean](a-drop-of-up-hid-failures.md)
 - [A Pushgateway's last failure was clean if it came in one backlog with its removal](a-failure-before-a-removal-was-clean.md)
 - [A group that was deleted during an outage stayed failing](a-feed-forgot-its-good-turns.md)

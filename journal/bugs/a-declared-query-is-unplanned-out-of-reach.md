@@ -1,11 +1,13 @@
-# A declared query is `unplanned` while its summaries are out of reach (open)
+# A declared query was `unplanned` while its summaries were out of reach
 
 **How it showed.** Once, in [a recorded run](../promise-check-11.md), just after `backfilling` had turned false. Four of six servers had been killed or cut off in the last 6 s.
 
 **Found by.** A check of the promises. It is what [an earlier fix](a-declared-query-was-briefly-unplanned.md) left.
 
-**Cause.** A ready server whose replica lacks the summaries gives its own refusal if no peer answers.
+**Cause.** A ready server whose replica lacked the summaries gave its own refusal if no peer answered.
 
-**Fix.** None was tried. The refusal should be `unavailable`.
+**Fix.** It says `unavailable` unless it is alone in its cluster, or a peer has said that it lacks them too. An old `cut` already went by that rule.
 
-**Test.** The last case of `TestADeclaredQueryIsUnplannedOnlyWhileAReadyServerLacksIt` is expected to fail.
+**Test.** The last case of `TestADeclaredQueryIsUnplannedOnlyWhileAReadyServerLacksIt`.
+
+**Cost.** A server that reaches no peer says `unavailable` also of a range that is longer than was declared. The message still says why.

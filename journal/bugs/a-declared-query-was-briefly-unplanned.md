@@ -17,4 +17,4 @@ and says `unavailable` if it is not ready itself. No server sends back a peer's 
 **Test.** `TestADeclaredQueryIsUnplannedOnlyWhileAReadyServerLacksIt` in `server/api`, and `TestAnOwnerThatLacksAViewIsNotTheLastWord` in `storage/mirror`.
 
 **Cost.** While a plan rolls out, or for a range that is longer than was declared, a server without the shard asks all its owners in turn, and a refusal of `source=summary` takes one more hop.
-A server that cannot answer at all says `unavailable` also of a query that truly is not planned. If no replica that can be reached has the summaries, the refusal is still `unplanned`.
+A server that cannot answer at all says `unavailable` also of a query that truly is not planned. If no peer could be reached, the refusal [stayed `unplanned`](a-declared-query-is-unplanned-out-of-reach.md) until a later fix.

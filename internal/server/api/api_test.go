@@ -77,7 +77,7 @@ func TestACutIsGoneOnlyIfAPeerSaysSoToo(t *testing.T) {
 	a := New(Config{Node: &cutOff{starting{dispatch.Peer{URL: peer.URL, Alive: t.Context()}}}, Registry: prometheus.NewRegistry()})
 	gone := func() bool {
 		c := &call.Call{W: httptest.NewRecorder(), R: httptest.NewRequest("GET", "/api/v1/query", nil)}
-		return !a.router.dispatcher.ForwardOldCut(t.Context(), c) && !a.router.dispatcher.PeersMayKeepCut(c)
+		return !a.router.dispatcher.ForwardOldCut(t.Context(), c) && !a.router.dispatcher.PeersMayHaveIt(c)
 	}
 	if !gone() {
 		t.Error("the peer lacks it too, and it is not gone")

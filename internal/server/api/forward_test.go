@@ -17,7 +17,6 @@ import (
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/team"
 	"vouch/internal/wire/apiv1"
-	"vouch/tools/testkit"
 )
 
 // A member is a server whose state a test sets.
@@ -29,6 +28,7 @@ type member struct {
 
 func (m *member) Backend() *dispatch.Backend { return m.backend }
 func (m *member) Ready() bool                { return m.ready }
+func (m *member) Status() apiv1.Status       { return apiv1.Status{Servers: make([]apiv1.ServerStatus, 2)} }
 
 // A server that said that the backfill is over spoke for the summaries that it knew of. It may then come to read others.
 func TestADeclaredQueryIsUnplannedOnlyWhileAReadyServerLacksIt(t *testing.T) {
@@ -77,12 +77,7 @@ func TestADeclaredQueryIsUnplannedOnlyWhileAReadyServerLacksIt(t *testing.T) {
 	f(true, "no tables", "no tables", "unplanned")
 	f(true, "old plan", "old plan", "unplanned")
 	f(false, "old plan", "old plan", "unplanned")
-
-	var symptom error
-	if w := ask(true, "no tables", "no answer"); w.Header().Get(apiv1.RefusedHeader) == "unplanned" {
-		symptom = fmt.Errorf("with the only peer out of reach, a declared query is unplanned: %.200s", w.Body)
-	}
-	testkit.KnownIssue(t, "a-declared-query-is-unplanned-out-of-reach", symptom)
+	f(true, "no tables", "no answer", "unavailable")
 }
 
 func TestAPeerIsToldWhoseRequestItServes(t *testing.T) {

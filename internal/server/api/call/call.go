@@ -52,7 +52,7 @@ type Call struct {
 
 	Logged querylog.Query
 
-	CutDenied  bool            // a peer has said that it does not keep the cut either
+	PeerLacks  bool            // a peer has said that it lacks the cut or the summaries too
 	Metered    context.Context // has its meter, or is nil
 	CloseMeter func()
 

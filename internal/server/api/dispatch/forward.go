@@ -52,9 +52,9 @@ func (d *Dispatcher) ForwardOldCut(ctx context.Context, c *call.Call) bool {
 	return slices.ContainsFunc(d.peersFor(c), func(peer Peer) bool { return d.forwardTo(ctx, c, peer, true) })
 }
 
-// PeersMayKeepCut reports whether forwardOldCut had peers to ask, and reached none.
-func (d *Dispatcher) PeersMayKeepCut(c *call.Call) bool {
-	return !c.CutDenied && c.R.Header.Get(ForwardedHeader) == "" && len(d.Node.Status().Servers) > 1
+// PeersMayHaveIt follows a search for a cut or for summaries. It reports whether there were peers to ask, and none was reached.
+func (d *Dispatcher) PeersMayHaveIt(c *call.Call) bool {
+	return !c.PeerLacks && c.R.Header.Get(ForwardedHeader) == "" && len(d.Node.Status().Servers) > 1
 }
 
 func (d *Dispatcher) forwardTo(ctx context.Context, c *call.Call, peer Peer, needsCut bool) bool {
@@ -84,11 +84,12 @@ func (d *Dispatcher) forwardTo(ctx context.Context, c *call.Call, peer Peer, nee
 		return false
 	}
 	if needsCut && resp.StatusCode != http.StatusOK && bytes.Contains(body.Bytes(), []byte(`"refused":"`+refusal.CutExpired+`"`)) {
-		c.CutDenied = true
+		c.PeerLacks = true
 		return false
 	}
 	// Each server takes up a plan in its own time. Ours may have said that the query is planned, and a peer must not unsay that.
 	if !needsCut && resp.StatusCode == http.StatusServiceUnavailable && resp.Header.Get(apiv1.RefusedHeader) == string(refusal.Unplanned) {
+		c.PeerLacks = true
 		return false
 	}
 	for _, name := range []string{"Retry-After", apiv1.RefusedHeader, apiv1.CertificateHeader} {

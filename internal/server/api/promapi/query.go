@@ -54,8 +54,10 @@ func (a *handler) queries(grid func(*call.Params) engine.Grid) http.HandlerFunc 
 			}
 			passedOn := !early && ((f.Refused == refusal.Unavailable || f.Lagging && req.Cut == "") && a.Forward(ctx, c) ||
 				f.Refused == refusal.CutExpired && a.ForwardOldCut(ctx, c))
-			if f.Refused == refusal.CutExpired && a.PeersMayKeepCut(c) {
+			if f.Refused == refusal.CutExpired && a.PeersMayHaveIt(c) {
 				f = call.Classify(refusal.New(refusal.Unavailable, "this server does not keep that cut, and cannot reach the others; ask one of them"))
+			} else if f.Lagging && req.Cut == "" && a.PeersMayHaveIt(c) {
+				f = call.Classify(refusal.New(refusal.Unavailable, "this server cannot reach the others, and %s", f.Message))
 			}
 			if !passedOn {
 				a.Fail(c, call.Classify(a.Explain(f)), answer.Certificate)
