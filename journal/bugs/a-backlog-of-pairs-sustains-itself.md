@@ -1,13 +1,32 @@
-# A cluster that is short of cores may never make up the backlog of pairs (open)
+# A cluster that was short of cores never made up the backlog of pairs
 
-**How it showed.** 2,400 hosts began to push through eight pairs of Prometheus-like senders to three servers on two cores. The senders fell behind while their series were being made, and after two minutes still got almost no push through.
-The same cores carry 5,000 hosts from single senders. It showed both before and after [their fix](a-backlog-sustains-itself.md).
+**How it showed.** 2,400 hosts began to push through eight pairs of Prometheus-like senders to three servers on two cores. The senders fell behind while their series were being made, and after four minutes still got almost no push through.
+So did those of 1,200 hosts, for which calm takes 60 to 70% of those cores. It showed both before and after [the fix for single senders](a-backlog-sustains-itself.md).
 
 **Found by.** The developer of that fix, with the judge's `--pairs`.
 
-**Cause.** While the queues of two replicas are behind by different times, the choice of whose samples to publish reads the saved ones back, series by series. The verdict then compares the replicas' views for each metric.
-In a profile, these took over half of the servers' time. Gathering a record's pieces spares neither.
+**Cause.** We replayed one shard's log from such a run, and counted. A late sample cost five to ten times what a punctual one did, for two reasons.
 
-**Fix.** None yet. No run has shown what happens to pairs that are calm before a gap.
+- **The standby took over from a leader that only the cluster was holding up.** A leader has 7.5 s for its turn, and a slow ack delays one replica's queue and not the other's.
+  A takeover reads the saved samples of every series of its metric, which slows the acks further. In three minutes, each series changed hands between two and three times. One run caught up, and fell behind again by this alone.
+- **The producer was added up every two seconds, and after each scrape.** A single sender's backlog waits up to 40 s for that. A pair's was left out, though its verdict costs more than two punctual scrapes of both replicas.
 
-**Test.** `TestAPairsBacklogReadsNoMoreSamplesThanItsPunctualScrapes` is expected to fail. It shows the reads, and not the overload.
+**Fix.** The time in which the cluster holds both replicas up does not count against the leader, as it does not towards a host's absence. A leader that stopped before the pushes that are stuck is not waited for.
+A pair's backlog is added up as seldom as any other.
+
+Each row is one run of 1,200 hosts on two cores. Other work shared the machine, and slowed some runs by half.
+
+| build | from the start | after 60 s without the gateway |
+| --- | --- | --- |
+| before | under a third of the live rate after 100 s | 1.2 times the live rate; not drained after 140 s |
+| added up seldom | caught up after 145 s, **and then fell behind again** | a third of the live rate, for the 50 s that we watched |
+| and no takeover | caught up after 70 s | drained after 85 s; dashboards were back after 100 s, and every page came |
+
+In replays, the first change halved the cost of a backlog. The second ended all 90,000 decisions to publish a standby's sample in a start, and halved the cost again.
+
+**What is left.** When a gateway dies, a standby's last scrape is published if the leader's had not come. Those metrics do change hands, so the first 30 s after the gap gain nothing.
+
+**Test.** `TestAPairsBacklogReadsNoMoreSamplesThanItsPunctualScrapes`, the pair in `TestABacklogInPiecesLeavesFewCatalogsAndThenNoAbsence`, and `TestAStandbyThatIsHeldUpStillTakesOverFromADeadLeader`.
+
+**What it cost.** A leader that dies while the cluster holds both replicas up is replaced later: 7.5 s after the stuck pushes have passed its next turn by `--overdue`. Answers wait meanwhile, or name the host.
+The steps that a pair's backlog has filled stay withheld until it has come up to 45 s further, or has paused for 5 s.

@@ -1,7 +1,7 @@
 # A busy cluster can take minutes to recover from a short gap in pushes (open)
 
 **How it showed.** 5,000 hosts pushed through eight Prometheus-like senders to three servers, which calm kept 60% busy on two cores. After 45 s without the gateway, the backlog grew for good.
-Every dashboard failed, most pages never came, healthy hosts were named, and the servers called themselves full. With pairs of senders [it still can](a-backlog-of-pairs-sustains-itself.md).
+Every dashboard failed, most pages never came, healthy hosts were named, and the servers called themselves full. Pairs of senders had [causes of their own](a-backlog-of-pairs-sustains-itself.md).
 
 **Found by.** Independent tests on real processes.
 

@@ -111,15 +111,32 @@ func (s *queuedShard) shownAt(position uint64, series []labels.Labels) (shown []
 
 // Each catalog is a transition for every reader, and is kept for a cutLife.
 func TestABacklogInPiecesLeavesFewCatalogsAndThenNoAbsence(t *testing.T) {
+	t.Run("alone", func(t *testing.T) { drainBacklogInPieces(t, 0) })
+	t.Run("pair", func(t *testing.T) { drainBacklogInPieces(t, 0, 1) })
+}
+
+func drainBacklogInPieces(t *testing.T, replicas ...batch.HAReplica) {
 	const interval, pieces = 10_000, 10
 	s, catalogs := newSplitTarget(), map[*rosterview.Catalog]bool{}
-	next := slices.Repeat([]int64{s.clock}, pieces)
+	send := func(piece int, at int64) {
+		for _, replica := range replicas {
+			s.sendAs(replica, piece, at, 1)
+		}
+	}
+	for range 5 * (len(replicas) - 1) {
+		for piece := range pieces {
+			send(piece, s.clock)
+		}
+		s.until(s.clock + interval)
+	}
+	stopped := s.clock
+	next := slices.Repeat([]int64{stopped}, pieces)
 	s.until(s.clock + 600_000)
 	drain := func() {
 		s.until(s.clock + 1000)
 		for piece := range next {
-			if isHeldUp := next[0] < start+int64(piece+5)*interval; next[piece] <= s.clock && !isHeldUp {
-				s.send(piece, next[piece], 1)
+			if isHeldUp := next[0] < stopped+int64(piece)*interval; next[piece] <= s.clock && !isHeldUp {
+				send(piece, next[piece])
 				next[piece] += interval
 			}
 		}

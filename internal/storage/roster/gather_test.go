@@ -12,7 +12,6 @@ import (
 
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/holdup"
-	"vouch/tools/testkit"
 )
 
 // A splitTarget has 100 series, which come in ten pieces.
@@ -39,6 +38,17 @@ func (s splitTarget) until(now int64) {
 	for s.clock < now {
 		s.Publish()
 		s.Begin(s.position+1, max(start, s.clock+500))
+	}
+}
+
+// holdUpUntil lets time pass, while the cluster keeps the pushes waiting that have got to stuckAt.
+func (s splitTarget) holdUpUntil(now, stuckAt int64) {
+	for s.clock < now {
+		s.until(s.clock + 1)
+		stuck := holdup.Sender{StuckAt: uint32(stuckAt / 1000), Awaited: true}
+		anybody := stuck
+		anybody.Producer = holdup.Any
+		s.noteHoldUps(holdup.ListOf(stuck, anybody))
 	}
 }
 
@@ -133,23 +143,45 @@ func TestAPairsBacklogReadsNoMoreSamplesThanItsPunctualScrapes(t *testing.T) {
 			for piece := range 20 {
 				s.until(at + int64(piece)*100)
 				due := at
-				if at >= start+200_000 { // Each queue is behind by another time.
+				if at >= start+200_000 { // The cluster keeps each queue behind by another time.
 					due -= behind * int64(2+piece*7%5) / 6
 				}
 				for ; start+50_000+sent[piece] <= due; sent[piece] += 10_000 {
 					s.sendAs(batch.HAReplica(1+piece%2), piece/2, start+50_000+sent[piece], 1)
 				}
 			}
+			if at >= start+200_000 && behind > 0 {
+				s.holdUpUntil(at+10_000, at-behind)
+			}
 		}
 		return reads
 	}
-	var symptom error
 	if punctual, late := readsOf(0), readsOf(60_000); late > 2*punctual+100 {
-		symptom = fmt.Errorf("series are read %d times, and %d times if the same scrapes are punctual", late, punctual)
-	} else {
-		t.Log(punctual, late)
+		t.Errorf("series are read %d times, and %d times if the same scrapes are punctual", late, punctual)
 	}
-	testkit.KnownIssue(t, "a-backlog-of-pairs-sustains-itself", symptom)
+}
+
+func TestAStandbyThatIsHeldUpStillTakesOverFromADeadLeader(t *testing.T) {
+	for _, behind := range []int64{0, 60_000} {
+		s := newSplitTarget()
+		for at := int64(start + 50_000); at <= start+260_000; at += 10_000 {
+			for piece := range 20 {
+				isLeaders, died := piece < 10, at >= start+200_000
+				if !died {
+					s.until(at + int64(piece)*100)
+				} else {
+					s.until(start + 200_000 + behind)
+					s.holdUpUntil(at+behind+int64(piece)*100, at)
+				}
+				if !isLeaders || !died {
+					s.sendAs(batch.HAReplica(1+piece/10), piece%10, at, 1)
+				}
+			}
+		}
+		if got := s.saved[s.series[3]]; !slices.Contains(got, promql.FPoint{T: start + 220_000, F: 1}) {
+			t.Errorf("%d ms behind, the series ends at %d", behind, got[len(got)-1].T-start)
+		}
+	}
 }
 
 func TestASecondValueForAGatheredSampleIsRefused(t *testing.T) {

@@ -53,7 +53,7 @@ func (s spliceSource) Sender(number publish.Lane) publish.Sender {
 	pushes := l.Sender.Kind == evidence.Export || l.Sender.Kind == evidence.Anonymous && !l.Scrapes()
 	collects := l.Sender.Kind == evidence.Collector
 	return publish.Sender{Name: l.Name, Scrapes: !pushes, Replica: isReplica(l), Collects: collects, Exports: l.Sender.Kind == evidence.Export,
-		Imports: l.Sender.Kind == evidence.Import, Gone: collects && l.State() != lane.Live, Claimed: l.IsClaimed()}
+		Imports: l.Sender.Kind == evidence.Import, Gone: collects && l.State() != lane.Live, Claimed: l.IsClaimed(), HeldUp: l.LastHeldUp()}
 }
 
 // lane is nil if it has been forgotten.

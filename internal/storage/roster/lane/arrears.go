@@ -1,6 +1,10 @@
 package lane
 
-import "vouch/internal/wire/holdup"
+import (
+	"cmp"
+
+	"vouch/internal/wire/holdup"
+)
 
 // A sender that the cluster has kept waiting is behind through no fault of its own. Its timers therefore count from when
 // the cluster last stood in its way and, after that, from each batch with which it makes up ground.
@@ -19,19 +23,17 @@ type arrears struct {
 }
 
 // listening returns the time from which the lane's timers count at the earliest.
-func (l *Lane) listening() int64 { return max(l.Listening, l.arrears.heldUp, l.arrears.gained) }
+func (l *Lane) listening() int64 { return max(l.LastHeldUp(), l.arrears.gained) }
+
+// LastHeldUp is when the cluster last stood in the lane's way.
+func (l *Lane) LastHeldUp() int64 { return max(l.Listening, l.arrears.heldUp) }
 
 // Origin is that of the lane's last push, or 0.
 func (l *Lane) Origin() uint32 { return uint32(l.arrears.origin) }
 
 // HoldUp takes the word that the lane's origin is stuck, and reports whether the lane's next samples may be waiting there.
 func (l *Lane) HoldUp(sender holdup.Sender) bool {
-	next := l.newest + l.interval
-	if l.interval == 0 {
-		next += FirstInterval
-	}
-	stoppedBefore := next+l.Times.Overdue.Milliseconds() < int64(sender.StuckAt)*1000
-	if stoppedBefore || l.state == Retired {
+	if l.stoppedBefore(sender) || l.state == Retired {
 		return false
 	}
 	if sender.Awaited && l.state == Live {
@@ -40,11 +42,16 @@ func (l *Lane) HoldUp(sender holdup.Sender) bool {
 	return true
 }
 
+func (l *Lane) stoppedBefore(sender holdup.Sender) bool {
+	next := l.newest + cmp.Or(l.interval, FirstInterval)
+	return next+l.Times.Overdue.Milliseconds() < int64(sender.StuckAt)*1000
+}
+
 // HoldBack is HoldUp for an absent lane whose backlog is coming. While the cluster keeps that from making up ground, its lag
 // is steady, and would pass for the sender's usual delay. Each scrape would then cost several times as much.
 func (l *Lane) HoldBack(senders []holdup.Sender) {
 	for _, sender := range senders {
-		if sender.Awaited && !l.IsTooFarBehind() {
+		if sender.Awaited && !l.IsTooFarBehind() && !l.stoppedBefore(sender) {
 			l.arrears.heldUp = l.Clock
 		}
 	}

@@ -240,11 +240,13 @@ func (in *Intake) Finish() Outcome {
 	return Outcome{Drains: drains, News: in.news || in.strayNews || in.failsAnew, MayWait: in.mayWait(), Review: in.reopened || in.news && !in.mayPutOffReview()}
 }
 
+// onlyDrains holds for more of a backlog if the producer has several senders, whose verdict costs many times what a scrape does:
+// for whole scrapes too, and for those that are waited for only because the cluster has held them up.
 func (in *Intake) onlyDrains() bool {
 	isPart := 2*len(in.columns) <= in.size || len(in.columns) < in.open // Several queues' pieces may have been gathered.
-	isPiece := in.news && len(in.Events) == 0 && isPart && in.size > manySeries
-	carriesOn := in.state == Live && !in.eventful
-	if !isPiece || !in.isRemoteWrite() || in.Shared || in.state == Retired || carriesOn {
+	isPiece := in.news && len(in.Events) == 0 && (isPart || in.Shared) && in.size > manySeries
+	carriesOn := in.state == Live && !in.eventful && !(in.Shared && in.Changed)
+	if !isPiece || !in.isRemoteWrite() || in.state == Retired || carriesOn {
 		return false
 	}
 	newest := slices.Max(in.batch.Samples.Times)
@@ -254,7 +256,7 @@ func (in *Intake) onlyDrains() bool {
 		}
 		s := in.peek(column)
 		due := newest + s.usual(FirstInterval) + s.delay.millis() + in.Times.Overdue.Milliseconds()
-		return in.Clock <= due || in.state == Live && s.status != overdue
+		return in.Clock <= due || in.state == Live && s.status != overdue && !in.Shared
 	}
 	return !slices.ContainsFunc(in.columns, isAwaited)
 }

@@ -44,6 +44,8 @@ type Sender struct {
 	Claimed bool
 	// Gone says that it is a collector that has fallen silent. None of its scrapes is worth waiting for.
 	Gone bool
+	// HeldUp is the log time at which the cluster last kept its samples waiting.
+	HeldUp int64
 }
 
 // A Standing is what one lane has said of one series so far.
