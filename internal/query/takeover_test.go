@@ -80,6 +80,30 @@ func TestAHistogramThatMovesFromPrometheus2IsNeverWithheld(t *testing.T) {
 	}
 }
 
+// Prometheus sends every 5 s. It is overdue before the collector's values have stopped waiting for it.
+func TestAHistogramIsNotWithheldWhileItsNewSpellingTakesOver(t *testing.T) {
+	const scrape = "up{instance='a',job='j'} 1\nh_bucket{instance='a',job='j',le='%s'} 1\nh_bucket{instance='a',job='j',le='+Inf'} 2"
+	for flushes := range 5 {
+		t.Run(fmt.Sprint(flushes), func(t *testing.T) {
+			s := newScene(t)
+			pushes := arrivals(t, []stint{{series: fmt.Sprintf(scrape, "1"), from: 30_700, to: 65_000, every: 5000}})
+			for now := 45; now < 90; now++ {
+				s.until(now)
+				for ; now%5 == flushes && len(pushes) > 0 && pushes[0].at <= int64(now)*1000; pushes = pushes[1:] {
+					pushes[0].at = int64(now) * 1000
+					s.deliver(pushes[0])
+				}
+				if now == 54 {
+					s.senders["collector"] = &sender{series: fmt.Sprintf(scrape, "1.0"), every: 5, delay: 2, scrapes: true, stream: 1}
+				}
+				if a, err := s.Ask(`sum by (le) (rate(h_bucket[1m]))`, querytest.At(fromStart(now)), querytest.MinCoverage(1)); err != nil || len(a.Withheld) > 0 {
+					t.Fatalf("at %d s it names %v (%v)", now, a.Certificate.Producers.Absent, err)
+				}
+			}
+		})
+	}
+}
+
 // wantRespelled demands each bucket once. Only a rate over the change of spelling is to warn, which comes within two intervals of a time.
 func (s *scene) wantRespelled(at, stopped int) {
 	a, err := s.Ask(`sum(h_bucket)`, querytest.At(fromStart(at)+500), querytest.MinCoverage(1))

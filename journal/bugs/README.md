@@ -77,7 +77,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Very large aggregations withhold more than their coverage demands](large-aggregations-withhold-too-much.md)
 - [Late samples end some cuts early](late-samples-end-some-cuts.md)
 - [A long window on a recorded series holds a page back](long-recorded-windows-hold-a-page.md)
-- [One answer about a histogram is refused after a move from Prometheus 2](one-answer-is-refused-after-a-move.md)
+- [One answer about a histogram was refused after a move from Prometheus 2](one-answer-is-refused-after-a-move.md)
 - [With two sets of Alertmanagers, a page was lost or repeated](receipts-were-not-by-destination.md)
 - [A late episode paged nobody, paged twice, or was only a ticket](a-late-episode-was-cut-short.md)
 - [A server does not know all that the one before it has sent](a-successor-does-not-know-what-was-said.md)

@@ -1,9 +1,14 @@
-# One answer about a histogram is refused after a move from Prometheus 2 (open)
+# One answer about a histogram was refused after a move from Prometheus 2
 
-**How it showed.** One of 34 answers was refused in two of three runs, where 31 had been before [the fix](a-respelled-bucket-was-missing.md).
+**How it showed.** One of 34 answers was refused in two of three runs, where 31 had been before [the first fix](a-respelled-bucket-was-missing.md).
 
 **Found by.** An independent run of the reproductions.
 
-**Cause.** Not traced.
+**Cause.** The stopped Prometheus is overdue some seconds before the collector's values stop waiting for it. The step between the two spellings was let pass only once the old one had ended.
+Until then it was named, and the watermark stood in it. The first test asked only afterwards.
 
-**Test.** None yet.
+**Fix.** That step is let pass as soon as the value at its end is saved.
+
+**Cost.** None.
+
+**Test.** `TestAHistogramIsNotWithheldWhileItsNewSpellingTakesOver`.

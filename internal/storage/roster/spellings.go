@@ -14,6 +14,7 @@ func (c claim) unlessRespelled(column int32, lacked spans) spans {
 	}
 	var respelled spans
 	for _, other := range c.splice.Respellings(column) {
+		lacked = lacked.withoutAll(c.pendingStep(column, other)).withoutAll(c.pendingStep(other, column))
 		for name, owned := range c.splice.Owners(other).During(batch.Span{From: c.splice.Oldest(other) - 1, To: batch.Forever}) {
 			shown := shownBy(name, owned, other, c.all)
 			if owner := claimOf(name, c.all); owner != nil && len(shown) > 0 && owned.To != batch.Forever {
@@ -33,6 +34,23 @@ func (c claim) unlessRespelled(column int32, lacked spans) spans {
 		out[0].To = oldest - 1
 	}
 	return lacked.withoutAll(respelled.withinAll(out.withAll(c.splice.Breaks(column))))
+}
+
+// pendingStep returns the step from a spelling whose sender has fallen silent to another that is taking over.
+func (c claim) pendingStep(from, to int32) (steps spans) {
+	for _, next := range append(c.splice.WaitingValues(to), c.splice.Oldest(to)) {
+		owner := claimOf(c.splice.Owners(from).At(next-1), c.all)
+		if owner == nil {
+			continue
+		}
+		if cover := owner.cover(from); len(cover) > 0 {
+			step := batch.Span{From: cover[len(cover)-1].To, To: next - 1}
+			if step.From < step.To && step.To-step.From <= owner.stepInto(step, from, owner.Standing(from).Interval) {
+				steps = steps.with(step)
+			}
+		}
+	}
+	return steps
 }
 
 // nameChangesOfSpelling adds the moments at which a series has given way to another spelling. A rate over one is in two parts,

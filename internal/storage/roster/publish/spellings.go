@@ -45,6 +45,16 @@ func (s *Splice) Respellings(i int32) []int32 {
 	return slices.DeleteFunc(slices.Clone(c.group.spellings[i]), func(other int32) bool { return other == i || s.columns[other].lanes()&c.lanes() != 0 })
 }
 
+// WaitingValues returns the times of a series' values that have yet to be decided.
+func (s *Splice) WaitingValues(i int32) (times []int64) {
+	for _, w := range s.columns[i].waiting {
+		if !w.marker {
+			times = append(times, w.t)
+		}
+	}
+	return times
+}
+
 func (s *Splice) findSpellings(g *group) {
 	byKey := map[boundKey][]int32{}
 	for _, i := range g.columns {
