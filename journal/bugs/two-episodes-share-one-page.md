@@ -1,11 +1,18 @@
 # Two episodes that meet at Alertmanager share one page (open)
 
-**How it shows.** An alert ends and fires again during an outage. Its first page stays open, and the second episode gets none. And if an episode is being replayed when the next begins, the second notification is for the old one again, under `vouch_episode`.
+**How it shows.** An alert ends and fires again during an outage. Its first page stayed open, and the second episode got none. And if an episode is being replayed when the next begins, the second notification is for the old one again, under `vouch_episode`.
 
 **Found by.** The tests of [the outbox](../outbox.md#several-episodes-of-one-alert).
 
 **Cause.** Alertmanager notifies once for a set of labels, and an episode that fires now must have the alert's own.
 
-**Fix.** None. Posting the first one's end just before the second was tried, and resolved pages that were rightly open. To wait until Alertmanager has noticed that end would delay a live page by a `group_interval`.
+**Fix.** For the first case. Alertmanager keeps the first start when it merges two episodes, which shows it. So a link that has not itself delivered the last episode's end asks after its post, and then sends the new one under `vouch_episode` too.
+A link's own memory would not do: another server may have delivered that end, and a successor has none. A successor finds the second alert in the same list, and ends it in time.
 
-**Test.** `TestEachOfTwoEpisodesThatMeetAtAlertmanagerPagesOnce`.
+**What is left.** The second case, in which there are two pages for two episodes, but both name the first. Nothing changes with `--plain-notifications`, or if Alertmanager's list cannot be read.
+
+**Cost.** One request for that list after an outage or a change of the notifying server, if some alert has fired twice within an hour. Both alerts stay open until the second episode ends.
+
+**What failed.** Posting the first one's end just before the second was tried, and resolved pages that were rightly open. To wait until Alertmanager has noticed that end would delay a live page by a `group_interval`.
+
+**Test.** `TestEachOfTwoEpisodesThatMeetAtAlertmanagerPagesOnce`, whose second case is expected to fail, and `TestAnEpisodeThatAlertmanagerHasMergedPagesApartUntilItEnds`.

@@ -332,7 +332,46 @@ func TestEachOfTwoEpisodesThatMeetAtAlertmanagerPagesOnce(t *testing.T) {
 					err = fmt.Errorf("the pages are for the episodes from %v", starts)
 				}
 			})
-			testkit.KnownIssue(t, "two-episodes-share-one-page", err)
+			if replayed := outageFrom < 10; replayed {
+				testkit.KnownIssue(t, "two-episodes-share-one-page", err)
+			} else if err != nil {
+				t.Error(err)
+			}
 		})
 	}
+}
+
+func TestAnEpisodeThatAlertmanagerHasMergedPagesApartUntilItEnds(t *testing.T) {
+	for _, killedAt := range []int{55, 80, 0} {
+		inWorld(t, func(w *world) {
+			a := w.start("a")
+			w.firing = during(10, 40, 50, 100)
+			w.until(20)
+			a.setWay(way{refused: true})
+			w.until(55)
+			if killedAt != 55 {
+				a.setWay(way{})
+			}
+			if killedAt != 0 {
+				w.until(killedAt)
+				w.kill("a")
+				w.start("b")
+			}
+			w.expectFiring(99, "10, 50 apart")
+			w.expectFiring(115, "")
+		})
+	}
+}
+
+func TestAnEpisodeAfterAnEndingThatAnotherServerHasSentPagesOnce(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a := w.start("a")
+		w.start("b")
+		w.firing = during(10, 50, 60)
+		w.until(20)
+		a.setWay(way{refused: true})
+		w.until(60)
+		a.setWay(way{})
+		w.expectFiring(70, "60")
+	})
 }

@@ -82,6 +82,9 @@ func (c *composer) place(m *message) {
 			c.setApart(earlier)
 		}
 	}
+	if earlier != nil && earlier.key == m.key && earlier.overBy(m.startsAt-moment) {
+		m.follows = earlier.episode
+	}
 	c.messages[m.key] = m
 }
 
@@ -91,9 +94,13 @@ func (c *composer) setApart(m *message) {
 	if m.shownUntil <= c.now-resendEnded {
 		return
 	}
-	name := time.UnixMilli(m.startsAt).UTC().Format(time.RFC3339Nano)
-	m.identity = identityOf(labels.NewBuilder(m.labels).Set(episodeLabel, name).Labels())
+	m.identity, m.follows = m.apart(), nil
 	c.messages[m.key] = m
+}
+
+func (m *message) apart() identity {
+	name := time.UnixMilli(m.startsAt).UTC().Format(time.RFC3339Nano)
+	return identityOf(labels.NewBuilder(m.labels).Set(episodeLabel, name).Labels())
 }
 
 func (m *message) overWhenSent() bool { return m.overBy(m.sentAt) }

@@ -58,8 +58,9 @@ type link struct {
 type said struct {
 	told    map[string]word
 	putOff  putOff
-	lost    alert.Span // the ledger's, of which told speaks
-	spokeAt time.Time  // when it last had the role to speak
+	merged  map[string]int64 // the starts of the episodes that the Alertmanager has taken for the one before, by their keys
+	lost    alert.Span       // the ledger's, of which told speaks
+	spokeAt time.Time        // when it last had the role to speak
 }
 
 // A word is the last that a link has posted on one alert.
@@ -87,7 +88,7 @@ func newLink(n *Notifier, to *alertmanager, a *destination) *link {
 		news:        make(chan struct{}, 1),
 		sent:        n.sent.WithLabelValues(to.url.String()),
 		errors:      n.errors.WithLabelValues(to.url.String()),
-		said:        &said{told: map[string]word{}, putOff: putOff{}},
+		said:        &said{told: map[string]word{}, putOff: putOff{}, merged: map[string]int64{}},
 		identities:  identities{to: to},
 	}
 }
@@ -148,7 +149,7 @@ func (l *link) round(ctx context.Context) (done bool, err error) {
 	if _, err := l.postFor(ctx, math.MaxInt64, l.endingsBefore(due), v.now); err != nil {
 		return false, err
 	}
-	all := due
+	all, unsure := due, l.mayMerge(due)
 	isSuspect := func(m *message) bool { return l.told[m.key].among > 0 }
 	suspects := slices.DeleteFunc(slices.Clone(all), func(m *message) bool { return !isSuspect(m) })
 	due = slices.DeleteFunc(slices.Clone(all), isSuspect)
@@ -169,6 +170,9 @@ func (l *link) round(ctx context.Context) (done bool, err error) {
 			l.destination.add(v.lost, alert.Receipt{Position: v.outbox.Raised, At: v.now + l.lag})
 			l.lag = 0
 		}
+	}
+	if err == nil {
+		l.findMerged(ctx, unsure)
 	}
 	return len(due) == 0, err
 }
@@ -214,6 +218,7 @@ func (l *link) wanted(v view) map[string]*message {
 	c := composer{view: v, putOff: l.putOff, lag: l.lag, externalURL: l.notifier.cfg.ExternalURL, identities: &l.identities}
 	c.receipts = [2]alert.Receipts{v.outbox.For(l.destination.id), l.destination.receiptsIn(v.lost)}
 	wanted := c.compose()
+	l.addMerged(wanted)
 	l.addFormerEndings(wanted, c)
 	for _, a := range l.notifier.ownAlerts() {
 		if wanted[l.identities.of(a.Labels).key] == nil {

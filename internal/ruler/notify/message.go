@@ -42,6 +42,7 @@ type message struct {
 	repeated bool  // it is sent again from time to time
 
 	shownUntil int64             // when an episode that is over stops being sent as firing
+	follows    *alert.Occurrence // the last episode, if that has kept these labels, and ended a while before this one
 	displaces  *alert.Occurrence // the episode that was still to be shown under these labels
 
 	// own is set for an alert that a server raises by itself. That bears no times, which may be just what is wrong.

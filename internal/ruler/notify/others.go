@@ -113,6 +113,8 @@ func (a *alertmanager) heldAlerts(ctx context.Context, client *http.Client) (ale
 }
 
 type heldAlert struct {
+	Labels       labels.Labels
+	StartsAt     time.Time
 	Annotations  map[string]string
 	GeneratorURL string
 }
