@@ -362,7 +362,7 @@ func (l *Lane) extentOf(a scrapes.Absence) absence.Extent {
 	case scrapes.Unconfirmed:
 		return absence.Extent{Cause: absence.Overdue, Span: a.Span, Untimed: true}
 	}
-	return absence.Extent{Cause: absence.Failing, Span: a.Span, Untimed: a.Cause == scrapes.Starting}
+	return absence.Extent{Cause: absence.Failing, Span: a.Span}
 }
 
 // keep takes an absence that will be derived no more.
