@@ -100,3 +100,7 @@ func TestAnOldBacklogIsHeldToOneViewToo(t *testing.T) {
 func TestAnothersEndingHidesNoValueOfAReplicaInACleanAnswer(t *testing.T) {
 	enumerate(t, Family{Patterns: []string{"replica:el replica:ld,phase=[37] {|counter=1}"}}.Names(), false)
 }
+
+func TestASeriesEndsForAPairThoughItsValuesWereDeleted(t *testing.T) {
+	enumerate(t, Family{Patterns: []string{"{collector|replica}:do,lag=25 replica:eo,phase=3 delete=65 upto=200 {|counter=1}"}}.Names(), false)
+}

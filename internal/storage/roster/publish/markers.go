@@ -21,6 +21,9 @@ func (r *round) decideMarker(q queued) (due int64) {
 	reach := around(q.t, max(apart, 2*r.interval()))
 	published := r.published(q.column, reach)
 	before, after := neighbours(published, q.t)
+	if c := &r.columns[q.column]; !c.ended && max(reach.From, before.T) < c.last && c.last < q.t {
+		before = Sample{T: c.last} // It has been deleted. The series ends all the same, and its break shows what another lane has meanwhile.
+	}
 	if _, taken := sampleAt(published, q.t); taken {
 		return decided
 	} else if !before.isValue() {
