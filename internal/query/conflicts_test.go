@@ -299,6 +299,21 @@ func TestTwoScrapersThatShareAnAddressAndAreEvenlySpacedAreCleanLikeOne(t *testi
 	s.want(`sum(count_over_time(up[1m]))`, 100, "12")
 }
 
+// To name both would name every job that pushes as it starts and ends.
+func TestTwoWritersWithOneAddressAndNoUpAreCleanLikeOneScript(t *testing.T) {
+	const every, apart, last = 2000, 600, 62_000
+	writer := func(load float64, phase int64) agent {
+		gauge := func(int64) (_, _ float64) { return load, 0 }
+		return agent{exporter: gauge, from: every + phase, to: last, every: every, addresses: byWayOf("nat"), noUp: true}
+	}
+	script := writer(0, 0)
+	script.every = every / 2
+	script.late = func(turn int64) int64 { return turn % 2 * (apart - every/2) }
+	script.exporter = func(at int64) (_, _ float64) { return float64(10 + 10*(at%every/apart)), 0 }
+	s := alikeWorlds(t, pushesOf("app", writer(10, 0), writer(20, apart)), pushesOf("app", script))
+	s.knownToBeClean("senders-that-cannot-be-told-apart", `sum(load)`, 61)
+}
+
 // To name both would name every target whose turn moves at a reload.
 func TestASecondHostsFirstScrapeIsCleanLikeATurnThatHasMoved(t *testing.T) {
 	idle := func(int64) (_, _ float64) { return 10, 0 }

@@ -17,11 +17,13 @@ Now [those prove a second sender](../sources.md#senders), and its whole target i
 | two senders | one sender | both are |
 | --- | --- | --- |
 | share an address, and are half an interval apart | has half that interval | clean |
+| share an address, and send no `up` | pushes as its job starts and ends | clean |
 | the second has had one scrape | has moved its turn | clean |
 | are replicas on two hosts behind one address, with no counter | is a pair on one host | clean |
 | have two addresses, and are half an interval apart | alternates between two addresses | named |
 | the second has a delay | has its clock set back | named |
 
-**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.
+In each clean row the one sender is healthy and common, so naming both would make healthy fleets warn. Where evidence comes later, the past is named too.
 
-**Tried.** Naming writers with one address and no `up` by their uneven, repeating gaps was built. An independent test then had one script that pushes as its job starts and ends named as a `conflict`, so it was left out.
+**Tried.** Naming writers with one address and no `up` was built: by uneven gaps that repeat to within 25 ms for four periods, less those that one timer makes by reading another.
+An independent tester then had two healthy senders named as a `conflict`: one script that pushes as its job starts and ends, and in 19 of 85 answers the last of three Prometheus servers that federate each other. So it was undone.

@@ -1,10 +1,13 @@
-# Two worlds with a second sender are clean and empty (open)
+# Two worlds with a second sender are clean and empty
 
-**How it showed.** The world `replica:el replica:ld,phase=7 counter=1` has a clean, empty answer. So has a late collector beside a replica after a deletion, which `tools/worlds` cannot play yet.
-Seeds 7700841, 7700901, 7701165 and 7701214 of the simulation fail too, and are not traced.
+**How it showed.** In two worlds, a clean answer lacked a series for a few seconds in which one sender had it: `replica:el replica:ld,phase=7 counter=1`, and `collector:do,lag=25 replica:eo,phase=3 delete=65 upto=200 counter=1`.
 
 **Found by.** The developer who tried to fix [a late sender of an ended series](a-late-sender-of-an-ended-series.md).
 
-**Fix.** That attempt mended the first world, and backlogs of over 15 minutes, which were wrong in 16 of 4,000 worlds. It was left out as a whole.
+**Cause.** In the first, one replica's marker hid the rest of the other's last turn. In the second, the splice published no marker, because the value before it had been deleted. The roster finds what answers lack by the published markers.
 
-**Test.** None yet.
+**Fix.** The rest of that turn is named. A series ends by a marker even if its last value is deleted, as it does with one sender.
+
+**Test.** `TestAnothersEndingHidesNoValueOfAReplicaInACleanAnswer` and `TestASeriesEndsForAPairThoughItsValuesWereDeleted`.
+
+**What is left.** In 4 of 2,500 worlds of the family `deletions`, some seconds of the deleted time are named as a gap. So they were before.

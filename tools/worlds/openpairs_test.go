@@ -2,6 +2,7 @@ package worlds
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -19,4 +20,21 @@ func TestAPairThatRaisesItsIntervalGainsNoScrape(t *testing.T) {
 		symptom = fmt.Errorf("%d and %d scrapes are published as %d", taken(0), taken(1), published)
 	}
 	testkit.KnownIssue(t, "pair-at-a-change-of-interval", symptom)
+}
+
+// Each change of hands may gain a scrape. To refuse the second would leave a hole whenever two replicas fail in turn.
+func TestReplicasThatSlowDownInTurnAreFailedOverLikeTwoThatFailInTurn(t *testing.T) {
+	const nextScrape = 117 // of the second, if it has only slowed down
+	var sent [][]world.Delivery
+	for _, name := range []string{"replica:ouuod replica:ood,phase=7", "replica:o,then=30 replica:o,phase=7,then=30,keeps=1"} {
+		_, record, _ := judge(t, name)
+		sent = append(sent, slices.DeleteFunc(record.Deliveries, func(d world.Delivery) bool { return d.Now >= nextScrape }))
+		times := slices.DeleteFunc(publishedTimes(record), func(t int) bool { return t < 70 || t >= nextScrape })
+		if !slices.Equal(times, []int{70, 77, 87, 100}) {
+			t.Errorf("%s: the scrapes of %v are published", name, times)
+		}
+	}
+	if !reflect.DeepEqual(sent[0], sent[1]) {
+		t.Errorf("the worlds can be told apart:\n%v\n%v", sent[0], sent[1])
+	}
 }
