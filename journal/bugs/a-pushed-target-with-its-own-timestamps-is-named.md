@@ -45,4 +45,5 @@ Of those lost samples, 2,874 are clean where 16,689 were. They include 58 that u
 **Test.** `internal/query/datedpush_test.go`, above all `TestAHealthyKubeletIsCleanWhoeverPushesIt`, `TestTheLostSamplesOfAKubeletAreNamedThoughAnAgentPushesIt` and `TestAPushedTargetWhoseClockIsBehindIsNotCertifiedTooSoon`.
 `TestAHealthyKubeletWhoseClockIsTwentySecondsBehindNamesNobody` is expected to fail.
 
-**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.
+**Why not the safe answer.** For the second row it was tried: no request that has only repeats vouched for a scrape. The loss was then named, and with up to three queues no healthy answer was.
+But with eight queues, and no series that the scrape dates, healthy kubelets were named in 1,398 of 9,372 answers, where 53 had been. Only such senders have the bug, so it was undone.

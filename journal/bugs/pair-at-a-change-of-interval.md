@@ -16,5 +16,8 @@ Only the scrape at which the interval changes can still be passed over, since it
 **Test.** In `tools/worlds`, `TestAPairThatLowersItsIntervalLacksNoScrapeInACleanWindow` and `TestAPairThatRaisesItsIntervalGainsOnlyTheScrapeOfAFailover`.
 `TestAPairThatRaisesItsIntervalGainsNoScrape` is expected to fail.
 `TestAReplicaThatSlowsDownIsFailedOverLikeOneThatDied` and `TestAPairThatLosesEveryOtherScrapeSendsWhatOneThatHasSlowedDownDoes` each play two worlds, and compare what they sent.
+`TestReplicasThatSlowDownInTurnAreFailedOverLikeTwoThatFailInTurn` does so for the second scrape.
 
-**Why not the safe answer.** One scrape more at a failover is what [pairs](../../docs/pairs.md) are allowed. A second could be named once the followed replica proves alive. That has not been tried.
+**Why not the safe answer.** One scrape more at a failover is what [pairs](../../docs/pairs.md) are allowed. Of 864 worlds with reloads, lags and stalls, 254 gained one, 46 two, and none more.
+A second comes of a second change of hands, when the replica that took over slows down too. Each sample is a scrape of its own, so only counts and sums over time are off.
+That time could be named once both prove alive. It was not built, since every `rate` over a healthy pair's reload would then warn.
