@@ -11,6 +11,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/query/reading"
+	"vouch/internal/ruler/alert"
 	"vouch/tools/testkit"
 )
 
@@ -58,11 +59,28 @@ func TestTheArchiveOfACycleKeepsNoDipThatAGapMade(t *testing.T) {
 	testkit.KnownIssue(t, "rules-misread-a-gap", symptomIf(carriedOn() != 9, "once the gap is archived, the lowest is %v", carriedOn()))
 }
 
+// recheck reviews the rules that a rechecker suspects.
+func (d *desk) recheck(c *rechecker) {
+	var share []*slot
+	for _, r := range d.rules.Load().Alerting {
+		share = append(share, d.slot(r))
+	}
+	d.share.Store(&share)
+	c.note(d.readers())
+	for s, from := range c.suspect {
+		if from != settled {
+			d.record(alert.Record{Corrections: must(d.evaluator.Review(d.t.Context(), &s.task, d.state(s.rule.ID), from))})
+			c.suspect[s] = settled
+		}
+	}
+}
+
 // A host is cut off for two minutes, and its counter then shows that it served nothing meanwhile.
 func TestAStepInAGapIsDecidedAgainOnceThatIsJoinedUp(t *testing.T) {
 	t.Parallel()
 	pages := func(decidesInTheGap bool) int {
 		d := newDesk(t, epoch)
+		c := rechecker{Ruler: d.Ruler}
 		for step := range 40 {
 			d.Advance(15 * time.Second)
 			inGap := 20 <= step && step < 28
@@ -80,7 +98,11 @@ func TestAStepInAGapIsDecidedAgainOnceThatIsJoinedUp(t *testing.T) {
 			}
 			if step >= 10 && (decidesInTheGap || !inGap) {
 				d.catchUp()
+				d.recheck(&c)
 			}
+		}
+		if found := d.ledger.Corrections; decidesInTheGap && (len(found) != 1 || found[0].Was != alert.Unknown || found[0].To-found[0].From < 60_000) {
+			t.Errorf("the corrections are %+v", found)
 		}
 		return len(d.told)
 	}

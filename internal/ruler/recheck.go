@@ -24,8 +24,9 @@ const (
 // A rechecker remembers which of this server's rules late samples may have touched.
 type rechecker struct {
 	*Ruler
-	positions []uint64        // by shard: revisions up to here have been noted
-	suspect   map[*slot]int64 // the first time that is, or settled
+	positions []uint64             // by shard: revisions up to here have been noted
+	suspect   map[*slot]int64      // the first time that is, or settled
+	released  map[*slot]alert.Span // the last of [alert.State.Released] that has been noted
 }
 
 func (r *Ruler) recheck(ctx context.Context) {
@@ -60,6 +61,7 @@ func (c *rechecker) note(shards []shard.Reader) {
 		}
 	}
 	suspect := make(map[*slot]int64, len(c.suspect))
+	released := map[*slot]alert.Span{}
 	for _, s := range *c.share.Load() {
 		watch := s.watch.Load()
 		if watch == nil {
@@ -72,9 +74,15 @@ func (c *rechecker) note(shards []shard.Reader) {
 		if !known {
 			from = 0 // Its last owner may have died before a review.
 		}
+		if steps, found := c.state(s.rule.ID).Released(); found {
+			released[s] = steps
+			if steps != c.released[s] { // A gap may have been joined up, which revises no sample.
+				from = min(from, steps.From)
+			}
+		}
 		suspect[s] = min(from, watch.FirstRevised(shards, after, c.cfg.Engine.Now()-2*alert.RecheckFor))
 	}
-	c.suspect = suspect
+	c.suspect, c.released = suspect, released
 }
 
 func (c *rechecker) review(ctx context.Context) {

@@ -4,9 +4,11 @@
 
 **Found by.** The project's own developers, by reading.
 
-**Cause.** A step is decided once. One that was unknown and turns out true is only listed as a correction, and a gap that is joined up causes no review at all.
+**Cause.** A step is decided once. One that was unknown and turns out true is only listed as a correction, and a gap that is joined up caused no review at all.
 
-**Fix.** One was built, and undone. A review that found such a step played the last 15 minutes again for that series. An episode that was over went to the outbox, unless its alert had fired since it began. That paged once for each real episode, on real processes too.
+**Fix.** A rule is now reviewed when it stops holding a result back, so a gap that is joined up leaves a correction too. That costs one range query for each such rule.
+
+**What failed.** Paging for those steps was built, and undone. A review that found such a step played the last 15 minutes again for that series. An episode that was over went to the outbox, unless its alert had fired since it began. That paged once for each real episode, on real processes too.
 But the manual promises that a dark depot is one page, and that nobody is paged for the past. `TestADarkDepotIsOnePage` has a real spike of errors in the dark, and failed when that was sent afterwards. So this fix needs a change of those promises.
 
-**Test.** `TestAStepInAGapIsDecidedAgainOnceThatIsJoinedUp` in `internal/ruler` is expected to fail.
+**Test.** `TestAStepInAGapIsDecidedAgainOnceThatIsJoinedUp` in `internal/ruler` finds the correction, and is expected to fail for the page.

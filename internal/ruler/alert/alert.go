@@ -168,6 +168,7 @@ type State struct {
 	UnknownSince   int64   `json:",omitempty"` // the first of the unbroken steps at which something was unknown
 	HeldBackSince  int64   `json:",omitempty"` // likewise, of those at which a result was held back
 	HeldBack       bool    `json:",omitempty"` // that has lasted for long enough to page, since UnknownSince
+	LastHeldBack   int64   `json:",omitempty"` // the last step at which a result was held back
 	Missing        string  `json:",omitempty"`
 	StalenessBound int64   `json:"Patience,omitempty"`
 	Alerts         []Alert `json:",omitempty"`
@@ -191,7 +192,9 @@ func (s *State) next(r *rule.Rule, d *Decision, now int64, position uint64) (_ *
 	if d.Withheld {
 		n.HeldBack, n.Missing = s.HeldBack, cmp.Or(d.Missing, s.Missing)
 	}
+	n.LastHeldBack = s.LastHeldBack
 	if d.HeldBack {
+		n.LastHeldBack = d.Step
 		n.HeldBackSince = cmp.Or(s.HeldBackSince, d.Step)
 		n.HeldBack = n.HeldBack || d.Step-n.HeldBackSince >= r.For
 	}

@@ -85,6 +85,18 @@ func (s *State) Review(r *rule.Rule, g engine.Grid, answer promql.Matrix, withhe
 	return found
 }
 
+// Released returns the unknown steps in which a result was last held back, if they are recent and none is held back now. The state may be nil.
+func (s *State) Released() (_ Span, found bool) {
+	if s == nil || s.LastHeldBack == s.Last {
+		return Span{}, false
+	}
+	i := slices.IndexFunc(s.Unsure, func(unsure Span) bool { return unsure.has(s.LastHeldBack) })
+	if i < 0 {
+		return Span{}, false
+	}
+	return Span{s.Unsure[i].From, s.LastHeldBack}, true
+}
+
 func (s *State) runs() []TrueSpan {
 	runs := slices.Clip(s.Runs)
 	for _, a := range s.Alerts {
