@@ -69,7 +69,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [An empty file switched alerting off](an-empty-file-switched-alerting-off.md)
 - [An ended OTLP histogram's sum lived on](an-ended-histograms-sum-lived-on.md)
 - [An import after a deletion invented archived points, or was left out](an-import-after-a-deletion-invented-archived-points.md)
-- [A `helm upgrade` from 0.3 pages its first node's targets](an-upgrade-from-0.3-pages-its-first-node.md)
+- [A `helm upgrade` from 0.3 paged its first node's targets](an-upgrade-from-0.3-pages-its-first-node.md)
 - [Dashboards were planned with texts that Grafana does not send](dashboards-were-planned-with-other-texts.md)
 - [A relabelled page lingered, or resolved falsely](delivered-pages-are-repeated.md)
 - [A refused page counted as sent, or blocked all others](delivery-is-booked-by-the-post.md)

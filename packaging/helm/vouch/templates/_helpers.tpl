@@ -65,7 +65,7 @@ topologySpreadConstraints:
 {{- $root := first . -}}
 {{- $own := index $root.Values (print (last .) "s") -}}
 {{- $restricted := dict "allowPrivilegeEscalation" false "readOnlyRootFilesystem" true "capabilities" (dict "drop" (list "ALL")) -}}
-image: {{ $root.Values.image.repository }}:{{ $root.Values.image.tag | default $root.Chart.AppVersion }}
+image: {{ include "vouch.image" $root }}
 imagePullPolicy: {{ $root.Values.image.pullPolicy }}
 securityContext: {{ mergeOverwrite $restricted ($own.securityContext | default dict) | toJson }}
 resources: {{ toJson $own.resources }}
@@ -79,4 +79,8 @@ envFrom: {{ toJson . }}
 {{- range . }}
 - {{ toJson . }}
 {{- end }}
+{{- end }}
+
+{{- define "vouch.image" -}}
+{{ .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}
 {{- end }}

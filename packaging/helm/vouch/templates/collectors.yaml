@@ -42,6 +42,16 @@ kind: DaemonSet
 metadata: {name: {{ $name }}, labels: {{ $labels }}}
 spec:
   selector: {matchLabels: {{ $labels }}}
+  {{- /* Servers of 0.3 would refuse a new collector, and page for its targets. */}}
+  {{- $strategy := "RollingUpdate" }}
+  {{- range $founder := until (int .Values.servers.founders) }}
+  {{- range lookup "v1" "Pod" $.Release.Namespace (print $.Release.Name "-server-" $founder) | dig "spec" "containers" list }}
+  {{- if and (eq .name "server") (ne .image (include "vouch.image" $)) (regexMatch `:v?0\.3\b` .image) }}
+  {{- $strategy = "OnDelete" }}
+  {{- end }}
+  {{- end }}
+  {{- end }}
+  updateStrategy: {type: {{ $strategy }}}
   template:
     metadata:
       labels: {{ merge (fromYaml $labels) (.Values.collectors.podLabels | default dict) | toJson }}
