@@ -92,3 +92,13 @@ func FuzzAFailureIsNamedInWhateverOrderItsScrapesArrive(f *testing.F) {
 		}
 	})
 }
+
+func TestAProgramsOwnUpOfZeroKeepsNoSeriesFromEnding(t *testing.T) {
+	s := newScene(t)
+	const always = "up{instance='a',job='j',dep='cache'} 0\nqueue{instance='a',job='j',q='0'} 1"
+	s.senders["a"] = &sender{series: always + "\nqueue{instance='a',job='j',q='1'} 1", every: 5, stream: 1}
+	s.until(60)
+	s.senders["a"].series = always
+	s.until(150)
+	s.wantNamed(`sum(queue)`, 140, false)
+}

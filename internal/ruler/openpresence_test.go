@@ -9,11 +9,9 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/holdup"
-	"vouch/internal/wire/refusal"
 	"vouch/tools/testkit"
 )
 
@@ -163,25 +161,4 @@ func TestAnotherRulerGetsAnErrorOrTheAlertOfADarkDepot(t *testing.T) {
 		symptom = fmt.Errorf("the query succeeds with only %v", answer.Value)
 	}
 	testkit.KnownIssue(t, "other-rulers-resolve-withheld-alerts", symptom)
-}
-
-func TestARulerThatSaysWhatItIsKeepsTheAlertOfADarkDepot(t *testing.T) {
-	s := newStory(t, hostDown)
-	const dark = `x{instance="dark",depot="e"} 9`
-	s.until(30, 5, hostUp+"\n"+dark+"\n"+`x{instance="cooled",depot="f"} 7`)
-	s.until(60, 5, hostUp+"\n"+dark+"\n"+`x{instance="cooled",depot="f"} 0`)
-	for _, second := range []int64{65, 80, 120, 900} {
-		s.until(second, 5, hostUp)
-		ask := func(expr string) (*query.Answer, error) {
-			return query.ForAnotherRuler(t.Context(), s.Engine, query.Request{Expr: expr, Grid: querytest.At(s.Now()), Options: query.Defaults()})
-		}
-		if answer, err := ask("sum by (depot) (x) > 0"); answer.Certificate.Refused != refusal.Incomplete {
-			if err := differs(values(must(answer, err)), 1, 9); err != nil {
-				t.Fatalf("at %d s: %v", second, err)
-			}
-		}
-		if err := differs(values(must(ask("sum by (depot) (x) == 1"))), 1); err != nil {
-			t.Fatalf("at %d s, with no alert in the dark: %v", second, err)
-		}
-	}
 }

@@ -28,6 +28,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A flood of short-lived producers passed the memory flag](a-flood-of-pods-passes-memory.md)
 - [A full server refuses known series from a further replica](a-full-server-refuses-a-further-replica.md)
 - [A failure was a clean ending if its up came last, or a Collector sent it](a-guess-is-kept-as-proof.md)
+- [Quantiles were refused once a pair's standby was upgraded to Prometheus 3](a-half-upgraded-pair-lost-its-quantiles.md)
 - [The receipt for a held verdict could show a loss that never was](a-held-verdicts-receipt-showed-a-false-loss.md)
 - [A known conflict lapsed while one sender's request was ahead of the others'](a-conflict-lapsed-between-requests.md)
 - [`count(up == 0 or ok == 0) > 0` did not page for dead hosts for five minutes](a-count-of-alternatives-missed-dead-hosts.md)
@@ -53,6 +54,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A page's link does not have the rule's reading](a-pages-link-lacks-its-reading.md)
 - [A pair is named around one replica's failed scrape](a-pair-is-named-around-a-failed-scrape.md)
 - [A pair that federated from a pair was a lasting conflict](a-pair-that-federates-a-pair.md)
+- [An OTLP program with a gauge `up` of 0 was withheld](a-programs-own-up-withheld-it.md)
 - [A recovery can state too late a position for its loss](a-recovery-overstates-what-it-keeps.md)
 - [A target that goes soon after its collector lost its folder is named](a-removal-after-a-lost-folder-is-named.md)
 - [A host that dies as its gateway is replaced pages late](a-replaced-gateway-delays-a-page.md)

@@ -6,11 +6,11 @@
 
 **Cause.** Such rulers read neither warnings nor the certificate.
 
-**Fix.** An instant query with `FromAlert: true`, which Grafana's alerting sends, is refused while a result that it had is withheld. Refusing for any withheld group would stop most alerts of a large fleet.
-Giving such a result its last value was built first, and undone: it was up to 15 minutes older than `max_staleness` allows, and could have paged.
+**Fix.** None. Two were built for queries with `FromAlert: true`, which Grafana's alerting sends, and both were undone:
 
-**What is left.** Other rulers' requests look like a dashboard's, which must not get an old value.
+- Giving a withheld result its last value. That was up to 15 minutes older than `max_staleness` allows, and could have paged.
+- Refusing the query while a result that it had is withheld. Grafana's usual rule asks for bare values, and applies the threshold itself. In an independent test of clients, one crash-looping target of 20 had all 12 evaluations refused, so a healthy host that was hot never paged. That is worse than the bug.
 
-**Cost.** The rule's other results do not page meanwhile, for up to 15 minutes. A range query over 15 minutes for each such request, while something is withheld. It was tried with the header, and not with a real Grafana.
+The API has no way to call one result unknown. Other rulers' requests also look like a dashboard's.
 
-**Tests.** `TestARulerThatSaysWhatItIsKeepsTheAlertOfADarkDepot`, and `TestAnotherRulerGetsAnErrorOrTheAlertOfADarkDepot` in `internal/ruler`, which is expected to fail.
+**Test.** `TestAnotherRulerGetsAnErrorOrTheAlertOfADarkDepot` in `internal/ruler`, which is expected to fail.

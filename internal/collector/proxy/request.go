@@ -22,7 +22,7 @@ import (
 // Only these headers are passed on, so a client cannot pose as a server that forwards.
 var (
 	requestHeaders = []string{"Authorization", "Content-Type", "Accept-Encoding", batch.ClusterHeader, apiv1.TeamHeader,
-		apiv1.AddressHeader, apiv1.AgentHeader, apiv1.UserHeader, apiv1.DashboardHeader, apiv1.PanelHeader, apiv1.RulerHeader}
+		apiv1.AddressHeader, apiv1.AgentHeader, apiv1.UserHeader, apiv1.DashboardHeader, apiv1.PanelHeader}
 	replyHeaders = []string{"Content-Type", "Content-Encoding", "Content-Length", "Vary", "Retry-After", "Www-Authenticate", apiv1.CertificateHeader}
 )
 

@@ -38,9 +38,6 @@ type Caller struct {
 	Panel     string `json:"panel,omitempty"`
 }
 
-// RulerHeader is "true" on the queries of a ruler outside Vouch. Grafana spells it FromAlert.
-const RulerHeader = "Fromalert"
-
 // The headers that a Caller is made from.
 const (
 	AddressHeader   = "X-Forwarded-For"

@@ -71,7 +71,6 @@ func (d *Dispatcher) forwardTo(ctx context.Context, c *call.Call, peer Peer, nee
 		req.Header.Set(apiv1.TeamHeader, t.Name)
 	}
 	req.Header["Content-Type"] = c.R.Header["Content-Type"]
-	req.Header[apiv1.RulerHeader] = c.R.Header[apiv1.RulerHeader]
 	req.Header["Idempotency-Key"] = nil // Not sent; lets net/http replace a connection that closed while idle.
 	resp, err := d.peers.RoundTrip(req)
 	if err != nil {

@@ -114,11 +114,7 @@ func (a *handler) answer(ctx context.Context, c *call.Call, req query.Request) (
 	}
 	ctx = a.QueryLog.Begin(ctx, &c.Logged, c.R, req.Expr)
 	defer a.QueryLog.End(&c.Logged)
-	ask := query.KeepingStarts
-	if c.R.Header.Get(apiv1.RulerHeader) == "true" {
-		ask = query.ForAnotherRuler
-	}
-	answer, err := ask(a.Allowing(ctx, c), b.Engine, req)
+	answer, err := query.KeepingStarts(a.Allowing(ctx, c), b.Engine, req)
 	if err == nil && answer.Certificate.Certified != nil {
 		answer.Warnings[0] = c.Warning()
 	}

@@ -5,6 +5,7 @@ import (
 
 	"vouch/internal/storage/roster/absence"
 	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/storage/roster/scrapes"
 	"vouch/internal/wire/batch"
 )
 
@@ -20,7 +21,7 @@ func (in *Intake) leaveOut() {
 	if !in.news || in.batch.Partial || in.stream.splits || in.Unsure || in.interval == 0 {
 		return
 	}
-	if in.scrapes.IsFailing() { // A scrape that fails has no series at all. Their stale markers may be in an export that it has overtaken.
+	if in.endsInFailedScrape() { // The stale markers may be in an export that it has overtaken.
 		return
 	}
 	oldest := SpanOf(in.Samples).From
@@ -63,6 +64,19 @@ func (in *Intake) leaveOut() {
 			}
 		}
 	}
+}
+
+// endsInFailedScrape reports whether an up is 0, and came with no series but a scraper's own. A program's gauge of that name comes with others.
+func (l *Lane) endsInFailedScrape() bool {
+	if !l.scrapes.IsFailing() {
+		return false
+	}
+	for i, s := range l.all {
+		if s.last > l.newest-oneRound && !s.has(stale|stamped) && !l.isInfo(i) && !scrapes.IsReport(l.metric(i)) {
+			return false
+		}
+	}
+	return true
 }
 
 // proveSplit is for an OTLP sender that turns out to split its exports over requests. It may have begun to do so with one

@@ -30,7 +30,7 @@ func boundKeyOf(name labels.Labels) (_ boundKey, bounded bool) {
 	return boundKey{}, false
 }
 
-// Respellings returns the series that differ from one only in that, and that none of its own senders has.
+// Respellings returns the series that differ from one only in that, and that no sender has had beside it.
 func (s *Splice) Respellings(i int32) []int32 {
 	c := &s.columns[i]
 	if c.group == nil {
@@ -42,7 +42,15 @@ func (s *Splice) Respellings(i int32) []int32 {
 		}
 		s.findSpellings(c.group)
 	}
-	return slices.DeleteFunc(slices.Clone(c.group.spellings[i]), func(other int32) bool { return other == i || s.columns[other].lanes()&c.lanes() != 0 })
+	return slices.DeleteFunc(slices.Clone(c.group.spellings[i]), func(other int32) bool { return other == i || c.wasBeside(&s.columns[other]) })
+}
+
+// wasBeside reports whether some lane has had both series at once. One that is upgraded has one after the other.
+func (c *column) wasBeside(other *column) bool {
+	return slices.ContainsFunc(c.tracks, func(own track) bool {
+		theirs := other.track(own.lane)
+		return theirs != nil && (own.first == theirs.first || own.first < theirs.last && theirs.first < own.last)
+	})
 }
 
 // WaitingValues returns the times of a series' values that have yet to be decided.

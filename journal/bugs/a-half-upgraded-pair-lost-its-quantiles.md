@@ -1,0 +1,13 @@
+# Quantiles were refused once a pair's standby was upgraded to Prometheus 3
+
+**How it showed.** Buckets with whole bounds were a gap while the pair was mixed, though the leader had every scrape.
+
+**Found by.** An independent test of clients.
+
+**Cause.** [Two spellings of a bound](a-respelled-bucket-was-missing.md) were one reading only if no sender had had both.
+
+**Fix.** They are unless a sender has had both at once.
+
+**Cost.** None.
+
+**Test.** `TestAHistogramIsWholeWhileAPairIsUpgradedFromPrometheus2`.
