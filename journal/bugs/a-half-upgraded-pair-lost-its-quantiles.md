@@ -6,7 +6,9 @@
 
 **Cause.** [Two spellings of a bound](a-respelled-bucket-was-missing.md) were one reading only if no sender had had both.
 
-**Fix.** They are unless a sender has had both at once.
+**Fix.** They are unless a sender has had both at once. A hole at the end of one spelling closes once answers have the other.
+
+**What stays.** After an upgrade of the leader, both spellings are in answers for a lookback, as in that Prometheus itself. That time is named.
 
 **Cost.** None.
 

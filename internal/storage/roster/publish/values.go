@@ -43,8 +43,13 @@ func (r *round) decideScraped(q queued, sample Sample) (due int64) {
 		return due
 	} else if lacks {
 		// A lane's first value of a series is let pass until its next, since one of a healthy pair is always the first to see a change.
-		if _, continued := r.previousValue(q, interval); continued && !r.isRespelled(q, around(q.t, interval/2)) || r.isShown(q.column, q.t) {
+		respelled := r.isRespelled(q, around(q.t, interval/2))
+		if _, continued := r.previousValue(q, interval); continued && !respelled || r.isShown(q.column, q.t) {
 			r.nameHoles(q, interval, wasWithheld)
+		} else if open, was := r.open[q.column]; was && respelled && q.t > open.From {
+			delete(r.open, q.column)
+			r.decideOn(q, LeaveOpen, open)
+			r.decideOn(q, Withhold, open)
 		}
 		if !before.IsMarker() && r.isShown(q.column, q.t) {
 			r.queueRivalsTurn(q, interval)
