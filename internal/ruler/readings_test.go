@@ -297,16 +297,16 @@ func TestADeadHostsPageDoesNotWaitForAllTheRulesThatNeedRawSamples(t *testing.T)
 		return s
 	}
 	const many = 100
-	d.slow, d.slowOnUp = make(chan *slot, many+1), make(chan *slot, 1)
-	for drop := queue("Drop"); len(d.slow) < many; {
+	d.queues = newQueues()
+	for drop := queue("Drop"); d.slow.len() < many; {
 		d.hand(d.slow, drop)
 	}
 	dead := queue("Dead")
-	if len(d.slow)+len(d.slowOnUp) <= many {
+	if d.slow.len()+d.slowOnUp.len() <= many {
 		t.Fatal("it needs no raw samples")
 	}
 	for range many {
-		if takeSlot(t.Context(), d.slow, d.slowOnUp) == dead {
+		if s, _ := takeSlot(t.Context(), d.slow, d.slowOnUp); s == dead {
 			return
 		}
 	}

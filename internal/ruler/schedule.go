@@ -220,9 +220,9 @@ func (c *scheduler) handOut(ctx context.Context, ready []*slot, shards []shard.R
 	}
 }
 
-func (r *Ruler) begin(queue chan<- *slot, s *slot) {
+func (r *Ruler) begin(q *queue, s *slot) {
 	s.dispatched = time.Now()
-	r.hand(queue, s)
+	r.hand(q, s)
 }
 
 // step is the one that the slot is to decide.

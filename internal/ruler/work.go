@@ -20,7 +20,6 @@ const (
 	firstRetry, retryAfter = 50 * time.Millisecond, 400 * time.Millisecond
 	longestRetry           = 10 * time.Second
 	evalTimeout            = 2 * time.Minute
-	queueLength            = 1 << 15
 	// See awaitsBacklog.
 	backlogPoll, longestGivingWay = 2 * time.Second, time.Minute
 	// farWorkers mostly wait for other servers, and what they ask of one at the same time goes in one request.
@@ -33,26 +32,33 @@ const (
 
 // queues hold the slots that are on their way from the scheduler to the committer.
 type queues struct {
-	unprepared               chan *slot // their producers are yet to be found
-	fast, far                chan *slot // summaries may decide them; far if other servers have some of those
-	slow, late               chan *slot // they need raw samples; late if they are catching up
-	slowOnUp                 chan *slot // those of slow that read nothing but up
-	standInFast, standInSlow chan *slot
+	unprepared               *queue // their producers are yet to be found
+	fast, far                *queue // summaries may decide them; far if other servers have some of those
+	slow, late               *queue // they need raw samples; late if they are catching up
+	slowOnUp                 *queue // those of slow that read nothing but up
+	standInFast, standInSlow *queue
 	decided                  chan *slot
 }
 
 func newQueues() (q queues) {
-	for _, each := range []*chan *slot{&q.unprepared, &q.fast, &q.far, &q.slow, &q.late, &q.slowOnUp, &q.standInFast, &q.standInSlow} {
-		*each = make(chan *slot, queueLength)
+	for _, each := range []**queue{&q.unprepared, &q.fast, &q.far, &q.slow, &q.late, &q.slowOnUp, &q.standInFast, &q.standInSlow} {
+		*each = newQueue()
 	}
 	q.decided = make(chan *slot, maxAlerting)
 	return q
 }
 
 // hand never waits. A slot for which there is no room comes again.
-func (r *Ruler) hand(queue chan<- *slot, s *slot) {
+func (r *Ruler) hand(q *queue, s *slot) {
+	if !q.put(s) {
+		r.release(s, retryAfter)
+	}
+}
+
+// handToCommitter is like hand.
+func (r *Ruler) handToCommitter(s *slot) {
 	select {
-	case queue <- s:
+	case r.decided <- s:
 	default:
 		r.release(s, retryAfter)
 	}
@@ -70,31 +76,33 @@ func (r *Ruler) release(s *slot, rest time.Duration) {
 func (r *Ruler) work(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	pool := func(workers int, queue, other <-chan *slot, source certificate.Source) {
+	pool := func(workers int, one, other *queue, source certificate.Source) {
 		for range workers {
 			wg.Go(func() {
-				for s := takeSlot(ctx, queue, other); s != nil; s = takeSlot(ctx, queue, other) {
+				for s, done := takeSlot(ctx, one, other); s != nil; s, done = takeSlot(ctx, one, other) {
 					began := time.Now()
 					r.evaluate(ctx, s, source)
 					r.leaveCoresToBacklog(ctx, time.Since(began))
+					done()
 				}
 			})
 		}
 	}
-	standInPool := func(workers int, queue <-chan *slot, source certificate.Source, wanted func() bool) {
+	standInPool := func(workers int, q *queue, source certificate.Source, wanted func() bool) {
 		for range workers {
 			wg.Go(func() {
-				for s := takeSlot(ctx, queue, nil); s != nil && giveWay(ctx, wanted); s = takeSlot(ctx, queue, nil) {
+				for s, done := takeSlot(ctx, q, q); s != nil && giveWay(ctx, wanted); s, done = takeSlot(ctx, q, q) {
 					r.evaluate(ctx, s, source)
+					done()
 				}
 			})
 		}
 	}
-	pool(max(2, runtime.GOMAXPROCS(0)), r.fast, nil, certificate.Summary)
-	pool(farWorkers, r.far, nil, certificate.Summary)
-	pool(max(2, runtime.GOMAXPROCS(0)/2), r.unprepared, nil, certificate.Summary)
+	pool(max(2, runtime.GOMAXPROCS(0)), r.fast, r.fast, certificate.Summary)
+	pool(farWorkers, r.far, r.far, certificate.Summary)
+	pool(max(2, runtime.GOMAXPROCS(0)/2), r.unprepared, r.unprepared, certificate.Summary)
 	pool(exactWorkers, r.slow, r.slowOnUp, certificate.Auto)
-	pool(catchUpWorkers, r.late, nil, certificate.Auto)
+	pool(catchUpWorkers, r.late, r.late, certificate.Auto)
 	standInPool(standInWorkers, r.standInFast, certificate.Summary, r.fastIsWanted)
 	standInPool(exactStandInWorkers, r.standInSlow, certificate.Auto, r.exactIsWanted)
 }
@@ -117,16 +125,6 @@ func (r *Ruler) awaitsBacklog(s *slot, now int64) bool {
 }
 
 func (r *Ruler) isPressed() bool { return r.cfg.Pressed != nil && r.cfg.Pressed() }
-
-// takeSlot serves two queues alike, however long either is. It returns nil once the context has ended.
-func takeSlot(ctx context.Context, queue, other <-chan *slot) (s *slot) {
-	select {
-	case s = <-queue:
-	case s = <-other:
-	case <-ctx.Done():
-	}
-	return s
-}
 
 func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source) {
 	ctx, cancel := context.WithTimeout(ctx, evalTimeout)
@@ -156,7 +154,7 @@ func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source
 	s.decisions, err = r.evaluator.Advance(ctx, &s.task, state, source, now)
 	switch {
 	case err == nil:
-		r.hand(r.decided, s)
+		r.handToCommitter(s)
 	case errors.Is(err, evaluate.ErrNeedsExact) && s.rank > 0:
 		r.hand(r.standInSlow, s)
 	case errors.Is(err, evaluate.ErrNeedsExact) && late:

@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"vouch/internal/log/placement"
 	"vouch/internal/promql/program"
 	"vouch/internal/server/api/dispatch"
@@ -70,10 +72,19 @@ func (t Tuning) shardsHeld(servers int) int {
 }
 
 // planBudget divides the summaries' share of memory among the shards that one of so many servers holds.
-func (t Tuning) planBudget(servers int) slabs.Budget {
+func (t Tuning) planBudget(servers int, teams slabs.Teams) slabs.Budget {
 	b := t.PlanBudget
 	b.ShardBytes = min(b.ShardBytes, t.Memory.Summaries()/int64(t.shardsHeld(servers)))
 	b.ViewBytes = min(b.ViewBytes, b.ShardBytes)
+	b.Teams = teams
 	b.WorkBytes = t.Memory.Work()
 	return b
+}
+
+// Confining implements slabs.Teams.
+func (s *server) Confining(selector []*labels.Matcher) (name string, known bool) {
+	if b := s.Backend(); b != nil && b.Control.Ready() {
+		return b.Control.Policy().Confining(selector), true
+	}
+	return "", false
 }

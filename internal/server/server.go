@@ -245,7 +245,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		Peers: s.members.urls, Answering: s.members.answering, Notes: s, Isolated: s.isolated, HoldUps: &b.HoldUps,
 		LacksMajority: s.lacksMajority, Dispensable: s.dispensable, Rival: b.Log.Rival, Client: cfg.Port.Credentials.Client(),
 		Shards: cfg.Shards, ProducerLabel: cfg.ProducerLabel, Limits: cfg.limits(), Spare: cores, Turns: cfg.Exact.Turns,
-		Budget: cfg.planBudget(len(s.members.all())), Pressure: s.pressureOnShards, Quotas: s.capacity.Quotas, RemoteBytes: cfg.Memory.Replies(),
+		Budget: cfg.planBudget(len(s.members.all()), s), Pressure: s.pressureOnShards, Quotas: s.capacity.Quotas, RemoteBytes: cfg.Memory.Replies(),
 		ExemplarBytes: int(cfg.Memory.Exemplars()) / cfg.shardsHeld(len(s.members.all())),
 		WindowBytes:   cfg.Memory.Windows() / int64(cfg.shardsHeld(len(s.members.all()))),
 		RetentionFrom: cfg.originOf("retention"), RetentionBytesFrom: cfg.originOf("retention-bytes"), Joined: cfg.Joined != nil,

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"vouch/internal/wire/apiv1"
 )
 
@@ -20,6 +22,16 @@ type Policy struct {
 
 // Team returns nil for a name that no team has.
 func (p *Policy) Team(name string) *Team { return p.teams[name] }
+
+// Confining returns the name of the team whose matchers a selector has, or "".
+func (p *Policy) Confining(selector []*labels.Matcher) string {
+	for name, t := range p.teams {
+		if t.isAmong(selector) {
+			return name
+		}
+	}
+	return ""
+}
 
 // Teams lists them by name.
 func (p *Policy) Teams() (all []*Team) {

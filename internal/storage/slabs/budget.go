@@ -18,6 +18,7 @@ type Budget struct {
 	ViewBytes       int64 // of one view's summaries in this shard
 	ShardBytes      int64 // of all of them
 	WorkBytes       int64 // for making them, in all of a server's shards together; 0 is the default
+	Teams           Teams // or nil
 }
 
 // DefaultBudget suits a shard with 4 GiB of memory to itself.
@@ -79,6 +80,11 @@ func (all *views) enforceBudget(v *view) {
 			all.shorten(other)
 		}
 	}
+	var teams shares
+	if all.bytes > all.budget.limitFor(v) && v.bytes <= all.budget.ViewBytes {
+		teams = all.shares()
+		all.reclaimFor(v, teams)
+	}
 	if all.bytes > all.budget.limitFor(v) && (v.class == forRule && v.bytes <= all.budget.ViewBytes || v.bytes <= all.budget.ViewBytes/16) {
 		others := slices.DeleteFunc(slices.Clone(all.inOrder()), func(o *view) bool {
 			isNoLarger := v.class != forRule && o.bytes <= v.bytes
@@ -86,7 +92,9 @@ func (all *views) enforceBudget(v *view) {
 		})
 		slices.SortStableFunc(others, func(a, b *view) int { return cmp.Compare(b.bytes, a.bytes) })
 		for ; len(others) > 0 && all.bytes > all.budget.ShardBytes; others = others[1:] {
-			all.close(others[0], all.budget.full())
+			if !all.isSpared(others[0], v, teams) {
+				all.closeOf(teams, others[0])
+			}
 		}
 	}
 	if all.bytes > all.budget.limitFor(v) {

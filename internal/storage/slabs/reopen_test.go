@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"vouch/internal/query/querytest"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
@@ -72,4 +74,39 @@ func TestAViewThatGaveWayToRulesComesBackOnlyWhenThereIsRoom(t *testing.T) {
 	f.Declare(queries[0])
 	f.live(4)
 	f.expectRight(expr)
+}
+
+type teamsByLength struct{}
+
+func (teamsByLength) Confining(selector []*labels.Matcher) (string, bool) {
+	return fmt.Sprint(len(selector)), true
+}
+
+func TestOneTeamsRulesLeaveAnothersSummariesTheirShare(t *testing.T) {
+	const dashboard, rule = `sum by (instance, n) (x{instance="h1"})`, `sum by (n) (2 * x{instance="h1"})`
+	f := newFleet(t)
+	budget := slabs.DefaultBudget()
+	budget.ShardBytes = 256 << 10
+	budget.Teams = teamsByLength{}
+	f.summaries().SetBudget(budget)
+	queries := panels([]string{dashboard})
+	f.Declare(queries...)
+	for i := range 200 {
+		queries = append(queries, panel(fmt.Sprintf("sum by (instance, n) (x / %d)", i+3)))
+		queries[i+1].Urgent = true
+	}
+	f.Declare(queries...)
+	later := panel(rule)
+	later.Urgent = true
+	f.Declare(append(queries, later)...)
+	for range 6 {
+		f.live(1)
+		if why := f.overBudget(dashboard) + f.overBudget(rule); why != "" {
+			t.Fatal(why)
+		}
+	}
+	f.expectRight(dashboard)
+	if bytes := f.summaries().Status().Bytes; bytes < budget.ShardBytes*3/4 || bytes > budget.ShardBytes*5/4 {
+		t.Errorf("the summaries take %d bytes", bytes)
+	}
 }

@@ -45,6 +45,8 @@ type view struct {
 	missed    bool // the writer may have repaired it while this replica was not listening
 	unfilled  bool // it has never had all the history that the plan asks for
 	tooCostly bool // the writer has said so
+	hasTeam   bool // it is known
+	team      string
 
 	bytes   int64
 	unsaved batch.Span // has every step that was stored since the last save
