@@ -38,7 +38,9 @@ func (s *server) findOutages() (all apiv1.Outages) {
 		if outage.Needed <= 0 {
 			continue
 		}
-		i := slices.IndexFunc(all, func(o apiv1.Outage) bool { return o.Needed == outage.Needed && slices.Equal(o.Missing, outage.Missing) })
+		i := slices.IndexFunc(all, func(o apiv1.Outage) bool {
+			return o.Needed == outage.Needed && o.Recovered == outage.Recovered && slices.Equal(o.Missing, outage.Missing)
+		})
 		if i < 0 {
 			i, all = len(all), append(all, outage)
 		}
@@ -86,6 +88,7 @@ func (s *server) outageOf(log placement.Stream) apiv1.Outage {
 
 func judgeOutage(log placement.Stream, stream consensus.Status, away func(server string) bool) (o apiv1.Outage) {
 	concerned := log.Owners
+	o.Recovered = stream.Thin && stream.Leader != ""
 	if !stream.Majority {
 		concerned = log.Group() // The server that a replica is leaving may still have its vote.
 		o.Emptied, o.Rebooted = slices.Sorted(slices.Values(stream.Emptied)), slices.Sorted(slices.Values(stream.Rebooted))

@@ -29,6 +29,19 @@ func TestAnOutageInMidMoveNamesTheServerThatIsBeingLeft(t *testing.T) {
 	}
 }
 
+func TestAnOutageAdvisesNewServersOnlyOnceItsLogIsRecovered(t *testing.T) {
+	f := func(stream consensus.Status, want bool) {
+		t.Helper()
+		o := judgeOutage(placement.Stream{Owners: []string{"a", "b", "c"}}, stream, func(server string) bool { return server != "a" })
+		if strings.Contains(o.String(), "vouch remove") != want {
+			t.Errorf("%+v: %s", stream, o)
+		}
+	}
+	f(consensus.Status{Majority: true, Thin: true, Leader: "a"}, true)
+	f(consensus.Status{Leader: "a"}, false)
+	f(consensus.Status{Thin: true}, false) // No replica is in touch.
+}
+
 func TestAServerIsIsolatedOnlyWithoutAMajorityOfThoseThatHaveJoined(t *testing.T) {
 	f := func(joined, joining, away string, want bool) {
 		t.Helper()

@@ -778,3 +778,4 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Failed scrapes in a backlog were clean if their requests overtook each other](overtaken-exports-hid-a-failure.md)
 - [A move from Prometheus 2 withheld histograms](a-respelled-bucket-was-missing.md)
 - [A failover in a pair's first moments was named](a-new-pairs-failover-was-named.md)
+- [After a recovery, two lost machines could not be replaced one at a time](two-lost-machines-could-not-be-replaced.md)

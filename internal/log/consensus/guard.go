@@ -282,13 +282,17 @@ func (n *Node) group(stream int) group {
 		}
 	}
 	for _, m := range n.Placement().Members {
-		concerned := slices.Contains(n.Placement().Streams[stream].Group(), m.Name) ||
-			slices.ContainsFunc(g.conf.allVoters(), func(id ID) bool { return belongsTo(id, m.Name) })
+		concerned := slices.Contains(n.Placement().Streams[stream].Group(), m.Name) || g.countsOn(m.Name)
 		if concerned && m.Name != n.cfg.Name && !n.inTouch(n.peer(m.Name)) {
 			g.silent = append(g.silent, m.Name)
 		}
 	}
 	return g
+}
+
+// countsOn reports whether a replica of that member has a vote.
+func (g group) countsOn(member string) bool {
+	return slices.ContainsFunc(g.conf.allVoters(), func(id ID) bool { return belongsTo(id, member) })
 }
 
 // furthest returns the latest term of any replica, and the end of the best log of those that are chosen.

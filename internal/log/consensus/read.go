@@ -155,7 +155,7 @@ func (n *Node) Bytes(stream int) (bytes uint64) {
 
 // Health says who is in touch with this member, and whose replicas are whole.
 func (n *Node) Health() placement.Health {
-	h := placement.Health{Whole: map[string][]string{}}
+	h := placement.Health{Whole: map[string][]string{}, Voteless: map[string][]string{}}
 	for _, m := range n.Placement().Members {
 		if m.Name != n.cfg.Name && !n.inTouch(n.peer(m.Name)) {
 			continue
@@ -165,6 +165,11 @@ func (n *Node) Health() placement.Health {
 			if r, _ := n.replicaOn(m.Name, stream); r.Whole {
 				h.Whole[name] = append(h.Whole[name], m.Name)
 			}
+		}
+	}
+	for stream, name := range n.streams {
+		if g := n.group(stream); g.led {
+			h.Voteless[name] = slices.DeleteFunc(g.silent, g.countsOn)
 		}
 	}
 	return h
@@ -179,7 +184,7 @@ func (n *Node) Isolated() bool {
 func (n *Node) Counts(member string) bool {
 	for stream := range n.streams {
 		g := n.group(stream)
-		if !g.led || slices.ContainsFunc(g.conf.allVoters(), func(id ID) bool { return belongsTo(id, member) }) {
+		if !g.led || g.countsOn(member) {
 			return true
 		}
 	}

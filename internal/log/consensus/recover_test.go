@@ -324,6 +324,31 @@ func TestAStreamMovesOffThreeDeadOwners(t *testing.T) {
 	})
 }
 
+func TestOwnersThatARecoveryDidWithoutAreReplacedOneAtATime(t *testing.T) {
+	story := func(w *world, m []*member) {
+		gone := m[len(m)/2:]
+		var without []string
+		for _, dead := range gone {
+			without = append(without, dead.Config.Name)
+		}
+		w.stop(gone...)
+		w.idle(3 * second)
+		w.recover(m[0], without...)
+		for i, dead := range gone {
+			if i == len(gone)-1 { // Every stream has two owners by now.
+				w.progress(w.running()...)
+			}
+			w.join(m[0])
+			w.leave(m[0], dead)
+			w.await(dead.String()+" is removed", func() bool { return m[0].Node.Placement().HasRemoved(dead.Config.Name) })
+		}
+		w.settle()
+	}
+	for _, founders := range []int{3, 5, 6} {
+		t.Run(fmt.Sprint(founders), func(t *testing.T) { eachSeed(t, founders, story) })
+	}
+}
+
 func TestAMoveOffADeadMemberOutlastsARebootOfItsDestination(t *testing.T) {
 	for delay := int64(0); delay < 1000; delay += 250 {
 		w := started(t, *firstSeed, 3)

@@ -13,6 +13,8 @@ type Health struct {
 	Up      []string            // The members that could take a replica.
 	Whole   map[string][]string // By stream, the members whose replica lacks nothing.
 	Overdue []string            // Those that have been away for so long that they should be replaced. See Vigil.
+	// Voteless has, by stream, the members that are away and that its group has gone on without, as after a recovery.
+	Voteless map[string][]string
 	// Room is how many more streams fit on each member, or nil for no limit. It holds back all moves but those of a drain,
 	// which is the operator's word.
 	Room map[string]int
@@ -96,7 +98,8 @@ func (l Map) maySpare(s Stream, from string, h Health) bool {
 	// After a recovery, two owners may be gone for good, and neither can wait for the other.
 	// If all three are, it has left the stream's only replica on a member that is no owner.
 	awaited := func(other string) bool {
-		return other != from && !h.isWhole(s, other) && !(l.isLost(other, h) && l.isLost(from, h))
+		isGone := l.isLost(other, h) || slices.Contains(h.Voteless[s.Name], other)
+		return other != from && !h.isWhole(s, other) && !(isGone && l.isLost(from, h))
 	}
 	hasSource := slices.ContainsFunc(h.Whole[s.Name], func(source string) bool { return source != from })
 	return hasSource && !slices.ContainsFunc(s.Owners, awaited)

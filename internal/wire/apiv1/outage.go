@@ -13,6 +13,8 @@ type Outage struct {
 	// Rebooted are servers that run, but cannot be sure of their disks until the missing are back.
 	Rebooted []string `json:"rebooted,omitempty"`
 	Needed   int      `json:"needed"` // how many of the missing must come back
+	// Recovered says that the logs have gone on without the missing, so that new servers would do in their place.
+	Recovered bool `json:"recovered,omitempty"`
 }
 
 func (o Outage) String() string {
@@ -22,7 +24,9 @@ func (o Outage) String() string {
 	} else if o.Needed < len(o.Missing) {
 		bring = fmt.Sprintf("%d of %s", o.Needed, bring)
 	}
-	if len(o.Emptied) > 0 {
+	if o.Recovered {
+		bring += " (the recovery is done, so for each that is gone for good, join a new server and `vouch remove` the old one)"
+	} else if len(o.Emptied) > 0 {
 		bring += fmt.Sprintf(" (if the former disk of %s is gone for good, and no other server can come back, see `vouch recover`)", list(o.Emptied, "or"))
 	} else if len(o.Rebooted) > 0 {
 		bring += fmt.Sprintf(" (after a reboot, %s must hear from every other owner; if that cannot be, see `vouch recover`)", list(o.Rebooted, "and"))
