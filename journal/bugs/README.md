@@ -75,7 +75,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Dashboards were planned with texts that Grafana does not send](dashboards-were-planned-with-other-texts.md)
 - [A relabelled page lingered, or resolved falsely](delivered-pages-are-repeated.md)
 - [A refused page counted as sent, or blocked all others](delivery-is-booked-by-the-post.md)
-- [Hosts that version 0.2 imported page as dead](hosts-that-0.2-imported-page.md)
+- [Hosts that version 0.2 imported paged as dead](hosts-that-0.2-imported-page.md)
 - [Very large aggregations withhold more than their coverage demands](large-aggregations-withhold-too-much.md)
 - [Late samples end some cuts early](late-samples-end-some-cuts.md)
 - [A long window on a recorded series holds a page back](long-recorded-windows-hold-a-page.md)

@@ -1,4 +1,4 @@
-# Hosts that version 0.2 imported page as dead (open)
+# Hosts that version 0.2 imported paged as dead
 
 **How it showed.** Hosts that only an import had sent paged after a backup of 0.2 was restored. That version pages for them too.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Version 0.2 stored an import like a late push.
 
-**Fix.** None was tried. The conversion could mark a producer as imported if none of its samples came live.
+**Fix.** The conversion of its checkpoints takes a pushed producer for imported if it was never live, and its newest sample came later than any delay that is learned.
 
-**Test.** None. It takes a folder that 0.2 has imported into.
+**Test.** The tests of old fixtures in `tools/upgrades`, such as `TestABackupOfEachKindOfSenderRestoresWithEverySample`, want no `vouch_producer_absent` for the imported host.
+
+**Cost.** A pusher that died before its first backlog had caught up left the same checkpoint, and stops paging at the upgrade. A host whose import reached into its last 330 s, or that 0.2 had not yet checkpointed when it was killed, still pages until it is retired.

@@ -55,6 +55,7 @@ func (s *site) awaitFixture(f facts, pushed, scraped int64) {
 	s.awaitReply(f.Start+gapTo-1, "sum(pushed)", func(reply *client.Reply) bool { return strings.Contains(string(reply.JSON), "has-a-gap") })
 	s.await(float64(pushed), f.Start+pushed+15, "pushed:sum")
 	s.awaitPage("/api/v1/alerts", f.AlertBegan)
+	s.await(1, time.Now().Add(s.ahead).Unix(), `absent(vouch_producer_absent{instance="history"})`)
 }
 
 func TestKilledServersAndASpoolOpenWithEverySampleThoughOneIsKilledAgain(t *testing.T) {

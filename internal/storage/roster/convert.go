@@ -42,8 +42,16 @@ func (r *Roster) convertProducers(d *rosterview.LabelDecoder, format byte) {
 		}
 	}
 	for i := 0; i < len(all) && d.Err() == nil; i++ {
+		if format != checkpointOfFormat5 && r.producers[i].hasSentOnlyHistory() { // Until then an import was kept like a push.
+			all[i].TakeForImported()
+		}
 		r.divide(r.producers[i], all[i])
 	}
+}
+
+// hasSentOnlyHistory reports whether a producer has never been live, and even its newest sample came later than any sender's usually do.
+func (p *Producer) hasSentOnlyHistory() bool {
+	return p.state == Absent && p.Arrived == p.heard && p.heard > p.Through+lane.MaxDelay
 }
 
 func (r *Roster) readMergedProducer(p *Producer, names []labels.Labels, d *codec.Decoder, format byte) *lane.Merged {

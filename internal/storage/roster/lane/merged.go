@@ -147,6 +147,15 @@ func (m *Merged) SetReplica(column int, replica uint32) {
 	}
 }
 
+// TakeForImported gives the pushed series to an import.
+func (m *Merged) TakeForImported() {
+	for i, sender := range m.senders {
+		if sender.Kind == evidence.Anonymous {
+			m.senders[i].Kind = evidence.Import
+		}
+	}
+}
+
 // Divide fills the lanes that laneOf makes or finds. It returns the absences that belong to none: refusals, and those of forgotten series.
 func (m *Merged) Divide(laneOf func(evidence.Sender) *Lane) (rest []*absence.Absence) {
 	var lanes []*Lane
