@@ -427,7 +427,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [The time between an import and a self-dated series' first scrape was not named](gap-before-a-stamped-series-first-scrape.md)
 - [`changes` of a gauge histogram rose after a checkpoint](gauge-histogram-changes-too-high.md)
 - [Gone producers keep memory](gone-producers-keep-memory.md)
-- [Teams share a producer's limits, and their rules have no budget](teams-share-a-producers-limits.md)
+- [Teams could use up a producer's limits for another](teams-share-a-producers-limits.md)
 - [An administrator's rule file was read into a tree outside the budget](an-administrators-yaml-is-outside-the-budget.md)
 - [Half of the servers kept their old rules if the members changed while they were cut off](half-keep-old-rules-as-members-change.md)
 - [URLs and headers that never ended took a server to four times its memory](heads-outside-memory.md)

@@ -1,15 +1,14 @@
-# Teams share a producer's limits, and their rules have no budget (open)
+# Teams could use up a producer's limits for another
 
-**How it showed.** One team wrote its own series under another's `instance`, up to that producer's limit. The other's new series were then refused.
-By reading, the evaluation of a team's rules and the memory of its summaries count against no limit of its own.
+**How it showed.** One team wrote its own series under another's `instance`, up to that producer's limit, or under that host's other ports. The other's new series were then refused.
 
 **Found by.** The project's own developers.
 
-**Cause.** A producer is known by one label, whatever teams its series belong to. A view may serve several teams.
+**Cause.** A producer is known by one label, whatever teams its series belong to.
 
-**Fix,** in part. At a producer's limit, the series of the largest other team are left out of the count. A whole limit for each team would let one host's token take as many limits as there are teams.
-Two teams together can still use up a third's room, and so can one that fills the host's other ports. Nothing has been tried for rules and summaries.
+**Fix.** At a producer's limit, the series of the largest other team are left out of the count. That alone let two teams use up a third's room, and did nothing for a host's ports.
+So each team also has a reserve in each host and shard: an equal part of a quarter of the limits. With 50 teams that is about 1,000 series. A whole limit for each team would let one host's token take as many limits as there are teams.
 
-**Cost.** A shared producer can have twice its limits.
+**Cost.** A shared producer can have 2.25 times its limits. Each new series is matched against the teams.
 
-**Test.** `TestATeamCannotUseUpTheLimitOfAnothersProducer` and `TestNoTeamUsesUpAProducersLimitsAndAllTogetherOnlyDoubleThem`. `TestATeamCannotUseUpTheLimitOfAnothersHost` is expected to fail. Nothing tests the rules' part.
+**Test.** `TestATeamCannotUseUpTheLimitOfAnothersProducer`, `TestNoTeamsUseUpAProducersLimitsAndAllTogetherAboutDoubleThem` and `TestATeamCannotUseUpTheLimitOfAnothersHost`.

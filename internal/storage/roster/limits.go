@@ -149,7 +149,8 @@ func (r *Roster) reclassify(p *Producer) {
 		p.recatalog = true
 		r.touch(p)
 	}
-	p.override, p.tenants = len(r.overrides)-1, tenants{}
+	p.override = len(r.overrides) - 1
+	r.forgetTenants(p)
 	r.classify(p, p.Labels.List)
 }
 
@@ -189,7 +190,7 @@ func (r *Roster) overLimit(p *Producer, l labels.Labels, ending int) string {
 	case r.overProducersLimit(p, l, ending, tenantsShare{}) == "":
 		return ""
 	}
-	return r.overProducersLimit(p, l, ending, r.othersShare(p, l))
+	return r.overTeamsPart(p, l, ending)
 }
 
 // overProducersLimit leaves some of the producer's series out of the count.

@@ -17,56 +17,67 @@ type tenants struct {
 	ofTargets []string      // of its ups; two are enough to know
 	dividedBy member.Labels // those that tell teams apart, if there are two
 
-	shares  map[string]tenantsShare
-	counted int32 // the columns in shares, which are counted only at a limit
+	shares []tenantsShare
 }
 
-type tenantsShare struct{ series, bytes int }
+type tenantsShare struct {
+	team          string
+	series, bytes int
+}
+
+func (t *tenants) placeOf(team string) int {
+	return slices.IndexFunc(t.shares, func(s tenantsShare) bool { return s.team == team })
+}
 
 // findTenants takes a producer's new series. Targets of different teams are different sources, though they have one instance.
 func (r *Roster) findTenants(p *Producer, names shape.List) {
-	t := &p.tenants
-	for i := 0; i < names.Len() && t.dividedBy == "" && r.quotas.TeamLabels() != ""; i++ {
-		if names.Get(i, model.MetricNameLabel) != "up" {
-			continue
+	t, by := &p.tenants, r.quotas.TeamLabels()
+	for i := 0; i < names.Len() && by != ""; i++ {
+		series := names.At(i)
+		team := r.quotas.TeamOf(series)
+		if t.placeOf(team) < 0 {
+			t.shares = append(t.shares, tenantsShare{team: team})
 		}
-		if team := r.quotas.TeamOf(names.At(i)); !slices.Contains(t.ofTargets, team) {
+		share := &t.shares[t.placeOf(team)]
+		share.series++
+		share.bytes += labelBytes(series)
+		r.hosts.ChargeTeam(p.ID, team, labelBytes(series))
+		if len(t.ofTargets) < 2 && series.Get(model.MetricNameLabel) == "up" && !slices.Contains(t.ofTargets, team) {
 			t.ofTargets = append(t.ofTargets, team)
 		}
-		if len(t.ofTargets) > 1 {
-			t.dividedBy = r.quotas.TeamLabels().OfTeams()
-		}
+	}
+	if len(t.ofTargets) > 1 {
+		t.dividedBy = by.OfTeams()
 	}
 }
 
-// othersShare returns what does not count against a new series at its producer's limits: the share of the largest team but its own.
-// So no one team can use the limits up for another, and a producer never has more than twice as much.
-func (r *Roster) othersShare(p *Producer, l labels.Labels) (most tenantsShare) {
-	by, t := r.quotas.TeamLabels(), &p.tenants
-	if by == "" {
-		return most
+func (r *Roster) forgetTenants(p *Producer) {
+	for _, share := range p.tenants.shares {
+		r.hosts.ChargeTeam(p.ID, share.team, -share.bytes)
 	}
-	if t.shares == nil {
-		t.shares = map[string]tenantsShare{}
-	}
-	teamOf := map[uint64]string{}
-	for ; int(t.counted) < p.columns.size; t.counted++ {
-		series := p.name(t.counted)
-		key := by.Key(series)
-		team, known := teamOf[key]
-		if !known {
-			team = r.quotas.TeamOf(series)
-			teamOf[key] = team
-		}
-		t.shares[team] = tenantsShare{t.shares[team].series + 1, t.shares[team].bytes + labelBytes(series)}
-	}
-	own := r.quotas.TeamOf(l)
-	for team, share := range t.shares {
-		if team != own {
-			most = tenantsShare{max(most.series, share.series), max(most.bytes, share.bytes)}
+	p.tenants = tenants{}
+}
+
+// overTeamsPart is for a new series at its producer's limits. Those leave out the largest team but its own, and each team has a
+// reserve that no others can use up. A whole limit for each would let one host's token take as many as there are teams.
+func (r *Roster) overTeamsPart(p *Producer, l labels.Labels, ending int) string {
+	team := r.quotas.TeamOf(l)
+	var own, most tenantsShare
+	for _, share := range p.tenants.shares {
+		if share.team == team {
+			own = share
+		} else {
+			most.series = min(max(most.series, share.series), r.limits.MaxSeries)
+			most.bytes = min(max(most.bytes, share.bytes), r.limits.MaxLabelBytes)
 		}
 	}
-	return tenantsShare{min(most.series, r.limits.MaxSeries), min(most.bytes, r.limits.MaxLabelBytes)}
+	const reserveShare = 4 // of each limit, for all teams together
+	teams := len(r.quotas.Teams())
+	parts := reserveShare * (teams + 1)
+	if teams > 0 && own.series*parts < r.limits.MaxSeries && r.hosts.TeamsBytes(p.ID, team)*parts < r.limits.MaxLabelBytes {
+		return ""
+	}
+	return r.overProducersLimit(p, l, ending, most)
 }
 
 // teamOfRefused also knows a team whose limit the shard has heard of before the list of all teams.

@@ -30,6 +30,7 @@ func (u *Usage) move(from, to Usage) {
 type Ledger struct {
 	hosts     map[string]Usage
 	total     Usage
+	teams     map[tenant]int   // their bytes
 	fullUntil map[uint64]int64 // by the hashes in Full
 
 	mu         sync.RWMutex   // guards the next
@@ -38,7 +39,7 @@ type Ledger struct {
 
 // New returns an empty one.
 func New() *Ledger {
-	return &Ledger{hosts: map[string]Usage{}, fullUntil: map[uint64]int64{}, largeHosts: map[string]int{}}
+	return &Ledger{hosts: map[string]Usage{}, teams: map[tenant]int{}, fullUntil: map[uint64]int64{}, largeHosts: map[string]int{}}
 }
 
 // Total is what all producers take.
@@ -66,6 +67,22 @@ func (l *Ledger) Charge(producer string, was, now Usage, limit int) {
 
 // HostOf is what a producer's host takes.
 func (l *Ledger) HostOf(producer string) Usage { return l.hosts[batch.HostOf(producer)] }
+
+type tenant struct{ host, team string }
+
+// ChargeTeam adds to the bytes that a team has on a producer's host.
+func (l *Ledger) ChargeTeam(producer, team string, bytes int) {
+	key := tenant{batch.HostOf(producer), team}
+	l.teams[key] += bytes
+	if l.teams[key] == 0 {
+		delete(l.teams, key)
+	}
+}
+
+// TeamsBytes returns those.
+func (l *Ledger) TeamsBytes(producer, team string) int {
+	return l.teams[tenant{batch.HostOf(producer), team}]
+}
 
 // Full holds hashes of the hosts whose ports, in all of a server's shards together, have more labels than the limit.
 // A shard sees only some of the ports, so it learns of this from that server's ticks. The rest of the array is zero.
