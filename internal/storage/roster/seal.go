@@ -231,7 +231,9 @@ func (p *Producer) beforeOpenTurn() int64 {
 		for other := range p.lanes {
 			g := other.Progress()
 			if p.splice.AreRivals(leader.number, other.number) {
-				standsBy = standsBy || g.Open > 0 && g.Newest > own.Newest && g.Newest+g.Interval <= missed+longestHold
+				// Once the standby is overdue too, the host is named. Any third sender would otherwise keep all answers waiting.
+				awaited := p.state != Live || g.State == lane.Live && min(g.Complete, g.LateSeal) <= missed+longestHold
+				standsBy = standsBy || awaited && g.Open > 0 && g.Newest > own.Newest && g.Newest+g.Interval <= missed+longestHold
 				supplied = supplied || g.Newest > missed || other.published > leader.published
 			}
 		}
