@@ -97,9 +97,27 @@ func TestAGatewayIsNotMissedOnceAnotherHasItsSendersAndMore(t *testing.T) {
 		s.HearGateway("removed", ListOf(Sender{Origin: 1, StuckAt: max(HashOf("a"), HashOf("b"))}), time.Now())
 		time.Sleep(time.Minute)
 		s.HearGateway("has both", ListOf(Sender{Origin: 1, StuckAt: min(HashOf("a"), HashOf("b"))}), time.Now())
+		for _, back := range []time.Duration{time.Minute, time.Second} {
+			s.DropMoved(func() map[uint32]time.Time {
+				return map[uint32]time.Time{min(HashOf("a"), HashOf("b")): time.Now(), max(HashOf("a"), HashOf("b")): time.Now().Add(-back)}
+			})
+			if missed := s.Gone() != nil; missed != (back == time.Minute) {
+				t.Errorf("its witness was heard %s ago, and it is missed: %t", back, missed)
+			}
+		}
+	})
+}
+
+func TestAHostThatDiesWithItsGatewayIsNotExcused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s Set
+		alive, dead := Sender{Origin: 1, StuckAt: HashOf("alive")}, Sender{Origin: 2, StuckAt: HashOf("dead")}
+		s.HearGateway("old name", ListOf(alive, dead), time.Now())
+		time.Sleep(time.Minute)
+		s.HearGateway("new name", ListOf(alive), time.Now())
 		var symptom error
-		if gone := s.Gone(); gone != nil {
-			symptom = fmt.Errorf("%s is missed", gone[0].Name)
+		if waiting := s.behindGone(); waiting != nil {
+			symptom = fmt.Errorf("it excuses %v", waiting)
 		}
 		testkit.KnownIssue(t, "a-replaced-gateway-delays-a-page", symptom)
 	})
