@@ -282,3 +282,18 @@ func TestADeletionOutlastsAReplayedBatchAndNotARepeatedPush(t *testing.T) {
 		t.Errorf("the push was acknowledged, and the answer is %s", a.Data)
 	}
 }
+
+func TestACutOutlivesDeletionsBeforeAndAfterWhatItReads(t *testing.T) {
+	const expr = `sum(sum_over_time(x[1m]))`
+	r, at := querytest.New(t, 2, epoch), querytest.At(epoch-4*minute)
+	r.Push(querytest.Series(t, epoch-8*minute, 15*time.Second, "x{instance='a'} 1x32")...)
+	first, err := refresh(r, expr, at, certificate.Exact, "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.Delete(`x`, batch.Span{From: epoch - 8*minute, To: epoch - 7*minute})
+	r.Delete(`x`, batch.Span{From: epoch - 2*minute, To: epoch - minute})
+	if again, err := refresh(r, expr, at, certificate.Exact, first.Certificate.Cut); err != nil || string(again.Data) != string(first.Data) {
+		t.Errorf("got %s, %v", again.Data, err)
+	}
+}

@@ -198,11 +198,7 @@ func (a *attempt) findSent(ctx context.Context) (bool, error) {
 // sent goes by the series that there are now, so no read would notice.
 func (a *cutState) lostAtCut() error {
 	for i := 0; i < len(a.shards) && a.req.Cut != ""; i++ {
-		gone := a.shards[i].Roster().Deleted(a.query.selectors, a.cut.Positions[i])
-		if gone.From >= gone.To {
-			continue
-		}
-		if reads := a.reads(a.grid); gone.From < reads.To && gone.To > reads.From {
+		if a.shards[i].Roster().DeletedIn(a.reads(a.grid), a.query.selectors, a.cut.Positions[i]) {
 			return a.expired(rosterview.ErrExpired)
 		}
 	}

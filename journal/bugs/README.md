@@ -58,6 +58,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A recovery can state too late a position for its loss](a-recovery-overstates-what-it-keeps.md)
 - [A target that goes soon after its collector lost its folder is named](a-removal-after-a-lost-folder-is-named.md)
 - [A host that dies as its gateway is replaced pages late](a-replaced-gateway-delays-a-page.md)
+- [A recording rule on `__sender__` missed a standby's backlog](a-rule-on-senders-missed-a-backlog.md)
 - [A second scraper's samples counted twice if they came before its first up](a-scrape-before-its-first-up-counted-twice.md)
 - [Some spellings of a rule did not page for a dead host](a-spelling-holds-a-dead-hosts-page.md)
 - [A starting server made a gateway save OTLP points without their instance](a-starting-server-changed-otlp-labels.md)
@@ -86,6 +87,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Recording rules' steps are not ready after a restart](rule-steps-are-not-ready-after-a-restart.md)
 - [Steps expired before they were archived](steps-expired-before-they-were-archived.md)
 - [The web page was green over refusals, and showed other numbers than it said](the-page-said-more-than-it-knew.md)
+- [Two deletions ended the cuts of queries between them](two-deletions-ended-the-cuts-between.md)
 - [Two episodes that meet at Alertmanager share one page](two-episodes-share-one-page.md)
 - [A page that was held back waited a second `for`](a-held-page-waited-a-second-for.md)
 - [A series that its target recovers without is named if that comes in a backlog](an-ending-in-a-backlog-is-named.md)

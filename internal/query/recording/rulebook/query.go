@@ -31,6 +31,7 @@ type Query struct {
 	Reach       Reach           // of its steps, if it is a rule's
 	Operands    sync.Map        // for a view to keep how its coverage is judged
 	hasCycle    bool            // some rule behind it reads itself
+	bySender    bool            // some selector behind it shows senders' own samples, which need not be revisions
 	repeats     bool
 	aggregates  bool
 
@@ -51,19 +52,21 @@ type Use struct {
 // Bind returns nil if an expression reads no rule.
 func (b *Book) Bind(expr parser.Expr) *Query {
 	var reads [][]*node
-	found := false
+	found, bySender := false, false
 	if len(b.index.names) > 0 {
 		EachSelector(expr, engine.Grid{}, func(s Site) {
 			reads = append(reads, b.index.match(s.Matchers))
 			found = found || len(reads[len(reads)-1]) > 0
+			bySender = bySender || engine.SelectsSenders(s.Matchers)
 		})
 	}
 	if !found {
 		return nil
 	}
 	q := newQuery(expr, rulesOf(reads))
+	q.bySender = bySender
 	q.measure(1)
-	q.repeats = !q.hasCycle && !engine.DependsOnGrid(expr) && q.Reach.Ahead == 0 && q.Reach.Until == 0
+	q.repeats = !q.hasCycle && !q.bySender && !engine.DependsOnGrid(expr) && q.Reach.Ahead == 0 && q.Reach.Until == 0
 	return q
 }
 
@@ -99,6 +102,7 @@ func (b *Book) ruleQuery(n *node) *Query {
 	}
 	q := newQuery(expr, rulesOf(n.reads))
 	q.volatile = q.volatile || slices.ContainsFunc(n.selectors, b.volatile)
+	q.bySender = q.bySender || slices.ContainsFunc(n.selectors, engine.SelectsSenders)
 	q.MakesSeries = q.MakesSeries || makesSeries(expr)
 	q.measure(n.Interval)
 	return q
@@ -129,6 +133,7 @@ func newQuery(expr parser.Expr, reads [][]*Rule) *Query {
 			behind = r.Query.Reach
 			q.HasTerms = q.HasTerms || r.Query.HasTerms
 			q.volatile = q.volatile || r.Query.volatile
+			q.bySender = q.bySender || r.Query.bySender
 			q.ReadsUp = q.ReadsUp || r.Query.ReadsUp
 			q.MakesSeries = q.MakesSeries || r.Query.MakesSeries
 		}

@@ -56,7 +56,8 @@ func (r *Rule) Ended() bool { return r.Steps.To < tile.Forever }
 
 // Volatile reports whether its samples can change without a revision, so that no step may be kept.
 func (r *Rule) Volatile() bool {
-	return r.Query.volatile || slices.ContainsFunc(r.Cycle, func(member *Rule) bool { return member.Query.volatile })
+	is := func(member *Rule) bool { return member.Query.volatile || member.Query.bySender }
+	return is(r) || slices.ContainsFunc(r.Cycle, is)
 }
 
 // Sees returns the last step of another rule that this one may read at a step. The rule is nil for a client's query.

@@ -1,6 +1,7 @@
 package rosterview
 
 import (
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -53,6 +54,17 @@ func (r *View) Retains(position uint64) error {
 // Deleted bounds the times of the samples that the selectors may have lost after a position. From is after To if there are none.
 // It has every deletion that a read which is over may have met, published or not.
 func (r *View) Deleted(selectors []Selector, after uint64) batch.Span {
+	return r.deletedAround(batch.Span{From: math.MinInt64, To: math.MaxInt64}, selectors, after)
+}
+
+// DeletedIn reports whether any of those times are in a span.
+func (r *View) DeletedIn(span batch.Span, selectors []Selector, after uint64) bool {
+	gone := r.deletedAround(span, selectors, after)
+	return gone.From < gone.To
+}
+
+// deletedAround is Deleted for the deletions that meet a span.
+func (r *View) deletedAround(span batch.Span, selectors []Selector, after uint64) batch.Span {
 	all := batch.Span{From: batch.Forever, To: batch.Never}
 	if r.Retains(after) == nil {
 		return all
@@ -61,7 +73,8 @@ func (r *View) Deleted(selectors []Selector, after uint64) batch.Span {
 	defer r.mu.RUnlock()
 	for _, list := range [][]deletion{r.deletions, r.deleting} {
 		for _, d := range list {
-			if d.position > after && slices.ContainsFunc(selectors, func(s Selector) bool { return s.mayMatch(d.series) }) {
+			meets := max(d.span.From, span.From) < min(d.span.To, span.To)
+			if d.position > after && meets && slices.ContainsFunc(selectors, func(s Selector) bool { return s.mayMatch(d.series) }) {
 				all = batch.Span{From: min(all.From, d.span.From), To: max(all.To, d.span.To)}
 			}
 		}
@@ -109,7 +122,7 @@ func (g *Guard) Cover(matchers []*labels.Matcher) {
 // Err fails if the samples that have been read so far may lack some that were there at the position.
 func (g *Guard) Err() error {
 	if noted := g.roster.deletionsNoted.Load(); noted != g.harmless {
-		if gone := g.roster.Deleted(g.selectors, g.position); max(gone.From, g.span.From) < min(gone.To, g.span.To) {
+		if g.roster.DeletedIn(g.span, g.selectors, g.position) {
 			return ErrExpired
 		}
 		g.harmless = noted

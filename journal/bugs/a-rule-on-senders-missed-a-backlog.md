@@ -1,0 +1,13 @@
+# A recording rule on `__sender__` missed a standby's backlog
+
+**How it showed.** After the standby had caught up, the recorded name gave 5 from summaries and 10 from raw samples, at one cut.
+
+**Found by.** An independent test of the core.
+
+**Cause.** A sender's sample that is not published is no revision. The cache of plain queries knew that. Rules' steps, and queries that read a rule, were kept all the same.
+
+**Fix.** Neither is kept if a selector behind it has that label.
+
+**Cost.** Such a rule is evaluated whenever it is read.
+
+**Test.** `TestARuleOnSendersFollowsAStandbysBacklog`.
