@@ -8,6 +8,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/plan"
+	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/sched/exact"
 	"vouch/internal/wire/refusal"
@@ -70,6 +71,39 @@ func TestARecentTimeThatIsMeantIsEvaluatedAsAsked(t *testing.T) {
 			}
 			asked += int64(walk.asked)
 			r.run(walk.waits)
+		}
+	}
+}
+
+func TestOnlyItsOwnPaceMovesAClientsTime(t *testing.T) {
+	const panel, link, walker, queued = 1, 2, 3, 4
+	for _, overloaded := range []bool{false, true} {
+		r := newTicker(t)
+		gate := r.Engine.AddGate()
+		expect := func(moved bool, client uint64, arrived, asked int64) {
+			t.Helper()
+			if overloaded {
+				gate.NoteBehind()
+			}
+			ctx := query.WithArrival(t.Context(), query.Arrival{Client: client, At: arrived})
+			a, err := r.Engine.Query(ctx, query.Request{Expr: `sum(x)`, Grid: querytest.At(asked), Options: query.Defaults()})
+			if err != nil || (a.Certificate.Watermark < certificate.Seconds(asked)) != moved {
+				t.Fatalf("overloaded %t: client %d, %d ms behind, was answered with %v, %v", overloaded, client, r.Now()-asked, a.Value, err)
+			}
+		}
+		fixed := r.Now() - 3100
+		for refresh := range int64(8) {
+			lag := int64(31_100)
+			if overloaded {
+				lag += refresh * 3000
+			}
+			expect(refresh > 0, panel, r.Now(), r.Now()-lag-1)
+			expect(refresh > 0, panel, r.Now(), r.Now()-lag-1)
+			expect(false, panel, r.Now(), fixed)
+			expect(false, link, r.Now(), fixed)
+			expect(false, walker, r.Now(), fixed-refresh*7000)
+			expect(true, queued+uint64(refresh), r.Now()-4100, r.Now()-4100)
+			r.run(7)
 		}
 	}
 }

@@ -49,7 +49,7 @@ func (a *attempt) gather(ctx context.Context, m *resultsCache) (deferred int64, 
 	// A cut fixes the watermark too, so that the same request gives the same answer from either source.
 	grain := int64(1)
 	if a.grid.Step == 0 && (a.req.Cut == "" || a.req.Source == certificate.Summary) {
-		grain = a.alignInstant()
+		grain = a.alignInstant(ctx)
 	}
 	a.every = max(grain, a.grid.Step)
 	if l := a.query.Lists; l != nil {
@@ -150,7 +150,7 @@ func (a *question) placed(note string) string {
 // alignInstant holds the watermark back to the last step before the time asked for, if the client
 // follows the present. The answer then says that it is for that step. A grid that is coarser than that of
 // instant queries is some panel's, and must not make others' answers old: they are off that grid, and go elsewhere.
-func (a *attempt) alignInstant() (step int64) {
+func (a *attempt) alignInstant(ctx context.Context) (step int64) {
 	t, step := a.grid.End, int64(1)
 	for _, h := range a.variant.Placeholders {
 		entries := a.plan.Lookup(h.Part)
@@ -165,7 +165,7 @@ func (a *attempt) alignInstant() (step int64) {
 		return step
 	}
 	// mayMoveTo comes first, since it has to see each refresh.
-	if isNewest := a.evidence.Watermark < last+step; a.mayMoveTo(last) || isNewest && a.mayMoveBack() {
+	if isNewest := a.evidence.Watermark < last+step; a.mayMoveTo(ctx, last) || isNewest && a.mayMoveBack() {
 		a.setWatermark(last)
 	}
 	return step

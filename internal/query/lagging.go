@@ -1,6 +1,7 @@
 package query
 
 import (
+	"context"
 	"slices"
 	"sync"
 
@@ -19,27 +20,54 @@ const (
 	longestLag = 150_000
 )
 
+// An Arrival says who has asked, and when.
+type Arrival struct {
+	Client uint64 // the same for all of one client's requests
+	At     int64  // in Unix ms
+}
+
+type arrivalKey struct{}
+
+// WithArrival returns the context for a client's instant query.
+func WithArrival(ctx context.Context, a Arrival) context.Context {
+	return context.WithValue(ctx, arrivalKey{}, a)
+}
+
 // lags are the last times for which an instant query was asked that were no longer the present.
 type lags struct {
 	mu   sync.Mutex
 	seen []lag
 }
 
-type lag struct{ at, behind int64 }
+type lag struct {
+	Arrival
+	asked   int64
+	follows bool
+}
 
-// keepsPace notes a request, and reports whether an earlier one was about as far behind.
-func (l *lags) keepsPace(now lag) bool {
-	const viewers = 32
+// keepsPace notes a request, and reports whether an earlier one of its client was about as far behind.
+// A time that is asked for again is taken as it was at first.
+func (l *lags) keepsPace(now lag, overloaded bool) bool {
+	const viewers = 256
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	found := slices.ContainsFunc(l.seen, func(then lag) bool {
-		drift := max(now.behind-then.behind, then.behind-now.behind)
-		return now.at-then.at < closedAfter && drift < min(present, (now.at-then.at)/4)
-	})
-	if !slices.Contains(l.seen, now) {
-		l.seen = append(l.seen[max(0, len(l.seen)+1-viewers):], now)
+	l.seen = slices.DeleteFunc(l.seen, func(then lag) bool { return now.At-then.At >= closedAfter })
+	for _, then := range l.seen {
+		if then.Client != now.Client {
+			continue
+		}
+		if then.asked == now.asked {
+			return then.follows
+		}
+		passed, advanced := now.At-then.At, now.asked-then.asked
+		slack := min(present, passed/4)
+		if overloaded { // The lag is then that of queues, and is never the same twice.
+			slack = passed
+		}
+		now.follows = now.follows || max(passed-advanced, advanced-passed) < slack
 	}
-	return found
+	l.seen = append(l.seen[max(0, len(l.seen)+1-viewers):], now)
+	return now.follows
 }
 
 // mayMoveBack reports whether an instant query asks for the newest answer, rather than for a time that is complete. A rule means its step.
@@ -49,7 +77,7 @@ func (a *cutState) mayMoveBack() bool {
 }
 
 // mayMoveTo reports whether an instant query follows the present at a distance, and may be answered for a step just before its time.
-func (a *cutState) mayMoveTo(step int64) bool {
+func (a *cutState) mayMoveTo(ctx context.Context, step int64) bool {
 	asked := a.req.Grid.End
 	behind := a.cut.Taken - asked
 	if !a.req.isClients() || a.req.Cut != "" || behind <= present || behind > longestLag || millis(asked-step) > a.req.MaxStaleness {
@@ -58,6 +86,9 @@ func (a *cutState) mayMoveTo(step int64) bool {
 	if asked%finest.Milliseconds() == 0 { // Its own grid can be learned.
 		return false
 	}
-	// In an overload the lag is that of queues, and so is never the same twice.
-	return a.query.lags.keepsPace(lag{a.cut.Taken, behind}) || a.cfg.Gate.Overloaded()
+	arrival, known := ctx.Value(arrivalKey{}).(Arrival)
+	if !known {
+		arrival.At = a.cut.Taken
+	}
+	return asked >= arrival.At-present || a.query.lags.keepsPace(lag{Arrival: arrival, asked: asked}, a.cfg.Gate.Overloaded())
 }

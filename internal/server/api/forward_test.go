@@ -15,6 +15,7 @@ import (
 	"vouch/internal/ruler"
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
+	"vouch/internal/server/querylog"
 	"vouch/internal/team"
 	"vouch/internal/wire/apiv1"
 )
@@ -89,5 +90,28 @@ func TestAPeerIsToldWhoseRequestItServes(t *testing.T) {
 	r.Header.Set(apiv1.TeamHeader, "theirs")
 	if !a.router.dispatcher.Forward(t.Context(), call.New(w, r)) || w.Body.String() != "ours" {
 		t.Errorf("it is served as %q", w.Body)
+	}
+}
+
+func TestAPeerTellsClientsApart(t *testing.T) {
+	peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, querylog.ClientOf(r)) }))
+	defer peer.Close()
+	a := New(Config{Node: &starting{dispatch.Peer{URL: peer.URL, Alive: t.Context()}}, Registry: prometheus.NewRegistry()})
+	client := func(address, agent, dashboard string) string {
+		w, r := httptest.NewRecorder(), httptest.NewRequest("GET", "/api/v1/query", nil)
+		r.RemoteAddr = address
+		r.Header.Set(apiv1.AgentHeader, agent)
+		r.Header.Set(apiv1.DashboardHeader, dashboard)
+		a.router.dispatcher.Forward(t.Context(), call.New(w, r))
+		return w.Body.String()
+	}
+	panel := client("10.0.0.1:1000", "Grafana", "fleet")
+	if client("10.0.0.1:2000", "Grafana", "fleet") != panel {
+		t.Error("a second connection is another client")
+	}
+	for i, other := range []string{client("10.0.0.2:1000", "Grafana", "fleet"), client("10.0.0.1:1000", "curl", "fleet"), client("10.0.0.1:1000", "Grafana", "")} {
+		if other == panel {
+			t.Errorf("client %d passes for the panel", i)
+		}
 	}
 }

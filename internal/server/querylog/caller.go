@@ -2,6 +2,7 @@ package querylog
 
 import (
 	"cmp"
+	"net"
 	"net/http"
 	"strings"
 	"unicode"
@@ -27,6 +28,15 @@ func callerOf(r *http.Request) apiv1.Caller {
 		c.Role = string(role)
 	}
 	return c
+}
+
+// ClientOf tells apart those who ask, by their host, program and dashboard. A client's connections have different ports.
+func ClientOf(r *http.Request) uint64 {
+	address := cmp.Or(r.Header.Get(apiv1.AddressHeader), r.RemoteAddr)
+	if host, _, err := net.SplitHostPort(address); err == nil {
+		address = host
+	}
+	return apiv1.Hash(address + "\n" + r.Header.Get(apiv1.AgentHeader) + "\n" + r.Header.Get(apiv1.DashboardHeader))
 }
 
 func teamOf(r *http.Request) string {

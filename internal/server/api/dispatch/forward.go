@@ -70,7 +70,12 @@ func (d *Dispatcher) forwardTo(ctx context.Context, c *call.Call, peer Peer, nee
 	if t := c.Team(); t != nil { // The peer sees only this server's certificate.
 		req.Header.Set(apiv1.TeamHeader, t.Name)
 	}
-	req.Header["Content-Type"] = c.R.Header["Content-Type"]
+	req.Header.Set(apiv1.AddressHeader, c.R.RemoteAddr)
+	for _, name := range []string{"Content-Type", apiv1.AddressHeader, apiv1.AgentHeader, apiv1.DashboardHeader} {
+		if value, ok := c.R.Header[name]; ok {
+			req.Header[name] = value
+		}
+	}
 	req.Header["Idempotency-Key"] = nil // Not sent; lets net/http replace a connection that closed while idle.
 	resp, err := d.peers.RoundTrip(req)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
 	"vouch/internal/server/api/call"
+	"vouch/internal/server/querylog"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/refusal"
 )
@@ -114,6 +115,9 @@ func (a *handler) answer(ctx context.Context, c *call.Call, req query.Request) (
 	}
 	ctx = a.QueryLog.Begin(ctx, &c.Logged, c.R, req.Expr)
 	defer a.QueryLog.End(&c.Logged)
+	if req.Grid.Step == 0 {
+		ctx = query.WithArrival(ctx, query.Arrival{Client: querylog.ClientOf(c.R), At: c.Now.UnixMilli()})
+	}
 	answer, err := query.KeepingStarts(a.Allowing(ctx, c), b.Engine, req)
 	if err == nil && answer.Certificate.Certified != nil {
 		answer.Warnings[0] = c.Warning()
