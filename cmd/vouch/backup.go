@@ -14,7 +14,6 @@ import (
 	"vouch/internal/ruler"
 	"vouch/internal/storage/backup"
 	"vouch/internal/storage/store"
-	"vouch/internal/wire/apiv1"
 )
 
 // discardWait is how long a backup that failed, or was interrupted, tries to delete its files.
@@ -49,7 +48,7 @@ tools find them, such as AWS_ACCESS_KEY_ID, AWS_REGION and AWS_ENDPOINT_URL.`,
 	durationVar(f, &schedule.every, "every", "with --keep: keep running, and take a backup this often")
 	f.StringVar(&schedule.status, "status", "", "with --every: `host:port` at which anybody may read /metrics, for the alert VouchBackupOverdue")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		job := backupJob{cmd, r, args[0]}
+		job := backupJob{cmd, r, &backupServers{given: r.Client}, args[0]}
 		switch {
 		case *check && (f.Changed("keep") || f.Changed("every")):
 			return errors.New("--check makes no backup, so it takes neither --keep nor --every")
@@ -60,6 +59,7 @@ tools find them, such as AWS_ACCESS_KEY_ID, AWS_REGION and AWS_ENDPOINT_URL.`,
 		case *check:
 			return job.check()
 		case schedule.every > 0:
+			_, _, _ = job.servers.find(cmd.Context()) // The given one may be gone before a backup is due, which reports any failure.
 			return schedule.run(cmd, job.newestBegan(), func() error { return job.addToSeries(*keep) })
 		case *keep > 0:
 			return job.addToSeries(*keep)
@@ -71,22 +71,15 @@ tools find them, such as AWS_ACCESS_KEY_ID, AWS_REGION and AWS_ENDPOINT_URL.`,
 
 // A backupJob is a command with the place that it was given.
 type backupJob struct {
-	cmd    *cobra.Command
-	remote *remote
-	dir    string
-}
-
-func (j backupJob) clusterStatus() (apiv1.Status, error) {
-	status, err := j.remote.Status(j.cmd.Context())
-	if err == nil && status.History == "" {
-		err = fmt.Errorf("%s is still starting; retry shortly, or ask another server", status.Self)
-	}
-	return status, err
+	cmd     *cobra.Command
+	remote  *remote
+	servers *backupServers
+	dir     string
 }
 
 func (j backupJob) takeSingle() error {
 	began := time.Now()
-	status, err := j.clusterStatus()
+	server, status, err := j.servers.find(j.cmd.Context())
 	if err != nil {
 		return err
 	}
@@ -94,7 +87,7 @@ func (j backupJob) takeSingle() error {
 	if err != nil {
 		return err
 	}
-	b, sent, err := copyCluster(j.cmd, j.remote, status, began, w)
+	b, sent, err := copyCluster(j.cmd, server, status, began, w)
 	if err != nil {
 		return fmt.Errorf("%w; %s is not a backup, so delete it", err, j.dir)
 	}
@@ -103,7 +96,7 @@ func (j backupJob) takeSingle() error {
 
 func (j backupJob) addToSeries(keep int) error {
 	began := time.Now()
-	status, err := j.clusterStatus()
+	server, status, err := j.servers.find(j.cmd.Context())
 	if err != nil {
 		return err
 	}
@@ -118,7 +111,7 @@ func (j backupJob) addToSeries(keep int) error {
 	if err != nil {
 		return err
 	}
-	b, sent, err := copyCluster(j.cmd, j.remote, status, began, w)
+	b, sent, err := copyCluster(j.cmd, server, status, began, w)
 	if err != nil {
 		j.discard(w)
 		return fmt.Errorf("%w; the earlier backups in %s are as they were", err, j.dir)

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"vouch/internal/cli/client"
 	"vouch/internal/query/control"
 	"vouch/internal/ruler"
 	"vouch/internal/sched/pause"
@@ -25,7 +26,7 @@ const (
 )
 
 // copyCluster fills and finishes a backup. It also returns how many bytes the servers sent.
-func copyCluster(cmd *cobra.Command, r *remote, status apiv1.Status, began time.Time, w *backup.Writer) (_ *backup.Backup, sent int64, _ error) {
+func copyCluster(cmd *cobra.Command, first client.Client, status apiv1.Status, began time.Time, w *backup.Writer) (_ *backup.Backup, sent int64, _ error) {
 	// The alerts come first, so that the backup has the samples behind each of their decisions.
 	streams := append([]string{ruler.Stream, control.Stream}, store.Streams(status.Shards)...)
 	m := backup.Manifest{Format: status.Format, History: status.History, Began: began.UTC().Truncate(time.Second), Leaps: status.Leaps,
@@ -35,7 +36,7 @@ func copyCluster(cmd *cobra.Command, r *remote, status apiv1.Status, began time.
 
 	copying, ctx := errgroup.WithContext(cmd.Context())
 	copying.SetLimit(piecesAtOnce)
-	from := newSources(r, status)
+	from := newSources(first, status)
 	for i, stream := range streams {
 		done := make(chan struct{})
 		copying.Go(func() (err error) {
@@ -56,14 +57,14 @@ func copyCluster(cmd *cobra.Command, r *remote, status apiv1.Status, began time.
 
 // sources are the servers to ask. Any of them can give any piece, so one is used until it fails.
 type sources struct {
-	*remote
+	client.Client
 	history  string
 	urls     []string
 	failures atomic.Int64
 }
 
-func newSources(r *remote, status apiv1.Status) *sources {
-	s := &sources{remote: r, history: status.History, urls: []string{r.URL}}
+func newSources(first client.Client, status apiv1.Status) *sources {
+	s := &sources{Client: first, history: status.History, urls: []string{first.URL}}
 	for _, server := range status.Servers {
 		if server.Name != status.Self && server.State == apiv1.Ready {
 			s.urls = append(s.urls, server.URL)

@@ -783,3 +783,4 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A failover in a pair's first moments was named](a-new-pairs-failover-was-named.md)
 - [After a recovery, two lost machines could not be replaced one at a time](two-lost-machines-could-not-be-replaced.md)
 - [A fixed time was moved back as if it were a lagging panel's](a-fixed-time-passed-for-a-panels.md)
+- [Scheduled backups stopped while one server was down](scheduled-backups-stopped-with-one-server.md)
