@@ -13,6 +13,7 @@ A lane's last origin would not do, nor would a set for each producer: totals hav
 
 **What stays a limit.** Behind one address, or for a constant, an edge sends what a Prometheus does that is being moved from and has an older text of the rule. Doubting both would give each of that one's alerts a twin, and leave every rule on a total of `r` unknown for as long as the move lasts.
 Different write tokens could tell two senders behind one address apart, but a gateway passes on only a token's role and host.
+The `User-Agent` is no sign of an edge: vmagent sends the inputs, and a vmalert beside it their copies.
 
 **Test.** `TestAnEdgeThatSharesTheLabelsOfARulesInputsPages` and `TestAnEdgeBehindTheProxyOfARulesInputsIsIgnoredLikeACopy` in `internal/ruler`. `TestAnEdgeBehindTheProxyOfARulesInputsPages` in `internal/ruler` is expected to fail.
 

@@ -11,6 +11,7 @@
 Nor can a job's report always be told from a pod's state. A series that lasted under two minutes, or is not `up` and changed only in its last two, gets no marker, so the last values of such pods can still raise an alert. Any other gets one, so the last value of a long run that the next soon replaces may be gone before a `for` is over.
 
 **Fix.** [Every reading](../two-readings.md) has the markers, on top of summaries, so no page is delayed. What stays is a limit: a pod's state and a job's report can send the same samples.
+Reading such a series both ways would not help. The job's page would be held back, and `VouchRulesUnknown` would page in place of the pod's.
 
 **Test.** `TestTheLastValuesOfReplacedPodsRaiseNoAlert` is expected to fail. `TestTheLastValuesOfReplacedPodsDelayNoPage` in `internal/ruler`. `TestABriefSeriesIsTakenForAReportAndALongOneForAState` has the twins.
 
