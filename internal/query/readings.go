@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/ownseries"
 	"vouch/internal/query/reading"
@@ -156,6 +157,28 @@ func (a *attempt) describeReading() {
 		a.doubtPresence()
 		a.answer.OneWindow = reading.HasOneWindow(a.query.Expr)
 		a.answer.OneScrape = a.query.rules == nil && !a.query.asksPresence() && reading.IsOfOneScrape(a.query.Expr, a.cfg.ProducerLabel)
+		a.answer.Unscathed = a.unscathed()
+	}
+}
+
+// unscathed is for [Answer.Unscathed]. A producer that began in lost time looks like one that began after it, so it must be older.
+func (a *attempt) unscathed() func(labels.Labels) bool {
+	label, shards := a.cfg.ProducerLabel, a.shards
+	if a.query.rules != nil || a.query.asksPresence() || a.droppedEarly() != nil || !plan.Local(a.query.Expr, label) {
+		return nil
+	}
+	lostFrom := batch.Forever
+	for _, hole := range a.lostHoles() {
+		lostFrom = min(lostFrom, hole.From)
+	}
+	named := map[string]bool{"": true}
+	for p := range a.completeness.Absent {
+		named[p.ID] = true
+	}
+	return func(result labels.Labels) bool {
+		id := result.Get(label)
+		c := shards[batch.ShardOf(id, len(shards))].Roster().Catalog(id)
+		return !named[id] && c != nil && c.Born < lostFrom
 	}
 }
 

@@ -24,7 +24,7 @@ func TestTimeThatAnotherShardHasLostHoldsBackNoAlert(t *testing.T) {
 		s.load("f", `groups: [{name: g, interval: 5s, rules: [{alert: A, expr: '`+expr+`'}]}]`)
 		s.until(30, 5, `x{instance="h"} 1`)
 		for _, i := range lost {
-			s.Shards[i].Lose(batch.Span{From: epoch + 30_000, To: epoch + 90_000})
+			s.Shards[i].Lose(batch.Span{From: epoch, To: epoch + 90_000}) // The host may have begun earlier than it seems.
 		}
 		s.until(450, 5, `x{instance="h"} 0`)
 		return s.heard
@@ -160,7 +160,7 @@ func TestAWindowWithLostTimePagesOnlyForWhatIsTooHighAlready(t *testing.T) {
 // Both hosts are hot when the lost time begins. Only one's samples for that time are there.
 func TestAStepInLostTimeIsDecidedIfItsSamplesAreThere(t *testing.T) {
 	s := newStory(t, `alert: Hot, expr: x > 5, for: 20s`, `alert: Hottest, expr: 'max by (instance) (x) > 5', for: 20s`,
-		`alert: Windowed, expr: 'min_over_time(x[20s]) > 5'`)
+		`alert: Windowed, expr: 'min_over_time(x[20s]) > 5'`, `alert: Total, expr: 'max(x) > 5', for: 20s`)
 	s.until(30, 5, "x{instance='h'} 1\nx{instance='lost'} 1")
 	s.until(35, 5, "x{instance='h'} 9\nx{instance='lost'} 9")
 	for _, shard := range s.Shards {
@@ -169,6 +169,19 @@ func TestAStepInLostTimeIsDecidedIfItsSamplesAreThere(t *testing.T) {
 	s.until(70, 5, `x{instance="h"} 9`)
 	s.until(95, 5, `x{instance="h"} 1`)
 	s.until(200, 5, "x{instance='h'} 1\nx{instance='lost'} 1")
-	testkit.KnownIssue(t, "held-pages-come-late-or-never", s.unless("firing Windowed", true))
-	wantTold(t, s.told, "firing Hot h", "firing Hottest h", "resolved Hot h", "resolved Hottest h")
+	testkit.KnownIssue(t, "held-pages-come-late-or-never", s.unless("firing Total", true))
+	wantTold(t, s.told, "firing Windowed h", "firing Hot h", "firing Hottest h", "resolved Hot h", "resolved Hottest h", "resolved Windowed h")
+}
+
+// All three hosts count 1 a second. One began in the lost time, and only one's samples of that time are there.
+func TestAWindowThatLostTimeMayHaveCutShortPagesNobody(t *testing.T) {
+	s := newStory(t, `alert: Few, expr: 'sum_over_time(x[2m]) < 100 and on (instance) late'`)
+	s.until(150, 5, "x{instance='whole',job='a'} 5\nx{instance='lost',job='b'} 5")
+	for _, shard := range s.Shards {
+		shard.Lose(batch.Span{From: s.Now(), To: s.Now() + 150_000})
+	}
+	s.until(300, 5, "x{instance='whole',job='a'} 5")
+	const all = "x{instance='whole',job='a'} 5\nx{instance='lost',job='b'} 5\nx{instance='new',job='c'} 5\n"
+	s.until(390, 5, all+strings.ReplaceAll(all, "x{", "late{"))
+	wantTold(t, s.told)
 }

@@ -231,7 +231,7 @@ func (s *step) survivorsDecide(series labels.Labels) bool {
 }
 
 func (s *step) trueWhateverIsLost(series labels.Labels) bool {
-	if _, short := s.gone.share(series); s.gone.OneScrape && !short {
+	if _, short := s.gone.share(series); s.gone.OneScrape && !short || s.gone.Unscathed != nil && s.gone.Unscathed(series) {
 		return s.gone.Settled || s.carriedOn().has(series)
 	}
 	return s.gone.OneWindow && s.carriedOn().has(series) && s.tooHighAlready(series)

@@ -28,7 +28,7 @@
 //     If all its hosts are merely late, their samples decide as they arrive.
 //
 // Nobody can be carried on through time that is lost. A window with much of that fires only what is too high already.
-// A scrape that is there needs none of it.
+// A scrape that is there needs none of it, nor does a host that has lost nothing.
 //
 // # What must hold
 //

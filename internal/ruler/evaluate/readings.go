@@ -227,6 +227,7 @@ func viewsOf(r *rule.Rule, answer *query.Answer, g engine.Grid) []decide.View {
 			Unknown:   groupsAt(answer.Unknown, g.At(i)),
 			OneWindow: answer.OneWindow,
 			OneScrape: answer.OneScrape,
+			Unscathed: answer.Unscathed,
 			Away:      answer.Away,
 			Down:      answer.Down,
 			Late:      answer.Late,
