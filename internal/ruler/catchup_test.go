@@ -54,6 +54,9 @@ func TestRulesLeaveTheCoresToWhatTheyWaitFor(t *testing.T) {
 			if time.Since(began) != want {
 				t.Errorf("pressed: %v; a worker rests for %s, want %s", pressed, time.Since(began), want)
 			}
+			if rest := r.restAfterPoll(10 * time.Millisecond); (rest > longestPoll) != pressed {
+				t.Errorf("pressed: %v; the scheduler rests for %s", pressed, rest)
+			}
 			if s := new(slot); r.awaitsBacklog(s, epoch) != pressed || r.awaitsBacklog(s, epoch+60_000) {
 				t.Errorf("pressed: %v; a rule that is catching up waits without cause, or for too long", pressed)
 			}

@@ -81,11 +81,20 @@ func (r *Ruler) schedule(ctx context.Context) {
 		c.wake(shards)
 		began := time.Now()
 		ready := c.poll(shards)
-		rest := min(max(shortestPoll, pollRest*time.Since(began)), longestPoll)
+		rest := r.restAfterPoll(time.Since(began))
 		c.handOut(ctx, ready, shards)
 		pause.For(ctx, rest)
 		pause.Until(ctx, r.freed, c.idleTime())
 	}
+}
+
+// restAfterPoll is longer in a backlog, whose every record makes the next round look at its producers again.
+func (r *Ruler) restAfterPoll(took time.Duration) time.Duration {
+	longest := longestPoll
+	if r.isPressed() {
+		longest = backlogPoll
+	}
+	return min(max(shortestPoll, pollRest*took), longest)
 }
 
 // idleTime is how long there will be nothing to do, unless a slot comes back.

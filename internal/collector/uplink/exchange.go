@@ -115,12 +115,12 @@ func (r *route) exchangeEach(ctx context.Context, order []*server, req request, 
 			case !due || !canTry():
 			case latest.seemsDown(order):
 				tryNext()
-			case r.hedges.spend():
+			case !r.IsPressed() && r.hedges.spend():
 				tryNext()
 				paid = true
 			}
 		case <-probing.C:
-			if s := latest; canTry() && r.hedges.isEmpty() && s.startProbe() {
+			if s := latest; canTry() && (r.IsPressed() || r.hedges.isEmpty()) && s.startProbe() {
 				wg.Go(func() { r.probe(ctx, s) })
 			}
 		case <-again:

@@ -10,7 +10,7 @@ import (
 )
 
 // A hedge is a copy of a request that is still under way. When the servers are slow because of their load, hedges add to that,
-// so there may be one for every requestsPerHedge, and hedgeBurst at once. Leaving a server that has failed is not bounded:
+// so there may be one for every requestsPerHedge, and hedgeBurst at once, but none while they are pressed. Leaving a server that has failed is not bounded:
 // the budget would be empty just after an overload, which is when servers fail.
 const (
 	requestsPerHedge, hedgeBurst = 20, 10

@@ -51,6 +51,7 @@ type condition struct {
 	outcome    batch.Outcome
 	clock      *told  // nil if it says nothing of the time
 	busy       bool   // it is ready, and says so without the delay
+	pressed    bool   // it says that late samples wait for its cores
 	starting   bool   // it describes the cluster, but is not serving yet
 	revision   uint64 // the batch with this number waits five seconds for a lease, unless it is 0
 	receipt    string // if it is not the host's name
@@ -162,6 +163,9 @@ func (n *network) RoundTrip(req *http.Request) (*http.Response, error) {
 		}
 		w.Header().Set(batch.ReceiptHeader, cmp.Or(c.receipt, req.URL.Host))
 		w.Header().Set(batch.TurnoverHeader, fmt.Sprint(len(servers)))
+		if c.pressed {
+			w.Header().Set(batch.PressedHeader, "1")
+		}
 		_, _ = w.Write(batch.AppendVerdicts(nil, verdicts))
 	}
 	return w.Result(), nil
@@ -419,6 +423,30 @@ func TestAnOverloadedClusterGetsFewCopiesAndAFrozenServerIsStillLeftAsSoon(t *te
 			})
 		})
 	}
+}
+
+func TestPressedServersGetNoCopiesAndAFrozenOneIsStillLeftAsSoon(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
+		const requests = 50
+		n.set(condition{delay: 7 * time.Second, busy: true, pressed: true}, "a", "b", "c")
+		var wg sync.WaitGroup
+		for sent := -requests; sent < requests; sent++ {
+			if sent == 0 { // It has heard by now.
+				n.take()
+			}
+			wg.Go(func() { mustSave(t, u, 1) })
+			time.Sleep(200 * time.Millisecond)
+		}
+		wg.Wait()
+		if copies := len(n.take()) - requests; copies != 0 {
+			t.Errorf("%d requests had %d copies", requests, copies)
+		}
+		n.set(condition{}, "a", "b", "c")
+		n.set(paused, u.servers.fromPreferred()[0].url[len("http://"):])
+		if took := mustSave(t, u, 1); took > silentAfter+maxAllowance+probeEvery {
+			t.Errorf("a frozen server costs %s", took)
+		}
+	})
 }
 
 func TestABusyServerIsNotHedged(t *testing.T) {

@@ -22,6 +22,8 @@ const (
 	pressedFor, longestLull = 2 * time.Second, 4 * time.Second
 	// A backlog is over once samples are younger than tailAfter, or longestTail after they were last over a step old.
 	tailAfter, longestTail = 4 * time.Second, 30 * time.Second
+	// longestPiece tells a queue's push from an upload of history.
+	longestPiece = time.Minute
 	// longestGivingWay bounds a rest, so that a backlog which never ends starves nothing.
 	longestGivingWay = time.Minute
 )
@@ -93,9 +95,9 @@ func (l *lateBatches) note(b *batch.Batch, written int64) {
 	}
 }
 
-// isLatePiece reports whether a pushed batch is of one scrape in a backlog.
+// isLatePiece reports whether a pushed batch is one queue's share of a backlog. If its sender has few hosts, that is of several scrapes.
 func isLatePiece(h batch.Header, span batch.Span, now int64) bool {
-	return h.Kind == batch.Push && !h.Imported && span.To-span.From <= 1 && span.To < now-tailAfter.Milliseconds()
+	return h.Kind == batch.Push && !h.Imported && span.To-span.From <= longestPiece.Milliseconds() && span.To < now-tailAfter.Milliseconds()
 }
 
 // noteBacklog follows the publication of some such batches at once.
