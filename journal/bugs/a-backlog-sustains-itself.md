@@ -45,7 +45,8 @@ No test of CI is large enough to show either.
 and senders that could never catch up kept their turns, which starved healthy ones. The code is `convoy.go` of `1329bf26`. Rests of 7 and 31 times gained nothing that one run could show.
 
 **Test.** `TestSendersCatchUpWithinTwoMinutesThoughCoresAreShort` has a real gateway, and a model of what the servers cost. `TestLatePiecesOfOneRecordAreStoredTogether`, `TestALagThatTheClusterCausesIsNoUsualDelay`
-and `TestRulesLeaveTheCoresToWhatTheyWaitFor` have the other parts. The fault suite's `short-of-cores` checks such a backlog on real processes, but is too small to stay stuck without the fix.
+and `TestRulesLeaveTheCoresToWhatTheyWaitFor` have the other parts. The fault suite's `short-of-cores` checks such a backlog on real processes. With single senders alone it passed on `7b64f192` too, so it also has a pair.
+That build then saves 1.05 times the live rate and fails. It takes 1.43 to pass, and this one saves nearly 4.
 
 **What it cost.** While a server is pressed, panels that cover the late hosts get a 429, new steps can be a minute late, and so can the pages of rules that are already behind.
 With 4,400 hosts, pages came after 43 s at the median and 115 s at most. A host that dies behind the same address as a sender that is held up is named only once that sender has got past its last sample.

@@ -3,6 +3,8 @@ package load
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -13,9 +15,10 @@ import (
 	"vouch/tools/faults/workload"
 )
 
-// Each of some senders deals its hosts' series over its queues, as Prometheus does.
+// Each of some senders deals its hosts' series over its queues, as Prometheus does. The last is a pair.
 const (
-	queuedSenders, queuedHosts, queues, seriesOfQueue = 3, 100, 16, 10
+	queuedSenders, queuedHosts, queues, seriesOfQueue = 4, 100, 16, 10
+	allQueues                                         = (queuedSenders + 1) * queues
 	queuedInterval                                    = 2 * time.Second
 	// Their scrapes begin so long ago, and the first few are sent before the gap.
 	queuedFrom, scrapesBeforeGap = time.Minute, 4
@@ -29,7 +32,7 @@ func (l *Load) CatchUp(ctx context.Context, gap func()) {
 	timeOf := func(scrape int) time.Time { return start.Add(time.Duration(scrape) * queuedInterval) }
 	var sending, behind sync.WaitGroup
 	defer sending.Wait()
-	for queue := range queuedSenders * queues {
+	for queue := range allQueues {
 		sending.Go(func() {
 			for scrape := range scrapesBeforeGap {
 				l.pushPieces(ctx, queue, timeOf(scrape))
@@ -42,7 +45,7 @@ func (l *Load) CatchUp(ctx context.Context, gap func()) {
 	going, stop := context.WithCancel(ctx)
 	defer stop()
 	deadline := time.Now().Add(catchUpWithin)
-	for queue := range queuedSenders * queues {
+	for queue := range allQueues {
 		behind.Add(1)
 		sending.Go(func() {
 			done := sync.OnceFunc(behind.Done)
@@ -67,7 +70,7 @@ func (l *Load) CatchUp(ctx context.Context, gap func()) {
 }
 
 func (l *Load) pushPieces(ctx context.Context, queue int, at time.Time) {
-	sender, first := queue/queues, queue%queues*seriesOfQueue
+	sender, first := min(queue/queues, queuedSenders-1), queue%queues*seriesOfQueue
 	var series []prompb.TimeSeries
 	for host := range queuedHosts {
 		name := fmt.Sprintf("queued-%d-%d", sender, host)
@@ -76,6 +79,9 @@ func (l *Load) pushPieces(ctx context.Context, queue int, at time.Time) {
 			up := prompb.FromLabels(labels.FromStrings("__name__", "up", "instance", name), nil)
 			series = append(series, prompb.TimeSeries{Labels: up, Samples: series[0].Samples})
 		}
+	}
+	for i := 0; sender == queuedSenders-1 && i < len(series); i++ {
+		series[i].Labels = slices.Insert(series[i].Labels, 1, prompb.Label{Name: "__replica__", Value: strconv.Itoa(queue / queues)})
 	}
 	l.deliver(ctx, "a queue's write", sender, series)
 }
