@@ -57,7 +57,7 @@ One server's profile, four minutes after the plan was declared:
 | applying the logs | 10% |
 | the summaries' own goroutines | 7% |
 
-Nine minutes later, finding producers still took 12%. Three things to try, none of them tested:
+Nine minutes later, finding producers still took 12%. Three things to try, of which [the first has helped since](bugs/readers-starve-a-large-backfill.md):
 
 - Refuse a read of a view that is not built before looking for its producers, on every replica.
 - Give a backfill a share that short work cannot take. On one machine, the plan of the whole fleet's bad day took 178 s before [long work gave way](one-queue.md), and 326 and 277 s after.

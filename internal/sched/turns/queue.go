@@ -51,7 +51,7 @@ func ForProcess() *Queue {
 func (q *Queue) Cores() int { return q.usual }
 
 // IsCrowded reports whether work has lately had to wait for cores.
-func (q *Queue) IsCrowded() bool { return q.wasCrowded.Load() }
+func (q *Queue) IsCrowded() bool { return q != nil && q.wasCrowded.Load() }
 
 // CoresFor is how many tasks like t are worth starting for one job now.
 func (q *Queue) CoresFor(t *Task) int {

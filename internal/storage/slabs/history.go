@@ -11,6 +11,9 @@ import (
 // mostLearnedHistory is a few seconds of work in each shard.
 const mostLearnedHistory = 150_000_000
 
+// manyUnfilled is more views than a few dashboards have.
+const manyUnfilled = 256
+
 // askEvery is how often a view looks again, in milliseconds, for steps that are left to others.
 const askEvery = 500
 
@@ -27,6 +30,17 @@ func (s *Summaries) History() (w *Work) {
 		}
 	}
 	return w
+}
+
+// leavesToBackfill reports whether a read from a time on is to go without a view that has only some extents so far. A backfill shares
+// its reads among many views. If each were looked into and computed for its own readers, those would take the cores that it needs.
+func (s *Summaries) leavesToBackfill(v *view, extents []extent, from int64) bool {
+	if len(extents) > 0 && extents[0].Grid.Start <= from || !s.help.Load().Turns.IsCrowded() {
+		return false
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return v.unfilled && v.class == declared && s.views.unfilled > manyUnfilled
 }
 
 func (s *Summaries) viewsBehind() (views []*view) {

@@ -111,7 +111,7 @@ func (s *Summaries) Read(req *ReadRequest, position uint64, x *ReadResponse) err
 	v.use(clock)
 	if g.Start > g.End {
 		return nil
-	} else if g.Start < oldest {
+	} else if g.Start < oldest || s.leavesToBackfill(v, sorter.extents, g.Start) {
 		x.Lacking = min(x.Lacking, g.Start)
 		x.Delay = Distant
 		return nil

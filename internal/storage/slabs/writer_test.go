@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"vouch/internal/certificate"
@@ -13,6 +14,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
+	"vouch/internal/sched/turns"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
@@ -36,6 +38,40 @@ func read(t *testing.T, from *slabs.Summaries, expr string, at int64, position u
 		t.Fatal(err)
 	}
 	return x
+}
+
+func TestReadersLeaveALargeBackfillItsCoresIfThoseAreShort(t *testing.T) {
+	for _, c := range []struct {
+		views      int
+		contention float64
+		want       slabs.Delay
+	}{{300, 1, slabs.Distant}, {300, 0, slabs.Coming}, {20, 1, slabs.Coming}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			f := newFleet(t, panel(`sum(x)`))
+			synctest.Test(t, func(*testing.T) {
+				queue := turns.New(2, 2, func() float64 { return c.contention })
+				task := queue.Task(turns.OneOff)
+				task.Yield()
+				task.Stop()
+				time.Sleep(time.Second)
+				f.summaries().SetHelp(slabs.Help{Turns: queue})
+			})
+			exprs := []string{`sum(x)`}
+			for n := range c.views {
+				exprs = append(exprs, fmt.Sprintf(`sum(x > %d)`, n))
+			}
+			f.SetPlan(panels(exprs)...)
+			at, position := f.Now()-2*step, f.Shards[0].Position()
+			if x := read(t, f.summaries(), exprs[1], at, position); x.Delay != c.want || f.summaries().Wanted().Empty() != (c.want == slabs.Distant) {
+				t.Errorf("a reader of a new view is told %v, or has it computed against that", x.Delay)
+			}
+			if x := read(t, f.summaries(), exprs[0], at, position); !x.Whole() {
+				t.Error("an older view cannot be read")
+			}
+			f.Backfill()
+			f.expectRight(exprs[1])
+		})
+	}
 }
 
 func TestARoundCostsTheSameForAnyNumberOfBatchesAndReads(t *testing.T) {
