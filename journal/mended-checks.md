@@ -4,7 +4,7 @@
 
 | check | what was wrong | now |
 | --- | --- | --- |
-| the simulation | A seed ended at its first answer that named, withheld or waited too much. Neither that answer's values nor any later one were checked. | It goes on, and fails with the caution only if nothing worse follows. Ten seeds that are known to be too cautious hid nothing. A wrong count of required producers still ends a seed. |
+| the simulation | A seed ended at its first answer that named, withheld or waited too much. Neither that answer's values nor any later one were checked. | It goes on, and fails with the caution only if nothing worse follows. Ten seeds that are known to be too cautious hid nothing. The fleets go on likewise. A wrong count of required producers still ends a seed. |
 | `ack-before-apply` | In `kill-all`, a push has only milliseconds in which to be acknowledged and on no other disk. | `kill-uncommitted` cuts the log 3 s before the kill. `saved` broke 27 and 30 times in two runs. |
 | `mirror-never-turns` | `many-pause` freezes a server for 15 s, and a mirror may be silent for 10 s after its lease. It caught the bug again, so the miss was not traced. | `many-feeds` freezes each holder of the only shard for 30 s. |
 | the bulk fleet's oracle | It let shards' cuts lie only 2 s apart, though a query may wait longer. | **Looser:** it takes any beginning of each shard's late samples in flight, like the other fleet's. Acknowledged ones are demanded as before. The search stops where the answer is not between the totals with none and with all of the rest. |
@@ -15,14 +15,12 @@ The last four were seen to fail without the code that they test. The bound of 13
 
 ## Bugs behind the simulation's excuses
 
-Each was seeded in `roster/publish`, under the first 40 seeds of `TestSeeds`. What those missed was tried on the tests of pairs and conflicts in `internal/query`.
+The oracle allows a conflict or a disputed ending, and demands neither. So the first 40 seeds missed three of these bugs, and two scripts now have the exact answers.
+The bugs are in `tools/sim/testdata/seeded`, and `go test ./tools/sim -run SeededBug -seeded` plays them.
 
-| bug | seeds that fail | otherwise caught by |
-| --- | --- | --- |
-| A hole beside a hidden sample is not named. | 1 | |
-| A hole is named from a minute too early. | 2 | |
-| One sender's marker ends a series that another still has. | 0 | `TestAHealthyPairIsNotNamedWhileSeriesComeAndGo` |
-| A conflict is not named. | 0 | `TestTwoResourcesWithEqualPointsAreAConflict` |
-| A conflict is named from a minute too early. | 0 | none, until `TestAConflictIsNamedOnlyWhileItLasts` |
-
-So the simulation's oracle allows a conflict, and never demands one. No bug has been seeded behind the judge's excuses.
+| bug | caught by |
+| --- | --- |
+| A hole beside a hidden sample is not named, or is named from a minute too early. | `TestSeeds` |
+| One sender's marker ends a series that another still has. | `disputed_ending.txt` |
+| A hidden sample is not stored. | the same |
+| A conflict is not named, or is named from a minute too early. | `conflicts.txt` |

@@ -262,6 +262,8 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A series that went just after its collector had lost its sample ended too early](a-series-that-goes-after-a-lost-sample.md)
 - [Losses were clean just after a pushed series had been given up](a-series-that-was-given-up-lost-its-interval.md)
 - [An outage was clean if its series was given up while its next sample was on the way](a-series-that-was-given-up-too-soon-was-clean.md)
+- [A late sample kept a host named as `limited` for five minutes after its refusals](a-late-sample-kept-a-refusal-open.md)
+- [A pusher with a long interval held the watermark back after a long outage](a-slow-pusher-held-the-watermark-after-an-outage.md)
 - [A host whose clock has stepped, or that has had stray samples, can be named though it lacks nothing](a-disturbed-host-is-named-for-too-long.md)
 - [A scrape that never came could end a series, whose gap was then not named](a-scrape-that-never-came-ended-a-series.md)
 - [A series that went while its collector was down got no stale marker](a-series-that-went-during-a-restart-never-ended.md)

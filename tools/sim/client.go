@@ -111,8 +111,8 @@ func (s *server) ask(p panel, req query.Request) exchange {
 	if wrong != nil {
 		s.fail("%v\n%s answered %s", wrong, s.name, x)
 	}
-	if caution != nil && s.caution == nil {
-		s.caution = fmt.Errorf("at %s: %w\n%s answered %s", clock(s.now), caution, s.name, x)
+	if caution != nil {
+		s.noteCaution(fmt.Errorf("%w\n%s answered %s", caution, s.name, x))
 	}
 	if x.Plan != s.plan.Version {
 		s.fail("%s runs plan %d, and answered %s", s.name, s.plan.Version, x)

@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -138,8 +139,16 @@ func (f *fleet) visit() bool {
 	f.must(err)
 	a := produced.Answer{Expr: req.Expr, Start: req.Grid.Start, End: req.Grid.End, Step: req.Grid.Step,
 		MinCoverage: req.MinCoverage, MaxStaleness: req.MaxStaleness.Milliseconds(), Asked: f.now, Returned: f.now, Body: body}
-	f.after(verdictWait, func() { f.must(f.ledger.Check(a)) }) // By then it knows what became of the batches in flight.
+	f.after(verdictWait, func() { f.judge(a) }) // By then it knows what became of the batches in flight.
 	return true
+}
+
+func (f *fleet) judge(a produced.Answer) {
+	if err := f.ledger.Check(a); errors.Is(err, produced.ErrBlameless) {
+		f.noteCaution(err)
+	} else {
+		f.must(err)
+	}
 }
 
 func (f *fleet) sent(b *batch.Batch) {

@@ -112,6 +112,10 @@ func (s *script) do(c command) string {
 			s.addHost(&host{id: id, depot: cmp.Or(c.options["depot"], "d0"), pushes: c.verb == "pusher", load: 10,
 				interval: s.span(cmp.Or(c.options["every"], "5s")), troubles: troubles{spoolBytes: int64(s.number(c.options["spool"]))}}, second)
 		}
+	case "twin":
+		const ownSpools = 100 // They are numbered from here.
+		h := s.host(c.words[0])
+		s.addHost(&host{id: h.id, depot: h.depot, load: h.load, interval: h.interval, spools: ownSpools}, second)
 	case "plan":
 		s.panels = append(s.panels, s.panel(c))
 		s.declare(s.panels, 0)

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -87,9 +86,6 @@ func TestASealHeldThroughASuspensionIsNoDelay(t *testing.T) {
 	}
 }
 
-// namesTooMuch is expected to fail by mere caution, and in no other way.
-const namesTooMuch = "TestOnRaft/seed/36"
-
 // playVariant plays some seeds and a quarter of the usual ones, without their raw stores, and returns what they have reached.
 func playVariant(t *testing.T, vary func(*scenario), run ...uint64) map[string]int {
 	for i := range max(1, *seeds/4) {
@@ -105,10 +101,7 @@ func playVariant(t *testing.T, vary func(*scenario), run ...uint64) map[string]i
 				setup.realStore = false
 				s := &scenario{world: newWorld(setup)}
 				vary(s)
-				err := s.playAs(t.Name(), s.happen)
-				if t.Name() == namesTooMuch && errors.Is(err, s.caution) {
-					testkit.KnownIssue(t, "a-disturbed-host-is-named-for-too-long", err)
-				} else if err != nil {
+				if err := s.playAs(t.Name(), s.happen); err != nil {
 					t.Errorf("%v\n%s", err, strings.Join(s.story, "\n"))
 				}
 				mu.Lock()
@@ -134,7 +127,7 @@ func TestRestores(t *testing.T) {
 
 // The same worlds, but for their raw stores, run on the real log, which has faults of its own on top of theirs.
 func TestOnRaft(t *testing.T) {
-	reached := playVariant(t, (*scenario).useRaft, 4789, 7385, 7408) // These once failed.
+	reached := playVariant(t, (*scenario).useRaft, 36, 4789, 7385, 7408) // These once failed.
 	t.Log(reached)
 	for _, name := range []string{"summary answers", "log: old disks", "log: power cuts", "log: lost majorities", "samples given up"} {
 		if reached[name] == 0 && *seeds >= defaultSeeds {
@@ -178,16 +171,22 @@ func TestAScrapeThatNeverCameEndsNoSeries(t *testing.T) { passes(t, 40000028, 40
 func TestADisturbedHostIsNamedOnlyForWhatItLacks(t *testing.T) {
 	t.Parallel()
 	const needless = "is said to have a gap, but lacks nothing"
-	for n, symptom := range map[uint64]string{
-		36: needless, 96: needless, 310: needless, 339: needless, 688: needless,
-		44: "is called absent, 1280341 ms after", 458: "producers should be required", 543: "shown is false", 689: "is held back by more",
+	for seed, symptom := range map[uint64]string{
+		40000036: needless, 40000096: needless, 40000310: needless, 40000339: needless, 40000688: needless,
+		7700841: "at 4:48.745: the watermark", 7700901: "is called absent, but is on time",
 	} {
-		_, err := runSeed(t, 40000000+n)
+		_, err := runSeed(t, seed)
 		if err != nil {
-			endsWith(t, 40000000+n, err, symptom)
+			endsWith(t, seed, err, symptom)
 		}
 		testkit.KnownIssue(t, "a-disturbed-host-is-named-for-too-long", err)
 	}
+}
+
+func TestASlowPusherHoldsNoAnswerBackAfterALongOutage(t *testing.T) { passes(t, 40000689) }
+
+func TestTheOracleAllowsForRefusedSamplesAndRetiredCollectors(t *testing.T) {
+	passes(t, 7701165, 7701214, 40000044, 40000458, 40000543)
 }
 
 func TestADisturbedHostThatLacksNothingIsNotNamed(t *testing.T) { passes(t, 40000328) }

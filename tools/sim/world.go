@@ -111,6 +111,13 @@ func (w *world) play(happenings func()) (err error) {
 
 func (w *world) fail(format string, args ...any) { panic(failure(fmt.Sprintf(format, args...))) }
 
+// noteCaution keeps the first answer that is too cautious. The world goes on, since something worse may follow.
+func (w *world) noteCaution(err error) {
+	if w.caution == nil {
+		w.caution = fmt.Errorf("at %s: %w", clock(w.now), err)
+	}
+}
+
 func (w *world) must(err error) {
 	if err != nil {
 		w.fail("%v", err)

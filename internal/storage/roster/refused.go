@@ -130,7 +130,8 @@ func (in *intake) endRefusals() {
 	for samples := range lane.BySeries(in.samples) {
 		i := samples[0].Series
 		brief := labels.EmptyLabels()
-		if len(p.refused) > 0 && !in.sender.Timed(i) {
+		// A late sample from among the refused ones gives the series an interval, and ends nothing.
+		if len(p.refused) > 0 && (!in.sender.Timed(i) || !in.sender.CarriesOnEvenly(samples)) {
 			brief = absence.Brief(p.name(i))
 		}
 		for _, s := range samples {

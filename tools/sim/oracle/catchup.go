@@ -19,8 +19,14 @@ func (v *view) catchesUp() bool {
 
 // progress is how far the producer's backlog has come. It may hold the watermark there, and no further back.
 func (v *view) progress() int64 {
-	if v.sealed == batch.Never {
+	sealed := batch.Never
+	for _, a := range v.heard {
+		if v.takesSeal(a) {
+			sealed = max(sealed, a.seal)
+		}
+	}
+	if sealed == batch.Never {
 		return v.through
 	}
-	return min(v.through, v.sealed)
+	return min(v.through, sealed)
 }

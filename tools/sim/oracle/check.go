@@ -260,8 +260,9 @@ func (c *check) checkCoverage(group labels.Labels, t int64, shown bool) error {
 	for _, v := range c.views {
 		feeds, sure := v.feeds(group)
 		if !feeds {
-			// A producer whose samples for the query were all refused counts against the groups that they would be in.
-			count(&missing, len(v.matching) == 0 && v.mayLack(group, batch.Span{From: t - 1, To: t}), false)
+			// A producer whose samples for a group were all refused counts against it.
+			step := batch.Span{From: t - 1, To: t}
+			count(&missing, v.wasRefused(group, step) || len(v.matching) == 0 && v.mayLack(group, step), false)
 			continue
 		}
 		a, named := c.named[v.id]

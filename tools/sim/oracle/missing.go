@@ -61,14 +61,8 @@ func (v *view) mayLack(group labels.Labels, span batch.Span) bool {
 		for _, s := range a.lost {
 			lost = batch.Span{From: min(lost.From, s.From), To: max(lost.To, s.To)}
 		}
-		for _, d := range a.tooOld {
-			if selected(v.selectors, d.labels) && isIn(group, d.labels) &&
-				overlaps(batch.Span{From: d.t - 1, To: max(d.t+d.every*3/2, v.silentUntil(batch.Span{From: d.t, To: v.missedUntil(d)}))}) {
-				return true
-			}
-		}
 	}
-	return overlaps(lost) || v.mayClash(group, span) || slices.ContainsFunc(v.within(group), func(s series) bool {
+	return overlaps(lost) || v.wasRefused(group, span) || v.mayClash(group, span) || slices.ContainsFunc(v.within(group), func(s series) bool {
 		if v.disputed(s) && span.To >= s.last().t || slices.ContainsFunc(v.heldBack(s), overlaps) {
 			return true
 		}
@@ -76,6 +70,19 @@ func (v *view) mayLack(group labels.Labels, span batch.Span) bool {
 			return overlaps(hole) && v.mayBeReal(hole)
 		})
 	})
+}
+
+// wasRefused reports whether a refused sample of a matching series in a group may be missed in a span.
+func (v *view) wasRefused(group labels.Labels, span batch.Span) bool {
+	for _, a := range v.heard {
+		for _, d := range a.tooOld {
+			if selected(v.selectors, d.labels) && isIn(group, d.labels) && d.t <= span.To &&
+				span.From < max(d.t+d.every*3/2, v.silentUntil(batch.Span{From: d.t, To: v.missedUntil(d)})) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // dueAtSignOff returns the times from a turn that a series had missed until its collector signed off.
@@ -144,7 +151,7 @@ func (v *view) partly() bool {
 // new ones in two batches in a row, since a sender may flush less often than it samples.
 func (v *view) delay() (most int64) {
 	for _, s := range v.saved {
-		for _, samples := range [][]sample{s.samples, s.firstOfBatches()} {
+		for _, samples := range [][]sample{s.samples, s.firstOfBatches(), v.takenOver(s)} {
 			before := int64(0)
 			for _, x := range samples {
 				late := v.log[x.position].clock - x.t
@@ -254,11 +261,16 @@ func (s series) scraper() (_ batch.Stream, ok bool) {
 func (v *view) sealedBy(stream batch.Stream) int64 {
 	sealed := batch.Never
 	for _, a := range v.heard {
-		if a.kind == batch.Sequenced && a.stream == stream && a.seal <= v.log[a.position].clock+v.limits.Ahead {
+		if a.stream == stream && v.takesSeal(a) {
 			sealed = max(sealed, a.seal)
 		}
 	}
 	return sealed
+}
+
+// takesSeal is false of a seal that is so far ahead that its samples were refused.
+func (v *view) takesSeal(a arrival) bool {
+	return a.kind == batch.Sequenced && a.seal <= v.log[a.position].clock+v.limits.Ahead
 }
 
 // between is how long a series may go without a sample while its producer sends news. A push has them all.

@@ -36,6 +36,15 @@ func (v *view) pushedTo(s series) int64 {
 	return to
 }
 
+// takenOver returns what has been pushed into a collector's series since that may have ended. Those are a pusher's own samples.
+func (v *view) takenOver(s series) []sample {
+	last := s.last()
+	i, _ := search(s.kept, last.t+1)
+	return slices.DeleteFunc(slices.Clone(s.kept[i:]), func(x sample) bool {
+		return !x.pushed || x.position > v.position() || !v.endedBetween(last.position, x.position)
+	})
+}
+
 // pusherScrapes reports whether an up was pushed before any collector had sent it. The pusher is then a scraper, for all that the cluster can tell.
 func (v *view) pusherScrapes() bool {
 	return slices.ContainsFunc(v.saved, func(s series) bool {

@@ -116,7 +116,21 @@ func (v *view) mayBeRetired() bool {
 	news, ok := v.lastNews()
 	signedOff := slices.ContainsFunc(v.heard, func(a arrival) bool { return a.kind == batch.Retire && a.position >= news.position })
 	ended := !slices.ContainsFunc(v.saved, func(s series) bool { return !s.last().marker() && v.remembers(s) })
-	return !ok || signedOff || ended || v.now().clock-v.log[news.position].clock > v.limits.Retire
+	return !ok || signedOff || ended || v.now().clock-v.log[news.position].clock > v.limits.Retire || v.onlyEmptyCollectors()
+}
+
+// onlyEmptyCollectors reports whether all news for as long as retires a producer is from collectors that have never had a sample saved.
+func (v *view) onlyEmptyCollectors() bool {
+	for _, a := range slices.Backward(v.heard) {
+		if v.now().clock-v.log[a.position].clock > v.limits.Retire {
+			break
+		}
+		itsOwn := func(x sample) bool { return x.stream == a.stream && x.position <= v.position() }
+		if a.news && slices.ContainsFunc(v.saved, func(s series) bool { return slices.ContainsFunc(s.kept, itsOwn) }) {
+			return false
+		}
+	}
+	return true
 }
 
 // remembers reports whether a series is recent enough that its producer must still be linked with it.

@@ -208,7 +208,9 @@ func (l *Lane) ReviewIsDue() bool {
 	if l.state == Absent { // It may have waited for a series whose target is back.
 		return overdue && l.reviewed <= l.due+l.Times.Overdue.Milliseconds()
 	}
-	return l.state == Live && (overdue || l.unreviewed >= max(l.holders, 1))
+	// An outage can outlast maxAhead. No sample is due then, so there is none to wait for.
+	outrun := l.complete == l.reviewed+maxAhead && l.complete < l.Clock
+	return l.state == Live && (overdue || outrun || l.unreviewed >= max(l.holders, 1))
 }
 
 // RestsUntil returns a log time before which no review is due, nor anything else that a silent lane needs.

@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// Playing the bugs shows that the oracle's excuses hide none of them. It is off because each takes a build. Turn it on after
+// changing the oracle: journal/mended-checks.md.
+var seeded = flag.Bool("seeded", false, "see each bug in testdata/seeded caught, and not just that it applies")
+
+// A patch changes one file, and begins by naming the test that must fail, and what that must say.
+var caughtBy = regexp.MustCompile(`(?m)^Caught in (\S+) by "(.+)"\.\n\n--- a/(\S+)$`)
+
+func TestEverySeededBug(t *testing.T) {
+	t.Chdir("../..")
+	patches, _ := filepath.Glob("tools/sim/testdata/seeded/*.patch")
+	if len(patches) == 0 {
+		t.Fatal("there are no patches")
+	}
+	for _, patch := range patches {
+		t.Run(filepath.Base(patch), func(t *testing.T) {
+			text, err := os.ReadFile(patch)
+			match := caughtBy.FindStringSubmatch(string(text))
+			if match == nil {
+				t.Fatalf("it does not say what catches it: %v", err)
+			}
+			if output, err := exec.Command("git", "apply", "--check", patch).CombinedOutput(); err != nil {
+				t.Fatalf("%v: %s", err, output)
+			}
+			if !*seeded {
+				return
+			}
+			test, symptom, source := match[1], match[2], match[3]
+			output, err := exec.Command("go", "test", "-overlay", overlayWith(t, source, patch), "-run", "^"+test+"$", "./tools/sim").CombinedOutput()
+			if err == nil || !strings.Contains(string(output), symptom) {
+				t.Errorf("%s should fail with %q:\n%.2000s", test, symptom, output)
+			}
+		})
+	}
+}
+
+// overlayWith returns a file for go's -overlay, in which a source file is patched.
+func overlayWith(t *testing.T, source, patch string) string {
+	patched, overlay := filepath.Join(t.TempDir(), "patched.go"), filepath.Join(t.TempDir(), "overlay.json")
+	if output, err := exec.Command("patch", "-o", patched, source, patch).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	text, _ := json.Marshal(map[string]any{"Replace": map[string]string{source: patched}}) // Strings cannot fail.
+	if err := os.WriteFile(overlay, text, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return overlay
+}
