@@ -24,3 +24,11 @@ The bugs are in `tools/sim/testdata/seeded`, and `go test ./tools/sim -run Seede
 | One sender's marker ends a series that another still has. | `disputed_ending.txt` |
 | A hidden sample is not stored. | the same |
 | A conflict is not named, or is named from a minute too early. | `conflicts.txt` |
+
+## Bugs behind the other excuses
+
+The judge excuses a new host that nobody has heard, a scrape in flight, and three kinds of absent host that need not count against coverage.
+`tools/judge/excuses_test.go` has a right answer for each, and the nearest wrong one. **One wrong answer gets through:** any false value at a step that a new host's scrape in flight decides is `undecided`, which fails no run.
+
+The fault suite lets a host's two collectors stand in for each other. `hidden-not-kept` loses one series of the scrapes that are not shown.
+Its order of late samples within a shard is tested only on made-up answers, in `tools/faults/check`.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"net/url"
 	"sync/atomic"
 	"time"
 
@@ -12,10 +13,12 @@ import (
 
 // ofProducers are the scenarios in which samples go missing before any server has seen them.
 var ofProducers = []scenario{
-	{name: "producers", about: "scrapes fail, collectors die, queues stall, limits refuse, and pods come and go", script: producers(func(*stage) {}),
+	{name: "producers", about: "scrapes fail, collectors die, queues stall, limits refuse, and pods come and go", script: producers(func(*stage) {}, nil),
 		flags: lowLimits, demands: oneServerLost, short: true, seconds: 105},
-	{name: "producers-kill", about: "likewise, on five, of which one is killed and then one frozen", script: producers(killThenFreeze),
+	{name: "producers-kill", about: "likewise, on five, of which one is killed and then one frozen", script: producers(killThenFreeze, nil),
 		flags: lowLimits, servers: 5, shards: 10, demands: oneOfManyLost},
+	{name: "forgetting", about: "producers, and then 20 minutes in which ended series leave memory and come back", script: producers(func(*stage) {}, outlastEndedSeries),
+		flags: lowLimits, demands: oneServerLost, seconds: 1380},
 }
 
 var lowLimits = []string{"--max-series", "40", "--max-label-bytes", "32768"}
@@ -43,7 +46,8 @@ func (s *stage) scrape(f *load.Troubled, id, job string) *scraped {
 }
 
 // producers has every trouble begin at once, lets meanwhile harm the servers, and then ends those that do end.
-func producers(meanwhile func(*stage)) func(*stage) {
+// afterwards may be nil.
+func producers(meanwhile func(*stage), afterwards func(*stage, *pushers)) func(*stage) {
 	jobs := []string{"scraped-failing", "scraped-dead", "scraped-probed", "scraped-probe", "stalled", "lossy", "twins", "late", "exports", "churn", "limited", "pods"}
 	return func(s *stage) {
 		s.load.WithTroubled(s.ctx, jobs, func(f *load.Troubled) {
@@ -67,8 +71,43 @@ func producers(meanwhile func(*stage)) func(*stage) {
 			failing.failing.Store(false)
 			pushers.recover()
 			s.wait(30)
+			if afterwards != nil {
+				afterwards(s, pushers)
+			}
 		})
 	}
+}
+
+// outlastEndedSeries ends series with so many labels that they leave memory after 15 minutes, and not after two hours.
+// One producer's then come back. Another's have successors, for which there is room only if they have left.
+func outlastEndedSeries(s *stage, p *pushers) {
+	const series, padding = 10, 2000
+	returning := p.exports
+	renamed := p.Push(&load.Sender{ID: "renamed", Job: "exports", Depot: "west", OTLP: true})
+	export := func(n int64) {
+		returning.Extra.Store(n)
+		renamed.Extra.Store(n)
+	}
+	awaitAll := func(what string) {
+		all := url.QueryEscape(fmt.Sprintf(`count(level{job="exports", part=~".*x"}) == %d`, 2*series))
+		s.await(what, func() bool {
+			data := s.load.Get(s.ctx, s.Servers[0].URL+"/api/v1/query?query="+all).Reply().Data
+			return data != nil && len(data.Result) == 1
+		})
+	}
+	returning.Padding.Store(padding)
+	renamed.Padding.Store(padding)
+	export(series)
+	awaitAll("the series that will end are saved")
+	s.wait(20)
+	export(0)
+	s.wait(17 * 60)
+
+	s.lean(1)
+	renamed.Padding.Add(1)
+	export(series)
+	awaitAll("the ended series have made room")
+	s.wait(40)
 }
 
 type pushers struct {

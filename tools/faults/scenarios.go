@@ -40,14 +40,14 @@ var scenarios = slices.Concat(ofRecoveries, ofThree, ofMany, ofChanges, ofZones,
 
 // ofThree are the scenarios in which every server holds every shard.
 var ofThree = []scenario{
-	{name: "wipe-trimmed", about: "a server loses its disk after the log was trimmed; then another dies", script: wipeTrimmed, demands: oneServerLost},
+	{name: "wipe-trimmed", about: "a server loses its disk after the log was trimmed; then another dies", script: wipeTrimmed, demands: oneServerLost, short: true},
 	{name: "old-disk", about: "a server comes back with an old copy of its disk, twice", script: oldDisk, demands: oneServerLost},
 	{name: "partition", about: "each server in turn is cut off from all but the clients", script: partition, demands: oneServerLost, needsRoot: true, short: true, seconds: 105},
 	{name: "one-way", about: "a server cannot send, then one cannot hear, then one link fails", script: oneWay, demands: oneServerLost, needsRoot: true},
 	{name: "kill", about: "each server in turn is killed; the last loses its disk", script: kill, demands: oneServerLost, short: true},
 	{name: "collectors", about: "collectors die with their spools intact, cut short, old and gone", script: collectors, demands: stragglersOnly, needsRoot: true, short: true},
 	{name: "kill-all", about: "all servers are killed at once, then every process", script: killAll, short: true},
-	{name: "kill-uncommitted", about: "all servers lose each other's log, and are killed with writes in flight", script: killUncommitted, needsRoot: true},
+	{name: "kill-uncommitted", about: "all servers lose each other's log, and are killed with writes in flight", script: killUncommitted, needsRoot: true, short: true},
 	{name: "pause", about: "each server in turn is frozen", script: pause, demands: oneServerLost},
 	{name: "suspend", about: "each server's machine in turn is suspended, so that its monotonic clock stands still", script: suspend, demands: oneServerLost, needsRoot: true},
 	{name: "failing-reads", about: "reads of samples and of the log fail for a while, on one server and then on all; needs strace", script: failingReads, demands: healthyFleet, needsRoot: true},
