@@ -23,6 +23,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A declared query was `unplanned` while its summaries were out of reach](a-declared-query-is-unplanned-out-of-reach.md)
 - [`vouch drop up` said that nothing would change, and made failures clean](a-drop-of-up-hid-failures.md)
 - [A Pushgateway's last failure was clean if it came in one backlog with its removal](a-failure-before-a-removal-was-clean.md)
+- [A pusher that federates a Prometheus at another interval is a conflict](a-federation-at-another-interval-is-a-conflict.md)
 - [A group that was deleted during an outage stayed failing](a-feed-forgot-its-good-turns.md)
 - [A target that fails in its first minute withholds nothing](a-first-minute-failure-withholds-nothing.md)
 - [A flapping Pushgateway that is sent by OTLP is named for too long](a-flapping-pushgateway-is-named-too-long.md)
