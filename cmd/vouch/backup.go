@@ -197,15 +197,17 @@ func (j backupJob) report(b *backup.Backup, checked int64) error {
 	}
 	return show(j.cmd, j.remote, b.Manifest, func(w io.Writer, m backup.Manifest) {
 		fmt.Fprintf(w, "The backup in %s is whole: %s, with all that was acknowledged before %s", b.Location(), render.Bytes(m.Bytes()), m.Began.Format(time.RFC3339))
-		var except []string
+		var except, entries []string
 		if lost > 0 {
 			except = append(except, render.Count(lost, "span")+" of samples")
+			entries = append(entries, "VouchDataLost")
 		}
 		if len(lostFiles) > 0 {
 			except = append(except, render.Count(len(lostFiles), "file")+" of recording rules' archives")
+			entries = append(entries, "VouchArchiveFailing")
 		}
 		if except != nil {
-			fmt.Fprintf(w, ", except for %s that the cluster had already lost; see VouchDataLost in the runbook", strings.Join(except, " and "))
+			fmt.Fprintf(w, ", except for %s that the cluster had already lost; see %s in the runbook", strings.Join(except, " and "), strings.Join(entries, " and "))
 		}
 		fmt.Fprintln(w, ".")
 		if lacksBefore > 0 {

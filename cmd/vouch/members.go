@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -73,7 +74,7 @@ func leaveCommand(leave func(client.Client, context.Context, string) error, cmd 
 		if err != nil {
 			return err
 		}
-		return show(cmd, r, status, render.Status)
+		return show(cmd, r, status, func(w io.Writer, s apiv1.Status) { render.Status(w, s, damageOf(cmd, r, s)) })
 	}
 	return cmd
 }

@@ -18,10 +18,11 @@ type overview struct {
 	Fleet   *apiv1.Fleet   `json:"fleet,omitempty"`
 
 	RefusedLately map[string]int `json:"refused_lately,omitempty"` // by all servers
+	Damage        []string       `json:"damage,omitempty"`         // that any server knows of, and cannot repair
 }
 
 func writeOverview(w io.Writer, o overview) {
-	render.Status(w, o.Cluster)
+	render.Status(w, o.Cluster, o.Damage)
 	if o.Plan != nil {
 		render.Rollout(w, *o.Plan)
 	}
@@ -29,6 +30,11 @@ func writeOverview(w io.Writer, o overview) {
 		render.Fleet(w, *o.Fleet)
 	}
 	render.Refusals(w, o.RefusedLately)
+}
+
+func damageOf(cmd *cobra.Command, r *remote, status apiv1.Status) []string {
+	others, _ := r.Statuses(cmd.Context()) // Without them, one server's word must do.
+	return render.Damage(append(others, status))
 }
 
 func statusCommand() *cobra.Command {
@@ -52,7 +58,7 @@ func statusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		o := overview{Cluster: status}
+		o := overview{Cluster: status, Damage: damageOf(cmd, r, status)}
 		if queries, err := r.Queries(cmd.Context(), 1); err == nil { // An older server has no such list.
 			o.RefusedLately = queries.Data.RefusedLately
 		}

@@ -23,7 +23,7 @@ func newMetrics(r *Ruler) metrics {
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "vouch_rule_archive_bytes", Help: "The size of the recording rules' archives."},
 		func() float64 { return float64(r.ArchiveBytes()) })
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "vouch_rule_archive_files_missing", Help: "Files of those archives that this server cannot get a sound copy of."},
-		func() float64 { return float64(r.cfg.ArchiveFiles.Missing()) })
+		func() float64 { return float64(r.ArchiveFilesMissing()) })
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "vouch_rule_archives_failing", Help: "Recorded names whose steps this server has failed to archive."},
 		func() (n float64) {
 			for range r.unarchived.Range {
@@ -45,3 +45,6 @@ func newMetrics(r *Ruler) metrics {
 		}),
 	}
 }
+
+// ArchiveFilesMissing counts the files of archives that this server cannot get a sound copy of.
+func (r *Ruler) ArchiveFilesMissing() int { return r.cfg.ArchiveFiles.Missing() }

@@ -788,3 +788,4 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [After a recovery, two lost machines could not be replaced one at a time](two-lost-machines-could-not-be-replaced.md)
 - [A fixed time was moved back as if it were a lagging panel's](a-fixed-time-passed-for-a-panels.md)
 - [Scheduled backups stopped while one server was down](scheduled-backups-stopped-with-one-server.md)
+- [The status called every replica whole while samples were lost](status-called-lost-samples-whole.md)

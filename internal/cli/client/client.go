@@ -36,6 +36,18 @@ func (c Client) Status(ctx context.Context) (apiv1.Status, error) {
 	return reply.Data, err
 }
 
+// Statuses has the own account of every server that gives one.
+func (c Client) Statuses(ctx context.Context) (all []apiv1.Status, _ error) {
+	type report struct{ Data *apiv1.Status }
+	reply, err := call[struct{ Data []report }](ctx, c, http.MethodGet, "status/servers", nil)
+	for _, r := range reply.Data {
+		if r.Data != nil {
+			all = append(all, *r.Data)
+		}
+	}
+	return all, err
+}
+
 // Fleet counts the producers, and lists the first limit of those in the given states.
 func (c Client) Fleet(ctx context.Context, limit int, states ...string) (apiv1.Fleet, error) {
 	filter := url.Values{"limit": {strconv.Itoa(limit)}, "state": states}

@@ -21,14 +21,33 @@ func Replicas(n int) string {
 	return fmt.Sprintf("The log keeps %d replicas of each sample, and syncs a majority of them before it acknowledges.", n)
 }
 
-// Status writes the servers, their states and shards, and the moves between them.
-func Status(w io.Writer, s apiv1.Status) {
+// Damage has a sentence for each shard that has lost samples, and for each server that lacks files of archives.
+func Damage(servers []apiv1.Status) (all []string) {
+	for _, s := range servers {
+		if s.ArchiveFilesMissing > 0 {
+			all = append(all, s.Self+" has lost files of recording rules' archives, and no server that it reaches has them; see VouchArchiveFailing in the runbook")
+		}
+		if s.Store == nil {
+			continue
+		}
+		for _, shard := range s.Store.Shards {
+			if shard.Lost > 0 {
+				all = append(all, fmt.Sprintf("shard %d has lost samples to damage on every replica; see VouchDataLost in the runbook", shard.Shard))
+			}
+		}
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+// Status writes the servers, their states and shards, the moves between them, and their Damage.
+func Status(w io.Writer, s apiv1.Status, damage []string) {
 	if s.Outages != nil {
 		fmt.Fprintf(w, "%s\nIf they are running, mend the network to %s. If their disks are gone, see /runbook/unavailable.\n\n", s.Outages.Sentence(), s.Self)
 	}
 	servers(w, s)
 	if s.Placement != nil {
-		moves(w, *s.Placement)
+		moves(w, *s.Placement, len(damage) > 0)
 		zones(w, s)
 	}
 	t := newTable(w)
@@ -43,7 +62,7 @@ func Status(w io.Writer, s apiv1.Status) {
 	if s.TimeUnknown != "" {
 		t.row("%s does not know the time: %s.", s.Self, s.TimeUnknown)
 	}
-	for _, warning := range slices.Concat(s.LostEdits, s.MuteServers) {
+	for _, warning := range slices.Concat(damage, s.LostEdits, s.MuteServers) {
 		t.row("Warning: %s.", warning)
 	}
 	for _, f := range s.WrongClocks {

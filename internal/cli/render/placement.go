@@ -63,7 +63,7 @@ func shardsAmong(streams []string) (numbers []string) {
 }
 
 // moves writes those under way, and whether the cluster has settled.
-func moves(w io.Writer, p apiv1.Placement) {
+func moves(w io.Writer, p apiv1.Placement, damaged bool) {
 	t := newTable(w)
 	defer t.Flush()
 	if len(p.Moves) > 0 {
@@ -83,7 +83,10 @@ func moves(w io.Writer, p apiv1.Placement) {
 		t.row("\nNot settled: %s, with %s to go.", p.Unsettled, Count(p.MovesDue, "move"))
 	case !p.Settled:
 		t.row("\nNot settled: %s.", p.Unsettled)
-	case !slices.ContainsFunc(p.Servers, func(s apiv1.ServerPlacement) bool { return !s.SafeToStop }):
+	case slices.ContainsFunc(p.Servers, func(s apiv1.ServerPlacement) bool { return !s.SafeToStop }):
+	case damaged:
+		t.row("\nSettled: it is safe to stop any one server, but some data is lost.")
+	default:
 		t.row("\nSettled: every replica is whole, and it is safe to stop any one server.")
 	}
 }

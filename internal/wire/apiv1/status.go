@@ -55,7 +55,8 @@ type Status struct {
 	Log   *LogStatus   `json:"log,omitempty"`
 	Exact *ExactUsage  `json:"exact,omitempty"`
 
-	RefusedLately map[string]int `json:"refused_lately,omitempty"` // as in Queries
+	RefusedLately       map[string]int `json:"refused_lately,omitempty"`        // as in Queries
+	ArchiveFilesMissing int            `json:"archive_files_missing,omitempty"` // that no server could give it
 }
 
 // ServerStatus is one server's part of a Status.
@@ -104,7 +105,7 @@ const BriefDirectory = "brief"
 // Placement is where the replicas are, as one server sees it.
 type Placement struct {
 	Version uint64 `json:"version"`
-	// Settled says that every server is ready, every replica is whole and nothing is to move.
+	// Settled says that every server is ready, no replica lacks what another has, and nothing is to move.
 	Settled   bool              `json:"settled"`
 	Unsettled string            `json:"unsettled,omitempty"` // why not
 	Servers   []ServerPlacement `json:"servers"`

@@ -29,7 +29,7 @@ export function clusterPage(route, signal) {
 function describeServer(server, reports, placement) {
   const { data, error } = reports.find(report => report.server === server.name) ?? {};
   return {
-    ...server, error, exact: data?.exact, refusals: data?.refused_lately ?? {},
+    ...server, error, exact: data?.exact, refusals: data?.refused_lately ?? {}, lacksArchives: data?.archive_files_missing > 0,
     state: data?.servers.find(({ name }) => name === server.name)?.state ?? 'unreachable',
     place: placement?.servers.find(({ name }) => name === server.name),
     replicas: data?.store?.shards.filter(copy => copy.state !== 'mirrored') ?? [],
@@ -58,14 +58,17 @@ function describeShard(index, servers) {
 
 function summary({ replicas, placement, self, outages }, servers, shards) {
   if (outages) {
-    const advice = ({ logs, missing, needed }) => `For ${logs.join(', ')}: bring back ${needed} of ${missing.join(', ')}. `;
+    const advice = ({ logs, missing, needed, recovered }) => `For ${logs.join(', ')}: bring back ${recovered ? 'or replace ' : ''}${needed} of ${missing.join(', ')}. `;
     return headline('bad', 'A majority is lost', outages.map(advice), `If they are running, mend the network to ${self}. `, h('a', { href: 'runbook/unavailable' }, 'If their disks are gone'));
   }
   const unready = servers.filter(server => server.state !== 'ready');
   const unserved = shards.filter(shard => !shard.replicas.some(copy => copy.state === 'serving')).length;
   const who = unready.map(server => `${server.name} is ${server.state}. `);
   if (unserved) return headline('bad', `${whole(unserved)} of ${count(shards.length, 'shard')} cannot be read`, who, `If ${self} is the one that is cut off, the others may be well. Collectors keep what they cannot send.`);
+  const damaged = shards.filter(shard => shard.replicas.some(copy => copy.lost)).length;
+  if (damaged) return headline('bad', `Samples of ${count(damaged, 'shard')} are lost`, who, 'They are damaged on every replica. ', h('a', { href: 'runbook/VouchDataLost' }, 'What to do'));
   if (unready.length) return headline('warn', `${whole(unready.length)} of ${count(servers.length, 'server')} ${unready.length === 1 ? 'is' : 'are'} not ready`, who, 'Every shard is still served.');
+  if (servers.some(server => server.lacksArchives)) return headline('bad', 'Files of archives are lost', h('a', { href: 'runbook/VouchArchiveFailing' }, 'What to do'));
   if (placement?.unsettled) return headline('warn', 'The cluster is settling', `Every shard is served, but ${placement.unsettled}.`);
   const reasons = new Set(servers.flatMap(server => Object.keys(server.refusals)));
   if (reasons.size) {
