@@ -57,7 +57,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A pair is named around one replica's failed scrape](a-pair-is-named-around-a-failed-scrape.md)
 - [A pair that federated from a pair was a lasting conflict](a-pair-that-federates-a-pair.md)
 - [An OTLP program with a gauge `up` of 0 was withheld](a-programs-own-up-withheld-it.md)
-- [A recovery can state too late a position for its loss](a-recovery-overstates-what-it-keeps.md)
+- [A recovery could state too late a position for its loss](a-recovery-overstates-what-it-keeps.md)
 - [A target that goes soon after its collector lost its folder is named](a-removal-after-a-lost-folder-is-named.md)
 - [A host that dies as its gateway is replaced pages late](a-replaced-gateway-delays-a-page.md)
 - [A recording rule on `__sender__` missed a standby's backlog](a-rule-on-senders-missed-a-backlog.md)

@@ -139,6 +139,9 @@ func Losses(w io.Writer, losses []apiv1.Loss) {
 		} else if l.Through > 0 {
 			what += ", of " + moment(l.Through)
 		}
+		if l.Unsure > 0 {
+			what += fmt.Sprintf(", and perhaps from position %d on", l.Kept-l.Unsure+1)
+		}
 		if l.Blanked > 0 {
 			what += fmt.Sprintf(", and damaged entries from position %d on", l.Blanked)
 		}

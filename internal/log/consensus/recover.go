@@ -21,6 +21,7 @@ type Loss struct {
 	Lost     []string // The members whose replicas are given up, with whatever only they had.
 	Survivor string   // The one whose replica or checkpoint is kept; empty if there is none, and all is lost.
 	Kept     uint64   // The last position that stays.
+	Unsure   uint64   // How many entries up to Kept may never have been committed. Others may have been in their place, and are lost.
 	Through  uint64   // When the survivor got it, in Unix ms, if that is known.
 	Blanked  uint64   // If not zero, the first of some positions before Kept whose entries are damaged, and are lost too.
 	fork     fork
@@ -117,6 +118,7 @@ func (n *Node) lossOf(stream int, g group) Loss {
 			f.Rebased = true
 			f.Base = saved
 		}
+		loss.Unsure = f.Last - f.Sure
 		if log.Damaged > f.Sure {
 			f.BlankUntil = max(1, int64(log.Appended))
 			loss.Blanked = f.Sure + 1
@@ -160,7 +162,7 @@ func (n *Node) Recover(losses []Loss) {
 	for _, loss := range losses {
 		forks[loss.Stream], without = loss.fork, loss.without
 		n.cfg.Logger.Warn("recovering a log by force, as an operator has asked; samples that only the lost disks had are given up",
-			"stream", loss.Stream, "survivor", loss.Survivor, "kept", loss.Kept, "blanked", loss.Blanked, "lost", loss.Lost)
+			"stream", loss.Stream, "survivor", loss.Survivor, "kept", loss.Kept, "unsure", loss.Unsure, "blanked", loss.Blanked, "lost", loss.Lost)
 	}
 	// The history is named by its content, so members that decide the same at once begin the same one.
 	// No name comes twice, as each fork has the random Boot of a process that leaves the old history.

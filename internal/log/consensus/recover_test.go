@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"vouch/internal/log/consensus"
-	"vouch/tools/testkit"
 )
 
 // eachSeed runs a story on a few clusters.
@@ -956,15 +955,9 @@ func (w *world) loseTwoDisksAsTheVotersChange(seed uint64) {
 }
 
 func TestARecoveryKeepsWhatWasCommittedUpToThePositionThatItStates(t *testing.T) {
-	const seed = 151
-	w := newWorld(t, seed, 3)
-	w.control = true
-	w.loseTwoDisksAsTheVotersChange(seed)
-	var symptom error
-	if len(w.forks) > 0 {
-		symptom = errors.New(w.forks[0])
+	for _, seed := range []uint64{151, 1525, 2485} { // The survivor's last entries were never committed.
+		newWorld(t, seed, 3).loseTwoDisksAsTheVotersChange(seed)
 	}
-	testkit.KnownIssue(t, "a-recovery-overstates-what-it-keeps", symptom)
 }
 
 // A member has resumed, and votes for no worse log than the best. The disk with that is then found to be old, and cannot stand.

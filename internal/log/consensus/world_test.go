@@ -313,7 +313,10 @@ func (w *world) recover(through *member, without ...string) []consensus.Loss {
 	}
 	for stream, name := range streams {
 		for position, data := range w.known[was].data[stream] {
-			if through.Node.Inherits(was, name, position) {
+			isUnsure := func(l consensus.Loss) bool {
+				return l.Stream == name && l.Kept-l.Unsure < position && position <= l.Kept
+			}
+			if through.Node.Inherits(was, name, position) && !slices.ContainsFunc(losses, isUnsure) {
 				w.saw(through.Node.History(), stream, position, data)
 			}
 		}

@@ -89,6 +89,8 @@ type Loss struct {
 	Lost     []string `json:"lost"`               // The servers whose replicas are given up, with all that only they had.
 	Survivor string   `json:"survivor,omitempty"` // The one whose replica is kept. Without one, all is lost.
 	Kept     uint64   `json:"kept"`               // The last position that stays.
+	// Unsure is how many entries up to Kept may never have been committed. Others may have been in their place, and are lost.
+	Unsure uint64 `json:"unsure,omitempty"`
 	// Blanked, if not zero, is the first of some positions before Kept whose entries are damaged, and are lost too.
 	Blanked uint64 `json:"blanked,omitempty"`
 	// Through is when the survivor last wrote to that log, in Unix seconds by its own clock.

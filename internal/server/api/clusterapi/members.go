@@ -148,7 +148,7 @@ func (a *handler) recover(c *call.Call) error {
 	}
 	var reply []apiv1.Loss
 	for _, l := range losses {
-		reply = append(reply, apiv1.Loss{Stream: l.Stream, Lost: l.Lost, Survivor: l.Survivor, Kept: l.Kept, Blanked: l.Blanked, Through: float64(l.Through) / 1000})
+		reply = append(reply, apiv1.Loss{Stream: l.Stream, Lost: l.Lost, Survivor: l.Survivor, Kept: l.Kept, Unsure: l.Unsure, Blanked: l.Blanked, Through: float64(l.Through) / 1000})
 	}
 	return c.SendJSON(reply)
 }
