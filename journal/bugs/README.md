@@ -789,3 +789,4 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A fixed time was moved back as if it were a lagging panel's](a-fixed-time-passed-for-a-panels.md)
 - [Scheduled backups stopped while one server was down](scheduled-backups-stopped-with-one-server.md)
 - [The status called every replica whole while samples were lost](status-called-lost-samples-whole.md)
+- [Some steps of the manual, and two values of the chart, did not work as written](steps-of-the-manual-that-failed.md)

@@ -22,6 +22,10 @@ func TestValuesReachThePodsThatTheyAreFor(t *testing.T) {
 		{byRack, `"topologyKey":"kubernetes.io/hostname"`, 2},
 		{byRack, `"topologyKey":"rack"`, 2},
 		{"servers: {added: 1, flags: [--restore=/backup]}", "--restore=", 1},
+		{"servers: {added: 1, flags: [--restore, /backup, --retention=9d]}", `"--restore"`, 1},
+		{"servers: {added: 1, flags: [--restore, /backup, --retention=9d]}", `"/backup"`, 1},
+		{"servers: {added: 1, flags: [--restore, /backup, --retention=9d]}", "--retention=9d", 2},
+		{"image: {tag: 20270109}", "vouch:20270109", 4},
 		{"{}", "hostPath:", 1},
 		{"{}", "/var/lib/vouch-receipt", 2}, // A gateway's --dir, and its volume.
 		{"collectors: {spoolOnNode: false}", "hostPath:", 0},

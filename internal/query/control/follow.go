@@ -32,10 +32,10 @@ func (c *Control) apply(entries []shardlog.Entry) {
 	for _, entry := range entries {
 		var r record
 		if len(entry.Data) == 0 {
-			c.cfg.Logger.Warn("the plan's log may have lost records with a disk; compare `vouch plan` with what you declared", "position", entry.Position)
+			c.cfg.Logger.Warn("the plan's log may have lost records with a disk; compare `vouch plan show` with what you declared", "position", entry.Position)
 		} else if err := statelog.Decode(entry.Data, &r); err != nil {
 			// Every node passes over the same entry, so they still agree.
-			c.cfg.Logger.Error("skipping an unreadable record of the plan's log; compare `vouch plan` with what you declared, and report this as a bug", "position", entry.Position, "err", err)
+			c.cfg.Logger.Error("skipping an unreadable record of the plan's log; compare `vouch plan show` with what you declared, and report this as a bug", "position", entry.Position, "err", err)
 			r = record{}
 		}
 		c.mu.Lock()

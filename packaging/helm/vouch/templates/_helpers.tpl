@@ -82,5 +82,7 @@ envFrom: {{ toJson . }}
 {{- end }}
 
 {{- define "vouch.image" -}}
-{{ .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}
+{{- $tag := .Values.image.tag | default .Chart.AppVersion -}}
+{{- /* YAML reads an unquoted 20270109 as a number, which would be printed with an exponent. */ -}}
+{{ .Values.image.repository }}:{{ kindIs "string" $tag | ternary $tag (toJson $tag) }}
 {{- end }}

@@ -145,10 +145,13 @@ spec:
             {{- if .Values.servers.config }}
             - --alerting-config=/etc/vouch/config/prometheus.yml
             {{- end }}
+            {{- $previous := "" }}
             {{- range .Values.servers.flags }}
-            {{- if or (eq $set "server") (not (hasPrefix "--restore=" (toString .))) }}
+            {{- $restores := or (regexMatch "^--restore(=|$)" (toString .)) (eq $previous "--restore") }}
+            {{- if or (eq $set "server") (not $restores) }}
             - {{ quote . }}
             {{- end }}
+            {{- $previous = toString . }}
             {{- end }}
           ports: [{name: http, containerPort: 9090}, {name: log, containerPort: 9290}]
           readinessProbe: {httpGet: {path: /-/ready, port: http, scheme: {{ include "vouch.scheme" . }}}}
