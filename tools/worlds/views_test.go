@@ -104,3 +104,7 @@ func TestAnothersEndingHidesNoValueOfAReplicaInACleanAnswer(t *testing.T) {
 func TestASeriesEndsForAPairThoughItsValuesWereDeleted(t *testing.T) {
 	enumerate(t, Family{Patterns: []string{"{collector|replica}:do,lag=25 replica:eo,phase=3 delete=65 upto=200 {|counter=1}"}}.Names(), false)
 }
+
+func TestAResetFromBeforeAReplicasStartExplainsNoLaterFall(t *testing.T) {
+	enumerate(t, []string{"replica:roo,slow=8 replica:odo,phase=3,skew=-20 counter=1 reset=25"}, false)
+}

@@ -6,6 +6,16 @@ import (
 	"vouch/internal/wire/batch"
 )
 
+// hasResetSince reports whether the new lane has seen a reset that the old one's reading may be from before.
+// A reading that is dated after a fall, and is below the value that fell, has that reset behind it: its lane has only begun too late to see it.
+func (r *round) hasResetSince(i int32, old, next reading, doubt int64) bool {
+	values := valuesOf(r.sentBy(next.sender, i, batch.Span{From: old.T - 2*doubt, To: next.T}, r.stored))
+	return slices.ContainsFunc(Falls(values), func(fall batch.Span) bool {
+		fallen, _ := sampleAt(values, fall.From)
+		return fall.To > old.T || fall.To > old.T-doubt && !isFall(fallen, old.Sample)
+	})
+}
+
 // joinsAfterReset is joins for an old lane that has lately fallen. The new lane must have all of those resets behind it, or one would show twice.
 func (r *round) joinsAfterReset(i int32, old, next reading, doubt, interval int64) bool {
 	from := old.T - 6*doubt

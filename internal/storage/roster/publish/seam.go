@@ -77,7 +77,7 @@ func (r *round) joins(i int32, old, next reading, doubt, interval int64) bool {
 	if fell(old, old.T-3*doubt) {
 		return r.joinsAfterReset(i, old, next, doubt, interval)
 	}
-	return !isFall(old.Sample, next.Sample) || fell(next, old.T-doubt)
+	return !isFall(old.Sample, next.Sample) || r.hasResetSince(i, old, next, doubt)
 }
 
 // areBothImported reports whether an import has both readings. They are then one scraper's, and are dated in the right order.
