@@ -14,7 +14,9 @@ If the other sender has been heard since, the rest of its last turn is named. Th
 Naming both was built. Six tests of replaced collectors then named healthy hosts. With those left out, an independent tester stopped one of two collectors, and every host with a series that then ended was named for five minutes. So it was undone.
 The answer is wrong only if the two collectors begin to differ just while one is cut off, and it is put right when that one is back.
 
+A replica counts as heard once any of its queues has passed the ending, so a series that is in a later queue is clean and missing until that comes. Of 1,500 worlds with two senders that differ, lags and divided scrapes, 17 had a clean answer without a series. One was traced to this. No fix has been tried.
+
 **Test.** `TestAPairThatDiffersAndFaltersShowsOneView`, `TestASeriesThatALiveSenderHasEndedIsNamedUntilTheImportHasIt` and `TestAnothersEndingHidesNoValueOfAReplicaInACleanAnswer`.
-`TestACollectorThatIsCutOffIsNotWaitedForLikeOneThatWasStopped` has the twins, and is expected to fail.
+`TestACollectorThatIsCutOffIsNotWaitedForLikeOneThatWasStopped` has the twins, and is expected to fail. So is `TestALateReplicaIsWaitedForUntilAllItsQueuesAreBack`.
 
 **Cost.** Answers warn about series that end while one replica of a pair is restarting. An import sends one more note for each series and slice.

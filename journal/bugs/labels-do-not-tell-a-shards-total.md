@@ -10,6 +10,7 @@ A host's share, `load / ignoring (instance) group_left job:load:sum`, is clean w
 
 **Fix.** None yet. Labelling the series that lack `job` too broke joins.
 Labelling every series of a shard would mend all joins, and was tried on real processes. At the gateways' upgrade, and when a shard was scaled away, each of its hosts then had two sets of series, was named as absent, and had every sum refused.
+Having `ignoring (instance)` ignore that label too was weighed, and not built. A query would no longer mean what it does in Prometheus, and joins would fail for those who set the label themselves.
 What is left to try is to label a series only once two shards have sent it, which only the roster can know. Meanwhile join with `on`. Give each group an `instance`, and keep `job` in such totals.
 
 **Test.** `TestAShardsTotalJoinsWithItsHosts`, `TestAPushgatewaysGroupHasTheSameLabelsFromAnyShard` and `TestTheTotalsOfAHostThatIsInTwoShardsStayApart` are expected to fail.

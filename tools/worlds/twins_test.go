@@ -65,6 +65,20 @@ func TestACollectorThatIsCutOffIsNotWaitedForLikeOneThatWasStopped(t *testing.T)
 	testkit.KnownIssue(t, "a-late-sender-of-an-ended-series", symptom)
 }
 
+func TestALateReplicaIsWaitedForUntilAllItsQueuesAreBack(t *testing.T) {
+	for _, name := range []string{"replica:do,lag=45 collector:ee,phase=3 wide=3 spread=5 count=1", "replica:oe,uplag=25 replica:ol,phase=3,every=30 wide=3 spread=5"} {
+		_, _, failures := judge(t, name)
+		var symptom error
+		for _, f := range failures {
+			symptom = errors.New(f.Detail)
+			if f.Kind != check.Absent {
+				t.Error(symptom)
+			}
+		}
+		testkit.KnownIssue(t, "a-late-sender-of-an-ended-series", symptom)
+	}
+}
+
 func TestAFailureBeforeARemovalIsNamedThoughBothComeInOneBacklog(t *testing.T) {
 	if _, _, failures := judge(t, "pusher:ffr,held=105 wide=2 count=1 via=1"); failures != nil {
 		t.Error(failures)
