@@ -54,7 +54,7 @@ func (e *Engine) Record(ctx context.Context, r *rulebook.Rule, g engine.Grid, op
 
 // record notes the values of the steps, what would be withheld, and who is absent at which.
 func (a *attempt) record(ctx context.Context, c *pinned.Contents) error {
-	value, _, err := engine.Eval(ctx, a.query.Expr, a.grid, engine.Input{Raw: a.view.Over(spread.Union{}), MaxSamples: maxExactSamples})
+	value, _, err := a.view.Evaluate(ctx, a.query.Expr, a.grid, engine.Input{Raw: spread.Union{}, MaxSamples: maxExactSamples})
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,8 @@ func (a *attempt) evaluateOn(ctx context.Context, expr parser.Expr, from sources
 	in := engine.Input{Raw: a.overlay.On(a.rawAtCut(from)), Lookback: a.req.Lookback, MaxSamples: maxExactSamples, EverySample: a.req.EverySample}
 	ctx = a.cfg.Budget.InTurns(ctx, a.claim(0))
 	if a.view != nil {
-		in.Raw, in.Placeholders = a.view.Over(in.Raw), a.aggregations
+		in.Placeholders = a.aggregations
+		return a.view.Evaluate(ctx, expr, a.evaluated(), in) // It yields to nobody, as its steps are evaluated by other tasks.
 	}
 	if a.query.Split != nil && (from.cost() >= a.scatterCost || from.anyElsewhere()) {
 		rest := engine.Clone(expr)
@@ -39,11 +40,9 @@ func (a *attempt) evaluateOn(ctx context.Context, expr parser.Expr, from sources
 			}
 		}
 	}
-	if a.view == nil { // Its steps are evaluated by other tasks.
-		task := turns.TaskOf(ctx)
-		defer task.Stop()
-		in.Yield = task.Yield
-	}
+	task := turns.TaskOf(ctx)
+	defer task.Stop()
+	in.Yield = task.Yield
 	return engine.Eval(ctx, expr, a.evaluated(), in)
 }
 

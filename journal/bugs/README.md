@@ -791,3 +791,4 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Scheduled backups stopped while one server was down](scheduled-backups-stopped-with-one-server.md)
 - [The status called every replica whole while samples were lost](status-called-lost-samples-whole.md)
 - [Some steps of the manual, and two values of the chart, did not work as written](steps-of-the-manual-that-failed.md)
+- [Sent history under a recorded name depended on who asked first](a-copy-was-judged-by-the-whole-range.md)

@@ -20,7 +20,7 @@ import (
 // A Prometheus with the same rules sends their results with its external labels added. Nothing on such a series says
 // whether the hosts behind it are among those that the rule here reads. But labels are only ever added on the way.
 // So a sent series is no copy if it has just the labels of one result, with which it is then one series, or if it differs from every
-// result in the value of a label that both have. Any other may be one, whatever the rule's expression, and is left out.
+// result in the value of a label that both have. Any other may be one, whatever the rule's expression, and is left out wherever that result is seen.
 
 // maxLookups bounds the indexes of one selector's results, since a sender chooses which labels its series have. Beyond it, all that was sent is in doubt.
 const maxLookups = 64
@@ -85,51 +85,53 @@ func (s *selected) maker() *rulebook.Rule {
 }
 
 // withoutCopies leaves out the sent series that may be copies of the others, and notes that.
-func (v *View) withoutCopies(rd *read, all []*selected) []*selected {
+func (v *View) withoutCopies(rd *read, all []*selected) (kept []*selected, _ error) {
 	if !slices.ContainsFunc(all, (*selected).onlySent) || engine.TakesAnyName(rd.Use.Matchers) {
-		return all
+		return all, nil
 	}
-	results := map[string][]result{}
+	results := map[string][]*selected{}
+	var sent []*selected
 	for _, s := range all {
-		if !s.onlySent() {
-			name := s.Labels().Get(model.MetricNameLabel)
-			results[name] = append(results[name], result{s.Labels(), s.maker().Team()})
+		if name := s.Labels().Get(model.MetricNameLabel); s.onlySent() {
+			sent = append(sent, s)
+		} else {
+			results[name], kept = append(results[name], s), append(kept, s)
 		}
 	}
 	indexes := map[string]*resultIndex{}
-	leftOut := map[labels.Labels]bool{}
-	return slices.DeleteFunc(all, func(s *selected) bool {
+	doubted := map[labels.Labels]bool{} // by mark, and judged by one of the series that have it
+	times := v.stretch.timesOf(rd)
+	leftOut := tile.Note{Kind: tile.LeftOut, Text: rulebook.Selector(rd.Use.Matchers)}
+	for _, s := range sent {
 		name := s.Labels().Get(model.MetricNameLabel)
-		if !s.onlySent() {
-			return false
-		} else if indexes[name] == nil {
+		if indexes[name] == nil {
 			indexes[name] = newResultIndex(results[name])
 		}
-		mark := labels.EmptyLabels()
-		may := true
+		mark, originals := labels.EmptyLabels(), sight{{From: -tile.Forever, To: tile.Forever}}
 		if indexes[name].lookups <= maxLookups {
-			mark, may = indexes[name].copies(s.Labels())
+			mark, originals = indexes[name].copies(rd, s.Labels())
 		}
-		if _, known := leftOut[mark]; may && !known {
-			leftOut[mark] = v.leavesOut(rd, s.Labels(), mark)
+		if _, known := doubted[mark]; originals != nil && !known {
+			doubted[mark] = !v.sendsInputs(rd, v.sentLike(s.Labels()), mark)
 		}
-		return may && leftOut[mark]
-	})
-}
-
-// leavesOut decides on the sent series that have a mark, and may be copies, by one of them.
-func (v *View) leavesOut(rd *read, one, mark labels.Labels) bool {
-	note := func(n tile.Note) {
-		v.sentNotes = append(v.sentNotes, tile.Noted{Note: n, From: v.grid.Start, To: v.grid.End})
+		if originals == nil || doubted[mark] && v.lens.CountsDoubted {
+			kept = append(kept, s)
+			continue
+		}
+		steps, counts, err := v.stretch.hide(s, originals, times)
+		if err != nil {
+			return nil, err
+		} else if counts {
+			kept = append(kept, s)
+		}
+		for _, span := range steps {
+			v.sentNotes = append(v.sentNotes, tile.Noted{Note: leftOut, From: span.From, To: span.To})
+			if doubted[mark] {
+				v.sentNotes = append(v.sentNotes, tile.Noted{Note: tile.Note{Kind: tile.Doubted, Labels: mark}, From: span.From, To: span.To})
+			}
+		}
 	}
-	if !v.sendsInputs(rd, v.sentLike(one), mark) {
-		note(tile.Note{Kind: tile.Doubted, Labels: mark})
-		if v.lens.CountsDoubted {
-			return false
-		}
-	}
-	note(tile.Note{Kind: tile.LeftOut, Text: rulebook.Selector(rd.Use.Matchers)})
-	return true
+	return kept, nil
 }
 
 // sendsInputs reports whether a sender sends, with its mark, all that the rules behind a selector read. Its results are then surely copies.
@@ -157,33 +159,34 @@ type resultIndex struct {
 	lookups int
 }
 
-// A result is a series of a rule. Only what is its team's can be a copy of it.
-type result struct {
-	series labels.Labels
-	team   *team.Team
-}
-
+// A shape is the results that have the same names of labels. Only what is their team's can be a copy of one.
 type shape struct {
 	team    *team.Team
 	names   []string
-	results []labels.Labels
-	values  map[string]map[string]bool // for some of the names, the labels that the results have of those
+	results []*selected
+	values  map[string]map[string]*alike // for some of the names, the results by the labels that they have of those
 }
 
-func newResultIndex(results []result) *resultIndex {
+// alike are results that have the same values in some labels.
+type alike struct {
+	results []*selected
+	sight   sight // nil until it is needed
+}
+
+func newResultIndex(results []*selected) *resultIndex {
 	index := &resultIndex{}
 	byNames := map[string]*shape{}
 	for _, result := range results {
-		names := namesOf(result.series)
+		names, owner := namesOf(result.Labels()), result.maker().Team()
 		key := strings.Join(names, "\xff")
-		if result.team != nil {
-			key += "\xfe" + result.team.Selector
+		if owner != nil {
+			key += "\xfe" + owner.Selector
 		}
 		if byNames[key] == nil {
-			byNames[key] = &shape{team: result.team, names: names, values: map[string]map[string]bool{}}
+			byNames[key] = &shape{team: owner, names: names, values: map[string]map[string]*alike{}}
 			index.shapes = append(index.shapes, byNames[key])
 		}
-		byNames[key].results = append(byNames[key].results, result.series)
+		byNames[key].results = append(byNames[key].results, result)
 	}
 	return index
 }
@@ -197,37 +200,51 @@ func namesOf(l labels.Labels) (names []string) {
 	return names
 }
 
-// copies reports whether a series may be a copy of some result. Its mark is the labels that it has beyond that one's.
-func (index *resultIndex) copies(series labels.Labels) (mark labels.Labels, may bool) {
+// copies returns when a read sees the results of which a series may be a copy, or nil. Its mark is the labels that it has beyond theirs.
+func (index *resultIndex) copies(rd *read, series labels.Labels) (mark labels.Labels, originals sight) {
 	names := namesOf(series)
 	before := unexported(series)
 	for _, s := range index.shapes {
 		if !s.team.Owns(series) && !s.team.Owns(before) {
 			continue
 		}
-		agrees := index.agrees(s, series)
-		if agrees && slices.Equal(s.names, names) {
-			return mark, false
-		} else if !may && (agrees || index.agrees(s, before)) {
-			mark = labels.NewBuilder(series.DropReserved(schema.IsMetadataLabel)).Del(s.names...).Labels()
-			may = true
+		found := index.agreeing(s, series)
+		if found != nil && slices.Equal(s.names, names) {
+			return mark, nil
+		} else if found == nil {
+			found = index.agreeing(s, before)
+		}
+		if found == nil {
+			continue
+		} else if found.sight == nil {
+			found.sight = rd.sightOfResults(found.results)
+		}
+		if originals == nil {
+			mark, originals = labels.NewBuilder(series.DropReserved(schema.IsMetadataLabel)).Del(s.names...).Labels(), found.sight
+		} else {
+			originals = sightOf(slices.Concat(originals, found.sight))
 		}
 	}
-	return mark, may
+	return mark, originals
 }
 
-// agrees reports whether some result of a shape has the same values as a series in all the labels that both have.
-func (index *resultIndex) agrees(s *shape, series labels.Labels) bool {
+// agreeing returns the results of a shape that have the same values as a series in all the labels that both have, or nil.
+func (index *resultIndex) agreeing(s *shape, series labels.Labels) *alike {
 	shared := slices.DeleteFunc(slices.Clone(s.names), func(name string) bool { return !series.Has(name) })
 	key := strings.Join(shared, "\xff")
 	if s.values[key] == nil {
 		if len(s.values) > 0 {
 			index.lookups++
 		}
-		s.values[key] = map[string]bool{}
+		byValues := map[string]*alike{}
 		for _, result := range s.results {
-			s.values[key][string(result.BytesWithLabels(nil, shared...))] = true
+			values := string(result.Labels().BytesWithLabels(nil, shared...))
+			if byValues[values] == nil {
+				byValues[values] = &alike{}
+			}
+			byValues[values].results = append(byValues[values].results, result)
 		}
+		s.values[key] = byValues
 	}
 	return s.values[key][string(series.BytesWithLabels(nil, shared...))]
 }

@@ -16,14 +16,14 @@ import (
 	"vouch/internal/query/recording/tile"
 )
 
-// Over returns the saved samples together with the rules' series, for evaluating the expression of a view that is filled.
-func (v *View) Over(saved storage.Queryable) storage.Queryable {
+// over returns the saved samples together with the rules' series, for evaluating the expression of a view that is filled.
+func (v *View) over(saved storage.Queryable) storage.Queryable {
 	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
 		return &querier{LabelQuerier: storage.NoopQuerier(), view: v, store: saved, times: tile.Span{From: mint, To: maxt}}, nil
 	})
 }
 
-// Only is Over for a view whose expression is one selector. Whatever is selected from it is taken for that one.
+// Only is over for a view whose expression is one selector. Whatever is selected from it is taken for that one.
 func (v *View) Only(saved storage.Queryable) storage.Queryable {
 	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
 		return &querier{LabelQuerier: storage.NoopQuerier(), view: v, only: v.reads[0], store: saved, times: tile.Span{From: mint, To: maxt}}, nil
@@ -114,7 +114,10 @@ func (q *querier) Select(ctx context.Context, sorted bool, hints *storage.Select
 		}
 	}
 	if q.only == nil { // An export has no warnings, so it must leave nothing out.
-		own = q.view.withoutCopies(rd, own)
+		var err error
+		if own, err = q.view.withoutCopies(rd, own); err != nil {
+			return storage.ErrSeriesSet(err)
+		}
 	}
 	unordered := len(set.rest)
 	for _, s := range own {

@@ -26,6 +26,7 @@ type selected struct {
 	runs    []run          // in order for each rule
 	saved   storage.Series // nil unless samples were sent with the same labels
 	earlier int64          // see findEarlier; 0 if it has none
+	mask    *mask          // nil unless it may be a copy
 }
 
 // A run is a series' points in one piece.
@@ -110,6 +111,23 @@ func (p *part) until(step int64) int64 {
 
 // Iterator gives a stale marker at each step at which the series has ceased to be a result.
 func (s *selected) Iterator(chunkenc.Iterator) chunkenc.Iterator {
+	points, err := s.points()
+	if err != nil {
+		return failedIterator{chunkenc.NewNopIterator(), err}
+	} else if s.mask != nil {
+		points = s.mask.cover(s.read, points)
+	}
+	return iterate(points)
+}
+
+type failedIterator struct {
+	chunkenc.Iterator
+	err error
+}
+
+func (it failedIterator) Err() error { return it.err }
+
+func (s *selected) points() ([]point, error) {
 	var own, sent []point
 	for r, steps := range s.eachRun {
 		into := &own
@@ -129,10 +147,10 @@ func (s *selected) Iterator(chunkenc.Iterator) chunkenc.Iterator {
 		it := s.saved.Iterator(nil)
 		saved = pointsOf(engine.AppendSamples(promql.Series{}, it))
 		if it.Err() != nil {
-			return it
+			return nil, it.Err()
 		}
 	}
-	return iterate(s.read.prefer(own, s.read.prefer(s.withoutRepeats(sent, saved), saved)))
+	return s.read.prefer(own, s.read.prefer(s.withoutRepeats(sent, saved), saved)), nil
 }
 
 // withoutRepeats leaves out the archived points that only repeat a sample which is still saved. An archive has one at each step of its rule,

@@ -90,7 +90,7 @@ func (r request) evaluate(ctx context.Context, q *rulebook.Query, reader *rulebo
 	if err := v.Fill(ctx, allPoints); err != nil {
 		return nil, err
 	}
-	value, _, err := engine.Eval(ctx, q.Expr, g, engine.Input{Raw: v.Over(engine.Memory(nil))})
+	value, _, err := v.Evaluate(ctx, q.Expr, g, engine.Input{Raw: engine.Memory(nil)})
 	if v.LackedPoints() {
 		return r.evaluate(ctx, q, reader, g, true)
 	}

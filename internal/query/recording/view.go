@@ -40,6 +40,7 @@ type View struct {
 	sent      Sent
 	sentLike  SentLike
 	sentNotes []tile.Noted
+	stretch   stretch
 }
 
 // A read is what one selector reads.
