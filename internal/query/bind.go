@@ -30,7 +30,7 @@ func (a *attempt) prepare(ctx context.Context) (err error) {
 		}
 	}
 	if a.derived != nil {
-		a.rules, err = a.derived.Recordings(ctx, a.rulesOfCut())
+		err = a.fixRules(ctx)
 	}
 	refused, _ := errors.AsType[*refusal.Error](err)
 	switch {

@@ -36,8 +36,9 @@ type cutState struct {
 	cut          cut.Cut
 	completeness *rosterview.Completeness
 	scratch      *scratch
-	carriedFrom  int64 // see holdForRules; 0 unless the query reads the cluster's own state
-	narrowed     bool  // the completeness report is for the attempt's grid
+	own          OwnSeries // see fixOwn
+	carriedFrom  int64     // see holdForRules; 0 unless the query reads the cluster's own state
+	narrowed     bool      // the completeness report is for the attempt's grid
 }
 
 // scratch is the memory that an attempt borrows.
@@ -70,6 +71,9 @@ func (v *cutState) release() {
 // look fixes the cut, reads the roster there, and clips the request to the watermark.
 func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 	if err := a.fixCut(ctx); err != nil {
+		return err
+	}
+	if err := a.fixOwn(); err != nil {
 		return err
 	}
 	if a.scratch == nil {
@@ -148,12 +152,9 @@ func (a *attempt) fixCut(ctx context.Context) (err error) {
 		return nil
 	}
 	if a.req.Cut == "" {
-		a.cut = cut.Cut{History: a.history, Positions: a.newCut(), Taken: a.now, Ceiling: batch.Forever}
+		a.cut = cut.Cut{History: a.history, Positions: a.newCut(), Rules: a.logged, Taken: a.now, Ceiling: batch.Forever}
 		if a.wait.stopBefore != 0 {
 			a.cut.Ceiling = a.wait.stopBefore - 1
-		}
-		if a.rules != nil {
-			a.cut.Rules = a.rules.Position
 		}
 		return nil
 	}

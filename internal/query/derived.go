@@ -24,17 +24,24 @@ type Derived interface {
 	Recordings(ctx context.Context, position uint64) (*recording.State, error)
 	// KnownRecordings asks nobody, and so may be behind.
 	KnownRecordings() *recording.State
-	// Builtin has the samples of the cluster's own metrics.
-	Builtin() storage.Queryable
-	// AlertNames returns those that the cluster's own ALERTS can have.
-	AlertNames() ownseries.AlertNames
-	// HasAlerts reports whether there are any.
+	// Position returns how far this server has applied that log. KnownRecordings is never behind it.
+	Position() uint64
+	// OwnAt returns the cluster's own series as of a position that Recordings has reached, or rosterview.ErrExpired.
+	OwnAt(position uint64) (OwnSeries, error)
+	// AlertSource has them as they are.
+	ownseries.AlertSource
+	// HasAlerts reports whether its ALERTS can have any series.
 	HasAlerts() bool
+	// List returns some recorded series, those of the cluster's own series that the selectors match from start to end, and the names and labels that rules have.
+	List(ctx context.Context, selectors [][]*labels.Matcher, start, end int64, recorded []labels.Labels) (storage.Queryable, error)
+}
+
+// OwnSeries are the cluster's own at one position of the alerts' log.
+type OwnSeries interface {
+	ownseries.AlertSource
 	// Undecided looks at the alerting rules whose ALERTS the selectors may see. It returns the first step that one has yet
 	// to decide, among those that have decided all up to a time, and among the others. Either may be batch.Forever.
 	Undecided(selectors [][]*labels.Matcher, since int64) (timely, behind int64)
-	// List returns some recorded series, those of the cluster's own series that the selectors match from start to end, and the names and labels that rules have.
-	List(ctx context.Context, selectors [][]*labels.Matcher, start, end int64, recorded []labels.Labels) (storage.Queryable, error)
 }
 
 // Failed reports whether an error of Query is the expression's own, so that asking again cannot help.
@@ -62,14 +69,41 @@ func producersOf(matchers []*labels.Matcher) rosterview.Selector {
 	return rosterview.NewSelector(append(slices.Clip(matchers), labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, engine.MetricName(matchers))))
 }
 
+// fixRules sets the attempt's position in the alerts' log, and the recording rules there.
+func (a *attempt) fixRules(ctx context.Context) (err error) {
+	a.logged, a.own = a.rulesOfCut(), nil
+	if a.rules, err = a.derived.Recordings(ctx, a.logged); a.rules != nil && a.logged == 0 {
+		a.logged = a.derived.Position()
+		a.rules = a.derived.KnownRecordings()
+		a.logged = max(a.logged, a.rules.Position)
+	}
+	return err
+}
+
+// fixOwn has a client's query read the cluster's own series at its cut. An alerting rule reads the newest.
+func (a *attempt) fixOwn() (err error) {
+	if a.own == nil && a.query.builtins > 0 && a.derived != nil && !a.inReading() {
+		a.own, err = a.derived.OwnAt(a.logged)
+	}
+	return a.expired(err)
+}
+
+// ownSource is for an engine that has derived series.
+func (a *cutState) ownSource() ownseries.AlertSource {
+	if a.own != nil {
+		return a.own
+	}
+	return a.derived
+}
+
 // holdForRules keeps a client's watermark short of the first step that a rule has yet to decide, from which on ALERTS may change. A
 // rule that is further behind than the request allows would make ALERTS useless just when it is wanted, so that is a warning.
 func (a *attempt) holdForRules(asked int64) {
-	if a.query.builtins == 0 || a.derived == nil || a.inReading() || a.nested {
+	if a.own == nil || a.nested {
 		return
 	}
 	var hold int64
-	hold, a.carriedFrom = a.derived.Undecided(a.query.inputs, asked-a.req.MaxStaleness.Milliseconds()+1)
+	hold, a.carriedFrom = a.own.Undecided(a.query.inputs, asked-a.req.MaxStaleness.Milliseconds()+1)
 	a.completeness.Watermark = min(a.completeness.Watermark, hold-1)
 }
 

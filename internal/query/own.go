@@ -22,6 +22,9 @@ func (a *attempt) admitSent(ctx context.Context) (err error) {
 	if a.query.builtins == 0 {
 		return nil
 	}
+	if err := a.fixOwn(); err != nil {
+		return err
+	}
 	sent := a.newSent(ctx)
 	expr := engine.Clone(a.query.Expr)
 	admitted := false
@@ -55,7 +58,7 @@ func (a *attempt) sentAlerts(sent *sentSeries, matchers []*labels.Matcher) []str
 		if a.derived == nil {
 			return nil
 		}
-		return a.derived.AlertNames()
+		return a.ownSource().AlertNames()
 	})
 	names := map[string]bool{}
 	copied := map[string]bool{} // A name is seen whole or not at all, and a copy would count twice.

@@ -206,10 +206,10 @@ func (a *cutState) rawAtCut(from sources) storage.Queryable {
 	}
 	var own spread.Union
 	if a.derived != nil {
-		own = append(own, spread.Member{Queryable: a.derived.Builtin()})
+		own = append(own, spread.Member{Queryable: a.ownSource().Builtin()})
 	}
 	if a.query.seesAlerts {
-		all = spread.Union{{Queryable: ownseries.WithAlerts(all, a.derived, a.query.anyNameHasAlerts, false)}}
+		all = spread.Union{{Queryable: ownseries.WithAlerts(all, a.ownSource(), a.query.anyNameHasAlerts, false)}}
 	}
 	return append(spread.Union{{Queryable: ownseries.WithoutOwn{Queryable: all}}}, own...)
 }

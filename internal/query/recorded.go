@@ -32,6 +32,7 @@ var errPinned = errors.New("it reads a recording rule's archive, which can no lo
 // A ruleState is what an attempt reads of the recording rules.
 type ruleState struct {
 	rules  *recording.State // nil if the engine has none
+	logged uint64           // the position in their log, which has the alerts too
 	source *ruleSource      // nil until a rule is read, unless the attempt is nested
 	nested bool             // it serves another attempt, at that one's cut
 	reader *rulebook.Rule   // whose query it is, if any

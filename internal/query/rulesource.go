@@ -142,7 +142,7 @@ func (s *ruleSource) nest(q *prepared, text string, g engine.Grid, lens recordin
 	a.shards = outer.shards
 	a.now = outer.now
 	a.wait = waitState{left: outer.wait.left, fixed: outer.wait.fixed}
-	a.ruleState = ruleState{rules: outer.rules, source: s, nested: true}
+	a.ruleState = ruleState{rules: outer.rules, logged: outer.logged, source: s, nested: true}
 	return a
 }
 

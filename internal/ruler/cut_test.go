@@ -1,6 +1,10 @@
 package ruler
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +15,6 @@ import (
 	"vouch/internal/ruler/alert"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
-	"vouch/tools/testkit"
 )
 
 // After the cuts, a late sample fills a gap, a dead host comes back with a series that has other labels, and another proves to have been replaced.
@@ -83,7 +86,41 @@ func TestACutFixesWhatIsSaidOfServers(t *testing.T) {
 	d.record(alert.Record{Server: "b"})
 	d.cfg.Members = func() []string { return []string{"a", "b"} }
 	again := must(d.Ask(ownseries.ServerUp, querytest.At(d.Now()), func(r *query.Request) { r.Cut = first.Certificate.Cut }))
-	testkit.KnownIssue(t, "some-reads-are-outside-cuts", differs(values(again), values(first)...))
+	if !slices.Equal(values(again), values(first)) || len(values(first)) != 1 {
+		t.Errorf("it was %v, and is %v", first.Value, again.Value)
+	}
+}
+
+// Alerts come and go, rules fall far behind and are edited, one takes the name of alerts that are sent, and servers miss heartbeats.
+func TestACutFixesAlertsAndHeartbeats(t *testing.T) {
+	d, rng := newDesk(t, epoch), rand.New(rand.NewPCG(1, 0))
+	rules := []string{`{alert: A, expr: x > 0, for: 10s}`, `{alert: B, expr: x > 1, keep_firing_for: 10s}`, `{alert: Sent, expr: x}`, `{record: firing, expr: count(ALERTS)}`}
+	say := func(a *query.Answer) string { return fmt.Sprint(a.Value, a.Warnings, a.Certificate.Watermark) }
+	var checks []func()
+	for i := range 90 {
+		if i%15 == 0 {
+			some := slices.DeleteFunc(slices.Clone(rules), func(string) bool { return rng.IntN(3) == 0 })
+			d.load("f", fmt.Sprintf("groups: [{name: g, interval: %ds, rules: [%s]}]", 5+5*rng.IntN(2), strings.Join(some, ",")))
+		}
+		d.Advance(5 * time.Second)
+		d.Push(querytest.Series(t, d.Now(), 0, fmt.Sprintf("x{instance='a'} %d\nx{instance='b'} %d\nALERTS{instance='a',alertname='Sent'} 1", rng.IntN(4), rng.IntN(4)))...)
+		d.record(alert.Record{Server: []string{"a", "b", "c"}[rng.IntN(3)], Members: []string{"a", "b", "c"}[:2+i/45]})
+		if i < 32 || i > 50 && i%3 == 0 {
+			d.catchUp()
+		}
+		for _, expr := range []string{ownseries.Alerts, `{__name__=~"ALERT.*"}`, `firing`, ownseries.ServerUp} {
+			g := engine.Grid{Start: d.Now() - 60_000, End: d.Now(), Step: 1000}
+			first := must(d.Ask(expr, g))
+			checks = append(checks, func() {
+				if again := must(d.Ask(expr, g, func(r *query.Request) { r.Cut = first.Certificate.Cut })); say(again) != say(first) {
+					t.Fatalf("at cut %d, %s was\n%s\nand is\n%s", i, expr, say(first), say(again))
+				}
+			})
+		}
+	}
+	for _, check := range checks {
+		check()
+	}
 }
 
 // Once it is deleted, nothing says that a forgotten series was sent under the rule's name, and so the query no longer selects it.

@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -10,10 +11,13 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/query"
 	"vouch/internal/query/ownseries"
 	"vouch/internal/query/unconfirmed"
+	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/builtin"
 	"vouch/internal/ruler/rule"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
@@ -52,11 +56,38 @@ func (r *Ruler) HasAlerts() bool {
 func (r *Ruler) AlertNames() ownseries.AlertNames {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	names := ownseries.AlertNames{}
-	for _, each := range r.ledger.Rules().Alerting {
+	return ownSeries{r, r.ledger}.AlertNames()
+}
+
+// Builtin implements query.Derived.
+func (r *Ruler) Builtin() storage.Queryable { return ownSeries{ruler: r}.Builtin() }
+
+// Position implements query.Derived.
+func (r *Ruler) Position() uint64 { return r.position.Load() }
+
+// OwnAt implements query.Derived.
+func (r *Ruler) OwnAt(position uint64) (query.OwnSeries, error) {
+	r.mu.RLock()
+	history, newest := r.history, r.ledger.Clone()
+	r.mu.RUnlock()
+	if l := history.At(newest, position); l != nil {
+		return ownSeries{r, l}, nil
+	}
+	return nil, rosterview.ErrExpired
+}
+
+// ownSeries implements query.OwnSeries.
+type ownSeries struct {
+	ruler  *Ruler
+	ledger *alert.Ledger // if nil, Builtin reads the newest
+}
+
+func (o ownSeries) AlertNames() ownseries.AlertNames {
+	r, names := o.ruler, ownseries.AlertNames{}
+	for _, each := range o.ledger.Rules().Alerting {
 		names[each.Name] = append(names[each.Name], r.teamOf(each))
 	}
-	for _, e := range r.ledger.Ended { // Its rule may have been deleted.
+	for _, e := range o.ledger.Ended { // Its rule may have been deleted.
 		if !names.Has(e.Labels) {
 			name := e.Labels.Get(labels.AlertName)
 			names[name] = append(names[name], r.ownerOf(e.Labels))
@@ -65,20 +96,17 @@ func (r *Ruler) AlertNames() ownseries.AlertNames {
 	return names
 }
 
-// Undecided implements query.Derived.
-func (r *Ruler) Undecided(selectors [][]*labels.Matcher, since int64) (timely, behind int64) {
+func (o ownSeries) Undecided(selectors [][]*labels.Matcher, since int64) (timely, behind int64) {
 	timely = batch.Forever
 	behind = batch.Forever
-	r.mu.RLock()
-	defer r.mu.RUnlock()
 	for _, matchers := range selectors {
 		if engine.MetricName(matchers) != ownseries.Alerts || !ownseries.SelectsBuiltin(matchers) {
 			continue
 		}
-		for id, each := range r.ledger.Rules().Alerting {
-			switch next := each.Next(r.ledger.States[id].Last); {
+		for id, each := range o.ledger.Rules().Alerting {
+			switch next := each.Next(o.ledger.States[id].Last); {
 			case !ownseries.SelectsAlertsOf(matchers, each.Name):
-			case next > since && !r.cfg.Plain: // Prometheus answers for the very time that is asked.
+			case next > since && !o.ruler.cfg.Plain: // Prometheus answers for the very time that is asked.
 				timely = min(timely, next)
 			default:
 				behind = min(behind, next)
@@ -88,16 +116,15 @@ func (r *Ruler) Undecided(selectors [][]*labels.Matcher, since int64) (timely, b
 	return timely, behind
 }
 
-// Builtin implements query.Derived.
-func (r *Ruler) Builtin() storage.Queryable {
+func (o ownSeries) Builtin() storage.Queryable {
 	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
-		return builtinQuerier{storage.NoopQuerier(), r, mint, maxt}, nil
+		return builtinQuerier{storage.NoopQuerier(), o, mint, maxt}, nil
 	})
 }
 
 type builtinQuerier struct {
 	storage.Querier
-	ruler      *Ruler
+	ownSeries
 	mint, maxt int64
 }
 
@@ -110,7 +137,7 @@ func (q builtinQuerier) Select(ctx context.Context, _ bool, hints *storage.Selec
 		q.maxt = hints.End
 	}
 	q.mint, q.maxt = max(q.mint, 0), min(q.maxt, q.ruler.now()+time.Minute.Milliseconds())
-	all, err := q.ruler.timelines(ctx, matchers, q.mint, hints)
+	all, err := q.timelines(ctx, matchers, q.mint, hints)
 	if err != nil {
 		return storage.ErrSeriesSet(err)
 	}
@@ -135,11 +162,23 @@ func (q builtinQuerier) warnings(ctx context.Context, name string, hints *storag
 	return all
 }
 
+// read returns the ledger, and the cluster's members.
+func (o ownSeries) read() (_ *alert.Ledger, members func() []string) {
+	if o.ledger == nil {
+		return o.ruler.Ledger(), o.ruler.cfg.Members
+	} else if o.ledger.Members.Changed == 0 { // No server has written them yet.
+		return o.ledger, func() []string { return slices.Sorted(maps.Keys(o.ledger.Servers)) }
+	}
+	return o.ledger, o.ledger.Members.Current
+}
+
 // timelines returns the selected series of one of the cluster's own metrics, as far as they matter from mint on.
-func (r *Ruler) timelines(ctx context.Context, matchers []*labels.Matcher, mint int64, hints *storage.SelectHints) (all []builtin.Timeline, _ error) {
+func (o ownSeries) timelines(ctx context.Context, matchers []*labels.Matcher, mint int64, hints *storage.SelectHints) (all []builtin.Timeline, _ error) {
+	r := o.ruler
+	l, members := o.read()
 	switch engine.MetricName(matchers) {
 	case ownseries.Alerts:
-		all = builtin.Alerts(r.Ledger(), mint)
+		all = builtin.Alerts(l, mint)
 	case ownseries.ProducerIncomplete:
 		rosters, err := r.cfg.Engine.Rosters(ctx)
 		if err != nil {
@@ -147,19 +186,13 @@ func (r *Ruler) timelines(ctx context.Context, matchers []*labels.Matcher, mint 
 		}
 		all = builtin.Incomplete(rosters, mint)
 	case ownseries.ServerUp:
-		members := r.cfg.Members()
-		r.mu.RLock()
-		defer r.mu.RUnlock()
-		all = builtin.Servers(r.ledger, members)
+		all = builtin.Servers(l, members())
 	default:
 		rosters, err := r.cfg.Engine.Rosters(ctx)
 		if err != nil {
 			return nil, err
 		}
-		r.mu.RLock()
-		rules := r.ledger.Rules()
-		r.mu.RUnlock()
-		return builtin.Presence(rosters, rules, r.cfg.Overdue, matchers, mint, hints), nil
+		return builtin.Presence(rosters, l.Rules(), r.cfg.Overdue, matchers, mint, hints), nil
 	}
 	return slices.DeleteFunc(all, func(t builtin.Timeline) bool { return !engine.Matches(matchers, t.Labels) }), nil
 }

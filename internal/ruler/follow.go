@@ -7,6 +7,7 @@ import (
 	"vouch/internal/log/shardlog"
 	"vouch/internal/log/statelog"
 	"vouch/internal/ruler/alert"
+	"vouch/internal/storage/roster/rosterview"
 )
 
 const (
@@ -57,11 +58,8 @@ func (r *Ruler) apply(raw shardlog.Entry) alert.Effects {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if afterBreak {
-		r.ledger.Break()
-	}
 	r.ledger.Doubt.Note(raw.Data, e.Time)
-	effects := r.ledger.Apply(raw.Position, e.Time, &e.Record)
+	effects := r.history.Apply(r.ledger, raw.Position, e.Time, &e.Record, afterBreak, rosterview.CutLife.Milliseconds())
 	r.backlog += len(e.Decisions) + recordWeight*(1+len(raw.Data)>>10)
 	if e.Part != nil {
 		r.backlog = 0
@@ -101,6 +99,7 @@ func (r *Ruler) report(effects alert.Effects) {
 // publish is called with the lock held, after the ledger has moved.
 func (r *Ruler) publish() {
 	r.publishRecordings()
+	r.position.Store(r.ledger.Position)
 	if r.ledger.Position >= r.barrier.Load() {
 		// Neither the lease nor a peer may count on an edit before queries see it, and a peer must never hear of too few.
 		held := &holding{max(r.ledger.Edited(), r.ledger.Members.Changed), r.ledger.Members}
@@ -129,7 +128,7 @@ func (r *Ruler) load(snapshot []byte) error {
 	l.Restored()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.ledger = l
+	r.ledger, r.history = l, alert.History{}
 	r.publish()
 	return nil
 }

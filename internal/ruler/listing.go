@@ -59,7 +59,7 @@ func (r *Ruler) List(ctx context.Context, selectors [][]*labels.Matcher, start, 
 }
 
 func (r *Ruler) listBuiltin(ctx context.Context, matchers []*labels.Matcher, start, end int64, add func(labels.Labels)) error {
-	all, err := r.timelines(ctx, matchers, start, nil)
+	all, err := ownSeries{ruler: r}.timelines(ctx, matchers, start, nil)
 	for _, t := range all {
 		if t.Overlaps(start, end) {
 			add(t.Labels)

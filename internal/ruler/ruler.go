@@ -109,8 +109,11 @@ type Ruler struct {
 	released      tray
 	freed         chan struct{} // that has a slot
 
+	position atomic.Uint64 // the ledger's, for queries that are not to wait for the lock
+
 	mu      sync.RWMutex // guards the rest; only the follower changes the ledger
 	ledger  *alert.Ledger
+	history alert.History // for cuts
 	applied chan struct{} // closed and replaced whenever the ledger moves
 	backlog int           // decisions and records since the last snapshot
 }

@@ -684,7 +684,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A small push made every replica read whole histories into memory](small-push-reads-all-history.md)
 - [Some reads are clean and too short](some-reads-are-clean-and-short.md)
 - [Remote read was partial in silence](remote-read-was-partial-in-silence.md)
-- [Archives, `vouch_server_up` and remote read are outside cuts](some-reads-are-outside-cuts.md)
+- [Remote read is outside cuts](some-reads-are-outside-cuts.md)
 - [Some refused samples named nobody](some-refusals-name-nobody.md)
 - [One push of histograms with no bucket in common stalled a shard](sparse-histograms-stalled-shard.md)
 - [`vouch status` said only "catching up" of a shard that waited for a dead server](status-hid-the-source-of-a-move.md)
@@ -792,3 +792,4 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [The status called every replica whole while samples were lost](status-called-lost-samples-whole.md)
 - [Some steps of the manual, and two values of the chart, did not work as written](steps-of-the-manual-that-failed.md)
 - [Sent history under a recorded name depended on who asked first](a-copy-was-judged-by-the-whole-range.md)
+- [A cut did not fix `ALERTS` or `vouch_server_up`](a-cut-did-not-fix-alerts.md)

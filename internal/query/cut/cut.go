@@ -16,7 +16,7 @@ const format = 3
 type Cut struct {
 	History   uint64   // a digest of the name of the one that the positions are in
 	Positions []uint64 // by shard
-	Rules     uint64   // a position in the alerts' log, which has the recording rules
+	Rules     uint64   // a position in the alerts' log, which has the rules, the alerts and the heartbeats
 	Taken     int64
 	// Ceiling is the watermark of the answer that the cut came with. Summaries may hold it back to
 	// their grid, and the same request must mean the same time when it is put to exact data.

@@ -158,6 +158,8 @@ type Effects struct {
 	Lost      int           // steps
 	Notify    []*Occurrence // alerts that fired, and firing ones that ended
 	Corrected []Correction  // that were not known before
+
+	ended []*Occurrence
 }
 
 // Apply takes in the next record.
@@ -244,6 +246,7 @@ func (l *Ledger) end(r *rule.Rule, alerts []Alert, at, committedAt int64, e *Eff
 		occurrence.EndedAt = at
 		occurrence.ResolvedAt = committedAt
 		l.Ended, l.endedBytes = append(l.Ended, occurrence), l.endedBytes+a.Size()
+		e.ended = append(e.ended, occurrence)
 		if a.Pages() {
 			e.Notify = append(e.Notify, occurrence)
 		}
