@@ -17,6 +17,8 @@ type question struct {
 	now   int64
 	query *prepared
 	plan  *plan.Plan
+
+	lacksCut bool // this server does not keep the request's, though it is young enough
 }
 
 // An attempt is one request on its way to an answer. It chooses the path, and fills in the answer.

@@ -189,6 +189,7 @@ func (a *attempt) fixCut(ctx context.Context) (err error) {
 				a.shards[i] = former
 			}
 		}
+		a.lacksCut = a.lacksCut || a.shards[i] != shard.Omitted && !a.shards[i].Roster().Keeps(position)
 	}
 	return nil
 }
@@ -201,7 +202,9 @@ func (a *question) expired(err error) error {
 	case a.req.Cut == "":
 		return refusal.New(refusal.Unavailable, "this server is catching up; retry, or ask another")
 	}
-	return refusal.New(refusal.CutExpired, "this server no longer keeps that cut: cuts last %s, and not through a restart or a deletion of samples that the query reads; ask again without cut", rosterview.CutLife).ForGood()
+	refused := refusal.New(refusal.CutExpired, "this server no longer keeps that cut: cuts last %s, and not through a restart or a deletion of samples that the query reads; ask again without cut", rosterview.CutLife).ForGood()
+	refused.Lagging = a.lacksCut
+	return refused
 }
 
 // setWatermark leaves off the steps after t, or moves an instant back to it.

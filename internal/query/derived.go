@@ -84,6 +84,7 @@ func (a *attempt) fixRules(ctx context.Context) (err error) {
 func (a *attempt) fixOwn() (err error) {
 	if a.own == nil && a.query.builtins > 0 && a.derived != nil && !a.inReading() {
 		a.own, err = a.derived.OwnAt(a.logged)
+		a.lacksCut = a.lacksCut || err != nil
 	}
 	return a.expired(err)
 }

@@ -150,7 +150,7 @@ func (r *Ruler) Recordings(ctx context.Context, position uint64) (*recording.Sta
 	if kept[0].edited <= position {
 		return &kept[0].State, nil
 	}
-	return nil, refusal.New(refusal.CutExpired, "the rules have been edited since that cut, and this server no longer has them as they were; ask again without cut").ForGood()
+	return nil, refusal.New(refusal.CutExpired, "the rules have been edited since that cut, and this server no longer has them as they were; ask again without cut").ForGood().ForLag()
 }
 
 // keptFiles returns, in order, those of the pinned steps that the rules list, and then those that only some cut may still read.

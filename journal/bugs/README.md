@@ -793,3 +793,4 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Some steps of the manual, and two values of the chart, did not work as written](steps-of-the-manual-that-failed.md)
 - [Sent history under a recorded name depended on who asked first](a-copy-was-judged-by-the-whole-range.md)
 - [A cut did not fix `ALERTS` or `vouch_server_up`](a-cut-did-not-fix-alerts.md)
+- [A cut was called expired while the server that kept it was away](a-cut-was-called-expired-while-its-keeper-was-away.md)

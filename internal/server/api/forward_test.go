@@ -18,6 +18,7 @@ import (
 	"vouch/internal/server/querylog"
 	"vouch/internal/team"
 	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/batch"
 )
 
 // A member is a server whose state a test sets.
@@ -114,4 +115,36 @@ func TestAPeerTellsClientsApart(t *testing.T) {
 			t.Errorf("client %d passes for the panel", i)
 		}
 	}
+}
+
+// oneOfThree reaches only one of its peers.
+type oneOfThree struct{ member }
+
+func (*oneOfThree) Status() apiv1.Status { return apiv1.Status{Servers: make([]apiv1.ServerStatus, 3)} }
+
+func TestACutIsNotGoneWhileAServerThatMayKeepItIsAway(t *testing.T) {
+	peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, `{"certificate":{"refused":"cut_expired"}}`, http.StatusUnprocessableEntity)
+	}))
+	defer peer.Close()
+	f := func(cause string, end func(*querytest.Rig), want string) {
+		r := querytest.New(t, 1, querytest.Epoch)
+		r.Push(querytest.Series(t, querytest.Epoch, 0, `x{instance="a"} 1`)...)
+		first, err := r.Ask("x", querytest.At(querytest.Epoch))
+		if err != nil {
+			t.Fatal(err)
+		}
+		r.Advance(time.Second)
+		end(r)
+		node := &oneOfThree{member{starting{dispatch.Peer{URL: peer.URL, Alive: t.Context()}}, &dispatch.Backend{Ruler: new(ruler.Ruler), Engine: r.Engine}, true}}
+		w := httptest.NewRecorder()
+		New(Config{Node: node, Defaults: query.Defaults(), Timeout: time.Minute, Registry: prometheus.NewRegistry()}).
+			ServeHTTP(w, httptest.NewRequest("GET", "/api/v1/query?query=x&cut="+first.Certificate.Cut, nil))
+		if got := w.Header().Get(apiv1.RefusedHeader); got != want {
+			t.Errorf("after %s it is refused as %q, want %q: %.200s", cause, got, want, w.Body)
+		}
+	}
+	f("a restart", (*querytest.Rig).Restart, "unavailable")
+	f("20 minutes", func(r *querytest.Rig) { r.Advance(20 * time.Minute) }, "cut_expired")
+	f("a deletion", func(r *querytest.Rig) { r.Delete("x", batch.Span{From: batch.Never, To: batch.Forever}) }, "cut_expired")
 }

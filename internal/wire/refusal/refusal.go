@@ -23,7 +23,7 @@ type Error struct {
 	Reason  Reason
 	Message string // what happened and what to do
 	Final   bool   // retrying cannot help
-	Lagging bool   // the summaries that were read lack a part of the plan, which other replicas may have
+	Lagging bool   // this server lacks a cut, or summaries for a part of the plan, which other replicas may have
 }
 
 func (r *Error) Error() string { return r.Message }

@@ -52,9 +52,9 @@ type Call struct {
 
 	Logged querylog.Query
 
-	PeerLacks  bool            // a peer has said that it lacks the cut or the summaries too
-	Metered    context.Context // has its meter, or is nil
-	CloseMeter func()
+	PeersLacking int             // how many have said that they lack the cut or the summaries too
+	Metered      context.Context // has its meter, or is nil
+	CloseMeter   func()
 
 	Unconfirmed bool          // the client allows an answer that is
 	Warning     func() string // on that, or ""; nil unless it does

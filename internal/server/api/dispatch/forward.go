@@ -49,12 +49,18 @@ func (d *Dispatcher) Forward(ctx context.Context, c *call.Call) bool {
 
 // ForwardOldCut looks for a peer that keeps a cut from before this server joined or restarted.
 func (d *Dispatcher) ForwardOldCut(ctx context.Context, c *call.Call) bool {
+	c.PeersLacking = 0
 	return slices.ContainsFunc(d.peersFor(c), func(peer Peer) bool { return d.forwardTo(ctx, c, peer, true) })
 }
 
 // PeersMayHaveIt follows a search for a cut or for summaries. It reports whether there were peers to ask, and none was reached.
 func (d *Dispatcher) PeersMayHaveIt(c *call.Call) bool {
-	return !c.PeerLacks && c.R.Header.Get(ForwardedHeader) == "" && len(d.Node.Status().Servers) > 1
+	return c.PeersLacking == 0 && d.SomePeerMayHaveIt(c)
+}
+
+// SomePeerMayHaveIt is true even if only one was not reached.
+func (d *Dispatcher) SomePeerMayHaveIt(c *call.Call) bool {
+	return c.R.Header.Get(ForwardedHeader) == "" && c.PeersLacking < len(d.Node.Status().Servers)-1
 }
 
 func (d *Dispatcher) forwardTo(ctx context.Context, c *call.Call, peer Peer, needsCut bool) bool {
@@ -88,12 +94,12 @@ func (d *Dispatcher) forwardTo(ctx context.Context, c *call.Call, peer Peer, nee
 		return false
 	}
 	if needsCut && resp.StatusCode != http.StatusOK && bytes.Contains(body.Bytes(), []byte(`"refused":"`+refusal.CutExpired+`"`)) {
-		c.PeerLacks = true
+		c.PeersLacking++
 		return false
 	}
 	// Each server takes up a plan in its own time. Ours may have said that the query is planned, and a peer must not unsay that.
 	if !needsCut && resp.StatusCode == http.StatusServiceUnavailable && resp.Header.Get(apiv1.RefusedHeader) == string(refusal.Unplanned) {
-		c.PeerLacks = true
+		c.PeersLacking++
 		return false
 	}
 	for _, name := range []string{"Retry-After", apiv1.RefusedHeader, apiv1.CertificateHeader} {

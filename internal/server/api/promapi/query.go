@@ -50,13 +50,13 @@ func (a *handler) queries(grid func(*call.Params) engine.Grid) http.HandlerFunc 
 		}
 		if err != nil {
 			f := call.Classify(err)
-			if early && f.Lagging { // It may have passed on a peer's word that the backfill is over.
+			if early && f.Lagging && f.Refused != refusal.CutExpired { // It may have passed on a peer's word that the backfill is over.
 				f = call.Classify(refusal.New(refusal.Unavailable, "this server is still catching up, and %s", f.Message))
 			}
 			passedOn := !early && ((f.Refused == refusal.Unavailable || f.Lagging && req.Cut == "") && a.Forward(ctx, c) ||
 				f.Refused == refusal.CutExpired && a.ForwardOldCut(ctx, c))
-			if f.Refused == refusal.CutExpired && a.PeersMayHaveIt(c) {
-				f = call.Classify(refusal.New(refusal.Unavailable, "this server does not keep that cut, and cannot reach the others; ask one of them"))
+			if f.Refused == refusal.CutExpired && (a.PeersMayHaveIt(c) || f.Lagging && a.SomePeerMayHaveIt(c)) {
+				f = call.Classify(refusal.New(refusal.Unavailable, "this server does not keep that cut, and cannot reach all the others; retry, or ask again without cut"))
 			} else if f.Lagging && req.Cut == "" && a.PeersMayHaveIt(c) {
 				f = call.Classify(refusal.New(refusal.Unavailable, "this server cannot reach the others, and %s", f.Message))
 			}
