@@ -92,7 +92,8 @@ func (v *View) withoutCopies(rd *read, all []*selected) (kept []*selected, _ err
 	results := map[string][]*selected{}
 	var sent []*selected
 	for _, s := range all {
-		if name := s.Labels().Get(model.MetricNameLabel); s.onlySent() {
+		name := s.Labels().Get(model.MetricNameLabel)
+		if s.onlySent() {
 			sent = append(sent, s)
 		} else {
 			results[name], kept = append(results[name], s), append(kept, s)

@@ -46,7 +46,8 @@ func (v *View) Evaluate(ctx context.Context, expr parser.Expr, g engine.Grid, in
 	annos = nil
 	for i, first := range bounds[:len(bounds)-1] {
 		part, more, err := v.Evaluate(ctx, expr, engine.Grid{Start: g.At(first), End: g.At(bounds[i+1] - 1), Step: g.Step}, in)
-		if annos.Merge(more); err != nil {
+		annos.Merge(more)
+		if err != nil {
 			return nil, annos, err
 		}
 		for _, s := range engine.ToMatrix(part) {
