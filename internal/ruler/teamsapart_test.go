@@ -15,7 +15,6 @@ import (
 	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/team"
 	"vouch/internal/wire/apiv1"
-	"vouch/tools/testkit"
 )
 
 func TestATeamsDeadHostPagesThoughAnotherTeamHasItsInstance(t *testing.T) {
@@ -57,12 +56,24 @@ func TestATeamsRuleDoesNotHideAnothersPushedAlertOfThatName(t *testing.T) {
 }
 
 func TestATeamsSeriesWithoutAnUpDoesNotMuteAnothersHost(t *testing.T) {
-	s := newStory(t, `alert: HostDead, expr: 'vouch_producer_absent{depot="b"}'`)
-	s.Limits.Quotas = quota.EncodeWithTeams(quota.Basis{}, nil, []string{`{depot="a"}`, `{depot="b"}`})
-	const others = `x{instance="redis",job="j",depot="a"} 1`
-	s.until(100, 5, others+"\n"+`up{instance="redis",job="j",depot="b"} 1`)
-	s.until(300, 5, others)
-	testkit.KnownIssue(t, "teams-reach-each-other", s.unless("firing HostDead bredis", true))
+	for _, job := range []string{"j", "other"} {
+		t.Run(job, func(t *testing.T) {
+			s := newStory(t, `alert: HostDead, expr: 'vouch_producer_absent{depot="b",job="j"}'`)
+			s.Limits.Quotas = quota.EncodeWithTeams(quota.Basis{}, nil, []string{`{depot="a"}`, `{depot="b"}`})
+			const own = `up{instance="redis",job="j",depot="b"} 1` + "\n" + `x{instance="redis",job="j",depot="b"} 1`
+			others := `x{instance="redis",job="` + job + `",depot="a"} 1`
+			s.until(50, 5, others+"\n"+own)
+			s.until(150, 5, own)
+			healthy := s.unless("firing HostDead", false)
+			s.until(200, 5, others+"\n"+own)
+			s.until(300, 5, others)
+			dead := s.unless("firing HostDead bredis", true)
+			s.until(400, 5, others+"\n"+own)
+			if err := errors.Join(healthy, dead, s.unless("resolved HostDead bredis", true)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }
 
 func TestATeamsAlertGoesOnFiringAsItsSelectorWidensAndNarrows(t *testing.T) {

@@ -38,7 +38,21 @@ const teamsFollow = ";"
 // OfTeams returns what to append to a producer's labels so that these, which teams go by, divide it too.
 func (m Labels) OfTeams() Labels { return "," + teamsFollow + "," + m }
 
-// WithoutTeams undoes that.
+// guestsFollow is like teamsFollow, but the labels after it divide nothing.
+const guestsFollow = "="
+
+// OfGuests is OfTeams for a producer in which only one team has an up. The series of the others are its guests.
+func (m Labels) OfGuests() Labels { return "," + guestsFollow + "," + m }
+
+// Teams returns the labels that either has appended.
+func (m Labels) Teams() Labels {
+	if i := strings.IndexAny(string(m), teamsFollow+guestsFollow); i >= 0 {
+		return m[i+1:]
+	}
+	return ""
+}
+
+// WithoutTeams undoes OfTeams.
 func (m Labels) WithoutTeams() Labels {
 	own, _, _ := strings.Cut(string(m), teamsFollow)
 	return Labels(own)
@@ -47,7 +61,7 @@ func (m Labels) WithoutTeams() Labels {
 func (m Labels) names(yield func(string) bool) {
 	for name := range strings.SplitSeq(string(m), ",") {
 		name = strings.TrimSpace(name)
-		if name != "" && !yield(name) {
+		if name == guestsFollow || name != "" && !yield(name) {
 			return
 		}
 	}
@@ -55,6 +69,9 @@ func (m Labels) names(yield func(string) bool) {
 
 // Check says what is wrong with the names.
 func (m Labels) Check() error {
+	if m.Teams() != "" {
+		return fmt.Errorf("%q cannot tell sources apart; give label names with commas between them", m)
+	}
 	for name := range m.names {
 		if !model.UTF8Validation.IsValidLabelName(name) || strings.HasPrefix(name, model.ReservedLabelPrefix) || strings.ContainsAny(name, " =;") {
 			return fmt.Errorf("%q cannot tell sources apart; give label names with commas between them", name)

@@ -70,4 +70,6 @@ func (c *Catalog) hasUp(among absence.Set) bool {
 	return false
 }
 
-func (p *Row) mayLackMember() bool { return len(p.Catalog.absences) > 0 && p.Catalog.isDivided() }
+func (p *Row) mayLackMember() bool {
+	return len(p.Catalog.absences) > 0 && (p.Catalog.isDivided() || p.Catalog.times.Members.Teams() != "")
+}
