@@ -706,7 +706,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Widening a team's selector resolved its alerts](a-widened-team-resolved-its-alerts.md)
 - [A template's regular expression exhausted the memory](a-templates-pattern-exhausted-memory.md)
 - [A team's refused `up` made its target's failure clean](a-teams-refused-up-made-failures-clean.md)
-- [A target with a refused `up` is named if it recovers with fewer series](a-refused-count-proves-no-ending.md)
+- [A target with a refused `up` was named if it recovered with fewer series, or was removed](a-refused-count-proves-no-ending.md)
 - [A shared instance or alert name hid a team's own](a-shared-name-hid-a-teams-own.md)
 - [One team's limit blanked another's panels](one-teams-limit-blanked-anothers-panels.md)
 - [Series that had ended came back beyond their team's limit](ended-series-passed-a-teams-limit.md)

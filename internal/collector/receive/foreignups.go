@@ -2,12 +2,14 @@ package receive
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
+	"vouch/internal/storage/roster/scrapes"
 	"vouch/internal/storage/roster/via"
 	"vouch/internal/wire/batch"
 )
@@ -17,18 +19,27 @@ import (
 
 const (
 	// maxForeignTurns is for one piece. A Prometheus has fewer of one target in a request.
-	maxForeignTurns = 2000
+	maxForeignTurns = 4000
 	// maxTurnAhead is in milliseconds.
 	maxTurnAhead = 60_000
 )
 
-// noteForeignUp takes an up that is refused.
+// noteForeignUp takes a series that is refused. Only an up and its count of samples matter.
 func (p *push) noteForeignUp(g *piece, s *series, up labels.Labels, selector string, now int64) {
+	metric := up.Get(model.MetricNameLabel)
+	if metric != "up" && metric != scrapes.CountName {
+		return
+	}
 	name := fmt.Sprintf("%d %s\xff%s", g.replica, up.Get(model.JobLabel), g.producer)
 	target := via.TeamsTarget(via.Team(selector), xxhash.Sum64String(name))
 	for i := s.from; i < s.to && len(g.turns) < maxForeignTurns; i++ {
 		turn := batch.Turn{Target: target, At: p.samples.Times[i], Binds: true, Unsaved: true}
-		if v := p.samples.Floats[i]; value.IsStaleNaN(v) {
+		if v := p.samples.Floats[i]; metric == scrapes.CountName {
+			if !(0 <= v && v <= math.MaxInt32) {
+				continue
+			}
+			turn.Counts, turn.Samples = true, int32(v)
+		} else if value.IsStaleNaN(v) {
 			turn.Outcome = batch.ScrapeRemoved
 		} else if v == 0 {
 			turn.Outcome = batch.ScrapeFailed

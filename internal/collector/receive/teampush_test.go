@@ -2,7 +2,6 @@ package receive
 
 import (
 	"bytes"
-	"errors"
 	"math"
 	"net/http"
 	"net/http/httptest"
@@ -14,11 +13,14 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/collector/otlpwire"
 	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/storage/roster/scrapes"
+	"vouch/internal/storage/roster/via"
 	"vouch/internal/wire/access"
-	"vouch/tools/testkit"
+	"vouch/internal/wire/batch"
 )
 
 // newTeamsGateway takes every push as one of the team that has k="v".
@@ -133,7 +135,8 @@ func (g *gateway) scrapeWithForeignUp(up float64, instance string, series int, v
 		all = append(all, sample(now, v, "__name__", "load", "instance", instance, "job", "j", "k", "v", "n", strconv.Itoa(n)))
 	}
 	g.write(http.StatusNoContent, "", all...)
-	g.write(http.StatusForbidden, "only team", sample(now, up, "__name__", "up", "instance", "a", "job", "j"))
+	g.write(http.StatusForbidden, "only team", sample(now, up, "__name__", "up", "instance", "a", "job", "j"),
+		sample(now, up*float64(series), "__name__", scrapes.CountName, "instance", "a", "job", "j"))
 	return now
 }
 
@@ -183,22 +186,53 @@ func TestAProducerIsLiveForAsLongAsItsRefusedUpComes(t *testing.T) {
 }
 
 func TestATargetWithARefusedUpMayComeBackWithFewerSeries(t *testing.T) {
-	var symptom error
-	synctest.Test(t, func(t *testing.T) {
-		g := newTeamsGateway(t)
-		g.failWithForeignUp("a", 2)
-		namedAfter := func(scrapes int) bool {
-			for range scrapes - 1 {
-				g.scrapeWithForeignUp(1, "a", 1, 1)
+	for stated, named := range map[float64]bool{1: false, 2: true} {
+		synctest.Test(t, func(t *testing.T) {
+			g := newTeamsGateway(t)
+			g.cluster.SetTeams(`{k="v"}`)
+			g.failWithForeignUp("a", 2)
+			var now int64
+			for range 12 {
+				g.pushHealthy(5)
+				now = time.Now().UnixMilli() - 123
+				g.write(http.StatusBadRequest, "only team", sample(now, 1, "__name__", "load", "instance", "a", "job", "j", "k", "v", "n", "0"),
+					sample(now, 1, "__name__", "up", "instance", "a", "job", "j"), sample(now, stated, "__name__", scrapes.CountName, "instance", "a", "job", "j"))
 			}
-			return g.cluster.NamedAt("a", g.scrapeWithForeignUp(1, "a", 1, 1))
-		}
-		if namedAfter(12) {
-			symptom = errors.New("it is named a minute after its return")
-		}
-		if namedAfter(52) {
-			t.Error("it is named for over five minutes")
-		}
-	})
-	testkit.KnownIssue(t, "a-refused-count-proves-no-ending", symptom)
+			if g.cluster.NamedAt("a", now) != named {
+				t.Errorf("with 1 of %g samples, whether it is named is not %t", stated, named)
+			}
+		})
+	}
+}
+
+func TestAnotherTeamsRefusedUpDoesNotSpeakForARemovedTarget(t *testing.T) {
+	marker := math.Float64frombits(value.StaleNaN)
+	for _, theirs := range []batch.ScrapeOutcome{batch.ScrapeOK, batch.ScrapeFailed} {
+		synctest.Test(t, func(t *testing.T) {
+			g := newTeamsGateway(t)
+			g.cluster.SetTeams(`{k="v"}`, `{k="theirs"}`)
+			var removed int64
+			for n := range 24 {
+				switch {
+				case n < 10:
+					g.scrapeWithForeignUp(1, "a", 1, 1)
+				case n == 10:
+					removed = g.scrapeWithForeignUp(marker, "a", 1, marker)
+				default:
+					g.pushHealthy(5)
+				}
+				b := batch.Batch{Producer: "a", Confined: true}
+				now := time.Now().UnixMilli() - 1761
+				b.Samples.Add(labels.FromStrings("__name__", "load", "instance", "a", "job", "j", "k", "theirs"), []promql.FPoint{{T: now}}, nil)
+				turns := batch.Batch{Producer: "a", Turns: []batch.Turn{
+					{Target: via.TeamsTarget(via.Team(`{k="theirs"}`), 0), At: now, Outcome: theirs, Binds: true, Unsaved: true}}}
+				if _, err := g.cluster.Send(t.Context(), [][]byte{b.AppendTo(nil), turns.AppendTo(nil)}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if g.cluster.NamedFor(labels.MustNewMatcher(labels.MatchEqual, "k", "v"), "a", removed+20_000) {
+				t.Errorf("it is named beside a target whose outcome is %d", theirs)
+			}
+		})
+	}
 }

@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/common/model"
-
 	"vouch/internal/team"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
@@ -140,9 +138,7 @@ func (p *push) refuseOthersSeries(g *piece, t *pushingTeam, now int64) {
 		} else if err == nil {
 			err = fmt.Errorf("this token writes only team %s's series, which match %s", t.Name, t.Selector)
 			p.refusals.forbidden = true
-			if set.Get(model.MetricNameLabel) == "up" {
-				p.noteForeignUp(g, &s, set, t.Selector, now)
-			}
+			p.noteForeignUp(g, &s, set, t.Selector, now)
 		}
 		p.refusals.addMany(p.countSent(&s), "%s: %v", seriesName{p.dialect, s.wire}, err)
 		p.incomplete[g.stream] = true

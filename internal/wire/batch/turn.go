@@ -24,6 +24,9 @@ type Turn struct {
 	Outcome ScrapeOutcome
 	Binds   bool // every turn of the target can be had, so stale markers may wait for theirs
 	Unsaved bool // it is a gateway's word of an up of the batch's own producer, which the pusher's team may not write
+	// Counts says that such a turn has no outcome, and only states how many Samples its scrape had.
+	Counts  bool
+	Samples int32
 
 	// A turn may stand for earlier ones too. So many lie evenly between the one at Since and this, and all have its outcome.
 	Between int32
@@ -31,14 +34,14 @@ type Turn struct {
 }
 
 // The first byte of a turn's encoding has these, and the outcome.
-const turnBinds, turnHasOthers, turnUnsaved, turnOutcome = 1, 8, 16, 6
+const turnBinds, turnHasOthers, turnUnsaved, turnCounts, turnOutcome = 1, 8, 16, 32, 6
 
 // AppendTurns appends the encoding of a list.
 func AppendTurns(dst []byte, turns []Turn) []byte {
 	dst = appendCount(dst, len(turns))
 	var last int64
 	for _, t := range turns {
-		head := byte(t.Outcome) << 1
+		head := byte(t.Outcome)<<1 | flagIf(t.Counts, turnCounts)
 		if t.Binds {
 			head |= turnBinds
 		}
@@ -53,6 +56,9 @@ func AppendTurns(dst []byte, turns []Turn) []byte {
 		if t.Between > 0 {
 			dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(t.Between)), uint64(t.At-t.Since))
 		}
+		if t.Counts {
+			dst = binary.AppendUvarint(dst, uint64(t.Samples))
+		}
 		last = t.At
 	}
 	return dst
@@ -63,13 +69,16 @@ func ReadTurns(r *codec.Decoder) (turns []Turn) {
 	const leastBytes = 10
 	var last int64
 	for range r.CountOf(leastBytes) {
-		head := r.UpTo(turnUnsaved | turnHasOthers | turnOutcome | turnBinds)
+		head := r.UpTo(turnCounts | turnUnsaved | turnHasOthers | turnOutcome | turnBinds)
 		t := Turn{Target: r.Le64(), At: last + r.Varint64(), Outcome: ScrapeOutcome(head & turnOutcome >> 1), Binds: head&turnBinds != 0}
 		t.Unsaved = head&turnUnsaved != 0
 		r.Require(t.Outcome <= ScrapeRemoved)
 		if head&turnHasOthers != 0 {
 			t.Between = int32(r.UpTo(math.MaxInt32))
 			t.Since = t.At - int64(r.UpTo(math.MaxInt64))
+		}
+		if t.Counts = head&turnCounts != 0; t.Counts {
+			t.Samples = int32(r.UpTo(math.MaxInt32))
 		}
 		turns = append(turns, t)
 		last = t.At

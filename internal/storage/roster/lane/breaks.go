@@ -27,6 +27,7 @@ func (f facts) Labels(column int32) labels.Labels { return f.lane.name(column) }
 
 func (f facts) Label(column int32, name string) string { return f.lane.Labels.Get(int(column), name) }
 
+func (f facts) Team(column int32) uint32   { return f.lane.teamOf(column) }
 func (f facts) Member(column int32) uint64 { return f.lane.memberOf(column) }
 
 func (f facts) MissedUntil(column int32, at int64) (until int64, missed bool) {

@@ -17,7 +17,10 @@ func (l *Lane) Encode(e *encoding.Encbuf) {
 	for _, t := range l.targets {
 		e.PutVarint64(int64(t.up))
 		e.PutUvarint64(t.feed)
-		putFlags(e, t.bound, t.unsaved)
+		putFlags(e, t.bound, t.unsaved, len(t.stated) > 0)
+		if len(t.stated) > 0 {
+			t.stated.encode(e)
+		}
 		e.PutUvarint64(batch.PackOrigin(t.origin, t.program))
 		e.PutVarint64(t.givenUp)
 		t.turns.encode(e)
@@ -70,7 +73,11 @@ func (l *Lane) Decode(d *codec.Decoder, columns int) {
 	l.sealed = d.Varint64()
 	for range d.Count() {
 		t := target{up: Column(d.Varint64()), feed: d.Uvarint64()}
-		readFlags(d, &t.bound, &t.unsaved)
+		var counts bool
+		readFlags(d, &t.bound, &t.unsaved, &counts)
+		if counts {
+			t.stated = decodeTimeline[int32](d)
+		}
 		t.origin, t.program = batch.ReadOrigin(d)
 		t.givenUp = d.Varint64()
 		t.turns = decodeTimeline[Outcome](d)

@@ -26,12 +26,12 @@ func (t *target) isAwaited() bool { return t.up != elsewhere || t.bound }
 
 // IsBound reports whether another producer's target has been seen to feed the lane.
 func (l *Lane) IsBound() bool {
-	return slices.ContainsFunc(l.targets[:len(l.targets)-len(l.own())], func(t target) bool { return t.bound })
+	return slices.ContainsFunc(l.others(), func(t target) bool { return t.bound })
 }
 
 // SucceededElsewhere reports whether the lane is bound, and each of those targets has had a good scrape at just some time.
 func (l *Lane) SucceededElsewhere(at int64) bool {
-	return l.IsBound() && !slices.ContainsFunc(l.targets[:len(l.targets)-len(l.own())], func(t target) bool {
+	return l.IsBound() && !slices.ContainsFunc(l.others(), func(t target) bool {
 		outcome, found := t.turns.at(at)
 		return t.bound && (!found || outcome != OK)
 	})
@@ -39,9 +39,13 @@ func (l *Lane) SucceededElsewhere(at int64) bool {
 
 // Hear takes a turn of another producer's target.
 func (l *Lane) Hear(turn batch.Turn) {
-	others := l.targets[:len(l.targets)-len(l.own())]
+	others := l.others()
 	i, known := slices.BinarySearchFunc(others, turn.Target, func(t target, feed uint64) int { return cmp.Compare(t.feed, feed) })
-	if !known && len(others) == maxElsewhere {
+	if known && turn.Counts {
+		addCount(&l.targets[i].stated, turn.At, turn.Samples)
+		l.allChanged = true
+	}
+	if turn.Counts || !known && len(others) == maxElsewhere {
 		return
 	}
 	if !known {
@@ -60,7 +64,7 @@ func (l *Lane) Hear(turn batch.Turn) {
 
 // UnsavedFailures yields the last turn of each failing target whose up is not saved, and its interval, or 0 if that is not known.
 func (l *Lane) UnsavedFailures(yield func(last, interval int64) bool) {
-	for _, t := range l.targets[:len(l.targets)-len(l.own())] {
+	for _, t := range l.others() {
 		if !t.unsaved || !t.fails() {
 			continue
 		}
@@ -89,7 +93,7 @@ func (l *Lane) takeBackGivingUp(t *target, removed int64) {
 
 // Heard returns the turns that Hear has taken, as far as they are kept.
 func (l *Lane) Heard() (turns []batch.Turn) {
-	for _, t := range l.targets[:len(l.targets)-len(l.own())] {
+	for _, t := range l.others() {
 		for _, r := range t.turns {
 			for n := max(0, int64(r.gaps)-keptRuns); n <= int64(r.gaps); n++ {
 				turns = append(turns, batch.Turn{Target: t.feed, At: r.time(n), Outcome: r.value, Binds: t.bound})

@@ -22,6 +22,7 @@ type Source interface {
 	// MissedUntil returns the end of a hole in a series that a time lies in.
 	MissedUntil(c Column, at int64) (until int64, missed bool)
 	Member(Column) uint64 // see package member
+	Team(Column) uint32   // see via.Team; 0 if it has none
 }
 
 // A Life is what the lane has had of one series.
@@ -45,10 +46,11 @@ const (
 
 // A target is one series of up.
 type target struct {
-	up      Column // or elsewhere
-	feed    uint64 // if it is elsewhere, its batch.Turn.Target
-	bound   bool   // likewise; see batch.Turn.Binds
-	unsaved bool   // likewise; see batch.Turn.Unsaved
+	up      Column          // or elsewhere
+	feed    uint64          // if it is elsewhere, its batch.Turn.Target
+	bound   bool            // likewise; see batch.Turn.Binds
+	unsaved bool            // likewise; see batch.Turn.Unsaved
+	stated  timeline[int32] // if it is unsaved, its counts
 	turns   timeline[Outcome]
 	origin  uint32 // see batch.Batch.Origin; that of its newest turn
 	program uint16 // likewise

@@ -202,6 +202,9 @@ func (j *Judge) successor(place int32, stopped int64) (next int32, began int64, 
 }
 
 func (j *Judge) areOfOneMember(a, b int32) bool {
+	if x, y := &j.lane.targets[a], &j.lane.targets[b]; x.unsaved && y.unsaved {
+		return x.team() == y.team()
+	}
 	one := j.lane.targets[a].up
 	other := j.lane.targets[b].up
 	return one == elsewhere || other == elsewhere || j.src.Member(one) == j.src.Member(other)

@@ -48,6 +48,9 @@ func (j *Judge) nearest(c Column) (place int32, found bool) {
 
 // isOf reports whether a series' labels agree with a target's, or point to no other.
 func (j *Judge) isOf(place int32, c Column) bool {
+	if t := &j.lane.targets[place]; t.unsaved {
+		return t.team() == j.src.Team(c)
+	}
 	if j.agrees(place, c) {
 		return true
 	}

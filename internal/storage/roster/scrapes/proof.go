@@ -2,6 +2,7 @@ package scrapes
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -59,7 +60,10 @@ func (l *Lane) Counted(c Column, at int64, samples int32) {
 	if !known {
 		l.counts = slices.Insert(l.counts, i, count{column: c})
 	}
-	stated := &l.counts[i].stated
+	addCount(&l.counts[i].stated, at, samples)
+}
+
+func addCount(stated *timeline[int32], at int64, samples int32) {
 	stated.add(at, samples)
 	if extra := len(*stated) - maxCounts; extra > 0 {
 		*stated = slices.Delete(*stated, 0, extra)
@@ -68,13 +72,18 @@ func (l *Lane) Counted(c Column, at int64, samples int32) {
 
 // Lacked comes before the sample with which a series is back, if nothing may be left of its break. The counts of that time were without it.
 func (l *Lane) Lacked(c Column, from, next int64) {
-	if _, kept := l.BreakAfter(c, from); len(l.counts) > 0 && !kept && l.open(c) == nil && from < next {
+	if _, kept := l.BreakAfter(c, from); l.hasCounts() && !kept && l.open(c) == nil && from < next {
 		l.Stop(c, Break{Follows: batch.Never, At: from, Next: next, Proven: true})
 	}
 }
 
 // forgetCounts drops those of the times, by job, for which it is no longer known which series the scrapes had.
 func (l *Lane) forgetCounts(src Source, unknown map[string]batch.Span) {
+	for _, job := range slices.Sorted(maps.Keys(unknown)) {
+		for i := range l.others() { // Their jobs are not known.
+			l.targets[i].stated.remove(unknown[job])
+		}
+	}
 	for i := 0; len(unknown) > 0 && i < len(l.counts); i++ {
 		if span, found := unknown[src.Label(l.counts[i].column, model.JobLabel)]; found {
 			l.counts[i].stated.remove(span)
@@ -214,8 +223,8 @@ func (j *Judge) firstMet(place int32, after, first int64) int64 {
 
 // statedBy returns a target's counts, which have the labels of its up.
 func (j *Judge) statedBy(place int32) timeline[int32] {
-	if len(j.lane.counts) == 0 {
-		return nil
+	if t := &j.lane.targets[place]; t.unsaved || len(j.lane.counts) == 0 {
+		return t.stated
 	}
 	if j.stated == nil {
 		j.stated = map[uint64]timeline[int32]{}
@@ -343,6 +352,9 @@ func (l *Lane) PausedAt(c Column, at int64) bool {
 func (j *Judge) Confirm(c Column, recovered int64) bool {
 	p := j.lane.open(c)
 	own := j.agreeing(c, recovered)
+	if p != nil && own.n == 0 {
+		own = j.unsavedTargets(j.teamOf(c), *p)
+	}
 	if p == nil || own.n == 0 {
 		return false
 	}

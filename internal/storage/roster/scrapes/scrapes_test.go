@@ -82,6 +82,7 @@ func (r *receiver) Labels(c Column) labels.Labels { return r.names[c] }
 
 func (r *receiver) Label(c Column, name string) string { return r.names[c].Get(name) }
 
+func (r *receiver) Team(Column) uint32   { return 0 }
 func (r *receiver) Member(Column) uint64 { return 0 }
 
 func (r *receiver) MissedUntil(Column, int64) (int64, bool) { return 0, false }

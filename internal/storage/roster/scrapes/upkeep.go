@@ -62,7 +62,7 @@ func (l *Lane) trimPauses(src Source, now, blurred int64, keep func(Column, Abse
 	for _, c := range l.pauses.columns() {
 		l.pauses.drop(c, func(p pause) bool {
 			v := j.verdict(c, p)
-			counted := len(l.counts) > 0 && p.At < p.Next && p.Next != batch.Forever
+			counted := l.hasCounts() && p.At < p.Next && p.Next != batch.Forever
 			switch {
 			case p.Next <= max(now-breakLife, blurred, crowdedOut):
 			case counted && p.Next > now-lookback: // A count of that time may soon be needed.

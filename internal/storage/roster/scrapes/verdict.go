@@ -72,7 +72,8 @@ type Judge struct {
 
 type question struct {
 	pause
-	own targetList
+	own  targetList
+	team uint32
 }
 
 // Judge costs nothing until it is asked.
@@ -96,13 +97,14 @@ func (j *Judge) verdict(c Column, p pause) Verdict {
 	if _, marker := searchPauses(j.lane.pauses.of(c), p.Follows); marker { // Only a value shows whose series it is.
 		p.Follows = batch.Never
 	}
-	q := question{p, j.labelled(c)}
+	q := question{p, j.labelled(c), j.teamOf(c)}
 	v, known := j.known[q]
 	if known {
 		return v
 	}
 	d := derivation{Judge: j, pause: p}
-	d.run(q.own.all())
+	unsaved := j.unsavedTargets(q.team, p)
+	d.run(q.own.all(), unsaved.all())
 	if j.known == nil {
 		j.known = map[question]Verdict{}
 	}
@@ -137,7 +139,7 @@ const (
 	byTime // it has had a timestamp of the target's up
 )
 
-func (d *derivation) run(own []int32) {
+func (d *derivation) run(own, unsaved []int32) {
 	sure := false
 	for _, place := range own {
 		if d.sharesTime(place) {
@@ -145,7 +147,10 @@ func (d *derivation) run(own []int32) {
 			sure = true
 		}
 	}
-	if !sure {
+	if len(unsaved) > 0 {
+		d.followUnsaved(unsaved)
+		d.Bare = len(own) == 0
+	} else if !sure {
 		d.followAll(own)
 	}
 	told := d.lane.ToldOf(d.At)
@@ -165,11 +170,23 @@ func (d *derivation) run(own []int32) {
 // hasRecoveredElsewhere reports whether a target has shown the end of the failure, which a pusher's word alone never would.
 func (d *derivation) hasRecoveredElsewhere() bool { return d.Recovered != 0 && !d.lane.Attested }
 
-func (d *derivation) sharesTime(place int32) bool {
-	turns := d.lane.targets[place].turns
-	_, marked := turns.at(d.At)
-	_, had := turns.at(d.Follows)
+func (d *derivation) sharesTime(place int32) bool { return d.lane.targets[place].sharesTime(d.pause) }
+
+func (t *target) sharesTime(p pause) bool {
+	_, marked := t.turns.at(p.At)
+	_, had := t.turns.at(p.Follows)
 	return marked || had
+}
+
+// followUnsaved is for a series that has such targets. Others are then asked only if they have its timestamps too.
+func (d *derivation) followUnsaved(own []int32) {
+	for place := range int32(min(len(d.lane.targets), maxStrangers)) {
+		t := &d.lane.targets[place]
+		isAnothers := t.unsaved && t.team() != d.lane.targets[own[0]].team()
+		if !isAnothers && d.sharesTime(place) && !d.outlives(place) {
+			d.follow(place, byTime)
+		}
+	}
 }
 
 // outlives reports whether the series has had a value while a target was failing, and so is none of its.
