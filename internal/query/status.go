@@ -26,9 +26,7 @@ func (e *Engine) Metadata(ctx context.Context) ([]batch.Metadata, error) {
 		}
 		all = append(all, some...)
 	}
-	slices.SortFunc(all, func(a, b batch.Metadata) int {
-		return slices.Compare([]string{a.Metric, a.Type, a.Unit, a.Help}, []string{b.Metric, b.Type, b.Unit, b.Help})
-	})
+	slices.SortFunc(all, rosterview.CompareMetadata)
 	return slices.Compact(all), err
 }
 

@@ -143,7 +143,9 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 		return nil, err
 	}
 	sent := p.pieces
+	p.team = ""
 	if sender != nil {
+		p.team = sender.Selector
 		p.confineToTeam(sender, only != nil, r.cluster.Clock().Now().UnixMilli())
 	} else {
 		p.confine(access.GrantOf(ctx))

@@ -184,7 +184,7 @@ func (p *push) newBatch(g *piece) *batch.Batch {
 	b.HAReplica = g.replica
 	b.Stream = g.stream
 	b.MarksStarts = p.dialect == &p.otlp
-	b.Metadata = g.metadata
+	b.Metadata, b.Team = g.metadata, p.team
 	b.Exemplars = g.exemplars
 	b.Sender = g.sender
 	b.Origin = p.origin.hash

@@ -40,6 +40,7 @@ type push struct {
 	Settings
 	wanted   nameFilter // the producer label and the replica labels
 	origin   origin
+	team     string // the selector of the token's, if it has one
 	lists    *seriesLists
 	shapes   *knownShapes // nil if every series must have its labels
 	dialect  dialect

@@ -155,7 +155,7 @@ func (r *Roster) takeResolved(p *Producer, b *batch.Batch, series resolved) batc
 		r.adoptScopes(p, in.columns)
 		in.list = p.lists.find(b.Samples.Digest, r.position)
 	}
-	r.descriptions.describe(b.Metadata, r.clock)
+	r.descriptions.describe(b, r.clock)
 	if b.Imported {
 		r.noteImport(p, b.Import)
 	}

@@ -152,7 +152,7 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 		d.Require(r.quotas.Restore(d.Bytes()) == nil)
 	}
 	r.setLimits(limits)
-	r.descriptions.decode(&d.Decoder, sinceFormat5)
+	r.descriptions.decode(&d.Decoder, format)
 	if sinceFormat6 {
 		r.decodeProducers(&d)
 	} else {

@@ -161,7 +161,7 @@ func (r *Roster) finishGathered(p *Producer, g *gathering, b *batch.Batch, colum
 	if list != nil {
 		list.saved[bit(g != &p.gatherings[0])] = fingerprintOf(b)
 	}
-	r.descriptions.describe(b.Metadata, r.clock)
+	r.descriptions.describe(b, r.clock)
 	if len(g.samples) >= g.need || len(r.noted) > 0 {
 		r.admitGathered(p)
 	}

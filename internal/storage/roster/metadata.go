@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sort"
 
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
@@ -17,7 +18,7 @@ import (
 const (
 	// maxMetadataBytes bounds a shard's descriptions, each of which is charged descriptionOverhead besides its texts.
 	maxMetadataBytes, descriptionOverhead = 12 << 20, 256
-	// maxVariants bounds the descriptions of one metric, which differ between services and between their versions.
+	// maxVariants bounds a team's descriptions of one metric, which differ between services and between their versions.
 	maxVariants = 32
 	// variantLife is how long one of those is listed while only the others are heard.
 	variantLife = 30 * 60_000
@@ -32,17 +33,24 @@ type descriptions struct {
 	added, dropped []batch.Metadata // since the last Publish
 }
 
-func (s *descriptions) describe(metadata []batch.Metadata, clock int64) {
-	for _, m := range metadata {
+func (s *descriptions) describe(b *batch.Batch, clock int64) {
+	for _, m := range b.Metadata {
+		m.Team = b.Team
 		if m, ok := m.Shortened(); ok {
 			s.add(m, clock)
-			variants := s.set[m.Metric]
+			variants := ofTeam(s.set[m.Metric], m.Team)
 			if oldest := slices.MinFunc(variants, s.byHearing); len(variants) > maxVariants || s.heard[oldest]+variantLife < clock {
 				s.drop(oldest)
 			}
 			s.trim()
 		}
 	}
+}
+
+// ofTeam takes one metric's variants, which are in the order of their teams.
+func ofTeam(variants []batch.Metadata, team string) []batch.Metadata {
+	first := sort.Search(len(variants), func(i int) bool { return variants[i].Team >= team })
+	return variants[first:sort.Search(len(variants), func(i int) bool { return variants[i].Team > team })]
 }
 
 func (s *descriptions) add(m batch.Metadata, heard int64) {
@@ -67,7 +75,7 @@ func (s *descriptions) byHearing(a, b batch.Metadata) int {
 	return cmp.Or(cmp.Compare(s.heard[a], s.heard[b]), rosterview.CompareMetadata(a, b))
 }
 
-// trim frees a quarter of the room at a time, so that it seldom has to sort.
+// trim frees a quarter of the room at a time, so that it seldom has to sort. A team that is within an equal share loses nothing.
 func (s *descriptions) trim() {
 	if s.bytes <= maxMetadataBytes {
 		return
@@ -77,14 +85,20 @@ func (s *descriptions) trim() {
 		at int64
 	}
 	all := make([]heard, 0, len(s.heard))
+	byTeam := map[string]int{}
 	for m, at := range s.heard {
+		byTeam[m.Team] += m.Bytes() + descriptionOverhead
 		all = append(all, heard{m, at})
 	}
 	slices.SortFunc(all, func(a, b heard) int {
 		return cmp.Or(cmp.Compare(a.at, b.at), rosterview.CompareMetadata(a.Metadata, b.Metadata))
 	})
-	for ; s.bytes > maxMetadataBytes/4*3; all = all[1:] {
-		s.drop(all[0].Metadata)
+	const kept = maxMetadataBytes / 4 * 3
+	for _, m := range all {
+		if s.bytes > kept && byTeam[m.Team] > kept/len(byTeam) {
+			byTeam[m.Team] -= m.Bytes() + descriptionOverhead
+			s.drop(m.Metadata)
+		}
 	}
 }
 
@@ -106,11 +120,15 @@ func (s *descriptions) encode(e *encoding.Encbuf) {
 	}
 }
 
-func (s *descriptions) decode(d *codec.Decoder, current bool) {
+func (s *descriptions) decode(d *codec.Decoder, format byte) {
+	read := rosterview.ReadMetadata
+	if format <= checkpointOfFormat6 {
+		read = rosterview.ReadMetadataOfFormat6
+	}
 	for range d.Count() {
-		m := rosterview.ReadMetadata(d)
+		m := read(d)
 		heard := int64(0)
-		if current {
+		if format >= checkpointOfFormat5 {
 			heard = d.Varint64()
 		}
 		s.add(m, heard)

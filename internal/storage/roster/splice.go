@@ -41,7 +41,7 @@ func (s spliceSource) Metric(column int32) string {
 func (s spliceSource) Type(column int32) model.MetricType {
 	kind := model.MetricTypeUnknown
 	for _, m := range s.roster.descriptions.set[s.Metric(column)] {
-		if kind != model.MetricTypeCounter {
+		if kind != model.MetricTypeCounter && (m.Team == "" || m.Team == s.roster.quotas.TeamOf(s.producer.name(column))) {
 			kind = model.MetricType(m.Type)
 		}
 	}

@@ -59,7 +59,7 @@ type Batch struct {
 	Oversized bool      // Push: it has no samples, and stands for some that a gateway has refused for their size
 	Partial   bool      // Resend: it may lack some series of its scrapes, as one that was divided does
 
-	Team string // Oversized: the selector of the team whose token sent the push, or ""
+	Team string // if it is Oversized or has Metadata: the selector of the team whose token sent the push, or ""
 
 	MarksStarts bool // Push: Samples.Starts has all the zeros that its gateway made up
 
@@ -156,7 +156,10 @@ type SeriesList []byte
 type Digest [16]byte
 
 // Metadata describes a metric family.
-type Metadata struct{ Metric, Type, Unit, Help string }
+type Metadata struct {
+	Metric, Type, Unit, Help string
+	Team                     string // a shard takes this from its batch
+}
 
 // Partials are one producer's results for its views at one step. A replica looks into them only if
 // it computes that step; package partial has their format.

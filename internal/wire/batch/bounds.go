@@ -51,11 +51,13 @@ func HostOf(producer string) string {
 
 // Shortened returns the description with its texts cut to their bounds. It reports false if the metric's name is too long to keep.
 func (m Metadata) Shortened() (_ Metadata, ok bool) {
-	return Metadata{m.Metric, Shorten(m.Type, maxWordBytes), Shorten(m.Unit, maxWordBytes), Shorten(m.Help, maxHelpBytes)}, len(m.Metric) <= maxMetricBytes
+	return Metadata{m.Metric, Shorten(m.Type, maxWordBytes), Shorten(m.Unit, maxWordBytes), Shorten(m.Help, maxHelpBytes), m.Team}, len(m.Metric) <= maxMetricBytes
 }
 
 // Bytes is the length of its texts.
-func (m Metadata) Bytes() int { return len(m.Metric) + len(m.Type) + len(m.Unit) + len(m.Help) }
+func (m Metadata) Bytes() int {
+	return len(m.Metric) + len(m.Type) + len(m.Unit) + len(m.Help) + len(m.Team)
+}
 
 // Shorten cuts a text to at most so many bytes, between two characters. The result does not keep a longer text in memory.
 func Shorten(text string, most int) string {

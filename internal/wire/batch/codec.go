@@ -44,7 +44,7 @@ func flagIf(set bool, flag byte) byte {
 //	digest | any sublists, and block(series list) | runs of times | numbers | histograms
 //	block(metadata) | seal | lost | failing | plan | since
 //	held | nonce | block(notes)
-//	starts | team, if it is oversized; both from version 7 on
+//	starts | team, if it is oversized or has metadata; both from version 7 on
 //	origin, with the program from version 7 on | machine | turns, if a flag says so
 //	sender | interval, each likewise
 //	import's beginning | whether that is a cut, likewise
@@ -77,7 +77,7 @@ func (b *Batch) AppendTo(dst []byte) []byte {
 	dst = appendNotes(dst, b.Samples.Notes)
 	if b.version() > sixthVersion {
 		dst = b.Samples.encodeStarts(dst)
-		if b.Oversized {
+		if b.statesTeam() {
 			dst = appendBytes(dst, b.Team)
 		}
 	}
@@ -144,7 +144,7 @@ func (b *Batch) Decode(src []byte) error {
 	b.Team = ""
 	if b.MarksStarts = h.version > sixthVersion; b.MarksStarts {
 		b.Samples.readStarts(&r)
-		if b.Oversized {
+		if b.statesTeam() {
 			b.Team = r.Text()
 		}
 	}
@@ -276,6 +276,8 @@ func readVersion(r *codec.Decoder) byte {
 	}
 	return v
 }
+
+func (b *Batch) statesTeam() bool { return b.Oversized || len(b.Metadata) > 0 }
 
 func encodeMetadata(list []Metadata) (dst []byte) {
 	for _, m := range list {

@@ -58,7 +58,7 @@ func randomBatch(rng *rand.Rand) Batch {
 		b.Samples.Add(labels.FromStrings("__name__", "parcels", "n", strconv.Itoa(i)), floats, histograms)
 	}
 	for i := range rng.Int64N(8) {
-		b.Metadata = append(b.Metadata, Metadata{"parcels", "counter", "", strings.Repeat("help ", int(i))})
+		b.Metadata = append(b.Metadata, Metadata{"parcels", "counter", "", strings.Repeat("help ", int(i)), ""})
 		b.Lost = append(b.Lost, Span{Never, i})
 		b.Partials = append(b.Partials, Partials{
 			Step: -i, ViewList: bytes.Repeat([]byte("view"), 10*int(i)), Digest: rng.Uint64(), Rows: bytes.Repeat([]byte{1}, int(i)),

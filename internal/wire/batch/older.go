@@ -14,7 +14,7 @@ const firstVersion, secondVersion, thirdVersion, fifthVersion, sixthVersion = 1,
 
 // version is the oldest that can say all of a batch.
 func (b *Batch) version() byte {
-	if b.MarksStarts || b.Program != 0 || b.Oversized && b.Team != "" || slices.ContainsFunc(b.Turns, func(t Turn) bool { return t.Unsaved }) {
+	if b.MarksStarts || b.Program != 0 || b.statesTeam() && b.Team != "" || slices.ContainsFunc(b.Turns, func(t Turn) bool { return t.Unsaved }) {
 		return version
 	}
 	return sixthVersion

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -45,12 +46,13 @@ func (b *Backend) Sets(c *call.Call) map[string][]plan.Query {
 // familySuffixes make the names of series from that of a described metric.
 var familySuffixes = []string{"", "_total", "_bucket", "_count", "_sum", "_info"}
 
-// Metadata is kept by the metric's name alone. So a team gets the help and unit only of a metric whose series are all its own.
+// Metadata gives a team what its own tokens have sent, and nothing of other teams'. What the cluster's have sent is
+// kept by the metric's name alone, so it gets that help and unit only of a metric whose series are all its own.
 func (b *Backend) Metadata(ctx context.Context, c *call.Call) ([]batch.Metadata, error) {
 	all, err := b.Engine.Metadata(ctx)
 	t := c.Team()
 	if t == nil || err != nil {
-		return all, err
+		return withoutTeams(all), err
 	}
 	own, err := metricsOf(ctx, b.Engine.LookupNames, t.Narrow(nil))
 	if err != nil {
@@ -65,15 +67,32 @@ func (b *Backend) Metadata(ctx context.Context, c *call.Call) ([]batch.Metadata,
 		isIn := func(names map[string]bool) bool {
 			return slices.ContainsFunc(familySuffixes, func(suffix string) bool { return names[m.Metric+suffix] })
 		}
-		if isIn(shared) {
+		if m.Team == "" && isIn(shared) {
 			m = batch.Metadata{Metric: m.Metric, Type: m.Type}
 		}
-		if isIn(own) {
+		if isIn(own) && (m.Team == "" || m.Team == t.Selector) {
 			shown = append(shown, m)
 		}
 	}
-	slices.SortFunc(shown, rosterview.CompareMetadata)
-	return slices.Compact(shown), nil
+	slices.SortStableFunc(shown, func(a, b batch.Metadata) int {
+		return cmp.Or(cmp.Compare(a.Metric, b.Metric), cmp.Compare(b.Team, a.Team))
+	})
+	return withoutTeams(shown), nil
+}
+
+// withoutTeams keeps the first of the descriptions that differ only in who sent them.
+func withoutTeams(all []batch.Metadata) []batch.Metadata {
+	seen := map[batch.Metadata]bool{}
+	kept := all[:0]
+	for _, m := range all {
+		if len(kept) > 0 && kept[len(kept)-1].Metric != m.Metric {
+			clear(seen)
+		}
+		if m.Team = ""; !seen[m] {
+			seen[m], kept = true, append(kept, m)
+		}
+	}
+	return kept
 }
 
 // metricsOf returns the names of the series that some selectors match.

@@ -12,7 +12,6 @@ import (
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/team"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 func TestMetadataTakesMinusOneForNoLimit(t *testing.T) {
@@ -63,16 +62,26 @@ func ourMetadata(t *testing.T, r *querytest.Rig) string {
 	return w.Body.String()
 }
 
-func TestAnotherWriterCannotDescribeATeamsMetric(t *testing.T) {
+func TestAnotherTeamCannotDescribeATeamsMetricOrPushItsHelpOut(t *testing.T) {
 	r := querytest.New(t, 1, querytest.Epoch)
 	r.Push(querytest.Series(t, r.Now(), 0, `x{instance="ours",team="ours"} 1`)...)
-	b := &batch.Batch{Producer: "zebra", Kind: batch.Push, Metadata: []batch.Metadata{{Metric: "x", Type: "gauge", Help: "Of zebra"}}}
-	s := querytest.Series(t, r.Now(), 0, `y{instance="zebra",team="zebra"} 1`)[0]
-	b.Samples.Add(s.Metric, s.Floats, nil)
-	r.Send(b)
-	var symptom error
-	if reply := ourMetadata(t, r); strings.Contains(reply, "zebra") {
-		symptom = fmt.Errorf("the team gets %s", reply)
+	describe := func(team, metric, help string) {
+		var sent batch.Batch
+		b := batch.Batch{Kind: batch.Push, Team: `{team="` + team + `"}`, Metadata: []batch.Metadata{{Metric: metric, Help: "Of " + team + help}}}
+		if err := sent.Decode(b.AppendTo(nil)); err != nil {
+			t.Fatal(err)
+		}
+		r.Send(&sent)
 	}
-	testkit.KnownIssue(t, "teams-reach-each-other", symptom)
+	describe("ours", "x", "")
+	r.AdvanceWithoutTick()
+	for i := range 15_000 {
+		describe("zebra", fmt.Sprint("y", i), strings.Repeat(".", 1000))
+	}
+	for i := range 100 {
+		describe("zebra", "x", fmt.Sprint(i))
+	}
+	if reply := ourMetadata(t, r); strings.Contains(reply, "zebra") || !strings.Contains(reply, "Of ours") {
+		t.Errorf("the team gets %.200s", reply)
+	}
 }

@@ -10,12 +10,18 @@ import (
 )
 
 func PutMetadata(e *encoding.Encbuf, m batch.Metadata) {
-	for _, s := range []string{m.Metric, m.Type, m.Unit, m.Help} {
+	for _, s := range []string{m.Metric, m.Type, m.Unit, m.Help, m.Team} {
 		e.PutUvarintStr(s)
 	}
 }
 
 func ReadMetadata(d *codec.Decoder) batch.Metadata {
+	m := ReadMetadataOfFormat6(d)
+	m.Team = d.Text()
+	return m
+}
+
+func ReadMetadataOfFormat6(d *codec.Decoder) batch.Metadata {
 	return batch.Metadata{Metric: d.Text(), Type: d.Text(), Unit: d.Text(), Help: d.Text()}
 }
 

@@ -9,7 +9,8 @@ import (
 )
 
 func CompareMetadata(a, b batch.Metadata) int {
-	return cmp.Or(strings.Compare(a.Metric, b.Metric), strings.Compare(a.Type, b.Type), strings.Compare(a.Unit, b.Unit), strings.Compare(a.Help, b.Help))
+	return cmp.Or(strings.Compare(a.Metric, b.Metric), strings.Compare(a.Team, b.Team),
+		strings.Compare(a.Type, b.Type), strings.Compare(a.Unit, b.Unit), strings.Compare(a.Help, b.Help))
 }
 
 // A MetadataSet holds the descriptions of each metric, in order.
