@@ -4,18 +4,22 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"net/http/httptest"
 	"net/url"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/golang/snappy"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 
+	"vouch/internal/collector/proxy"
+	"vouch/internal/collector/receive"
 	"vouch/internal/sched/memory"
 	"vouch/internal/server/api"
 	"vouch/internal/storage/remoteraw"
@@ -51,11 +55,14 @@ func costlyInputs(method string) []costlyInput {
 	addJSON("a peer's expression", object{"Expr": []byte(selector)})
 	addJSON("a peer's matcher", object{"Latest": true, "Matchers": []object{{"Type": labels.MatchRegexp, "Name": []byte("a"), "Value": []byte(pattern)}}})
 	for name, file := range map[string]string{
-		"a rule":      "groups: [{name: g, rules: [{alert: a, expr: '" + selector + "'}]}]",
-		"many nodes":  "groups: [" + strings.Repeat("a,", 230_000) + "]",
-		"empty rules": "groups: [{name: g, rules: [" + strings.Repeat("{},", 45_000) + "]}]",
-		"equal keys":  "{" + strings.Repeat("a,", 1500) + "}",
-		"aliases":     "groups: [&g {name: g, rules: [" + strings.Repeat("{},", 1000) + "]}" + strings.Repeat(",*g", 50) + "]",
+		"a rule":         "groups: [{name: g, rules: [{alert: a, expr: '" + selector + "'}]}]",
+		"many actions":   withTemplate(strings.Repeat("{{1}}", 150_000)),
+		"many arguments": withTemplate("{{print" + strings.Repeat(" 1", 400_000) + "}}"),
+		"nested actions": withTemplate(strings.Repeat("{{if 1}}", 60_000) + strings.Repeat("{{end}}", 60_000)),
+		"many nodes":     "groups: [" + strings.Repeat("a,", 230_000) + "]",
+		"empty rules":    "groups: [{name: g, rules: [" + strings.Repeat("{},", 45_000) + "]}]",
+		"equal keys":     "{" + strings.Repeat("a,", 1500) + "}",
+		"aliases":        "groups: [&g {name: g, rules: [" + strings.Repeat("{},", 1000) + "]}" + strings.Repeat(",*g", 50) + "]",
 	} {
 		all = append(all, costlyInput{name: name, body: file})
 		addJSON(name, object{"files": []object{{"name": "f", "content": []byte(file)}}})
@@ -64,43 +71,86 @@ func costlyInputs(method string) []costlyInput {
 	return append(all, costlyInput{name: "a remote read", body: string(snappy.Encode(nil, read))})
 }
 
+func withTemplate(text string) string {
+	return "groups: [{name: g, rules: [{alert: a, expr: x, annotations: {a: '" + text + "'}}]}]"
+}
+
+// costlyPushes has many of each thing that a gateway keeps, names or refuses one by one.
+func costlyPushes() map[string][]costlyInput {
+	const many = 20_000
+	var ups, series, descriptions prompb.WriteRequest
+	var resources []string
+	for i := range many {
+		n, now := strconv.Itoa(i), []prompb.Sample{{Timestamp: time.Now().UnixMilli()}}
+		ups.Timeseries = append(ups.Timeseries, prompb.TimeSeries{Samples: now,
+			Labels: prompb.FromLabels(labels.FromStrings("__name__", "up", "instance", "mine:"+strconv.Itoa(i%500)), nil)})
+		series.Timeseries = append(series.Timeseries, prompb.TimeSeries{Samples: now,
+			Labels: prompb.FromLabels(labels.FromStrings("__name__", "y", "instance", "mine", "team", "ours", "n", n), nil)})
+		descriptions.Metadata = append(descriptions.Metadata, prompb.MetricMetadata{MetricFamilyName: n, Help: n})
+		resources = append(resources, `{"scopeMetrics":[{"metrics":[{"name":"z","gauge":{"dataPoints":[{"asInt":"1"}]}}]}]}`)
+	}
+	all := map[string][]costlyInput{receive.OTLPPath: {
+		{name: "many resources", contentType: "application/json", body: `{"resourceMetrics":[` + strings.Join(resources, ",") + `]}`},
+		{name: "empty resources", contentType: "application/x-protobuf", body: strings.Repeat("\x0a\x00", 500_000)},
+	}}
+	for name, write := range map[string]*prompb.WriteRequest{"many ups": &ups, "many series": &series, "many descriptions": &descriptions} {
+		wire, _ := write.Marshal()
+		all[receive.RemoteWritePath] = append(all[receive.RemoteWritePath], costlyInput{name: name, contentType: "application/x-protobuf", body: string(snappy.Encode(nil, wire))})
+	}
+	return all
+}
+
 func TestNoRouteTakesMoreMemoryThanARequestMay(t *testing.T) {
 	t.Parallel()
 	const size = memory.Size(512 << 20)
 	c := shared{secure{Cluster: harness.Up(t, "--secure", "--nodes", "1", "--shards", "1", "--memory", size.String())}}
-	certs(t, c.Credentials, "--teams", "ours")
+	certs(t, c.Credentials, "--teams", "ours", "--hosts", "mine")
 	harness.Eventually(t, func() error { return lacks(c.vouch(t, "admin", "teams", "set", "ours", `{team="ours"}`), noError) })
 	counter := regexp.MustCompile(`\ngo_memstats_alloc_bytes_total (.+)`)
-	allocated := func() int64 {
-		total, err := strconv.ParseFloat(counter.FindStringSubmatch(c.as(t, "read").gets(200, "GET", c.Query[0]+"/metrics", nil))[1], 64)
+	allocated := func(node string) int64 {
+		total, err := strconv.ParseFloat(counter.FindStringSubmatch(c.as(t, "read").gets(200, "GET", node+"/metrics", nil))[1], 64)
 		harness.Must(t, err)
 		return int64(total)
 	}
-	try := func(holder string, from caller, method, path string) {
-		for _, in := range costlyInputs(method) {
-			before := allocated()
-			status, reply := from.do(method, c.Query[0]+path+"?"+in.params, []byte(in.body), "Content-Type", in.contentType)
-			took := allocated() - before
+	try := func(holder string, from caller, node, method, path string, inputs []costlyInput) {
+		for _, in := range inputs {
+			before := allocated(node)
+			status, reply := from.do(method, node+path+"?"+in.params, []byte(in.body), "Content-Type", in.contentType)
+			took := allocated(node) - before
+			t.Logf("DBG %d %s %s %s %s %d", took>>20, node+path, method, in.name, holder, status)
 			if took <= size.Requests()/2 {
 				continue
 			}
 			// What it has accepted would count against the later ones.
-			t.Fatalf("%s %s took %d MiB for %s from %s, and gave %d %.200s", method, path, took>>20, in.name, holder, status, reply)
+			t.Fatalf("%s %s took %d MiB for %s from %s, and gave %d %.200s", method, node+path, took>>20, in.name, holder, status, reply)
 		}
 	}
 	routes := api.New(api.Config{Registry: prometheus.NewRegistry()}).Routes()
+	proxied := map[string]bool{}
 	for _, pattern := range slices.Sorted(maps.Keys(routes)) {
 		method, path, _ := strings.Cut(regexp.MustCompile(`\{\w+\}`).ReplaceAllString(pattern, "x"), " ")
 		if !strings.HasPrefix(path, "/api/") {
 			continue
 		}
-		try("admin", c.as(t, "admin"), method, path) // A lesser token reaches the same handlers, or none.
+		inputs := costlyInputs(method)
+		try("admin", c.as(t, "admin"), c.Query[0], method, path, inputs) // A lesser token reaches the same handlers, or none.
 		if routes[pattern] {
-			try("a team", c.as(t, "teams/ours/admin"), method, path)
+			try("a team", c.as(t, "teams/ours/admin"), c.Query[0], method, path, inputs)
+		}
+		if kind := fmt.Sprint(method, proxy.IsRead(httptest.NewRequest(method, path, nil))); !proxied[kind] && routes[pattern] { // A gateway tells no more apart.
+			proxied[kind] = true
+			for _, holder := range []string{"admin", "teams/ours/admin"} {
+				try(holder, c.as(t, holder), c.Push[0], method, path, inputs)
+			}
+		}
+	}
+	for path, inputs := range costlyPushes() {
+		for _, holder := range []string{"write", "teams/ours/write", "hosts/mine"} {
+			try(holder, c.as(t, holder), c.Push[0], "POST", path, inputs)
 		}
 	}
 	for _, operation := range []string{"evaluate", "samples", "series", "names", "values"} {
-		try("a peer", anonymous(t, c.Cluster).withCertificate(c.Credentials, "servers/server-0"), "POST", remoteraw.PathPrefix+operation)
+		try("a peer", anonymous(t, c.Cluster).withCertificate(c.Credentials, "servers/server-0"), c.Query[0], "POST", remoteraw.PathPrefix+operation, costlyInputs("POST"))
 	}
 }
 

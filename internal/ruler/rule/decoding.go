@@ -3,6 +3,7 @@ package rule
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 
@@ -14,13 +15,15 @@ const (
 	itemBytes = 1 << 10
 	// A key becomes an entry or an error.
 	keyBytes = 128
+	// A byte of a template may take this much to parse. They are parsed one at a time.
+	templateBytes = 200
 )
 
 // chargeDecoding charges the context's meter for making rules of the documents. Their aliases must be settled.
 func chargeDecoding(ctx context.Context, roots []*yaml.Node) error {
-	bytes := decodedBytes(roots)
+	bytes := decodedBytes(roots) + templateBytes*int64(longestTemplate(roots))
 	if bytes > meter.DefaultLimit.Bytes {
-		return fmt.Errorf("%sthe file has too many rules; split it", at(roots[0]))
+		return fmt.Errorf("%sthe file has too many rules, or too long a template; split it", at(roots[0]))
 	}
 	if err := meter.Charge(ctx, meter.Cost{Bytes: bytes}); err != nil {
 		return err
@@ -43,4 +46,16 @@ func decodedBytes(nodes []*yaml.Node) (bytes int64) {
 		bytes += decodedBytes(n.Content)
 	}
 	return bytes
+}
+
+// longestTemplate counts from the first action of any text.
+func longestTemplate(nodes []*yaml.Node) (length int) {
+	for _, n := range nodes {
+		_, actions, _ := strings.Cut(n.Value, "{{")
+		if n.Tag == "!!binary" {
+			actions = n.Value
+		}
+		length = max(length, len(actions), longestTemplate(n.Content))
+	}
+	return length
 }
