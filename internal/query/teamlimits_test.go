@@ -175,3 +175,25 @@ func TestATeamsPushgatewayFailsOnlyItsOwnTeamsSeries(t *testing.T) {
 		})
 	}
 }
+
+func TestOneTeamsSeriesDoNotEndAnothersSilentUp(t *testing.T) {
+	for goesOn, named := range map[string]bool{"a": true, "b": false} {
+		t.Run(goesOn, func(t *testing.T) {
+			s := newScene(t)
+			s.Limits.Quotas = quota.EncodeWithTeams(quota.Basis{}, nil, []string{`{namespace="a"}`, `{namespace="b"}`})
+			for at := 15; at <= 600; at += 15 {
+				s.until(at)
+				text := "x{instance='a',job='j',namespace='" + goesOn + "'} 1"
+				if at <= 60 {
+					text += "\nup{instance='a',job='j',namespace='b'} 1"
+				}
+				b := batch.Batch{Producer: "a", Confined: true}
+				for _, series := range querytest.Series(t, fromStart(at), 0, text) {
+					b.Samples.Add(series.Metric, series.Floats, nil)
+				}
+				s.Send(&b)
+			}
+			s.wantNamed(`up`, 580, named)
+		})
+	}
+}

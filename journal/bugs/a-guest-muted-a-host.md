@@ -8,7 +8,8 @@
 
 **Fix.** They still are, for counting and naming. But a source's presence and labels now go by the series of the team that has its `up`.
 Making each team a member would have counted every kubelet once for each namespace. An overdue `up` alone does not count, since one of a sender's queues may stall.
+On real processes that page still ended after five minutes, since the guest passed for a sender that had dropped its `up`. What a confined token sends now shows that only for its own team.
 
 **Cost.** Such a source's series of presence gain labels.
 
-**Test.** `TestATeamsSeriesWithoutAnUpDoesNotMuteAnothersHost`.
+**Test.** `TestATeamsSeriesWithoutAnUpDoesNotMuteAnothersHost` and `TestOneTeamsSeriesDoNotEndAnothersSilentUp`.

@@ -110,8 +110,8 @@ func (v *review) isRemovedUnmarked(up int32) bool {
 			removed = true
 		}
 	}
-	member := source{member: v.memberOf(up)}
-	if !sameJob && v.carriedOn()[source{member.member, v.job(up), true}] > s.last+endAfter { // Only the up is no longer sent.
+	member := source{member: v.memberOf(up), team: v.speaksFor(up)}
+	if !sameJob && v.carriedOn()[source{member.member, member.team, v.job(up), true}] > s.last+endAfter { // Only the up is no longer sent.
 		removed = true
 	}
 	if !anyUp && v.carriedOn()[member] > s.last+endAfter {
@@ -155,8 +155,17 @@ func (v *review) liveUps() []liveUp {
 // A source is a member of the producer, or one job of that in the lane under review.
 type source struct {
 	member uint64
+	team   int64 // see speaksFor
 	job    string
 	ofJob  bool
+}
+
+// speaksFor tells teams' series apart while a confined token is sending, and is 0 otherwise. One team cannot show that another's up is removed.
+func (l *Lane) speaksFor(i int32) int64 {
+	if !l.confined || l.TeamOf == nil {
+		return 0
+	}
+	return int64(l.teamOf(i)) + 1
 }
 
 // carriedOn returns each source's newest sample.
@@ -168,9 +177,13 @@ func (v *review) carriedOn() map[source]int64 {
 	note := func(key source, at int64) { v.newestOf[key] = max(v.newestOf[key], at) }
 	for _, l := range v.Lanes {
 		for i, s := range l.all {
-			note(source{member: l.memberOf(i)}, s.last)
+			member, team := l.memberOf(i), v.speaksFor(i)
+			note(source{member: member}, s.last)
+			if team != 0 {
+				note(source{member: member, team: team}, s.last)
+			}
 			if l == v.Lane {
-				note(source{l.memberOf(i), l.job(i), true}, s.last)
+				note(source{member, team, l.job(i), true}, s.last)
 			}
 		}
 	}

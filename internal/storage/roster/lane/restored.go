@@ -16,7 +16,7 @@ func (v *review) endIfMarkerWasLost(i int32) (ended bool) {
 		return false
 	}
 	back := max(v.Restored, v.listening()) + s.interval()
-	if !v.proves || v.carriedOn()[source{v.memberOf(i), v.job(i), true}] <= back+backWithin || v.judged.Fails(i, s.last) {
+	if !v.proves || v.carriedOn()[source{v.memberOf(i), v.speaksFor(i), v.job(i), true}] <= back+backWithin || v.judged.Fails(i, s.last) {
 		return false
 	}
 	lost := v.missingOf(i, absence.Gap, v.Restored)
