@@ -16,3 +16,6 @@ Making those labels member labels everywhere would have split every source that 
 **A false page that the fix caused.** An independent tester found that a recorded `sum by (instance)` of such a host became a third member, which paged when its rule was deleted or slowed.
 A member with no `up`, which only teams' labels set apart from one with an `up`, is now absent only with its producer. Its series are still named, and it still counts as a source.
 Putting them into a team's member would have taken away the labels by which that team is paged. `TestARecordedSeriesDoesNotPageAHostThatTeamsShare` shows it.
+
+**A probe that is no bug.** Four of five senders were restarted with a new team label, and left no markers. `sum(load)` was then 90 for 50, since the old series are in the lookback, as in Prometheus. Each such answer named those four, and none was clean.
+Without teams it is withheld, as four of five sources are missing, and not four of nine.

@@ -10,6 +10,6 @@
 A fixed share was rejected, since it would slow a cluster with one large team.
 
 **What is left.** On three cores, one team loaded 1,500 rules over `x[20m:5s]` of 1,000 series. Twenty small rules of another then all fired only after 29 and 66 s, and after 65 s without the fix. Its queries were answered, in up to 4 s.
-Four fifths of the time went to computing the first team's summaries, and most workers waited for those. A rule's view is never shed for its cost.
+Four fifths of the time went to computing the first team's summaries, and most workers waited for those. A rule's view is never shed for its cost. Shedding those of a team that is over its share has not been tried.
 
-**Test.** `TestOneTeamsSlowRulesHoldUpNoneOfAnothers` and `TestOneTeamsRulesLeaveAnothersSummariesTheirShare`. What is left has none, since it shows only in time.
+**Test.** `TestOneTeamsSlowRulesHoldUpNoneOfAnothers` and `TestOneTeamsRulesLeaveAnothersSummariesTheirShare`. `TestOneTeamsRulesLeaveAnothersSomeCores` is expected to fail.

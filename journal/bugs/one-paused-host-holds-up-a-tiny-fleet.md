@@ -11,3 +11,4 @@
 **Test.** `TestOneOfTwoHostsThatKeptItsTimeIsBelievedLikeOneThatIsRight` in `internal/clock` shows that the readings are the same, and that both are refused.
 
 **Open again.** It was listed as a limit, but [a second reading](../changed-checks-7.md#limits-whose-proof-does-not-hold) found that no twin covers all of it. A write token can pass for eight collectors from each address, and [a fix for that](a-write-token-was-believed.md) was undone. `TestAWriteTokenHasOneVoiceAtAnAddress` is expected to fail.
+That test's messages are also those of a hundred right collectors behind one address, with the chart's one token, while the servers and two machines are stepped by mistake. To follow there saves samples an hour ahead, and to refuse here loses nothing. Only a token for each host tells the two apart.
