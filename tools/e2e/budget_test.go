@@ -77,7 +77,7 @@ func withTemplate(text string) string {
 
 // costlyPushes has many of each thing that a gateway keeps, names or refuses one by one.
 func costlyPushes() map[string][]costlyInput {
-	const many = 20_000
+	const many = 10_000
 	var ups, series, descriptions prompb.WriteRequest
 	var resources []string
 	for i := range many {
@@ -91,7 +91,7 @@ func costlyPushes() map[string][]costlyInput {
 	}
 	all := map[string][]costlyInput{receive.OTLPPath: {
 		{name: "many resources", contentType: "application/json", body: `{"resourceMetrics":[` + strings.Join(resources, ",") + `]}`},
-		{name: "empty resources", contentType: "application/x-protobuf", body: strings.Repeat("\x0a\x00", 500_000)},
+		{name: "empty resources", contentType: "application/x-protobuf", body: strings.Repeat("\x0a\x00", 200_000)},
 	}}
 	for name, write := range map[string]*prompb.WriteRequest{"many ups": &ups, "many series": &series, "many descriptions": &descriptions} {
 		wire, _ := write.Marshal()

@@ -101,6 +101,9 @@ func (p *push) decodeExport(body []byte, unmarshal func([]byte, func(int)) (pmet
 		return err
 	}
 	for _, resource := range metrics.ResourceMetrics().All() {
+		if !hasMetrics(resource) { // It counts against no limit, and a translation takes kilobytes to begin.
+			continue
+		}
 		p.stream = streamOf(resource.Resource())
 		refused := p.refusals.count()
 		if err := p.translate(resource); err != nil {
@@ -111,6 +114,15 @@ func (p *push) decodeExport(body []byte, unmarshal func([]byte, func(int)) (pmet
 		}
 	}
 	return nil
+}
+
+func hasMetrics(resource pmetric.ResourceMetrics) bool {
+	for _, scope := range resource.ScopeMetrics().All() {
+		if scope.Metrics().Len() > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // translate adds a resource's series, and leaves it empty.
