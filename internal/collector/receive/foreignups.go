@@ -34,7 +34,8 @@ func (p *push) noteForeignUp(g *piece, s *series, up labels.Labels, selector str
 	target := via.TeamsTarget(via.Team(selector), xxhash.Sum64String(name))
 	for i := s.from; i < s.to && len(g.turns) < maxForeignTurns; i++ {
 		turn := batch.Turn{Target: target, At: p.samples.Times[i], Binds: true, Unsaved: true}
-		if v := p.samples.Floats[i]; metric == scrapes.CountName {
+		v := p.samples.Floats[i]
+		if metric == scrapes.CountName {
 			if !(0 <= v && v <= math.MaxInt32) {
 				continue
 			}

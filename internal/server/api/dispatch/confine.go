@@ -88,7 +88,8 @@ func withoutTeams(all []batch.Metadata) []batch.Metadata {
 		if len(kept) > 0 && kept[len(kept)-1].Metric != m.Metric {
 			clear(seen)
 		}
-		if m.Team = ""; !seen[m] {
+		m.Team = ""
+		if !seen[m] {
 			seen[m], kept = true, append(kept, m)
 		}
 	}
