@@ -49,7 +49,7 @@ func (r *Roster) findTenants(p *Producer, names shape.List) {
 	if len(t.ofTargets) > 1 {
 		t.dividedBy = by.OfTeams()
 	} else if len(t.ofTargets) == 1 && len(t.shares) > 1 {
-		t.dividedBy = by.OfGuests()
+		t.dividedBy = by.OfSharers()
 	}
 }
 

@@ -38,15 +38,15 @@ const teamsFollow = ";"
 // OfTeams returns what to append to a producer's labels so that these, which teams go by, divide it too.
 func (m Labels) OfTeams() Labels { return "," + teamsFollow + "," + m }
 
-// guestsFollow is like teamsFollow, but the labels after it divide nothing.
-const guestsFollow = "="
+// sharersFollow is like teamsFollow, but the labels after it divide nothing.
+const sharersFollow = "="
 
-// OfGuests is OfTeams for a producer in which only one team has an up. The series of the others are its guests.
-func (m Labels) OfGuests() Labels { return "," + guestsFollow + "," + m }
+// OfSharers is OfTeams for a producer in which only one team has an up. The series of the others are its sharers.
+func (m Labels) OfSharers() Labels { return "," + sharersFollow + "," + m }
 
 // Teams returns the labels that either has appended.
 func (m Labels) Teams() Labels {
-	if i := strings.IndexAny(string(m), teamsFollow+guestsFollow); i >= 0 {
+	if i := strings.IndexAny(string(m), teamsFollow+sharersFollow); i >= 0 {
 		return m[i+1:]
 	}
 	return ""
@@ -61,7 +61,7 @@ func (m Labels) WithoutTeams() Labels {
 func (m Labels) names(yield func(string) bool) {
 	for name := range strings.SplitSeq(string(m), ",") {
 		name = strings.TrimSpace(name)
-		if name == guestsFollow || name != "" && !yield(name) {
+		if name == sharersFollow || name != "" && !yield(name) {
 			return
 		}
 	}

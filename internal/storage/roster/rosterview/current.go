@@ -23,10 +23,10 @@ func (c *Catalog) findCurrent() labels.Labels {
 		last := c.retiredAt()
 		counts = func(e CatalogEntry) bool { return int64(e.ended)*1000 > last-StartingTogether }
 	}
-	guests := c.guests()
+	sharers := c.sharers()
 	var common []labels.Labels // of the shapes, once one has counted
 	for i, own := range c.names.Shapes() {
-		if !counts(c.entries[i]) || guests.Has(int32(i)) {
+		if !counts(c.entries[i]) || sharers.Has(int32(i)) {
 			continue
 		} else if common == nil {
 			common = []labels.Labels{own}

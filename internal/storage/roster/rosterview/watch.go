@@ -167,7 +167,7 @@ func (r *View) Presence(position uint64, since, overdue int64, absentees bool, v
 				}
 			}
 			return
-		} else if steady := p.Producer.lastTransition <= first.Position; then.State == Live && (c.leftOnlyGuests(batch.Forever-1) || steady && c.leftOnlyGuests(first.Clock)) {
+		} else if steady := p.Producer.lastTransition <= first.Position; then.State == Live && (c.leftOnlySharers(batch.Forever-1) || steady && c.leftOnlySharers(first.Clock)) {
 			changes = r.appendMemberChanges(changes[:0], c, &then, first.Clock, absentees)
 		} else if then.State != Absent && steady {
 			changes = append(changes[:0], Change{first.Clock, then.State})

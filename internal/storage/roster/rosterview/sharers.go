@@ -6,11 +6,11 @@ import (
 	"vouch/internal/storage/roster/absence"
 )
 
-// Any team may send series under any instance. Without an up of their own they are guests of that source, as most series of a
+// Any team may send series under any instance. Without an up of their own they are sharers of that source, as most series of a
 // kube-state-metrics are. They are counted and named with it, but neither keep it present nor take away its labels.
 
-// guests returns those series.
-func (c *Catalog) guests() (guests absence.Set) {
+// sharers returns those series.
+func (c *Catalog) sharers() (sharers absence.Set) {
 	by := c.times.Members.Teams()
 	var hosts []uint64
 	for i := 0; by != "" && i < len(c.entries); i++ {
@@ -21,14 +21,14 @@ func (c *Catalog) guests() (guests absence.Set) {
 	slices.Sort(hosts)
 	for i := 0; len(hosts) > 0 && i < len(c.entries); i++ {
 		if _, isOwn := slices.BinarySearch(hosts, by.Key(c.names.Shapes()[i])); !isOwn {
-			guests.Add(int32(i))
+			sharers.Add(int32(i))
 		}
 	}
-	return guests
+	return sharers
 }
 
-// leftOnlyGuests reports whether the source has guests, and all its own series have been silent at some time after another.
-func (c *Catalog) leftOnlyGuests(after int64) bool {
+// leftOnlySharers reports whether the source has sharers, and all its own series have been silent at some time after another.
+func (c *Catalog) leftOnlySharers(after int64) bool {
 	if c.times.Members.Teams() == "" {
 		return false
 	}
@@ -38,7 +38,7 @@ func (c *Catalog) leftOnlyGuests(after int64) bool {
 			silent = silent.Union(a.Series)
 		}
 	}
-	return c.hasUp(silent) && c.stopsWith(silent.Union(c.guests()))
+	return c.hasUp(silent) && c.stopsWith(silent.Union(c.sharers()))
 }
 
 // KeyAcrossTeams is the same for the members that only teams' labels set apart. It is "" for any other source.
