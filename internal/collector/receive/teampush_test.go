@@ -207,7 +207,7 @@ func TestATargetWithARefusedUpMayComeBackWithFewerSeries(t *testing.T) {
 
 func TestAnotherTeamsRefusedUpDoesNotSpeakForARemovedTarget(t *testing.T) {
 	marker := math.Float64frombits(value.StaleNaN)
-	for _, theirs := range []batch.ScrapeOutcome{batch.ScrapeOK, batch.ScrapeFailed} {
+	for _, theirsIsSaved := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			g := newTeamsGateway(t)
 			g.cluster.SetTeams(`{k="v"}`, `{k="theirs"}`)
@@ -225,13 +225,17 @@ func TestAnotherTeamsRefusedUpDoesNotSpeakForARemovedTarget(t *testing.T) {
 				now := time.Now().UnixMilli() - 1761
 				b.Samples.Add(labels.FromStrings("__name__", "load", "instance", "a", "job", "j", "k", "theirs"), []promql.FPoint{{T: now}}, nil)
 				turns := batch.Batch{Producer: "a", Turns: []batch.Turn{
-					{Target: via.TeamsTarget(via.Team(`{k="theirs"}`), 0), At: now, Outcome: theirs, Binds: true, Unsaved: true}}}
+					{Target: via.TeamsTarget(via.Team(`{k="theirs"}`), 0), At: now, Outcome: batch.ScrapeFailed, Binds: true, Unsaved: true}}}
+				if theirsIsSaved {
+					b.Samples.Add(labels.FromStrings("__name__", "up", "instance", "a", "job", "j", "k", "theirs"), []promql.FPoint{{T: now}}, nil)
+					turns.Turns = nil
+				}
 				if _, err := g.cluster.Send(t.Context(), [][]byte{b.AppendTo(nil), turns.AppendTo(nil)}); err != nil {
 					t.Fatal(err)
 				}
 			}
 			if g.cluster.NamedFor(labels.MustNewMatcher(labels.MatchEqual, "k", "v"), "a", removed+20_000) {
-				t.Errorf("it is named beside a target whose outcome is %d", theirs)
+				t.Errorf("it is named beside a failing target whose up is saved: %t", theirsIsSaved)
 			}
 		})
 	}
