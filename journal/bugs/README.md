@@ -697,6 +697,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A server whose machine had been suspended answered without acknowledged samples](suspended-server-outstayed-lease.md)
 - [A target that discovery dropped while its collector was down paged as dead](target-removed-while-collector-was-down-paged.md)
 - [One team could describe another's metric](teams-reach-each-other.md)
+- [A long chain of recording rules fills memory](a-long-chain-of-rules-fills-memory.md)
 - [An export of empty resources held a gateway's decoder](empty-resources-held-a-decoder.md)
 - [A template was parsed outside the budget](a-template-was-parsed-outside-the-budget.md)
 - [A host that teams share broke a join with `vouch_producer_up`](a-shared-host-broke-a-join.md)
