@@ -23,7 +23,7 @@ inherits its series, and a silent lane lapses only beside somebody who would kno
 | More paths for more orders | It had stopped converging. |
 | A bitmap of series for each scrape, 32 to a lane | It costs every sample, and a kubelet gives each sample a time of its own, so the bitmaps would be evicted at once. The same answers follow from each series' first and last sample and its breaks, and are only needed once a series is late. |
 | Ending a series as soon as its `up` has a marker, or its count is met | Its own marker is mostly in another queue, and a marker of ours would take the place of a value that was only late. So proof is looked for once the series is overdue. |
-| Naming a relabelled target for five minutes | Tried in 0.3, and undone: every rollout paged. Now it is named just while `up` is 0, and [counts against coverage](bugs/a-first-minute-failure-withholds-nothing.md). |
+| Naming a relabelled target for five minutes | Tried in 0.3, and undone: every rollout paged. Now it is named just while `up` is 0, and counts against coverage after a minute. |
 
 ## Targets whose series are elsewhere
 

@@ -122,7 +122,7 @@ func TestAnEndingIsNoPartOfTheFailureAtANewAddressThatFollowsIt(t *testing.T) {
 		up     string
 		failed int
 		want   string
-	}{"the scrape succeeded": {"1", 68, "1"}, "the target was gone for long": {"stale", 100, "incomplete; a absent"}} {
+	}{"the scrape succeeded": {"1", 68, "1"}, "the target was gone for long": {"stale", 100, "1; a absent"}} {
 		t.Run(name, func(t *testing.T) {
 			s := newScene(t, `sum(x)`)
 			up, series := onlyPushgateway(s, "pushgateway")

@@ -134,17 +134,17 @@ func TestAFirstScrapeIsWaitedForUntilItMeetsItsCount(t *testing.T) {
 	}
 }
 
-func TestAPodThatRefusesItsFirstScrapesWithholdsOnlyAStrictSum(t *testing.T) {
+func TestARolloutThatRefusesItsFirstScrapesWithholdsNothingForAMinute(t *testing.T) {
 	s := newScene(t)
 	s.senders["b"] = &sender{series: "x{instance='b'} 1", every: 10}
 	s.pushAt(upOfJ+"1"+xOfJ+"1", 10, 20, 30)
 	s.pushAt(upOfJ+"stale"+xOfJ+"stale", 40)
 	s.senders["a"] = &sender{series: "up{instance='a',job='j',revision='2'} 0", every: 10}
 	s.until(150)
-	for _, at := range []int{70, 140} {
-		s.want(`sum(x)`, at, `incomplete; a failing {__name__="x"}`)
-		if _, err := s.Ask(`sum(x)`, querytest.At(fromStart(at))); err != nil {
-			t.Errorf("at %d a plain sum gives %v", at, err)
+	for at, withheld := range map[int]bool{70: false, 140: true} {
+		s.wantNamed(`sum(x)`, at, true)
+		if _, err := s.Ask(`sum(x)`, querytest.At(fromStart(at)), querytest.MinCoverage(1)); (err != nil) != withheld {
+			t.Errorf("at %d a strict sum gives %v", at, err)
 		}
 	}
 }

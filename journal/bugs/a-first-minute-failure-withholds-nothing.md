@@ -1,4 +1,4 @@
-# A target that fails in its first minute withholds nothing
+# A target that fails in its first minute withholds nothing (open)
 
 **How it showed.** A group is shown, with a warning, though most of its targets are failing just after a return or a change of labels. The manual had made an exception of this, where it had been promised otherwise.
 
@@ -6,9 +6,8 @@
 
 **Cause.** A new pod fails like that while it starts, and a rollout must not blank its panels.
 
-**Fix.** The exception is gone. Such a target counts from its first failed scrape, like one that restarts in place. A pod with a new `instance` has had no series, and still counts against nothing.
+**Fix.** None. Counting such a target from its first failed scrape was built, and undone. In an independent test eight pods served throughout a rollout with a surge of a quarter.
+The new pods got the addresses of removed ones, and failed for 40 s. The removed pods' series then counted against coverage: 80 to 86 of 109 whole sums were refused in three runs of three, where none had been. In two of them a true page came over 40 s later.
+A new pod at an old address sends what a target does that fails on its return.
 
-**Test.** `TestATargetThatFailsOnItsReturnCountsAgainstCoverage`. `TestAPodThatRefusesItsFirstScrapesWithholdsOnlyAStrictSum` replaces the test that pinned the exception.
-
-**Cost.** A Prometheus pushed 20 targets that kept their `instance`, got a new label and failed as they did so. With one at a time, answers and alerts were as before.
-With five at a time for three minutes, their sum was refused throughout, and `VouchRulesUnknown` fired after two minutes. The sum had been shown a quarter short, with a warning.
+**Test.** `TestATargetThatFailsOnItsReturnCountsAgainstCoverage` in `internal/query` is expected to fail.

@@ -16,4 +16,4 @@
 
 **Fix.** [Ending on proof](../ending-on-proof.md): a series stays among its target's last known ones until a scrape succeeds without it.
 
-**Test.** `TestAPodThatIsSoonBackAndFailingIsNamed` and `TestAPodThatRefusesItsFirstScrapesWithholdsOnlyAStrictSum`.
+**Test.** `TestAPodThatIsSoonBackAndFailingIsNamed` and `TestARolloutThatRefusesItsFirstScrapesWithholdsNothingForAMinute`.

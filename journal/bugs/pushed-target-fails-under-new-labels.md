@@ -9,6 +9,6 @@
 **At first.** One was built, and undone. It took a new `up` that began as 0, with the `job` and `instance` of one that had just been removed, for the same target. No such target was clean any more.
 But a healthy rollout whose pods keep their addresses, and refuse their first scrapes, sends the same. A tester had 17 to 20 of 20 such hosts named for five minutes, and `VouchRulesUnknown` paged in three runs of three. That takes only plain use, and this bug takes a change of labels together with a failure, for which `up == 0` pages.
 
-**Fix.** [Ending on proof](../ending-on-proof.md): a target under new labels succeeds the old one, whose series are named just while its `up` is 0. At first that [withheld nothing for a minute](a-first-minute-failure-withholds-nothing.md).
+**Fix.** [Ending on proof](../ending-on-proof.md): a target under new labels succeeds the old one, whose series are named just while its `up` is 0. For the first minute that withholds nothing, so a rollout pages nobody.
 
-**Test.** `TestAPushedTargetThatFailsUnderNewLabelsIsNamed` and `TestAPodThatRefusesItsFirstScrapesWithholdsOnlyAStrictSum`.
+**Test.** `TestAPushedTargetThatFailsUnderNewLabelsIsNamed` and `TestARolloutThatRefusesItsFirstScrapesWithholdsNothingForAMinute`.

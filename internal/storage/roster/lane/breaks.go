@@ -363,7 +363,7 @@ func (l *Lane) extentOf(a scrapes.Absence) absence.Extent {
 	case scrapes.Unconfirmed:
 		return absence.Extent{Cause: absence.Overdue, Span: a.Span, Untimed: true}
 	}
-	return absence.Extent{Cause: absence.Failing, Span: a.Span}
+	return absence.Extent{Cause: absence.Failing, Span: a.Span, Untimed: a.Cause == scrapes.Starting}
 }
 
 // keep takes an absence that will be derived no more.

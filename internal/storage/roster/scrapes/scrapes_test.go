@@ -135,7 +135,7 @@ func (r *receiver) named(c Column) string {
 		for turn, at := range r.times {
 			at += 100 // The older times of a target that jitters are only kept roughly.
 			if a.From < at && at <= a.To {
-				row[turn] = "fgu"[a.Cause]
+				row[turn] = "fsgu"[a.Cause]
 			}
 		}
 	}
@@ -157,9 +157,9 @@ func TestWhatABreakMeans(t *testing.T) {
 		"it is back later than its target":     {"x 11s..1", "up 110111", "..fgg."},
 		"a removal":                            {"x 11s...", "up 11s...", "...... E"},
 		"a failure until the removal":          {"x 11s...", "up 1100s.", "..ff.. E"},
-		"back failing long after the removal":  {"x 11s.........", "up 11s....00000", ".......fffff F"},
+		"back failing long after the removal":  {"x 11s.........", "up 11s....00000", ".......ssssf F"},
 		"back failing at once":                 {"x 11s...", "up 11s.00", "..ffff F"},
-		"failing under new labels":             {"x 11s..", "up 11s..", "up,zone=b ...00", "..fff F"},
+		"failing under new labels":             {"x 11s..", "up 11s..", "up,zone=b ...00", "..sss F"},
 		"another cluster's target fails":       {"x,zone=a 11s..", "up,zone=a 11s..", "up,zone=b 11100", "..... E"},
 		"honor_labels gives it another job":    {"x,job=k 11s...", "up 110000", "..ffff F"},
 		"its labels tell two targets apart":    {"x,path=a 11s.", "up,path=a 1111", "up,path=b 1100", ".... E"},
@@ -266,7 +266,7 @@ func TestVerdictsAreRightAndTheSameInAnyOrder(t *testing.T) {
 			want, got := inOrder.named(c), shuffled.named(c)
 			right := got == want
 			for turn, lacks := range failed[c] {
-				named := want[turn] == 'f'
+				named := want[turn] == 'f' || want[turn] == 's'
 				mayBe := !lossless || movedAndFailing.MatchString(h.rows[len(failed)][turn:])
 				right = right && (named == lacks || named && mayBe)
 			}

@@ -9,6 +9,9 @@ import (
 const (
 	// lookback is for how long a query sees a sample.
 	lookback = 5 * 60_000
+	// startingUp is for how long a target that had been removed may fail before that counts against coverage.
+	// A new pod refuses its first scrapes.
+	startingUp = 60_000
 	// maxStrangers bounds the targets that are asked about a series whose labels do not point to them.
 	maxStrangers = 64
 )
@@ -43,6 +46,7 @@ type Cause uint8
 // The causes.
 const (
 	Failure     Cause = iota // its target's scrapes failed, or nothing shows that they did not
+	Starting                 // likewise, but the target is only just back, so this counts against no group
 	Gap                      // it came back later than its target
 	Unconfirmed              // its target came back without it. It has probably ended, so this counts against no group
 )
@@ -350,7 +354,7 @@ func (d *derivation) walk(place int32, since, turn int64) {
 			starting = starting || since == batch.Forever || place != was
 		default:
 			since = min(since, max(turn, d.At))
-			d.failRun(t, since, end)
+			d.failRun(t, since, turn, end, starting)
 			since = end
 		}
 		turn = end
@@ -362,9 +366,13 @@ func (d *derivation) walk(place int32, since, turn int64) {
 }
 
 // failRun names a run of failed scrapes, and the time before it that nothing accounts for.
-func (d *derivation) failRun(t *target, since, end int64) {
+func (d *derivation) failRun(t *target, since, first, end int64, starting bool) {
 	if end == batch.Forever && t.givenUp != 0 { // It was removed, and left no marker.
 		end = t.givenUp + 1
+	}
+	if starting {
+		d.name(Starting, since, min(end, first+startingUp))
+		since = first + startingUp
 	}
 	d.fail(Failure, since, end)
 }
