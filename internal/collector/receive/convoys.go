@@ -25,8 +25,9 @@ const (
 	convoyAfter = 3 * time.Second
 	// A convoy that has so many bytes leaves at once, whatever is under way.
 	fullConvoy = 768 << 10
-	// longestConvoy is for how long one that is under way keeps the next waiting.
-	longestConvoy = 3 * time.Second
+	// longestConvoy is for how long one that is under way keeps the next waiting. It outlasts a server's wait for
+	// verdicts, or convoys would break up just when the servers are slowest.
+	longestConvoy = 9 * time.Second
 )
 
 // A PressureTracker is a Cluster that can tell when its servers are short of cores.

@@ -100,8 +100,8 @@ func New(seeds []string, client *http.Client, logger *slog.Logger) (*Uplink, err
 	return u, nil
 }
 
-// pressedFor is how long a server's word on that holds.
-const pressedFor = 5 * time.Second
+// pressedFor is how long a server's word on that holds. A server can take 8 s to give the next.
+const pressedFor = 12 * time.Second
 
 // IsPressed reports whether late samples have lately had to wait for some server's cores.
 func (u *Uplink) IsPressed() bool {

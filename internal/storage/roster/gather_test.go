@@ -150,8 +150,8 @@ func TestAPairsBacklogReadsNoMoreSamplesThanItsPunctualScrapes(t *testing.T) {
 					s.sendAs(batch.HAReplica(1+piece%2), piece/2, start+50_000+sent[piece], 1)
 				}
 			}
-			if at >= start+200_000 && behind > 0 {
-				s.holdUpUntil(at+10_000, at-behind)
+			if at >= start+200_000 && behind > 0 { // A log that is far behind has few ticks.
+				s.holdUpUntil(s.clock+1, at-behind)
 			}
 		}
 		return reads

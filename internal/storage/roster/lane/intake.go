@@ -241,10 +241,10 @@ func (in *Intake) Finish() Outcome {
 }
 
 // onlyDrains holds for more of a backlog if the producer has several senders, whose verdict costs many times what a scrape does:
-// for whole scrapes too, and for those that are waited for only because the cluster has held them up.
+// for whole scrapes and eventful ones too, and for those that are waited for only because the cluster has held them up.
 func (in *Intake) onlyDrains() bool {
 	isPart := 2*len(in.columns) <= in.size || len(in.columns) < in.open // Several queues' pieces may have been gathered.
-	isPiece := in.news && len(in.Events) == 0 && (isPart || in.Shared) && in.size > manySeries
+	isPiece := in.news && (len(in.Events) == 0 && isPart || in.Shared) && in.size > manySeries
 	carriesOn := in.state == Live && !in.eventful && !(in.Shared && in.Changed)
 	if !isPiece || !in.isRemoteWrite() || in.state == Retired || carriesOn {
 		return false

@@ -8,6 +8,7 @@ const longestLateWait = 20_000
 
 // lateDue returns until when a value waits for being late: for as long again, and at least as long as its lane's older ones.
 // The time in which the cluster holds both replicas up does not count against the leader.
+// That word must last until the next tick, and a log that is far behind has few.
 func (s *Splice) lateDue(w wait, i int32, leader Lane) (until int64) {
 	own, leaders := s.source.Sender(w.lane), s.source.Sender(leader)
 	if !own.Replica || !leaders.Replica {
@@ -15,7 +16,7 @@ func (s *Splice) lateDue(w wait, i int32, leader Lane) (until int64) {
 	}
 	usual := s.source.Standing(w.lane, i).Delay
 	of := func(w wait) int64 { return w.arrived + min(w.arrived-w.t-usual, longestLateWait) }
-	until = max(of(w), min(own.HeldUp, leaders.HeldUp)+turnWait)
+	until = max(of(w), min(own.HeldUp, leaders.HeldUp)+longestLateWait)
 	for _, older := range s.columns[i].waiting {
 		if older.lane == w.lane && older.t < w.t && !older.marker {
 			until = max(until, of(older))
