@@ -5,7 +5,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 
 - [A cluster that was short of cores never made up the backlog of pairs](a-backlog-of-pairs-sustains-itself.md)
 - [Readers take the cores from a large backfill](readers-starve-a-large-backfill.md)
-- [A busy cluster can take minutes to recover from a short gap in pushes](a-backlog-sustains-itself.md)
+- [A busy cluster can take over two minutes to recover from a short gap in pushes](a-backlog-sustains-itself.md)
 - [An export that a shutdown cancels is missing from clean answers](a-cancelled-export-is-clean.md)
 - [A replacement or a drain could stall, or fill a server](a-change-of-servers-does-not-end.md)
 - [A deletion that the network had held up deleted samples that came after its second attempt](a-change-that-the-network-held-up.md)

@@ -24,9 +24,18 @@ Each row is one run of 1,200 hosts on two cores. Other work shared the machine, 
 
 In replays, the first change halved the cost of a backlog. The second ended all 90,000 decisions to publish a standby's sample in a start, and halved the cost again.
 
-**What is left.** When a gateway dies, a standby's last scrape is published if the leader's had not come. Those metrics do change hands, so the first 30 s after the gap gain nothing.
+**That was not enough for 2,400 hosts,** which still got a tenth of their pushes through after three minutes. Acks there took over 8 s, and we took it that each remedy lapsed just then. Four more changes went in together, so none is measured alone:
 
-**Test.** `TestAPairsBacklogReadsNoMoreSamplesThanItsPunctualScrapes`, the pair in `TestABacklogInPiecesLeavesFewCatalogsAndThenNoAbsence`, and `TestAStandbyThatIsHeldUpStillTakesOverFromADeadLeader`.
+- The word that a pair is held up lasts 20 s, and not 7.5, since a log that is far behind has few ticks.
+- A gateway believes for 12 s that the servers are pressed, and not for 5.
+- A convoy waits 9 s for the one before it, and not 3.
+- A pair's late pieces wait to be added up even if they begin or end series, as a replica's first scrape does.
 
-**What it cost.** A leader that dies while the cluster holds both replicas up is replaced later: 7.5 s after the stuck pushes have passed its next turn by `--overdue`. Answers wait meanwhile, or name the host.
+Those senders then caught up after 130 s, and calm took 79% of the cores. After 60 s without the gateway, the backlog had drained after 115 s, dashboards were back after 125 s, and every page came.
+
+**What is left.** That is [still over two minutes](a-backlog-sustains-itself.md). When a gateway dies, a standby's last scrape is published if the leader's had not come. Those metrics do change hands, so the first 20 to 30 s after the gap gain nothing.
+
+**Test.** `TestAPairsBacklogReadsNoMoreSamplesThanItsPunctualScrapes`, the pair in `TestABacklogInPiecesLeavesFewCatalogsAndThenNoAbsence`, and `TestAStandbyThatIsHeldUpStillTakesOverFromADeadLeader`. Of the four later changes, only the first has a test.
+
+**What it cost.** A leader that dies while the cluster holds both replicas up is replaced later: 20 s after the stuck pushes have passed its next turn by `--overdue`, or after an outage of the servers. Answers wait meanwhile, or name the host.
 The steps that a pair's backlog has filled stay withheld until it has come up to 45 s further, or has paused for 5 s.

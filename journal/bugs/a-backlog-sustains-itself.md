@@ -1,4 +1,4 @@
-# A busy cluster can take minutes to recover from a short gap in pushes (open)
+# A busy cluster can take over two minutes to recover from a short gap in pushes (open)
 
 **How it showed.** 5,000 hosts pushed through eight Prometheus-like senders to three servers, which calm kept 60% busy on two cores. After 45 s without the gateway, the backlog grew for good.
 Every dashboard failed, most pages never came, healthy hosts were named, and the servers called themselves full. Pairs of senders had [causes of their own](a-backlog-of-pairs-sustains-itself.md).
@@ -37,9 +37,25 @@ Each row is one run on two cores, of which calm took 70 to 80%. Other work share
 | late rules wait | 60 s | drained after 55 s; dashboards were back after 70 s, and every page came |
 | the same with 5,000 hosts | 45 s | drained after 130 s, and every page came; **dashboards were not back after 180 s** |
 
-**What is left.** The promise is two minutes. The last 15 s of a backlog drain slowly, and the repairs and rules that have waited then keep the cores full.
-After a minute without all servers, an earlier build took 30 s to replay its logs, and had drained the backlog after 130 s. Dashboards were not back after 170 s, since the summaries were still being built again.
-No test of CI is large enough to show either.
+Later profiles showed three more loops. A gateway sent a slow convoy to a second server too, which applied it again. A piece with several scrapes, as a small sender's are, was still over its quota.
+And the rules' scheduler looked at every producer five times a second, which took 6% of the servers' time. Pressed servers now get no hedges, a late piece may span a minute, and the scheduler rests for up to 2 s.
+
+These are the seconds from the end of the fault until no dashboard failed. Each figure is one run on a shared machine, and no page was lost in any.
+
+| hosts; servers; cores | calm | fault | before those three | after |
+| --- | --- | --- | --- | --- |
+| 5,000; 3; 2 | 65 to 78% | no gateway for 45 s | 90, 80 | 60 |
+| the same | about 70% | no server for 60 s | 125 | 95 |
+| 1,200 by pairs; 3; 2 | about 60% | no gateway for 60 s | 100 | 85 |
+| the same | 57% | no server for 60 s | | 50 |
+| 2,400 by pairs; 3; 2 | 79% | no gateway for 60 s | | **125**, with [four more changes](a-backlog-of-pairs-sustains-itself.md) |
+| 2,400; 12; 4 | 60% | no gateway for 60 s | | 35 |
+
+So the 180 s of the first table did not come again, even before those changes.
+
+**What is left.** The promise is two minutes, and a cluster that is 80% busy can miss it. Dashboards stay away for 10 to 55 s after the backlog has drained. We found no loop in that time:
+the cores compute the steps that were put off, and the rules that have waited. Pages that fell due in the fault were up to 180 s late. No test of CI is large enough to show that.
+We did not answer from unrepaired summaries with the late hosts named, since such an answer would lack samples that were acknowledged.
 
 **What failed.** An earlier gateway let only some late senders go while acks took over 500 ms. That drained the backlog in 185 s. But 0.3 to 0.9 s of delay before an idle server passed for overload,
 and senders that could never catch up kept their turns, which starved healthy ones. The code is `convoy.go` of `1329bf26`. Rests of 7 and 31 times gained nothing that one run could show.
