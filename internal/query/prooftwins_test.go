@@ -76,7 +76,7 @@ func TestWithoutACountAMarkerThatARestoreHasLostSoonWithholdsNothing(t *testing.
 			s.Jump(fromStart(130))
 			s.senders["stays"] = &sender{series: kept, every: 5}
 			s.until(220)
-			s.want(`sum(x)`, 215, `1; a gap {k="2"}`)
+			s.want(`sum(x)`, 215, `3; a gap {k="2"}`) // No marker was saved, and none is made up.
 			stalled, want := &sender{series: gone, every: 5}, "1"
 			if sequel != "ended" {
 				s.senders["stalled"], want = stalled, "3"

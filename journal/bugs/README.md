@@ -799,3 +799,4 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Sent history under a recorded name depended on who asked first](a-copy-was-judged-by-the-whole-range.md)
 - [A cut did not fix `ALERTS` or `vouch_server_up`](a-cut-did-not-fix-alerts.md)
 - [A cut was called expired while the server that kept it was away](a-cut-was-called-expired-while-its-keeper-was-away.md)
+- [After a restore, a pushed series got a stale marker that nobody had sent](a-restore-made-up-a-marker.md)

@@ -9,8 +9,9 @@ import (
 const backWithin = 60_000
 
 // endIfMarkerWasLost is for a pushed series that is late. If the rest of its member is back after a restore, it has most likely ended
-// since the backup. So it leaves answers, and counts against no group. But its queue may have stalled, so it stays named for as long as any overdue one.
-func (v *review) endIfMarkerWasLost(i int32) (ended bool) {
+// since the backup. So it counts against no group. Nobody knows when it ended, and its queue may only have stalled, so it gets no marker,
+// and stays named for as long as any overdue one.
+func (v *review) endIfMarkerWasLost(i int32) bool {
 	s := v.at(i)
 	if s.heardAt() >= v.Restored || v.collector() != nil || s.has(isUp|stale) || s.imported() || !s.timed() {
 		return false
@@ -22,7 +23,7 @@ func (v *review) endIfMarkerWasLost(i int32) (ended bool) {
 	lost := v.missingOf(i, absence.Gap, v.Restored)
 	v.noted.Add(lost, i)
 	v.doubtLookback(i, batch.Span{From: v.Restored, To: back})
-	v.endBy(i, s.last+s.interval(), true)
+	v.setStatus(s, ended)
 	return true
 }
 
