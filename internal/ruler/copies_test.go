@@ -58,6 +58,7 @@ func TestAStepCountsACopyAlikeInEveryRange(t *testing.T) {
 	}
 	g := engine.Grid{Start: epoch + 30_000, End: d.Now(), Step: 15_000}
 	for _, expr := range []string{`all`, `most`, `sum(r)`, `sum(r offset 7s)`, `sum(timestamp(r))`, `sum(sum_over_time(r[40s]))`,
+		`sum(sum_over_time(r[40s] offset 7s))`, `sum(quantile_over_time(scalar(vector(1)), r[40s]))`,
 		`sum_over_time(sum(r)[40s:10s])`, `sum_over_time(sum(max_over_time(r[20s]))[30s:10s])`} {
 		graph := engine.ToMatrix(must(d.Ask(expr, g)).Value)
 		if len(graph) != 1 || len(graph[0].Floats) != g.Len() {

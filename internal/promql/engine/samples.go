@@ -45,3 +45,9 @@ func AppendSamples(s promql.Series, it chunkenc.Iterator) promql.Series {
 type Aggregator interface {
 	Aggregate(into *window.Series) (ok bool, _ error)
 }
+
+// A PartlyHidden is a series that some windows of a range are not to see, though they cover its samples.
+type PartlyHidden interface {
+	// Hidden returns a test of a window's end, or nil if all see it. Who calls it before reading the samples undertakes to leave those windows out.
+	Hidden() func(end int64) bool
+}

@@ -193,6 +193,10 @@ func (s *scan) each(ev *evaluation, visit func(promql.Series) (more bool, _ erro
 		}
 		s.makeRoom()
 		series, before := set.At(), len(s.points)
+		var hidden func(int64) bool
+		if partly, is := series.(PartlyHidden); is {
+			hidden = partly.Hidden()
+		}
 		onlyFloats, err := s.add(ev.ctx, series, &it)
 		if err = cmp.Or(err, ev.ctx.Err()); err != nil || !onlyFloats {
 			ev.unscannable = s.selector
@@ -205,6 +209,10 @@ func (s *scan) each(ev *evaluation, visit func(promql.Series) (more bool, _ erro
 			s.windowed = 0
 		}
 		result := promql.Series{Metric: series.Labels(), Floats: slices.Clip(s.points[before:]), Histograms: s.histograms}
+		if hidden != nil {
+			result.Floats = slices.DeleteFunc(result.Floats, func(p promql.FPoint) bool { return hidden(p.T - offset) })
+			result.Histograms = slices.DeleteFunc(result.Histograms, func(p promql.HPoint) bool { return hidden(p.T - offset) })
+		}
 		if isEmpty(result) {
 			continue
 		}

@@ -20,8 +20,8 @@ import (
 )
 
 // A step's value must not depend on the other steps that are evaluated with it. So a possible copy is left out of just the steps at which its
-// selector sees a result too. Stale markers hide it from an instant selector. The windows of a range share their samples, so there the steps
-// are evaluated in stretches, in each of which a series either counts or does not.
+// selector sees a result too. Stale markers hide it from an instant selector. The windows of a range share their samples, so there the
+// engine's scan drops its results. Where Prometheus's engine reads it, the steps are evaluated again in stretches, in each of which it either counts or does not.
 
 // A stretch is the steps that the engine is evaluating.
 type stretch struct {
@@ -162,27 +162,46 @@ func (s *stretch) hide(sent *selected, results sight, times []tile.Span) (steps 
 		}
 		last, wasHidden, counts = i, hidden, counts || !hidden
 	}
-	// A sample that shows again after a marker has a new timestamp.
-	if before, _ := rd.Width(); before > 0 || slices.ContainsFunc(rd.Path, function.ReadsSelector.In) {
+	isSubquery := func(n parser.Node) bool { _, is := n.(*parser.SubqueryExpr); return is }
+	switch before, _ := rd.Width(); {
+	case before == 0 && !slices.ContainsFunc(rd.Path, function.ReadsSelector.In): // A sample that shows again after a marker has a new timestamp.
+		sent.mask, counts = &mask{stretch: s, hidden: results}, true
+	case slices.ContainsFunc(rd.Path, isSubquery):
 		s.breaks = append(s.breaks, breaks...)
-		return steps, counts, nil
+	case breaks != nil:
+		sent.mask = &mask{s, results, breaks}
 	}
-	sent.mask = &mask{results, s.lookback}
-	return steps, true, nil
+	return steps, counts, nil
 }
 
-// A mask has the times at which an instant selector is not to see a series.
+// A mask has the times at which a selector is not to see a series.
 type mask struct {
-	hidden   sight
-	lookback int64
+	stretch *stretch
+	hidden  sight
+	breaks  []int // nil if markers will do
 }
 
+// Hidden makes it an engine.PartlyHidden.
+func (s *selected) Hidden() func(end int64) bool {
+	m := s.mask
+	if m == nil || m.breaks == nil {
+		return nil
+	}
+	s.mask = nil
+	return func(end int64) bool { return m.hidden.meets(tile.Span{From: end, To: end}) }
+}
+
+// cover hides some of a series' points, or else has the stretch broken up.
 func (m *mask) cover(rd *read, points []point) []point {
+	if m.breaks != nil {
+		m.stretch.breaks = append(m.stretch.breaks, m.breaks...)
+		return nil
+	}
 	markers := make([]point, len(m.hidden))
 	for i, span := range m.hidden {
 		markers[i] = point{t: span.From, until: span.To + 1, f: math.Float64frombits(value.StaleNaN)}
 	}
-	return rd.prefer(markers, withinLookback(points, m.lookback))
+	return rd.prefer(markers, withinLookback(points, m.stretch.lookback))
 }
 
 // withinLookback has no point stand for longer than a lookback.
