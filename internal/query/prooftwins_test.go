@@ -1,12 +1,14 @@
 package query_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 // These twins differ in whether something has ended. See twins_test.go.
@@ -95,4 +97,22 @@ func TestWithoutACountAMarkerThatARestoreHasLostSoonWithholdsNothing(t *testing.
 			}
 		})
 	}
+}
+
+func TestASeriesThatEndedSinceAFreshBackupLeavesTheSum(t *testing.T) {
+	const kept = `x{instance="a",k="1"} 1`
+	s := newScene(t, `sum(x)`).play(arrivals(t, []stint{{series: kept + "\nx{instance='a',k='2'} 2", from: 5000, to: 100_000, every: 5000}}))
+	s.ShardOf("a").Restored(fromStart(130))
+	s.Jump(fromStart(130))
+	s.senders["stays"] = &sender{series: kept, every: 5}
+	s.until(255)
+	a, err := s.Ask(`sum(x)`, querytest.At(fromStart(250)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var symptom error
+	if sum := a.Value.(promql.Vector)[0].F; sum != 1 {
+		symptom = fmt.Errorf("two minutes after the restore, the sum is %v", sum)
+	}
+	testkit.KnownIssue(t, "a-restore-loses-a-pushed-marker", symptom)
 }

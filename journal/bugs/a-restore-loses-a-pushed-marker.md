@@ -1,4 +1,4 @@
-# A pushed series whose stale marker a restore has lost withheld its groups for five minutes
+# A pushed series whose stale marker a restore has lost withheld its groups for five minutes (open)
 
 **How it showed.** A backup was restored under load. The pushed series that had ended since the backup were named as absent for five minutes, and a count of series that churn had every group withheld for as long.
 
@@ -16,3 +16,4 @@ Once the rest of its job has been back for a minute, the series counts against n
 
 **Test.** `TestAWholeScrapeEndsAPushedSeriesWhoseMarkerARestoreHasLost`, and `TestWithoutACountAMarkerThatARestoreHasLostSoonWithholdsNothing`. The second replaces a test that was expected to fail, and demanded that nobody be named.
 `TestWithoutACountAMarkerThatARestoreHasLostIsNamedLikeAStalledQueue` has the twins that rule that out.
+`TestASeriesThatEndedSinceAFreshBackupLeavesTheSum` shows the cost, and is expected to fail.
