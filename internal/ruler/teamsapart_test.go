@@ -144,7 +144,7 @@ func TestTheClustersRetentionAndATeamsEachKeepWhatWasSent(t *testing.T) {
 	}
 }
 
-func TestAHostThatTeamsShareJoinsWithOneProducerUp(t *testing.T) {
+func TestAHostThatTeamsShareHasAProducerUpForEach(t *testing.T) {
 	s := newStory(t, `alert: HostDead, expr: vouch_producer_absent`)
 	s.Limits.Quotas = quota.EncodeWithTeams(quota.Basis{}, nil, []string{`{depot="a"}`, `{depot="b"}`})
 	want := func(expr string, value float64) {
@@ -156,11 +156,12 @@ func TestAHostThatTeamsShareJoinsWithOneProducerUp(t *testing.T) {
 			t.Errorf("%s: %v", expr, err)
 		}
 	}
-	const stays, join = `up{instance="node",job="j",depot="a"} 1`, `up{depot="a"} * on (instance) group_left vouch_producer_up`
+	const stays, join = `up{instance="node",job="j",depot="a"} 1`, `up{depot="a"} * on (instance) group_left () min by (instance) (vouch_producer_up)`
 	s.until(100, 5, stays+"\n"+`up{instance="node",job="k",depot="b"} 1`)
 	want(join, 1)
 	s.until(200, 5, stays)
 	want(join, 0)
+	want(`sum(vouch_producer_up)`, 1)
 	want(`vouch_producer_up{depot="a"}`, 1)
 	want(`vouch_producer_up{job="k"}`, 0)
 	want(`sum(vouch_producer_up{depot=~"a|b"})`, 1)

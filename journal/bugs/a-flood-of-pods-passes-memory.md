@@ -10,6 +10,6 @@ And each grew by 1.5 KiB as it fell silent, which nothing can refuse. Producers 
 **Fix.** Each server's ticks give a shard room for new producers, by half of the memory that is left. Beyond it a batch is `Busy`, so nothing is lost if the server turns out to have room.
 The reserve counts 8 KiB for a producer, and 2 KiB are set aside for each one's leaving. The room alone gave 581 MiB, and all together 477.
 
-**Cost.** A server of 512 MiB takes 32,000 such pods, not 48,000. A fleet that needs over half of the free memory takes a few more seconds to join.
+**Cost.** A server of 512 MiB takes 32,000 such pods, not 48,000. Of 40,000 steady hosts with two series each, which used to fit, it refuses 6,000. A fleet that needs over half of the free memory takes a few more seconds to join.
 
 **Test.** `TestNewProducersAreChargedBeforeTheHeapShowsThem`.

@@ -6,7 +6,7 @@
 
 **Cause.** [A fix](a-shared-name-hid-a-teams-own.md) gave such a host one series for each team.
 
-**Fix.** Those that a selector matches are one series again, with their common labels and their least value. They stay apart where the selector or a `by` needs the labels in which they differ, and under `max by`.
-The greatest value would have let one team mute `vouch_producer_up == 0` for another.
+**Decision.** That stays, and the changelog has the step: join with `min by (instance)`.
+Merging the series that a selector matches was built, and undone. An independent test then had `sum` and `sum(sum by (job))` differ, and an alert lose the label that routes it. A clear error is better than that.
 
-**Test.** `TestAHostThatTeamsShareJoinsWithOneProducerUp`.
+**Test.** `TestAHostThatTeamsShareHasAProducerUpForEach`.

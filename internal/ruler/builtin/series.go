@@ -32,7 +32,7 @@ func Presence(rosters *query.Rosters, rules *rule.Set, overdue time.Duration, ma
 	name := engine.MetricName(matchers)
 	underMax := hints != nil && hints.Func == "max" && hints.By
 	var by []string
-	if hints != nil && hints.By {
+	if underMax {
 		by = slices.Sorted(slices.Values(hints.Grouping))
 	}
 	var since int64
@@ -42,7 +42,6 @@ func Presence(rosters *query.Rosters, rules *rule.Set, overdue time.Duration, ma
 	var group []byte
 	replaced := rosters.Replacements()
 	liveSince := map[string]int64{} // by group
-	acrossTeams := map[string][]Timeline{}
 	visit := func(c *rosterview.Catalog, changes []rosterview.Change) {
 		stands := underMax && len(changes) == 1 && changes[0].State == rosterview.Live
 		if stands {
@@ -64,11 +63,6 @@ func Presence(rosters *query.Rosters, rules *rule.Set, overdue time.Duration, ma
 		if !engine.Matches(matchers, t.Labels) {
 			return
 		}
-		if key := c.KeyAcrossTeams(); key != "" && name == ownseries.ProducerUp && !underMax {
-			key += string(t.Labels.BytesWithLabels(nil, by...))
-			acrossTeams[key] = append(acrossTeams[key], t)
-			return
-		}
 		all = append(all, t)
 		if stands {
 			liveSince[string(group)] = changes[0].At
@@ -76,12 +70,6 @@ func Presence(rosters *query.Rosters, rules *rule.Set, overdue time.Duration, ma
 	}
 	for i, s := range rosters.Shards {
 		s.Roster().Presence(rosters.Positions[i], mint, overdue.Milliseconds(), name == ownseries.ProducerAbsent, visit)
-	}
-	for _, parts := range acrossTeams { // A join on the producer label needs one series.
-		if whole := lowestOf(parts); engine.Matches(matchers, whole.Labels) {
-			parts = []Timeline{whole}
-		}
-		all = append(all, parts...)
 	}
 	return all
 }

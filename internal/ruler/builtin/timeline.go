@@ -10,8 +10,6 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/prometheus/prometheus/util/annotations"
-
-	"vouch/internal/storage/roster/absence"
 )
 
 // A Timeline is a series whose samples are made up when they are read.
@@ -49,37 +47,6 @@ func (t *Timeline) add(s valueSpan) {
 	if s.from < s.until {
 		t.valueSpans = append(t.valueSpans, s)
 	}
-}
-
-// lowestOf returns the least value of some timelines of presence at each time. It has the labels that the last of them to end share.
-func lowestOf(parts []Timeline) (whole Timeline) {
-	var edges []int64
-	for _, p := range parts {
-		for _, s := range p.valueSpans {
-			edges = append(edges, s.from, s.until)
-		}
-	}
-	slices.Sort(edges)
-	edges = slices.Compact(edges)
-	spans := make([]valueSpan, len(edges))
-	for _, p := range parts {
-		for _, s := range p.valueSpans {
-			for i, _ := slices.BinarySearch(edges, s.from); edges[i] < s.until; i++ {
-				if spans[i].every == 0 || s.value < spans[i].value {
-					spans[i] = valueSpan{edges[i], edges[i+1], s.every, s.value}
-				}
-			}
-		}
-		if endsLast := p.valueSpans[len(p.valueSpans)-1].until == edges[len(edges)-1]; endsLast && whole.Labels.IsEmpty() {
-			whole.Labels = p.Labels
-		} else if endsLast {
-			whole.Labels = absence.Intersect(whole.Labels, p.Labels)
-		}
-	}
-	for _, s := range spans {
-		whole.add(s)
-	}
-	return whole
 }
 
 // Overlaps reports whether the series has a value at some time from start to end.
