@@ -52,29 +52,54 @@ func TestADeadAgentPagesBesideAProberThatIsAnotherProgram(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newStory(t, hostDown+", for: 5m")
-			push := func(job string, program uint16) {
-				b := batch.Batch{Producer: "a", Kind: batch.Push, Origin: 7, Program: program}
-				b.Samples.Add(labels.FromStrings("__name__", "up", "instance", "a", "job", job), []promql.FPoint{{T: s.Now(), F: 1}}, nil)
-				s.Send(&b)
-			}
 			for s.second < 100 {
 				s.until(s.second+5, 0, "")
-				push("node", 1)
+				s.pushUpAs("node", 1)
 				if c.before != 0 {
-					push("probe", c.before)
+					s.pushUpAs("probe", c.before)
 				}
 			}
 			s.Checkpoint()
 			s.Restart()
 			for s.second < 600 {
 				s.until(s.second+5, 0, "")
-				push("probe", c.after)
+				s.pushUpAs("probe", c.after)
 			}
 			if err := s.unless("firing Down", c.pages); err != nil {
 				t.Error(err)
 			}
 		})
 	}
+}
+
+func TestARenamedJobEndsThoughItsSendersUpgradeOverlapsIt(t *testing.T) {
+	for _, c := range []struct {
+		joins, stops int64
+		pages        bool
+	}{{80, 100, false}, {20, 100, true}, {400, 720, true}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			s := newStory(t, hostDown+", for: 5m")
+			for s.second < c.stops+400 {
+				s.until(s.second+5, 0, "")
+				if s.second <= c.stops {
+					s.pushUpAs("old", 1)
+				}
+				if s.second >= c.joins {
+					s.pushUpAs("new", 2)
+				}
+			}
+			if err := s.unless("firing Down", c.pages); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+// pushUpAs pushes from one address, whatever the program.
+func (s *story) pushUpAs(job string, program uint16) {
+	b := batch.Batch{Producer: "a", Kind: batch.Push, Origin: 7, Program: program}
+	b.Samples.Add(labels.FromStrings("__name__", "up", "instance", "a", "job", job), []promql.FPoint{{T: s.Now(), F: 1}}, nil)
+	s.Send(&b)
 }
 
 func TestAHostThatDiesBehindASenderThatStaysRefusedPages(t *testing.T) {

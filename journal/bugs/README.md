@@ -429,6 +429,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A second sender's first scrape can count twice](first-piece-before-its-up.md)
 - [A pair that died beside a third sender held every answer back](a-dead-pair-held-every-answer-back.md)
 - [A reset from before a replica's start let a false one through](an-old-reset-explained-a-false-one.md)
+- [A renamed job paged for good if its sender's upgrade overlapped it](an-overlapped-upgrade-paged-for-good.md)
 - [A replica's backlog of over 15 minutes was not held to one view](an-old-backlog-was-not-compared.md)
 - [A server that stayed full under churn grew past `--memory`](full-server-keeps-growing.md)
 - [A query for the future, or for an old cut with no `time`, was misread](future-instants-are-misread.md)

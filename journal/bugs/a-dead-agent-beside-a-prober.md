@@ -13,7 +13,7 @@
 External labels and hosts' tokens already tell them apart. A token's ID would add little, since senders share the one write token.
 
 **Fix.** In part. A push now also carries a hash of its `User-Agent`, and an `up` does not lapse for one that another program sent beside it. That is no part of the origin, since one sender would then pass for two while gateways are upgraded.
-A sender that is upgraded takes its silent targets along, and an `up` that begins only afterwards may be of any program. Two senders with one address and one `User-Agent` still send what one does that drops a job, and that job is promised to end.
+A sender that is upgraded takes its silent targets along, and an `up` that begins afterwards, or [just before](an-overlapped-upgrade-paged-for-good.md), may be of any program. Two senders with one address and one `User-Agent` still send what one does that drops a job, and that job is promised to end.
 
 **Cost.** Two or three bytes in a pushed batch. If one of two programs at an address is removed without markers, its targets page until they are retired, as they do from two addresses.
 

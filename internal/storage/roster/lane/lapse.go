@@ -103,10 +103,10 @@ func (v *review) isRemovedUnmarked(up int32) bool {
 		replaces := v.job(live.up) == v.job(up) && v.memberOf(live.up) == v.memberOf(up)
 		sameJob = sameJob || replaces
 		theirOrigin, theirProgram := live.lane.scrapes.Origin(live.up)
-		switch follows := live.lane.at(live.up).first > s.last; {
+		switch began := live.lane.at(live.up).first; {
 		case origin != 0 && origin != theirOrigin:
-		case !follows && min(program, theirProgram) != 0 && program != theirProgram: // One sender is never two programs at once.
-		case replaces && follows, v.withoutJob(live.up) == v.withoutJob(up):
+		case min(program, theirProgram) != 0 && program != theirProgram && !s.mayHandOverAt(began):
+		case replaces && began > s.last, v.withoutJob(live.up) == v.withoutJob(up):
 			removed = true
 		}
 	}
@@ -122,6 +122,12 @@ func (v *review) isRemovedUnmarked(up int32) bool {
 	}
 	v.unmarked[up] = removed
 	return removed
+}
+
+// mayHandOverAt reports whether another program that began at a time may be the upgrade of a silent up's sender.
+// One that has run beside it for most of its life, or for longer than a series takes to lapse, is a second sender.
+func (s *series) mayHandOverAt(began int64) bool {
+	return s.last-began < min(began-s.first, endAfter)
 }
 
 func (l *Lane) withoutJob(i int32) uint64 {
