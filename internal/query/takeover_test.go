@@ -106,19 +106,26 @@ func TestAHistogramIsNotWithheldWhileItsNewSpellingTakesOver(t *testing.T) {
 
 func TestAHistogramIsWholeWhileAPairIsUpgradedFromPrometheus2(t *testing.T) {
 	const scrape = "up{instance='a',job='j'} 1\nh_bucket{instance='a',job='j',le='%s'} 1\nh_bucket{instance='a',job='j',le='+Inf'} 2"
-	for _, upgrades := range [][2]int64{{900_000, 100_000}, {100_000, 900_000}, {200_000, 100_000}, {100_000, 200_000}} {
+	for _, upgrades := range [][2][]int64{ // Every second one is a rollback.
+		{{900_000}, {100_000}}, {{100_000}, {900_000}}, {{200_000}, {100_000}}, {{100_000}, {200_000}},
+		{{900_000}, {100_000, 150_000}}, {{900_000}, {100_000, 150_000, 200_000}}, {{250_000}, {100_000, 150_000, 200_000}},
+	} {
 		t.Run(fmt.Sprint(upgrades), func(t *testing.T) {
 			var stints []stint
-			for n, at := range upgrades {
+			for n, changes := range upgrades {
 				as, phase := batch.Batch{HAReplica: batch.HAReplica(n + 1)}, int64(n)*2000
-				stints = append(stints, stint{series: fmt.Sprintf(scrape, "1"), as: as, from: 5000 + phase, to: min(at, 800_000), every: 5000},
-					stint{series: fmt.Sprintf(scrape, "1.0"), as: as, from: at + 5000 + phase, to: 800_000, every: 5000})
+				from := int64(0)
+				for k, to := range append(changes, 800_000) {
+					bound := []string{"1", "1.0"}[k%2]
+					stints = append(stints, stint{series: fmt.Sprintf(scrape, bound), as: as, from: from + 5000 + phase, to: min(to, 800_000), every: 5000})
+					from = to
+				}
 			}
 			s := newScene(t).play(arrivals(t, stints))
 			for at := 50; at < 780; at += 3 {
 				a, err := s.Ask(`sum(h_bucket)`, querytest.At(fromStart(at)), querytest.MinCoverage(0))
 				v, _ := a.Value.(promql.Vector)
-				named, leaderIsWhole := len(a.Warnings) > 0, int64(at)*1000 < upgrades[0]
+				named, leaderIsWhole := len(a.Warnings) > 0, int64(at)*1000 < upgrades[0][0]
 				if err != nil || named && (leaderIsWhole || at > 600) || !named && (len(v) != 1 || v[0].F != 3) {
 					t.Fatalf("the sum for %d is %v, and names %v (%v)", at, v, a.Certificate.Producers.Absent, err)
 				}

@@ -31,6 +31,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A full server refuses known series from a further replica](a-full-server-refuses-a-further-replica.md)
 - [A failure was a clean ending if its up came last, or a Collector sent it](a-guess-is-kept-as-proof.md)
 - [Quantiles were refused once a pair's standby was upgraded to Prometheus 3](a-half-upgraded-pair-lost-its-quantiles.md)
+- [Quantiles were refused once a standby was rolled back to Prometheus 2](a-rolled-back-standby-lost-its-quantiles.md)
 - [The receipt for a held verdict could show a loss that never was](a-held-verdicts-receipt-showed-a-false-loss.md)
 - [A known conflict lapsed while one sender's request was ahead of the others'](a-conflict-lapsed-between-requests.md)
 - [`count(up == 0 or ok == 0) > 0` did not page for dead hosts for five minutes](a-count-of-alternatives-missed-dead-hosts.md)

@@ -45,12 +45,17 @@ func (s *Splice) Respellings(i int32) []int32 {
 	return slices.DeleteFunc(slices.Clone(c.group.spellings[i]), func(other int32) bool { return other == i || c.wasBeside(&s.columns[other]) })
 }
 
-// wasBeside reports whether some lane has had both series at once. One that is upgraded has one after the other.
+// wasBeside reports whether some lane has had both series at once. One that is upgraded or rolled back has one after the other.
 func (c *column) wasBeside(other *column) bool {
 	return slices.ContainsFunc(c.tracks, func(own track) bool {
 		theirs := other.track(own.lane)
-		return theirs != nil && (own.first == theirs.first || own.first < theirs.last && theirs.first < own.last)
+		return theirs != nil && (own.first == theirs.first || !own.follows(theirs) && !theirs.follows(&own))
 	})
+}
+
+// follows reports whether a track began, or its last unbroken run did, only once another had stopped.
+func (t *track) follows(other *track) bool {
+	return t.first >= other.last || min(t.since, t.last) > other.last
 }
 
 // WaitingValues returns the times of a series' values that have yet to be decided.
