@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -39,14 +40,14 @@ func (a *attempt) prepare(ctx context.Context) (err error) {
 	case err != nil:
 		return err
 	case a.req.rule != nil:
-		a.query = a.preparedOf(a.req.rule).steps()
-		return nil
+		a.query, err = a.stepsOf(a.req.rule, a.purse())
+		return err
 	}
 	if err := a.admitSent(ctx); err != nil {
 		return err
 	}
-	a.query = a.withRules(a.query, a.rules, !a.inReading())
-	return nil
+	a.query, err = a.withRules(a.query, a.rules, !a.inReading(), a.purse())
+	return err
 }
 
 // A binding is a query as it reads one book of rules.
@@ -56,10 +57,10 @@ type binding struct {
 	query  *prepared
 }
 
-// withRules returns a query as it reads some rules, which may be nil. Most are just as they were written.
-func (e *Engine) withRules(written *prepared, rules *recording.State, forClient bool) *prepared {
+// withRules returns a query as it reads some rules, which may be nil. Most are just as they were written, as is one that fails.
+func (e *Engine) withRules(written *prepared, rules *recording.State, forClient bool, p purse) (_ *prepared, err error) {
 	if rules == nil {
-		return written
+		return written, nil
 	}
 	book := rules.Book()
 	cached := &written.forRules
@@ -69,7 +70,7 @@ func (e *Engine) withRules(written *prepared, rules *recording.State, forClient 
 	now := binding{book: book.ID, alerts: written.mayMatchAlerts && e.derived.HasAlerts(), query: written}
 	was := cached.Load()
 	if was != nil && was.book == now.book && was.alerts == now.alerts {
-		return was.query
+		return was.query, nil
 	}
 	var alerts [][]*labels.Matcher
 	if now.alerts {
@@ -85,21 +86,45 @@ func (e *Engine) withRules(written *prepared, rules *recording.State, forClient 
 	} else if foreseen != nil {
 		now.query = foreseen
 	} else if q != nil || alerts != nil {
-		now.query = e.bind(written, q, alerts)
+		if now.query, err = e.bind(written, q, alerts, p); err != nil {
+			return written, err
+		}
 		now.query.anyNameHasAlerts = forClient
 	}
-	cached.Store(new(now))
-	return now.query
+	e.cache.keepBinding(written, cached, new(now))
+	return now.query, nil
+}
+
+// keepBinding replaces one of a query's. If the query is the cache's, a large one stays only if there is room.
+func (c *cache) keepBinding(written *prepared, place *atomic.Pointer[binding], b *binding) {
+	bytes := b.query.boundBytes
+	more := bytes
+	if was := place.Swap(b); was != nil {
+		more -= was.query.boundBytes
+	}
+	if written.cached && !c.grow(written, more) && more > smallBinding && place.CompareAndSwap(b, nil) {
+		c.grow(written, -bytes)
+	}
 }
 
 // bind returns a query whose producers are those behind the rules that it reads. It also sees the ALERTS that some selectors
 // match. Either may be nil.
-func (e *Engine) bind(written *prepared, rules *rulebook.Query, alerts [][]*labels.Matcher) *prepared {
+func (e *Engine) bind(written *prepared, rules *rulebook.Query, alerts [][]*labels.Matcher, p purse) (_ *prepared, err error) {
 	q := &prepared{Query: forms.Query{Expr: written.Expr, Unplannable: errRecorded}, written: written, rules: rules, readsSaved: true, seesAlerts: alerts != nil}
 	named := parser.ExtractSelectors(written.Expr)
 	q.inputs, q.selectorState, q.need = named, written.selectorState, written.need
 	if rules != nil {
-		q.Expr, named, q.inputs = rules.Expr, rules.Inputs(true), rules.Inputs(false)
+		pay := func(bytes int64) error {
+			q.boundBytes += bytes
+			return p.pay(bytes)
+		}
+		if named, err = rules.Inputs(true, pay); err != nil {
+			return nil, err
+		}
+		if q.inputs, err = rules.Inputs(false, pay); err != nil {
+			return nil, err
+		}
+		q.Expr = rules.Expr
 		q.selectorState = e.stateOf(named)
 		q.need = needOf(q.inputs, e.cfg.ProducerLabel)
 		if awaited := e.stateOf(q.inputs); awaited != q.selectorState {
@@ -118,7 +143,7 @@ func (e *Engine) bind(written *prepared, rules *rulebook.Query, alerts [][]*labe
 		}
 	}
 	q.up = mayBeUp(q.inputs)
-	return q
+	return q, nil
 }
 
 func mayBeUp(selectors [][]*labels.Matcher) (up [][]*labels.Matcher) {

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"math"
 	"runtime"
 
@@ -12,6 +13,7 @@ import (
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/meter"
 	"vouch/internal/wire/promjson"
+	"vouch/internal/wire/refusal"
 )
 
 // An account is what one request has taken of the server: its turn, its memory and its work.
@@ -32,7 +34,7 @@ func roomBytes() int64 {
 func (e *Engine) RequestBytes() int64 { return e.room.Used() }
 
 // CacheBytes is that of prepared queries, their results and the steps of recording rules.
-func (e *Engine) CacheBytes() int64 { return e.cache.bytes.Load() + e.TileBytes() }
+func (e *Engine) CacheBytes() int64 { return e.cache.bytes.Load() + e.ruleBytes.Load() + e.TileBytes() }
 
 // Metered returns a context for a request other than a query, such as a lookup, whose work is then
 // inside the same budget. The caller calls done when the work has ended.
@@ -78,6 +80,36 @@ func (a *account) charge(c meter.Cost) error {
 		return err
 	}
 	return a.metered.Meter.Charge(&a.metered, c)
+}
+
+// A purse pays for following a query through the rules behind it. With the zero value nobody does.
+type purse struct {
+	ctx   context.Context
+	meter *meter.Meter
+}
+
+func purseOf(ctx context.Context) purse { return purse{ctx, meter.Of(ctx)} }
+
+func (a *account) purse() purse { return purseOf(&a.metered) }
+
+// pay never returns meter.ErrLimit, which would be kept as the failure of whichever rule was being evaluated.
+func (p purse) pay(bytes int64) error {
+	if p.meter == nil {
+		return nil
+	} else if err := p.ctx.Err(); err != nil {
+		return err
+	}
+	err := p.meter.Charge(p.ctx, meter.Cost{Bytes: bytes})
+	if errors.Is(err, meter.ErrLimit) {
+		return refusal.New(refusal.Overloaded, "following the recording rules behind the query would take more memory than one query may; have fewer rules read one another, or raise --memory").ForGood()
+	}
+	return err
+}
+
+func (p purse) refund(bytes int64) {
+	if p.meter != nil {
+		p.meter.Refund(bytes)
+	}
 }
 
 // payForCoverage is the completeness report's Pay. Coverage has no errors to give, so the attempt keeps its own for the end.

@@ -39,8 +39,9 @@ func (e *Engine) explain(ctx context.Context, q plan.Query) (apiv1.Explanation, 
 	p, err := e.cache.prepare(ctx, q.Expr, e.cfg.ProducerLabel)
 	if err == nil && e.derived != nil {
 		var rules *recording.State
-		rules, err = e.derived.Recordings(ctx, 0)
-		p = e.withRules(p, rules, true)
+		if rules, err = e.derived.Recordings(ctx, 0); err == nil {
+			p, err = e.withRules(p, rules, true, purseOf(ctx))
+		}
 	}
 	switch _, refused := errors.AsType[*refusal.Error](err); {
 	case refused:

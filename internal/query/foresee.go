@@ -19,11 +19,19 @@ func (e *Engine) Foresee(ctx context.Context, book *rulebook.Book, options Optio
 			return
 		}
 		rules := book.Bind(written.Expr)
-		before := written.forClients.Load().query.rules
+		var before *rulebook.Query
+		if bound := written.forClients.Load(); bound != nil {
+			before = bound.query.rules
+		}
 		if rules == nil || before == nil || rules.ReadsSame(before) {
 			continue
 		}
-		q := e.bind(written, rules, nil)
+		metered, done := e.MeteredAtOnce(ctx)
+		q, err := e.bind(written, rules, nil, purseOf(metered))
+		done()
+		if err != nil {
+			continue // Its first reader hears of it.
+		}
 		q.anyNameHasAlerts = true
 		written.foreseen.Store(q)
 		shards, _ := e.ShardsAtHand(ctx) // Without them, the first read finds the producers.

@@ -59,6 +59,7 @@ type prepared struct {
 	rules                *rulebook.Query          // nil if it reads none
 	inputs               [][]*labels.Matcher      // all that it waits for
 	awaited              *scopes.State            // theirs, if they are more than its selectors
+	boundBytes           int64                    // that binding it took
 	seesAlerts           bool                     // by a pattern,
 	anyNameHasAlerts     bool                     // even by one that takes any name
 

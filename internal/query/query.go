@@ -81,12 +81,13 @@ type Config struct {
 
 // An Engine is a query node. It is safe for concurrent use.
 type Engine struct {
-	cfg     Config
-	history uint64 // as cuts give it
-	cache   cache
-	shares  shareCache
-	tiles   tiles
-	derived Derived // nil if there are none
+	cfg       Config
+	history   uint64 // as cuts give it
+	cache     cache
+	ruleBytes *atomic.Int64 // of the bindings that recording rules keep. Their cleanups hold it, and must not hold the engine
+	shares    shareCache
+	tiles     tiles
+	derived   Derived // nil if there are none
 
 	fallbacks    exact.FallbackTracker
 	replacements fleetReplacements
@@ -106,7 +107,7 @@ func New(cfg Config) *Engine {
 	}
 	size := cmp.Or(cfg.Memory, math.MaxInt64)
 	e := &Engine{cfg: cfg, history: xxhash.Sum64String(cfg.History), scatterCost: scatterCost,
-		cache: cache{limit: min(maxCacheBytes, size.Results())}, room: share.Room{Bytes: min(roomBytes(), size.Requests())}}
+		ruleBytes: new(atomic.Int64), cache: cache{limit: min(maxCacheBytes, size.Results())}, room: share.Room{Bytes: min(roomBytes(), size.Requests())}}
 	e.tiles.init(size.Tiles())
 	return e
 }

@@ -7,13 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/prometheus/promql/parser"
-
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/cut"
-	"vouch/internal/query/forms"
-	"vouch/internal/query/ownseries"
 	"vouch/internal/query/reading"
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/rulebook"
@@ -30,42 +26,9 @@ const (
 	RuleHistory = time.Hour
 	// longestFill is how long a request evaluates the history of rules, before it leaves the rest to the server.
 	longestFill = 20 * time.Second
+	// nestedBytes is for the stack and the attempt of a rule, while those that it reads are evaluated.
+	nestedBytes = 32 << 10
 )
-
-// A preparedRule is all that is worth keeping about a recording rule from one request to the next.
-type preparedRule struct {
-	query func() (*prepared, error)
-	steps func() *prepared // the query that selects its steps
-}
-
-func (e *Engine) preparedOf(r *rulebook.Rule) *preparedRule {
-	if p, known := r.Prepared.Load().(*preparedRule); known {
-		return p
-	}
-	r.Prepared.CompareAndSwap(nil, &preparedRule{
-		query: sync.OnceValues(func() (*prepared, error) { return e.prepareRule(r) }),
-		steps: sync.OnceValue(func() *prepared { return e.bindRules(r.Alone()) }),
-	})
-	return r.Prepared.Load().(*preparedRule)
-}
-
-func (e *Engine) prepareRule(r *rulebook.Rule) (*prepared, error) {
-	if r.Query.ReadsRules() || ownseries.AlertsByPatterns(r.Query.Expr, false) != nil {
-		return e.bindRules(r.Query), nil
-	}
-	q, err := e.cache.prepare(context.Background(), engine.Print(r.Query.Expr), e.cfg.ProducerLabel)
-	if err == nil {
-		q.uses.Store(2) // It recurs.
-	}
-	return q, err
-}
-
-// bindRules is bind for a query that has no text.
-func (e *Engine) bindRules(q *rulebook.Query) *prepared {
-	written := &prepared{Query: forms.Query{Expr: q.Expr}, selectorState: e.stateOf(parser.ExtractSelectors(q.Expr))}
-	written.uses.Store(2)
-	return e.bind(written, q, ownseries.AlertsByPatterns(q.Expr, false))
-}
 
 // A ruleSource is the recording.Source of one request. Each rule's query is an attempt of its own, at the request's cut.
 type ruleSource struct {
@@ -75,6 +38,7 @@ type ruleSource struct {
 	cutText  func() string
 	earliest func() int64
 	readRaw  atomic.Bool
+	queries  sync.Map // *prepared by rule, so that it pays but once for those that the engine does not keep
 
 	mu   sync.Mutex
 	away []reading.Lack
@@ -109,11 +73,24 @@ func (a *attempt) newRuleSource(ctx context.Context) *ruleSource {
 func (s *ruleSource) Earliest() int64  { return s.earliest() }
 func (s *ruleSource) Newest() []uint64 { return s.outer.positions() }
 
+func (s *ruleSource) queryOf(r *rulebook.Rule) (*prepared, error) {
+	if q, known := s.queries.Load(r); known {
+		return q.(*prepared), nil
+	}
+	q, err := s.outer.queryOf(r, s.outer.purse())
+	if err == nil && q.boundBytes > smallBinding {
+		s.queries.Store(r, q)
+	}
+	return q, err
+}
+
 func (s *ruleSource) Revised(r *rulebook.Rule, after []uint64) (added int64, deleted batch.Span) {
 	added = batch.Forever
 	deleted = batch.Span{From: batch.Forever, To: batch.Never}
-	q, err := s.outer.preparedOf(r).query()
-	if err != nil {
+	q, err := s.queryOf(r)
+	if meter.IsStopped(err) {
+		return batch.Never, deleted // Any step may have changed.
+	} else if err != nil {
 		return added, deleted // It fails whatever the samples.
 	}
 	shards := s.outer.shards
@@ -148,7 +125,12 @@ func (s *ruleSource) nest(q *prepared, text string, g engine.Grid, lens recordin
 
 // run has an attempt at a rule's query do some work.
 func (s *ruleSource) run(ctx context.Context, r *rulebook.Rule, g engine.Grid, lens recording.Lens, work func(context.Context, *attempt) error) error {
-	q, err := s.outer.preparedOf(r).query()
+	p := s.outer.purse()
+	if err := p.pay(nestedBytes); err != nil {
+		return err
+	}
+	defer p.refund(nestedBytes)
+	q, err := s.queryOf(r)
 	if err != nil {
 		return err
 	}

@@ -61,22 +61,24 @@ func (w *Watch) query() *prepared {
 	if w.engine == nil || w.engine.derived == nil {
 		return w.written
 	}
-	return w.engine.withRules(w.written, w.engine.derived.KnownRecordings(), false)
+	q, _ := w.engine.withRules(w.written, w.engine.derived.KnownRecordings(), false, purse{}) // Only paying can fail.
+	return q
 }
 
 // WatchRule returns one for the producers behind a recording rule.
 func (e *Engine) WatchRule(r *rulebook.Rule) (*Watch, error) {
-	q, err := e.preparedOf(r).query()
+	ctx, done := e.MeteredAtOnce(context.Background())
+	defer done()
+	q, err := e.queryOf(r, purseOf(ctx))
 	return &Watch{MaxStaleness: Defaults().MaxStaleness, written: q}, err
 }
 
 // Watch finds the producers of a query.
 func (e *Engine) Watch(shards []shard.Reader, expr string) (*Watch, error) {
-	q, err := e.cache.prepare(context.Background(), expr, e.cfg.ProducerLabel)
+	q, err := e.prepareRecurring(expr)
 	if err != nil {
 		return nil, err
 	}
-	q.uses.Store(2) // It recurs.
 	w := &Watch{MaxStaleness: Defaults().MaxStaleness, engine: e, written: q}
 	for i, scope := range w.query().awaitedScopes(len(shards)) {
 		scope.Size(shards[i].Roster())

@@ -209,7 +209,10 @@ func (p *pinning) reach() (back, ahead int64) {
 // originOf tells what g's steps would be made of now.
 func (p *pinning) originOf(ctx context.Context, g engine.Grid) (pinned.Origin, error) {
 	back, ahead := p.reach()
-	inputs := p.rule.Query.Inputs(false)
+	inputs, err := p.rule.Query.Inputs(false, func(int64) error { return ctx.Err() })
+	if err != nil {
+		return pinned.Origin{}, err
+	}
 	origin := pinned.Origin{Rule: xxhash.Sum64(fmt.Append(nil, inputs))}
 	for _, matchers := range inputs {
 		samples, err := p.countSamples(ctx, rulebook.SentOnly(matchers), g.Start-back, g.End+ahead)

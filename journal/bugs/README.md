@@ -576,6 +576,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Owners went on merging after the query had ended](owners-merged-after-the-query-had-ended.md)
 - [A team's query, or one for the future, was parsed outside the budget](queries-were-parsed-outside-the-budget.md)
 - [Changes, templates and peers' reads were parsed outside the budget](changes-were-parsed-outside-the-budget.md)
+- [A long chain of recording rules filled memory](a-long-chain-of-rules-fills-memory.md)
 - [Connections were bounded by the limit on open files, and not by --memory](connections-are-outside-memory.md)
 - [Archiving a backlog wrote its file again for each block](a-backlog-rewrote-its-archive.md)
 - [A relabelled target's dated series counted twice](relabelled-dated-series-before-their-up.md)
@@ -699,7 +700,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A server whose machine had been suspended answered without acknowledged samples](suspended-server-outstayed-lease.md)
 - [A target that discovery dropped while its collector was down paged as dead](target-removed-while-collector-was-down-paged.md)
 - [One team could describe another's metric](teams-reach-each-other.md)
-- [A long chain of recording rules fills memory](a-long-chain-of-rules-fills-memory.md)
+- [Many alerting rules on many recording rules fill memory](many-alerts-on-many-rules-fill-memory.md)
 - [An export of empty resources held a gateway's decoder](empty-resources-held-a-decoder.md)
 - [A template was parsed outside the budget](a-template-was-parsed-outside-the-budget.md)
 - [A host that teams share broke a join with `vouch_producer_up`](a-shared-host-broke-a-join.md)

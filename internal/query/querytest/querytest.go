@@ -23,6 +23,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/sched/exact"
+	"vouch/internal/sched/memory"
 	"vouch/internal/storage/mirror/mirrortest"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/roster"
@@ -70,7 +71,10 @@ type Rig struct {
 }
 
 // New returns a rig with an empty plan, whose clock stands at start.
-func New(t testing.TB, shards int, start int64) *Rig {
+func New(t testing.TB, shards int, start int64) *Rig { return NewWithMemory(t, shards, start, 0) }
+
+// NewWithMemory is New for a server that has only so much.
+func NewWithMemory(t testing.TB, shards int, start int64, size memory.Size) *Rig {
 	t.Helper()
 	r := &Rig{t: t, Limits: roster.DefaultLimits(), collectors: map[string]*collector{}, mirrors: map[int]*mirrortest.Mirror{}, seen: map[string]plan.Query{}}
 	for i := range shards {
@@ -86,6 +90,7 @@ func New(t testing.TB, shards int, start int64) *Rig {
 	r.Engine = query.New(query.Config{
 		ProducerLabel: Label,
 		Shards:        r.mixed,
+		Memory:        size,
 		Retention:     func() time.Duration { return r.Limits.Keep },
 		Summarize:     func() { r.WhileWaiting() },
 		Distant: func(ctx context.Context, places []shard.Place, requests []slabs.ReadRequest, responses []slabs.ReadResponse) error {

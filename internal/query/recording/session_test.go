@@ -165,7 +165,7 @@ func TestLayersThatEachReadTheLastTwiceCostOneStepEach(t *testing.T) {
 	if steps, value := s.cost("r300 == 1", at(now)); steps != 301 || value == "" {
 		t.Errorf("it takes %d steps, and is %q", steps, value)
 	}
-	if inputs := s.book.Rules[300].Query.Inputs(true); len(inputs) != 300 {
+	if inputs, _ := s.book.Rules[300].Query.Inputs(true, func(int64) error { return nil }); len(inputs) != 300 {
 		t.Errorf("%d selectors are behind it", len(inputs))
 	}
 }

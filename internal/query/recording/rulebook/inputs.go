@@ -16,11 +16,17 @@ import (
 // fewSelections is how many of a rule or a recorded name are told apart. Beyond that all of it counts, which names more and never less.
 const fewSelections = 8
 
+// inputBytes is what a selector takes beside its matchers, once it is ready to be tried on rosters.
+const inputBytes = 64
+
 // Inputs returns the selectors of all the saved samples behind the query, in an order that depends on nothing else.
-// If narrowed, they leave out what feeds only results that the query does not select.
-func (q *Query) Inputs(narrowed bool) [][]*labels.Matcher {
-	f := newInputFinder(narrowed)
+// If narrowed, they leave out what feeds only results that the query does not select. It pays for each as it goes, and stops if that fails.
+func (q *Query) Inputs(narrowed bool, pay func(bytes int64) error) ([][]*labels.Matcher, error) {
+	f := newInputFinder(narrowed, pay)
 	f.visit(q, nil)
+	if f.unpaid != nil {
+		return nil, f.unpaid
+	}
 	for name, keys := range f.sent {
 		if len(keys) > fewSelections {
 			for _, key := range keys {
@@ -33,12 +39,12 @@ func (q *Query) Inputs(narrowed bool) [][]*labels.Matcher {
 	for _, key := range slices.Sorted(maps.Keys(f.found)) {
 		all = append(all, f.found[key])
 	}
-	return merge(all)
+	return merge(all), nil
 }
 
-// RawInputs is Inputs for one selector, without those on recorded names.
+// RawInputs is Inputs for one selector, without those on recorded names. Its query has paid for as much.
 func (u *Use) RawInputs() [][]*labels.Matcher {
-	f := newInputFinder(true)
+	f := newInputFinder(true, func(int64) error { return nil })
 	for _, r := range u.Rules {
 		f.follow(r, selectionOf(r.onResults(u.Matchers)))
 	}
@@ -53,12 +59,14 @@ func Selector(matchers []*labels.Matcher) string {
 	return engine.Print(&parser.VectorSelector{LabelMatchers: matchers})
 }
 
-func newInputFinder(narrowed bool) *inputFinder {
-	return &inputFinder{narrowed: narrowed, found: map[string][]*labels.Matcher{}, seen: map[*Rule][]string{}, sent: map[string][]string{}}
+func newInputFinder(narrowed bool, pay func(int64) error) *inputFinder {
+	return &inputFinder{narrowed: narrowed, pay: pay, found: map[string][]*labels.Matcher{}, seen: map[*Rule][]string{}, sent: map[string][]string{}}
 }
 
 type inputFinder struct {
 	narrowed bool
+	pay      func(bytes int64) error
+	unpaid   error
 	found    map[string][]*labels.Matcher
 	seen     map[*Rule][]string  // the selections of each that have been followed
 	sent     map[string][]string // the keys of the selectors on each recorded name
@@ -121,6 +129,12 @@ func (q *Query) findOwnInputs(wanted []*labels.Matcher) (all []input) {
 // visit follows a query of whose results only some are wanted.
 func (f *inputFinder) visit(q *Query, wanted []*labels.Matcher) {
 	for _, in := range q.ownInputs(wanted) {
+		if f.unpaid == nil && f.found[in.key] == nil {
+			f.unpaid = f.pay(int64(inputBytes + 16*len(in.matchers) + 2*len(in.key)))
+		}
+		if f.unpaid != nil {
+			return
+		}
 		if in.recorded != "" && f.found[in.key] == nil {
 			f.sent[in.recorded] = append(f.sent[in.recorded], in.key)
 		}
@@ -150,8 +164,10 @@ func (r *Rule) onResults(matchers []*labels.Matcher) []*labels.Matcher {
 // distinct drops the matchers that are repeated, and returns the text of the rest too.
 func distinct(matchers []*labels.Matcher) (kept []*labels.Matcher, key string) {
 	var texts []string
+	seen := map[string]bool{}
 	for _, m := range matchers {
-		if text := m.String(); !slices.Contains(texts, text) {
+		if text := m.String(); !seen[text] {
+			seen[text] = true
 			kept = append(kept, m)
 			texts = append(texts, text)
 		}
