@@ -700,6 +700,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A server whose machine had been suspended answered without acknowledged samples](suspended-server-outstayed-lease.md)
 - [A target that discovery dropped while its collector was down paged as dead](target-removed-while-collector-was-down-paged.md)
 - [One team could describe another's metric](teams-reach-each-other.md)
+- [Some limits on input were not stated](limits-were-not-stated.md)
 - [Many alerting rules on many recording rules fill memory](many-alerts-on-many-rules-fill-memory.md)
 - [An export of empty resources held a gateway's decoder](empty-resources-held-a-decoder.md)
 - [A template was parsed outside the budget](a-template-was-parsed-outside-the-budget.md)
