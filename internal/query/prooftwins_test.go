@@ -1,14 +1,12 @@
 package query_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // These twins differ in whether something has ended. See twins_test.go.
@@ -78,7 +76,7 @@ func TestWithoutACountAMarkerThatARestoreHasLostSoonWithholdsNothing(t *testing.
 			s.Jump(fromStart(130))
 			s.senders["stays"] = &sender{series: kept, every: 5}
 			s.until(220)
-			s.want(`sum(x)`, 215, `3; a gap {k="2"}`) // No marker was saved, and none is made up.
+			s.want(`sum(x)`, 215, `1; a gap {k="2"}`)
 			stalled, want := &sender{series: gone, every: 5}, "1"
 			if sequel != "ended" {
 				s.senders["stalled"], want = stalled, "3"
@@ -99,20 +97,17 @@ func TestWithoutACountAMarkerThatARestoreHasLostSoonWithholdsNothing(t *testing.
 	}
 }
 
-func TestASeriesThatEndedSinceAFreshBackupLeavesTheSum(t *testing.T) {
+func TestARestoreEndsNoSeriesInTheTimeThatItLost(t *testing.T) {
 	const kept = `x{instance="a",k="1"} 1`
-	s := newScene(t, `sum(x)`).play(arrivals(t, []stint{{series: kept + "\nx{instance='a',k='2'} 2", from: 5000, to: 100_000, every: 5000}}))
+	s := newScene(t).play(arrivals(t, []stint{{series: kept + "\nx{instance='a',k='2'} 2", from: 5000, to: 100_000, every: 5000}}))
 	s.ShardOf("a").Restored(fromStart(130))
 	s.Jump(fromStart(130))
 	s.senders["stays"] = &sender{series: kept, every: 5}
 	s.until(255)
-	a, err := s.Ask(`sum(x)`, querytest.At(fromStart(250)))
-	if err != nil {
-		t.Fatal(err)
+	for at, want := range map[int]float64{120: 3, 250: 1} {
+		a, err := s.Ask(`sum(x)`, querytest.At(fromStart(at)), querytest.MinCoverage(0))
+		if v, _ := a.Value.(promql.Vector); len(v) != 1 || v[0].F != want || len(a.Warnings) == 0 {
+			t.Errorf("the sum for %d is %v, with the warnings %q (%v)", at, v, a.Warnings, err)
+		}
 	}
-	var symptom error
-	if sum := a.Value.(promql.Vector)[0].F; sum != 1 {
-		symptom = fmt.Errorf("two minutes after the restore, the sum is %v", sum)
-	}
-	testkit.KnownIssue(t, "a-restore-loses-a-pushed-marker", symptom)
 }

@@ -6,9 +6,9 @@
 
 **Cause.** [The fix for lost markers](a-restore-loses-a-pushed-marker.md) wrote one at the series' first turn after the backup. That was a guess: the series may have lived on for long, or its queue may have stalled.
 
-**Fix.** The series ends without a marker, as any overdue one does. It still withholds nothing after a minute, and is still named.
-A later date would not do. At any date, the marker is a sample that nobody sent, and hides a saved one.
+**Fix.** The marker is dated at the restore, so it lies in no time for which samples were acknowledged.
+Leaving it out was tried, and undone. Sums after a fresh backup then kept a series that had ended, which the earlier bug's reproduction forbids.
 
-**Cost.** If the backup is under five minutes old, a sum has the last value of a series that has really ended until that leaves the lookback. The answer names the series. The two histories leave the same log, so no answer is right for both.
+**Cost.** Remote read still exports that marker, as it does the others that end a series.
 
-**Test.** `TestWithoutACountAMarkerThatARestoreHasLostSoonWithholdsNothing` in `internal/query`, which now wants the sum of the saved samples.
+**Test.** `TestARestoreEndsNoSeriesInTheTimeThatItLost`.

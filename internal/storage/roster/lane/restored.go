@@ -9,8 +9,8 @@ import (
 const backWithin = 60_000
 
 // endIfMarkerWasLost is for a pushed series that is late. If the rest of its member is back after a restore, it has most likely ended
-// since the backup. So it counts against no group. Nobody knows when it ended, and its queue may only have stalled, so it gets no marker,
-// and stays named for as long as any overdue one.
+// since the backup. Nobody knows when, so it leaves answers only from the restore on, and counts against no group.
+// But its queue may have stalled, so it stays named for as long as any overdue one.
 func (v *review) endIfMarkerWasLost(i int32) bool {
 	s := v.at(i)
 	if s.heardAt() >= v.Restored || v.collector() != nil || s.has(isUp|stale) || s.imported() || !s.timed() {
@@ -23,7 +23,7 @@ func (v *review) endIfMarkerWasLost(i int32) bool {
 	lost := v.missingOf(i, absence.Gap, v.Restored)
 	v.noted.Add(lost, i)
 	v.doubtLookback(i, batch.Span{From: v.Restored, To: back})
-	v.setStatus(s, ended)
+	v.endBy(i, max(v.Restored, s.last+s.interval()), true)
 	return true
 }
 
