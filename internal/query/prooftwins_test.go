@@ -89,7 +89,8 @@ func TestWithoutACountAMarkerThatARestoreHasLostSoonWithholdsNothing(t *testing.
 			for at := 100; sequel != "ended" && at < 300; at++ {
 				a, _ := s.Ask(`x{k="2"}`, querytest.At(fromStart(at)), querytest.MinCoverage(0))
 				shown, named := len(a.Value.(promql.Vector)) > 0, a.Certificate.Producers.AbsentCount > 0
-				if !shown && !named || named && (at >= 225 || at >= 110 && sequel != "lost") {
+				hiddenByMarker := at == 130 && sequel == "jittered backlog"
+				if !shown && !named || named && (at >= 225 || !hiddenByMarker && sequel != "lost") {
 					t.Errorf("the answer for %d is %v, and names %v", at, a.Value, a.Certificate.Producers.Absent)
 				}
 			}

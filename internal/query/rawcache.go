@@ -24,6 +24,8 @@ func (a *attempt) rawResultsCache() *resultsCache {
 	switch {
 	case q.builtins > 0 || a.req.Source == certificate.Exact || !a.usualLookback() || a.req.takeView != nil:
 		return nil
+	case q.rules != nil && q.rules.BySender():
+		return nil
 	case q.rules != nil && q.rules.Repeats():
 		return a.resultsCache(nil)
 	case !q.stepwise || a.req.Grid.Step == 0:

@@ -1,10 +1,12 @@
 package ruler
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
 )
@@ -24,22 +26,23 @@ func TestARuleOnSendersFollowsAStandbysBacklog(t *testing.T) {
 				d.Advance(5 * time.Second)
 				send(1, d.Now())
 			}
-			want := func(senders float64) {
+			want := func(senders string) {
 				t.Helper()
 				for range 3 { // A query is kept only once it recurs.
-					all := engine.ToMatrix(must(d.Ask(expr, engine.Grid{Start: epoch + 60_000, End: epoch + 120_000, Step: 5000})).Value)
-					if len(all) != 1 || all[0].Floats[0].F != senders {
-						t.Fatalf("got %v, want %v", all, senders)
+					asPanel := func(r *query.Request) { r.Encode = []byte{} }
+					got := string(must(d.Ask(expr, engine.Grid{Start: epoch + 60_000, End: epoch + 120_000, Step: 5000}, asPanel)).Data)
+					if strings.Count(got, senders) != 13 {
+						t.Fatalf("got %s, want %s", got, senders)
 					}
 				}
 			}
 			send(2, epoch-400_000)
-			want(1)
+			want(`"1"`)
 			for at := int64(epoch + 6000); at < d.Now(); at += 5000 {
 				send(2, at)
 			}
 			d.Advance(time.Second)
-			want(2)
+			want(`"2"`)
 		})
 	}
 }

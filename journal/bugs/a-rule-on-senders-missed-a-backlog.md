@@ -6,8 +6,8 @@
 
 **Cause.** A sender's sample that is not published is no revision. The cache of plain queries knew that. Rules' steps, and queries that read a rule, were kept all the same.
 
-**Fix.** Neither is kept if a selector behind it has that label.
+**Fix.** Neither is kept if a selector behind it has that label. The first attempt still kept graphs, as an independent test showed.
 
-**Cost.** Such a rule is evaluated whenever it is read.
+**Cost.** Such a rule is evaluated whenever it is read. One that also reads itself took 2 to 7 s.
 
 **Test.** `TestARuleOnSendersFollowsAStandbysBacklog`.

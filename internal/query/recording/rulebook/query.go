@@ -64,11 +64,14 @@ func (b *Book) Bind(expr parser.Expr) *Query {
 		return nil
 	}
 	q := newQuery(expr, rulesOf(reads))
-	q.bySender = bySender
+	q.bySender = q.bySender || bySender
 	q.measure(1)
-	q.repeats = !q.hasCycle && !q.bySender && !engine.DependsOnGrid(expr) && q.Reach.Ahead == 0 && q.Reach.Until == 0
+	q.repeats = !q.hasCycle && !engine.DependsOnGrid(expr) && q.Reach.Ahead == 0 && q.Reach.Until == 0
 	return q
 }
+
+// BySender reports whether the query or a rule behind it selects senders' own samples.
+func (q *Query) BySender() bool { return q.bySender }
 
 // Repeats reports whether the query's value at a step follows from the samples of a bounded time before it alone.
 func (q *Query) Repeats() bool { return q.repeats }

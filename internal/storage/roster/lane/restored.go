@@ -23,7 +23,8 @@ func (v *review) endIfMarkerWasLost(i int32) bool {
 	lost := v.missingOf(i, absence.Gap, v.Restored)
 	v.noted.Add(lost, i)
 	v.doubtLookback(i, batch.Span{From: v.Restored, To: back})
-	v.endBy(i, max(v.Restored, s.last+s.interval()), true)
+	turns := max(0, v.Restored-1-s.last)/s.interval() + 1
+	v.endBy(i, s.last+turns*s.interval(), true) // On a turn, so that a backlog displaces the marker.
 	return true
 }
 
