@@ -13,6 +13,7 @@ A link's own memory would not do: another server may have delivered that end, an
 
 **Cost.** One request for that list after an outage or a change of the notifying server, if some alert has fired twice within an hour. Both alerts stay open until the second episode ends.
 
-**What failed.** Posting the first one's end just before the second was tried, and resolved pages that were rightly open. To wait until Alertmanager has noticed that end would delay a live page by a `group_interval`.
+**What failed.** At first each link judged alone. An independent test had one of two Alertmanagers away, which paged a third time on its return. So the links to replicas now share which episodes one of them has taken for new: see `TestAReplicaThatReturnsDoesNotPageAgainForWhatAnotherHasPaged`.
+Posting the first one's end just before the second was tried, and resolved pages that were rightly open. To wait until Alertmanager has noticed that end would delay a live page by a `group_interval`.
 
 **Test.** `TestEachOfTwoEpisodesThatMeetAtAlertmanagerPagesOnce`, whose second case is expected to fail, and `TestAnEpisodeThatAlertmanagerHasMergedPagesApartUntilItEnds`.

@@ -375,3 +375,24 @@ func TestAnEpisodeAfterAnEndingThatAnotherServerHasSentPagesOnce(t *testing.T) {
 		w.expectFiring(70, "60")
 	})
 }
+
+func TestAReplicaThatReturnsDoesNotPageAgainForWhatAnotherHasPaged(t *testing.T) {
+	for _, succeeded := range []bool{false, true} {
+		inWorld(t, func(w *world) {
+			w.alerting = "alerting: {alertmanagers: [{static_configs: [{targets: [am, other]}]}]}"
+			w.start("a")
+			w.firing = during(10, 40, 50)
+			w.until(20)
+			away := w.am("am")
+			w.change(func() { away.way = way{refused: true} })
+			w.until(55)
+			if succeeded {
+				w.kill("a")
+				w.start("b")
+			}
+			w.until(80)
+			w.change(func() { away.way = way{} })
+			w.expectFiring(99, "10")
+		})
+	}
+}

@@ -20,9 +20,10 @@ func destinationOf(cfg *config.AlertmanagerConfig) alert.Destination {
 type destination struct {
 	id alert.Destination
 
-	mu       sync.Mutex     // guards the rest
-	lost     alert.Span     // the ledger's, when the receipts were made. A recovery gives positions out again
-	receipts alert.Receipts // from this server, whether or not the ledger has them yet
+	mu       sync.Mutex       // guards the rest
+	lost     alert.Span       // the ledger's, when the receipts were made. A recovery gives positions out again
+	receipts alert.Receipts   // from this server, whether or not the ledger has them yet
+	distinct map[string]int64 // the starts of the episodes that some replica has taken for new ones, by their keys
 }
 
 func (a *destination) receiptsIn(lost alert.Span) alert.Receipts {

@@ -58,9 +58,9 @@ type link struct {
 type said struct {
 	told    map[string]word
 	putOff  putOff
-	merged  map[string]int64 // the starts of the episodes that the Alertmanager has taken for the one before, by their keys
-	lost    alert.Span       // the ledger's, of which told speaks
-	spokeAt time.Time        // when it last had the role to speak
+	merged  map[string]merger
+	lost    alert.Span // the ledger's, of which told speaks
+	spokeAt time.Time  // when it last had the role to speak
 }
 
 // A word is the last that a link has posted on one alert.
@@ -88,7 +88,7 @@ func newLink(n *Notifier, to *alertmanager, a *destination) *link {
 		news:        make(chan struct{}, 1),
 		sent:        n.sent.WithLabelValues(to.url.String()),
 		errors:      n.errors.WithLabelValues(to.url.String()),
-		said:        &said{told: map[string]word{}, putOff: putOff{}, merged: map[string]int64{}},
+		said:        &said{told: map[string]word{}, putOff: putOff{}, merged: map[string]merger{}},
 		identities:  identities{to: to},
 	}
 }

@@ -2,20 +2,32 @@ package notify
 
 import (
 	"context"
-	"slices"
+	"maps"
 )
 
 // If Alertmanager has not heard that an episode is over, it takes the next for more of the same, and pages nobody. It then keeps the
 // first one's start. The log does not say who has heard an ending, so a link that is not sure asks. It sends such an episode under
-// episodeLabel too, for as long as that lasts.
+// episodeLabel too, for as long as that lasts. But it is enough that one replica has told the two apart, since that one has paged.
 
-// mayMerge returns those of some messages that follow an episode of whose end the link has not told the Alertmanager.
-func (l *link) mayMerge(due []*message) []*message {
-	return slices.DeleteFunc(slices.Clone(due), func(m *message) bool {
+// A merger is an episode that an Alertmanager has taken for the one before.
+type merger struct {
+	start int64
+	begun bool // it is being sent under episodeLabel
+}
+
+// mayMerge returns those of some messages that follow an episode of whose end the link has not told the Alertmanager. It notes the others as distinct.
+func (l *link) mayMerge(due []*message) (unsure []*message) {
+	for _, m := range due {
 		last := l.told[m.key]
-		knows := !last.answeredAt.IsZero() && (last.startsAt == m.startsAt || last.endsAt != 0 && last.endsAt <= m.startsAt)
-		return m.follows == nil || knows || l.notifier.cfg.Plain
-	})
+		switch heard := !last.answeredAt.IsZero(); {
+		case m.follows == nil, l.notifier.cfg.Plain, heard && last.startsAt == m.startsAt:
+		case heard && last.endsAt != 0 && last.endsAt <= m.startsAt:
+			l.destination.noteDistinct(m)
+		default:
+			unsure = append(unsure, m)
+		}
+	}
+	return unsure
 }
 
 // findMerged follows their post. It also finds those that another server has begun to send in that way.
@@ -30,14 +42,20 @@ func (l *link) findMerged(ctx context.Context, posted []*message) {
 	for _, m := range posted {
 		start, held := starts[m.key]
 		if _, begun := starts[m.apart().key]; begun || held && start < m.follows.EndedAt {
-			l.merged[m.key] = m.startsAt
+			l.merged[m.key] = merger{m.startsAt, begun}
+		} else if held {
+			l.destination.noteDistinct(m)
 		}
 	}
 }
 
 func (l *link) addMerged(wanted map[string]*message) {
-	for key, start := range l.merged {
-		if m := wanted[key]; m != nil && m.startsAt == start {
+	if l.role >= follower {
+		l.destination.keepDistinct(wanted)
+	}
+	for key, merged := range l.merged {
+		if m := wanted[key]; m != nil && m.startsAt == merged.start && (merged.begun || !l.destination.isDistinct(m)) {
+			l.merged[key] = merger{merged.start, true}
 			second := *m
 			second.identity, second.follows, second.displaces, second.owed, second.unsent = m.apart(), nil, nil, false, false
 			wanted[second.key] = &second
@@ -45,4 +63,25 @@ func (l *link) addMerged(wanted map[string]*message) {
 			delete(l.merged, key)
 		}
 	}
+}
+
+func (a *destination) noteDistinct(m *message) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.distinct == nil {
+		a.distinct = map[string]int64{}
+	}
+	a.distinct[m.key] = max(a.distinct[m.key], m.startsAt)
+}
+
+func (a *destination) isDistinct(m *message) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.distinct[m.key] == m.startsAt
+}
+
+func (a *destination) keepDistinct(wanted map[string]*message) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	maps.DeleteFunc(a.distinct, func(key string, _ int64) bool { return wanted[key] == nil })
 }
