@@ -119,10 +119,10 @@ func (a *cutState) excused() *rosterview.Completeness {
 		return a.completeness
 	}
 	replacements := a.Replacements(a.shards)
-	if !a.req.AwaitsDown {
+	if a.req.AwaitsSince == 0 {
 		return coverage.Excuse(a.completeness, replacements)
 	}
-	awaited := a.completeness.With(func(p *rosterview.Absentee) *rosterview.Absentee { return p.Awaited(a.grid.End) })
+	awaited := a.completeness.With(func(p *rosterview.Absentee) *rosterview.Absentee { return p.Awaited(a.req.AwaitsSince, a.grid.End) })
 	return coverage.Excuse(awaited, replacements)
 }
 

@@ -211,7 +211,7 @@ func (a *cutState) withheldOf(v *recording.View, least float64) (_ []coverage.Wi
 	if least == 0 || a.evidence.Missing == 0 && !v.HasEvidence() {
 		return nil, false
 	}
-	if a.req.AwaitsDown {
+	if a.req.AwaitsSince != 0 {
 		v.JudgeAnew()
 	}
 	cache := &a.query.selectorState.Coverage

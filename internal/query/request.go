@@ -34,8 +34,8 @@ type Request struct {
 	Own bool
 	// Reading, unless it is zero, says what to assume of the missing samples. Nothing is then left out of the value.
 	Reading reading.Reading
-	// AwaitsDown has a reading hold the producers that are presumed down against their groups, until they retire.
-	AwaitsDown bool
+	// AwaitsSince, unless it is 0, has a reading hold the producers that have fallen silent since then against their groups, even if they are presumed down.
+	AwaitsSince int64
 	// Watch, if not nil, is that of Expr. The answer is then a rule's: it has no closing sentences, and never stops short of an instant.
 	Watch *Watch
 

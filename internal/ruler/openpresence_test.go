@@ -147,6 +147,29 @@ func TestAnAlertOfADarkHostOutlastsAQuarterOfAnHour(t *testing.T) {
 	}
 }
 
+func TestAHostThatLeftEarlierDoesNotKeepAnothersAlert(t *testing.T) {
+	const healthy, lagging = `x{instance="w0",job="j",queue="a"} 1`, `x{instance="w1",job="j",queue="b"} `
+	for name, before := range map[string]string{"before the alert": "1", "during it": "9"} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, `alert: Lag, expr: max by (job) (x) > 5`)
+			s.until(60, 5, hostUp+"\n"+healthy+"\n"+lagging+before)
+			s.until(1000, 5, hostUp+"\n"+lagging+"9")
+			s.until(1005, 5, hostUp+"\n"+lagging+"stale")
+			s.until(1030, 5, hostUp)
+			wantTold(t, s.heard[1:], "resolved Lag at 1005")
+		})
+	}
+}
+
+func TestAnAlertOfAFailingTargetEndsOnceItIsPresumedDown(t *testing.T) {
+	const up, x = "\n" + `up{instance="off"} `, "\n" + `x{instance="off"} `
+	s := newStory(t, `alert: Hot, expr: x > 5`)
+	s.until(60, 5, hostUp+up+"1"+x+"9")
+	s.until(65, 5, hostUp+up+"0"+x+"stale")
+	s.until(1000, 5, hostUp+up+"0")
+	wantTold(t, s.heard[1:], "resolved Hot off at 965")
+}
+
 func TestAnAlertOfAReplacedHostIsNotKeptForAnotherThatIsDown(t *testing.T) {
 	s := newStory(t, `alert: Hot, expr: 'max_over_time(x[16m]) > 5'`)
 	s.until(60, 5, hostUp+"\n"+`x{instance="old",job="j"} 9`)

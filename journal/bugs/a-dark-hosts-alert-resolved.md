@@ -9,8 +9,12 @@
 **Fix.** Before a firing alert resolves while some host is presumed down, its group is judged again with those hosts in it. If it has no other, the alert is unknown.
 That is the coverage of answers, so it holds for any grouping, and behind recorded names. A host that is retired or replaced keeps nothing, which bounds this by `--retire-after`.
 
+**What failed.** At first every host that was presumed down counted. An independent test on real processes found two alerts that this kept open, so that their next episodes had no page.
+One was about a worker that had left with markers, in a group from which a healthy one had gone long before. So only those hosts count that were there when the alert was last true, or since it began if it was last true of missing hosts alone.
+The other was about a target that is switched off but still scraped, which never retires. So only silence counts.
+
 **What was not done.** A group with hosts left still does without the dark ones after 15 minutes. Otherwise one dead host would keep a fleet's alert open for a day, and hide its next episode.
 
-**Test.** `TestAnAlertOfADarkHostOutlastsAQuarterOfAnHour` in `internal/ruler`. `TestAnAlertOfAReplacedHostIsNotKeptForAnotherThatIsDown` has the healthy case.
+**Test.** `TestAnAlertOfADarkHostOutlastsAQuarterOfAnHour` in `internal/ruler`. `TestAnAlertOfAReplacedHostIsNotKeptForAnotherThatIsDown` has the healthy case, as have `TestAHostThatLeftEarlierDoesNotKeepAnothersAlert` and `TestAnAlertOfAFailingTargetEndsOnceItIsPresumedDown`.
 
-**Cost.** A machine that is removed without markers or a successor, while an alert about it fires, keeps that alert and a `VouchRulesUnknown` ticket until it is retired. Its rule takes one more query at each step meanwhile.
+**Cost.** A machine that is removed without markers or a successor, while an alert about it fires, keeps that alert and a `VouchRulesUnknown` ticket until it is retired. Its rule takes one more query at each step meanwhile, or several if its hosts went at different times.

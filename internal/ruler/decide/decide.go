@@ -1,6 +1,8 @@
 package decide
 
 import (
+	"cmp"
+
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
@@ -18,8 +20,8 @@ type Question struct {
 	ProducerLabel  string
 	// Read evaluates the rule at a time. Every call is for the same cut.
 	Read func(r reading.Reading, at int64) (*View, error)
-	// AwaitDown takes the first reading again, but with the hosts that are presumed down still in their groups.
-	AwaitDown func() (*View, error)
+	// AwaitDown takes the first reading again, but with the hosts that have fallen silent since a time still in their groups.
+	AwaitDown func(since int64) (*View, error)
 }
 
 // An Outcome is the answer to a question. An alert that it does not list is false.
@@ -100,7 +102,7 @@ func Step(q Question, gone *View) (o Outcome, _ error) {
 		if gone.has(a.Series) || trueLate.Has(gone.alertOf(a.Series)) {
 			continue
 		}
-		if s.verdict(a.Series, false) != unknown && (a.FiredAt == 0 || !s.isStillDark(a.Series)) {
+		if s.verdict(a.Series, false) != unknown && (a.FiredAt == 0 || !s.isStillDark(a)) {
 			continue
 		}
 		o.Unknown.Add(a.Series)
@@ -114,13 +116,14 @@ func Step(q Question, gone *View) (o Outcome, _ error) {
 // A step is a question on its way to an outcome.
 type step struct {
 	Question
-	gone      *View
-	firing    Set   // empty unless some group falls short, or some sender is unheard
-	confirmed Set   // those of them that were true at the last step
-	ripe      Set   // the alerts that fire if they are true; nil until asked for
-	awaited   *View // nil until asked for
-	views     map[viewKey]*View
-	err       error // the first of Read. The verdicts are then of no use
+	gone         *View
+	firing       Set   // empty unless some group falls short, or some sender is unheard
+	confirmed    Set   // those of them that were true at the last step
+	ripe         Set   // the alerts that fire if they are true; nil until asked for
+	awaited      *View // nil until asked for
+	awaitedSince int64
+	views        map[viewKey]*View
+	err          error // the first of Read. The verdicts are then of no use
 }
 
 type viewKey struct {
@@ -182,19 +185,28 @@ func (s *step) verdict(series labels.Labels, ifGone bool) verdict {
 	return unknown
 }
 
-// isStillDark reports whether a series' group has nobody left but hosts that are presumed down. That is no sign that its trouble is over.
-func (s *step) isStillDark(series labels.Labels) bool {
-	if !s.gone.Down || s.gone.Settled || s.lateSamplesRefute(series, false) {
+// isStillDark reports whether an alert's group has nobody left, and the hosts on which it rested are presumed down. That is no sign that its trouble is over.
+func (s *step) isStillDark(a *alert.Alert) bool {
+	if !s.gone.Down || s.gone.Settled || s.lateSamplesRefute(a.Series, false) {
 		return false
 	}
-	if s.awaited == nil && s.err == nil {
-		s.awaited, s.err = s.AwaitDown()
+	// Those are the hosts that were there when it was last true. If none was, they are those that it has had since it began.
+	since := cmp.Or(a.UnknownSince, s.Step) - s.Interval
+	if a.Partial != nil && a.Partial.Coverage == 0 {
+		since = a.ActiveAt - s.Interval
 	}
-	if s.err != nil {
-		return false
+	isDark := func(v *View) bool {
+		share, _ := v.share(a.Series)
+		return share == 0
 	}
-	share, _ := s.awaited.share(series)
-	return share == 0
+	if s.awaited != nil && s.awaitedSince >= since && isDark(s.awaited) { // So the alerts of a whole depot take few queries.
+		return true
+	}
+	if s.err == nil {
+		s.awaitedSince = since
+		s.awaited, s.err = s.AwaitDown(since)
+	}
+	return s.err == nil && isDark(s.awaited)
 }
 
 // raisedByStillness reports whether an alert would fire for what the missing series do not do, as in changes(x[5m]) == 0.

@@ -40,10 +40,10 @@ type sight struct {
 	rule      *rule.Rule
 	grid      engine.Grid
 	gone      *query.Answer
-	views     []decide.View          // of that, by step
-	carriedOn []decide.View          // nil until a step needs them
-	awaited   []decide.View          // likewise
-	earlier   map[int64]*decide.View // with the hosts gone, at the steps that late ones have reached
+	views     []decide.View           // of that, by step
+	carriedOn []decide.View           // nil until a step needs them
+	awaited   map[int64][]decide.View // by the time since which silent hosts are awaited
+	earlier   map[int64]*decide.View  // with the hosts gone, at the steps that late ones have reached
 }
 
 // see evaluates a rule on the steps of g, with the missing hosts gone. The answer has its certificate even beside an error.
@@ -74,7 +74,7 @@ func (v *sight) observation(ctx context.Context, i int, s *alert.State) (Observa
 		Policy:        v.rule.WhenPartial(),
 		ProducerLabel: v.engine.ProducerLabel(),
 		Read:          func(r reading.Reading, at int64) (*decide.View, error) { return v.read(ctx, r, at) },
-		AwaitDown:     func() (*decide.View, error) { return v.awaitDown(ctx, i) },
+		AwaitDown:     func(since int64) (*decide.View, error) { return v.awaitDown(ctx, since, i) },
 	}, gone)
 	return Observation{
 		Outcome:     outcome,
@@ -120,13 +120,16 @@ func (v *sight) readEarlier(ctx context.Context, at int64) (*decide.View, error)
 }
 
 // awaitDown is for the step at a position in the grid, and at once for the others.
-func (v *sight) awaitDown(ctx context.Context, i int) (_ *decide.View, err error) {
+func (v *sight) awaitDown(ctx context.Context, since int64, i int) (_ *decide.View, err error) {
 	if v.awaited == nil {
-		if v.awaited, err = v.askAgain(ctx, v.grid, func(req *query.Request) { req.AwaitsDown = true }); err != nil {
+		v.awaited = map[int64][]decide.View{}
+	}
+	if v.awaited[since] == nil {
+		if v.awaited[since], err = v.askAgain(ctx, v.grid, func(req *query.Request) { req.AwaitsSince = since }); err != nil {
 			return nil, err
 		}
 	}
-	return &v.awaited[i], nil
+	return &v.awaited[since][i], nil
 }
 
 func (v *sight) reread(ctx context.Context, r reading.Reading, g engine.Grid) ([]decide.View, error) {

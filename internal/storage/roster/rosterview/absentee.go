@@ -163,10 +163,10 @@ func (a *Absentee) Unexcused(m Missing) (_ Missing, excused bool) {
 	return Missing{plain.Counted(a.times.Down.Milliseconds()), m.Of}, true
 }
 
-// Awaited returns the absentee as it would be at a time if nobody were ever presumed down. That is itself, if it has not been.
-func (a *Absentee) Awaited(at int64) *Absentee {
+// Awaited returns the absentee as it would be at a time if no silence from since on were ever presumed down. That is itself, if it has no such.
+func (a *Absentee) Awaited(since, at int64) *Absentee {
 	presumed := func(m Missing) bool {
-		return m.From < m.To && m.To < at && (m.Of == nil || m.Of.Open() && !m.Of.Imported())
+		return since <= m.From && m.From < m.To && m.To < at && m.absent() && (m.Of == nil || !m.Of.Imported())
 	}
 	if a.State == Retired || a.excuse.Until == EverExcused.Until || !slices.ContainsFunc(a.Missing, presumed) {
 		return a

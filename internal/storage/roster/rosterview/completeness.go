@@ -118,7 +118,7 @@ func (g *Completeness) Grade() (weakest evidence.Grade, found bool) {
 // PresumesDown reports whether some silence has lasted for too long to count against coverage at a time.
 func (g *Completeness) PresumesDown(at int64) bool {
 	return slices.ContainsFunc(g.Lists, func(r *ProducerList) bool {
-		return slices.ContainsFunc(r.Absentees, func(a *Absentee) bool { return a.Awaited(at) != a })
+		return slices.ContainsFunc(r.Absentees, func(a *Absentee) bool { return a.Awaited(0, at) != a })
 	})
 }
 
