@@ -290,7 +290,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		return err
 	}
 	b.Keepers = stateMachines{s, b.Store, store.Streams(cfg.Shards)}
-	keepGateways := rememberGateways(cfg.Dir, &b.HoldUps, b.Engine)
+	keepGateways := rememberGateways(cfg.Dir, &b.HoldUps)
 	s.backend.Store(b)
 
 	var running sync.WaitGroup

@@ -7,10 +7,9 @@ So did hosts that had died in an outage of everything, after which the gateway h
 
 **Cause.** A gateway that has gone is missed while some address of its senders is not served elsewhere with the same witness. One that takes over more hosts has another witness, and nobody serves a dead host's address.
 
-**Fix.** For the first case. A sender has also moved if another gateway serves its address, and the roster has had all of its witness's series since the gateway went.
+**Fix.** None yet. The fixes stay, since without them every healthy host behind a dead gateway pages.
 
-**What is left.** A host that used that very gateway, and dies with it, sends what one does that still tries only that gateway. To page for it at once would page for every healthy host behind a dead gateway.
+**What failed.** A sender was taken to have moved if another gateway served its address, and the roster had heard its witness since. But one witness does not speak for an address whose hosts push separately.
+In an independent test one host failed over, and its healthy neighbours that did not were paged as down, at 5 of 12 sites. That is worse than a late page, so it was undone. A fix needs each gateway to report all of its producers.
 
-**Cost.** For up to 90 s after a gateway has gone whose senders' address another serves, each server goes through its producers twice a second.
-
-**Test.** `TestAGatewayIsNotMissedOnceAnotherHasItsSendersAndMore` in `internal/wire/holdup` shows the fix. `TestAHostThatDiesWithItsGatewayIsNotExcused` is expected to fail.
+**Test.** `TestAGatewayIsNotMissedOnceAnotherHasItsSendersAndMore` in `internal/wire/holdup` is expected to fail. So is `TestAHostThatDiesWithItsGatewayIsNotExcused`.

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sync"
 	"time"
 )
 
@@ -96,33 +95,6 @@ func (s *Set) isServed(sender Sender) bool {
 		}
 	}
 	return false
-}
-
-// DropMoved forgets the senders of gone gateways that have joined others of their address elsewhere, and so have another witness there.
-// reached returns the time up to which each live producer has sent all its series, by HashOf. It is called only if there may be such senders.
-func (s *Set) DropMoved(reached func() map[uint32]time.Time) {
-	reached = sync.OnceValue(reached)
-	for _, gone := range s.Gone() {
-		went := time.Unix(int64(gone.Heard), 0).Add(goneAfter)
-		moved := map[uint32]bool{}
-		for _, sender := range gone.senders {
-			if gone.Missed < goneHoldsFor && s.servesAddressOf(sender) && reached()[sender.StuckAt].After(went) {
-				moved[sender.Origin] = true
-			}
-		}
-		s.mu.Lock()
-		if g := s.gateways[gone.Name]; len(moved) > 0 && g != nil && g.isGone() {
-			g.senders = slices.DeleteFunc(g.senders, func(sender Sender) bool { return moved[sender.Origin] })
-			g.served = ListOf(g.senders...)
-		}
-		s.mu.Unlock()
-	}
-}
-
-func (s *Set) servesAddressOf(sender Sender) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.isServed(Sender{Origin: sender.Origin, StuckAt: NoWitness})
 }
 
 func mayBeOne(witness, other uint32) bool {
