@@ -161,7 +161,7 @@ func (a *attempt) describeReading() {
 	}
 }
 
-// unscathed is for [Answer.Unscathed]. A producer that began in lost time looks like one that began after it, so it must be older.
+// unscathed is for [Answer.Unscathed]. A series that began in lost time looks like one that began after it, so all of the producer's must be older.
 func (a *attempt) unscathed() func(labels.Labels) bool {
 	label, shards := a.cfg.ProducerLabel, a.shards
 	if a.query.rules != nil || a.query.asksPresence() || a.droppedEarly() != nil || !plan.Local(a.query.Expr, label) {
@@ -178,7 +178,7 @@ func (a *attempt) unscathed() func(labels.Labels) bool {
 	return func(result labels.Labels) bool {
 		id := result.Get(label)
 		c := shards[batch.ShardOf(id, len(shards))].Roster().Catalog(id)
-		return !named[id] && c != nil && c.Born < lostFrom
+		return !named[id] && c != nil && !c.HasGrownSince(lostFrom)
 	}
 }
 

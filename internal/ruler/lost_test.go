@@ -185,3 +185,17 @@ func TestAWindowThatLostTimeMayHaveCutShortPagesNobody(t *testing.T) {
 	s.until(390, 5, all+strings.ReplaceAll(all, "x{", "late{"))
 	wantTold(t, s.told)
 }
+
+func TestAnOldHostsSeriesThatBeganInLostTimePagesNobody(t *testing.T) {
+	const old = "y{instance='grown',job='a'} 1\n"
+	s := newStory(t, `alert: Few, expr: 'sum_over_time(x[2m]) < 100 and on (instance) x == 5'`)
+	s.until(50, 5, old+"x{instance='back',job='b'} 6")
+	s.until(55, 5, old+"x{instance='back',job='b'} stale")
+	s.until(150, 5, old)
+	for _, shard := range s.Shards {
+		shard.Lose(batch.Span{From: s.Now(), To: s.Now() + 150_000})
+	}
+	s.until(300, 5, old)
+	s.until(390, 5, old+"x{instance='back',job='b'} 5\nx{instance='grown',job='c'} 5")
+	wantTold(t, s.told)
+}

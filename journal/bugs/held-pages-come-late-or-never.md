@@ -7,7 +7,9 @@
 **Cause.** Lost time may have had series and hosts that the roster has never seen, so every result that reads it was unknown.
 
 **Fix.** In part. A result that is computed from one host's present values fires if that host is complete at the step: its scrape is there, and the result needs nothing else.
-So does one from one host's windows, if that host began before the lost time and is not named for them.
+So does one from one host's windows, if all of that host's series began before the lost time, and it is not named for those windows.
+
+**What failed.** At first only the host had to be older. In an independent test, "traffic dropped" then paged for one that had got a new job in the lost time, and for one that had come back from a removal. See `TestAnOldHostsSeriesThatBeganInLostTimePagesNobody`.
 
 **What is left.** A host that began in the lost time looks just like one that began after it. So its windows may be short, and a total may lack a host, with nobody named. Deciding those would page for "traffic dropped" after every restore.
 

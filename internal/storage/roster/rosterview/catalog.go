@@ -117,6 +117,11 @@ func (c *Catalog) Beside(a *Absence) *Absence {
 	return beside
 }
 
+// HasGrownSince reports whether some series has begun, or has come back from a pause, at a time or after it.
+func (c *Catalog) HasGrownSince(t int64) bool {
+	return c.Born >= t || slices.ContainsFunc(c.entries, func(e CatalogEntry) bool { return int64(max(e.began, e.pause.Back))*1000 >= t })
+}
+
 func (c *Catalog) isPaused(series int32, t int64) bool {
 	during := func(p Interlude) bool { return int64(p.Left)*1000 < t && t < int64(p.Back)*1000 }
 	return during(c.entries[series].pause) || slices.ContainsFunc(c.pauses, func(p *earlierPause) bool { return p.series.Has(series) && during(p.Interlude) })
