@@ -10,6 +10,8 @@
 A link's own memory would not do: another server may have delivered that end, and a successor has none. A successor finds the second alert in the same list, and ends it in time.
 
 **What is left.** The second case, in which there are two pages for two episodes, but both name the first. Nothing changes with `--plain-notifications`, or if Alertmanager's list cannot be read.
+An independent test found a third, in one of two runs. If Vouch itself was away, its rules catch up, and it posts the end and the new start between two of Alertmanager's flushes. Alertmanager then has the new start, but pages nobody.
+Its list looks the same if a flush did fall in between, so always sending such an episode apart would sometimes page twice. `TestAnEpisodePagesIfRulesCatchUpOnItJustAfterTheLastOnesEnd` is expected to fail.
 
 **Cost.** One request for that list after an outage or a change of the notifying server, if some alert has fired twice within an hour. Both alerts stay open until the second episode ends.
 

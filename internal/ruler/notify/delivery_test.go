@@ -396,3 +396,29 @@ func TestAReplicaThatReturnsDoesNotPageAgainForWhatAnotherHasPaged(t *testing.T)
 		})
 	}
 }
+
+func TestAnEpisodePagesIfRulesCatchUpOnItJustAfterTheLastOnesEnd(t *testing.T) {
+	var err error
+	inWorld(t, func(w *world) {
+		w.start("a")
+		w.firing = during(10, 40, 50)
+		w.until(20)
+		w.stalled = true
+		w.until(60)
+		backlog := w.decide()
+		for _, steps := range [][]alert.Decision{backlog[:25], backlog[25:]} {
+			w.apply(alert.Record{Decisions: steps})
+			w.servers["a"].Wake()
+			time.Sleep(100 * time.Millisecond)
+		}
+		w.stalled = false
+		w.until(80)
+		heard := w.heard("am", "A")
+		end := slices.IndexFunc(heard, func(a arrival) bool { return !a.fires() })
+		apart := slices.ContainsFunc(heard, func(a arrival) bool { return a.Labels.Has(episodeLabel) })
+		if over := heard[end+1].at.Sub(heard[end].at); !apart && over < moment*time.Millisecond {
+			err = fmt.Errorf("it is resolved for only %s", over)
+		}
+	})
+	testkit.KnownIssue(t, "two-episodes-share-one-page", err)
+}
