@@ -162,20 +162,27 @@ func (a *attempt) describeReading() {
 }
 
 // unscathed is for [Answer.Unscathed]. A series that began in lost time looks like one that began after it, so all of the producer's must be older.
-func (a *attempt) unscathed() func(labels.Labels) bool {
+// The catalog has no short pauses, so it cannot say who came back from one just after the lost time began.
+func (a *attempt) unscathed() func(labels.Labels, int64) bool {
 	label, shards := a.cfg.ProducerLabel, a.shards
 	if a.query.rules != nil || a.query.asksPresence() || a.droppedEarly() != nil || !plan.Local(a.query.Expr, label) {
 		return nil
 	}
-	lostFrom := batch.Forever
+	windows, _ := a.windows(a.coverageRule(), a.grid)
+	lostFrom, reach := batch.Forever, a.grid.Start-windows.From
+	var unsure []batch.Span
 	for _, hole := range a.lostHoles() {
 		lostFrom = min(lostFrom, hole.From)
+		unsure = append(unsure, batch.Span{From: hole.From, To: hole.From + rosterview.ShortestPause})
 	}
 	named := map[string]bool{"": true}
 	for p := range a.completeness.Absent {
 		named[p.ID] = true
 	}
-	return func(result labels.Labels) bool {
+	return func(result labels.Labels, step int64) bool {
+		if slices.ContainsFunc(unsure, func(s batch.Span) bool { return s.From <= step && step-reach <= s.To }) {
+			return false
+		}
 		id := result.Get(label)
 		c := shards[batch.ShardOf(id, len(shards))].Roster().Catalog(id)
 		return !named[id] && c != nil && !c.HasGrownSince(lostFrom)

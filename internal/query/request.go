@@ -95,7 +95,7 @@ type Answer struct {
 	// OneScrape says that a result needs nothing of what Unknown lacks, if its own producer is complete at that step.
 	OneScrape bool
 	// Unscathed, if not nil, reports whether a result is computed from one producer alone, which has all its samples of that time.
-	Unscathed func(labels.Labels) bool
+	Unscathed func(result labels.Labels, step int64) bool
 	// Away has the selected series that are missing at the At of the reading.
 	Away []reading.Lack
 	// Unheard says that some of the missing senders could not have been heard.

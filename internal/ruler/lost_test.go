@@ -24,7 +24,7 @@ func TestTimeThatAnotherShardHasLostHoldsBackNoAlert(t *testing.T) {
 		s.load("f", `groups: [{name: g, interval: 5s, rules: [{alert: A, expr: '`+expr+`'}]}]`)
 		s.until(30, 5, `x{instance="h"} 1`)
 		for _, i := range lost {
-			s.Shards[i].Lose(batch.Span{From: epoch, To: epoch + 90_000}) // The host may have begun earlier than it seems.
+			s.Shards[i].Lose(batch.Span{From: epoch + 30_000, To: epoch + 90_000})
 		}
 		s.until(450, 5, `x{instance="h"} 0`)
 		return s.heard
@@ -170,7 +170,20 @@ func TestAStepInLostTimeIsDecidedIfItsSamplesAreThere(t *testing.T) {
 	s.until(95, 5, `x{instance="h"} 1`)
 	s.until(200, 5, "x{instance='h'} 1\nx{instance='lost'} 1")
 	testkit.KnownIssue(t, "held-pages-come-late-or-never", s.unless("firing Total", true))
-	wantTold(t, s.told, "firing Windowed h", "firing Hot h", "firing Hottest h", "resolved Hot h", "resolved Hottest h", "resolved Windowed h")
+	testkit.KnownIssue(t, "held-pages-come-late-or-never", s.unless("firing Windowed", true))
+	wantTold(t, s.told, "firing Hot h", "firing Hottest h", "resolved Hot h", "resolved Hottest h")
+}
+
+func TestAWindowLaterInLostTimeIsDecidedIfItsSamplesAreThere(t *testing.T) {
+	s := newStory(t, `alert: Windowed, expr: 'min_over_time(x[20s]) > 5'`)
+	s.until(100, 5, `x{instance="h"} 1`)
+	for _, shard := range s.Shards {
+		shard.Lose(batch.Span{From: s.Now(), To: s.Now() + 300_000})
+	}
+	s.until(260, 5, `x{instance="h"} 1`)
+	s.until(310, 5, `x{instance="h"} 9`)
+	s.until(500, 5, `x{instance="h"} 1`)
+	wantTold(t, s.told, "firing Windowed h", "resolved Windowed h")
 }
 
 // All three hosts count 1 a second. One began in the lost time, and only one's samples of that time are there.
@@ -186,16 +199,20 @@ func TestAWindowThatLostTimeMayHaveCutShortPagesNobody(t *testing.T) {
 	wantTold(t, s.told)
 }
 
-func TestAnOldHostsSeriesThatBeganInLostTimePagesNobody(t *testing.T) {
+func TestASeriesThatBeganOrCameBackInLostTimePagesNobody(t *testing.T) {
 	const old = "y{instance='grown',job='a'} 1\n"
-	s := newStory(t, `alert: Few, expr: 'sum_over_time(x[2m]) < 100 and on (instance) x == 5'`)
-	s.until(50, 5, old+"x{instance='back',job='b'} 6")
-	s.until(55, 5, old+"x{instance='back',job='b'} stale")
-	s.until(150, 5, old)
-	for _, shard := range s.Shards {
-		shard.Lose(batch.Span{From: s.Now(), To: s.Now() + 150_000})
+	for name, lost := range map[string]int64{"a short loss": 60, "a long one": 300} {
+		t.Run(name, func(t *testing.T) {
+			s := newStory(t, `alert: Few, expr: 'sum_over_time(x[1m]) < 50 and last_over_time(x[1m]) == 5'`)
+			s.until(130, 5, old+"x{instance='back',job='b'} 6")
+			s.until(135, 5, old+"x{instance='back',job='b'} stale")
+			s.until(150, 5, old)
+			for _, shard := range s.Shards {
+				shard.Lose(batch.Span{From: s.Now(), To: s.Now() + 1000*lost})
+			}
+			s.until(150+lost, 5, old)
+			s.until(240+lost, 5, old+"x{instance='back',job='b'} 5\nx{instance='grown',job='c'} 5\nx{instance='new',job='d'} 5")
+			wantTold(t, s.told)
+		})
 	}
-	s.until(300, 5, old)
-	s.until(390, 5, old+"x{instance='back',job='b'} 5\nx{instance='grown',job='c'} 5")
-	wantTold(t, s.told)
 }

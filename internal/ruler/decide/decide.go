@@ -243,7 +243,7 @@ func (s *step) survivorsDecide(series labels.Labels) bool {
 }
 
 func (s *step) trueWhateverIsLost(series labels.Labels) bool {
-	if _, short := s.gone.share(series); s.gone.OneScrape && !short || s.gone.Unscathed != nil && s.gone.Unscathed(series) {
+	if _, short := s.gone.share(series); s.gone.OneScrape && !short || s.gone.Unscathed != nil && s.gone.Unscathed(series, s.Step) {
 		return s.gone.Settled || s.carriedOn().has(series)
 	}
 	return s.gone.OneWindow && s.carriedOn().has(series) && s.tooHighAlready(series)

@@ -17,12 +17,12 @@ import (
 // A View is a rule's results at one time, in one reading.
 type View struct {
 	Results   promql.Vector
-	Short     coverage.Index           // the groups that lack too many producers
-	Unknown   coverage.Index           // those that rest on what no reading can supply
-	OneWindow bool                     // and that is the same share of all the rule's windows
-	OneScrape bool                     // or a result needs none of it, if its host is complete
-	Unscathed func(labels.Labels) bool // or its one host has lost nothing. It may be nil
-	Undecided Set                      // the results that depend on whether some sent series are copies
+	Short     coverage.Index                  // the groups that lack too many producers
+	Unknown   coverage.Index                  // those that rest on what no reading can supply
+	OneWindow bool                            // and that is the same share of all the rule's windows
+	OneScrape bool                            // or a result needs none of it, if its host is complete
+	Unscathed func(labels.Labels, int64) bool // or its one host has lost nothing. It may be nil
+	Undecided Set                             // the results that depend on whether some sent series are copies
 	Away      []reading.Lack
 	Unheard   bool        // some of the missing senders could not have been heard
 	Down      bool        // some are presumed down
