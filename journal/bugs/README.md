@@ -52,10 +52,14 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A hole in a new series' first request was clean](a-hole-in-a-first-backlog.md)
 - [A series that was exposed late surprised answers each time](a-lag-was-not-remembered.md)
 - [A late sender is not waited for once another has ended a series](a-late-sender-of-an-ended-series.md)
+- [Answers may not wait for a replica whose `up` is far ahead of its series](an-up-far-ahead-of-its-series.md)
 - [A stalled series was ended by a scrape that only seemed whole](a-miscounted-scrape-ended-a-stalled-series.md)
 - [An upgrade paged for every host of an Operator's pair](a-move-or-an-upgrade-pages.md)
 - [A page's link does not have the rule's reading](a-pages-link-lacks-its-reading.md)
 - [A pair is named around one replica's failed scrape](a-pair-is-named-around-a-failed-scrape.md)
+- [A replica that is far behind can have its host named for nothing](a-far-late-replica-names-its-host.md)
+- [A new series of a pair's second scrape can wait, though both replicas have sent it](a-pairs-new-series-waits.md)
+- [A series that only an old spool has is named after its end](an-old-spools-series-is-named.md)
 - [A pair that federated from a pair was a lasting conflict](a-pair-that-federates-a-pair.md)
 - [An OTLP program with a gauge `up` of 0 was withheld](a-programs-own-up-withheld-it.md)
 - [A recovery could state too late a position for its loss](a-recovery-overstates-what-it-keeps.md)

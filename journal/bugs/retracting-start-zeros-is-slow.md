@@ -8,4 +8,4 @@
 
 **Fix.** Since those runs, a read goes only through its own bundle's tombstones. One run then took 6.6 s against 0.7 s.
 
-**Test.** None, since only a timed run shows it.
+**Test.** `TestRetractionsDoNotLeaveAHeadEach`, which is expected to fail, shows the cause. Only a timed run shows the delay.

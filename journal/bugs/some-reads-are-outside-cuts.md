@@ -9,4 +9,4 @@
 **Fix.** Since [tiles](../tiles.md), a cut has a position in the alerts' log, and servers keep 15 minutes of the recording rules and their files. That fixes an answer from an archive. [The heartbeats are kept too](a-cut-did-not-fix-alerts.md).
 Remote read [has a certificate](remote-read-was-partial-in-silence.md), but takes no cut.
 
-**Test.** `TestAnAnswerFromAnArchiveHasACut` in `internal/ruler`.
+**Test.** `TestAnAnswerFromAnArchiveHasACut` in `internal/ruler`. `TestACutFixesARemoteRead` is expected to fail.

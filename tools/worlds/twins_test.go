@@ -67,15 +67,7 @@ func TestACollectorThatIsCutOffIsNotWaitedForLikeOneThatWasStopped(t *testing.T)
 
 func TestALateReplicaIsWaitedForUntilAllItsQueuesAreBack(t *testing.T) {
 	for _, name := range []string{"replica:do,lag=45 collector:ee,phase=3 wide=3 spread=5 count=1", "replica:oe,uplag=25 replica:ol,phase=3,every=30 wide=3 spread=5"} {
-		_, _, failures := judge(t, name)
-		var symptom error
-		for _, f := range failures {
-			symptom = errors.New(f.Detail)
-			if f.Kind != check.Absent {
-				t.Error(symptom)
-			}
-		}
-		testkit.KnownIssue(t, "a-late-sender-of-an-ended-series", symptom)
+		failsOnlyAs(t, "a-late-sender-of-an-ended-series", check.Absent, name)
 	}
 }
 
@@ -86,15 +78,7 @@ func TestAFailureBeforeARemovalIsNamedThoughBothComeInOneBacklog(t *testing.T) {
 }
 
 func TestASeriesThatEndsInAnOutageOfABacklogIsNotNamed(t *testing.T) {
-	_, _, failures := judge(t, "pusher:feo,held=105 wide=2 count=1")
-	var symptom error
-	for _, f := range failures {
-		symptom = errors.New(f.Detail)
-		if f.Kind != check.OrderMatters {
-			t.Error(symptom)
-		}
-	}
-	testkit.KnownIssue(t, "an-ending-in-a-backlog-is-named", symptom)
+	failsOnlyAs(t, "an-ending-in-a-backlog-is-named", check.OrderMatters, "pusher:feo,held=105 wide=2 count=1")
 }
 
 func TestAPushgatewayThatReturnsIsNamedAsSoonAsItCannotBeEmpty(t *testing.T) {
@@ -103,4 +87,30 @@ func TestAPushgatewayThatReturnsIsNamedAsSoonAsItCannotBeEmpty(t *testing.T) {
 
 func TestAFailingPushgatewayThatAPairHasRemovedIsNamedNoMore(t *testing.T) {
 	enumerate(t, Family{Patterns: []string{"replica:{fr|ffr},lag={15|25} replica:{fr|or|ffr},phase=[37] via=1 count=1"}}.Names(), false)
+}
+
+func TestAHostIsNotNamedForAReplicaThatIsFarBehind(t *testing.T) {
+	const entry = "a-far-late-replica-names-its-host"
+	failsOnlyAs(t, entry, check.NamedWhole, "replica:fr,lag=1000 replica:oo,phase=3")
+	failsOnlyAs(t, entry, check.NamedWhole, "replica:do,lag=2000 replica:oo,phase=3,lag=1100")
+	failsOnlyAs(t, entry, check.NamedGone, "replica:rr,lag=1000 replica:er,phase=7")
+	failsOnlyAs(t, entry, check.NamedWhole, "collector:of,lag=25 replica:oo,phase=7 delete=85 upto=200 counter=1")
+}
+
+func TestAnswersWaitForAReplicaWhoseUpIsFarAheadOfItsSeries(t *testing.T) {
+	failsOnlyAs(t, "an-up-far-ahead-of-its-series", check.Revised, "replica:oo,uplag=-25 collector:or,phase=7 wide=3 spread=5")
+}
+
+// failsOnlyAs plays a world that shows a known issue.
+func failsOnlyAs(t *testing.T, entry string, kind check.Kind, name string) {
+	t.Helper()
+	_, _, failures := judge(t, name)
+	var symptom error
+	for _, f := range failures {
+		symptom = errors.New(f.Detail)
+		if f.Kind != kind {
+			t.Error(symptom)
+		}
+	}
+	testkit.KnownIssue(t, entry, symptom)
 }

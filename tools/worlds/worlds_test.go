@@ -32,7 +32,7 @@ var (
 const quickSample = 25
 
 // In a few worlds of these families a gap is named although one sender had every scrape. The default run lets only that pass.
-var overCautious = []string{"stalls", "neighbours", "intervals", "unequal", "trio", "deletions", "late"}
+var overCautious = []string{"stalls", "neighbours", "intervals", "unequal", "trio"}
 
 func TestWorlds(t *testing.T) {
 	if *oneWorld != "" {

@@ -1,11 +1,13 @@
 package scraper
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"vouch/internal/collector/shardtest"
+	"vouch/tools/testkit"
 )
 
 // A collector spools a new series, runs for a while on an empty folder, by when the series has gone, and then gets its own folder back.
@@ -41,6 +43,11 @@ func TestASeriesThatOnlyAnOldSpoolHasIsNamedUntilItsMarker(t *testing.T) {
 			}
 		}
 		s.expectNamed("h", "")
+		var symptom error
+		if s.namedForX(lacked + 30_000) {
+			symptom = errors.New("x is named though six good scrapes have lacked it")
+		}
+		testkit.KnownIssue(s, "an-old-spools-series-is-named", symptom)
 	}
 	for _, spooled := range []int{1, 6} {
 		for _, failures := range []int{0, 4} {

@@ -306,6 +306,15 @@ func (w *world) recover(through *member, without ...string) []consensus.Loss {
 		losses, err = through.Node.PlanRecovery(without)
 		return through.Node.Joined() && err == nil
 	})
+	for _, l := range losses { // The plan may not excuse itself from what the survivor has applied.
+		if l.Stream == consensus.PlacementStream {
+			continue
+		}
+		applied := through.Node.Status(slices.Index(streams, l.Stream)).Replicas[l.Survivor].Sure
+		if l.Unsure > l.Kept-min(applied, l.Kept) {
+			w.t.Fatalf("the survivor has applied %d entries, and the plan is %+v", applied, l)
+		}
+	}
 	was := through.Node.History()
 	through.Do(func(n *consensus.Node) { n.Recover(losses) })
 	if w.known[was] == nil { // No entry had been committed.

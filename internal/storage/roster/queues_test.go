@@ -3,6 +3,7 @@ package roster
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -17,6 +18,7 @@ import (
 
 	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 var queueSeeds = flag.Int("queue-seeds", 60, "how many targets TestQueuesThatStall plays")
@@ -160,23 +162,26 @@ func (s *queuedShard) shows(sample *queuedSample) bool {
 	return slices.ContainsFunc(s.saved[sample.series], func(p promql.FPoint) bool { return p.T == sample.T })
 }
 
+var errStillWaits = errors.New("every replica has had this acknowledged, and answers lack it")
+
 // checkUnshown holds what a mirror says against a sample that is not published.
-func (s *queuedShard) checkUnshown(t *testing.T, p rosterview.Member, isLive bool, sample *queuedSample) {
+func (s *queuedShard) checkUnshown(p rosterview.Member, isLive bool, sample *queuedSample) error {
 	describe := func() string {
 		return fmt.Sprintf("%v %v of %d, at %d with a seal of %d, %v", sample.series, sample.F, sample.T-start, s.clock-start, p.Seal-start, p.State)
 	}
 	if sample.owed == 0 && (sample.T <= p.Seal || !isLive) {
-		t.Fatal("every replica has had this acknowledged, and answers lack it:", describe())
+		return fmt.Errorf("%w: %s", errStillWaits, describe())
 	}
 	// A series that only one replica has begun is not yet in the other's view. And a second sample may come at any time.
 	expected := sample.previous != nil && sample.previous.owed == 0 && (sample.heard || sample.previous.previous != nil)
 	if sample.T > p.Seal || !expected {
-		return
+		return nil
 	}
 	column, _ := s.producers[0].Find(sample.series)
 	if !slices.ContainsFunc(p.Catalog.Absences(), func(a *Absence) bool { return a.Lacks(column, sample.T) }) {
-		t.Fatal("clean answers lack", describe())
+		return fmt.Errorf("clean answers lack %s", describe())
 	}
+	return nil
 }
 
 // TestQueuesThatStall holds every position to the promises, for senders that split each scrape and lose nothing. A second
@@ -189,63 +194,79 @@ func TestQueuesThatStall(t *testing.T) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			rng := rand.New(rand.NewPCG(seed, 0))
-			series := 100
-			if seed%20 < 2 {
-				series = 1100
-			}
-			scrapes := queuedScrapes(rng, series)
-			s, twin, mirror := newQueuedShard(), newQueuedShard(), rosterview.NewMirror("instance")
-			twin.log.NoShortcuts = true
-			var unshown []*queuedSample
-			turn := 0
-			record := func(now int64, piece *queuedPiece) {
-				s.record(t, now, piece)
-				twin.record(t, now, piece)
-				own, _ := s.View().Deltas(nil, s.position-1)
-				if twins, _ := twin.View().Deltas(nil, s.position-1); !bytes.Equal(own[0], twins[0]) {
-					t.Fatalf("at %d, a replica that has restarted publishes something else", now-start)
-				}
-				if err := mirror.Apply(own[0]); err != nil {
-					t.Fatal(err)
-				}
-				for ; turn < queuedTurns && scrapes[turn][0].T <= now; turn++ {
-					unshown = append(unshown, scrapes[turn]...)
-				}
-				unshown = slices.DeleteFunc(unshown, s.shows)
-				for _, sample := range unshown {
-					shown := mirror.Roster().Members(nil)[0]
-					isLive := mirror.Roster().IsLive(shown.ID)
-					s.checkUnshown(t, shown, isLive, sample)
-				}
-			}
-			for _, piece := range queuedPieces(rng, scrapes, 1+int(seed%2)) {
-				for s.clock != 0 && s.clock+1000 < piece.arrives {
-					record(s.clock+1000, nil)
-				}
-				for _, sample := range piece.samples {
-					sample.heard = true
-					sample.owed -= int(bit(!piece.again))
-				}
-				record(piece.arrives, &piece)
-				if rng.IntN(30) == 0 {
-					restored, err := Restore("instance", twin.Checkpoint())
-					if err != nil {
-						t.Fatal(err)
-					}
-					if !bytes.Equal(s.Checkpoint(), twin.Checkpoint()) {
-						t.Fatalf("at %d, the replicas' checkpoints differ", s.clock-start)
-					}
-					restored.log.NoShortcuts = true
-					twin.open(restored)
-				}
-			}
-			for range 3 {
-				record(s.clock+1000, nil)
-			}
-			if len(unshown) > 0 {
-				t.Fatalf("%v of %d is never published", unshown[0].series, unshown[0].T-start)
+			if err := playQueues(t, seed); err != nil {
+				t.Error(err)
 			}
 		})
 	}
+}
+
+func TestAPairsNewSeriesIsShownOnceBothReplicasHaveSentIt(t *testing.T) {
+	testkit.KnownIssue(t, "a-pairs-new-series-waits", playQueues(t, 743))
+}
+
+// playQueues returns the first value for which its producer is named though all have sent it. Anything else fails the test.
+func playQueues(t *testing.T, seed uint64) (waits error) {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	series := 100
+	if seed%20 < 2 {
+		series = 1100
+	}
+	scrapes := queuedScrapes(rng, series)
+	s, twin, mirror := newQueuedShard(), newQueuedShard(), rosterview.NewMirror("instance")
+	twin.log.NoShortcuts = true
+	var unshown []*queuedSample
+	turn := 0
+	record := func(now int64, piece *queuedPiece) {
+		s.record(t, now, piece)
+		twin.record(t, now, piece)
+		own, _ := s.View().Deltas(nil, s.position-1)
+		if twins, _ := twin.View().Deltas(nil, s.position-1); !bytes.Equal(own[0], twins[0]) {
+			t.Fatalf("at %d, a replica that has restarted publishes something else", now-start)
+		}
+		if err := mirror.Apply(own[0]); err != nil {
+			t.Fatal(err)
+		}
+		for ; turn < queuedTurns && scrapes[turn][0].T <= now; turn++ {
+			unshown = append(unshown, scrapes[turn]...)
+		}
+		unshown = slices.DeleteFunc(unshown, s.shows)
+		for _, sample := range unshown {
+			shown := mirror.Roster().Members(nil)[0]
+			isLive := mirror.Roster().IsLive(shown.ID)
+			if err := s.checkUnshown(shown, isLive, sample); errors.Is(err, errStillWaits) && !isLive {
+				waits = cmp.Or(waits, err)
+			} else if err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	for _, piece := range queuedPieces(rng, scrapes, 1+int(seed%2)) {
+		for s.clock != 0 && s.clock+1000 < piece.arrives {
+			record(s.clock+1000, nil)
+		}
+		for _, sample := range piece.samples {
+			sample.heard = true
+			sample.owed -= int(bit(!piece.again))
+		}
+		record(piece.arrives, &piece)
+		if rng.IntN(30) == 0 {
+			restored, err := Restore("instance", twin.Checkpoint())
+			if err != nil {
+				t.Fatal(err)
+			}
+			if !bytes.Equal(s.Checkpoint(), twin.Checkpoint()) {
+				t.Fatalf("at %d, the replicas' checkpoints differ", s.clock-start)
+			}
+			restored.log.NoShortcuts = true
+			twin.open(restored)
+		}
+	}
+	for range 3 {
+		record(s.clock+1000, nil)
+	}
+	if len(unshown) > 0 {
+		t.Fatalf("%v of %d is never published", unshown[0].series, unshown[0].T-start)
+	}
+	return waits
 }

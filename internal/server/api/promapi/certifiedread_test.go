@@ -3,6 +3,7 @@ package promapi
 import (
 	"fmt"
 	"net/http/httptest"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 func TestRemoteReadIsNeverPartialInSilence(t *testing.T) {
@@ -98,4 +100,37 @@ func TestAReplicaReadsBackJustWhatItHasSent(t *testing.T) {
 			t.Errorf("%s reads %s (%v), want %s", replica, &got, err, want)
 		}
 	}
+}
+
+func TestACutFixesARemoteRead(t *testing.T) {
+	r := querytest.New(t, 1, querytest.Epoch)
+	for range 5 {
+		r.Advance(15 * time.Second)
+		r.Push(querytest.Series(t, r.Now(), 0, "x{instance='a'} 1")...)
+	}
+	answer, err := r.Ask("x", querytest.At(r.Now()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	q := &prompb.Query{EndTimestampMs: r.Now(), Matchers: []*prompb.LabelMatcher{{Name: "__name__", Value: "x"}}}
+	seriesAtCut := func() int {
+		c := &call.Call{W: httptest.NewRecorder(), R: httptest.NewRequest("POST", "/?cut="+url.QueryEscape(answer.Certificate.Cut), nil)}
+		b := &dispatch.Backend{Engine: r.Engine}
+		var result prompb.QueryResult
+		selectors, err := (&handler{defaults: query.Defaults()}).certifyRead(t.Context(), c, b, []*prompb.Query{q})
+		if err == nil {
+			err = readSelector(t.Context(), b, selectors[0][0], q, &result)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		return len(result.Timeseries)
+	}
+	first := seriesAtCut()
+	r.Push(querytest.Series(t, r.Now(), 0, "x{instance='late'} 1")...)
+	var symptom error
+	if again := seriesAtCut(); again != first {
+		symptom = fmt.Errorf("it had %d series, and has %d", first, again)
+	}
+	testkit.KnownIssue(t, "some-reads-are-outside-cuts", symptom)
 }
