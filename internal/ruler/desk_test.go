@@ -124,18 +124,25 @@ func (d *desk) complete(s *slot) bool {
 	return d.isDue(s, batch.Forever) && s.task.Watch.Complete(d.readers(), s.step())
 }
 
+// advanceFrom tries again as the scheduler would, since an attempt evaluates recorded steps for only a second.
+func (d *desk) advanceFrom(source certificate.Source, r *rule.Rule) ([]alert.Decision, error) {
+	for turn := 0; ; turn++ {
+		decisions, err := d.evaluator.Advance(d.t.Context(), &d.slot(r).task, d.state(r.ID), source, d.Now())
+		if turn == 4 || !errors.Is(err, evaluate.ErrNotYet) {
+			return decisions, err
+		}
+		d.ServeReaders() // The shards' writers work only when they are told to.
+	}
+}
+
 // catchUp decides every step that is complete, and returns how many records that took.
 func (d *desk) catchUp() (records int) {
 	for _, r := range d.rules.Load().Rules {
 		for ; !r.Records && d.complete(d.slot(r)); records++ {
-			decisions, err := d.evaluator.Advance(d.t.Context(), &d.slot(r).task, d.state(r.ID), certificate.Summary, d.Now())
-			for turn := 0; turn < 4 && errors.Is(err, evaluate.ErrNotYet); turn++ { // The shards' writers work only when they are told to.
-				d.ServeReaders()
-				decisions, err = d.evaluator.Advance(d.t.Context(), &d.slot(r).task, d.state(r.ID), certificate.Summary, d.Now())
-			}
+			decisions, err := d.advanceFrom(certificate.Summary, r)
 			if errors.Is(err, evaluate.ErrNeedsExact) {
 				d.exact++
-				decisions, err = d.evaluator.Advance(d.t.Context(), &d.slot(r).task, d.state(r.ID), certificate.Auto, d.Now())
+				decisions, err = d.advanceFrom(certificate.Auto, r)
 			}
 			if err != nil {
 				d.t.Fatalf("%s is complete after %d, but: %v", r.Name, d.state(r.ID).Last, err)
