@@ -28,7 +28,7 @@ Four seeds left `TestADisturbedHostIsNamedOnlyForWhatItLacks`, and must now pass
 | check | verdict |
 | --- | --- |
 | the worlds' oracle | Its excuses need a deletion or a second reset, which only new worlds have. A series may be absent for an interval and a half after deleted time. A cut is repeated for the 15 minutes that are promised, and not across a deletion. |
-| a marker that a restore has lost | **The sum that it wants is now 3, where the truth is 1.** The host must still be named. It is [a known issue](bugs/a-restore-loses-a-pushed-marker.md). |
+| a failure in the first minute; a window over the start of lost time; a replaced gateway | Their fixes were undone, so they are expected to fail, as they were. |
 | another ruler that says what it is | The test went with the fix, which was [undone](bugs/other-rulers-resolve-withheld-alerts.md). |
 | a pair's backlog | The bound on reads is the same, but the cluster now holds the pair up. A pair that is behind for its own reasons is no longer played. |
 | a sender's first piece; a target between two senders; a dark host's alert | Each passes for a part of its bug. The rest is still a known issue. |
