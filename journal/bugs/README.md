@@ -181,6 +181,9 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A host that dies as another of its kind is added pages nobody](a-newcomer-hides-a-death.md)
 - [A target that moves can be clean and absent for a moment if its next sender fails just then](a-next-sender-that-fails-leaves-a-short-hole.md)
 - [The page for an alert of an outage was lost if the servers came back one after another](a-page-of-an-outage-was-cut-short.md)
+- [A Prometheus that scrapes at just the times of a collector is not seen as a scraper](a-prometheus-on-a-collectors-schedule.md)
+- [A standby's backlog has series named that the leader has ended](a-draining-standby-names-the-present.md)
+- [A replica's late queue can revise a clean answer beside a collector](a-late-queue-revises-an-answer.md)
 - [A healthy pair can be named while series come and go](a-healthy-pair-is-named.md)
 - [A stopped copy withheld a recorded name](a-stopped-copy-withheld-a-recorded-name.md)
 - [A pair that differed in its labels, and also faltered, could be miscounted for an interval](a-pair-that-differs-and-falters.md)

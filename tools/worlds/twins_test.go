@@ -114,3 +114,11 @@ func failsOnlyAs(t *testing.T, entry string, kind check.Kind, name string) {
 	}
 	testkit.KnownIssue(t, entry, symptom)
 }
+
+func TestAReplicasLateQueueRevisesNoAnswerBesideACollector(t *testing.T) {
+	failsOnlyAs(t, "a-late-queue-revises-an-answer", check.Revised, "replica:oo,uplag=-25 collector:or,phase=7 wide=3 spread=5")
+}
+
+func TestATargetThatALatePairRemovesIsNotNamed(t *testing.T) {
+	failsOnlyAs(t, "a-draining-standby-names-the-present", check.NamedGone, "replica:er,lag=1000 replica:or,phase=7")
+}

@@ -1,6 +1,8 @@
 package roster
 
 import (
+	"slices"
+
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -88,6 +90,7 @@ func (in *intake) judgeSchedules() {
 	}
 	in.compareCounters()
 	if from.mixedUntil != 0 {
+		in.nameDoubtfulRemovals()
 		in.nameDoubtfulFalls()
 	}
 }
@@ -225,6 +228,27 @@ func hasLabelsOf(series, up labels.Labels) bool {
 	has := true
 	up.Range(func(l labels.Label) { has = has && (l.Name == model.MetricNameLabel || series.Get(l.Name) == l.Value) })
 	return has
+}
+
+// nameDoubtfulRemovals names the turn after an up's marker while its lane may be two scrapers'. The other may still have the target.
+func (in *intake) nameDoubtfulRemovals() {
+	is := in.traits()
+	for samples := range in.witnessed {
+		s := &samples[len(samples)-1]
+		if !is.Scraped || !s.IsMarker() {
+			continue
+		}
+		w := in.sender.witnesses.Of(s.Series, s.T, is)
+		if w == nil || s.T > w.DoubtedUntil(is) {
+			continue
+		}
+		lately := in.sentIn(s.Series, batch.Span{From: s.T - 5*w.LongestGap(), To: s.T})
+		if !sources.KeepsOneSchedule(publish.TimesOf(slices.DeleteFunc(lately, publish.Sample.IsMarker))) { // vmagent's markers are out of turn.
+			conflict := conflictIn(batch.Span{From: s.T - 1, To: s.T + w.LongestGap()})
+			conflict.Untimed = true
+			in.nameWitnessed(w.Column, conflict)
+		}
+	}
 }
 
 // nameDoubtfulFalls names each fall of a counter while its lane may be two scrapers'. It may be no more than two readings in the wrong order.

@@ -128,7 +128,7 @@ func (w *Witness) Judge(samples batch.Span, count int, near int64, timesIn func(
 		if times := timesIn(batch.Span{From: samples.From - 2*near, To: t + 2*near}); !KeepsOneSchedule(times) {
 			w.doubtUntil(samples.From-near, times[len(times)-1]+near)
 			if w.alternated == t {
-				return w.Prove(t, t, w.longestGap(), is)
+				return w.Prove(t, t, w.LongestGap(), is)
 			}
 		}
 	}
@@ -141,7 +141,7 @@ func (w *Witness) Judge(samples batch.Span, count int, near int64, timesIn func(
 	return period != 0 && !isThinned(times, period) && w.Prove(t-int64(repeats+1)*period, t, period, is)
 }
 
-func (w *Witness) longestGap() (gap int64) {
+func (w *Witness) LongestGap() (gap int64) {
 	for _, a := range w.addresses {
 		gap = max(gap, min(a.gap, Reach))
 	}
