@@ -16,6 +16,7 @@ Its list looks the same if a flush did fall in between, so always sending such a
 **Cost.** One request for that list after an outage or a change of the notifying server, if some alert has fired twice within an hour. Both alerts stay open until the second episode ends.
 
 **What failed.** At first each link judged alone. An independent test had one of two Alertmanagers away, which paged a third time on its return. So the links to replicas now share which episodes one of them has taken for new: see `TestAReplicaThatReturnsDoesNotPageAgainForWhatAnotherHasPaged`.
+A successor also looked only for the newest episode's second alert, and left an earlier one's open for an hour. It now ends those: see `TestASuccessorEndsWhatWasSentApartThoughALaterEpisodeFires`.
 Posting the first one's end just before the second was tried, and resolved pages that were rightly open. To wait until Alertmanager has noticed that end would delay a live page by a `group_interval`.
 
 **Test.** `TestEachOfTwoEpisodesThatMeetAtAlertmanagerPagesOnce`, whose second case is expected to fail, and `TestAnEpisodeThatAlertmanagerHasMergedPagesApartUntilItEnds`.

@@ -422,3 +422,19 @@ func TestAnEpisodePagesIfRulesCatchUpOnItJustAfterTheLastOnesEnd(t *testing.T) {
 	})
 	testkit.KnownIssue(t, "two-episodes-share-one-page", err)
 }
+
+func TestASuccessorEndsWhatWasSentApartThoughALaterEpisodeFires(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a := w.start("a")
+		w.firing = during(10, 40, 50, 80, 85, 130)
+		w.until(20)
+		a.setWay(way{refused: true})
+		w.until(55)
+		a.setWay(way{})
+		w.expectFiring(70, "10, 50 apart")
+		w.kill("a")
+		w.until(100)
+		w.start("b")
+		w.expectFiring(200, "")
+	})
+}

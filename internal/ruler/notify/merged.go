@@ -3,6 +3,9 @@ package notify
 import (
 	"context"
 	"maps"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
 )
 
 // If Alertmanager has not heard that an episode is over, it takes the next for more of the same, and pages nobody. It then keeps the
@@ -36,15 +39,31 @@ func (l *link) findMerged(ctx context.Context, posted []*message) {
 		return
 	}
 	starts := map[string]int64{}
+	openApart := map[string][]heldAlert{} // by the keys of their alerts. A replay ends by itself
 	for _, a := range l.to.heldAlerts(ctx, l.client) {
 		starts[keyOf(a.Labels)] = a.StartsAt.UnixMilli()
+		if a.Labels.Has(episodeLabel) && time.Until(a.EndsAt) > longestReplay*time.Millisecond {
+			key := keyOf(labels.NewBuilder(a.Labels).Del(episodeLabel).Labels())
+			openApart[key] = append(openApart[key], a)
+		}
 	}
 	for _, m := range posted {
+		l.adoptEarlier(m, openApart[m.key])
 		start, held := starts[m.key]
 		if _, begun := starts[m.apart().key]; begun || held && start < m.follows.EndedAt {
 			l.merged[m.key] = merger{m.startsAt, begun}
 		} else if held {
 			l.destination.noteDistinct(m)
+		}
+	}
+}
+
+// adoptEarlier notes the episodes before m that another server has sent apart as if the link had told of them. So it ends them.
+func (l *link) adoptEarlier(m *message, open []heldAlert) {
+	for _, a := range open {
+		earlier := &message{status: status{startsAt: a.StartsAt.UnixMilli()}, identity: identityOf(a.Labels), episode: m.follows}
+		if _, told := l.told[earlier.key]; !told && earlier.startsAt < m.startsAt {
+			l.told[earlier.key] = word{message: earlier}
 		}
 	}
 }

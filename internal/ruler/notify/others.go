@@ -115,6 +115,7 @@ func (a *alertmanager) heldAlerts(ctx context.Context, client *http.Client) (ale
 type heldAlert struct {
 	Labels       labels.Labels
 	StartsAt     time.Time
+	EndsAt       time.Time
 	Annotations  map[string]string
 	GeneratorURL string
 }
