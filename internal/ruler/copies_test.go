@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
+	"vouch/tools/testkit"
 )
 
 func TestCopiesOfARulesResultsAreKnownWhateverTheRule(t *testing.T) {
@@ -54,7 +55,7 @@ func TestAStepCountsACopyAlikeInEveryRange(t *testing.T) {
 	const copies = "r{job='j',region='eu'} 7\nr{job='k',region='eu'} 70\n"
 	d.pushSteps(6, copies)
 	for _, values := range [][]any{{1, 0}, {0, 10}, {0, 0}, {1, 10}} {
-		d.pushSteps(6, copies+fmt.Sprintf("x{instance='a',job='j',region='eu'} %d\nx{instance='b',job='k',region='eu'} %d", values...))
+		d.pushSteps(26, copies+fmt.Sprintf("x{instance='a',job='j',region='eu'} %d\nx{instance='b',job='k',region='eu'} %d", values...))
 	}
 	g := engine.Grid{Start: epoch + 30_000, End: d.Now(), Step: 15_000}
 	for _, expr := range []string{`all`, `most`, `sum(r)`, `sum(r offset 7s)`, `sum(timestamp(r))`, `sum(sum_over_time(r[40s]))`,
@@ -72,9 +73,55 @@ func TestAStepCountsACopyAlikeInEveryRange(t *testing.T) {
 	}
 	for _, expr := range []string{`all`, `most`} {
 		for i, want := range []float64{77, 71, 17, 77, 11} {
-			d.wantValues(expr, epoch+int64(6*i+5)*15_000, map[bool]string{true: "left out"}[want != 77], want)
+			d.wantValues(expr, epoch+int64(26*i+5)*15_000, map[bool]string{true: "left out"}[want != 77], want)
 		}
 	}
+}
+
+// newPodDesk has a pod of 7 throughout 20 minutes, and one of 100 whose result is there from minute 4 to minute 8.
+// The copy of that begins 30 s before it, and ends 90 s after.
+func newPodDesk(t *testing.T) *desk {
+	d := newDesk(t, epoch)
+	d.load("f", `groups: [{name: g, interval: 1m, rules: [{record: r, expr: sum by (pod) (x)}, {record: same, expr: r * 1},
+		{record: peak, expr: 'max_over_time(r[2m])'}]}, {name: h, interval: 15s, rules: [{record: finer, expr: r * 1}]}]`)
+	d.Advance(time.Duration(60_000-epoch%60_000) * time.Millisecond)
+	for step := range 80 {
+		var text strings.Builder
+		text.WriteString("x{instance='h',pod='q',region='eu'} 7\nr{pod='q',region='eu'} 7")
+		for series, life := range map[string][2]int{"x{instance='h',pod='p',region='eu'}": {13, 31}, "r{pod='p',region='eu'}": {14, 38}} {
+			if step >= life[0] && step <= life[1] {
+				text.WriteString("\n" + series + map[bool]string{true: " 100", false: " stale"}[step < life[1]])
+			}
+		}
+		d.Push(querytest.Series(t, d.Now(), 0, text.String())...)
+		d.Advance(15 * time.Second)
+	}
+	return d
+}
+
+func TestAWindowCountsNoEndOfACopyBesideItsResult(t *testing.T) {
+	t.Parallel()
+	d := newPodDesk(t)
+	g := engine.Grid{Start: epoch + 135_000, End: d.Now() - 30_000, Step: 45_000}
+	for _, window := range []string{`r[10m]`, `r[10m:1m]`, `r[10m:10s]`, `(r * 1)[10m:]`, `max_over_time(r[1m])[10m:10s]`, `same[10m]`, `peak[10m]`} {
+		expr, most := "sum(max_over_time("+window+"))", 0.0
+		for _, p := range engine.ToMatrix(must(d.Ask(expr, g)).Value)[0].Floats {
+			most = max(most, p.F)
+			if alone := values(must(d.Ask(expr, querytest.At(p.T)))); !slices.Equal(alone, []float64{p.F}) {
+				t.Errorf("%s at %d s is %v by itself, and %v in a graph", expr, (p.T-epoch)/1000, alone, p.F)
+			}
+		}
+		if most != 107 {
+			t.Errorf("%s reaches %v", expr, most)
+		}
+	}
+}
+
+func TestAFinerRuleKeepsNoBeginningOfACopy(t *testing.T) {
+	t.Parallel()
+	d := newPodDesk(t)
+	got := values(must(d.Ask(`sum(max_over_time(finer[19m]))`, querytest.At(d.Now()))))
+	testkit.KnownIssue(t, "a-window-counted-a-copy-beside-its-result", symptomIf(got[0] > 107, "the sum is %v", got))
 }
 
 // The rule has no result at its own watermark, and has one at the earlier watermark of the sender.

@@ -808,6 +808,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [The status called every replica whole while samples were lost](status-called-lost-samples-whole.md)
 - [Some steps of the manual, and two values of the chart, did not work as written](steps-of-the-manual-that-failed.md)
 - [Sent history under a recorded name depended on who asked first](a-copy-was-judged-by-the-whole-range.md)
+- [A window counted a copy beside its result](a-window-counted-a-copy-beside-its-result.md)
 - [A cut did not fix `ALERTS` or `vouch_server_up`](a-cut-did-not-fix-alerts.md)
 - [A cut was called expired while the server that kept it was away](a-cut-was-called-expired-while-its-keeper-was-away.md)
 - [After a restore, a pushed series got a stale marker that nobody had sent](a-restore-made-up-a-marker.md)

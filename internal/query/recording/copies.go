@@ -1,8 +1,10 @@
 package recording
 
 import (
+	"context"
 	"slices"
 	"strings"
+	"time"
 	"unique"
 
 	"github.com/prometheus/common/model"
@@ -21,6 +23,10 @@ import (
 // whether the hosts behind it are among those that the rule here reads. But labels are only ever added on the way.
 // So a sent series is no copy if it has just the labels of one result, with which it is then one series, or if it differs from every
 // result in the value of a label that both have. Any other may be one, whatever the rule's expression, and is left out wherever that result is seen.
+
+// copyLag is for how much longer it is left out. Its sender evaluates at other times and hears late that a target is gone, so a copy
+// outlives its result. Whatever gathers steps, as a subquery or another rule does, would take that end for a series of its own.
+const copyLag = int64(engine.Lookback / time.Millisecond)
 
 // maxLookups bounds the indexes of one selector's results, since a sender chooses which labels its series have. Beyond it, all that was sent is in doubt.
 const maxLookups = 64
@@ -50,12 +56,36 @@ func (rd *read) oldest() int64 {
 	return rd.Ends().Start - orLookback(before)
 }
 
+// fillOriginals gets the results of which what was sent may be copies.
+func (v *View) fillOriginals(ctx context.Context) error {
+	wasArchived := func(p part) bool {
+		return p.rule.Sent && slices.ContainsFunc(p.pieces, func(piece tile.Piece) bool { return len(piece.Series) > 0 })
+	}
+	for _, rd := range v.reads {
+		if rd == nil || engine.TakesAnyName(rd.Use.Matchers) || !rd.sent && !slices.ContainsFunc(rd.parts, wasArchived) {
+			continue
+		}
+		rd.originals = slices.DeleteFunc(v.partsOf(rd, copyLag), func(p part) bool { return p.rule.Sent })
+		for i := range rd.originals {
+			if err := v.open(ctx, rd, &rd.originals[i], false); err != nil {
+				return err
+			} else if err := v.fill(ctx, rd, &rd.originals[i], true); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // addSaved adds to the rules' series those that were sent under their names, and returns the others apart.
-func (v *View) addSaved(rd *read, own []*selected, saved storage.SeriesSet) (_ []*selected, others []storage.Series, _ error) {
+func (v *View) addSaved(rd *read, own, originals []*selected, saved storage.SeriesSet) (_ []*selected, others []storage.Series, _ error) {
 	byID := make(map[tile.SeriesID]*selected, len(own))
 	recorded := map[string]bool{}
 	for _, s := range own {
 		byID[s.id], recorded[s.runs[0].part.rule.Name] = s, true
+	}
+	for _, s := range originals {
+		recorded[s.maker().Name] = true
 	}
 	for saved.Next() {
 		series := saved.At()
@@ -84,19 +114,22 @@ func (s *selected) maker() *rulebook.Rule {
 	return nil
 }
 
-// withoutCopies leaves out the sent series that may be copies of the others, and notes that.
-func (v *View) withoutCopies(rd *read, all []*selected) (kept []*selected, _ error) {
+// withoutCopies leaves out the sent series that may be copies of some originals, and notes that.
+func (v *View) withoutCopies(rd *read, all, originals []*selected) (kept []*selected, _ error) {
 	if !slices.ContainsFunc(all, (*selected).onlySent) || engine.TakesAnyName(rd.Use.Matchers) {
 		return all, nil
 	}
 	results := map[string][]*selected{}
+	for _, s := range originals {
+		name := s.Labels().Get(model.MetricNameLabel)
+		results[name] = append(results[name], s)
+	}
 	var sent []*selected
 	for _, s := range all {
-		name := s.Labels().Get(model.MetricNameLabel)
 		if s.onlySent() {
 			sent = append(sent, s)
 		} else {
-			results[name], kept = append(results[name], s), append(kept, s)
+			kept = append(kept, s)
 		}
 	}
 	indexes := map[string]*resultIndex{}
@@ -108,18 +141,18 @@ func (v *View) withoutCopies(rd *read, all []*selected) (kept []*selected, _ err
 		if indexes[name] == nil {
 			indexes[name] = newResultIndex(results[name])
 		}
-		mark, originals := labels.EmptyLabels(), sight{{From: -tile.Forever, To: tile.Forever}}
+		mark, seen := labels.EmptyLabels(), sight{{From: -tile.Forever, To: tile.Forever}}
 		if indexes[name].lookups <= maxLookups {
-			mark, originals = indexes[name].copies(rd, s.Labels())
+			mark, seen = indexes[name].copies(rd, s.Labels())
 		}
-		if _, known := doubted[mark]; originals != nil && !known {
+		if _, known := doubted[mark]; seen != nil && !known {
 			doubted[mark] = !v.sendsInputs(rd, v.sentLike(s.Labels()), mark)
 		}
-		if originals == nil || doubted[mark] && v.lens.CountsDoubted {
+		if seen == nil || doubted[mark] && v.lens.CountsDoubted {
 			kept = append(kept, s)
 			continue
 		}
-		steps, counts, err := v.stretch.hide(s, originals, times)
+		steps, counts, err := v.stretch.hide(s, seen, times)
 		if err != nil {
 			return nil, err
 		} else if counts {

@@ -106,16 +106,17 @@ func (q *querier) Select(ctx context.Context, sorted bool, hints *storage.Select
 	if err := q.findEarlier(ctx, own, times.From, matchers); err != nil {
 		return storage.ErrSeriesSet(err)
 	}
+	originals := rd.selectedOf(rd.originals, matchers, tile.Span{From: times.From - copyLag, To: times.To})
 	set := &seriesList{}
 	if rd.sent {
 		var err error
-		if own, set.rest, err = q.view.addSaved(rd, own, q.selectSaved(ctx, false, hints, matchers)); err != nil {
+		if own, set.rest, err = q.view.addSaved(rd, own, originals, q.selectSaved(ctx, false, hints, matchers)); err != nil {
 			return storage.ErrSeriesSet(err)
 		}
 	}
 	if q.only == nil { // An export has no warnings, so it must leave nothing out.
 		var err error
-		if own, err = q.view.withoutCopies(rd, own); err != nil {
+		if own, err = q.view.withoutCopies(rd, own, originals); err != nil {
 			return storage.ErrSeriesSet(err)
 		}
 	}
@@ -138,6 +139,7 @@ func (v *View) readOfInfo() (all *read) {
 			all = new(*rd)
 		} else if rd != nil && rd.Info {
 			all.parts = slices.Concat(all.parts, rd.parts)
+			all.originals = slices.Concat(all.originals, rd.originals)
 		}
 	}
 	if all != nil {
@@ -147,11 +149,15 @@ func (v *View) readOfInfo() (all *read) {
 }
 
 // selected returns the series of a read that some matchers match, with at least their points at some times.
-func (rd *read) selected(matchers []*labels.Matcher, times tile.Span) (found []*selected) {
+func (rd *read) selected(matchers []*labels.Matcher, times tile.Span) []*selected {
+	return rd.selectedOf(rd.parts, matchers, times)
+}
+
+func (rd *read) selectedOf(parts []part, matchers []*labels.Matcher, times tile.Span) (found []*selected) {
 	byID := map[tile.SeriesID]*selected{} // nil for those that do not match
 	var last *selected                    // Most rules have one series, and a month has hundreds of tiles.
-	for i := range rd.parts {
-		p := &rd.parts[i]
+	for i := range parts {
+		p := &parts[i]
 		for j := range p.pieces {
 			piece := &p.pieces[j]
 			if piece.Start > times.To || piece.Start < times.From && rd.lastSeen(p, piece) < times.From {

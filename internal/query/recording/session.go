@@ -151,6 +151,8 @@ func (s *Session) unrevised(r *rulebook.Rule, steps tile.Row, after []uint64) ti
 		lost := tile.Span{From: reach.FirstReader(deleted.From + 1), To: min(deleted.To, tile.Forever) + reach.Back}
 		if r.Carries(lost.To, s.State.Terms) {
 			lost.To = tile.Forever
+		} else if r.Query.ReadsRules() {
+			lost.To += copyLag
 		}
 		steps = steps.Without(lost)
 	}

@@ -21,7 +21,7 @@ import (
 
 // A step's value must not depend on the other steps that are evaluated with it. So a possible copy is left out of just the steps at which its
 // selector sees a result too. Stale markers hide it from an instant selector. The windows of a range share their samples, so there the
-// engine's scan drops its results. Where Prometheus's engine reads it, the steps are evaluated again in stretches, in each of which it either counts or does not.
+// engine's scan drops its results. In a subquery, or where Prometheus's engine reads it, the steps are evaluated again in stretches, in each of which it either counts or does not.
 
 // A stretch is the steps that the engine is evaluating.
 type stretch struct {
@@ -96,6 +96,13 @@ func (rd *read) sees(p point) tile.Span {
 	return tile.Span{From: p.t, To: p.until - 1}
 }
 
+// seesCopyOf returns the times at which it sees a step's result, or may see a copy that lags. What is sent after a rule has ended is no copy.
+func (rd *read) seesCopyOf(p *part, step int64) tile.Span {
+	result := point{t: step, until: p.until(step)}
+	last := point{t: min(step+p.lag, p.rule.Steps.To), until: max(result.until, min(result.until+p.lag, p.stale))}
+	return tile.Span{From: rd.sees(result).From, To: rd.sees(last).To}
+}
+
 // sightOfResults includes the steps that are withheld, since a copy is not to stand in for those.
 func (rd *read) sightOfResults(results []*selected) sight {
 	var spans sight
@@ -104,7 +111,7 @@ func (rd *read) sightOfResults(results []*selected) sight {
 			if r.part.rule.Sent {
 				continue
 			}
-			see := func(t int64) { spans = spans.with(rd.sees(point{t: t, until: r.part.until(t)})) }
+			see := func(t int64) { spans = spans.with(rd.seesCopyOf(r.part, t)) }
 			for step := range r.series.Steps.And(r.piece.Steps).All {
 				see(r.piece.Time(step))
 			}
@@ -164,11 +171,12 @@ func (s *stretch) hide(sent *selected, results sight, times []tile.Span) (steps 
 	}
 	isSubquery := func(n parser.Node) bool { _, is := n.(*parser.SubqueryExpr); return is }
 	switch before, _ := rd.Width(); {
-	case before == 0 && !slices.ContainsFunc(rd.Path, function.ReadsSelector.In): // A sample that shows again after a marker has a new timestamp.
-		sent.mask, counts = &mask{stretch: s, hidden: results}, true
+	case breaks == nil:
 	case slices.ContainsFunc(rd.Path, isSubquery):
 		s.breaks = append(s.breaks, breaks...)
-	case breaks != nil:
+	case before == 0 && !slices.ContainsFunc(rd.Path, function.ReadsSelector.In): // A sample that shows again after a marker has a new timestamp.
+		sent.mask = &mask{stretch: s, hidden: results}
+	default:
 		sent.mask = &mask{s, results, breaks}
 	}
 	return steps, counts, nil

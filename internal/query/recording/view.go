@@ -51,6 +51,8 @@ type read struct {
 	parts []part
 	sent  bool // samples have been sent that it may match
 
+	originals []part // its parts with the steps of a copyLag before, if it may find copies
+
 	lackedPoints bool
 }
 
@@ -59,6 +61,7 @@ type part struct {
 	rule   *rulebook.Rule
 	wanted tile.Wanted
 	layout
+	lag      int64        // by how much each window is lengthened
 	through  int64        // no later step is seen
 	stale    int64        // when the last step of a rule that has ended no longer stands
 	evidence *Evidence    // nil if nothing is lacking
@@ -89,18 +92,19 @@ func (s *Session) Open(ctx context.Context, q *rulebook.Query, reader *rulebook.
 		}
 	})
 	for rd, p := range v.parts {
-		var err error
-		if p.layout, err = s.layoutOf(ctx, p.rule, p.wanted.Span); err != nil {
-			return nil, err
-		}
-		if reader.SeesEarlierStepOf(p.rule) { // It has been judged in its turn.
-			continue
-		}
-		if p.evidence, err = s.evidenceOn(ctx, p, rd.lens, complete); err != nil {
+		if err := v.open(ctx, rd, p, complete); err != nil {
 			return nil, err
 		}
 	}
 	return v, nil
+}
+
+func (v *View) open(ctx context.Context, rd *read, p *part, complete bool) (err error) {
+	p.layout, err = v.session.layoutOf(ctx, p.rule, p.wanted.Span)
+	if err == nil && !v.reader.SeesEarlierStepOf(p.rule) { // Or else it has been judged in its turn.
+		p.evidence, err = v.session.evidenceOn(ctx, p, rd.lens, complete)
+	}
+	return err
 }
 
 // orLookback returns how far back a selector of some width reads.
@@ -112,7 +116,7 @@ func orLookback(width int64) int64 {
 }
 
 func (v *View) newRead(u *rulebook.Use, at rulebook.Site) *read {
-	rd := &read{Use: u, Site: at, lens: v.lens, parts: make([]part, 0, len(u.Rules))}
+	rd := &read{Use: u, Site: at, lens: v.lens}
 	rd.Site.Matchers, rd.Path = nil, slices.Clone(at.Path)
 	if v.lens.Reading.Kind != reading.Heard {
 		rd.lens.Reading, _ = v.lens.Reading.For(at.Matchers)
@@ -127,22 +131,34 @@ func (v *View) newRead(u *rulebook.Use, at rulebook.Site) *read {
 	ends := at.Ends()
 	before, after := at.Width()
 	rd.lens.Reading = v.readingOf(rd, ends.End-ends.Start+before+after)
+	rd.parts = v.partsOf(rd, 0)
+	return rd
+}
+
+// partsOf returns the steps that a selector sees, and those of a lag before. A cycle has only the former of its own rules.
+func (v *View) partsOf(rd *read, lag int64) []part {
+	parts := make([]part, 0, len(rd.Rules))
+	ends := rd.Ends()
+	before, after := rd.Width()
 	ends.Start += after
 	ends.End += after
-	for i := 0; i < len(u.Rules) && ends.Len() > 0; i++ {
-		r := u.Rules[i]
-		p := part{rule: r, through: min(v.session.Watermark, v.reader.Sees(r, v.grid.End)), stale: u.StaleOf(r, v.reader)}
-		p.wanted = tile.Wanted{Interval: r.Interval, At: ends, Width: before + after}
+	for i := 0; i < len(rd.Rules) && ends.Len() > 0; i++ {
+		r := rd.Rules[i]
+		p := part{rule: r, through: min(v.session.Watermark, v.reader.Sees(r, v.grid.End)), stale: rd.StaleOf(r, v.reader)}
+		if !v.reader.InCycleWith(r) {
+			p.lag = lag
+		}
+		p.wanted = tile.Wanted{Interval: r.Interval, At: ends, Width: before + after + p.lag}
 		from := ends.Start - p.wanted.Width + 1
 		if before == 0 {
-			p.wanted.Width, from = r.Interval, partial.Floor(min(ends.Start, r.Steps.To, p.through), r.Interval)
+			p.wanted.Width, from = r.Interval+p.lag, partial.Floor(min(ends.Start-p.lag, r.Steps.To, p.through), r.Interval)
 		}
 		p.wanted.Span = tile.Span{From: from, To: min(ends.End, p.through)}.Within(r.Steps).Steps(r.Interval)
 		if isOver := before == 0 && ends.Start >= p.stale; !isOver && !p.wanted.Empty() {
-			rd.parts = append(rd.parts, p)
+			parts = append(parts, p)
 		}
 	}
-	return rd
+	return parts
 }
 
 // longestOneOff bounds the time whose steps are evaluated for one query alone. Summaries have about as much.
@@ -183,7 +199,10 @@ func (v *View) Fill(ctx context.Context, allPoints bool) error {
 			return err
 		}
 	}
-	return together(ctx, lacking)
+	if err := together(ctx, lacking); err != nil {
+		return err
+	}
+	return v.fillOriginals(ctx)
 }
 
 // together does some jobs on half the cores. A panic in one goes on in the caller, whose query it ends.
