@@ -46,7 +46,7 @@ type lag struct {
 }
 
 // keepsPace notes a request, and reports whether an earlier one of its client was about as far behind.
-// A time that is asked for again is taken as it was at first.
+// A time that is asked for again at once, as by another panel, is taken as it was at first. One that is asked for later is meant.
 func (l *lags) keepsPace(now lag, overloaded bool) bool {
 	const viewers = 256
 	l.mu.Lock()
@@ -57,7 +57,7 @@ func (l *lags) keepsPace(now lag, overloaded bool) bool {
 			continue
 		}
 		if then.asked == now.asked {
-			return then.follows
+			return then.follows && now.At-then.At < present
 		}
 		passed, advanced := now.At-then.At, now.asked-then.asked
 		slack := min(present, passed/4)
