@@ -10,6 +10,21 @@ These ran on one busy machine, on the builds that are named. None is a check of 
 | 66 fault scenarios beyond those that continuous integration had, without floods and storms | `48e98022` | All passed. |
 | Upgrades from 0.3 and 0.4 with a pair, a collector and an import | `fb9150c5` | Raw values were the same. |
 | The judge, at 5% of the fleet with pairs and rules | `6c05cd23` | No wrong answer, lost page or lost sample. |
+| The recorder, five shapes | `da30c41d` | Three passed. The disaster met [a made-up marker](bugs/a-restore-made-up-a-marker.md), and two later runs of it failed too. On fifteen servers a page came after the recorder had stopped its senders. |
+| The recorder, one new seed | `c25d31d8` | It passed. |
+| `tools/alerts -long` | `da30c41d` | It passed. |
+| The fault suite's 40 seeded bugs | `0e82745e` | All were caught. |
+| 381 reproductions | near `4bfc773e` | One failed, for [a time that stayed moved back](bugs/a-fixed-time-passed-for-a-panels.md). |
+| The 10 reproductions of hangs | `3e5cb8e2` | All passed. After a gap in pushes, dashboards were back in 130 s. |
+| Continuous integration, at a load of up to 200 | `b1a77afc` | Three seeds of the simulation failed while starved, and three tests found no ports. `TestCopiesComeFromTheReplicaThatHasDroppedLeast` and `TestALoneSurvivorSaysWhoIsMissingAndShowsWhatItHas` failed, and are not traced. |
+
+Leads that were seen on real processes, and not followed:
+
+- `count({__name__=~"t:.*"})` over new recording rules was empty and clean, two or three times.
+- After a cut of 38 s, `up == 0` fired for three more paired hosts than on `da30c41d`, once.
+- Two episodes had three pages, once, as one Alertmanager died and the other returned.
+- A series of a churning target stayed withheld for over 70 s after its second sender had stopped, once.
+- A team's oversized push that names another team's `instance` withheld the cluster's sum for five minutes.
 
 The recorder audits restored clusters that have no senders, which [a default remote read refuses](bugs/remote-read-was-partial-in-silence.md). So it ran as a copy that adds `min_coverage=0`. A second reader found that as strict on samples.
 
@@ -21,5 +36,5 @@ The builds alternated three times on a quiet machine of 32 cores.
 
 | build | cores | MiB | a dashboard's p99 in ms |
 | --- | --- | --- | --- |
-| `7b64f192` | 3.52, 3.48, 3.30 | 4,658, 4,786, 4,883 | 19.2, 12.8, 13.1 |
-| `e96cfe21` | 3.36, 3.48, 3.40 | 4,843, 4,650, 4,906 | 12.2, 12.2, 11.6 |
+| `7b64f192` | 3.37, 3.04, 3.32 | 4,718, 4,811, 4,818 | 17.4, 11.8, 13.5 |
+| `3e5cb8e2` | 3.09, 3.11, 3.07 | 4,702, 4,968, 4,839 | 11.8, 10.2, 10.7 |

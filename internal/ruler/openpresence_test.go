@@ -210,3 +210,10 @@ func TestAnotherRulerGetsAnErrorOrTheAlertOfADarkDepot(t *testing.T) {
 	}
 	testkit.KnownIssue(t, "other-rulers-resolve-withheld-alerts", symptom)
 }
+
+func TestALongWindowKeepsADarkHostsAlert(t *testing.T) {
+	s := newStory(t, `alert: Hot, expr: 'min_over_time(x[20m]) > 5'`)
+	s.until(60, 5, hostUp+"\n"+`up{instance="dark",depot="e"} 1`+"\n"+`x{instance="dark",depot="e"} 9`)
+	s.until(2300, 5, hostUp)
+	testkit.KnownIssue(t, "a-dark-hosts-alert-resolved", s.unless("resolved Hot", false))
+}

@@ -1,4 +1,4 @@
-# A dark host's alert resolved after 15 minutes
+# A dark host's alert resolved after 15 minutes (open)
 
 **How it showed.** `x > 5` fired for a host, and its depot went dark. A quarter of an hour later the alert resolved, though nothing had been heard.
 
@@ -18,3 +18,6 @@ The other was about a target that is switched off but still scraped, which never
 **Test.** `TestAnAlertOfADarkHostOutlastsAQuarterOfAnHour` in `internal/ruler`. `TestAnAlertOfAReplacedHostIsNotKeptForAnotherThatIsDown` has the healthy case, as have `TestAHostThatLeftEarlierDoesNotKeepAnothersAlert` and `TestAnAlertOfAFailingTargetEndsOnceItIsPresumedDown`.
 
 **Cost.** A machine that is removed without markers or a successor, while an alert about it fires, keeps that alert and a `VouchRulesUnknown` ticket until it is retired. Its rule takes one more query at each step meanwhile, or several if its hosts went at different times.
+
+**What is left.** Another independent test found two things. With a window longer than `--down-after`, the alert still resolves, after the two together. `TestALongWindowKeepsADarkHostsAlert` is expected to fail.
+And the alert is kept by coverage alone, so it outlasts an edit that raises its threshold, which it did not before. No fix was tried for either.
