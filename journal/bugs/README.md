@@ -568,6 +568,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A Pushgateway that is not bound yet fails cleanly until its up comes](a-pushgateway-that-is-not-bound-yet.md)
 - [Deleting a rule emptied its steps since the deletion of its input](a-second-deletion-emptied-the-past.md)
 - [A backup with `--keep` stayed with a replica that had dropped history](a-series-of-backups-stayed-with-the-smallest-replica.md)
+- [A backup or a refill passed over the best replica if that faltered for a moment](a-copy-passed-over-the-best-replica.md)
 - [A team's failing rule showed its series to other teams](a-teams-rule-error-reached-other-teams.md)
 - [An import erased archived steps whose samples had been deleted](an-import-made-up-for-a-deletion.md)
 - [Vouch's own trouble paged for healthy hosts](own-trouble-pages-healthy-hosts.md)

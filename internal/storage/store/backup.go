@@ -34,7 +34,7 @@ type backupRequest struct {
 var errUnrelated = errors.New("it has no segment of the last backup")
 
 // Backup sends a snapshot of a shard with all that was acknowledged before the call, but for the segments that the caller has. It
-// comes from a replica that has dropped least, and that has some of those if it can. Failing that, it comes from any, so another call
+// comes from a replica that has dropped least, and that has some of those if it can. If none of those can for a while, it comes from any, so another call
 // may do better. After an error nothing has been sent; a snapshot that breaks off is no error, as its receiver can tell.
 func (s *Store) Backup(ctx context.Context, stream string, w http.ResponseWriter, has ...uint64) error {
 	index := slices.Index(Streams(len(s.handles)), stream)
@@ -44,20 +44,13 @@ func (s *Store) Backup(ctx context.Context, stream string, w http.ResponseWriter
 	owners := slices.Clone(s.cfg.Log.Owners(stream))
 	rand.Shuffle(len(owners), func(i, j int) { owners[i], owners[j] = owners[j], owners[i] })
 	best := owners[:s.directory.KeepingMostFirst(owners, index)]
-	fromAny := func(names []string, want backupRequest) (failures error) {
-		for _, name := range names {
-			err := s.backupFrom(ctx, name, index, want, w)
-			if err == nil {
-				return nil
-			}
-			failures = errors.Join(failures, fmt.Errorf("%s: %w", name, err))
-		}
-		return failures
+	take := func(want backupRequest) func(string) error {
+		return func(name string) error { return s.backupFrom(ctx, name, index, want, w) }
 	}
-	if len(has) > 0 && fromAny(best, backupRequest{has: has, related: true}) == nil {
+	if len(has) > 0 && copyFromAny(best, take(backupRequest{has: has, related: true})) == nil {
 		return nil
 	}
-	return fromAny(owners, backupRequest{has: has})
+	return s.copyFromBest(ctx, owners, index, take(backupRequest{has: has}))
 }
 
 func (s *Store) backupFrom(ctx context.Context, name string, index int, want backupRequest, w http.ResponseWriter) error {

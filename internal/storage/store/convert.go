@@ -114,7 +114,7 @@ func (r *replica) replaceCheckpoint(ctx context.Context, sources []string) error
 	if err := os.RemoveAll(filepath.Join(r.dir, summariesFile)); err != nil {
 		return err
 	}
-	return r.downloadFromAny(ctx, sources, r.checkpointed()+2)
+	return copyFromAny(sources, r.refiller(ctx, r.checkpointed()+2))
 }
 
 // convert makes this replica's state the shard's. The core is not yet shown to anybody.

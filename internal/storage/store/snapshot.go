@@ -73,41 +73,40 @@ func (r *replica) fetchSnapshot(ctx context.Context) error {
 	}
 	names := slices.Clone(s.route(r.handle.index))
 	best := names[:s.directory.KeepingMostFirst(names, r.handle.index)]
-	slices.SortStableFunc(best, func(a, b string) int { return trueFirst(a == r.source, b == r.source) })
-	if err := r.downloadFromAny(ctx, names, first); err != nil {
+	_, isOpen := s.directory.ReplicaOf(r.source, r.handle.index)
+	if isOpen && slices.Contains(best, r.source) && r.refiller(ctx, first)(r.source) == nil {
+		return nil
+	}
+	if err := s.copyFromBest(ctx, names, r.handle.index, r.refiller(ctx, first)); err != nil {
 		return errors.Join(append(errs, err)...)
 	}
 	return nil
 }
 
-// downloadFromAny tries some peers in turn.
-func (r *replica) downloadFromAny(ctx context.Context, names []string, first uint64) error {
-	if len(names) == 0 {
-		return errors.New("no other server holds the shard")
-	}
-	var errs []error
-	for _, name := range names {
+// refiller returns a function that installs a peer's checkpoint.
+func (r *replica) refiller(ctx context.Context, first uint64) func(name string) error {
+	return func(name string) error {
 		began := now()
-		err := r.download(ctx, name, first)
-		if err == nil {
-			r.source = name
-			r.logger.Info("installed a peer's checkpoint", "peer", name, "took", now()-began)
-			return nil
+		if err := r.download(ctx, name, first); err != nil {
+			return err
 		}
-		errs = append(errs, fmt.Errorf("%s: %w", name, err))
+		r.source = name
+		r.logger.Info("installed a peer's checkpoint", "peer", name, "took", now()-began)
+		return nil
 	}
-	return errors.Join(errs...)
 }
 
 // awaitInventories gives a store that has just started the time to hear what the shard's other owners have.
+// It counts turns, since a store that is held up hears nothing meanwhile.
 func (r *replica) awaitInventories(ctx context.Context) {
 	s := r.store
 	unheard := func(name string) bool {
 		_, fresh := s.directory.ReplicaOf(name, r.handle.index)
 		return !fresh && name != s.cfg.Name
 	}
-	for until := now() + inventory.Life; now() < until && slices.ContainsFunc(s.cfg.Log.Owners(r.stream), unheard); {
-		if !pause.For(ctx, inventory.Every/4) {
+	const turn = inventory.Every / 4
+	for range inventory.Life / turn {
+		if !slices.ContainsFunc(s.cfg.Log.Owners(r.stream), unheard) || !pause.For(ctx, turn) {
 			return
 		}
 	}

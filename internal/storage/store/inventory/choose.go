@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"vouch/internal/wire/apiv1"
 )
@@ -13,24 +14,36 @@ import (
 
 // KeepingMostFirst sorts the stores from which a shard may be copied, and returns how many of them keep as much as the first.
 func (d *Directory) KeepingMostFirst(names []string, index int) (equal int) {
-	return keepingMostFirst(d.fresh(), names, index)
+	return keepingMostFirst(d.heardWithin(Patience), names, index)
+}
+
+// BetterFirst sorts them too, and returns how many have dropped as little as the first. It returns 0 if no replica is worse than those.
+func (d *Directory) BetterFirst(names []string, index int) (better int) {
+	heard := d.heardWithin(Patience)
+	keepingMostFirst(heard, names, index)
+	better = slices.IndexFunc(names, func(name string) bool { return compareDropped(heard[name], heard[names[0]], index) > 0 })
+	if better < 0 || heard[names[better]].lacksBefore(index) == math.MaxInt64 {
+		return 0
+	}
+	return better
 }
 
 func keepingMostFirst(heard map[string]Inventory, names []string, index int) (equal int) {
-	lacks := func(name string) int64 { return heard[name].lacksBefore(index) }
-	horizon := func(name string) int64 { // A copy takes it along, and warns of the times before it.
-		if c, open := heard[name].Replicas[index]; open {
+	slices.SortStableFunc(names, func(a, b string) int { return compareDropped(heard[a], heard[b], index) })
+	for equal < len(names) && heard[names[equal]].lacksBefore(index) == heard[names[0]].lacksBefore(index) {
+		equal++
+	}
+	return equal
+}
+
+func compareDropped(a, b Inventory, index int) int {
+	horizon := func(of Inventory) int64 { // A copy takes it along, and warns of the times before it.
+		if c, open := of.Replicas[index]; open {
 			return c.Status.Horizon
 		}
 		return math.MaxInt64
 	}
-	slices.SortStableFunc(names, func(a, b string) int {
-		return cmp.Or(cmp.Compare(lacks(a), lacks(b)), cmp.Compare(horizon(a), horizon(b)))
-	})
-	for equal < len(names) && lacks(names[equal]) == lacks(names[0]) {
-		equal++
-	}
-	return equal
+	return cmp.Or(cmp.Compare(a.lacksBefore(index), b.lacksBefore(index)), cmp.Compare(horizon(a), horizon(b)))
 }
 
 // lacksBefore is as in rawstore.Usage. A store that has nothing of the shard lacks all.
@@ -44,13 +57,13 @@ func (own Inventory) lacksBefore(index int) int64 {
 	return math.MaxInt64
 }
 
-// fresh returns the inventories that are still believed, by store.
-func (d *Directory) fresh() map[string]Inventory {
+// heardWithin returns the inventories that are no older than age, by store.
+func (d *Directory) heardWithin(age time.Duration) map[string]Inventory {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	heard := map[string]Inventory{}
 	for name, l := range d.stores {
-		if l.alive.Err() == nil {
+		if time.Since(l.heard) < age {
 			heard[name] = l.Inventory
 		}
 	}
@@ -67,7 +80,7 @@ type Survey struct {
 
 // Survey takes the asking store's own replica as it is now, and not as it was last announced.
 func (d *Directory) Survey(owners []string, index int, self string, own ClosedReplica) Survey {
-	heard := d.fresh()
+	heard := d.heardWithin(Life)
 	heard[self] = Inventory{Closed: map[int]ClosedReplica{index: own}}
 	var s Survey
 	var open []string

@@ -28,6 +28,7 @@ type listing struct {
 	text   []byte          // its JSON
 	alive  context.Context // ends when the inventory is too old, which frees those who wait for its store
 	expiry *time.Timer
+	heard  time.Time
 }
 
 // Hear lists an encoded inventory, and returns it.
@@ -79,6 +80,7 @@ func (d *Directory) list(heard Inventory, text []byte) {
 	}
 	l.Inventory = heard
 	l.text = text
+	l.heard = time.Now()
 	l.expiry.Reset(Life)
 	d.RaiseHorizon(heard.Horizon)
 	for _, c := range heard.Replicas {

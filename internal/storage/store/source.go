@@ -1,0 +1,48 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"vouch/internal/sched/pause"
+	"vouch/internal/storage/store/inventory"
+)
+
+// copyFromBest has take copy a shard from one of some stores. What a lesser one has dropped would be gone from the
+// copy for good, so it is asked only once the better ones have had inventory.Patience.
+func (s *Store) copyFromBest(ctx context.Context, names []string, index int, take func(name string) error) error {
+	isSilent := func(name string) bool {
+		_, open := s.directory.ReplicaOf(name, index)
+		return !open
+	}
+	for until := now() + inventory.Patience; ; {
+		better := s.directory.BetterFirst(names, index)
+		if better == 0 || now() > until {
+			return copyFromAny(names, take)
+		}
+		if copyFromAny(slices.DeleteFunc(slices.Clone(names[:better]), isSilent), take) == nil {
+			return nil
+		}
+		if !pause.For(ctx, inventory.Every) {
+			return ctx.Err()
+		}
+	}
+}
+
+// copyFromAny tries some stores in turn.
+func copyFromAny(names []string, take func(name string) error) error {
+	if len(names) == 0 {
+		return errors.New("no other server holds the shard")
+	}
+	var errs []error
+	for _, name := range names {
+		err := take(name)
+		if err == nil {
+			return nil
+		}
+		errs = append(errs, fmt.Errorf("%s: %w", name, err))
+	}
+	return errors.Join(errs...)
+}
