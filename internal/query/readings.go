@@ -100,7 +100,7 @@ func (a *cutState) readSoFar() batch.Span {
 func (a *attempt) fleet() *reading.Fleet {
 	a.narrow()
 	replacements := a.freshReplacements()
-	return &reading.Fleet{
+	f := &reading.Fleet{
 		ProducerLabel: a.cfg.ProducerLabel,
 		Completeness:  a.completeness,
 		Replacements:  replacements,
@@ -111,6 +111,10 @@ func (a *attempt) fleet() *reading.Fleet {
 		Stores: func(matchers []*labels.Matcher) bool { return !ownseries.SelectsBuiltin(matchers) },
 		Now:    max(a.cut.Taken, a.grid.End),
 	}
+	if a.reader != nil {
+		f.Every = a.reader.Interval
+	}
+	return f
 }
 
 // excused is the completeness report as a reading sees it: nobody misses a pod that has a successor.
@@ -139,6 +143,7 @@ func (a *attempt) describeReading() {
 		a.answer.Unheard = fleet.HasUnheard(a.readSoFar(), a.grid.Start)
 		a.answer.Late = fleet.Late(a.readSoFar())
 		a.answer.Down = a.completeness.PresumesDown(a.grid.End)
+		a.answer.Reach = max(0, a.grid.Start-max(0, a.reads(a.grid).From))
 	}
 	holes := a.holes()
 	if (a.evidence.Missing == 0 && holes == nil) || a.grid.Len() == 0 {

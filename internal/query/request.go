@@ -102,6 +102,8 @@ type Answer struct {
 	Unheard bool
 	// Down says that some are presumed down, and so are in no group.
 	Down bool
+	// Reach goes with Down. It is how long before a step the samples may be that it reads.
+	Reach int64
 	// Late has the times that those which are merely late have reached, if there are any.
 	Late *batch.Span
 	// Settled says that no reading from Gone on can have another value.

@@ -215,5 +215,5 @@ func TestALongWindowKeepsADarkHostsAlert(t *testing.T) {
 	s := newStory(t, `alert: Hot, expr: 'min_over_time(x[20m]) > 5'`)
 	s.until(60, 5, hostUp+"\n"+`up{instance="dark",depot="e"} 1`+"\n"+`x{instance="dark",depot="e"} 9`)
 	s.until(2300, 5, hostUp)
-	testkit.KnownIssue(t, "a-dark-hosts-alert-resolved", s.unless("resolved Hot", false))
+	wantTold(t, s.heard[1:])
 }

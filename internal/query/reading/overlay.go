@@ -23,6 +23,8 @@ type Fleet struct {
 	// Stores reports whether a selector reads the producers' series at all.
 	Stores func([]*labels.Matcher) bool
 	Now    int64
+	// Every is the interval of the recording rule whose query it is, or 0.
+	Every int64
 
 	only func(id string) bool // see Only
 }
@@ -68,6 +70,9 @@ func (r Reading) Lay(marked parser.Expr, reads batch.Span, f *Fleet, loads []Loa
 	ups, others := usesOf(marked, f)
 	if heard {
 		o.addUnheard(slices.Concat(ups, others), f)
+	}
+	if r.Kind == Resumed {
+		o.addResumed(others, f)
 	}
 	if r.Kind == Gone {
 		o.addMarkers(others, f)
@@ -271,5 +276,9 @@ func (o *Overlay) Len() int { return len(o.patches) }
 
 // Cost estimates the samples of the series that it changes, at the usual interval.
 func (o *Overlay) Cost() int64 {
-	return int64(len(o.patches)) * (1 + (o.reads.To-max(0, min(o.reads.From, o.readsBackTo)))/15_000)
+	from := o.reads.From
+	if o.reading.Kind != Resumed { // Its series have nothing in the time by which they are moved.
+		from = min(from, o.readsBackTo)
+	}
+	return int64(len(o.patches)) * (1 + (o.reads.To-max(0, from))/15_000)
 }

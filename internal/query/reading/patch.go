@@ -21,6 +21,7 @@ type patch struct {
 	serves    bool      // it is an `up` that goes on as 1, since its own target's series go on
 	silences  []silence // it is an `up`, which lacks its zeros
 	endsAt    int64     // when it gets the marker that its replaced producer left out, or 0
+	movedBy   int64     // see [Resumed]
 	awaySince int64     // batch.Forever unless it is missing at the reading's At
 	unheard   bool      // it goes on for every selector; see [Heard]
 	stopped   bool      // it is missing then, and not merely late
@@ -52,6 +53,9 @@ func (p *patch) fate(kind Kind) Kind {
 
 // apply returns the series' samples in a reading, but for the zeros of an `up`. It uses their memory, or a buffer's.
 func (p *patch) apply(buffer, saved []promql.Sample, kind Kind, reads batch.Span) []promql.Sample {
+	if p.movedBy != 0 {
+		return p.moved(saved)
+	}
 	if p.endsAt != 0 {
 		saved = endAt(p.series.Get(model.MetricNameLabel), saved, p.endsAt)
 	}

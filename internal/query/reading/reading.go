@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/wire/batch"
 )
 
 // A Kind says what is assumed of the missing series.
@@ -31,6 +33,8 @@ const (
 	Emptied
 	// Heard is Gone, except that the series of senders that the cluster could not have heard go on, even in questions of presence.
 	Heard
+	// Resumed is Unreachable, except that hosts which are presumed down are at [Reading.At] as they were [Reading.Then], even in questions of presence.
+	Resumed
 )
 
 // SurvivorsAfter is how long a host must have been missing to be no survivor. Most that are merely late are back by then.
@@ -41,6 +45,8 @@ type Reading struct {
 	Kind
 	// At is the step that the kinds from Unreachable on are about. A reading is for one query alone unless this is 0.
 	At int64
+	// Then is for Resumed. The hosts that have fallen silent since its start are as at its end, or as they last were before it.
+	Then batch.Span
 }
 
 // For returns the reading that a selector gets, and its matchers without the mark that says so. One that is
@@ -55,7 +61,7 @@ func (r Reading) For(matchers []*labels.Matcher) (Reading, []*labels.Matcher) {
 // Lasting returns the nearest reading whose steps are the same for any query, so that they can be kept.
 func (r Reading) Lasting() Reading {
 	switch r.Kind {
-	case Unreachable, LeftOut, Survivors, Heard:
+	case Unreachable, LeftOut, Survivors, Heard, Resumed:
 		return Reading{Kind: CarriedOn}
 	case Fuller, Emptied:
 		return Reading{Kind: Gone}

@@ -20,7 +20,7 @@ import (
 // cycleLens returns the lens whose steps of a cycle a selector gets. A kind that is about one step is about each in its turn,
 // so the steps can be kept.
 func cycleLens(of Lens) Lens {
-	if of.Reading.Kind == reading.Survivors { // Which hosts that counts depends on the query.
+	if of.Reading.Kind == reading.Survivors || of.Reading.Kind == reading.Resumed { // Which hosts that counts depends on the query.
 		of.Reading = of.Reading.Lasting()
 	}
 	return Lens{Reading: reading.Reading{Kind: of.Reading.Kind}}

@@ -118,7 +118,7 @@ func orLookback(width int64) int64 {
 func (v *View) newRead(u *rulebook.Use, at rulebook.Site) *read {
 	rd := &read{Use: u, Site: at, lens: v.lens}
 	rd.Site.Matchers, rd.Path = nil, slices.Clone(at.Path)
-	if v.lens.Reading.Kind != reading.Heard {
+	if kind := v.lens.Reading.Kind; kind != reading.Heard && kind != reading.Resumed {
 		rd.lens.Reading, _ = v.lens.Reading.For(at.Matchers)
 	}
 	if rd.lens.Reading != v.lens.Reading && at.IsCompared() { // In absent(job:up > 0), dead targets must count as down.

@@ -9,6 +9,7 @@ import (
 	"vouch/internal/query/reading"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
+	"vouch/internal/wire/batch"
 )
 
 // A Question is one step of one rule.
@@ -185,18 +186,32 @@ func (s *step) verdict(series labels.Labels, ifGone bool) verdict {
 	return unknown
 }
 
-// isStillDark reports whether an alert's group has nobody left, and the hosts on which it rested are presumed down. That is no sign that its trouble is over.
+// isStillDark reports whether an alert's group has nobody left, and the hosts on which it rested are presumed down.
+// That is no sign that its trouble is over, unless the rule is now false of them as they were, as after an edit.
 func (s *step) isStillDark(a *alert.Alert) bool {
 	if !s.gone.Down || s.gone.Settled || s.lateSamplesRefute(a.Series, false) {
 		return false
 	}
 	// Those are the hosts that were there when it was last true. If none was, they are those that it has had since it began.
-	since := cmp.Or(a.UnknownSince, s.Step) - s.Interval
+	lastTrue := max(a.ActiveAt, cmp.Or(a.UnknownSince, s.Step)-s.Interval)
+	since := lastTrue
 	if a.Partial != nil && a.Partial.Coverage == 0 {
 		since = a.ActiveAt - s.Interval
 	}
+	read := max(1, min(since, lastTrue-s.gone.Reach)) // A window may have kept it true for long after they went.
+	if !s.isDark(a.Series, read) {
+		return false
+	}
+	holds := func(since, asAt int64) bool {
+		return !s.view(reading.Reading{Kind: reading.Resumed, At: s.Step, Then: batch.Span{From: since, To: asAt}}, s.Step).says(a.Series, false)
+	}
+	return holds(0, s.Step) || holds(since, lastTrue) || holds(read, lastTrue) // The first is one query for all alerts.
+}
+
+// isDark reports whether a series' group has nobody but hosts that have fallen silent since a time.
+func (s *step) isDark(series labels.Labels, since int64) bool {
 	isDark := func(v *View) bool {
-		share, _ := v.share(a.Series)
+		share, _ := v.share(series)
 		return share == 0
 	}
 	if s.awaited != nil && s.awaitedSince >= since && isDark(s.awaited) { // So the alerts of a whole depot take few queries.

@@ -233,6 +233,7 @@ func viewsOf(r *rule.Rule, answer *query.Answer, g engine.Grid) []decide.View {
 			Unscathed: answer.Unscathed,
 			Away:      answer.Away,
 			Down:      answer.Down,
+			Reach:     answer.Reach,
 			Late:      answer.Late,
 			Unheard:   answer.Unheard,
 			Settled:   answer.Settled,
