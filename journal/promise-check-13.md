@@ -20,7 +20,7 @@ These ran on one busy machine, on the builds that are named. None is a check of 
 
 Leads that were seen on real processes, and not followed:
 
-- `count({__name__=~"t:.*"})` over new recording rules was empty and clean, two or three times.
+- `count({__name__=~"t:.*"})` over new recording rules was empty and clean, two or three times. On three servers with up to 3,000 new rules, that came again only before their first step after the first sample, where it is right: with an interval of a minute, it lasted until the minute was full.
 - After a cut of 38 s, `up == 0` fired for three more paired hosts than on `da30c41d`, once.
 - Two episodes had three pages, once, as one Alertmanager died and the other returned.
 - A series of a churning target stayed withheld for over 70 s after its second sender had stopped, once.

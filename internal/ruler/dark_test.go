@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"vouch/tools/testkit"
 )
 
 // hotThenDark has a host get hot just before it falls silent, at the second 180.
@@ -72,4 +74,12 @@ func TestADarkHostsAlertStaysWhileNothingElseChanges(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAWindowOfHoursOverARecordedNameKeepsADarkHostsAlert(t *testing.T) {
+	s := newStory(t, hostDown)
+	s.load("slow", `groups: [{name: g, interval: 1m, rules: [{record: r, expr: warm}, {alert: Hot, expr: 'min_over_time(r[61m]) > 5'}]}]`)
+	s.hotThenDark(hostUp)
+	s.until(5000, 5, hostUp)
+	testkit.KnownIssue(t, "a-dark-hosts-alert-resolved", s.unless("resolved Hot", false))
 }

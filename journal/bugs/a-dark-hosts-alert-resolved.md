@@ -19,5 +19,13 @@ The other was about a target that is switched off but still scraped, which never
 
 **Cost.** A machine that is removed without markers or a successor, while an alert about it fires, keeps that alert and a `VouchRulesUnknown` ticket until it is retired. Its rule takes one more query at each step meanwhile, or several if its hosts went at different times.
 
-**What is left.** Another independent test found two things. With a window longer than `--down-after`, the alert still resolves, after the two together. `TestALongWindowKeepsADarkHostsAlert` is expected to fail.
-And the alert is kept by coverage alone, so it outlasts an edit that raises its threshold, which it did not before. No fix was tried for either.
+**What that fix broke.** Another independent test found that the alert was kept by coverage alone. So it outlasted an edit that raised its threshold, and a gate in its rule that had closed. With a window longer than `--down-after`, it still resolved.
+
+**Second fix.** The alert is kept only while its rule is true in one more reading, `Resumed`. That moves the saved samples of those hosts forward to the step, and leaves all else in the present.
+It tries the moment when each fell silent, which is one query for all of a rule's alerts, and then the step at which the alert was last true. The hosts that count are those which that step read, so a long window keeps them.
+Carrying them on at their last slope was rejected: a burst of errors would pass and a disk would stop filling, though nothing had been heard.
+The tests are `TestADarkHostsAlertEndsOnceAnEditMakesItFalse`, `TestADarkHostsAlertEndsOnceItsGateCloses`, `TestADarkHostsAlertStaysWhileNothingElseChanges` and `TestALongWindowKeepsADarkHostsAlert`.
+It costs such a rule one more query at each step, and up to two for each alert that was false by the time its host fell silent. Before a host is presumed down, an edit ends none of its alerts, as ever.
+
+**What is left.** No more than an hour of a recording rule's steps is evaluated for one query alone. So a longer window over a recorded name does not get that reading, and its alert resolves once the window has passed.
+`TestAWindowOfHoursOverARecordedNameKeepsADarkHostsAlert` is expected to fail.
