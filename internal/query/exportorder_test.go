@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 // An exportWorld is a flapping target whose scraper cannot send for a while. Each scrape is one request, and they overtake each other.
@@ -52,6 +54,26 @@ func (w exportWorld) send(s *scene, turn int) {
 	s.MatchFailures()
 }
 
+func (w exportWorld) await(s *scene, turn int) {
+	s.Advance(time.Duration(max(w.time(turn)+100-s.Now(), 0)) * time.Millisecond)
+}
+
+// misnamed is nil if just the failed scrapes are named.
+func (w exportWorld) misnamed(s *scene) error {
+	var named strings.Builder
+	for turn := range len(w.turns) - 1 {
+		a, err := s.Ask(`sum(x)`, querytest.At(w.time(turn)+w.every/2), querytest.MinCoverage(0))
+		if err != nil {
+			s.t.Fatal(err)
+		}
+		named.WriteString(map[bool]string{true: "x", false: "."}[len(a.Certificate.Producers.Absent) > 0])
+	}
+	if !strings.HasPrefix(w.turns, named.String()) {
+		return fmt.Errorf("%+v\nfailed %s\nnamed  %s", w, w.turns, named.String())
+	}
+	return nil
+}
+
 func FuzzAFailureIsNamedInWhateverOrderItsScrapesArrive(f *testing.F) {
 	for seed := range uint64(300) {
 		f.Add(seed)
@@ -71,7 +93,7 @@ func FuzzAFailureIsNamedInWhateverOrderItsScrapesArrive(f *testing.F) {
 		w.order = slices.Concat(held[:1], w.order[len(held):], held[1:])
 		s, waiting, slow := newScene(t), w.order, rng.IntN(2) == 0
 		for turn := range w.turns {
-			s.Advance(time.Duration(max(w.time(turn)+100-s.Now(), 0)) * time.Millisecond)
+			w.await(s, turn)
 			for ; turn >= backlogDrains && len(waiting) > 0 && !(slow && len(waiting) <= backlogEnds-turn); waiting = waiting[1:] {
 				w.send(s, waiting[0])
 			}
@@ -79,18 +101,29 @@ func FuzzAFailureIsNamedInWhateverOrderItsScrapesArrive(f *testing.F) {
 				w.send(s, turn)
 			}
 		}
-		var named strings.Builder
-		for turn := range len(w.turns) - 1 {
-			a, err := s.Ask(`sum(x)`, querytest.At(w.time(turn)+w.every/2), querytest.MinCoverage(0))
-			if err != nil {
-				t.Fatal(err)
-			}
-			named.WriteString(map[bool]string{true: "x", false: "."}[len(a.Certificate.Producers.Absent) > 0])
-		}
-		if !strings.HasPrefix(w.turns, named.String()) {
-			t.Errorf("%+v\nfailed %s\nnamed  %s", w, w.turns, named.String())
+		if err := w.misnamed(s); err != nil {
+			t.Error(err)
 		}
 	})
+}
+
+func TestAFlappingPushgatewayIsNamedOnlyWhereItFailed(t *testing.T) {
+	for _, w := range []exportWorld{{behind: true}, {exported: true}, {behind: true, exported: true}} {
+		t.Run(fmt.Sprintf("behind=%t,exported=%t", w.behind, w.exported), func(t *testing.T) {
+			w.every, w.turns = 15_000, "........"+strings.Repeat("xx...", 8)+strings.Repeat(".", 60)
+			s := newScene(t)
+			for turn := range w.turns {
+				w.await(s, turn)
+				w.send(s, turn)
+			}
+			err := w.misnamed(s)
+			if w.behind && w.exported {
+				testkit.KnownIssue(t, "a-flapping-pushgateway-is-named-too-long", err)
+			} else if err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }
 
 func TestAProgramsOwnUpOfZeroKeepsNoSeriesFromEnding(t *testing.T) {

@@ -12,13 +12,6 @@ import (
 
 func TestGoneProducersLeaveMemory(t *testing.T) {
 	const producers, mayKeep = 3000, 256
-	live := func() int64 {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.GC() // This one empties the pools.
-		runtime.ReadMemStats(&stats)
-		return int64(stats.HeapAlloc)
-	}
 	r := querytest.New(t, 1, epoch)
 	comeAndGo := func(generation int) int64 {
 		for i := range producers {
@@ -29,7 +22,7 @@ func TestGoneProducersLeaveMemory(t *testing.T) {
 			r.Jump(r.Now() + 24*60*minute)
 			r.Checkpoint()
 		}
-		return live()
+		return testkit.LiveHeap()
 	}
 	first := comeAndGo(1)
 	var symptom error

@@ -31,17 +31,10 @@ func chainDesk(t *testing.T, length int) *desk {
 
 // keptBy returns by how much some work grows the live heap.
 func (d *desk) keptBy(work func()) int64 {
-	live := func() int64 {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.GC() // This one empties the pools.
-		runtime.ReadMemStats(&stats)
-		return int64(stats.HeapAlloc)
-	}
 	defer runtime.KeepAlive(d)
-	before := live()
+	before := testkit.LiveHeap()
 	work()
-	return live() - before
+	return testkit.LiveHeap() - before
 }
 
 func (d *desk) checkLink(n int) {

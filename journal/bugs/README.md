@@ -600,6 +600,8 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A pair hid a counter after a reset](pair-hid-a-counter-after-a-reset.md)
 - [A pair hid a counter after a reset that its standby had missed](pair-hid-a-counter-after-a-missed-reset.md)
 - [A leader's marker outlasts its standby's backlog](a-leaders-marker-outlasts-a-backlog.md)
+- [A failover just after Vouch has held a pair up takes 20 s](a-failover-after-a-hold-up-is-slow.md)
+- [A pair that is behind by itself keeps changing its leader](a-pair-that-is-behind-by-itself-is-dear.md)
 - [A standby with no sign of a reset is hidden](a-standby-with-no-sign-of-a-reset.md)
 - [An OTLP series that ended in lost time kept an older value](an-otlp-series-that-ended-in-lost-time.md)
 - [A pair hid the scrape before a marker](pair-hid-the-scrape-before-a-marker.md)

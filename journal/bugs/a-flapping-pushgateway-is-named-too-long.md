@@ -4,8 +4,9 @@
 
 **Found by.** A tester, on real processes.
 
-**Cause.** Not traced.
+**Cause.** Its groups are producers with no `up`, so the times of one of their series must show how many senders they have. Failures that recur evenly leave a repeated pattern of uneven gaps, which `sources.sharedPeriod` takes for several timers.
+The group is then a `conflict`. With two failed scrapes in every five, that began at the third failure, and still held 15 minutes after the last. We found this with played exports, and did not run the Collector again.
 
-**Fix.** None yet.
+**Not fixed.** The turns at which the Pushgateway's scrape failed could count as the sender's times. That was not tried.
 
-**Test.** None. It has only shown with a real OpenTelemetry Collector.
+**Test.** `TestAFlappingPushgatewayIsNamedOnlyWhereItFailed`, which is expected to fail. The same failures must be named exactly by remote write, and by OTLP for a target of its own.

@@ -4,8 +4,9 @@
 
 **Found by.** An independent test of recorded histories.
 
-**Cause.** Not traced.
+**Cause.** We played 1,058 worlds in which neither replica is over 2 s late, and the two have every scrape between them. Eight named the host. In each, the leader's scrape fails within a second of the standby's first good one after a failure of its own, and arrives before it.
+Both replicas then seem to have ended the series. The standby's value can still be published, but the time until the next one stays named. We do not know that the recorded run had this cause.
 
-**Fix.** None yet.
+**Not fixed.** As in the first case, an ending would have to be taken back. That was not tried.
 
-**Test.** None, as its trigger is not known.
+**Test.** `TestAPairIsNotNamedIfOneReplicaFailsJustAsTheOtherRecovers`, which is expected to fail. The same scrapes must be clean if they arrive in order.

@@ -11,4 +11,4 @@ The cluster still counts as settled, or `vouch status --wait` would hold up ever
 
 **Cost.** One more request, which takes up to 2 s while a server is frozen.
 
-**Test.** `TestStatusCallsNothingWholeThatAnyServerHasLost`. The tab's headline has no test of its own.
+**Test.** `TestStatusCallsNothingWholeThatAnyServerHasLost`, and `TestTheClusterTabsHeadlineTellsTheWorstTrouble` in Chromium.

@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"vouch/tools/testkit"
 )
 
 // Playing the bugs shows that the oracle's excuses hide none of them. It is off because each takes a build. Turn it on after
@@ -20,30 +22,16 @@ var caughtBy = regexp.MustCompile(`(?m)^Caught in (\S+) by "(.+)"\.\n\n--- a/(\S
 
 func TestEverySeededBug(t *testing.T) {
 	t.Chdir("../..")
-	patches, _ := filepath.Glob("tools/sim/testdata/seeded/*.patch")
-	if len(patches) == 0 {
-		t.Fatal("there are no patches")
-	}
-	for _, patch := range patches {
-		t.Run(filepath.Base(patch), func(t *testing.T) {
-			text, err := os.ReadFile(patch)
-			match := caughtBy.FindStringSubmatch(string(text))
-			if match == nil {
-				t.Fatalf("it does not say what catches it: %v", err)
-			}
-			if output, err := exec.Command("git", "apply", "--check", patch).CombinedOutput(); err != nil {
-				t.Fatalf("%v: %s", err, output)
-			}
-			if !*seeded {
-				return
-			}
-			test, symptom, source := match[1], match[2], match[3]
-			output, err := exec.Command("go", "test", "-overlay", overlayWith(t, source, patch), "-run", "^"+test+"$", "./tools/sim").CombinedOutput()
-			if err == nil || !strings.Contains(string(output), symptom) {
-				t.Errorf("%s should fail with %q:\n%.2000s", test, symptom, output)
-			}
-		})
-	}
+	testkit.EachSeededBug(t, "tools/sim/testdata/seeded", caughtBy, func(t *testing.T, patch string, match []string) {
+		if !*seeded {
+			return
+		}
+		test, symptom, source := match[1], match[2], match[3]
+		output, err := exec.Command("go", "test", "-overlay", overlayWith(t, source, patch), "-run", "^"+test+"$", "./tools/sim").CombinedOutput()
+		if err == nil || !strings.Contains(string(output), symptom) {
+			t.Errorf("%s should fail with %q:\n%.2000s", test, symptom, output)
+		}
+	})
 }
 
 // overlayWith returns a file for go's -overlay, in which a source file is patched.

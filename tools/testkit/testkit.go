@@ -1,4 +1,4 @@
-// Package testkit is what tests with real sockets and real time share: ports, and waiting.
+// Package testkit is what the tests of several packages share.
 package testkit
 
 import (

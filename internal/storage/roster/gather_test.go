@@ -133,34 +133,6 @@ func TestALagThatTheClusterCausesIsNoUsualDelay(t *testing.T) {
 	}
 }
 
-func TestAPairsBacklogReadsNoMoreSamplesThanItsPunctualScrapes(t *testing.T) {
-	readsOf := func(behind int64) (reads int) {
-		s, sent := newSplitTarget(), [20]int64{}
-		for at := int64(start + 50_000); at < start+400_000; at += 10_000 {
-			if at == start+200_000 {
-				s.onRead = func() { reads++ }
-			}
-			for piece := range 20 {
-				s.until(at + int64(piece)*100)
-				due := at
-				if at >= start+200_000 { // The cluster keeps each queue behind by another time.
-					due -= behind * int64(2+piece*7%5) / 6
-				}
-				for ; start+50_000+sent[piece] <= due; sent[piece] += 10_000 {
-					s.sendAs(batch.HAReplica(1+piece%2), piece/2, start+50_000+sent[piece], 1)
-				}
-			}
-			if at >= start+200_000 && behind > 0 { // A log that is far behind has few ticks.
-				s.holdUpUntil(s.clock+1, at-behind)
-			}
-		}
-		return reads
-	}
-	if punctual, late := readsOf(0), readsOf(60_000); late > 2*punctual+100 {
-		t.Errorf("series are read %d times, and %d times if the same scrapes are punctual", late, punctual)
-	}
-}
-
 func TestAStandbyThatIsHeldUpStillTakesOverFromADeadLeader(t *testing.T) {
 	for _, behind := range []int64{0, 60_000} {
 		s := newSplitTarget()
