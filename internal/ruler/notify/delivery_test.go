@@ -398,7 +398,6 @@ func TestAReplicaThatReturnsDoesNotPageAgainForWhatAnotherHasPaged(t *testing.T)
 }
 
 func TestAnEpisodePagesIfRulesCatchUpOnItJustAfterTheLastOnesEnd(t *testing.T) {
-	var err error
 	inWorld(t, func(w *world) {
 		w.start("a")
 		w.firing = during(10, 40, 50)
@@ -413,14 +412,35 @@ func TestAnEpisodePagesIfRulesCatchUpOnItJustAfterTheLastOnesEnd(t *testing.T) {
 		}
 		w.stalled = false
 		w.until(80)
-		heard := w.heard("am", "A")
-		end := slices.IndexFunc(heard, func(a arrival) bool { return !a.fires() })
-		apart := slices.ContainsFunc(heard, func(a arrival) bool { return a.Labels.Has(episodeLabel) })
-		if over := heard[end+1].at.Sub(heard[end].at); !apart && over < moment*time.Millisecond {
-			err = fmt.Errorf("it is resolved for only %s", over)
-		}
+		w.expectFiring(81, "50, 50 apart")
+		w.firing = during()
+		w.expectFiring(100, "")
 	})
-	testkit.KnownIssue(t, "two-episodes-share-one-page", err)
+}
+
+func TestAnEpisodePagesThoughTheReplicaThatHeardTheLastOnesEndHasDied(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.alerting = "alerting: {alertmanagers: [{static_configs: [{targets: [am, other]}]}]}"
+		w.start("a")
+		w.firing = during(10, 40, 50)
+		w.until(20)
+		away, dies := w.am("am"), w.am("other")
+		w.change(func() { away.way = way{refused: true} })
+		w.until(45)
+		w.change(func() { dies.way = way{refused: true} })
+		w.until(60)
+		w.change(func() { away.way = way{} })
+		w.expectFiring(70, "10, 50 apart")
+	})
+}
+
+func TestAnAlertThatFlapsAtEveryStepIsNotSentApart(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start("a").setWay(way{takes: 50 * time.Millisecond})
+		w.firing = during(10, 20, 21, 30, 31)
+		w.expectFiring(25, "21")
+		w.expectFiring(40, "31")
+	})
 }
 
 func TestASuccessorEndsWhatWasSentApartThoughALaterEpisodeFires(t *testing.T) {

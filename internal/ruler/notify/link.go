@@ -328,6 +328,9 @@ func (l *link) postAlerts(ctx context.Context, some []*message, p payload) error
 	}
 	for _, m := range some {
 		w := l.told[m.key]
+		if err == nil {
+			l.noteAccepted(w, m)
+		}
 		w.settled = err == nil || w.settles(m)
 		w.message, w.answeredAt = m, answeredAt
 		if err == nil {

@@ -18,19 +18,35 @@ type merger struct {
 	begun bool // it is being sent under episodeLabel
 }
 
-// mayMerge returns those of some messages that follow an episode of whose end the link has not told the Alertmanager. It notes the others as distinct.
+// mayMerge returns those of some messages that follow an episode of whose end the link has not told the Alertmanager.
 func (l *link) mayMerge(due []*message) (unsure []*message) {
 	for _, m := range due {
-		last := l.told[m.key]
-		switch heard := !last.answeredAt.IsZero(); {
-		case m.follows == nil, l.notifier.cfg.Plain, heard && last.startsAt == m.startsAt:
-		case heard && last.endsAt != 0 && last.endsAt <= m.startsAt:
-			l.destination.noteDistinct(m)
-		default:
+		if last := l.told[m.key]; l.isNext(last, m) && !last.endedBefore(m) {
 			unsure = append(unsure, m)
 		}
 	}
 	return unsure
+}
+
+// isNext reports whether a message may be the first that the Alertmanager hears of a further episode.
+func (l *link) isNext(last word, m *message) bool {
+	return m.follows != nil && !l.notifier.cfg.Plain && (last.answeredAt.IsZero() || last.startsAt != m.startsAt)
+}
+
+func (w word) endedBefore(m *message) bool {
+	return !w.answeredAt.IsZero() && w.endsAt != 0 && w.endsAt <= m.startsAt
+}
+
+// noteAccepted judges the others, once the Alertmanager has them. Rules that catch up may have left it no time to notice the end.
+// That is no matter if the episode takes over a page that has only just been raised.
+func (l *link) noteAccepted(last word, m *message) {
+	switch {
+	case !l.isNext(last, m) || !last.endedBefore(m):
+	case m.displaces == nil && time.Since(last.answeredAt).Milliseconds() < min(moment, m.startsAt-last.endsAt-moment):
+		l.merged[m.key] = merger{start: m.startsAt}
+	default:
+		l.destination.noteDistinct(m)
+	}
 }
 
 // findMerged follows their post. It also finds those that another server has begun to send in that way.
