@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -253,11 +254,37 @@ func TestAnImportStraightBeforeOrAfterADeletionIsArchivedAsIfThereWereTimeBetwee
 }
 
 func TestAnImportDuringADeletionInventsNoArchivedPoint(t *testing.T) {
-	d := newArchiveDesk(t)
-	d.loadRetained("rules", "r", `sum by (depot) (parcels) or on () vector(100)`, "400d")
-	d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, "parcels{instance='n',depot='north'} 5x5 stale")...)
-	d.archiveAll()
-	d.Rig.Delete(`parcels`, batch.Span{From: 0, To: epoch + 60*archiveMinute})
-	d.importAndRedo(`unread{instance="n"}`)
-	testkit.KnownIssue(t, "an-import-straight-after-a-deletion-invents-points", differs(values(must(d.Ask(`sum(r)`, querytest.At(epoch+8*archiveMinute)))), 5))
+	const unread, west = `unread{instance="n"}`, `parcels{instance="w",depot="west"}`
+	for _, c := range []struct {
+		expr, imported string
+		later          bool
+		want           []float64
+	}{
+		{`sum by (depot) (parcels{depot!="south"}) or on () vector(100)`, unread, false, []float64{5}},
+		{`sum by (depot) (parcels{depot!="south"}) or on () vector(100)`, west, false, []float64{5, 42}},
+		{`absent(parcels{instance="n"}) or parcels`, west, false, []float64{3, 5, 42}},
+		{`sum by (depot) (parcels)`, west, false, []float64{3, 5, 42}},
+		{`parcels{depot="north"} or sum by (job) (label_replace(parcels, "job", "j", "", "")) < 4`, unread, false, []float64{5}},
+		{`parcels{depot="north"} or on () parcels`, unread, false, []float64{5}},
+		{`topk(1, parcels)`, unread, false, []float64{5}},
+		{`topk(1, parcels % 38)`, west, true, []float64{5}},
+		{`parcels > 0`, west, true, []float64{3, 5, 42}},
+	} {
+		t.Run(c.expr, func(t *testing.T) {
+			t.Parallel()
+			d := newArchiveDesk(t)
+			d.loadRetained("rules", "r", c.expr, "400d")
+			d.Push(querytest.Series(t, epoch, time.Minute, "parcels{instance='n',depot='north'} 5x10 stale\nparcels{instance='s',depot='south'} 3x10 stale")...)
+			d.archiveAll()
+			d.Rig.Delete(`parcels{instance="n"}`, batch.Span{From: 0, To: epoch + 60*archiveMinute})
+			if c.later {
+				d.redoAll()
+			}
+			d.importAndRedo(c.imported)
+			got := values(must(d.Ask(`r`, querytest.At(epoch+8*archiveMinute))))
+			if slices.Sort(got); !slices.Equal(got, c.want) {
+				t.Errorf("the archive has %v, want %v", got, c.want)
+			}
+		})
+	}
 }

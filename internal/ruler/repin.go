@@ -170,18 +170,26 @@ func (p *pinning) redoBlock(ctx context.Context, old pinned.Block, erased bool) 
 	}
 	origin.Kept = old.Origin.Kept
 	series := rulebook.Complement(origin.Kept.Outside(c.Series), origin.Kept.Within(was.Series))
+	if p.rule.Ranks() && p.term().IsRevised(old) {
+		was.Doubt(origin.Kept.Beside(was.Series, series), old.Step)
+	}
 	if erased || !origin.Covers(old.Origin) {
 		if !p.term().IsRevised(old) {
 			series = nil
 		}
-		// If samples have both come and gone since the last look, a changed point may be due to either. So only new ones are taken.
-		series = rulebook.Complement(slices.Clone(was.Series), series)
 		lost := p.term().Erased
 		if !lost.Touch(old) { // Nobody has seen when.
 			lost = pinned.Steps{From: old.From, To: old.To}
 		} else if slices.Equal(origin.Inputs, old.Origin.Inputs) && !pinned.Differ(was.Series, c.Series) {
 			lost = pinned.Steps{}
 		}
+		// If samples have both come and gone since the last look, a changed point may be due to either. So only new ones are taken,
+		// and none that needs no samples. Those that the deletion may have caused all the same are withheld.
+		series = lost.Without(series, p.rule.WithoutSamples(ctx, g))
+		if p.rule.GainsByLoss() {
+			was.Doubt(lost.Beside(was.Series, series), old.Step)
+		}
+		series = rulebook.Complement(slices.Clone(was.Series), series)
 		origin.Kept = origin.Kept.With(series, c.Series, lost, old.Step)
 	} else if origin.Kept == nil {
 		return blockOf(c, g, origin)

@@ -68,6 +68,28 @@ func (c *Contents) Withheld(least float64) (found []coverage.Withheld) {
 	return found
 }
 
+// Doubt withholds some points at every min_coverage but 0.
+func (c *Contents) Doubt(points promql.Matrix, step int64) {
+	for _, s := range points {
+		var pattern coverage.Pattern
+		labels.NewBuilder(s.Metric).Del(model.MetricNameLabel).Range(func(l labels.Label) { pattern = append(pattern, l) })
+		var steps []int64
+		for at := range valuesOf(promql.Matrix{s}) {
+			steps = append(steps, at.step)
+		}
+		slices.Sort(steps)
+		var runs []coverage.Withheld
+		for _, t := range steps {
+			if last := len(runs) - 1; last >= 0 && runs[last].To+step == t {
+				runs[last].To = t
+			} else {
+				runs = append(runs, coverage.Withheld{Pattern: pattern, From: t, To: t})
+			}
+		}
+		c.Usual, c.Strict = append(c.Usual, runs...), append(c.Strict, runs...)
+	}
+}
+
 type stored struct {
 	*Contents
 	Series []storedSeries `json:",omitempty"`

@@ -85,10 +85,36 @@ func (k Kept) has(at place) bool {
 func (k Kept) Within(all promql.Matrix) promql.Matrix  { return k.choose(all, true) }
 func (k Kept) Outside(all promql.Matrix) promql.Matrix { return k.choose(all, false) }
 
-func (k Kept) choose(all promql.Matrix, within bool) (chosen promql.Matrix) {
+func (k Kept) choose(all promql.Matrix, within bool) promql.Matrix {
+	return choose(all, func(at place) bool { return within == k.has(at) })
+}
+
+// Beside returns the points that a block lacks, at the steps at which it keeps some.
+func (k Kept) Beside(archived, all promql.Matrix) promql.Matrix {
+	was, keeps := valuesOf(archived), map[int64]bool{}
+	return choose(all, func(at place) bool {
+		if _, known := keeps[at.step]; !known {
+			keeps[at.step] = slices.ContainsFunc(k, func(each KeptSeries) bool { return each.Steps.has(at.step) })
+		}
+		return was[at] == nil && keeps[at.step]
+	})
+}
+
+// Beside returns the points that a block lacks at the steps.
+func (s Steps) Beside(archived, all promql.Matrix) promql.Matrix {
+	return Kept{{Steps: s}}.Beside(archived, all)
+}
+
+// Without leaves out, at the steps, the points that some other series have too.
+func (s Steps) Without(all, others promql.Matrix) promql.Matrix {
+	own, theirs := valuesOf(all), valuesOf(others)
+	return choose(all, func(at place) bool { return !s.has(at.step) || own[at] != theirs[at] })
+}
+
+func choose(all promql.Matrix, stays func(place) bool) (chosen promql.Matrix) {
 	for _, s := range all {
 		series := labels.StableHash(s.Metric)
-		goes := func(t int64) bool { return within != k.has(place{series, t}) }
+		goes := func(t int64) bool { return !stays(place{series, t}) }
 		s.Floats = slices.DeleteFunc(slices.Clone(s.Floats), func(p promql.FPoint) bool { return goes(p.T) })
 		s.Histograms = slices.DeleteFunc(slices.Clone(s.Histograms), func(p promql.HPoint) bool { return goes(p.T) })
 		if len(s.Floats)+len(s.Histograms) > 0 {
