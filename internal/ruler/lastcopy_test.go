@@ -268,7 +268,8 @@ func TestAnImportDuringADeletionInventsNoArchivedPoint(t *testing.T) {
 		{`parcels{depot="north"} or on () parcels`, unread, false, []float64{5}},
 		{`topk(1, parcels)`, unread, false, []float64{5}},
 		{`topk(1, parcels % 38)`, west, true, []float64{5}},
-		{`parcels > 0`, west, true, []float64{3, 5, 42}},
+		{`parcels > 0`, west, false, []float64{3, 5, 42}},
+		{`sum by (depot) (parcels) > 0`, west, true, []float64{3, 5, 42}},
 	} {
 		t.Run(c.expr, func(t *testing.T) {
 			t.Parallel()

@@ -4,6 +4,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 An entry's title says whether it is still open, and [the known issues](../../README.md#known-issues) list those that are.
 
 - [A cluster that was short of cores never made up the backlog of pairs](a-backlog-of-pairs-sustains-itself.md)
+- [A team shortened another's archive](a-team-shortened-anothers-archive.md)
+- [A team's edit took the past from the cluster's rule of that name](a-teams-edit-emptied-the-clusters-rule.md)
 - [Readers take the cores from a large backfill](readers-starve-a-large-backfill.md)
 - [A busy cluster can take over two minutes to recover from a short gap in pushes](a-backlog-sustains-itself.md)
 - [An export that a shutdown cancels is missing from clean answers](a-cancelled-export-is-clean.md)

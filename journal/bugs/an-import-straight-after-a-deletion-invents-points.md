@@ -12,6 +12,12 @@ Several deletions within those five seconds also count as one, so a later import
 Each half gets a quarter of the request's time, since an archive must not keep samples from being deleted. That leaves large archives, and imports that run meanwhile.
 Reading at a cut between the two does not work: the shards refuse a cut across a deletion, and keep none through a restart.
 
-**Cost.** With archived rules, a deletion can take up to 12 s longer.
+**Second fix.** At the steps that have lost samples, such a look no longer takes every new point. One that the rule has without any sample, such as the 100, is left out.
+Most rules cannot gain another by a deletion, and take the rest. Those that can, such as a `topk`, an `unless` or a total with a threshold, keep them but withhold them. A `topk` does so for later imports too.
+On a real server, with 24 imports around one deletion, the false 100 and a false second series of a `topk(1, …)` were gone, and a plain rule had all 24 series.
 
-**Test.** `TestAnImportStraightBeforeOrAfterADeletionIsArchivedAsIfThereWereTimeBetween` in `internal/ruler`. `TestAnImportDuringADeletionInventsNoArchivedPoint` is expected to fail. So are two cases of `TestAnImportAfterADeletionChangesOnlyThePointsThatTheSamplesStillGive`. Nothing tests the `topk`.
+**What is left.** Points that a block has already do not follow an import near the deleted time. And a later import can add a point that the deleted samples would have filtered out. To withhold those would also hide every later import from a `sum(x) > 0`.
+
+**Cost.** With archived rules, a deletion can take up to 12 s longer. A withheld point may be the import's, and right. It withholds aggregations over it for good, and `min_coverage=0` shows it.
+
+**Test.** `TestAnImportStraightBeforeOrAfterADeletionIsArchivedAsIfThereWereTimeBetween` and `TestAnImportDuringADeletionInventsNoArchivedPoint` in `internal/ruler`. Two cases of `TestAnImportAfterADeletionChangesOnlyThePointsThatTheSamplesStillGive` are expected to fail.

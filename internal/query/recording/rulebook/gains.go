@@ -65,10 +65,20 @@ func gainsByLoss(node parser.Node) bool {
 		if m := n.VectorMatching; n.Op == parser.LOR { // If all labels must match, the result was there before.
 			return (m.On || len(m.MatchingLabels) > 0) && len(parser.ExtractSelectors(n.RHS)) > 0
 		}
-		filters := n.Op.IsComparisonOperator() && !n.ReturnBool
+		filters := n.Op.IsComparisonOperator() && !n.ReturnBool && !filtersSamples(n)
 		return filters || n.Op == parser.LUNLESS || n.VectorMatching != nil && negates(n)
 	}
 	return false
+}
+
+// filtersSamples reports whether a comparison is of single saved samples with a number.
+func filtersSamples(n *parser.BinaryExpr) bool {
+	s, isSelector := engine.Unwrap(n.LHS).(*parser.VectorSelector)
+	if _, isNumber := engine.Unwrap(n.RHS).(*parser.NumberLiteral); !isSelector || !isNumber {
+		return false
+	}
+	_, isRecorded := PlaceOf(s.LabelMatchers)
+	return !isRecorded
 }
 
 func negates(e parser.Expr) bool {

@@ -70,3 +70,16 @@ func areApart(a, b *pinned.Definition) bool {
 func haveOneOwner(a, b *pinned.Definition) bool {
 	return (a.Within == "") == (b.Within == "") && !areApart(a, b)
 }
+
+// ownsAll reports whether it is certain that a rule's owner has all the series of an earlier one. A team that has been narrowed has not.
+func ownsAll(d, earlier *pinned.Definition) bool {
+	if d.Within == earlier.Within || d.Within == "" || earlier.Within == "" {
+		return d.Within == earlier.Within
+	}
+	had := team.Within(earlier.Within).Matchers
+	return !slices.ContainsFunc(team.Within(d.Within).Matchers, func(m *labels.Matcher) bool {
+		isSame := func(o *labels.Matcher) bool { return o.String() == m.String() }
+		outside, err := m.Inverse()
+		return err != nil || !slices.ContainsFunc(had, isSame) && !team.Apart(had, []*labels.Matcher{outside})
+	})
+}

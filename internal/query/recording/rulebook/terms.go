@@ -67,14 +67,16 @@ func (e *edit) retain(serial pinned.Serial, n *node) {
 	if was := e.terms[serial].Retention; retention == was || n.Retention == 0 && retention < was {
 		return
 	}
-	e.Retention[serial] = retention
+	if t := e.terms[serial]; retention > t.Retention || t.ID() == n.ID() || ownsAll(&n.Definition, &t.Definition) {
+		e.Retention[serial] = retention
+	}
 	alike := slices.DeleteFunc(slices.Clone(e.byName[n.Name]), func(other pinned.Serial) bool {
 		t := e.terms[other]
 		return t.Sent != n.Sent || !labels.Equal(t.Labels, n.Labels) || !t.HasPast() || !haveOneOwner(&t.Definition, &n.Definition)
 	})
 	own := e.earlierVersions(serial, alike)
 	for _, other := range alike {
-		if retention > e.terms[other].Retention || slices.Contains(own, other) {
+		if retention > e.terms[other].Retention || slices.Contains(own, other) && ownsAll(&n.Definition, &e.terms[other].Definition) {
 			e.Retention[other] = retention
 		}
 	}
@@ -107,7 +109,7 @@ func (e *edit) begin(n *node) {
 		_, ends := e.End[serial]
 		switch {
 		case unchanged || t.Sent != n.Sent || !ends && t.Until == 0:
-		case areApart(&t.Definition, &n.Definition), t.Sent && !haveOneOwner(&t.Definition, &n.Definition):
+		case areApart(&t.Definition, &n.Definition), !haveOneOwner(&t.Definition, &n.Definition) && (t.Sent || e.standsBeside(n, serial)):
 		case ends && differ(t.Labels, n.Labels) && e.hasSuccessor(t):
 		case ends && t.HasPast():
 			b.Succeeds = true
@@ -125,6 +127,20 @@ func (e *edit) begin(n *node) {
 	} else if b.Retention > 0 || b.After > 0 || b.Succeeds {
 		e.Begin = append(e.Begin, b)
 	}
+}
+
+// standsBeside reports whether a rule has not taken over another owner's term: that owner still has the name, or both had steps at the same time.
+func (e *edit) standsBeside(n *node, serial pinned.Serial) bool {
+	t := e.terms[serial]
+	has := func(b *Book, owner *pinned.Definition, is func(*node) bool) bool {
+		same := b.index.byName[t.Name]
+		return same != nil && slices.ContainsFunc(same.all, func(o *node) bool { return o.written() && haveOneOwner(&o.Definition, owner) && is(o) })
+	}
+	if has(e.before, &n.Definition, func(o *node) bool { return o.serial == serial }) { // An old term does not name its team.
+		return false
+	}
+	return has(e.after, &t.Definition, func(o *node) bool { return !differ(o.Labels, t.Labels) }) ||
+		has(e.before, &n.Definition, func(o *node) bool { return labels.Equal(o.Labels, n.Labels) && o.rule.Steps.From <= t.Until })
 }
 
 // hasSuccessor reports whether a rule with a term's name and labels is loaded after the edit.
