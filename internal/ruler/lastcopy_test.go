@@ -283,7 +283,8 @@ func TestAnImportDuringADeletionInventsNoArchivedPoint(t *testing.T) {
 			}
 			d.importAndRedo(c.imported)
 			got := values(must(d.Ask(`r`, querytest.At(epoch+8*archiveMinute))))
-			if slices.Sort(got); !slices.Equal(got, c.want) {
+			slices.Sort(got)
+			if !slices.Equal(got, c.want) {
 				t.Errorf("the archive has %v, want %v", got, c.want)
 			}
 		})

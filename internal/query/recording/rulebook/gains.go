@@ -62,11 +62,12 @@ func gainsByLoss(node parser.Node) bool {
 	case *parser.AggregateExpr:
 		return ranks(n) || n.Op == parser.COUNT_VALUES
 	case *parser.BinaryExpr:
-		if m := n.VectorMatching; n.Op == parser.LOR { // If all labels must match, the result was there before.
+		m := n.VectorMatching
+		if n.Op == parser.LOR { // If all labels must match, the result was there before.
 			return (m.On || len(m.MatchingLabels) > 0) && len(parser.ExtractSelectors(n.RHS)) > 0
 		}
 		filters := n.Op.IsComparisonOperator() && !n.ReturnBool && !filtersSamples(n)
-		return filters || n.Op == parser.LUNLESS || n.VectorMatching != nil && negates(n)
+		return filters || n.Op == parser.LUNLESS || m != nil && negates(n)
 	}
 	return false
 }
