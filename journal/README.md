@@ -190,6 +190,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [changed-checks-7](changed-checks-7.md): the oracles, upgrade tests and limits of 0.4.0: which checks are weaker, and which limits lack a twin
 - [changed-checks-8](changed-checks-8.md): the twins and looser oracles that closed the last known wrong answers, and a limit that was a bug
 - [changed-checks-9](changed-checks-9.md): the tests that went with the tables and the kernels, and three twins
+- [showing-slowness](showing-slowness.md): timed tests of the known issues of speed, and three issues that have none
 - [mended-checks](mended-checks.md): checks that failed without a bug, missed a seeded one, or could hide one
 - [changed-checks-10](changed-checks-10.md): the tests that changed with the turns, the episodes and the split packages, two faults of the fault suite, and what the shorter manual had lost
 - [changed-checks-11](changed-checks-11.md): the checks that changed with format 7, three that were restored, and two bugs that had passed for limits

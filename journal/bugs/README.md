@@ -8,6 +8,8 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A team's edit took the past from the cluster's rule of that name](a-teams-edit-emptied-the-clusters-rule.md)
 - [Readers take the cores from a large backfill](readers-starve-a-large-backfill.md)
 - [A busy cluster can take over two minutes to recover from a short gap in pushes](a-backlog-sustains-itself.md)
+- [A fleet of 40,000 hosts does not ride out an incident](the-fleet-fails-in-an-incident.md)
+- [Dashboards fail while a backlog drains on few cores](dashboards-fail-while-a-backlog-drains.md)
 - [An export that a shutdown cancels is missing from clean answers](a-cancelled-export-is-clean.md)
 - [A replacement or a drain could stall, or fill a server](a-change-of-servers-does-not-end.md)
 - [A deletion that the network had held up deleted samples that came after its second attempt](a-change-that-the-network-held-up.md)

@@ -10,4 +10,4 @@
 **Fix.** None. We suspected that each query [waits for a peer](a-pause-of-both-clocks-outstayed-the-lease.md), but a build without that wait had 77, 97 and 107 ms.
 [The gate](../admission.md) ranks panels, and so cannot tell their old viewers from their new ones. With it, runs had 222 and 289 ms, at loads of 50 and 110 on 32 cores. With [exact results cached](../reads-in-a-rush.md), one had 365 ms at a load of 60. In [the last check](../promise-check-12.md), one quiet run had 101 ms, and `many-storm` failed the same limit with 119.
 
-**Test.** `go run ./tools/faults -parallel 1 dashboards`. It needs a quiet machine, so no test in CI is marked as expected to fail.
+**Test.** `go run ./tools/faults -parallel 1 dashboards`. `TestSummariesKeepTheirSpeedInARushOfDashboards` gives that one core, and is expected to fail. It is [timed](../showing-slowness.md), so CI leaves it out.

@@ -10,4 +10,6 @@
 
 **Test.** `TestAnothersEndingHidesNoValueOfAReplicaInACleanAnswer` and `TestASeriesEndsForAPairThoughItsValuesWereDeleted`.
 
+**Cost.** When one sender ends a series that another still has, its host can be named until the other's next turn, which is about an interval. A series whose last value was deleted keeps one more marker. Speed was not measured.
+
 **What is left.** In 4 of 2,500 worlds of the family `deletions`, some seconds of the deleted time are named as a gap. So they were before.
