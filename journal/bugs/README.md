@@ -4,6 +4,8 @@ Each entry says how a bug showed, who found it, what caused it, how it was fixed
 An entry's title says whether it is still open, and [the known issues](../../README.md#known-issues) list those that are.
 
 - [A cluster that was short of cores never made up the backlog of pairs](a-backlog-of-pairs-sustains-itself.md)
+- [One team's edit had another's archive refused, a retention later](a-closed-term-blanked-another-teams-archive.md)
+- [A raised retention missed what a team had archived before it was widened](a-raise-missed-a-widened-teams-archive.md)
 - [A team shortened another's archive](a-team-shortened-anothers-archive.md)
 - [A team's edit took the past from the cluster's rule of that name](a-teams-edit-emptied-the-clusters-rule.md)
 - [Readers take the cores from a large backfill](readers-starve-a-large-backfill.md)

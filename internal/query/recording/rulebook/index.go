@@ -89,7 +89,7 @@ func (n *node) fails(m *labels.Matcher) bool {
 	case n.Labels.Has(m.Name):
 		return !m.Matches(n.Labels.Get(m.Name))
 	case n.parsed == nil:
-		return false
+		return n.Within != "" && team.Apart(team.Within(n.Within).Matchers, []*labels.Matcher{m})
 	}
 	lacksIt := !m.Matches("") && !mayHave(n.expr, m.Name)
 	return lacksIt || team.Excludes(n.expr, n.selectors, m)

@@ -72,7 +72,7 @@ func (e *edit) retain(serial pinned.Serial, n *node) {
 	}
 	alike := slices.DeleteFunc(slices.Clone(e.byName[n.Name]), func(other pinned.Serial) bool {
 		t := e.terms[other]
-		return t.Sent != n.Sent || !labels.Equal(t.Labels, n.Labels) || !t.HasPast() || !haveOneOwner(&t.Definition, &n.Definition)
+		return t.Sent != n.Sent || !n.isLabelledAs(t) || !t.HasPast() || !haveOneOwner(&t.Definition, &n.Definition)
 	})
 	own := e.earlierVersions(serial, alike)
 	for _, other := range alike {
@@ -113,7 +113,7 @@ func (e *edit) begin(n *node) {
 		case ends && differ(t.Labels, n.Labels) && e.hasSuccessor(t):
 		case ends && t.HasPast():
 			b.Succeeds = true
-			if labels.Equal(t.Labels, n.Labels) {
+			if n.isLabelledAs(t) {
 				e.retain(serial, n)
 			}
 		case t.Until > b.After && !differ(t.Labels, n.Labels):
@@ -153,6 +153,11 @@ func (e *edit) hasSuccessor(t *pinned.Term) bool {
 func (n *node) isBack(t *pinned.Term) bool {
 	sameID := func(a, b pinned.Definition) bool { return a.ID() == b.ID() }
 	return t.ID() == n.ID() && slices.EqualFunc(t.Rules, n.text(), sameID)
+}
+
+// isLabelledAs allows for the labels that a team's selector gives its rules, which come and go as that changes.
+func (n *node) isLabelledAs(t *pinned.Term) bool {
+	return labels.Equal(t.Labels, n.Labels) || t.Within != n.Within && haveOneOwner(&t.Definition, &n.Definition) && !differ(t.Labels, n.Labels)
 }
 
 // differ reports whether two sets of labels have different values for one.

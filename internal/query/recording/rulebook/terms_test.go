@@ -95,3 +95,29 @@ func TestATeamsPastTakesNoneFromTheClustersRuleBesideIt(t *testing.T) {
 		}
 	}
 }
+
+func TestARaiseReachesWhatATeamArchivedBeforeItWasWidened(t *testing.T) {
+	stamped := ruleOf(teamA, "x", 30)
+	stamped.Labels = labels.FromStrings("ns", "a")
+	for _, atTheWidening := range []int64{30, 400} {
+		var h history
+		h.edit(stamped)
+		h.edit(ruleOf(teamAB, "x", atTheWidening))
+		h.edit(ruleOf(teamAB, "x", 400))
+		h.wantRetention(t, teamA, 400)
+	}
+}
+
+func TestATeamDoesNotReadAnothersClosedTerm(t *testing.T) {
+	var h history
+	h.edit(ruleOf(teamAC, "x", 400))
+	h.edit()
+	for serial := range h.terms {
+		h.terms = h.terms.Revise(&pinned.Revision{Term: serial, Closes: h.now}, 0)
+	}
+	for ns, want := range map[string]int{"a": 2, "b": 0} {
+		if read := h.book().index.match([]*labels.Matcher{Equal("__name__", "r"), Equal("ns", ns)}); len(read) != want {
+			t.Errorf("%s reads %d terms, want %d", ns, len(read), want)
+		}
+	}
+}
