@@ -47,27 +47,62 @@ func TestARemovalIsNamedIfAnotherUnlabelledScraperHasJustBegun(t *testing.T) {
 	})
 }
 
+// Both date their scrapes alike, until the collector's times move. The Prometheus joins at 100 s, and is the first to see y.
 func TestAPrometheusOnACollectorsScheduleIsAScraper(t *testing.T) {
-	const entry, scrape = "a-prometheus-on-a-collectors-schedule", upOfA + "1" + xOfA + "1"
-	s := newScene(t)
-	collector := &sender{series: scrape, every: 10, stream: 1, scrapes: true}
-	s.senders["collector"] = collector
-	s.until(40)
-	collector.delay = 1
-	s.until(90)
-	s.senders["prometheus"] = &sender{series: scrape, every: 10}
-	for _, name := range []string{"prometheus", "collector"} {
-		s.until(int(s.Now()-epoch)/1000 + 10)
-		s.senders[name].series += "\ny{instance='a',job='j'} 1"
+	const never, yOfA = 0, "\ny{instance='a',job='j'} "
+	for _, arrives := range []string{"before the collector", "later"} { // Senders take turns by their names.
+		for _, moves := range []int{never, 40, 100, 110, 120, 130, 150, 160, 170} {
+			for _, by := range []int{-1, 1} {
+				t.Run(fmt.Sprintf("%s, moved by %d at %d", arrives, by, moves), func(t *testing.T) {
+					s := newScene(t)
+					collector := &sender{series: upOfA + "1" + xOfA + "1", every: 10, delay: 1, stream: 1, scrapes: true}
+					prometheus := &sender{series: upOfA + "1" + xOfA + "2", every: 10, delay: 1}
+					s.senders["collector"] = collector
+					for now := 10; now <= 240; now += 10 {
+						s.until(now)
+						if now == moves {
+							collector.delay -= by
+						}
+						switch now {
+						case 90:
+							s.senders[arrives] = prometheus
+						case 150:
+							prometheus.series += yOfA + "2"
+						case 160:
+							collector.series += yOfA + "1"
+						}
+					}
+					s.wantScrapes("up", 215, 21)
+					s.wantScrapes("x", 215, 21)
+					s.wantScrapes("y", 215, 6)
+				})
+			}
+		}
 	}
-	s.until(127)
-	var symptom error
-	if count, clean := s.valueAt(`sum(count_over_time(y[1m]))`, 120); clean && count != 2 {
-		symptom = fmt.Errorf("two scrapes are a clean %v", count)
+}
+
+func TestALatePrometheusOnACollectorsFormerScheduleCountsNoScrapeTwice(t *testing.T) {
+	const scrape = upOfA + "1" + xOfA + "1"
+	for _, lag := range []int{10, 30, 200} {
+		t.Run(fmt.Sprint(lag), func(t *testing.T) {
+			s := newScene(t)
+			s.senders["collector"] = &sender{series: scrape, every: 10, stream: 1, scrapes: true}
+			s.until(40)
+			s.senders["collector"].delay = 1
+			s.until(290)
+			s.senders["prometheus"] = &sender{series: scrape, every: 10, delay: lag}
+			s.until(400)
+			s.wantScrapes("up", 385, 38)
+			s.wantScrapes("x", 385, 38)
+		})
 	}
-	testkit.KnownIssue(t, entry, symptom)
-	s.until(200)
-	s.knownToBeNamed(entry, `sum(y)`, 180)
+}
+
+func (s *scene) wantScrapes(metric string, at int, want float64) {
+	s.t.Helper()
+	if count, clean := s.valueAt("sum(count_over_time("+metric+"[10m]))", at); !clean || count != want {
+		s.t.Errorf("%v scrapes of %s count as %v, and clean is %v", want, metric, count, clean)
+	}
 }
 
 func TestThePresentIsCleanWhileAStandbyDrainsItsBacklog(t *testing.T) {

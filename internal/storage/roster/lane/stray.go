@@ -11,6 +11,8 @@ import (
 // more. So an anonymous sample whose time another sender accounts for is a stray, unless it is from a scrape of its own. A
 // copy of that sender's scrape, with its timestamps to the millisecond, is none. A stray is stored and
 // published, and makes good what that sender lacks, but nothing is expected to follow it.
+//
+// A Prometheus on a collector's machine picks the collector's very times. So its first scrape passes for a copy, and its second does not.
 
 // FindStrays comes before an anonymous batch's samples are stored.
 func (in *Intake) FindStrays() {
@@ -114,9 +116,11 @@ func (in *Intake) ownerOfStrays(s *series, samples []Sample) (owner *Lane) {
 			owner = l
 		}
 	}
-	if owner == nil || copied {
+	if owner == nil || !s.has(isUp) && in.mayHaveScraped(s.column, samples[0].T) {
+		return nil
+	} else if copied {
 		return owner
-	} else if s.has(isUp) || in.mayHaveScraped(s.column, samples[0].T) {
+	} else if s.has(isUp) {
 		return nil
 	} else if !samples[0].IsMarker() && in.mayShareFeed(s.column, in.Clock-newest) {
 		return nil
@@ -152,15 +156,17 @@ func (l *Lane) mayShareFeed(column int32, delay int64) bool {
 }
 
 // isSenderAfterAll reports whether a series' strays keep a schedule, and arrive by it. Beside a sender that is on time it takes
-// one more of them, and times of their own.
+// one more of them, and times of their own. For an up, two that arrive as they are dated are enough.
 func (in *Intake) isSenderAfterAll(s *series, samples []Sample, owner *Lane) bool {
 	newest := samples[len(samples)-1].T
 	drift := (in.Clock - newest) - (s.heardAt() - s.last)
 	live := newest >= in.Clock-in.Wait && max(drift, -drift) <= min(in.Times.Overdue.Milliseconds(), newest-s.last)/2
-	if s.gaps[0] == 0 || !live || !Similar(samples[0].T-s.last, s.interval()) {
+	theirs := owner.at(s.column)
+	if s.has(isUp) && s.last != batch.Never && newest > s.last && live {
+		return true
+	} else if s.gaps[0] == 0 || !live || !Similar(samples[0].T-s.last, s.interval()) {
 		return false
 	}
-	theirs := owner.at(s.column)
 	// Two gaps are often about alike by chance.
 	punctual := newest >= in.Clock-in.Times.Overdue.Milliseconds() && s.keepsTime(samples[0].T-s.last)
 	if !s.has(regular) && (!punctual || s.interval() > max(theirs.interval(), FirstInterval)*3/2) {
@@ -169,10 +175,11 @@ func (in *Intake) isSenderAfterAll(s *series, samples []Sample, owner *Lane) boo
 	return owner.state != Live || theirs.status > delayed || s.has(regular) && !theirs.isOnSchedule(newest)
 }
 
-// isOnSchedule is true to the millisecond, which another scraper's times hardly ever are.
+// isOnSchedule is true to the millisecond, which the times of another machine's scraper hardly ever are.
 func (s *series) isOnSchedule(t int64) bool {
 	interval := s.interval()
-	return t == s.last || t == s.first || interval > 0 && ((t-s.last)%interval == 0 || (t-s.first)%interval == 0)
+	isEarlierTurn := t < s.last-interval/2 // The schedule may have moved since the first.
+	return t == s.last || t == s.first || interval > 0 && ((t-s.last)%interval == 0 || isEarlierTurn && (t-s.first)%interval == 0)
 }
 
 // isLaterTurn also goes by the newest sample, since the oldest may itself have been a stray.

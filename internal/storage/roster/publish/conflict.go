@@ -27,6 +27,9 @@ func (r *round) decidePushed(q queued, sample Sample) (due int64) {
 		}
 		return decided
 	}
+	if stray && r.repeatsScrape(q, published) {
+		return decided
+	}
 	// It is acknowledged, so it may wait only while it keeps answers from covering its time.
 	if due := min(q.arrived, q.t) + upWait; q.holds && r.meetsScraper(q.column) && r.mayWait(q, due) && r.awaitsUp(q, sample, interval) {
 		return due
@@ -56,6 +59,21 @@ func (r *round) awaitsUp(q queued, sample Sample, interval int64) bool {
 func (r *round) isOfFirstScrape(q queued) bool {
 	up := r.source.Standing(q.lane, r.targetOf(q.column))
 	return up.First == q.t && !up.Stray
+}
+
+// repeatsScrape reports whether a stray has the time of an up of its sender, and another scraper has published that turn.
+func (r *round) repeatsScrape(q queued, published []Sample) bool {
+	supplies := func(other track) bool {
+		turn := within(published, around(q.t, r.source.Standing(other.lane, q.column).Interval/2))
+		isTheirs := func(s Sample) bool { return s.isValue() && r.publisher(q.column, s.T) == r.name(other.lane) }
+		return other.lane != q.lane && r.source.Sender(other.lane).Scrapes && slices.ContainsFunc(turn, isTheirs)
+	}
+	up := r.targetOf(q.column)
+	if r.source.Metric(up) != "up" || !slices.ContainsFunc(r.columns[q.column].tracks, supplies) {
+		return false
+	}
+	_, scraped := sampleAt(r.sent(q.lane, up, around(q.t, 1)), q.t)
+	return scraped
 }
 
 // isOfTwoResources reports whether an OTLP point's time has another resource's. Then they are two things, even if their values are equal.
