@@ -158,6 +158,9 @@ func uncoveredParts(e absence.Extent, column int32, own claim, others []claim) (
 		if e.Cause == Failing && cover != nil {
 			cover = other.shownAfter(e.From+1, column, cover)
 		}
+		if untaken := other.Untaken(column); untaken.From < untaken.To && e.Cause == Overdue && own.Sender.Kind != evidence.Collector {
+			cover = cover.without(untaken)
+		}
 		if covered := cover.within(whole); covered != nil {
 			other.reliedOn = max(other.reliedOn, covered[len(covered)-1].To)
 			rest = rest.withoutAll(covered)

@@ -62,6 +62,7 @@ func (in *Intake) join() {
 		return
 	}
 	in.hearFailing()
+	in.noteUntaken()
 	overdue := in.Times.Overdue.Milliseconds()
 	if b.Kind == batch.Resend || b.Seq == 1 || in.Clock > max(c.heard, in.listening())+overdue {
 		// Another sender may have kept the producer live. This one's series must not be given up before their first scrape.
@@ -88,6 +89,7 @@ func (in *Intake) advance() {
 		c.sealed = max(c.sealed, b.Seal)
 	}
 	in.hearSeal()
+	in.noteUntaken()
 	in.hearMachine()
 	for _, lost := range in.fewSpans(b.Lost) {
 		if lost.From < batch.Never || lost.To >= batch.Forever {
