@@ -67,6 +67,7 @@ type claim struct {
 	absences []*Absence
 	away     map[int32][]batch.Span // the steps, by column
 	beside   []*Absence             // those that overlap the other lane's absence in hand
+	through  int64                  // see lane.Lane.HeardThrough
 	covers   map[int32]spans        // those that were costly to work out
 }
 
@@ -74,6 +75,7 @@ func (p *Producer) claims() (all []claim) {
 	for s := range p.lanes {
 		c := claim{sender: s, splice: p.splice, absences: slices.Concat(s.Absences(), s.OpenAbsences())}
 		if p.Shared {
+			c.through = s.HeardThrough()
 			c.covers = map[int32]spans{}
 			c.away = map[int32][]batch.Span{}
 			for i, between := range s.Away {
@@ -170,7 +172,7 @@ func uncoveredParts(e absence.Extent, column int32, own claim, others []claim) (
 		}
 		for _, away := range other.away[column] { // Another's successful scrape ends a series for a sender that is silent.
 			if e.Cause != Failing && e.From < away.From && e.Overlaps(away) && other.EndedBy(column, away.From+1) {
-				unheard := own.Unheard(column, away.From+1)
+				unheard := own.Unheard(column, away.From+1, own.through)
 				unheard.To = min(unheard.To, away.To)
 				for _, unheard.Span = range rest.within(unheard.Span) {
 					parts = append(parts, unheard)

@@ -393,13 +393,13 @@ func (v *review) endBy(i int32, at int64, hearsay bool) {
 // Unheard is for a series that another sender's scrape has ended at a time. It returns the steps for which this one may yet turn out
 // to have it: until its own next turn if it has been heard since, and otherwise until it lapses.
 // A collector that is silent is not waited for, since one that was stopped says no goodbye.
-func (l *Lane) Unheard(column int32, ended int64) absence.Extent {
+func (l *Lane) Unheard(column int32, ended, heardThrough int64) absence.Extent {
 	c := l.collector()
-	heard := l.newest >= ended || c != nil && c.sealed >= ended
+	heard := heardThrough >= ended || c != nil && c.sealed >= ended
 	if c != nil && !heard || !l.Has(column) || l.Sender.Kind == evidence.Export || l.isWholeImport() {
 		return absence.Extent{}
 	}
-	until := l.newest + endAfter
+	until := min(l.newest, ended) + endAfter
 	if heard {
 		until = shortOf(l.at(column).last, l.at(column).usual(0))
 	}
@@ -409,9 +409,25 @@ func (l *Lane) Unheard(column int32, ended int64) absence.Extent {
 	return absence.Extent{Cause: absence.Overdue, Span: batch.Span{From: ended - 1, To: until}, Untimed: true}
 }
 
+// HeardThrough is how far all of a sender's queues have come. One is behind if it lacks a series that another sender goes on with.
+func (l *Lane) HeardThrough() int64 {
+	through := l.newest
+	if !l.Shared {
+		return through
+	}
+	for s := range l.inBulk {
+		goesOn := func(other *Lane) bool { return other.Has(s.column) && other.peek(s.column).status <= delayed }
+		if s.status == overdue && s.remoteWritten() && s.last < through && slices.ContainsFunc(l.Lanes, goesOn) {
+			through = s.last
+		}
+	}
+	return through
+}
+
 // addUnheard names such series. They do not count against coverage.
 func (l *Lane) addUnheard(open *absence.Builder) {
-	if !l.Shared || l.newest >= l.Through {
+	through := l.HeardThrough()
+	if !l.Shared || through >= l.Through {
 		return
 	}
 	l.addUnimported(open)
@@ -419,6 +435,6 @@ func (l *Lane) addUnheard(open *absence.Builder) {
 		return
 	}
 	for i, ended := range l.scrapes.Hearsay {
-		open.Add(l.Unheard(i, ended), i)
+		open.Add(l.Unheard(i, ended, through), i)
 	}
 }
