@@ -7,6 +7,7 @@
 **Cause.** A sender that is late looks like one that has died, and was taken for that.
 
 **Fix.** For pushers, the series is named while the silent one has sent nothing as new as the ending, for up to five minutes after its last sample. That counts against no group.
+A pusher has been heard only as far as its overdue series that another sender goes on with, since those show a queue that is behind. That took 28 wrong worlds of 600 to none.
 An import announces each series' next sample, and is waited for in the same way until that has come. One that has finished names nothing.
 If the other sender has been heard since, the rest of its last turn is named. The marker used to hide that value in a clean answer.
 
@@ -14,9 +15,9 @@ If the other sender has been heard since, the rest of its last turn is named. Th
 Naming both was built. Six tests of replaced collectors then named healthy hosts. With those left out, an independent tester stopped one of two collectors, and every host with a series that then ended was named for five minutes. So it was undone.
 The answer is wrong only if the two collectors begin to differ just while one is cut off, and it is put right when that one is back.
 
-A replica counts as heard once any of its queues has passed the ending, so a series that is in a later queue is clean and missing until that comes. Of 1,500 worlds with two senders that differ, lags and divided scrapes, 17 had a clean answer without a series. One was traced to this. No fix has been tried.
+Of 2,000 worlds with two senders that differ, lags and divided scrapes, 11 still have a clean answer without a series, where 17 had. In each, one sender ends or relabels the series within an interval or two of the other's relabelling or resuming it. No fix has been tried for those.
 
-**Test.** `TestAPairThatDiffersAndFaltersShowsOneView`, `TestASeriesThatALiveSenderHasEndedIsNamedUntilTheImportHasIt` and `TestAnothersEndingHidesNoValueOfAReplicaInACleanAnswer`.
-`TestACollectorThatIsCutOffIsNotWaitedForLikeOneThatWasStopped` has the twins, and is expected to fail. So is `TestALateReplicaIsWaitedForUntilAllItsQueuesAreBack`.
+**Test.** `TestALateReplicaIsWaitedForUntilAllItsQueuesAreBack`, `TestAPairThatDiffersAndFaltersShowsOneView`, `TestASeriesThatALiveSenderHasEndedIsNamedUntilTheImportHasIt` and `TestAnothersEndingHidesNoValueOfAReplicaInACleanAnswer`.
+`TestACollectorThatIsCutOffIsNotWaitedForLikeOneThatWasStopped` has the twins, and is expected to fail. So is `TestASeriesThatOneSenderEndsIsNamedWhileTheOtherBeginsItAnew`.
 
 **Cost.** Answers warn about series that end while one replica of a pair is restarting. An import sends one more note for each series and slice.

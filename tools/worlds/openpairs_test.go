@@ -2,7 +2,6 @@ package worlds
 
 import (
 	"fmt"
-	"reflect"
 	"slices"
 	"testing"
 
@@ -25,16 +24,10 @@ func TestAPairThatRaisesItsIntervalGainsNoScrape(t *testing.T) {
 // Each change of hands may gain a scrape. To refuse the second would leave a hole whenever two replicas fail in turn.
 func TestReplicasThatSlowDownInTurnAreFailedOverLikeTwoThatFailInTurn(t *testing.T) {
 	const nextScrape = 117 // of the second, if it has only slowed down
-	var sent [][]world.Delivery
-	for _, name := range []string{"replica:ouuod replica:ood,phase=7", "replica:o,then=30 replica:o,phase=7,then=30,keeps=1"} {
-		_, record, _ := judge(t, name)
-		sent = append(sent, slices.DeleteFunc(record.Deliveries, func(d world.Delivery) bool { return d.Now >= nextScrape }))
+	for _, record := range wantTwinsBefore(t, nextScrape, "replica:ouuod replica:ood,phase=7", "replica:o,then=30 replica:o,phase=7,then=30,keeps=1") {
 		times := slices.DeleteFunc(publishedTimes(record), func(t int) bool { return t < 70 || t >= nextScrape })
 		if !slices.Equal(times, []int{70, 77, 87, 100}) {
 			t.Errorf("%s: the scrapes of %v are published", name, times)
 		}
-	}
-	if !reflect.DeepEqual(sent[0], sent[1]) {
-		t.Errorf("the worlds can be told apart:\n%v\n%v", sent[0], sent[1])
 	}
 }

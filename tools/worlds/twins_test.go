@@ -14,10 +14,7 @@ import (
 // To wait for the slower replica's next scrape would make a host absent in every failover.
 func TestAReplicaThatSlowsDownIsFailedOverLikeOneThatDied(t *testing.T) {
 	const nextScrape = 100 // of the one that has slowed down
-	var sent [][]world.Delivery
-	for _, name := range []string{"replica:od replica:o,phase=3", "replica:o,then=30 replica:o,phase=3"} {
-		_, record, _ := judge(t, name)
-		sent = append(sent, slices.DeleteFunc(record.Deliveries, func(d world.Delivery) bool { return d.Now >= nextScrape }))
+	for _, record := range wantTwinsBefore(t, nextScrape, "replica:od replica:o,phase=3", "replica:o,then=30 replica:o,phase=3") {
 		if !slices.ContainsFunc(record.Published, func(s world.Sample) bool { return s.T == 83 }) {
 			t.Errorf("%s: the other replica has not taken over: %v", name, record.Published)
 		}
@@ -26,9 +23,6 @@ func TestAReplicaThatSlowsDownIsFailedOverLikeOneThatDied(t *testing.T) {
 				t.Errorf("%s: at %d, %s", name, a.Now, a.Caveat)
 			}
 		}
-	}
-	if !reflect.DeepEqual(sent[0], sent[1]) {
-		t.Errorf("the worlds can be told apart:\n%v\n%v", sent[0], sent[1])
 	}
 }
 
@@ -66,7 +60,11 @@ func TestACollectorThatIsCutOffIsNotWaitedForLikeOneThatWasStopped(t *testing.T)
 }
 
 func TestALateReplicaIsWaitedForUntilAllItsQueuesAreBack(t *testing.T) {
-	for _, name := range []string{"replica:do,lag=45 collector:ee,phase=3 wide=3 spread=5 count=1", "replica:oe,uplag=25 replica:ol,phase=3,every=30 wide=3 spread=5"} {
+	enumerate(t, Family{Patterns: []string{"{replica|pusher}:do,{lag=45|uplag=-25} {collector|replica}:ee,phase=3 wide=3 spread=5 count=1"}}.Names(), false)
+}
+
+func TestASeriesThatOneSenderEndsIsNamedWhileTheOtherBeginsItAnew(t *testing.T) {
+	for _, name := range []string{"replica:eo,lag=45 collector:ef,phase=7 wide=3 spread=5 count=1", "replica:oe,uplag=25 replica:ol,phase=3,every=30 wide=3 spread=5"} {
 		failsOnlyAs(t, "a-late-sender-of-an-ended-series", check.Absent, name)
 	}
 }
@@ -98,7 +96,7 @@ func TestAHostIsNotNamedForAReplicaThatIsFarBehind(t *testing.T) {
 }
 
 func TestAnswersWaitForAReplicaWhoseUpIsFarAheadOfItsSeries(t *testing.T) {
-	failsOnlyAs(t, "an-up-far-ahead-of-its-series", check.Revised, "replica:oo,uplag=-25 collector:or,phase=7 wide=3 spread=5")
+	enumerate(t, Family{Patterns: []string{"{replica|pusher}:oo,uplag=-25 collector:{or|oro},phase=[79] wide=3 spread=5"}}.Names(), false)
 }
 
 // failsOnlyAs plays a world that shows a known issue.
@@ -115,8 +113,29 @@ func failsOnlyAs(t *testing.T, entry string, kind check.Kind, name string) {
 	testkit.KnownIssue(t, entry, symptom)
 }
 
+// The answer is given before the collector has left a turn out. To name it would name every host whose standby is late.
 func TestAReplicasLateQueueRevisesNoAnswerBesideACollector(t *testing.T) {
-	failsOnlyAs(t, "a-late-queue-revises-an-answer", check.Revised, "replica:oo,uplag=-25 collector:or,phase=7 wide=3 spread=5")
+	const asked, removes = 84, "replica:oo,uplag=-25 collector:or,phase=3 wide=3 spread=5"
+	goesOn := wantTwinsBefore(t, asked+1, "replica:oo,uplag=-25 collector:oo,phase=3 wide=3 spread=5", removes)[0]
+	if slices.ContainsFunc(goesOn.Live, func(a world.Answer) bool { return a.Caveat != "" }) {
+		t.Error("a host is named though its collector has every scrape")
+	}
+	failsOnlyAs(t, "a-late-queue-revises-an-answer", check.Revised, removes)
+}
+
+// wantTwinsBefore plays two worlds, which must send the same at the same times until then.
+func wantTwinsBefore(t *testing.T, before int, one, other string) (records []*world.Record) {
+	t.Helper()
+	var sent [][]world.Delivery
+	for _, name := range []string{one, other} {
+		_, record, _ := judge(t, name)
+		records = append(records, record)
+		sent = append(sent, slices.DeleteFunc(slices.Clone(record.Deliveries), func(d world.Delivery) bool { return d.Now >= before }))
+	}
+	if !reflect.DeepEqual(sent[0], sent[1]) {
+		t.Errorf("the worlds can be told apart:\n%v\n%v", sent[0], sent[1])
+	}
+	return records
 }
 
 func TestATargetThatALatePairRemovesIsNotNamed(t *testing.T) {

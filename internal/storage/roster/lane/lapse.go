@@ -391,7 +391,7 @@ func (v *review) endBy(i int32, at int64, hearsay bool) {
 }
 
 // Unheard is for a series that another sender's scrape has ended at a time. It returns the steps for which this one may yet turn out
-// to have it: until its own next turn if it has been heard since, and otherwise until it lapses.
+// to have it: until its own next turn if it has been heard since, and otherwise until it lapses. heardThrough is from HeardThrough.
 // A collector that is silent is not waited for, since one that was stopped says no goodbye.
 func (l *Lane) Unheard(column int32, ended, heardThrough int64) absence.Extent {
 	c := l.collector()
