@@ -24,7 +24,7 @@ func TestAPairThatRaisesItsIntervalGainsNoScrape(t *testing.T) {
 // Each change of hands may gain a scrape. To refuse the second would leave a hole whenever two replicas fail in turn.
 func TestReplicasThatSlowDownInTurnAreFailedOverLikeTwoThatFailInTurn(t *testing.T) {
 	const nextScrape = 117 // of the second, if it has only slowed down
-	for _, record := range wantTwinsBefore(t, nextScrape, "replica:ouuod replica:ood,phase=7", "replica:o,then=30 replica:o,phase=7,then=30,keeps=1") {
+	for name, record := range wantTwinsBefore(t, nextScrape, "replica:ouuod replica:ood,phase=7", "replica:o,then=30 replica:o,phase=7,then=30,keeps=1") {
 		times := slices.DeleteFunc(publishedTimes(record), func(t int) bool { return t < 70 || t >= nextScrape })
 		if !slices.Equal(times, []int{70, 77, 87, 100}) {
 			t.Errorf("%s: the scrapes of %v are published", name, times)

@@ -14,7 +14,7 @@ import (
 // To wait for the slower replica's next scrape would make a host absent in every failover.
 func TestAReplicaThatSlowsDownIsFailedOverLikeOneThatDied(t *testing.T) {
 	const nextScrape = 100 // of the one that has slowed down
-	for _, record := range wantTwinsBefore(t, nextScrape, "replica:od replica:o,phase=3", "replica:o,then=30 replica:o,phase=3") {
+	for name, record := range wantTwinsBefore(t, nextScrape, "replica:od replica:o,phase=3", "replica:o,then=30 replica:o,phase=3") {
 		if !slices.ContainsFunc(record.Published, func(s world.Sample) bool { return s.T == 83 }) {
 			t.Errorf("%s: the other replica has not taken over: %v", name, record.Published)
 		}
@@ -116,7 +116,8 @@ func failsOnlyAs(t *testing.T, entry string, kind check.Kind, name string) {
 // The answer is given before the collector has left a turn out. To name it would name every host whose standby is late.
 func TestAReplicasLateQueueRevisesNoAnswerBesideACollector(t *testing.T) {
 	const asked, removes = 84, "replica:oo,uplag=-25 collector:or,phase=3 wide=3 spread=5"
-	goesOn := wantTwinsBefore(t, asked+1, "replica:oo,uplag=-25 collector:oo,phase=3 wide=3 spread=5", removes)[0]
+	const keeps = "replica:oo,uplag=-25 collector:oo,phase=3 wide=3 spread=5"
+	goesOn := wantTwinsBefore(t, asked+1, keeps, removes)[keeps]
 	if slices.ContainsFunc(goesOn.Live, func(a world.Answer) bool { return a.Caveat != "" }) {
 		t.Error("a host is named though its collector has every scrape")
 	}
@@ -124,12 +125,13 @@ func TestAReplicasLateQueueRevisesNoAnswerBesideACollector(t *testing.T) {
 }
 
 // wantTwinsBefore plays two worlds, which must send the same at the same times until then.
-func wantTwinsBefore(t *testing.T, before int, one, other string) (records []*world.Record) {
+func wantTwinsBefore(t *testing.T, before int, one, other string) map[string]*world.Record {
 	t.Helper()
+	records := map[string]*world.Record{}
 	var sent [][]world.Delivery
 	for _, name := range []string{one, other} {
 		_, record, _ := judge(t, name)
-		records = append(records, record)
+		records[name] = record
 		sent = append(sent, slices.DeleteFunc(slices.Clone(record.Deliveries), func(d world.Delivery) bool { return d.Now >= before }))
 	}
 	if !reflect.DeepEqual(sent[0], sent[1]) {
