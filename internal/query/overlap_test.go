@@ -1,7 +1,9 @@
 package query_test
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"testing"
 
 	"vouch/internal/query/querytest"
@@ -96,6 +98,39 @@ func TestALatePrometheusOnACollectorsFormerScheduleCountsNoScrapeTwice(t *testin
 			s.wantScrapes("x", 385, 38)
 		})
 	}
+}
+
+// joinWithLateUp has a Prometheus without a replica label join a replica's target at 102 s. Its up comes some milliseconds after its x.
+func joinWithLateUp(t *testing.T, every, lag int64) []arrival {
+	ups := arrivals(t, []stint{{series: upOfA + "1", from: 102_000, to: 200_000, every: every}})
+	for i := range ups {
+		ups[i].at += lag
+	}
+	all := append(ups, besideAReplica(t, stint{series: xOfA + "1", from: 102_000, to: 200_000, every: every})...)
+	slices.SortStableFunc(all, func(a, b arrival) int { return cmp.Compare(a.at, b.at) })
+	return all
+}
+
+func besideAReplica(t *testing.T, other stint) []arrival {
+	return arrivals(t, []stint{{series: upOfA + "1" + xOfA + "1", from: other.every, to: 200_000, every: other.every, as: batch.Batch{HAReplica: 1}}, other})
+}
+
+func TestTwoScrapesThatComeBeforeTheirSendersFirstUpAreNotCountedTwice(t *testing.T) {
+	for _, every := range []int64{4000, 5000} {
+		t.Run(fmt.Sprint(every), func(t *testing.T) {
+			newScene(t).play(joinWithLateUp(t, every, 8500)).wantScrapes("x", 160, float64(160_000/every))
+		})
+	}
+}
+
+// A stray push must be shown, and names nobody.
+func TestAFirstPieceIsShownLikeAStrayPushUntilItsUpComes(t *testing.T) {
+	joins := joinWithLateUp(t, 30_000, 25_000)
+	strays := besideAReplica(t, stint{series: xOfA + "1", from: 102_000, to: 102_000, every: 30_000})
+	beforeUp := slices.IndexFunc(joins, func(a arrival) bool { return a.at == 127_000 })
+	wantTwins(t, joins[:beforeUp], slices.DeleteFunc(slices.Clone(strays), func(a arrival) bool { return a.at >= 127_000 }))
+	t.Run("a stray", func(t *testing.T) { newScene(t).play(strays).wantScrapes("x", 120, 5) })
+	t.Run("a scraper", func(t *testing.T) { newScene(t).play(joins).wantNamed(`sum(count_over_time(x[1m]))`, 120, true) })
 }
 
 func (s *scene) wantScrapes(metric string, at int, want float64) {

@@ -29,26 +29,13 @@ func TestAReplicaThatSlowsDownIsFailedOverLikeOneThatDied(t *testing.T) {
 func TestACollectorThatIsCutOffIsNotWaitedForLikeOneThatWasStopped(t *testing.T) {
 	const back = 115
 	const other = " collector:ee,phase=3"
-	_, stopped, _ := judge(t, "collector:dd"+other)
-	w, cutOff, _ := judge(t, "collector:oo,lag=45"+other)
-	sent := func(record *world.Record) map[world.Sample]bool {
-		all := map[world.Sample]bool{}
-		for _, d := range record.Deliveries {
-			for _, s := range d.Samples {
-				if d.Now < back {
-					all[s] = true
-				}
-			}
-		}
-		return all
-	}
-	if !reflect.DeepEqual(sent(stopped), sent(cutOff)) {
-		t.Errorf("the worlds can be told apart:\n%v\n%v", sent(stopped), sent(cutOff))
-	}
+	const stops, lags = "collector:dd" + other, "collector:oo,lag=45" + other
+	twins := wantTwinsBefore(t, back, stops, lags)
+	stopped, cutOff := twins[stops], twins[lags]
 	if slices.ContainsFunc(stopped.History, func(a world.Answer) bool { return a.At > 80 && a.Caveat != "" }) {
 		t.Error("a host is named since a redundant collector has stopped")
 	}
-	isCleanAndEmpty := func(a world.Answer) bool { return a.Metric == w.Metric() && a.Caveat == "" && len(a.Samples) == 0 }
+	isCleanAndEmpty := func(a world.Answer) bool { return a.Metric != world.Up && a.Caveat == "" && len(a.Samples) == 0 }
 	if slices.ContainsFunc(cutOff.History, isCleanAndEmpty) {
 		t.Error("an answer is clean and empty after the collector is back")
 	}

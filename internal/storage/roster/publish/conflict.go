@@ -47,18 +47,19 @@ func (r *round) decidePushed(q queued, sample Sample) (due int64) {
 	return decided
 }
 
-// awaitsUp reports whether a value that is pushed into a scraped series may be of its sender's first scrape, or would fake a reset.
+// awaitsUp reports whether a value that is pushed into a scraped series may be of its sender's first scrapes, or would fake a reset.
 func (r *round) awaitsUp(q queued, sample Sample, interval int64) bool {
-	if own := r.source.Standing(q.lane, q.column); own.Stray && own.First == q.t {
+	if own := r.source.Standing(q.lane, q.column); own.Stray && own.First <= q.t && q.t < own.First+upWait {
 		return true
 	}
 	return KindOf(r.source, q.column, sample) != model.MetricTypeGauge && !r.fits(q, sample, interval)
 }
 
-// isOfFirstScrape reports whether a sample has the time of its lane's first up. Then it is no stray, though it may have come before that.
+// isOfFirstScrape reports whether a sample has the time of its lane's first up, or has closely followed one that has.
+// Then it is no stray, though it may have come before that.
 func (r *round) isOfFirstScrape(q queued) bool {
 	up := r.source.Standing(q.lane, r.targetOf(q.column))
-	return up.First == q.t && !up.Stray
+	return !up.Stray && (up.First == q.t || up.First == r.source.Standing(q.lane, q.column).First && q.t < up.First+upWait)
 }
 
 // repeatsScrape reports whether a stray has the time of an up of its sender, and another scraper has published that turn.
