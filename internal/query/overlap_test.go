@@ -100,6 +100,23 @@ func TestALatePrometheusOnACollectorsFormerScheduleCountsNoScrapeTwice(t *testin
 	}
 }
 
+func TestACollectorsScrapeJustAfterWhatPassedForItsCopyIsNotCountedTwice(t *testing.T) {
+	s := newScene(t)
+	const scrape = upOfA + "1" + xOfA + "1"
+	collector := &sender{series: scrape, every: 10, stream: 1, scrapes: true}
+	s.senders["collector"] = collector
+	s.until(95)
+	s.senders = map[string]*sender{"prometheus": {series: scrape, every: 10}}
+	s.until(101)
+	collector.seq++
+	late := batch.Batch{Kind: batch.Sequenced, Stream: 1, Epoch: collector.epoch, Seq: collector.seq, Seal: s.Now()}
+	s.sendInTurn(arrivals(t, []stint{{series: scrape, from: 100_004, to: 100_004, every: 1, as: late}}))
+	s.senders["collector"] = collector
+	s.until(200)
+	s.wantScrapes("up", 185, 18)
+	s.wantScrapes("x", 185, 18)
+}
+
 // joinWithLateUp has a Prometheus without a replica label join a replica's target at 102 s. Its up comes some milliseconds after its x.
 func joinWithLateUp(t *testing.T, every, lag int64) []arrival {
 	ups := arrivals(t, []stint{{series: upOfA + "1", from: 102_000, to: 200_000, every: every}})

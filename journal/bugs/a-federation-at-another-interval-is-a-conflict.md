@@ -11,3 +11,4 @@ Four of six pairs of intervals then still had their longer gaps named, and two r
 The host's lane would have to learn that the federating target's scrapes were all whole, as it does for a Pushgateway.
 
 **Test.** `TestAPusherThatFederatesAQuickerScraperIsOneHealthySender` is expected to fail.
+`TestAPusherThatFederatesAQuickerScraperSendsWhatTwoScrapersDo` has the twins: nothing that is sent for the host tells them apart, and the warning is the safe answer.

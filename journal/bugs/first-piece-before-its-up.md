@@ -8,6 +8,10 @@
 
 **Fix.** Any sample that would fake a reset waits for up to 10 s after its time, and so does a sender's first sample of a scraped series. One with the time of its lane's first `up` is judged as a scrape. If the `up` takes longer, the doubled scrape is named as a conflict when it comes.
 
-**Test.** `TestASecondSendersFirstPieceFakesNoReset` and `TestASecondSendersFirstPieceIsNotCountedTwice`. `TestASecondSendersFirstPieceIsNotCountedTwiceHoweverLateItsUp` is expected to fail: until its `up` comes, such a piece is the same as a stray push, which must be shown.
+At intervals under 10 s the second sample could come before the first `up` too, and did not wait. A real Prometheus with four queues had one doubled scrape among 360 targets at 5 s. All samples of the first 10 s now wait, and are judged as scrapes.
 
-**Cost.** The first stray push into a scraped series, or one that lowers an untyped counter, holds answers back for up to 10 s.
+**Test.** `TestASecondSendersFirstPieceFakesNoReset` and `TestASecondSendersFirstPieceIsNotCountedTwice`. `TestASecondSendersFirstPieceIsNotCountedTwiceHoweverLateItsUp` is expected to fail: until its `up` comes, such a piece is the same as a stray push, which must be shown.
+`TestAFirstPieceIsShownLikeAStrayPushUntilItsUpComes` has those twins, and the scraper's time is named once its `up` has come. No wait is long enough for every queue, and each second of it delays all answers after any stray push.
+`TestTwoScrapesThatComeBeforeTheirSendersFirstUpAreNotCountedTwice` has the short intervals.
+
+**Cost.** The first stray push into a scraped series holds answers back for up to 10 s. So does any within 10 s of that, and one that lowers an untyped counter.

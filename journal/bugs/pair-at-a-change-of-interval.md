@@ -21,3 +21,6 @@ Only the scrape at which the interval changes can still be passed over, since it
 **Why not the safe answer.** One scrape more at a failover is what [pairs](../../docs/pairs.md) are allowed. Of 864 worlds with reloads, lags and stalls, 254 gained one, 46 two, and none more.
 A second comes of a second change of hands, when the replica that took over slows down too. Each sample is a scrape of its own, so only counts and sums over time are off.
 That time could be named once both prove alive. It was not built, since every `rate` over a healthy pair's reload would then warn.
+
+**An attempt at the second scrape.** A replica that had had a long gap waited for its rival by that gap, and not by the old interval. Of 256 worlds with reloads, 19 then gained two scrapes, where 32 had.
+But a standby that has just been restarted has had a long gap too. Of 144 rolling restarts, 84 named their host, where 24 had. Waiting only after two such gaps named no more, and still left 28 worlds with two. Neither was kept.

@@ -149,6 +149,9 @@ func (s *series) returnsToSchedule(gap int64) bool {
 // learnGap takes the gap before a new sample. steady says that the series has shown its interval. One
 // sample out of turn, as from a flush, is then no new interval, and neither is the next if it is back on schedule.
 func (s *series) learnGap(gap int64, pushed, steady bool) {
+	if !pushed && s.has(unsealed) && gap < min(oneRound, s.interval()/4) { // A collector's scrape follows what passed for its copy.
+		return
+	}
 	interval, before, wasEarly := s.interval(), int64(s.gaps[1]), s.has(early)
 	short, alike := gap < interval-jitter(interval), func(a, b int64) bool { return max(a-b, b-a) <= jitter(interval) }
 	even, skipped := !wasEarly && alike(int64(s.gaps[0]), before), pushed && s.has(regular) && alike(gap, 2*interval)
