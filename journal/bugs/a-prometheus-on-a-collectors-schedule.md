@@ -13,7 +13,7 @@ The schedule of a collector's first sample no longer counts for its newest turn.
 
 With a real Prometheus 3, counts of 10 were 11 to 20 for up to 11 of 60 hosts at a time, and now none is.
 
-Going only by the collector's newest sample is not enough: a copy that arrives first becomes that sample. To let no copy carry on a live collector's series failed the simulation.
+Going only by the collector's newest sample is not enough: a copy that arrives first becomes that sample.
 
 **Test.** `TestAPrometheusOnACollectorsScheduleIsAScraper` has 36 cases, of which 24 failed. `TestALatePrometheusOnACollectorsFormerScheduleCountsNoScrapeTwice` needs the second rule, and `TestACollectorsScrapeJustAfterWhatPassedForItsCopyIsNotCountedTwice` the last.
 

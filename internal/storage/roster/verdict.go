@@ -150,6 +150,7 @@ func uncoveredParts(e absence.Extent, column int32, own claim, others []claim) (
 	if own.Sender.Kind == evidence.Import && e.Cause == Overdue {
 		whole.To = max(e.To, liveFrom(column, others))
 	}
+	queued := e.Cause == Overdue && own.State() == lane.Live && own.Sender.Kind != evidence.Collector
 	rest := spans{whole}
 	goesOn := batch.Never // the end of the series' last life
 	for _, other := range others {
@@ -160,7 +161,7 @@ func uncoveredParts(e absence.Extent, column int32, own claim, others []claim) (
 		if e.Cause == Failing && cover != nil {
 			cover = other.shownAfter(e.From+1, column, cover)
 		}
-		if untaken := other.Untaken(column); untaken.From < untaken.To && e.Cause == Overdue && own.Sender.Kind != evidence.Collector {
+		if untaken := other.Untaken(column); queued && untaken.From < untaken.To {
 			cover = cover.without(untaken)
 		}
 		if covered := cover.within(whole); covered != nil {

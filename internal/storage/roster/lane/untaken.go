@@ -7,7 +7,7 @@ import (
 )
 
 // A collector goes on sealing while it waits for a removed target to come back, and only then sends the markers.
-// Meanwhile it makes good nothing that a pusher lacks.
+// Meanwhile it makes good nothing that a live pusher lacks.
 
 // Untaken returns the steps from a turn of a series that its collector has sealed without a sample. It is empty if there is none.
 func (l *Lane) Untaken(column int32) batch.Span {
