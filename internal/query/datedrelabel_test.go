@@ -185,7 +185,7 @@ func TestAContainerWhoseLabelsAreItsPodsAndMoreNamesNobody(t *testing.T) {
 }
 
 // Under honor_labels, a new target label changes only the series that lacked it. If the target is scraped under it at once,
-// the first request can be that of a container which the last scrape has found.
+// the first request can be that of a container which the last scrape has found, if the target's clock is ahead.
 func TestALabelThatSiblingsHaveLooksLikeANewContainer(t *testing.T) {
 	type request struct {
 		arrived  int
@@ -201,7 +201,7 @@ func TestALabelThatSiblingsHaveLooksLikeANewContainer(t *testing.T) {
 	}
 	const clockAhead, batching = 3, 4
 	newContainer := scraped("pod='p',container='d'", "", last-1+clockAhead, last+batching)
-	newLabel := scraped("pod='p'", "container='d'", last+2, last+batching)
+	newLabel := scraped("pod='p'", "container='d'", last+2, last+batching) // Its clock has just been set right.
 	if newContainer != newLabel {
 		t.Fatalf("the requests differ: %v and %v", newContainer, newLabel)
 	}
@@ -209,8 +209,9 @@ func TestALabelThatSiblingsHaveLooksLikeANewContainer(t *testing.T) {
 	for at := every; at <= last; at += every {
 		s.until(at)
 		s.pushScraped("a", at, "up{instance='a',job='j'} 1")
-		s.pushDated("a", unevenly(at-at%7), "x{instance='a',job='j',pod='p'} 1\nx{instance='a',job='j',pod='p',container='c'} 1")
+		s.pushDated("a", unevenly(at-at%7+clockAhead), "x{instance='a',job='j',pod='p'} 1\nx{instance='a',job='j',pod='p',container='c'} 1")
 	}
+	s.Restart()
 	isNamed := func() bool {
 		a, err := s.Ask(`count(x)`, querytest.At(s.Now()))
 		return err != nil || a.Certificate.Producers.AbsentCount > 0
@@ -220,6 +221,7 @@ func TestALabelThatSiblingsHaveLooksLikeANewContainer(t *testing.T) {
 	if isNamed() {
 		t.Error("a new container is named")
 	}
+	s.knownToBeClean("relabelled-dated-series-before-their-up", `count(x)`, newLabel.arrived)
 	s.pushScraped("a", newLabel.arrived, "up{instance='a',job='j',container='d'} 1")
 	if !isNamed() {
 		t.Error("the new up has come, and both series are clean")

@@ -120,8 +120,8 @@ func TestALossJustAfterASmallRequestIsSentAgainIsCleanLikeARepeat(t *testing.T) 
 	s.knownToBeClean("a-pushed-target-with-its-own-timestamps-is-named", `sum(count_over_time(x[30s]))`, 320)
 }
 
-// To name both would name the scrape before every container's first.
-func TestAContainersLostFirstSampleIsCleanLikeALaterStartIfNothingElseIsLost(t *testing.T) {
+// The healthy twin drops a series in just that scrape, and none in the next.
+func TestAContainersLostFirstSampleIsNamedThoughNothingElseIsLost(t *testing.T) {
 	old := housekept(295, 307, 322)[0]
 	old.queue = 0
 	early := targetSeries{series: "y", queue: 1, from: 285, measured: []int{280, 293, 308, 324}}
@@ -131,6 +131,33 @@ func TestAContainersLostFirstSampleIsCleanLikeALaterStartIfNothingElseIsLost(t *
 	s := scrapingTwins(t,
 		scraping{every: 15, until: 330, series: []targetSeries{old, early}, lost: lostAt(285)},
 		scraping{every: 15, until: 330, series: []targetSeries{old, late, unwanted}})
+	s.wantNamed(`sum(count_over_time(y[1m]))`, 320, true)
+	s.wantNamed(`sum(count_over_time(x[1m]))`, 320, false)
+}
+
+func TestTheScrapesBeforeAContainersFirstAreNamedIfTheyAreShort(t *testing.T) {
+	for _, lostUntil := range []int{0, 285, 315} {
+		t.Run(fmt.Sprint(lostUntil), func(t *testing.T) {
+			old := housekept(295, 307, 322, 341, 352)[0]
+			old.queue = 0
+			begun := targetSeries{series: "y", queue: 1, from: 285, measured: []int{280, 293, 308, 324, 339, 351}}
+			lost := func(queue, turn int) bool { return queue == 1 && turn <= lostUntil }
+			p := scraping{every: 15, until: 360, series: []targetSeries{old, begun}, lost: lost}
+			sendAll(t, p.arrivals(t)).wantNamed(`sum(count_over_time(y[5s]))`, 282, lostUntil != 0)
+		})
+	}
+}
+
+// To name both would name a kubelet whenever a container that its sender drops begins just before one that it keeps.
+func TestALostFirstSampleBesideDroppedSeriesIsCleanLikeALaterStart(t *testing.T) {
+	old := housekept(295, 307, 322)[0]
+	old.queue = 0
+	early := targetSeries{series: "y", queue: 1, from: 285, measured: []int{280, 293, 308, 324}}
+	late := early
+	late.from = 300
+	s := scrapingTwins(t,
+		scraping{every: 15, until: 330, series: []targetSeries{old, early, {series: "unwanted", dropped: true, from: 300}}, lost: lostAt(285)},
+		scraping{every: 15, until: 330, series: []targetSeries{old, late, {series: "unwanted", dropped: true, from: 285}}})
 	s.knownToBeClean("a-dated-loss-among-other-faults", `sum(count_over_time(y[1m]))`, 320)
 }
 

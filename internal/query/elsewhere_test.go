@@ -332,3 +332,42 @@ func TestAFailureOfLateZerosIsNotOverAfterARestart(t *testing.T) {
 		t.Errorf("the shards are told %d times more", sent)
 	}
 }
+
+// The export at 70 lacks some series, and those from 90 on are whole.
+func TestTheLostPartOfAnExportIsNamedAsSoonAsTheNextShowsASplit(t *testing.T) {
+	const (
+		y, z    = "y{instance='a',job='j'} 1", "z{instance='a',job='j'} 1"
+		reports = "up{instance='a',job='j'} 1\nscrape_duration_seconds{instance='a',job='j'} 1"
+	)
+	for name, c := range map[string]struct {
+		at70  string
+		at80  []string
+		named bool
+	}{
+		"it is back in the first request":     {y, []string{z, y}, true},
+		"it is back in the second":            {y, []string{y, z}, true},
+		"it had a scraper's own series":       {y, []string{y + "\n" + z + "\n" + reports}, true},
+		"a gauge was not observed":            {y, []string{y + "\n" + z}, false},
+		"a scraper's series was filtered out": {y + "\n" + reports, []string{y + "\n" + z + "\n" + reports}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t)
+			whole := &sender{series: strings.Join(c.at80, "\n"), every: 10, stream: 1}
+			s.senders["whole"] = whole
+			s.until(60)
+			clear(s.senders)
+			s.until(70)
+			s.send(whole, 70, c.at70)
+			s.until(80)
+			for _, request := range c.at80 {
+				s.send(whole, 80, request)
+			}
+			s.until(85)
+			s.wantNamed(`sum(count_over_time(z[30s]))`, 80, c.named)
+			s.senders["whole"] = whole
+			s.until(120)
+			s.wantNamed(`sum(count_over_time(z[30s]))`, 80, c.named)
+			s.want(`sum(count_over_time(z[30s]))`, 120, "3")
+		})
+	}
+}

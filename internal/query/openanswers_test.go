@@ -55,7 +55,9 @@ func TestADatedSeriesThatGainsItsSiblingsLabelCountsOnce(t *testing.T) {
 	s.until(364)
 	s.pushDated("a", unevenly(362), "x{instance='a',job='j',pod='p',container='d'} 1")
 	s.until(368)
-	testkit.KnownIssue(t, "relabelled-dated-series-before-their-up", s.cleanUnless(`count(x)`, 368, 2))
+	if err := s.cleanUnless(`count(x)`, 368, 2); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAHealthyKubeletWhoseClockIsTwentySecondsBehindNamesNobody(t *testing.T) {

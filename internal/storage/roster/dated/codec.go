@@ -60,10 +60,20 @@ func DecodeOldCount(d *codec.Decoder, through int64) Count {
 	return c
 }
 
+// Format 6 has only the first.
+const seldomFlag, aheadFlag = 1, 2
+
 // Encode writes habits.
 func (b *Habits) Encode(e *encoding.Encbuf) {
 	putBool(e, b.irregular)
-	putBool(e, b.seldom)
+	var flags byte
+	if b.seldom {
+		flags |= seldomFlag
+	}
+	if b.ahead {
+		flags |= aheadFlag
+	}
+	e.PutByte(flags)
 	e.PutVarint64(b.repeatedAt)
 	e.PutVarint64(b.skippedAt)
 	e.B = append(e.B, b.loneRepeats, b.skips)
@@ -71,7 +81,9 @@ func (b *Habits) Encode(e *encoding.Encbuf) {
 
 // DecodeHabits leaves any error in d.
 func DecodeHabits(d *codec.Decoder) Habits {
-	return Habits{irregular: d.Byte() != 0, seldom: d.Byte() != 0, repeatedAt: d.Varint64(), skippedAt: d.Varint64(), loneRepeats: d.Byte(), skips: d.Byte()}
+	irregular, flags := d.Byte() != 0, d.Byte()
+	return Habits{irregular: irregular, seldom: flags&seldomFlag != 0, ahead: flags&aheadFlag != 0,
+		repeatedAt: d.Varint64(), skippedAt: d.Varint64(), loneRepeats: d.Byte(), skips: d.Byte()}
 }
 
 // Encode writes losses.

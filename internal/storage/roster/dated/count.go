@@ -154,6 +154,7 @@ func (c *Count) Preview(h *Hearing, habits *Habits) Step {
 	switch turns := h.between(c.turn, h.now()); {
 	case turns == 1:
 		habits.noteGap(h.newest()-h.Previous, h.Turns)
+		habits.noteLead(h.newest(), h.now())
 		return Next
 	case turns > 1 && h.newest() > c.turn+h.Interval && h.mayOnlySkipRepeats():
 		return Skip
@@ -330,6 +331,11 @@ func (c *Count) Interval() int64 { return int64(c.interval) }
 
 // First returns the first turn for which the series has come, or 0 if that is not known.
 func (c *Count) First() int64 { return c.first }
+
+// BeganAt reports whether that is some turn.
+func (c *Count) BeganAt(turn int64) bool {
+	return c.first != 0 && c.first-c.Interval()/2 < turn && turn < c.first+c.Interval()/2
+}
 
 // Heard returns the last turn for which the series has come, or 0 if that is not known.
 func (c *Count) Heard() int64 {

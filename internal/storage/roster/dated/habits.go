@@ -7,6 +7,8 @@ const (
 	habitAfter = 3
 	// repeatsBelow is the interval under which any kubelet's scrapes have repeats.
 	repeatsBelow = 19_000
+	// scrapeTakes is how long after its turn a scrape may find a measurement, by a clock that is right.
+	scrapeTakes = 1000
 )
 
 // Habits are what one sender's dated series of one producer have shown together. So a new series need not show it again.
@@ -14,6 +16,7 @@ const (
 type Habits struct {
 	irregular  bool  // successive scrapes have brought samples at uneven gaps
 	seldom     bool  // so uneven that a scrape may well find nothing new
+	ahead      bool  // a sample has been dated well after the scrape that had it
 	repeatedAt int64 // the log time at which a repeat last came beside a new sample, or 0
 	skippedAt  int64 // the same for a series that skipped a scrape
 
@@ -59,4 +62,12 @@ func (b *Habits) DropsRepeats() bool {
 func (b *Habits) noteGap(gap int64, u Turns) {
 	b.irregular = b.irregular || distance(gap, u.Interval) > u.jitter()
 	b.seldom = b.seldom || distance(gap, u.Interval) > max(u.Interval/8, 2*u.jitter())
+}
+
+// noteLead takes a sample's time, and the turn that had it.
+func (b *Habits) noteLead(measured, turn int64) { b.ahead = b.ahead || measured > turn+scrapeTakes/2 }
+
+// IsTooNewFor reports whether the scrape of some turn cannot have had a measurement.
+func (b *Habits) IsTooNewFor(measured, turn int64) bool {
+	return b.irregular && !b.ahead && measured > turn+scrapeTakes
 }

@@ -15,7 +15,8 @@ import (
 //
 //   - It has arrived too late for the target's last scrape, and too soon for its next.
 //   - It has all the labels that the old series does not owe to its target. The exception is one that may be a part of the old,
-//     as a container is of its pod: it only adds labels that the metric has had before, and is another measurement.
+//     as a container is of its pod: it only adds labels that the metric has had before, and is another measurement,
+//     which one of the target's scrapes can have had.
 
 // replacementsByDatedForerunners returns the targets that have such a forerunner.
 func (l *Lane) replacementsByDatedForerunners() (all []replacement) {
@@ -115,9 +116,12 @@ func (l *Lane) isNewcomer(i int32, target replacement) bool {
 
 // arrivedOutOfTurn reports whether a series was last heard when nothing of a target's was on its way.
 func (l *Lane) arrivedOutOfTurn(s, target *series) bool {
-	overdue := l.Times.Overdue.Milliseconds()
-	nextTurn := min(target.last, target.heardAt()-overdue) + target.interval()
-	return target.heardAt()+overdue < s.heardAt() && s.heardAt()+oneRound < nextTurn
+	return target.heardAt()+l.Times.Overdue.Milliseconds() < s.heardAt() && l.arrivedBeforeNextTurn(s, target)
+}
+
+func (l *Lane) arrivedBeforeNextTurn(s, target *series) bool {
+	nextTurn := min(target.last, target.heardAt()-l.Times.Overdue.Milliseconds()) + target.interval()
+	return s.heardAt()+oneRound < nextTurn
 }
 
 // maySucceed reports whether a newcomer may be an old series under other labels, given when that was last measured.
@@ -178,6 +182,9 @@ func (n *newcomers) keepsOwnLabels(next, old int32) bool {
 
 func (n *newcomers) mayBePartOf(next, old int32) bool {
 	l := n.lane
+	if n.isOfNoTurn(l.at(next)) {
+		return false
+	}
 	part, whole := l.Labels.Shapes()[next], l.Labels.Shapes()[old]
 	fits := true
 	whole.Range(func(label labels.Label) { fits = fits && part.Get(label.Name) == label.Value })
@@ -185,6 +192,12 @@ func (n *newcomers) mayBePartOf(next, old int32) bool {
 		fits = fits && (whole.Has(label.Name) || n.isOldName(l.metric(old), label.Name))
 	})
 	return fits
+}
+
+// isOfNoTurn reports whether a newcomer was measured after its target's last scrape, and has arrived before the next.
+func (n *newcomers) isOfNoTurn(s *series) bool {
+	up := n.lane.at(n.target.up)
+	return n.lane.habits.IsTooNewFor(s.last, n.target.lastScrape) && n.lane.arrivedBeforeNextTurn(s, up)
 }
 
 // isOldName reports whether a metric had a label before the newcomers came.

@@ -24,6 +24,10 @@ func (in *Intake) leaveOut() {
 	if in.endsInFailedScrape() { // The stale markers may be in an export that it has overtaken.
 		return
 	}
+	if len(in.omissions) > 0 && in.showsSplit() {
+		in.proveSplit()
+		return
+	}
 	oldest := SpanOf(in.Samples).From
 	every, first := batch.Forever, in.interval // the interval of the exports, and that of a series with one sample
 	if quickest := in.quickest(); quickest != 0 {
@@ -77,6 +81,36 @@ func (l *Lane) endsInFailedScrape() bool {
 		}
 	}
 	return true
+}
+
+// noteOmission takes the sample with which a series is back that exports had ended. A scraper has its own series in every scrape,
+// so an export that lacked one was only a part, unless that has lasted for longer than a series is ever waited for.
+func (in *Intake) noteOmission(back *Sample) {
+	i, s := back.Series, in.at(back.Series)
+	in.omissions.Add(absence.Extent{Cause: absence.Delayed, Span: s.missing(absence.Gap, back.T-1).Span, Interval: s.interval()}, i)
+	if in.exportsScrapes() && in.reports > len(in.upList) && back.T-s.last <= endAfter && scrapes.IsReport(in.metric(i)) {
+		in.lackedReport = true
+	}
+}
+
+// showsSplit reports whether a scraper's own series is back, or an earlier request had other series of this very export.
+func (in *Intake) showsSplit() bool {
+	if in.lackedReport {
+		return true
+	}
+	var has absence.Set
+	for _, column := range in.columns {
+		if column >= 0 {
+			has.Add(column)
+		}
+	}
+	exported := SpanOf(in.Samples).To
+	for i, s := range in.all {
+		if s.last == exported && !has.Has(i) && !s.has(stale) && !in.isInfo(i) {
+			return true
+		}
+	}
+	return false
 }
 
 // proveSplit is for an OTLP sender that turns out to split its exports over requests. It may have begun to do so with one

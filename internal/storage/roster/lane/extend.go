@@ -176,7 +176,7 @@ func (in *Intake) resume(sample *Sample) {
 			in.proveSplit() // It came on time after all.
 		}
 	} else if s.has(leftOut) && s.status == ended && in.stream != nil && !in.stream.splits {
-		in.omissions.Add(absence.Extent{Cause: absence.Delayed, Span: s.missing(absence.Gap, sample.T-1).Span, Interval: s.interval()}, i)
+		in.noteOmission(sample)
 	}
 	long := in.Times.Overdue.Milliseconds()
 	if in.batch.Kind != batch.Push && s.delay == 0 { // A collector does not drift.

@@ -110,13 +110,14 @@ type Intake struct {
 	turned    bool         // a target has not simply gone on as it was
 	reopened  bool         // late samples have changed how a series is judged
 
-	ownerOf    map[int32]*Lane            // by series, of those that the batch has strays of
-	proven     map[int32]provenPace       // by series
-	verdicts   map[int32][]verdict        // by series, in order
-	resumed    map[int32][]absence.Extent // what stamped series have missed, until their next samples
-	judged     *scrapes.Judge             // nil until needed; see wasLacked
-	awayOf     map[int32][]awayTime       // likewise
-	exportPace int64                      // the interval of an OTLP export's series: 0 until it is needed, and -1 if they have none
+	ownerOf      map[int32]*Lane            // by series, of those that the batch has strays of
+	proven       map[int32]provenPace       // by series
+	verdicts     map[int32][]verdict        // by series, in order
+	resumed      map[int32][]absence.Extent // what stamped series have missed, until their next samples
+	judged       *scrapes.Judge             // nil until needed; see wasLacked
+	awayOf       map[int32][]awayTime       // likewise
+	lackedReport bool                       // see noteOmission
+	exportPace   int64                      // the interval of an OTLP export's series: 0 until it is needed, and -1 if they have none
 
 	replayed    bool          // it is the replay of a series, whose up may be late too; see rejudge.go
 	hearings    []hearing     // in order; see scrapecount.go

@@ -241,6 +241,9 @@ func (in *Intake) noteMissedScrapes() {
 		if interval == 0 || s.has(stale) || wasAway || in.countOf(i) != nil || in.isGatewaysInfo(i) {
 			continue
 		}
+		if s.has(isUp) && samples[0].T > s.last {
+			in.noteLostBeginnings(i)
+		}
 		for _, sample := range samples {
 			skips := hasRoom(sample.T-before, interval) && s.keepsTime(sample.T-before)
 			if skips {
@@ -264,6 +267,25 @@ func (in *Intake) noteSkipped(i int32, turns batch.Span) {
 	j := in.judge()
 	if up, found := j.NearestUp(i); found && in.at(up).scrapeInterval() > 0 && in.at(up).turns().MayHave(turns.From) {
 		in.noteLoss(loss, up)
+	}
+}
+
+// noteLostBeginnings comes with an up's next sample. A lost request that had only new series leaves a hole in none. It shows
+// once they have come: that scrape meets its count, and those before it are short. An agent's may be short of repeats alone.
+func (in *Intake) noteLostBeginnings(up int32) {
+	if in.habits.DropsRepeats() || in.reports <= len(in.upList) {
+		return
+	}
+	j := in.judge()
+	last := in.at(up).last
+	for _, turn := range [...]int64{last, in.scrapes.TurnBefore(up, last)} { // The rest of the last may be on its way.
+		began := func(c dated.Count) bool { return c.BeganAt(turn) }
+		if !slices.ContainsFunc(in.counts, began) {
+			continue
+		}
+		if scrapes, found := j.ShortBefore(up, turn); found {
+			in.noteShortCount(scrapes)
+		}
 	}
 }
 
