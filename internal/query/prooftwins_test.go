@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/promql"
@@ -111,4 +112,19 @@ func TestARestoreEndsNoSeriesInTheTimeThatItLost(t *testing.T) {
 			t.Errorf("the sum for %d is %v, with the warnings %q (%v)", at, v, a.Warnings, err)
 		}
 	}
+}
+
+// A target that keeps its labels at a new address moves its turn too, as a StatefulSet's pod does.
+func TestARaisedIntervalIsCleanLikeAScaleDownBesideAMovedPod(t *testing.T) {
+	of := func(instance, value string, from, to, every int64) stint {
+		labels := "{instance='" + instance + "',job='j'} " + value
+		return stint{series: "up" + labels + "\nx" + labels, from: from, to: to, every: every, as: batch.Batch{Producer: instance}, lost: turnsAfter(149_000)}
+	}
+	before := []stint{of("a", "1", 15_000, 105_000, 15_000), of("b", "1", 16_000, 106_000, 15_000),
+		of("a", "stale", 120_000, 120_000, 1), of("b", "stale", 121_000, 121_000, 1)}
+	raised := []stint{of("a", "1", 165_000, 400_000, 60_000), of("b", "1", 141_000, 400_000, 60_000)}
+	moved := []stint{of("b", "1", 141_000, 400_000, 15_000)}
+	s := twins(t, slices.Concat(before, raised), slices.Concat(before, moved))
+	s.until(149)
+	s.knownToBeClean("a-raised-interval-leaves-a-hole", `sum(x)`, 145)
 }
