@@ -55,5 +55,5 @@ Without the second condition every new container of a kubelet would name its hos
 
 - The comparison is sure of [the last two hours](bugs/an-old-backlog-was-not-compared.md). Older backfill has only the splice's own naming and `unshown.go`.
 - Two scrapers that never shared a series, and give one label different values, are two targets.
-- If the first scrape under new labels fails, both `up`s are shown until the old one's marker, as in that Prometheus.
+- If the first scrape under new labels failed, both `up`s were shown until the old one's marker. That has [been fixed](bugs/a-relabelled-target-that-fails-had-two-ups.md).
 - [A healthy pair is sometimes named](bugs/a-healthy-pair-is-named.md), as it was before.

@@ -148,3 +148,30 @@ func TestARolloutThatRefusesItsFirstScrapesWithholdsNothingForAMinute(t *testing
 		}
 	}
 }
+
+// No series is back under the new labels to show that the old ones were replaced.
+func TestARelabelledTargetHasOneUpThoughItFails(t *testing.T) {
+	const old, relabelled = "up{instance='a',job='j'} ", "up{instance='a',job='j',team='t'} 0"
+	for _, markersFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint(markersFirst), func(t *testing.T) {
+			s := newScene(t)
+			s.pushAt(scrapeOfA, 30, 45, 60, 75, 90)
+			if !markersFirst {
+				s.pushAt(relabelled, 95, 110)
+			}
+			s.until(122)
+			s.send(&sender{}, 105, old+"stale\nx{instance='a',job='j'} stale")
+			if markersFirst {
+				s.send(&sender{}, 95, relabelled)
+				s.send(&sender{}, 110, relabelled)
+			}
+			s.pushAt(relabelled, 125, 140)
+			s.pushAt("up{instance='a',job='j',team='t'} 1", 155, 170)
+			for _, at := range []int{94, 95, 104, 105} {
+				s.want(`count(up)`, at, "1")
+			}
+			s.want(`sum(x)`, 100, "1")
+			s.wantNamed(`sum(x)`, 110, true)
+		})
+	}
+}

@@ -221,6 +221,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A target that a limit had refused was no longer named once it failed](a-refused-targets-failure-was-clean.md)
 - [A spool was deleted while its token was refused](a-refused-token-deleted-the-spool.md)
 - [A target that dates its samples was still counted twice when its labels changed](a-relabelled-dated-target-was-counted-twice.md)
+- [A relabelled target whose first scrape failed had two ups](a-relabelled-target-that-fails-had-two-ups.md)
 - [A failing target whose labels changed became a clean zero](a-relabelled-failing-target-was-a-clean-zero.md)
 - [A target whose labels changed was counted twice for a while](a-relabelled-target-was-counted-twice.md)
 - [A sender whose lane had been released could send a second value](a-released-lane-forgot-its-samples.md)

@@ -8,4 +8,6 @@
 
 **Fix.** None. A last export that is merely late sends the same, so naming it would name healthy pods. Nothing comes after either, so waiting would show no more.
 
+**Tried.** Naming the turn of a regular export that is over 20 ms late. It names both twins, so any pod whose timer is held up would warn.
+
 **Test.** `TestAnExportThatAShutdownCancelsIsNamed`, which has the twins, and is expected to fail.

@@ -36,8 +36,14 @@ With all, 1,400 runs from 10 to 60 s had 5 clean of 120,968. Half of those runs 
 If one request in 30 is lost, a server is named in 18% of answers where it was in 16%, and for more of its containers. A pair with one such replica is named in 15% where it was in 11%, though the other lacks nothing.
 
 **What is left** are two limits. The five above were one small request that was sent again before a loss, which [a healthy repeat looks just like](a-pushed-target-with-its-own-timestamps-is-named.md).
-And one run on other seeds lost a request of two samples, one of them a new container's first, that no series showed to be missing. A container that begins a scrape later sends the same.
+The other is a lost request that had only a new container's first samples, and so leaves a hole in no series.
 
-**Test.** `TestALossBesideAnotherFaultIsNamed`, `TestEveryLossAmongOtherFaultsIsNamed`, `TestALossThatOutlastsItsSeriesIsNamedToItsEnd`, and the twins of `TestAContainersLostFirstSampleIsCleanLikeALaterStartIfNothingElseIsLost`.
+**A lost first sample** now shows in the scrape's count. If the scrape with which a dated series begins meets its count, and those just before it are short, they are a loss for the series that are new.
+With 16 queues, six containers and one request in 15 lost, 4 of 186 lost samples were clean, and now none is. In twelve worlds without losses, the same 2,766 of 56,520 answers name the kubelet as before.
+It costs two more passes over a kubelet's labels for each scrape in which a container begins. A sender that drops a series in just the scrape before, and none after, is named in vain.
+The count shows nothing if it is always short: under `write_relabel_configs`, or from an agent that drops repeats. It is not asked for targets that date no samples, which has not been tried.
 
-**Why not the safe answer.** Each new container would be named for the scrape before its first. The scrape's count could tell the two apart, if its sender drops no series in `write_relabel_configs`. That has not been tried.
+**Test.** `TestALossBesideAnotherFaultIsNamed`, `TestEveryLossAmongOtherFaultsIsNamed`, `TestALossThatOutlastsItsSeriesIsNamedToItsEnd`, `TestAContainersLostFirstSampleIsNamedThoughNothingElseIsLost` and `TestTheScrapesBeforeAContainersFirstAreNamedIfTheyAreShort`.
+`TestALostFirstSampleBesideDroppedSeriesIsCleanLikeALaterStart` has the twins of what is left.
+
+**Why not the safe answer.** Each new container of a sender that drops series would be named for the scrape before its first.

@@ -14,4 +14,8 @@ Naming the hole afterwards would come after any page. A marker that closely foll
 
 **Test.** `TestTheHoleOfARaisedIntervalIsNamedOnceTheTargetIsBack`. `TestARaisedIntervalIsCleanLikeARemovalUntilItsNextScrape` has the twins.
 
-**Why not the safe answer.** Each removed pod would be named, or hold answers back, for an interval that nobody knows yet. The job's other targets may show the reload sooner by moving their turns, but they are mostly in other shards. To relay that has not been tried.
+**Why not the safe answer.** Each removed pod would be named, or hold answers back, for an interval that nobody knows yet.
+
+**Tried.** A prototype shared between shards when a target of a job had last moved its turn, and named for a minute each target of that job that was removed just after. It named the hole.
+It also named a healthy scale-down for that whole minute, since a pod that keeps its `instance` at a new address moves its turn too. Only that pod's second scrape tells the two apart.
+`TestARaisedIntervalIsCleanLikeAScaleDownBesideAMovedPod` has those twins, which are alike for 29 s after the markers' time.

@@ -18,4 +18,6 @@ To hold every marker without an `up` for 10 s was tried, and undone: each ending
 
 **Test.** `TestAFailureIsNamedBeforeAnothersUpHasCome` and `TestAPushgatewaysFailureIsNotCleanFromItsFirstScrapeOn`. `TestAPushgatewayWhoseUpHasNeverComeEndsLikeASenderWithoutOne` has the twins.
 
-**Why not the safe answer.** With no `up`, each ending of any sender that has none would be named. On whole seconds, any two timers share their timestamps, so unrelated pushers would be named for each other's failures. Merely letting whole seconds bind was tried, and the twins stayed clean, which was not traced. To bind by address has not been tried.
+**Why not the safe answer.** With no `up`, each ending of any sender that has none would be named. On whole seconds, any two timers share their timestamps, so unrelated pushers would be named for each other's failures.
+Letting whole seconds bind was tried. If turns are relayed while the target is healthy, answers then wait for 10 s and name the failure. But a job that ended with its own markers was named for the next five minutes, because an unrelated pusher with an `up` had fallen silent before.
+To bind by address has not been tried. It would not tell apart the pushers behind one proxy.

@@ -227,6 +227,7 @@ func (in *Intake) Finish() Outcome {
 	in.leaving = false
 	if in.turned {
 		in.inheritAll()
+		in.endReplacedUps()
 	}
 	in.record()
 	if in.news || in.failsAnew {

@@ -137,6 +137,15 @@ func (l *Lane) addSuccessions(open *absence.Builder) {
 	}
 }
 
+// endReplacedUps ends each up whose marker is dated after its target's first scrape under other labels, whatever became of that scrape.
+func (l *Lane) endReplacedUps() {
+	for _, old := range l.stoppedReplacements() {
+		if s := l.at(old.up); s.has(stale) && old.began != 0 && old.began < s.last {
+			l.endings = append(l.endings, Ending{old.up, old.began})
+		}
+	}
+}
+
 // takeFormerLabelsPace comes with the second sample of an up. A first gap of several of its former intervals is no new interval.
 func (l *Lane) takeFormerLabelsPace(up int32, gap int64) {
 	interval := l.formerLabelsPace(up)
