@@ -47,8 +47,11 @@ func (l *Lane) fill(samples []Sample) (changed bool) {
 			for end < len(samples) && samples[end].Series == i {
 				end++
 			}
-			if !a.Series.Has(i) || l.at(i).missesTurn(a.Extent, samples[first:end]) ||
-				!l.shrink(l.timed(a.Extent, i), samples[first:end]) {
+			if !a.Series.Has(i) {
+				continue
+			}
+			late := l.withoutExtras(a.Extent, samples[first:end])
+			if len(late) == 0 || l.at(i).missesTurn(a.Extent, late) || !l.shrink(l.timed(a.Extent, i), late) {
 				continue
 			}
 			if rest == a {

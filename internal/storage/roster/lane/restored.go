@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"vouch/internal/promql/engine"
 	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 )
@@ -13,7 +14,7 @@ const backWithin = 60_000
 // But its queue may have stalled, so it stays named for as long as any overdue one.
 func (v *review) endIfMarkerWasLost(i int32) bool {
 	s := v.at(i)
-	if s.heardAt() >= v.Restored || v.collector() != nil || s.has(isUp|stale) || s.imported() || !s.timed() {
+	if !s.stoppedBefore(v.Restored) || v.collector() != nil || s.has(isUp|stale) || s.imported() {
 		return false
 	}
 	back := max(v.Restored, v.listening()) + s.interval()
@@ -23,9 +24,36 @@ func (v *review) endIfMarkerWasLost(i int32) bool {
 	lost := v.missingOf(i, absence.Gap, v.Restored)
 	v.noted.Add(lost, i)
 	v.doubtLookback(i, batch.Span{From: v.Restored, To: back})
+	if !s.timed() || s.last+engine.Lookback.Milliseconds() <= v.Restored { // It has no turn, or no value that a marker would hide.
+		v.setStatus(s, ended)
+		return true
+	}
 	turns := max(0, v.Restored-1-s.last)/s.interval() + 1
 	v.endBy(i, s.last+turns*s.interval(), true) // On a turn, so that a backlog displaces the marker.
 	return true
+}
+
+// stoppedBefore reports whether a series was being pushed until before a time. A sender may repeat a recent request later than that.
+func (s *series) stoppedBefore(t int64) bool {
+	return s.heardAt() < t || s.last < t && s.heardAt() <= s.last+MaxDelay
+}
+
+// withoutExtras leaves out those of one series' samples that come out of order, and between the turns that a restore has lost.
+// They were sent beside the lost ones, and so make none of them good.
+func (l *Lane) withoutExtras(gap absence.Extent, late []Sample) (onTurns []Sample) {
+	i := late[0].Series
+	if gap.Reason != absence.Lost || gap.Interval == 0 || !l.at(i).remoteWritten() || l.countOf(i) != nil {
+		return late
+	}
+	slack := jitter(gap.Interval)
+	turn := gap.From + slack
+	for _, s := range late {
+		if s.Doubtful && !s.IsMarker() && (max(s.T-turn, turn-s.T)+slack)%gap.Interval > 2*slack {
+			continue
+		}
+		onTurns, turn = append(onTurns, s), s.T
+	}
+	return onTurns
 }
 
 // doubtLookback names a series for some time, and for as long after it as a sample would be read. That counts against no group.
