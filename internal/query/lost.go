@@ -1,6 +1,9 @@
 package query
 
 import (
+	"context"
+
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
@@ -8,6 +11,7 @@ import (
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/gaps"
 	"vouch/internal/query/ownseries"
+	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
@@ -23,6 +27,19 @@ func (a *cutState) lost(yield func(int, batch.Span) bool) {
 	if !a.query.onlyAlerts {
 		a.gaps().Lost(yield)
 	}
+}
+
+// GuessedMarkers returns a function that tells which stale markers of a selector's series only stand in for those that a restore may have lost.
+func (e *Engine) GuessedMarkers(ctx context.Context, matchers []*labels.Matcher) (func(labels.Labels, int64) bool, error) {
+	shards, err := e.shardsFor(ctx, needOf([][]*labels.Matcher{matchers}, e.cfg.ProducerLabel))
+	guesses := rosterview.Guesses{}
+	return func(name labels.Labels, t int64) bool {
+		id := name.Get(e.cfg.ProducerLabel)
+		if name.Has(engine.SenderLabel) {
+			name = labels.NewBuilder(name).Del(engine.SenderLabel).Labels()
+		}
+		return guesses.Has(shards[batch.ShardOf(id, len(shards))].Roster().Catalog(id), name, t)
+	}, err
 }
 
 // warnOfLoss is for the series that nobody can be named for, since all word of them was lost too.

@@ -164,8 +164,15 @@ func matchersOf(ctx context.Context, q *prompb.Query) ([]*labels.Matcher, error)
 // readSelector adds to a query's result.
 func readSelector(ctx context.Context, b *dispatch.Backend, selector readSelection, q *prompb.Query, result *prompb.QueryResult) error {
 	span := storage.SelectHints{Start: max(q.StartTimestampMs, -apiv1.Farthest), End: min(q.EndTimestampMs, apiv1.Farthest)}
+	isGuessed, err := b.Engine.GuessedMarkers(ctx, selector.matchers)
+	if err != nil {
+		return err
+	}
 	return eachSeries(ctx, b, selector.matchers, span, true, func(s storage.Series) error {
 		series, err := readSeries(ctx, s, span)
+		unsent := func(t int64, v float64) bool { return value.IsStaleNaN(v) && isGuessed(s.Labels(), t) }
+		series.Samples = slices.DeleteFunc(series.Samples, func(p prompb.Sample) bool { return unsent(p.Timestamp, p.Value) })
+		series.Histograms = slices.DeleteFunc(series.Histograms, func(p prompb.Histogram) bool { return unsent(p.Timestamp, p.Sum) })
 		if len(series.Samples)+len(series.Histograms) > 0 {
 			series.Labels = slices.DeleteFunc(series.Labels, func(l prompb.Label) bool { return selector.hasAdded(l.Name, s.Labels()) })
 			result.Timeseries = append(result.Timeseries, series)

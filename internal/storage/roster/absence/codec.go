@@ -110,7 +110,7 @@ func readAbsence(d *codec.Decoder, known []*Absence) *Absence {
 	a := &Absence{Extent: Extent{Cause(head >> 2 & 7), batch.Span{From: d.Varint64(), To: d.Varint64()}, d.Varint64(), head&2 != 0, head>>7 != 0, head&64 != 0, head&32 != 0, false, false, false, Plain}}
 	if a.Interval < 0 {
 		a.Interval = ^a.Interval
-		a.Reason = Reason(d.UpTo(uint64(Lost)))
+		a.Reason = Reason(d.UpTo(uint64(Guessed)))
 	}
 	switch a.Cause {
 	case Gap + 1:

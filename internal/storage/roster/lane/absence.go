@@ -104,7 +104,7 @@ func (in *Intake) revisit(concerns func(absence.Extent) bool, judge func(absence
 
 // timed gives a gap that followed a series' first sample the interval that has since come to be known.
 func (l *Lane) timed(e absence.Extent, i int32) absence.Extent {
-	if !e.Untimed || e.Cause != absence.Gap {
+	if !e.Untimed || e.Cause != absence.Gap || e.Reason == absence.Guessed {
 		return e
 	} else if e.Interval != 0 { // It followed a failure.
 		e.Untimed = false

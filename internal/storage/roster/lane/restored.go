@@ -29,7 +29,9 @@ func (v *review) endIfMarkerWasLost(i int32) bool {
 		return true
 	}
 	turns := max(0, v.Restored-1-s.last)/s.interval() + 1
-	v.endBy(i, s.last+turns*s.interval(), true) // On a turn, so that a backlog displaces the marker.
+	end := s.last + turns*s.interval() // On a turn, so that a backlog displaces the marker.
+	v.noted.Add(absence.Extent{Cause: absence.Gap, Span: batch.Span{From: end - 1, To: end}, Untimed: true, Reason: absence.Guessed}, i)
+	v.endBy(i, end, true)
 	return true
 }
 

@@ -3,8 +3,10 @@ package rosterview
 import (
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
+	"vouch/internal/storage/roster/absence"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -20,6 +22,25 @@ func (r *View) Lost() []batch.Span { return r.shownLost().Sure }
 
 // Doubted is Lost for the times of Doubt.
 func (r *View) Doubted() []batch.Span { return r.shownLost().Doubted }
+
+// Guesses finds the stale markers that stand in for those which a restore may have lost. It keeps the hashes of the series that it has gone through.
+type Guesses map[*Absence]map[uint64]bool
+
+// Has reports whether a series' marker is one of them. The catalog is its producer's, or nil.
+func (g Guesses) Has(c *Catalog, name labels.Labels, t int64) bool {
+	return c != nil && slices.ContainsFunc(c.absences, func(a *Absence) bool {
+		if a.Reason != absence.Guessed || a.Span != (batch.Span{From: t - 1, To: t}) {
+			return false
+		}
+		if g[a] == nil {
+			g[a] = map[uint64]bool{}
+			for i := range a.Series.All {
+				g[a][c.names.At(int(i)).Hash()] = true
+			}
+		}
+		return g[a][name.Hash()] || a.HasUnlisted() && a.Unlisted.MayHave(name)
+	})
+}
 
 func (r *View) shownLost() Losses {
 	if lost := r.publishedLost.Load(); lost != nil {
