@@ -56,7 +56,7 @@ func TestALateSampleBetweenTurnsMakesGoodNoneThatARestoreHasLost(t *testing.T) {
 	}
 }
 
-func TestARestoreSavesNoMarkerThatNobodySent(t *testing.T) {
+func TestARestoreHidesNoSavedSample(t *testing.T) {
 	for name, at := range map[string]int{"fresh backup": 130, "older backup": 410, "old backup": 4000} {
 		t.Run(name, func(t *testing.T) {
 			s := restoredScene(t, keptSeries+"\nx{instance='a',k='2'} 2", at)

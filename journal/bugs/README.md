@@ -822,3 +822,4 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A cut did not fix `ALERTS` or `vouch_server_up`](a-cut-did-not-fix-alerts.md)
 - [A cut was called expired while the server that kept it was away](a-cut-was-called-expired-while-its-keeper-was-away.md)
 - [After a restore, a pushed series got a stale marker that nobody had sent](a-restore-made-up-a-marker.md)
+- [Late samples in the time that a restore had lost were taken for more than they showed](late-samples-in-lost-time-proved-too-much.md)

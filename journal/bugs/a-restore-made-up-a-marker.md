@@ -9,7 +9,14 @@
 **Fix,** in part. The marker is dated at the restore, so it lies in no time for which samples were acknowledged.
 Leaving it out was tried, and undone. Sums after a fresh backup then kept a series that had ended, which the earlier bug's reproduction forbids.
 
-**What is left.** Remote read still exports that marker, and a recorded run fails on it.
-In two such runs an irregular pusher also lacked a sample of the lost time, and was not named. That is not traced. Where it was looked at, the answer warned of the lost time.
+Remote read now leaves the marker out. A gap of one millisecond in the roster tells it from one that was sent, and a sample that arrives for that time takes the gap away.
+No marker is written if the last value is over five minutes old at the restore, as it is for most backups.
 
-**Test.** `TestARestoreEndsNoSeriesInTheTimeThatItLost`.
+**What is left.** After a fresher backup, answers lack that value for the rest of its lookback, so they differ from PromQL over what remote read gives. They name the series.
+Two demands conflict here. The earlier reproduction wants the sum without the series, and the recorder's oracle wants it with every saved sample. Both send the same: a series is replaced, and the restore loses its marker.
+The recorder seldom notices, since pushes during its backup leave over seven samples in doubt, and it then skips the point. So its passing says nothing of these points.
+
+Remote read can still export the marker of a producer with several senders, or one whose roster has merged that gap with another.
+Once the series is forgotten, it goes by label values. It can then also leave out a like series' real marker, of the same producer and millisecond.
+
+**Test.** `TestARestoreEndsNoSeriesInTheTimeThatItLost` and `TestRemoteReadHasJustTheMarkersThatWereSentAroundARestore`. `TestARestoreHidesNoSavedSample` is expected to fail for a fresh backup.
