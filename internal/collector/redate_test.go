@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -100,6 +101,19 @@ func TestTheSpoolOfAClockThatWasSlowUntilARebootIsSentLikeAnyOther(t *testing.T)
 	slow, earlier := left(10*minute, -5*minute), left(5*minute, 0)
 	if slow != earlier || misdatedRuns([]loneRun{slow}, loneRun{Boot: "2", Booted: 60 * minute}) != nil {
 		t.Errorf("the spool of %+v is dropped, or differs from that of %+v", slow, earlier)
+	}
+}
+
+// No one correction is right for both.
+func TestAClockThatIsSlowInTwoBootsLooksLikeOneThatTheRebootMadeSlow(t *testing.T) {
+	const minute = 60_000
+	left := func(booted, skew int64) []loneRun {
+		return []loneRun{{Boot: "1", Booted: booted + skew, Even: true}, {Boot: "2", Booted: 55 * minute, Segment: 1, Even: true}}
+	}
+	slow, right := left(10*minute, -5*minute), left(5*minute, 0)
+	runs := misdatedRuns(slow, loneRun{Boot: "2", Booted: 60 * minute, Segment: 2, Suspect: true})
+	if !slices.Equal(slow, right) || !slices.Equal(runs, []misdatedRun{{0, 1, 0}, {1, 2, 5 * minute}}) {
+		t.Errorf("%+v is mended as %+v, or differs from %+v", slow, runs, right)
 	}
 }
 

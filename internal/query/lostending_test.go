@@ -28,12 +28,15 @@ func TestAnOTLPSeriesThatEndedInLostTimeIsNotClean(t *testing.T) {
 	s.Jump(fromStart(200))
 	export(205, 620, "y")
 	for _, c := range []struct {
-		expr   string
-		at     int
-		warned bool
-	}{{`sum(x)`, 300, true}, {`sum(x)`, 490, true}, {`sum(x)`, 600, false}, {`sum(y)`, 300, false}} {
+		expr          string
+		at            int
+		warned, named bool
+	}{
+		{`sum(x)`, 300, true, true}, {`sum(x)`, 490, true, true}, {`sum(x)`, 600, false, false},
+		{`sum(y)`, 300, true, false}, {`sum(y)`, 510, false, false}, {`sum(only_in_lost_exports)`, 490, true, false},
+	} {
 		a, err := s.Ask(c.expr, querytest.At(fromStart(c.at)))
-		if err != nil || len(a.Warnings) > 0 != c.warned || len(a.Withheld) > 0 {
+		if err != nil || len(a.Warnings) > 0 != c.warned || a.Certificate.Producers.AbsentCount > 0 != c.named || len(a.Withheld) > 0 {
 			t.Errorf("%s at %d s withholds %v, and has the warnings %q (%v)", c.expr, c.at, a.Withheld, a.Warnings, err)
 		}
 	}

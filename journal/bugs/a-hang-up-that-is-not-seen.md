@@ -15,7 +15,10 @@ A gateway or a forwarding server can also be paused between its look at the conn
 
 **Closed for Vouch's own commands,** which now send that word. It stays a limit for a client that does not. [The options](../witnesses.md).
 
-**Test.** `TestAnEditThatWasGivenUpDoesNotUndoTheNext` in `query/control`.
+**Retirements.** One that was held up in a server could end a host that had since come back, and its next death was then clean. The order now has the time at which it was read, and is void if the producer came back over 2 s after that. A client that still waits gets a 503.
+A request that the network delivers late has no such time.
+
+**Test.** `TestALateRetirementDoesNotEndAProducerThatHasComeBack` in `query`. `TestAnEditThatWasGivenUpDoesNotUndoTheNext` in `query/control`.
 `TestAnEditWithoutABasisDoesNotUndoTheNextIfItsHangUpIsNotSeen` is expected to fail.
 
 **Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.

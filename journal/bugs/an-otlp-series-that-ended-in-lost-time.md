@@ -7,8 +7,9 @@
 **Cause.** An export ends a series without a marker, so its last value stays in the lookback for five minutes. The series is named only until the first export that lacks it, and a plain selector warns of lost time only for one interval more.
 
 **Fix.** If the first export after a restore lacks a series, and exports are missing before it, the series is named for a lookback. As for remote write, that counts against no group.
-Warning every plain selector for five minutes was weighed, and would have named answers that lack nothing.
+That was too little, as another tester showed on real processes. A series that began or came back in the lost time, or that a short job sent then, is in no backup as open, and its answers were clean and wrong.
+So a shard that knows an OTLP sender now warns for a whole lookback after a loss. That names nobody, withholds nothing and holds no page. A shard whose only OTLP senders came in the lost time still warns for just one interval.
 
-**Cost.** Queries of such a series warn for five minutes.
+**Cost.** With OTLP senders, answers about the five minutes after a restore warn, and a default remote read of them is refused.
 
 **Test.** `TestAnOTLPSeriesThatEndedInLostTimeIsNotClean`.

@@ -7,7 +7,9 @@
 **Cause,** as read from the code. Each step of a cycle rests on all before it. An old block does not say what it was made of, so a deletion may have come since.
 
 **Fix.** None yet. A cycle's archive would have to be given up from the import on, and evaluated again a step at a time.
-A design was weighed, and not built: evaluate each block in a private session whose term ends with the block before. It needs three more things. The work must keep its progress, since a month at 15 s is 170,000 queries, which may outlast an attempt, and a deletion waits for it.
+Two attempts were built and run. Redoing a cycle's blocks like any others changed nothing, since each step read the step before from the archive.
+Evaluating each block in a private session, whose terms end with the file before, passed the test. But a server that had been asked once before the redo went on giving the peak as 521, while `source=exact` gave 9000.
+It was not kept, since a cycle that restarted at expired samples would also overwrite its archive. It needs three more things. The work must keep its progress, since a month at 15 s is 170,000 queries, which may outlast an attempt, and a deletion waits for it.
 The members of a cycle must advance together, though their blocks end at different steps. And the kept steps after the archive, and those of its readers, must be dropped once it is done.
 Naming the revision instead would make healthy archives warn for good, since the watch for revisions finds more than has come for the rule.
 

@@ -94,6 +94,8 @@ func (r *Roster) checkHeader(p *Producer, b *batch.Batch) batch.Outcome {
 		if p.Changed { // Another lane has made room for it.
 			r.conclude(p)
 		}
+	case b.Kind == batch.Retire && b.Epoch == 0 && b.Seal > 0 && p.cameBackAfter(b.Seal):
+		return batch.Fenced // The order was held up, and is about an earlier life.
 	case b.Kind == batch.Retire && (b.Epoch == 0 || b.Epoch == epoch):
 		if b.Epoch != 0 {
 			collector.SignOff()
@@ -235,6 +237,15 @@ func (in *intake) passToLane() {
 	}
 }
 
+func (p *Producer) cameBackAfter(t int64) bool {
+	for s := range p.lanes {
+		if s.CameBack() > t {
+			return true
+		}
+	}
+	return false
+}
+
 // slow reports whether the producer's usual delay is long enough for a request to leave it behind.
 func (p *Producer) slow() bool {
 	return p.state == Live && p.delay.Millis() > rosterview.LeastDelay
@@ -243,7 +254,7 @@ func (p *Producer) slow() bool {
 // LoseUntil is for a roster from a backup. Any producer may have had samples acknowledged since, which
 // it will not send again, so no series is complete from where it had got to until the restore.
 func (r *Roster) LoseUntil(restored int64) {
-	r.lost.Sure = withLost(r.lost.Sure, r.lostUntil(restored))
+	r.addLost(r.lostUntil(restored))
 	// No epoch may be given out twice. A batch of the first use would take a place in the sequence,
 	// and the rightful one then be acknowledged as a replay. None has counted as fast as the clock.
 	r.epochFloor = max(r.epochFloor, uint64(max(restored, 0)))

@@ -75,7 +75,7 @@ type Batch struct {
 	Exemplars []Exemplar
 
 	// The rest belongs to Sequenced batches.
-	Seal     int64      // this epoch will send no further sample at or before this time
+	Seal     int64      // this epoch will send no further sample at or before this time. In an operator's Retire, by when that was asked for
 	Held     int64      // how far a scrape that is due or in flight holds the seal back
 	Nonce    uint64     // that opened the epoch, or 0. Another cluster may have given out the same epoch
 	Lost     []Span     // times whose samples the collector dropped unsent. In a server's Push, how long the failures that it told of have lasted

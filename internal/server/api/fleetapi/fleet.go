@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"vouch/internal/certificate"
+	"vouch/internal/clock"
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/storage/roster/rosterview"
@@ -58,9 +59,10 @@ func retire(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 	if p.Err != nil {
 		return p.Err
 	}
+	askedBy := b.Engine.Now() + clock.Tolerance.Milliseconds() // The log may go by another server's clock.
 	orders := make([][]byte, len(producers))
 	for i, id := range producers {
-		orders[i] = (&batch.Batch{Producer: id, Kind: batch.Retire}).AppendTo(nil)
+		orders[i] = (&batch.Batch{Producer: id, Kind: batch.Retire, Seal: askedBy}).AppendTo(nil)
 	}
 	verdicts, err := b.Store.Submit(ctx, orders)
 	if err != nil {
@@ -69,7 +71,7 @@ func retire(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 	for i, v := range verdicts {
 		switch v.Outcome {
 		case batch.Saved:
-		case batch.Unknown, batch.Busy:
+		case batch.Unknown, batch.Busy, batch.Fenced:
 			return refusal.New(refusal.Unavailable, "the log did not confirm that %q is retired; send the request again", producers[i])
 		default:
 			return call.BadRequest("cannot retire %q: %s", producers[i], v.Detail)

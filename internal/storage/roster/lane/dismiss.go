@@ -26,6 +26,9 @@ func (l *Lane) Dismiss(series absence.Set, marked bool) {
 	}
 }
 
+// CameBack is when the lane last became live.
+func (l *Lane) CameBack() int64 { return l.revived }
+
 // Withdraw ends a series that has been enrolled, unless it has had a sample.
 func (l *Lane) Withdraw(column int32) {
 	if l.peek(column).last == batch.Never {
