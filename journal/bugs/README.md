@@ -576,6 +576,8 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [Deleting a rule emptied its steps since the deletion of its input](a-second-deletion-emptied-the-past.md)
 - [A backup with `--keep` stayed with a replica that had dropped history](a-series-of-backups-stayed-with-the-smallest-replica.md)
 - [A backup or a refill passed over the best replica if that faltered for a moment](a-copy-passed-over-the-best-replica.md)
+- [A Pushgateway's failure was clean beside another with the same job and instance](two-pushgateways-were-one-target.md)
+- [A team's failing or dead target was clean if its `up` was refused and others shared its instance](refused-ups-on-a-shared-exporter.md)
 - [A team's failing rule showed its series to other teams](a-teams-rule-error-reached-other-teams.md)
 - [An import erased archived steps whose samples had been deleted](an-import-made-up-for-a-deletion.md)
 - [Vouch's own trouble paged for healthy hosts](own-trouble-pages-healthy-hosts.md)

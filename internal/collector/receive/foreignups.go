@@ -30,7 +30,7 @@ func (p *push) noteForeignUp(g *piece, s *series, up labels.Labels, selector str
 	if metric != "up" && metric != scrapes.CountName {
 		return
 	}
-	name := fmt.Sprintf("%d %s\xff%s", g.replica, up.Get(model.JobLabel), g.producer)
+	name := fmt.Sprint(g.replica, labels.NewBuilder(up).Del(model.MetricNameLabel).Labels())
 	target := via.TeamsTarget(via.Team(selector), xxhash.Sum64String(name))
 	for i := s.from; i < s.to && len(g.turns) < maxForeignTurns; i++ {
 		turn := batch.Turn{Target: target, At: p.samples.Times[i], Binds: true, Unsaved: true}

@@ -185,20 +185,25 @@ func TestAProducerIsLiveForAsLongAsItsRefusedUpComes(t *testing.T) {
 	}
 }
 
+// scrapeOneSeries has that target succeed for a minute, and state a count. It returns the time of the last scrape.
+func (g *gateway) scrapeOneSeries(stated float64) int64 {
+	var now int64
+	for range 12 {
+		g.pushHealthy(5)
+		now = time.Now().UnixMilli() - 123
+		g.write(http.StatusBadRequest, "only team", sample(now, 1, "__name__", "load", "instance", "a", "job", "j", "k", "v", "n", "0"),
+			sample(now, 1, "__name__", "up", "instance", "a", "job", "j"), sample(now, stated, "__name__", scrapes.CountName, "instance", "a", "job", "j"))
+	}
+	return now
+}
+
 func TestATargetWithARefusedUpMayComeBackWithFewerSeries(t *testing.T) {
 	for stated, named := range map[float64]bool{1: false, 2: true} {
 		synctest.Test(t, func(t *testing.T) {
 			g := newTeamsGateway(t)
 			g.cluster.SetTeams(`{k="v"}`)
 			g.failWithForeignUp("a", 2)
-			var now int64
-			for range 12 {
-				g.pushHealthy(5)
-				now = time.Now().UnixMilli() - 123
-				g.write(http.StatusBadRequest, "only team", sample(now, 1, "__name__", "load", "instance", "a", "job", "j", "k", "v", "n", "0"),
-					sample(now, 1, "__name__", "up", "instance", "a", "job", "j"), sample(now, stated, "__name__", scrapes.CountName, "instance", "a", "job", "j"))
-			}
-			if g.cluster.NamedAt("a", now) != named {
+			if g.cluster.NamedAt("a", g.scrapeOneSeries(stated)) != named {
 				t.Errorf("with 1 of %g samples, whether it is named is not %t", stated, named)
 			}
 		})

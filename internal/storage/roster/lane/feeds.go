@@ -63,10 +63,10 @@ func (l *Lane) listenFor(i int32) {
 	}
 }
 
-// feedOf is the same for a target under any labels. It is 0 if no other lane may hear of it.
+// feedOf is the same for a target under any labels, and differs for two that are scraped side by side. It is 0 if no other lane may hear of it.
 func (l *Lane) feedOf(up int32) uint64 {
 	var d xxhash.Digest
-	d.ResetWithSeed(uint64(l.Sender.ID))
+	d.ResetWithSeed(uint64(l.Sender.ID) + l.scrapes.Distinction(up))
 	_, _ = d.WriteString(l.Producer)
 	_, _ = d.Write(binary.AppendUvarint(make([]byte, 0, binary.MaxVarintLen64), uint64(len(l.Producer))))
 	_, _ = d.WriteString(l.job(up))
@@ -80,6 +80,11 @@ func (l *Lane) feedOf(up int32) uint64 {
 
 // showTurn shows every turn of a target that has other producers' series. Of any other it shows those around a failure.
 func (in *Intake) showTurn(up *Sample, changes bool) {
+	isNamesake := func(other int32) bool { return in.job(other) == in.job(up.Series) }
+	isShown := in.scrapes.HasSeriesElsewhere() || changes && in.scrapes.HasFailed(up.Series)
+	if isShown && !up.IsMarker() && in.scrapes.SetApart(up.Series, up.T, isNamesake) && in.scrapes.HasSeriesElsewhere() {
+		in.showTurns(up.Series, batch.Never)
+	}
 	switch {
 	case in.scrapes.HasSeriesElsewhere():
 		in.turns = append(in.turns, batch.Turn{Target: in.feedOf(up.Series), At: up.T, Outcome: up.outcome(), Binds: true})

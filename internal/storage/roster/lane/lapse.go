@@ -63,7 +63,11 @@ func (v *review) mayLapse(i int32) bool {
 	}
 	ups := v.upsOf(i)
 	if len(ups) == 0 {
-		return v.carriedOn()[source{member: v.memberOf(i)}] > s.last+endAfter
+		by := source{member: v.memberOf(i)}
+		if v.judged.MayHaveUnsavedUp(i) {
+			by.team = v.speaksFor(i)
+		}
+		return v.carriedOn()[by] > s.last+endAfter
 	}
 	return !slices.ContainsFunc(ups, func(up int32) bool { return v.at(up).status == overdue && !v.isRemovedUnmarked(up) })
 }

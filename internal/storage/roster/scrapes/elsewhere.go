@@ -12,7 +12,7 @@ import (
 // elsewhere is the column of an up that is another producer's. Of such a target a lane has only the turns that it needs.
 const elsewhere Column = -1
 
-// maxElsewhere bounds those targets.
+// maxElsewhere bounds those targets. Each team has as many again for its unsaved ones.
 const maxElsewhere = maxStrangers / 2
 
 // own returns the producer's own targets.
@@ -45,7 +45,7 @@ func (l *Lane) Hear(turn batch.Turn) {
 		addCount(&l.targets[i].stated, turn.At, turn.Samples)
 		l.allChanged = true
 	}
-	if turn.Counts || !known && len(others) == maxElsewhere {
+	if turn.Counts || !known && !l.hasRoomFor(target{feed: turn.Target, unsaved: turn.Unsaved}) {
 		return
 	}
 	if !known {
@@ -60,6 +60,16 @@ func (l *Lane) Hear(turn batch.Turn) {
 	l.targets[i].turns.add(turn.At, turn.Outcome)
 	l.overlong = l.overlong || len(l.targets[i].turns) > maxRuns+keptRuns
 	l.allChanged = true
+}
+
+func (l *Lane) hasRoomFor(newcomer target) bool {
+	alike := 0
+	for _, t := range l.others() {
+		if t.unsaved == newcomer.unsaved && (!t.unsaved || t.team() == newcomer.team()) {
+			alike++
+		}
+	}
+	return alike < maxElsewhere
 }
 
 // UnsavedFailures yields the last turn of each failing target whose up is not saved, and its interval, or 0 if that is not known.
@@ -107,7 +117,7 @@ func (l *Lane) Heard() (turns []batch.Turn) {
 func (l *Lane) trimElsewhere(now int64) {
 	oldest := now - breakLife
 	isOver := func(t target) bool {
-		return t.up == elsewhere && t.turns.last() < oldest && (!t.bound || t.turns[len(t.turns)-1].value == Removed)
+		return t.up == elsewhere && t.turns.last() < oldest && (!t.bound || t.turns[len(t.turns)-1].value == Removed || t.unsaved && !l.hasRoomFor(t))
 	}
 	if !slices.ContainsFunc(l.targets, isOver) {
 		return
@@ -117,7 +127,7 @@ func (l *Lane) trimElsewhere(now int64) {
 			oldest = min(oldest, all[0].At-lookback)
 		}
 	}
-	l.targets = slices.DeleteFunc(l.targets, isOver)
+	l.targets = slices.DeleteFunc(slices.Clone(l.targets), isOver)
 	l.members = members{}
 	l.allChanged = true
 }

@@ -47,8 +47,8 @@ const (
 // A target is one series of up.
 type target struct {
 	up      Column          // or elsewhere
-	feed    uint64          // if it is elsewhere, its batch.Turn.Target
-	bound   bool            // likewise; see batch.Turn.Binds
+	feed    uint64          // if it is elsewhere, its batch.Turn.Target. Otherwise see SetApart
+	bound   bool            // only if it is elsewhere; see batch.Turn.Binds
 	unsaved bool            // likewise; see batch.Turn.Unsaved
 	stated  timeline[int32] // if it is unsaved, its counts
 	turns   timeline[Outcome]

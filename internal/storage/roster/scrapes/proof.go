@@ -123,6 +123,9 @@ type Lack struct {
 func (j *Judge) Lacks(c Column, last int64, wasBeside func(Column) bool) (lack Lack, found bool) {
 	own := j.agreeing(c, last)
 	if own.n == 0 {
+		own = j.unsavedTargets(j.teamOf(c), pause{Break: Break{Follows: last, At: last}})
+	}
+	if own.n == 0 {
 		return j.witnessed(last, wasBeside)
 	}
 	lack.Dated = true
@@ -196,7 +199,7 @@ func (j *Judge) firstAttested(place int32, after int64) int64 {
 // firstProof also takes a turn that meets its count.
 func (j *Judge) firstProof(place int32, after int64) int64 {
 	first := j.firstAttested(place, after)
-	if len(j.lane.counts) == 0 {
+	if !j.lane.hasCounts() {
 		return first
 	}
 	at, known := j.proofs[scrape{place, after}]

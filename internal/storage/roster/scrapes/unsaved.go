@@ -22,6 +22,14 @@ func (j *Judge) teamOf(c Column) uint32 {
 	return 0
 }
 
+// MayHaveUnsavedUp reports whether a series' team has such a target.
+func (j *Judge) MayHaveUnsavedUp(c Column) bool {
+	team := j.teamOf(c)
+	return slices.ContainsFunc(j.lane.others(), func(t target) bool {
+		return t.unsaved && t.team() == team && t.turns[len(t.turns)-1].value != Removed
+	})
+}
+
 // unsavedTargets returns those of a team that have a timestamp of a break.
 func (j *Judge) unsavedTargets(team uint32, p pause) (own targetList) {
 	for place, t := range j.lane.others() {
@@ -30,4 +38,18 @@ func (j *Judge) unsavedTargets(team uint32, p pause) (own targetList) {
 		}
 	}
 	return own
+}
+
+// strangers yields the targets to ask about a series whose labels do not point to them. Other teams' unsaved ones crowd none out.
+func (d *derivation) strangers(yield func(place int32) bool) {
+	for place, left := 0, maxStrangers; place < len(d.lane.targets) && left > 0; place++ {
+		if t := &d.lane.targets[place]; !t.unsaved || t.team() == d.team {
+			left--
+		} else if place >= maxElsewhere {
+			continue
+		}
+		if !yield(int32(place)) {
+			return
+		}
+	}
 }

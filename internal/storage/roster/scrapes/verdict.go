@@ -106,7 +106,7 @@ func (j *Judge) verdict(c Column, p pause) Verdict {
 	if known {
 		return v
 	}
-	d := derivation{Judge: j, pause: p}
+	d := derivation{Judge: j, pause: p, team: q.team}
 	unsaved := j.unsavedTargets(q.team, p)
 	d.run(q.own.all(), unsaved.all())
 	if j.known == nil {
@@ -131,6 +131,7 @@ type derivation struct {
 	*Judge
 	pause
 	Verdict
+	team uint32 // of the series, if that matters
 }
 
 // A tie is how sure it is that a series belongs to a target.
@@ -184,7 +185,7 @@ func (t *target) sharesTime(p pause) bool {
 
 // followUnsaved is for a series that has such targets. Others are then asked only if they have its timestamps too.
 func (d *derivation) followUnsaved(own []int32) {
-	for place := range int32(min(len(d.lane.targets), maxStrangers)) {
+	for place := range d.strangers {
 		t := &d.lane.targets[place]
 		isAnothers := t.unsaved && t.team() != d.lane.targets[own[0]].team()
 		if !isAnothers && d.sharesTime(place) && !d.outlives(place) {
@@ -219,8 +220,8 @@ func (d *derivation) followAll(own []int32) {
 			d.follow(place, loose)
 		}
 	}
-	for place := range min(len(d.lane.targets), maxStrangers) {
-		ask(int32(place))
+	for place := range d.strangers {
+		ask(place)
 	}
 	if len(d.lane.targets) > maxStrangers {
 		for _, place := range d.beganToFail(d.At) {
