@@ -50,6 +50,9 @@ func TestSummariesAreComputedOnceAndOutliveTheirServer(t *testing.T) {
 	})
 	saved := nodes[0].save("host-", 8)
 	first, others := awaitRoles(t, nodes, "host-0")
+	r := first.replicaOf("host-0")
+	computed := r.status().Position
+	eventually(t, "it has taken a checkpoint since", func() bool { return r.checkpointed() > computed })
 	first.stop()
 	awaitRoles(t, others, "host-0")
 
