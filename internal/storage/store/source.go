@@ -11,13 +11,13 @@ import (
 )
 
 // copyFromBest has take copy a shard from one of some stores. What a lesser one has dropped would be gone from the
-// copy for good, so it is asked only once the better ones have had inventory.Patience.
+// copy for good, so it is asked only once the better ones have had inventory.SourceWait.
 func (s *Store) copyFromBest(ctx context.Context, names []string, index int, take func(name string) error) error {
 	isSilent := func(name string) bool {
 		_, open := s.directory.ReplicaOf(name, index)
 		return !open
 	}
-	for until := now() + inventory.Patience; ; {
+	for until := now() + inventory.SourceWait; ; {
 		better := s.directory.BetterFirst(names, index)
 		if better == 0 || now() > until {
 			return copyFromAny(names, take)

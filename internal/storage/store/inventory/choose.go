@@ -14,12 +14,12 @@ import (
 
 // KeepingMostFirst sorts the stores from which a shard may be copied, and returns how many of them keep as much as the first.
 func (d *Directory) KeepingMostFirst(names []string, index int) (equal int) {
-	return keepingMostFirst(d.heardWithin(Patience), names, index)
+	return keepingMostFirst(d.heardWithin(SourceWait), names, index)
 }
 
 // BetterFirst sorts them too, and returns how many have dropped as little as the first. It returns 0 if no replica is worse than those.
 func (d *Directory) BetterFirst(names []string, index int) (better int) {
-	heard := d.heardWithin(Patience)
+	heard := d.heardWithin(SourceWait)
 	keepingMostFirst(heard, names, index)
 	better = slices.IndexFunc(names, func(name string) bool { return compareDropped(heard[name], heard[names[0]], index) > 0 })
 	if better < 0 || heard[names[better]].lacksBefore(index) == math.MaxInt64 {

@@ -19,8 +19,8 @@ const (
 	Every = lease.HeartbeatEvery
 	// Life is how long a store's word on its replicas is good for. It may since have stopped, or lost its disk.
 	Life = 1500 * time.Millisecond
-	// Patience is how long a copy waits for a replica that has dropped less than the others, but is silent or cannot be copied.
-	Patience = 15 * time.Second
+	// SourceWait is how long a copy waits for a replica that has dropped less than the others, but is silent or cannot be copied.
+	SourceWait = 15 * time.Second
 )
 
 // An Inventory tells every store which replicas one has. Inventories may be lost: that delays moves
