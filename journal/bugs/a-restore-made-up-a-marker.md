@@ -14,7 +14,7 @@ No marker is written if the last value is over five minutes old at the restore, 
 
 **What is left.** After a fresher backup, answers lack that value for the rest of its lookback, so they differ from PromQL over what remote read gives. They name the series.
 Two demands conflict here. The earlier reproduction wants the sum without the series, and the recorder's oracle wants it with every saved sample. Both send the same: a series is replaced, and the restore loses its marker.
-The recorder seldom notices, since pushes during its backup leave over seven samples in doubt, and it then skips the point. So its passing says nothing of these points.
+The recorder seldom notices, since pushes during its backup leave over seven samples in doubt, and it then skips the point. So two runs passed, and a third failed, with a count of 3 where the saved samples gave 4.
 
 Remote read can still export the marker of a producer with several senders, or one whose roster has merged that gap with another.
 Once the series is forgotten, it goes by label values. It can then also leave out a like series' real marker, of the same producer and millisecond.
