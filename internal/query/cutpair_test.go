@@ -44,18 +44,22 @@ func (s *scene) playBetween(all []arrival, from, until int) *scene {
 	return s
 }
 
-// revisionOf reports whether a clean answer for one second, asked at another, differs once all has arrived.
-func revisionOf(t *testing.T, all []arrival, expr string, at, asked int) error {
-	s := newScene(t).playBetween(all, 0, asked)
-	first, err := s.Ask(expr, querytest.At(fromStart(at)))
-	if err != nil || first.Certificate.Producers.AbsentCount > 0 || int64(first.Certificate.Watermark*1000) < fromStart(at) {
-		return nil
+// revisionOf asks at one second for another. It returns an error if that answer is clean, and differs once all has arrived.
+func (s *scene) revisionOf(all []arrival, expr string, at, asked int) error {
+	s.t.Helper()
+	first, err := s.playBetween(all, 0, asked).Ask(expr, querytest.At(fromStart(at)), querytest.MinCoverage(0))
+	if err != nil {
+		s.t.Fatal(err)
 	}
 	later, err := s.playBetween(all, asked, 180).Ask(expr, querytest.At(fromStart(at)))
-	if err == nil && later.Value.String() != first.Value.String() {
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	clean := first.Certificate.Producers.AbsentCount == 0 && int64(first.Certificate.Watermark*1000) >= fromStart(at)
+	if clean && later.Value.String() != first.Value.String() {
 		return fmt.Errorf("%s was a clean [%v], and is now [%v]", expr, first.Value, later.Value)
 	}
-	return err
+	return nil
 }
 
 func podOfA(pod string, value any) string {
@@ -81,17 +85,50 @@ func failoverInHistogram(t *testing.T, phase int64, sent int) *scene {
 }
 
 func TestNoCleanHistogramHasBucketsOfTwoReplicas(t *testing.T) {
-	var symptom error
-	if spread, clean := failoverInHistogram(t, 3000, 3).valueAt(`max(h_bucket{path="b"}) - min(h_bucket{path="b"})`, 80); clean && spread != 0 {
-		symptom = fmt.Errorf("equal buckets differ by a clean %v", spread)
+	for _, phase := range []int64{200, 3000, 7400, 7500, 7600, 12_000} {
+		for sent := range 5 {
+			t.Run(fmt.Sprint(phase, sent), func(t *testing.T) {
+				s := failoverInHistogram(t, phase, sent)
+				s.Restart()
+				for at := 60; at < 110; at++ {
+					if spread, clean := s.valueAt(`sum(max by (path) (h_bucket) - min by (path) (h_bucket))`, at); clean && spread != 0 {
+						t.Errorf("at %d, equal buckets differ by a clean %v", at, spread)
+					}
+				}
+				s.wantNamed(`sum(rate(h_bucket{path="a"}[2m]))`, 150, sent == 1)
+				s.wantNamed(`sum(rate(h_bucket{path="b"}[2m]))`, 150, sent == 3)
+				s.wantNamed(`sum(rate(h_bucket[45s]))`, 150, false)
+			})
+		}
 	}
-	testkit.KnownIssue(t, "a-failover-splits-a-histogram", symptom)
 }
 
+func xOfTime(at int64) string { return fmt.Sprint(xOfA, at) }
+
 func TestAStandbysBacklogRevisesNoAnswerIfItsLeaderIsCutOffToo(t *testing.T) {
-	series := func(at int64) string { return fmt.Sprint(xOfA, at) }
-	all := scrapesOfPair(t, cutReplica{15_000, 78_000, 125_000, series}, cutReplica{23_300, 70_000, 99_000, series})
-	testkit.KnownIssue(t, "a-standbys-backlog-revises-an-answer", revisionOf(t, all, "sum(x)", 86, 97))
+	for _, cut := range []int64{55_000, 70_000} {
+		for _, asked := range []int{88, 97, 104} {
+			t.Run(fmt.Sprint(cut, asked), func(t *testing.T) {
+				all := scrapesOfPair(t, cutReplica{15_000, 78_000, 145_000, xOfTime}, cutReplica{23_300, cut, 105_000, xOfTime})
+				if err := newScene(t).revisionOf(all, "sum(x)", 86, asked); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+	}
+}
+
+func TestADeadReplicaMakesAnswersNoOlderThanALiveOne(t *testing.T) {
+	s, all := newScene(t), scrapesOfPair(t, cutReplica{first: 15_000, series: xOfTime}, cutReplica{23_000, 70_000, 999_000, xOfTime})
+	s.playBetween(all, 0, 100)
+	for now := 101; now < 170; now++ {
+		a, err := s.playBetween(all, now-1, now).Ask("sum(x)", querytest.At(fromStart(now)))
+		if err != nil {
+			t.Fatal(err)
+		} else if a.Certificate.Producers.AbsentCount > 0 || int64(a.Certificate.Watermark*1000) < fromStart(now-8) {
+			t.Errorf("at %d, the certificate is %+v", now, a.Certificate)
+		}
+	}
 }
 
 func TestABacklogBeginsNoSeriesBeforeACleanAnswer(t *testing.T) {
@@ -102,7 +139,32 @@ func TestABacklogBeginsNoSeriesBeforeACleanAnswer(t *testing.T) {
 		return podOfA("stays", 1) + podOfA("new", 1)
 	}
 	all := scrapesOfPair(t, cutReplica{15_000, 50_000, 115_000, series}, cutReplica{first: 24_000, series: series})
-	testkit.KnownIssue(t, "a-backlog-begins-a-series-sooner", revisionOf(t, all, "sum(x)", 80, 110))
+	testkit.KnownIssue(t, "a-backlog-begins-a-series-sooner", newScene(t).revisionOf(all, "sum(x)", 80, 110))
+}
+
+func TestASeriesThatOnlyTheStandbyEndsIsShownOrNamedAfterTheLeadersBacklog(t *testing.T) {
+	both := func(int64) string { return podOfA("stays", 1) + podOfA("old", 1) }
+	ends := func(at int64) string {
+		switch {
+		case at < 89_000:
+			return both(at)
+		case at < 104_000:
+			return podOfA("stays", 1) + podOfA("old", "stale")
+		}
+		return podOfA("stays", 1)
+	}
+	for _, other := range []int64{17_200, 23_300, 27_000} {
+		for _, back := range []int64{104_000, 140_000} {
+			t.Run(fmt.Sprint(other, back), func(t *testing.T) {
+				s := newScene(t).playBetween(scrapesOfPair(t, cutReplica{15_000, 58_000, back, both}, cutReplica{first: other, series: ends}), 0, 180)
+				for at := 30; at < 150; at++ {
+					if sum, clean := s.valueAt("sum(x)", at); sum != 2 && clean {
+						t.Fatalf("at %d, the sum is a clean %v", at, sum)
+					}
+				}
+			})
+		}
+	}
 }
 
 func TestAPodThatIsReplacedWhileTheLeaderIsCutOffIsNotNamed(t *testing.T) {
@@ -115,6 +177,15 @@ func TestAPodThatIsReplacedWhileTheLeaderIsCutOffIsNotNamed(t *testing.T) {
 		}
 		return podOfA("stays", 1) + podOfA("new", 1)
 	}
-	all := scrapesOfPair(t, cutReplica{15_000, 58_000, 104_000, series}, cutReplica{first: 17_200, series: series})
-	newScene(t).playBetween(all, 0, 180).knownToBeNamed("an-ending-during-a-cut-is-named", "sum(count_over_time(x[2m]))", 140)
+	for _, other := range []int64{17_200, 20_300, 23_300, 27_000} {
+		t.Run(fmt.Sprint(other), func(t *testing.T) {
+			all := scrapesOfPair(t, cutReplica{15_000, 58_000, 104_000, series}, cutReplica{first: other, series: series})
+			s := newScene(t).playBetween(all, 0, 180)
+			for at := 30; at < 140; at++ {
+				if sum, clean := s.valueAt("sum(x)", at); sum != 2 || !clean {
+					t.Fatalf("at %d, the sum is %v, and clean is %v", at, sum, clean)
+				}
+			}
+		})
+	}
 }

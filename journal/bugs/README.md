@@ -189,10 +189,10 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [The page for an alert of an outage was lost if the servers came back one after another](a-page-of-an-outage-was-cut-short.md)
 - [A Prometheus that scrapes at just the times of a collector is not seen as a scraper](a-prometheus-on-a-collectors-schedule.md)
 - [A standby's backlog has series named that the leader has ended](a-draining-standby-names-the-present.md)
-- [A failover in mid-scrape takes one histogram's buckets from two replicas](a-failover-splits-a-histogram.md)
-- [A standby's backlog changes a clean answer if its leader is cut off too](a-standbys-backlog-revises-an-answer.md)
+- [A failover in mid-scrape gave a clean quantile from two replicas' buckets](a-failover-splits-a-histogram.md)
+- [A standby's backlog changed a clean answer if its leader was cut off too](a-standbys-backlog-revises-an-answer.md)
 - [A replica's backlog begins a series before a clean answer that lacked it](a-backlog-begins-a-series-sooner.md)
-- [A series that ends while a pair's leader is cut off has its host withheld](an-ending-during-a-cut-is-named.md)
+- [A series that ended while a pair's leader was cut off had its host withheld](an-ending-during-a-cut-is-named.md)
 - [A replica's late queue can revise a clean answer beside a collector](a-late-queue-revises-an-answer.md)
 - [A healthy pair can be named while series come and go](a-healthy-pair-is-named.md)
 - [A stopped copy withheld a recorded name](a-stopped-copy-withheld-a-recorded-name.md)

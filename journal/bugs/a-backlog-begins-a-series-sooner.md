@@ -6,6 +6,8 @@
 
 **Cause.** An absent replica does not hold the seal. Its first value is still published if it is over half an interval before the other's first.
 
-**Fix.** None yet.
+**Fix.** None. One was tried: leave a replica's first value unpublished if it is overdue, the other's scrape before it succeeded, and that one's next has begun the series.
+No answer then changed on real processes. But the clean answer lacked a saved sample for good, which a punctual pair shows. Generated worlds such as `replica:oeo,lag=45 replica:oeo,phase=7 wide=2` rightly failed, so it was undone.
+Nor can the first answer wait or warn. Until its backlog comes, the replica has sent just what a dead one has, and any series may have begun in any of its turns.
 
 **Test.** `TestABacklogBeginsNoSeriesBeforeACleanAnswer` is expected to fail.

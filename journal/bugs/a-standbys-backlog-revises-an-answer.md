@@ -1,4 +1,4 @@
-# A standby's backlog changes a clean answer if its leader is cut off too (open)
+# A standby's backlog changed a clean answer if its leader was cut off too
 
 **How it showed.** The standby's last scrape to arrive was at 68 s, and the leader's at 75 s. An answer for 86 s was clean. The standby came back first, and its scrape of 83 s changed that answer.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The seal left an absent standby out, and went up to the leader's next turn. But the standby's scrape just before that turn is published if the leader misses it.
 
-**Fix.** None yet.
+**Fix.** The seal stays short of a silent replica's turn that could stand in for the other's next, until that arrives. The turn is worked out from its newest sample and shortest interval, so it is that of one target if a host has several.
 
-**Test.** `TestAStandbysBacklogRevisesNoAnswerIfItsLeaderIsCutOffToo` is expected to fail.
+**Cost.** While a replica is dead, answers stay up to half an interval older, as they were while it lived. That is only for intervals up to 40 s.
+
+**Test.** `TestAStandbysBacklogRevisesNoAnswerIfItsLeaderIsCutOffToo` and `TestADeadReplicaMakesAnswersNoOlderThanALiveOne`.

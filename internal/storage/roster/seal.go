@@ -203,7 +203,7 @@ func (p *Producer) moveSeal() {
 		p.untimed = p.untimed && g.Untimed
 	}
 	if p.splice != nil {
-		complete = min(complete, p.splice.Hold(), p.beforeOpenTurn())
+		complete = min(complete, p.splice.Hold(), p.beforeOpenTurn(), p.beforeStandIn())
 	}
 	if complete != batch.Forever {
 		p.complete = complete
@@ -216,10 +216,12 @@ func (p *Producer) moveSeal() {
 	p.seal = max(min(p.seal, p.Clock), p.complete)
 }
 
+// longestHold bounds how far a silent sender keeps the seal back. Every answer is older by as much.
+const longestHold = 20_000
+
 // beforeOpenTurn is just short of a turn that a silent leader has missed, and that its standby has yet to supply, or else batch.Forever.
 // The leader's backlog would still be published there, so the standby's later turn cannot vouch for it.
 func (p *Producer) beforeOpenTurn() int64 {
-	const longestHold = 20_000 // Every answer is older by as much.
 	before := batch.Forever
 	for leader := range p.lanes {
 		own := leader.Progress()
@@ -239,6 +241,27 @@ func (p *Producer) beforeOpenTurn() int64 {
 		}
 		if standsBy && !supplied {
 			before = min(before, missed)
+		}
+	}
+	return before
+}
+
+// beforeStandIn is just short of a silent replica's turn that would be published if the other missed its next, or else batch.Forever.
+// It would hold the seal there if it were heard, and its backlog may yet come before the other's turn does.
+func (p *Producer) beforeStandIn() int64 {
+	before := batch.Forever
+	for standby := range p.lanes {
+		own := standby.Progress()
+		if !isReplica(standby) || own.State != lane.Absent || own.Open == 0 || own.Interval == 0 || own.Interval/2 > longestHold {
+			continue
+		}
+		for leader := range p.lanes {
+			g := leader.Progress()
+			isDue := g.State == lane.Live && own.Newest < g.Newest && g.Complete < g.Newest+own.Interval
+			if isDue && isReplica(leader) && p.splice.AreRivals(leader.number, standby.number) {
+				supplied := (g.Newest + own.Interval/2 - own.Newest) / own.Interval // of the standby's turns since its last
+				before = min(before, absence.ShortOf(own.Newest+supplied*own.Interval, own.Interval))
+			}
 		}
 	}
 	return before

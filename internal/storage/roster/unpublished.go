@@ -21,6 +21,8 @@ func (r *Roster) nameUnpublished(p *Producer, decisions []publish.Decision) {
 	changed := false
 	for _, d := range decisions {
 		switch d.Action {
+		case publish.Split:
+			r.noted.Add(absence.Extent{Cause: Gap, Span: d.Span}, d.Column)
 		case publish.Withhold:
 			withheld[d.Column] = withheld[d.Column].with(d.Span)
 		case publish.Fill:

@@ -202,6 +202,9 @@ func (in *Intake) hearBreaks() {
 
 func (in *Intake) hearValue(sample *Sample, j *scrapes.Judge) {
 	i := sample.Series
+	if s := in.at(i); s.status == ended && in.isRemoteWrite() && in.scrapes.Overrule(i, sample.T) { // It is not back, since it was never away.
+		in.setStatus(s, overdue)
+	}
 	if b, stopped := in.scrapes.Stopped(i); stopped && in.collector() == nil && b.At < sample.T && in.scrapes.ToldOf(b.At) > sample.T {
 		in.scrapes.Told(b.At, sample.T) // Only its series show when a failure is over that a pusher has told of.
 	}

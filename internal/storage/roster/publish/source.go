@@ -116,6 +116,7 @@ const (
 	Fill                    // take the span out of what was withheld
 	LeaveOpen               // look at Splice.Unpublished again
 	Conflict                // name the span, in which two sources have written the series by turns
+	Split                   // name the span, in which the series' histogram has buckets of two senders. No Fill takes that back
 )
 
 // A Decision is about one published series.

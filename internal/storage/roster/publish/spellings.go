@@ -40,7 +40,7 @@ func (s *Splice) Respellings(i int32) []int32 {
 		if _, bounded := boundKeyOf(s.source.Labels(i)); !bounded {
 			return nil
 		}
-		s.findSpellings(c.group)
+		c.group.spellings = s.alikeBy(c.group, func(key boundKey) boundKey { return key })
 	}
 	return slices.DeleteFunc(slices.Clone(c.group.spellings[i]), func(other int32) bool { return other == i || c.wasBeside(&s.columns[other]) })
 }
@@ -68,19 +68,22 @@ func (s *Splice) WaitingValues(i int32) (times []int64) {
 	return times
 }
 
-func (s *Splice) findSpellings(g *group) {
+// alikeBy returns, by column, the sets of several series of a group that agree in a part of their keys.
+func (s *Splice) alikeBy(g *group, part func(boundKey) boundKey) map[int32][]int32 {
 	byKey := map[boundKey][]int32{}
 	for _, i := range g.columns {
 		if key, bounded := boundKeyOf(s.source.Labels(i)); bounded {
+			key = part(key)
 			byKey[key] = append(byKey[key], i)
 		}
 	}
-	g.spellings = map[int32][]int32{}
+	sets := map[int32][]int32{}
 	for _, alike := range byKey {
 		for n := 0; len(alike) > 1 && n < len(alike); n++ {
-			g.spellings[alike[n]] = alike
+			sets[alike[n]] = alike
 		}
 	}
+	return sets
 }
 
 // isRespelled reports whether a rival has published a value's scrape under another spelling.

@@ -58,7 +58,8 @@ type group struct {
 	columns []int32
 	writers []writer
 
-	spellings map[int32][]int32 // nil until it is needed; see Respellings
+	spellings  map[int32][]int32 // nil until it is needed; see Respellings
+	histograms map[int32][]int32 // likewise; see histogramOf
 }
 
 // A writer is a lane that has published in a group.
@@ -176,6 +177,7 @@ func (s *Splice) enter(i int32, key uint64) {
 	place, _ := slices.BinarySearch(g.columns, i)
 	g.columns = slices.Insert(g.columns, place, i)
 	g.spellings = nil
+	g.histograms = nil
 	s.columns[i].group = g
 }
 

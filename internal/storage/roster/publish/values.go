@@ -64,6 +64,7 @@ func (r *round) decideScraped(q queued, sample Sample) (due int64) {
 	r.closeHoles(q, before, after, interval)
 	r.nameHoles(q, interval, wasPublished)
 	r.nameConflict(q, interval)
+	r.nameSplit(q, published, interval)
 	if !before.isValue() || r.publisher(q.column, before.T) != r.name(q.lane) {
 		r.sweep(q.lane, q.t)
 	}

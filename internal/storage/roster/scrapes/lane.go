@@ -186,13 +186,22 @@ func (l *Lane) GiveUpTarget(up Column, at int64) {
 	}
 }
 
+// Overrule takes back the end that another sender has put to a series, if this one turns out to have a sample up to that time.
+// Its own word on what came after is then on its way. It reports whether it has.
+func (l *Lane) Overrule(c Column, at int64) bool {
+	if p := l.open(c); p == nil || !p.isHearsay() || at <= p.Follows || at > p.At {
+		return false
+	}
+	all := l.pauses.own(c)
+	l.pauses.set(c, all[:len(all)-1])
+	l.kept--
+	l.changed = append(l.changed, c)
+	return true
+}
+
 // Stop takes a stale marker, with as much as is known of the samples around it.
 func (l *Lane) Stop(c Column, b Break) {
-	if p := l.open(c); p != nil && p.isHearsay() && p.Follows < b.At && b.At <= p.At { // The sender's own word goes before another's.
-		all := l.pauses.own(c)
-		l.pauses.set(c, all[:len(all)-1])
-		l.kept--
-	}
+	l.Overrule(c, b.At)
 	l.narrow(c, b.At)
 	all := l.pauses.own(c)
 	i, known := searchPauses(all, b.At)
