@@ -189,3 +189,8 @@ func TestAPodThatIsReplacedWhileTheLeaderIsCutOffIsNotNamed(t *testing.T) {
 		})
 	}
 }
+
+func TestALeadersBacklogRevisesNoAnswerJustAfterItsStandbys(t *testing.T) {
+	all := scrapesOfPair(t, cutReplica{15_000, 78_000, 145_000, xOfTime}, cutReplica{18_000, 70_000, 135_000, xOfTime})
+	testkit.KnownIssue(t, "a-leaders-backlog-overtakes-its-standbys", newScene(t).revisionOf(all, "sum(x)", 91, 137))
+}

@@ -192,6 +192,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A failover in mid-scrape gave a clean quantile from two replicas' buckets](a-failover-splits-a-histogram.md)
 - [A standby's backlog changed a clean answer if its leader was cut off too](a-standbys-backlog-revises-an-answer.md)
 - [A replica's backlog begins a series before a clean answer that lacked it](a-backlog-begins-a-series-sooner.md)
+- [A leader's backlog that comes just after its standby's changes a clean answer](a-leaders-backlog-overtakes-its-standbys.md)
 - [A series that ended while a pair's leader was cut off had its host withheld](an-ending-during-a-cut-is-named.md)
 - [A replica's late queue can revise a clean answer beside a collector](a-late-queue-revises-an-answer.md)
 - [A healthy pair can be named while series come and go](a-healthy-pair-is-named.md)
