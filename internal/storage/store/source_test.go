@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/wire/format"
@@ -36,7 +35,6 @@ func TestACopyWaitsForTheReplicaThatKeepsMostButNotForEver(t *testing.T) {
 		least.cfg.Client = &http.Client{Transport: link}
 		pushes, _ := eras(random, 3)
 		for dropped, n := range nodes {
-			n.cfg.CheckpointEvery = 300 * time.Millisecond
 			n.giveHistory(pushes, dropped, format.Current)
 			n.start()
 		}
@@ -59,6 +57,16 @@ func TestACopyWaitsForTheReplicaThatKeepsMostButNotForEver(t *testing.T) {
 			t.Error("a backup from a lesser replica does not say what it lacks")
 		}
 
+		// With frequent checkpoints, two could trim the log before the third had started, and so refill it too soon.
+		for _, n := range nodes {
+			eventually(t, "it has taken a checkpoint", func() bool {
+				snapshot, err := n.replicaOf("h").freshSnapshot(t.Context())
+				if err == nil {
+					snapshot.Close()
+				}
+				return err == nil
+			})
+		}
 		least.awaitTrimmed(before)
 		least.stop()
 		must(t, os.RemoveAll(least.cfg.Dir))
