@@ -50,32 +50,45 @@ func TestCopiesOfARulesResultsAreKnownWhateverTheRule(t *testing.T) {
 
 // The rule's results begin late, and come and go, while a Prometheus sends its own all along.
 func TestAStepCountsACopyAlikeInEveryRange(t *testing.T) {
+	compareRangesOfCopies(t, withinLookback)
+	d := compareRangesOfCopies(t, beyondLookback)
+	for _, expr := range []string{`all`, `most`} {
+		for i, want := range []float64{77, 71, 17, 77, 11} {
+			d.wantValues(expr, epoch+int64(beyondLookback*i+5)*15_000, map[bool]string{true: "left out"}[want != 77], want)
+		}
+	}
+}
+
+const withinLookback, beyondLookback = 6, 26
+
+// compareRangesOfCopies has the results change after so many steps.
+func compareRangesOfCopies(t *testing.T, steps int) *desk {
 	d := newDesk(t, epoch)
 	d.load("f", `groups: [{name: g, rules: [{record: r, expr: sum by (job) (x) > 0}, {record: all, expr: sum(r)}, {record: most, expr: 'sum(max_over_time(r[40s]))'}]}]`)
 	const copies = "r{job='j',region='eu'} 7\nr{job='k',region='eu'} 70\n"
 	d.pushSteps(6, copies)
 	for _, values := range [][]any{{1, 0}, {0, 10}, {0, 0}, {1, 10}} {
-		d.pushSteps(26, copies+fmt.Sprintf("x{instance='a',job='j',region='eu'} %d\nx{instance='b',job='k',region='eu'} %d", values...))
+		d.pushSteps(steps, copies+fmt.Sprintf("x{instance='a',job='j',region='eu'} %d\nx{instance='b',job='k',region='eu'} %d", values...))
 	}
 	g := engine.Grid{Start: epoch + 30_000, End: d.Now(), Step: 15_000}
 	for _, expr := range []string{`all`, `most`, `sum(r)`, `sum(r offset 7s)`, `sum(timestamp(r))`, `sum(sum_over_time(r[40s]))`,
 		`sum(sum_over_time(r[40s] offset 7s))`, `sum(quantile_over_time(scalar(vector(1)), r[40s]))`,
 		`sum_over_time(sum(r)[40s:10s])`, `sum_over_time(sum(max_over_time(r[20s]))[30s:10s])`} {
 		graph := engine.ToMatrix(must(d.Ask(expr, g)).Value)
-		if len(graph) != 1 || len(graph[0].Floats) != g.Len() {
+		if len(graph) != 1 || steps == beyondLookback && len(graph[0].Floats) != g.Len() {
 			t.Fatalf("%s is %v", expr, graph)
 		}
+		inGraph := map[int64][]float64{}
 		for _, p := range graph[0].Floats {
-			if alone := values(must(d.Ask(expr, querytest.At(p.T)))); !slices.Equal(alone, []float64{p.F}) {
-				t.Errorf("%s at %d s is %v by itself, and %v in a graph", expr, (p.T-epoch)/1000, alone, p.F)
+			inGraph[p.T] = []float64{p.F}
+		}
+		for at := g.Start; at <= g.End; at += g.Step {
+			if alone := values(must(d.Ask(expr, querytest.At(at)))); !slices.Equal(alone, inGraph[at]) {
+				t.Errorf("%s at %d s is %v by itself, and %v in a graph", expr, (at-epoch)/1000, alone, inGraph[at])
 			}
 		}
 	}
-	for _, expr := range []string{`all`, `most`} {
-		for i, want := range []float64{77, 71, 17, 77, 11} {
-			d.wantValues(expr, epoch+int64(26*i+5)*15_000, map[bool]string{true: "left out"}[want != 77], want)
-		}
-	}
+	return d
 }
 
 // newPodDesk has a pod of 7 throughout 20 minutes, and one of 100 whose result is there from minute 4 to minute 8.

@@ -273,11 +273,7 @@ func TestAnImportDuringADeletionInventsNoArchivedPoint(t *testing.T) {
 	} {
 		t.Run(c.expr, func(t *testing.T) {
 			t.Parallel()
-			d := newArchiveDesk(t)
-			d.loadRetained("rules", "r", c.expr, "400d")
-			d.Push(querytest.Series(t, epoch, time.Minute, "parcels{instance='n',depot='north'} 5x10 stale\nparcels{instance='s',depot='south'} 3x10 stale")...)
-			d.archiveAll()
-			d.Rig.Delete(`parcels{instance="n"}`, batch.Span{From: 0, To: epoch + 60*archiveMinute})
+			d := newDeskWithNorthDeleted(t, c.expr)
 			if c.later {
 				d.redoAll()
 			}
@@ -287,6 +283,27 @@ func TestAnImportDuringADeletionInventsNoArchivedPoint(t *testing.T) {
 			if !slices.Equal(got, c.want) {
 				t.Errorf("the archive has %v, want %v", got, c.want)
 			}
+			all := values(must(d.Ask(`r`, querytest.At(epoch+8*archiveMinute), querytest.MinCoverage(0))))
+			if slices.Contains(all, 100) || slices.Contains(all, 1) {
+				t.Errorf("a point that needs no samples is only withheld: %v", all)
+			}
 		})
 	}
+}
+
+func TestAnImportAfterADeletionAddsNoPointThatTheDeletedSamplesKeptOut(t *testing.T) {
+	d := newDeskWithNorthDeleted(t, `parcels{depot="north"} or sum(parcels{depot!="south"} % 39) < 4`)
+	d.redoAll()
+	d.importAndRedo(`parcels{instance="w",depot="west"}`)
+	testkit.KnownIssue(t, "an-import-straight-after-a-deletion-invents-points", differs(values(must(d.Ask(`sum(r)`, querytest.At(epoch+8*archiveMinute)))), 5))
+}
+
+// newDeskWithNorthDeleted has archived a rule over 5 parcels in the north and 3 in the south. The archive has not yet followed the deletion.
+func newDeskWithNorthDeleted(t *testing.T, expr string) *desk {
+	d := newArchiveDesk(t)
+	d.loadRetained("rules", "r", expr, "400d")
+	d.Push(querytest.Series(t, epoch, time.Minute, "parcels{instance='n',depot='north'} 5x10 stale\nparcels{instance='s',depot='south'} 3x10 stale")...)
+	d.archiveAll()
+	d.Rig.Delete(`parcels{instance="n"}`, batch.Span{From: 0, To: epoch + 60*archiveMinute})
+	return d
 }

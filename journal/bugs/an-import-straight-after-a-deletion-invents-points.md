@@ -20,4 +20,4 @@ On a real server, with 24 imports around one deletion, the false 100 and a false
 
 **Cost.** With archived rules, a deletion can take up to 12 s longer. A withheld point may be the import's, and right. It withholds aggregations over it for good, and `min_coverage=0` shows it.
 
-**Test.** `TestAnImportStraightBeforeOrAfterADeletionIsArchivedAsIfThereWereTimeBetween` and `TestAnImportDuringADeletionInventsNoArchivedPoint` in `internal/ruler`. Two cases of `TestAnImportAfterADeletionChangesOnlyThePointsThatTheSamplesStillGive` are expected to fail.
+**Test.** `TestAnImportStraightBeforeOrAfterADeletionIsArchivedAsIfThereWereTimeBetween` and `TestAnImportDuringADeletionInventsNoArchivedPoint` in `internal/ruler`. Two cases of `TestAnImportAfterADeletionChangesOnlyThePointsThatTheSamplesStillGive` are expected to fail. So is `TestAnImportAfterADeletionAddsNoPointThatTheDeletedSamplesKeptOut`.

@@ -397,21 +397,37 @@ func TestAReplicaThatReturnsDoesNotPageAgainForWhatAnotherHasPaged(t *testing.T)
 	}
 }
 
+// catchUpOnTwoEpisodes has rules that were stalled decide on an episode's end, and after a pause on the next one's start.
+func (w *world) catchUpOnTwoEpisodes(pause time.Duration) {
+	w.start("a")
+	w.firing = during(10, 40, 50)
+	w.until(20)
+	w.stalled = true
+	w.until(60)
+	backlog := w.decide()
+	for _, steps := range [][]alert.Decision{backlog[:25], backlog[25:]} {
+		w.apply(alert.Record{Decisions: steps})
+		w.servers["a"].Wake()
+		time.Sleep(pause)
+	}
+	w.stalled = false
+	w.until(80)
+}
+
+func TestAnEpisodePagesThoughRulesCatchUpOnItSlowly(t *testing.T) {
+	var symptom error
+	inWorld(t, func(w *world) {
+		w.catchUpOnTwoEpisodes(2500 * time.Millisecond)
+		if !slices.ContainsFunc(w.heard("am", "A"), func(a arrival) bool { return a.Labels.Has(episodeLabel) }) {
+			symptom = errors.New("it is not sent apart, though Alertmanager may not have flushed the last one's end")
+		}
+	})
+	testkit.KnownIssue(t, "two-episodes-share-one-page", symptom)
+}
+
 func TestAnEpisodePagesIfRulesCatchUpOnItJustAfterTheLastOnesEnd(t *testing.T) {
 	inWorld(t, func(w *world) {
-		w.start("a")
-		w.firing = during(10, 40, 50)
-		w.until(20)
-		w.stalled = true
-		w.until(60)
-		backlog := w.decide()
-		for _, steps := range [][]alert.Decision{backlog[:25], backlog[25:]} {
-			w.apply(alert.Record{Decisions: steps})
-			w.servers["a"].Wake()
-			time.Sleep(100 * time.Millisecond)
-		}
-		w.stalled = false
-		w.until(80)
+		w.catchUpOnTwoEpisodes(100 * time.Millisecond)
 		w.expectFiring(81, "50, 50 apart")
 		w.firing = during()
 		w.expectFiring(100, "")
