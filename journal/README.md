@@ -195,7 +195,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [changed-checks-10](changed-checks-10.md): the tests that changed with the turns, the episodes and the split packages, two faults of the fault suite, and what the shorter manual had lost
 - [changed-checks-11](changed-checks-11.md): the checks that changed with format 7, three that were restored, and two bugs that had passed for limits
 - [changed-checks-12](changed-checks-12.md): bugs that were seeded behind the later changes to oracles, and two checks that were tightened
-- [changed-checks-13](changed-checks-13.md): a new test that failed at random, two checks that were tightened, and what the new twins show
+- [changed-checks-13](changed-checks-13.md): a new test that failed at random, three checks that were tightened, and what the new twins show
 - [closed-since-0.3](closed-since-0.3.md): an audit of the losses, wrong answers and wrong pages that were known in 0.3
 - [untraced-failures](untraced-failures.md): what lay behind the failing seeds of the recorder and the simulation, and the checks that are strict again
 - [testers](testers.md): what four rounds of testers found on real processes, and the leads that nobody followed

@@ -1,7 +1,7 @@
 # A second reading of the checks that changed after `f56e8339`
 
 Somebody who wrote none of the changes read each line that was changed or deleted in a test or a promise. No oracle or fault scenario had changed.
-A finding comes from reading unless it says that something was run. **One test failed at random, and two were tightened.**
+A finding comes from reading unless it says that something was run. **One test failed at random, and three were tightened.**
 
 ## Tests that might fail at random
 
@@ -18,6 +18,7 @@ No other failed. That includes 130 runs of `TestSummariesAreComputedOnceAndOutli
 | --- | --- |
 | `TestAStepCountsACopyAlikeInEveryRange` | Its results changed every 26 steps, and not every 6, so none came back within a lookback. It now plays both, and also compares the steps that have no point. |
 | `TestAnImportDuringADeletionInventsNoArchivedPoint` | It no longer asked for a sum, so the false 100 could pass if it was withheld. Such a point must now be gone at `min_coverage=0`. |
+| `TestAStandbysBacklogRevisesNoAnswerIfItsLeaderIsCutOffToo` | With its fix, both replicas came back later than in the case that had shown the bug. It now plays that case too, which passes. |
 
 ## Looser, within the promises or a known issue
 
@@ -27,7 +28,7 @@ No other failed. That includes 130 runs of `TestSummariesAreComputedOnceAndOutli
 | an OTLP series that ended in lost time | A whole series had to be clean, and now must warn for five minutes. It must name nobody, and be clean afterwards. The manual says so. |
 | a label that siblings have | Its kubelet's clock is now ahead from the start. A healthy one that is first ahead in that request is now named, which is [the fix's cost](bugs/relabelled-dated-series-before-their-up.md). |
 | a late replica's queues | One of its two worlds now passes, with seven like it. Another joins the one that is expected to fail. That fails on `0502bb33` too, as does the new world of a late queue. Both were run. |
-| the manual | A dark host's alert can end by an edit, an archive can withhold an import's point, and a narrowed team cannot shorten its older archive. |
+| the manual | A pair's answers stay half an interval older while one replica is dead. A dark host's alert can end by an edit, an archive can withhold an import's point, and a narrowed team cannot shorten its older archive. |
 
 ## As strict, or stricter
 

@@ -106,10 +106,10 @@ func TestNoCleanHistogramHasBucketsOfTwoReplicas(t *testing.T) {
 func xOfTime(at int64) string { return fmt.Sprint(xOfA, at) }
 
 func TestAStandbysBacklogRevisesNoAnswerIfItsLeaderIsCutOffToo(t *testing.T) {
-	for _, cut := range []int64{55_000, 70_000} {
+	for _, c := range []struct{ cut, back, leaderBack int64 }{{55_000, 105_000, 145_000}, {70_000, 105_000, 145_000}, {70_000, 99_000, 125_000}} {
 		for _, asked := range []int{88, 97, 104} {
-			t.Run(fmt.Sprint(cut, asked), func(t *testing.T) {
-				all := scrapesOfPair(t, cutReplica{15_000, 78_000, 145_000, xOfTime}, cutReplica{23_300, cut, 105_000, xOfTime})
+			t.Run(fmt.Sprint(c, asked), func(t *testing.T) {
+				all := scrapesOfPair(t, cutReplica{15_000, 78_000, c.leaderBack, xOfTime}, cutReplica{23_300, c.cut, c.back, xOfTime})
 				if err := newScene(t).revisionOf(all, "sum(x)", 86, asked); err != nil {
 					t.Error(err)
 				}
