@@ -143,6 +143,7 @@ func (a *attempt) describeReading() {
 		a.answer.Unheard = fleet.HasUnheard(a.readSoFar(), a.grid.Start)
 		a.answer.Late = fleet.Late(a.readSoFar())
 		a.answer.Down = a.completeness.PresumesDown(a.grid.End)
+		a.answer.Clocked = a.answer.Down && (reading.ComparesWithClock(a.query.Expr) || a.query.rules.ReadsClock())
 		a.answer.Reach = max(0, a.grid.Start-max(0, a.reads(a.grid).From))
 	}
 	holes := a.holes()

@@ -83,3 +83,28 @@ func TestAWindowOfHoursOverARecordedNameKeepsADarkHostsAlert(t *testing.T) {
 	s.until(5000, 5, hostUp)
 	testkit.KnownIssue(t, "a-dark-hosts-alert-resolved", s.unless("resolved Hot", false))
 }
+
+// aheadThenDark has a host whose clock is a minute ahead fall silent, until it is presumed down.
+func (s *story) aheadThenDark() {
+	for s.second < 60 {
+		s.until(s.second+5, 5, hostUp+strings.ReplaceAll(fmt.Sprint("\nup{} 1\nclock{} ", epoch/1000+s.second+60), "{", `{instance="dark",depot="e"`))
+	}
+	s.until(1000, 5, hostUp)
+}
+
+func TestADarkHostsAlertAboutItsClockStays(t *testing.T) {
+	s := newStory(t, `alert: Stamp, expr: clock - timestamp(clock) > 5`, `alert: Time, expr: clock > time() + 5`,
+		`record: skew, expr: clock - time()`, `alert: Skew, expr: skew > 5`, `record: at, expr: timestamp(clock)`, `alert: At, expr: clock - at > 5`)
+	s.aheadThenDark()
+	if len(s.heard) != 4 || len(s.resolved()) > 0 {
+		t.Errorf("told %q", s.heard)
+	}
+}
+
+func TestADarkHostsAlertAboutItsClockEndsOnceAnEditMakesItFalse(t *testing.T) {
+	s := newStory(t, `alert: Skew, expr: clock - timestamp(clock) > 5`)
+	s.aheadThenDark()
+	s.load("rules", `groups: [{name: g, interval: 5s, rules: [{alert: Skew, expr: clock - timestamp(clock) > 500}]}]`)
+	s.until(1020, 5, hostUp)
+	testkit.KnownIssue(t, "a-dark-hosts-clock-alert-resolved", s.unless("resolved Skew", true))
+}

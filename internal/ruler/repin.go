@@ -171,7 +171,7 @@ func (p *pinning) redoBlock(ctx context.Context, old pinned.Block, erased bool) 
 	origin.Kept = old.Origin.Kept
 	series := rulebook.Complement(origin.Kept.Outside(c.Series), origin.Kept.Within(was.Series))
 	if p.rule.Ranks() && p.term().IsRevised(old) {
-		was.Doubt(origin.Kept.Beside(was.Series, series), old.Step)
+		was.Doubt(origin.Kept.Beside(was.Series, series, p.rule.Rankings()), old.Step)
 	}
 	if erased || !origin.Covers(old.Origin) {
 		if !p.term().IsRevised(old) {

@@ -25,6 +25,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A collector's failed scrape could be a clean zero](a-collectors-failed-scrape-was-a-clean-zero.md)
 - [A collector's receipt could go unheeded, so that a loss was not named](a-collectors-receipt-went-unheeded.md)
 - [A dark host's alert resolved after 15 minutes](a-dark-hosts-alert-resolved.md)
+- [A dark host's alert about its clock resolved](a-dark-hosts-clock-alert-resolved.md)
 - [A declared query is `unplanned` while its summaries are out of reach](a-declared-query-is-unplanned-out-of-reach.md)
 - [A declared query was `unplanned` while its summaries were out of reach](a-declared-query-is-unplanned-out-of-reach.md)
 - [`vouch drop up` said that nothing would change, and made failures clean](a-drop-of-up-hid-failures.md)
@@ -810,6 +811,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [An OTLP counter whose start is younger than its total fakes a spike](a-young-start-with-an-old-total.md)
 - [An archive keeps a sent series at its rule's interval](an-archive-keeps-sent-series-at-its-own-interval.md)
 - [An import straight after a deletion invents archived points](an-import-straight-after-a-deletion-invents-points.md)
+- [A deletion withheld a later import from other groups of an archived `topk`](a-grouped-topk-withheld-a-later-import.md)
 - [A push with only foreign series stopped a vmagent](a-foreign-push-stops-a-vmagent.md)
 - [A lone query with a very long list was refused for memory](a-query-is-refused-by-its-own-parts.md)
 - [Retracting thousands of OTLP start zeros slows their exports](retracting-start-zeros-is-slow.md)

@@ -54,6 +54,8 @@ const (
 	WritesLabel
 	// MergesBuckets: it makes one result of the series that differ in `le`.
 	MergesBuckets
+	// GivesTime: its value is the time of the step or of a sample.
+	GivesTime
 	// KeepsName: its results still have the metric's name.
 	KeepsName
 )

@@ -3,6 +3,9 @@ package reading
 import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/function"
 )
 
 // A trend says little of a host after hours: a burst of errors would have passed, and a disk would have stopped filling.
@@ -37,4 +40,22 @@ func (p *patch) moved(saved []promql.Sample) []promql.Sample {
 		saved[i].T += p.movedBy
 	}
 	return saved
+}
+
+// ComparesWithClock reports whether an expression sets samples against a time, as in `node_time_seconds - time()`.
+// [Resumed] says nothing of it, since a value that is a time does not move with its sample.
+func ComparesWithClock(e parser.Expr) (found bool) {
+	parser.Inspect(e, func(n parser.Node, path []parser.Node) error {
+		if !function.GivesTime.In(n) {
+			return nil
+		}
+		for _, above := range path {
+			if b, is := above.(*parser.BinaryExpr); is && !b.Op.IsSetOperator() {
+				found = found || len(parser.ExtractSelectors(b)) > 0
+				break
+			}
+		}
+		return nil
+	})
+	return found
 }

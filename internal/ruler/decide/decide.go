@@ -205,7 +205,7 @@ func (s *step) isStillDark(a *alert.Alert) bool {
 	holds := func(since, asAt int64) bool {
 		return !s.view(reading.Reading{Kind: reading.Resumed, At: s.Step, Then: batch.Span{From: since, To: asAt}}, s.Step).says(a.Series, false)
 	}
-	return holds(0, s.Step) || holds(since, lastTrue) || holds(read, lastTrue) // The first is one query for all alerts.
+	return s.gone.Clocked || holds(0, s.Step) || holds(since, lastTrue) || holds(read, lastTrue) // The first reading is one query for all alerts.
 }
 
 // isDark reports whether a series' group has nobody but hosts that have fallen silent since a time.

@@ -27,6 +27,7 @@ type View struct {
 	Unheard   bool        // some of the missing senders could not have been heard
 	Down      bool        // some are presumed down
 	Reach     int64       // how long before a step the samples may be that it reads
+	Clocked   bool        // it may set samples against a time, so they cannot be moved
 	Late      *batch.Span // how far those have got that are merely late, if any are
 	// Settled says that every reading but Heard has these results.
 	Settled bool

@@ -234,6 +234,7 @@ func viewsOf(r *rule.Rule, answer *query.Answer, g engine.Grid) []decide.View {
 			Away:      answer.Away,
 			Down:      answer.Down,
 			Reach:     answer.Reach,
+			Clocked:   answer.Clocked,
 			Late:      answer.Late,
 			Unheard:   answer.Unheard,
 			Settled:   answer.Settled,

@@ -89,20 +89,31 @@ func (k Kept) choose(all promql.Matrix, within bool) promql.Matrix {
 	return choose(all, func(at place) bool { return within == k.has(at) })
 }
 
-// Beside returns the points that a block lacks, at the steps at which it keeps some.
-func (k Kept) Beside(archived, all promql.Matrix) promql.Matrix {
-	was, keeps := valuesOf(archived), map[int64]bool{}
-	return choose(all, func(at place) bool {
-		if _, known := keeps[at.step]; !known {
-			keeps[at.step] = slices.ContainsFunc(k, func(each KeptSeries) bool { return each.Steps.has(at.step) })
+// Beside returns the points that a block lacks, at the steps at which it keeps some of the same group.
+// A kept series that the block does not have is in the group "".
+func (k Kept) Beside(archived, all promql.Matrix, groupOf func(labels.Labels) string) promql.Matrix {
+	was, groups, keeps := valuesOf(archived), map[uint64]string{}, map[string][]Steps{}
+	learn := func(some promql.Matrix) {
+		for _, s := range some {
+			groups[labels.StableHash(s.Metric)] = groupOf(s.Metric)
 		}
-		return was[at] == nil && keeps[at.step]
+	}
+	learn(archived)
+	for _, each := range k {
+		if group := groups[each.Series]; !slices.Contains(keeps[group], each.Steps) {
+			keeps[group] = append(keeps[group], each.Steps)
+		}
+	}
+	learn(all)
+	return choose(all, func(at place) bool {
+		return was[at] == nil && slices.ContainsFunc(keeps[groups[at.series]], func(s Steps) bool { return s.has(at.step) })
 	})
 }
 
 // Beside returns the points that a block lacks at the steps.
 func (s Steps) Beside(archived, all promql.Matrix) promql.Matrix {
-	return Kept{{Steps: s}}.Beside(archived, all)
+	was := valuesOf(archived)
+	return choose(all, func(at place) bool { return was[at] == nil && s.has(at.step) })
 }
 
 // Without leaves out, at the steps, the points that some other series have too.

@@ -40,8 +40,12 @@ func (r *Rule) GainsByLoss() bool {
 	return r.hasNode(gainsByLoss) || slices.ContainsFunc(r.Query.behind(), func(input *Rule) bool { return input.Query != nil && input.Query.MakesSeries })
 }
 
-func (r *Rule) hasNode(is func(parser.Node) bool) (found bool) {
-	for _, each := range append(slices.Clip(r.Query.behind()), r) {
+func (r *Rule) hasNode(is func(parser.Node) bool) bool {
+	return anyHasNode(append(r.Query.behind(), r), is)
+}
+
+func anyHasNode(rules []*Rule, is func(parser.Node) bool) (found bool) {
+	for _, each := range rules {
 		if each.Query != nil {
 			parser.Inspect(each.Query.Expr, func(n parser.Node, _ []parser.Node) error {
 				found = found || is(n)

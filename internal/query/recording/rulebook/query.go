@@ -70,6 +70,9 @@ func (b *Book) Bind(expr parser.Expr) *Query {
 	return q
 }
 
+// ReadsClock reports whether a rule behind the query takes the time of a step or of a sample.
+func (q *Query) ReadsClock() bool { return q != nil && anyHasNode(q.behind(), function.GivesTime.In) }
+
 // BySender reports whether the query or a rule behind it selects senders' own samples.
 func (q *Query) BySender() bool { return q.bySender }
 

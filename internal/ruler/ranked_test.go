@@ -1,0 +1,42 @@
+package ruler
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"vouch/internal/query/querytest"
+	"vouch/internal/wire/batch"
+)
+
+func TestADeletionWithholdsALaterImportOnlyFromItsOwnRanking(t *testing.T) {
+	for expr, want := range map[string][]float64{
+		`topk by (depot) (1, parcels)`:         {3, 5, 42},
+		`topk without (instance) (1, parcels)`: {3, 5, 42},
+		`each * 1`:                             {3, 5, 42},
+		`sum by (depot) (parcels * on (instance) group_left topk by (instance) (1, group by (instance) (parcels)))`: {3, 5, 42},
+
+		`topk by (job) (1, parcels % 38)`:                          {5},
+		`topk by (depot) (1, topk(1, parcels % 38))`:               {5},
+		`topk by (depot) (1, best)`:                                {5},
+		`parcels and on (instance) topk(1, parcels % 38)`:          {5},
+		`parcels * on (instance) group_left topk(1, parcels % 38)`: {25},
+	} {
+		t.Run(expr, func(t *testing.T) {
+			t.Parallel()
+			d := newArchiveDesk(t)
+			d.load("inputs", `groups: [{name: g, interval: 1m, rules: [{record: each, expr: 'topk by (depot) (1, parcels)'}, {record: best, expr: 'topk(1, parcels % 38)'}]}]`)
+			d.loadRetained("rules", "r", expr, "400d")
+			d.Push(querytest.Series(t, epoch, time.Minute, "parcels{instance='n',depot='north'} 5x10 stale\nparcels{instance='s',depot='south'} 3x10 stale")...)
+			d.archiveAll()
+			d.Rig.Delete(`parcels{instance="n"}`, batch.Span{From: 0, To: epoch + 60*archiveMinute})
+			d.redoAll()
+			d.importAndRedo(`parcels{instance="w",depot="west"}`)
+			got := values(must(d.Ask(`r`, querytest.At(epoch+8*archiveMinute))))
+			slices.Sort(got)
+			if !slices.Equal(got, want) {
+				t.Errorf("the archive has %v, want %v", got, want)
+			}
+		})
+	}
+}
