@@ -55,14 +55,15 @@ func TestManyServersShareRoundsOfEchoesAndOutlastTheirHub(t *testing.T) {
 	shared := countHeartbeats(t, others, func(h lease.Heartbeat) bool { return h.Asks && len(h.Relayed) > 1 })
 	answers := countHeartbeats(t, others, func(h lease.Heartbeat) bool { return !h.Asks && len(h.Relayed) == contact.HubFrom/2 })
 	began := now()
-	confirmed := awaitEchoes(t, others, 4, 200)
-	rounds := int64((now()-began)/contact.RestPerAsk) + 1
-	if most := int64(len(others)) * rounds; questions.Load() > most {
-		t.Errorf("the hub has asked %d questions, want up to %d", questions.Load(), most)
-	}
-	if confirmed == 0 || shared.Load() == 0 || answers.Load() == 0 {
-		t.Errorf("%d queries were confirmed, by %d shared questions and %d relayed answers", confirmed, shared.Load(), answers.Load())
-	}
+	// A hub that is once slow to answer is left alone for a while, which may be as long as these queries take.
+	eventually(t, "queries are confirmed by shared questions and relayed answers", func() bool {
+		confirmed := awaitEchoes(t, others, 4, 200)
+		rounds := int64((now()-began)/contact.RestPerAsk) + 1
+		if most := int64(len(others)) * rounds; questions.Load() > most {
+			t.Fatalf("the hub has asked %d questions, want up to %d", questions.Load(), most)
+		}
+		return confirmed > 0 && shared.Load() > 0 && answers.Load() > 0
+	})
 
 	hub.stop()
 	if confirmed := awaitEchoes(t, others, 1, 1); confirmed != int64(len(others)) {
