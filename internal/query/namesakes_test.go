@@ -49,3 +49,41 @@ func TestAPushgatewaysFailureIsNamedBesideItsNamesakes(t *testing.T) {
 		}
 	}
 }
+
+// scrapeGateway has a Pushgateway with some labels scraped every 5 s, beside the others of a scene.
+func (s *scene) scrapeGateway(from, to int, labels, up, series string) {
+	for at := from; at < to; at += 5 {
+		s.until(at)
+		s.send(&sender{}, at, "up{instance='pushgateway',job='j',"+labels+"} "+up+"\n"+series)
+		s.MatchFailures()
+	}
+}
+
+// A Prometheus that restarts sends no markers.
+func TestAPushgatewayWhoseLabelIsRolledBackIsOneTarget(t *testing.T) {
+	const kept, ending = "x{instance='h',n='1'} 1", "\nx{instance='h',n='2'} "
+	s := newScene(t)
+	s.scrapeGateway(6, 60, "v='a'", "1", kept+ending+"1")
+	s.scrapeGateway(61, 90, "v='b'", "1", kept+ending+"1")
+	s.scrapeGateway(91, 150, "v='a'", "1", kept+ending+"1")
+	s.scrapeGateway(151, 155, "v='a'", "1", kept+ending+"stale")
+	s.scrapeGateway(156, 220, "v='a'", "1", kept)
+	s.want(`sum(x)`, 210, "1")
+}
+
+func TestAFailingNamesakeStaysNamedUnderNewLabels(t *testing.T) {
+	for was, is := range map[string]string{"region='1'": "region='1',team='t'", "cluster='1',v='a'": "cluster='1',v='b'"} {
+		t.Run(is, func(t *testing.T) {
+			s := newScene(t)
+			s.scrapeGateway(6, 20, was, "1", "x{instance='h'} 1")
+			s.senders["other"] = &sender{series: "up{instance='pushgateway',job='j',region='2',cluster='2'} 1\nx{instance='z'} 1", every: 5}
+			s.scrapeGateway(21, 100, was, "1", "x{instance='h'} 1")
+			s.scrapeGateway(101, 105, was, "0", "x{instance='h'} stale")
+			s.scrapeGateway(106, 150, was, "0", "")
+			s.scrapeGateway(149, 150, is, "0", "")
+			s.scrapeGateway(151, 155, was, "stale", "")
+			s.scrapeGateway(154, 300, is, "0", "")
+			s.want(`sum(x)`, 290, "incomplete; h absent")
+		})
+	}
+}

@@ -30,8 +30,9 @@ func (p *push) noteForeignUp(g *piece, s *series, up labels.Labels, selector str
 	if metric != "up" && metric != scrapes.CountName {
 		return
 	}
-	name := fmt.Sprint(g.replica, labels.NewBuilder(up).Del(model.MetricNameLabel).Labels())
-	target := via.TeamsTarget(via.Team(selector), xxhash.Sum64String(name))
+	job := xxhash.Sum64String(fmt.Sprintf("%d %s\xff%s", g.replica, up.Get(model.JobLabel), g.producer))
+	all, _ := up.HashWithoutLabels(nil)
+	target := via.TeamsTarget(via.Team(selector), scrapes.UnsavedHash(job, all+job>>32))
 	for i := s.from; i < s.to && len(g.turns) < maxForeignTurns; i++ {
 		turn := batch.Turn{Target: target, At: p.samples.Times[i], Binds: true, Unsaved: true}
 		v := p.samples.Floats[i]

@@ -115,3 +115,57 @@ func TestARefusedCountEndsASeriesThatAWholeScrapeLacks(t *testing.T) {
 		})
 	}
 }
+
+// scrapeRevision pushes a scrape of a target whose up alone has a label.
+func (g *gateway) scrapeRevision(revision int, up float64, load ...float64) int64 {
+	g.pushHealthy(5)
+	now := time.Now().UnixMilli() - 123
+	for n, v := range load {
+		g.write(http.StatusNoContent, "", sample(now, v, "__name__", "load", "instance", "a", "job", "j", "k", "v", "n", fmt.Sprint(n)))
+	}
+	g.write(http.StatusForbidden, "only team", sample(now, up, "__name__", "up", "instance", "a", "job", "j", "revision", fmt.Sprint(revision)))
+	return now
+}
+
+func TestARefusedUpFailsHoweverOftenItsLabelsHaveChanged(t *testing.T) {
+	marker := math.Float64frombits(value.StaleNaN)
+	for _, marked := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			g := newTeamsGateway(t)
+			g.cluster.SetTeams(`{k="v"}`)
+			for n := range 3 * 40 {
+				g.scrapeRevision(n/3, 1, 1)
+				if marked && n%3 == 2 {
+					g.scrapeRevision(n/3, marker, 1)
+				}
+			}
+			g.scrapeRevision(40, 1, 1)
+			stopped := g.scrapeRevision(40, 0, marker)
+			for range 6 {
+				g.scrapeRevision(40, 0)
+			}
+			if !g.cluster.NamedAt("a", stopped+10_000) {
+				t.Errorf("marked=%t: its failure is clean", marked)
+			}
+		})
+	}
+}
+
+func TestARefusedUpRecoversUnderNewLabelsWithoutAMarker(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		marker := math.Float64frombits(value.StaleNaN)
+		g := newTeamsGateway(t)
+		g.cluster.SetTeams(`{k="v"}`)
+		for range 10 {
+			g.scrapeRevision(1, 1, 1, 1)
+		}
+		g.scrapeRevision(1, 0, marker, marker)
+		failed, now := g.scrapeRevision(1, 0), int64(0)
+		for range 80 {
+			now = g.scrapeRevision(2, 1, 1)
+		}
+		if then, still := g.cluster.NamedAt("a", failed), g.cluster.NamedAt("a", now); !then || still {
+			t.Errorf("whether it is named is %t for the failure, and %t now", then, still)
+		}
+	})
+}

@@ -81,6 +81,10 @@ func (l *Lane) feedOf(up int32) uint64 {
 // showTurn shows every turn of a target that has other producers' series. Of any other it shows those around a failure.
 func (in *Intake) showTurn(up *Sample, changes bool) {
 	isNamesake := func(other int32) bool { return in.job(other) == in.job(up.Series) }
+	in.scrapes.InheritDistinction(up.Series, up.T, func(other int32) bool {
+		member, shapes := in.memberOf(other), in.Labels.Shapes()
+		return isNamesake(other) && (member != 0 && member == in.memberOf(up.Series) || scrapes.Agree(shapes[other], shapes[up.Series]))
+	})
 	isShown := in.scrapes.HasSeriesElsewhere() || changes && in.scrapes.HasFailed(up.Series)
 	if isShown && !up.IsMarker() && in.scrapes.SetApart(up.Series, up.T, isNamesake) && in.scrapes.HasSeriesElsewhere() {
 		in.showTurns(up.Series, batch.Never)

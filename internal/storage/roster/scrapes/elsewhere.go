@@ -39,16 +39,16 @@ func (l *Lane) SucceededElsewhere(at int64) bool {
 
 // Hear takes a turn of another producer's target.
 func (l *Lane) Hear(turn batch.Turn) {
-	others := l.others()
-	i, known := slices.BinarySearchFunc(others, turn.Target, func(t target, feed uint64) int { return cmp.Compare(t.feed, feed) })
+	i, known := l.findOther(turn.Target)
 	if known && turn.Counts {
 		addCount(&l.targets[i].stated, turn.At, turn.Samples)
 		l.allChanged = true
 	}
-	if turn.Counts || !known && !l.hasRoomFor(target{feed: turn.Target, unsaved: turn.Unsaved}) {
+	if turn.Counts || !known && !l.makeRoomFor(turn) {
 		return
 	}
 	if !known {
+		i, _ = l.findOther(turn.Target)
 		l.targets = slices.Insert(l.targets, i, target{up: elsewhere, feed: turn.Target})
 		l.members = members{}
 	}
@@ -62,12 +62,34 @@ func (l *Lane) Hear(turn batch.Turn) {
 	l.allChanged = true
 }
 
-func (l *Lane) hasRoomFor(newcomer target) bool {
-	alike := 0
-	for _, t := range l.others() {
-		if t.unsaved == newcomer.unsaved && (!t.unsaved || t.team() == newcomer.team()) {
-			alike++
+func (l *Lane) findOther(feed uint64) (int, bool) {
+	return slices.BinarySearchFunc(l.others(), feed, func(t target, feed uint64) int { return cmp.Compare(t.feed, feed) })
+}
+
+func (l *Lane) dropOther(place int) {
+	l.targets = slices.Delete(l.targets, place, place+1)
+	l.members = members{}
+	l.allChanged = true
+}
+
+func (t *target) isRemoved() bool { return t.turns[len(t.turns)-1].value == Removed }
+
+// makeRoomFor reports whether a new target fits. A team's unsaved one may take the place of its stalest that is over.
+func (l *Lane) makeRoomFor(turn batch.Turn) bool {
+	newcomer, alike, stalest := target{feed: turn.Target}, 0, -1
+	for place, t := range l.others() {
+		if t.unsaved != turn.Unsaved || t.unsaved && t.team() != newcomer.team() {
+			continue
 		}
+		alike++
+		isOver := t.unsaved && (t.isRemoved() || t.turns.last() < turn.At-lookback)
+		if isOver && (stalest < 0 || t.turns.last() < l.targets[stalest].turns.last()) {
+			stalest = place
+		}
+	}
+	if alike >= maxElsewhere && stalest >= 0 {
+		l.dropOther(stalest)
+		alike--
 	}
 	return alike < maxElsewhere
 }
@@ -117,7 +139,7 @@ func (l *Lane) Heard() (turns []batch.Turn) {
 func (l *Lane) trimElsewhere(now int64) {
 	oldest := now - breakLife
 	isOver := func(t target) bool {
-		return t.up == elsewhere && t.turns.last() < oldest && (!t.bound || t.turns[len(t.turns)-1].value == Removed || t.unsaved && !l.hasRoomFor(t))
+		return t.up == elsewhere && t.turns.last() < oldest && (!t.bound || t.isRemoved())
 	}
 	if !slices.ContainsFunc(l.targets, isOver) {
 		return
@@ -127,7 +149,7 @@ func (l *Lane) trimElsewhere(now int64) {
 			oldest = min(oldest, all[0].At-lookback)
 		}
 	}
-	l.targets = slices.DeleteFunc(slices.Clone(l.targets), isOver)
+	l.targets = slices.DeleteFunc(l.targets, isOver)
 	l.members = members{}
 	l.allChanged = true
 }

@@ -26,7 +26,7 @@ func (j *Judge) teamOf(c Column) uint32 {
 func (j *Judge) MayHaveUnsavedUp(c Column) bool {
 	team := j.teamOf(c)
 	return slices.ContainsFunc(j.lane.others(), func(t target) bool {
-		return t.unsaved && t.team() == team && t.turns[len(t.turns)-1].value != Removed
+		return t.unsaved && t.team() == team && !t.isRemoved()
 	})
 }
 
