@@ -19,10 +19,11 @@ func (s *Store) copyFromBest(ctx context.Context, names []string, index int, tak
 	}
 	for until := now() + inventory.SourceWait; ; {
 		better := s.directory.BetterFirst(names, index)
-		if better == 0 || now() > until {
+		isKnown := !s.directory.MayHearOfBetter(names, index)
+		if isKnown && better == 0 || now() > until {
 			return copyFromAny(names, take)
 		}
-		if copyFromAny(slices.DeleteFunc(slices.Clone(names[:better]), isSilent), take) == nil {
+		if isKnown && copyFromAny(slices.DeleteFunc(slices.Clone(names[:better]), isSilent), take) == nil {
 			return nil
 		}
 		if !pause.For(ctx, inventory.Every) {

@@ -28,6 +28,19 @@ func (d *Directory) BetterFirst(names []string, index int) (better int) {
 	return better
 }
 
+// MayHearOfBetter reports whether all known replicas lack something, and a store has yet to say what it has, since it or this one is starting.
+func (d *Directory) MayHearOfBetter(names []string, index int) bool {
+	heard := d.heardWithin(SourceWait)
+	d.mu.Lock()
+	isStarting := time.Since(d.began) < SourceWait
+	d.mu.Unlock()
+	hasAll := func(name string) bool { return heard[name].lacksBefore(index) == 0 }
+	return !slices.ContainsFunc(names, hasAll) && slices.ContainsFunc(names, func(name string) bool {
+		its, known := heard[name]
+		return (known || isStarting) && its.lacksBefore(index) == math.MaxInt64 && its.Closed[index].State != apiv1.ShardFetching
+	})
+}
+
 func keepingMostFirst(heard map[string]Inventory, names []string, index int) (equal int) {
 	slices.SortStableFunc(names, func(a, b string) int { return compareDropped(heard[a], heard[b], index) })
 	for equal < len(names) && heard[names[equal]].lacksBefore(index) == heard[names[0]].lacksBefore(index) {

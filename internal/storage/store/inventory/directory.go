@@ -21,6 +21,7 @@ type Directory struct {
 
 	mu     sync.Mutex
 	stores map[string]*listing
+	began  time.Time // when it heard the first
 }
 
 type listing struct {
@@ -71,6 +72,7 @@ func (d *Directory) list(heard Inventory, text []byte) {
 	defer d.mu.Unlock()
 	if d.stores == nil {
 		d.stores = map[string]*listing{}
+		d.began = time.Now()
 	}
 	l := d.stores[heard.Store]
 	if l == nil || !l.expiry.Stop() {
