@@ -35,6 +35,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A target that fails in its first minute withholds nothing](a-first-minute-failure-withholds-nothing.md)
 - [A flapping Pushgateway that is sent by OTLP is named for too long](a-flapping-pushgateway-is-named-too-long.md)
 - [A flood of short-lived producers passed the memory flag](a-flood-of-pods-passes-memory.md)
+- [A long gap makes an earlier reset of a counter a conflict](a-long-gap-makes-an-old-reset-a-conflict.md)
 - [A full server refuses known series from a further replica](a-full-server-refuses-a-further-replica.md)
 - [A failure was a clean ending if its up came last, or a Collector sent it](a-guess-is-kept-as-proof.md)
 - [Quantiles were refused once a pair's standby was upgraded to Prometheus 3](a-half-upgraded-pair-lost-its-quantiles.md)
@@ -230,6 +231,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A spool was deleted while its token was refused](a-refused-token-deleted-the-spool.md)
 - [A target that dates its samples was still counted twice when its labels changed](a-relabelled-dated-target-was-counted-twice.md)
 - [A relabelled target whose first scrape failed had two ups](a-relabelled-target-that-fails-had-two-ups.md)
+- [A sibling that was down all along ended a removed target's up early](a-down-sibling-ended-a-removed-targets-up.md)
 - [A failing target whose labels changed became a clean zero](a-relabelled-failing-target-was-a-clean-zero.md)
 - [A target whose labels changed was counted twice for a while](a-relabelled-target-was-counted-twice.md)
 - [A sender whose lane had been released could send a second value](a-released-lane-forgot-its-samples.md)

@@ -140,10 +140,20 @@ func (l *Lane) addSuccessions(open *absence.Builder) {
 // endReplacedUps ends each up whose marker is dated after its target's first scrape under other labels, whatever became of that scrape.
 func (l *Lane) endReplacedUps() {
 	for _, old := range l.stoppedReplacements() {
-		if s := l.at(old.up); s.has(stale) && old.began != 0 && old.began < s.last {
+		if s := l.at(old.up); s.has(stale) && old.began != 0 && old.began < s.last && l.hasNewSuccessor(old) {
 			l.endings = append(l.endings, Ending{old.up, old.began})
 		}
 	}
+}
+
+// hasNewSuccessor reports whether the scrape that followed a target's last was a new target's. It may be of a sibling that was down all along.
+func (l *Lane) hasNewSuccessor(old replacement) bool {
+	for next := range l.ups.All {
+		if l.areSiblings(next, old.up) && l.scrapes.ScrapedIn(next, batch.Span{From: old.began - 1, To: old.began}) && l.beganAfter(next, old.lastScrape) {
+			return true
+		}
+	}
+	return false
 }
 
 // takeFormerLabelsPace comes with the second sample of an up. A first gap of several of its former intervals is no new interval.
