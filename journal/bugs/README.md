@@ -232,6 +232,11 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A target that dates its samples was still counted twice when its labels changed](a-relabelled-dated-target-was-counted-twice.md)
 - [A relabelled target whose first scrape failed had two ups](a-relabelled-target-that-fails-had-two-ups.md)
 - [A sibling that was down all along ended a removed target's up early](a-down-sibling-ended-a-removed-targets-up.md)
+- [A remote write that a restore has lost leaves its lookback clean](a-lost-remote-write-leaves-a-clean-lookback.md)
+- [Series that a sender drops pass for missing ones](dropped-series-pass-for-missing-ones.md)
+- [A request that is repeated after a restore keeps an ended series absent](a-repeat-after-a-restore-withholds.md)
+- [An OTLP sender that filtered out zeros passed for one that splits its exports](a-filtered-zero-proved-a-split.md)
+- [A sibling that was scraped just after a removed target ended it early](a-close-sibling-ended-a-removed-target.md)
 - [A failing target whose labels changed became a clean zero](a-relabelled-failing-target-was-a-clean-zero.md)
 - [A target whose labels changed was counted twice for a while](a-relabelled-target-was-counted-twice.md)
 - [A sender whose lane had been released could send a second value](a-released-lane-forgot-its-samples.md)

@@ -63,7 +63,7 @@ func (in *Intake) leaveOut() {
 		drifts := s.gaps[1] != 0 && s.interval() <= MaxInterval && !s.skips(gap, long)
 		if gap > s.usual(first)*3/2 && !drifts { // The exports before this one are missing, and may have had it.
 			in.noted.Add(s.missing(absence.Overdue, oldest), i)
-			if s.stoppedBefore(in.Restored) { // They will never come, and its lookback shows an older value.
+			if s.heardAt() < in.Restored { // They will never come, and its lookback shows an older value.
 				in.doubtLookback(i, batch.Span{From: oldest - 1, To: oldest})
 			}
 		}
@@ -88,6 +88,9 @@ func (l *Lane) endsInFailedScrape() bool {
 func (in *Intake) noteOmission(back *Sample) {
 	i, s := back.Series, in.at(back.Series)
 	in.omissions.Add(absence.Extent{Cause: absence.Delayed, Span: s.missing(absence.Gap, back.T-1).Span, Interval: s.interval()}, i)
+	if in.metric(i) == "scrape_series_added" { // It is mostly 0, which a sender may filter out.
+		return
+	}
 	if in.exportsScrapes() && in.reports > len(in.upList) && back.T-s.last <= endAfter && scrapes.IsReport(in.metric(i)) {
 		in.lackedReport = true
 	}

@@ -14,7 +14,7 @@ const backWithin = 60_000
 // But its queue may have stalled, so it stays named for as long as any overdue one.
 func (v *review) endIfMarkerWasLost(i int32) bool {
 	s := v.at(i)
-	if !s.stoppedBefore(v.Restored) || v.collector() != nil || s.has(isUp|stale) || s.imported() {
+	if s.heardAt() >= v.Restored || v.collector() != nil || s.has(isUp|stale) || s.imported() || !s.timed() {
 		return false
 	}
 	back := max(v.Restored, v.listening()) + s.interval()
@@ -24,7 +24,7 @@ func (v *review) endIfMarkerWasLost(i int32) bool {
 	lost := v.missingOf(i, absence.Gap, v.Restored)
 	v.noted.Add(lost, i)
 	v.doubtLookback(i, batch.Span{From: v.Restored, To: back})
-	if !s.timed() || s.last+engine.Lookback.Milliseconds() <= v.Restored { // It has no turn, or no value that a marker would hide.
+	if s.last+engine.Lookback.Milliseconds() <= v.Restored { // It has no value that a marker would hide.
 		v.setStatus(s, ended)
 		return true
 	}
@@ -33,11 +33,6 @@ func (v *review) endIfMarkerWasLost(i int32) bool {
 	v.noted.Add(absence.Extent{Cause: absence.Gap, Span: batch.Span{From: end - 1, To: end}, Untimed: true, Reason: absence.Guessed}, i)
 	v.endBy(i, end, true)
 	return true
-}
-
-// stoppedBefore reports whether a series was being pushed until before a time. A sender may repeat a recent request later than that.
-func (s *series) stoppedBefore(t int64) bool {
-	return s.heardAt() < t || s.last < t && s.heardAt() <= s.last+MaxDelay
 }
 
 // withoutExtras leaves out those of one series' samples that come out of order, and between the turns that a restore has lost.
