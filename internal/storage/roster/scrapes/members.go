@@ -189,7 +189,7 @@ func (j *Judge) successor(place int32, stopped int64) (next int32, began int64, 
 		if !j.areOfOneMember(place, other) {
 			continue
 		}
-		if was, had := turns.at(turns.before(last + 1)); other == place || had && was == OK && !turns.hasMissedTurn(last) {
+		if was, had := turns.at(turns.before(last + 1)); other == place || had && was == OK && turns.carriesOnThrough(last) {
 			continue
 		}
 		if is, has := turns.at(first); has && is != Removed && (!found || first < began) {

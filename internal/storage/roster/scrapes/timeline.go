@@ -299,6 +299,13 @@ func (l timeline[V]) hasMissedTurn(by int64) bool {
 	return by-last >= step-jitter(step)
 }
 
+// carriesOnThrough reports whether the turn that follows a time was not due by then, or came on time.
+func (l timeline[V]) carriesOnThrough(t int64) bool {
+	last := l.before(t + 1)
+	step := l.stepBefore(last)
+	return !l.hasMissedTurn(t) || l.after(t) <= last+step+jitter(step)
+}
+
 // hasLost reports whether a time is on the timeline's schedule, which has nothing near it.
 func (l timeline[V]) hasLost(t int64) bool {
 	last := l.before(t + 1)
