@@ -1,6 +1,7 @@
 package rulebook
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -119,5 +120,21 @@ func TestATeamDoesNotReadAnothersClosedTerm(t *testing.T) {
 		if read := h.book().index.match([]*labels.Matcher{Equal("__name__", "r"), Equal("ns", ns)}); len(read) != want {
 			t.Errorf("%s reads %d terms, want %d", ns, len(read), want)
 		}
+	}
+}
+
+func TestAWidenedTeamsRuleShortensNoSiblingsArchive(t *testing.T) {
+	for _, peakFirst := range []bool{false, true} {
+		var h history
+		for _, within := range []string{teamA, teamAB} {
+			rules := []pinned.Definition{ruleOf(within, "x", 400), ruleOf(within, "y", 3)}
+			rules[1].Labels = labels.FromStrings("stat", "peak")
+			if peakFirst {
+				slices.Reverse(rules)
+			}
+			h.edit(rules...)
+		}
+		maps.DeleteFunc(h.terms, func(_ pinned.Serial, term *pinned.Term) bool { return !term.Labels.IsEmpty() })
+		h.wantRetention(t, teamA, 400)
 	}
 }
