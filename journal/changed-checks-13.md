@@ -28,6 +28,8 @@ No other failed. That includes 130 runs of `TestSummariesAreComputedOnceAndOutli
 | an OTLP series that ended in lost time | A whole series had to be clean, and now must warn for five minutes. It must name nobody, and be clean afterwards. The manual says so. |
 | a label that siblings have | Its kubelet's clock is now ahead from the start. A healthy one that is first ahead in that request is now named, which is [the fix's cost](bugs/relabelled-dated-series-before-their-up.md). |
 | a late replica's queues | One of its two worlds now passes, with seven like it. Another joins the one that is expected to fail. That fails on `0502bb33` too, as does the new world of a late queue. Both were run. |
+| `TestManyServersShareRoundsOfEchoesAndOutlastTheirHub` | It failed once on a busy machine. Servers leave a hub alone after one slow answer, for about as long as its queries took. It now asks until rounds are shared, for up to 90 s. The bound on questions is unchanged. |
+| `TestAResentSampleOfTheLostTimeKeepsNoSeriesAbsent` | It is expected to fail, since its fix was undone. That came after the second reading. |
 | the manual | A pair's answers stay half an interval older while one replica is dead. A dark host's alert can end by an edit, an archive can withhold an import's point, and a narrowed team cannot shorten its older archive. |
 
 ## As strict, or stricter
@@ -52,5 +54,5 @@ No other failed. That includes 130 runs of `TestSummariesAreComputedOnceAndOutli
 
 ## The known issues
 
-Two bugs that had shown on real processes were not listed: [a new label's hole](bugs/a-new-label-leaves-a-hole.md), which now has a test, and [a conflict after an upgrade](bugs/a-gap-after-an-upgrade-is-a-conflict.md), which has none.
+Two bugs that had shown on real processes were not listed: [a new label's hole](bugs/a-new-label-leaves-a-hole.md) and [a conflict after a long gap](bugs/a-long-gap-makes-an-old-reset-a-conflict.md). Both now have tests.
 Two that had been narrowed had no test for what is left, and now do: a slow catch-up on two episodes, and a point that a later import adds to an archive.

@@ -220,7 +220,6 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A query that panicked killed every server, again at each start](a-query-that-panicked-killed-every-server.md)
 - [A reload that raises the interval of a pushing Prometheus leaves some targets a clean hole](a-raised-interval-leaves-a-hole.md)
 - [A reload that adds a label leaves some pushed targets a clean hole](a-new-label-leaves-a-hole.md)
-- [After an upgrade from 0.3, a gap makes a pair's clean past a conflict](a-gap-after-an-upgrade-is-a-conflict.md)
 - [A ramp that had ended passed for a trend, and confirmed a false page](a-ramp-that-had-ended-passed-for-a-trend.md)
 - [A ratio of two recorded names never paged while hosts were missing](a-ratio-of-recorded-names-never-paged.md)
 - [A recovery had to be run again if its survivor had rebooted, and restarted before it heard of it](a-recovery-after-a-reboot-can-need-a-second.md)
