@@ -11,23 +11,33 @@ import (
 	"vouch/tools/testkit"
 )
 
-// A cutReplica scrapes every 15 s. Between two times it keeps its scrapes, and then sends them in order. All times are milliseconds.
+// A cutReplica keeps its scrapes between two times, and then sends them in order. All times are milliseconds.
 type cutReplica struct {
 	first, cut, back int64
 	series           func(at int64) string // besides up
 }
 
-// scrapesOfPair returns what two replicas send in three minutes.
+// scrapesOfPair returns what two replicas send in three minutes, if they scrape every 15 s.
 func scrapesOfPair(t *testing.T, pair ...cutReplica) (all []arrival) {
 	for n, r := range pair {
-		for at := r.first; at < 180_000; at += 15_000 {
-			push := arrivals(t, []stint{{series: upOfA + "1" + r.series(at), from: at, to: at, every: 1, as: batch.Batch{HAReplica: batch.HAReplica(n + 1)}}})[0]
-			if r.cut <= at && at < r.back {
-				push.at = r.back
-			}
-			all = append(all, push)
-		}
+		all = append(all, r.scrapes(t, batch.HAReplica(n+1), upOfA, 15_000, 180_000)...)
 	}
+	return asTheyArrive(all)
+}
+
+func (r cutReplica) scrapes(t *testing.T, as batch.HAReplica, up string, every, until int64) (all []arrival) {
+	for at := r.first; at < until; at += every {
+		push := arrivals(t, []stint{{series: up + "1" + r.series(at), from: at, to: at, every: 1, as: batch.Batch{HAReplica: as}}})[0]
+		if r.cut <= at && at < r.back {
+			push.at = r.back
+		}
+		all = append(all, push)
+	}
+	return all
+}
+
+func asTheyArrive(each ...[]arrival) []arrival {
+	all := slices.Concat(each...)
 	slices.SortStableFunc(all, func(a, b arrival) int { return cmp.Compare(a.at, b.at) })
 	return all
 }
@@ -51,7 +61,7 @@ func (s *scene) revisionOf(all []arrival, expr string, at, asked int) error {
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	later, err := s.playBetween(all, asked, 180).Ask(expr, querytest.At(fromStart(at)))
+	later, err := s.playBetween(all, asked, max(180, asked+40)).Ask(expr, querytest.At(fromStart(at)))
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -193,4 +203,23 @@ func TestAPodThatIsReplacedWhileTheLeaderIsCutOffIsNotNamed(t *testing.T) {
 func TestALeadersBacklogRevisesNoAnswerJustAfterItsStandbys(t *testing.T) {
 	all := scrapesOfPair(t, cutReplica{15_000, 78_000, 145_000, xOfTime}, cutReplica{18_000, 70_000, 135_000, xOfTime})
 	testkit.KnownIssue(t, "a-leaders-backlog-overtakes-its-standbys", newScene(t).revisionOf(all, "sum(x)", 91, 137))
+}
+
+func TestAStandbysBacklogRevisesNoAnswerAtALongIntervalOrWithTwoJobs(t *testing.T) {
+	const entry = "the-seal-misses-some-stand-ins"
+	t.Run("60 s", func(t *testing.T) {
+		all := asTheyArrive(
+			cutReplica{5000, 195_000, 270_000, xOfTime}.scrapes(t, 1, upOfA, 60_000, 300_000),
+			cutReplica{40_000, 195_000, 250_000, xOfTime}.scrapes(t, 2, upOfA, 60_000, 300_000))
+		testkit.KnownIssue(t, entry, newScene(t).revisionOf(all, "sum(x)", 237, 248))
+	})
+	t.Run("two jobs", func(t *testing.T) {
+		const otherUp = "up{instance='a',job='k'} "
+		y := func(int64) string { return "\ny{instance='a',job='k'} 1" }
+		all := asTheyArrive(
+			scrapesOfPair(t, cutReplica{15_000, 78_000, 125_000, xOfTime}, cutReplica{8000, 46_000, 99_000, xOfTime}),
+			cutReplica{1000, 78_000, 125_000, y}.scrapes(t, 1, otherUp, 15_000, 180_000),
+			cutReplica{14_000, 46_000, 99_000, y}.scrapes(t, 2, otherUp, 15_000, 180_000))
+		testkit.KnownIssue(t, entry, newScene(t).revisionOf(all, "sum(x)", 86, 97))
+	})
 }

@@ -6,18 +6,23 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-func TestAnExporterThatFiltersZerosDoesNotPassForOneThatSplits(t *testing.T) {
-	const steady = upOfJ + "1" + xOfJ + "1\nscrape_duration_seconds{instance='a',job='j'} 1"
-	const added, y = "\nscrape_series_added{instance='a',job='j'} 1", "\ny{instance='a',job='j'} 1"
+// endingAfterFilter exports some series every time and a rare one twice. Then y ends.
+func endingAfterFilter(t *testing.T, steady, rare string) *scene {
+	const y = "\ny{instance='a',job='j'} 1"
 	s := newScene(t)
 	exporter := &sender{every: 10, stream: 1}
 	s.senders["a"] = exporter
-	for n, more := range []string{added, "", "", "", "", "", added + y, y, y, y, ""} {
+	for n, more := range []string{rare, "", "", "", "", "", rare + y, y, y, y, ""} {
 		exporter.series = steady + more
 		s.until(10 * (n + 1))
 	}
 	s.until(180)
-	s.wantNamed(`sum(y)`, 170, false)
+	return s
+}
+
+func TestAnExporterThatFiltersZerosDoesNotPassForOneThatSplits(t *testing.T) {
+	const steady = upOfJ + "1" + xOfJ + "1\nscrape_duration_seconds{instance='a',job='j'} 1"
+	endingAfterFilter(t, steady, "\nscrape_series_added{instance='a',job='j'} 1").wantNamed(`sum(y)`, 170, false)
 }
 
 func TestAContainerThatItsSenderDropsIsNoLossOfTheNext(t *testing.T) {
@@ -42,4 +47,14 @@ func TestAMetricThatAReplicaDropsKeepsNoOtherNamed(t *testing.T) {
 		{series: scrapeOfA, from: 122_000, to: 200_000, every: 5000, as: second},
 	}))
 	s.knownToBeNamed("dropped-series-pass-for-missing-ones", `sum(y)`, 180)
+}
+
+// The exporter sends the duration only of a slow scrape.
+func TestAnExporterThatFiltersDurationsDoesNotPassForOneThatSplits(t *testing.T) {
+	const steady = upOfJ + "1" + xOfJ + "1\nscrape_series_added{instance='a',job='j'} 0"
+	t.Run("never slow", func(t *testing.T) { endingAfterFilter(t, steady, "").wantNamed(`sum(y)`, 170, false) })
+	t.Run("slow twice", func(t *testing.T) {
+		s := endingAfterFilter(t, steady, "\nscrape_duration_seconds{instance='a',job='j'} 9")
+		s.knownToBeNamed("the-lost-half-of-a-first-split-export", `sum(y)`, 170)
+	})
 }

@@ -1,13 +1,30 @@
 package ruler
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
+
+// archivedAfterImport deletes the north's 5 parcels, keeps the south's 3, and then imports 42 for a depot.
+func archivedAfterImport(t *testing.T, expr, depot string) []float64 {
+	d := newArchiveDesk(t)
+	d.load("inputs", `groups: [{name: g, interval: 1m, rules: [{record: each, expr: 'topk by (depot) (1, parcels)'}, {record: best, expr: 'topk(1, parcels % 38)'}]}]`)
+	d.loadRetained("rules", "r", expr, "400d")
+	d.Push(querytest.Series(t, epoch, time.Minute, "parcels{instance='n',depot='north'} 5x10 stale\nparcels{instance='s',depot='south'} 3x10 stale")...)
+	d.archiveAll()
+	d.Rig.Delete(`parcels{instance="n"}`, batch.Span{From: 0, To: epoch + 60*archiveMinute})
+	d.redoAll()
+	d.importAndRedo(`parcels{instance="w",depot="` + depot + `"}`)
+	got := values(must(d.Ask(`r`, querytest.At(epoch+8*archiveMinute))))
+	slices.Sort(got)
+	return got
+}
 
 func TestADeletionWithholdsALaterImportOnlyFromItsOwnRanking(t *testing.T) {
 	for expr, want := range map[string][]float64{
@@ -24,19 +41,19 @@ func TestADeletionWithholdsALaterImportOnlyFromItsOwnRanking(t *testing.T) {
 	} {
 		t.Run(expr, func(t *testing.T) {
 			t.Parallel()
-			d := newArchiveDesk(t)
-			d.load("inputs", `groups: [{name: g, interval: 1m, rules: [{record: each, expr: 'topk by (depot) (1, parcels)'}, {record: best, expr: 'topk(1, parcels % 38)'}]}]`)
-			d.loadRetained("rules", "r", expr, "400d")
-			d.Push(querytest.Series(t, epoch, time.Minute, "parcels{instance='n',depot='north'} 5x10 stale\nparcels{instance='s',depot='south'} 3x10 stale")...)
-			d.archiveAll()
-			d.Rig.Delete(`parcels{instance="n"}`, batch.Span{From: 0, To: epoch + 60*archiveMinute})
-			d.redoAll()
-			d.importAndRedo(`parcels{instance="w",depot="west"}`)
-			got := values(must(d.Ask(`r`, querytest.At(epoch+8*archiveMinute))))
-			slices.Sort(got)
-			if !slices.Equal(got, want) {
+			if got := archivedAfterImport(t, expr, "west"); !slices.Equal(got, want) {
 				t.Errorf("the archive has %v, want %v", got, want)
 			}
 		})
 	}
+}
+
+func TestADeletionWithholdsNoLaterImportFromAnotherArchivedRanking(t *testing.T) {
+	var symptom error
+	if got := archivedAfterImport(t, `topk by (depot) (2, parcels)`, "south"); slices.Equal(got, []float64{3, 5}) {
+		symptom = fmt.Errorf("the archive has only %v", got)
+	} else if !slices.Equal(got, []float64{3, 5, 42}) {
+		t.Fatalf("the archive has %v", got)
+	}
+	testkit.KnownIssue(t, "an-import-straight-after-a-deletion-invents-points", symptom)
 }

@@ -195,6 +195,10 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A standby's backlog changed a clean answer if its leader was cut off too](a-standbys-backlog-revises-an-answer.md)
 - [A replica's backlog begins a series before a clean answer that lacked it](a-backlog-begins-a-series-sooner.md)
 - [A leader's backlog that comes just after its standby's changes a clean answer](a-leaders-backlog-overtakes-its-standbys.md)
+- [A standby's backlog changes a clean answer at a long interval, or if its host has two jobs](the-seal-misses-some-stand-ins.md)
+- [A failover takes a histogram's buckets and its count from two replicas](a-failover-parts-buckets-from-their-count.md)
+- [A healthy pair whose scrapes are close together splits its histograms](a-close-pair-splits-its-histograms.md)
+- [A team's new target takes over the failure of a namesake whose sender is paused](a-namesake-takes-over-a-paused-failure.md)
 - [A series that ended while a pair's leader was cut off had its host withheld](an-ending-during-a-cut-is-named.md)
 - [A replica's late queue can revise a clean answer beside a collector](a-late-queue-revises-an-answer.md)
 - [A healthy pair can be named while series come and go](a-healthy-pair-is-named.md)

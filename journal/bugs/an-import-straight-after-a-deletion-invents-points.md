@@ -17,7 +17,8 @@ Most rules cannot gain another by a deletion, and take the rest. Those that can,
 On a real server, with 24 imports around one deletion, the false 100 and a false second series of a `topk(1, …)` were gone, and a plain rule had all 24 series.
 
 **What is left.** Points that a block has already do not follow an import near the deleted time. And a later import can add a point that the deleted samples would have filtered out. To withhold those would also hide every later import from a `sum(x) > 0`.
+A later import's new series is [withheld in any group of a `topk`](a-grouped-topk-withheld-a-later-import.md) that the archive had at the deleted steps.
 
 **Cost.** With archived rules, a deletion can take up to 12 s longer. A withheld point may be the import's, and right. It withholds aggregations over it for good, and `min_coverage=0` shows it.
 
-**Test.** `TestAnImportStraightBeforeOrAfterADeletionIsArchivedAsIfThereWereTimeBetween` and `TestAnImportDuringADeletionInventsNoArchivedPoint` in `internal/ruler`. Two cases of `TestAnImportAfterADeletionChangesOnlyThePointsThatTheSamplesStillGive` are expected to fail. So is `TestAnImportAfterADeletionAddsNoPointThatTheDeletedSamplesKeptOut`.
+**Test.** `TestAnImportStraightBeforeOrAfterADeletionIsArchivedAsIfThereWereTimeBetween` and `TestAnImportDuringADeletionInventsNoArchivedPoint` in `internal/ruler`. Two cases of `TestAnImportAfterADeletionChangesOnlyThePointsThatTheSamplesStillGive` are expected to fail. So are `TestAnImportAfterADeletionAddsNoPointThatTheDeletedSamplesKeptOut` and `TestADeletionWithholdsNoLaterImportFromAnotherArchivedRanking`.

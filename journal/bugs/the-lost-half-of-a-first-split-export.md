@@ -13,6 +13,7 @@ Until then no fix is possible: a complete export without the series is the same 
 **Tried.** Naming every series that is back after one export without it. That named the loss, and for good also a gauge that was not observed once, and a series that a processor had filtered by its value.
 
 **Test.** `TestTheLostHalfOfAFirstSplitExportIsCleanLikeAnEnding` shows that both histories send the same bytes, and pins the answer. `TestTheLostHalfOfAFirstSplitExportIsNamed` and `TestTheLostPartOfAnExportIsNamedAsSoonAsTheNextShowsASplit` have the time after that.
+A sender that [filters a scraper's own series by value](a-filtered-zero-proved-a-split.md) passes for one that splits, so one case of `TestAnExporterThatFiltersDurationsDoesNotPassForOneThatSplits` is expected to fail.
 
 **Cost.** The rule is part of format 5, and its two additions of format 7.
 

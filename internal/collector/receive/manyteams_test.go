@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 
 	"vouch/internal/storage/roster/via"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 func TestARefusedUpFailsHoweverManyTargetsOtherTeamsHaveThere(t *testing.T) {
@@ -45,28 +47,30 @@ func TestARefusedUpFailsHoweverManyTargetsOtherTeamsHaveThere(t *testing.T) {
 	}
 }
 
+// scrapeNamesake pushes a scrape of a target that only one label tells from another.
+func (g *gateway) scrapeNamesake(label, is string, up float64, load ...float64) {
+	g.pushHealthy(3)
+	now := time.Now().UnixMilli() - 123
+	for _, v := range load {
+		g.write(http.StatusNoContent, "", sample(now, v, "__name__", "load", "instance", "a", "job", "j", "k", "v", label, is))
+	}
+	g.write(http.StatusForbidden, "only team", sample(now, up, "__name__", "up", "instance", "a", "job", "j", label, is))
+}
+
 func TestATeamsTargetFailsBesideItsNamesake(t *testing.T) {
 	for _, up := range []float64{0, 1} {
 		synctest.Test(t, func(t *testing.T) {
 			g := newTeamsGateway(t)
 			g.cluster.SetTeams(`{k="v"}`)
-			scrape := func(path string, up float64, load ...float64) {
-				g.pushHealthy(3)
-				now := time.Now().UnixMilli() - 123
-				for _, v := range load {
-					g.write(http.StatusNoContent, "", sample(now, v, "__name__", "load", "instance", "a", "job", "j", "k", "v", "path", path))
-				}
-				g.write(http.StatusForbidden, "only team", sample(now, up, "__name__", "up", "instance", "a", "job", "j", "path", path))
-			}
 			for n := range 80 {
-				scrape("other", 1, 1)
+				g.scrapeNamesake("path", "other", 1, 1)
 				switch {
 				case n < 10:
-					scrape("one", 1, 1)
+					g.scrapeNamesake("path", "one", 1, 1)
 				case n == 10:
-					scrape("one", up, math.Float64frombits(value.StaleNaN))
+					g.scrapeNamesake("path", "one", up, math.Float64frombits(value.StaleNaN))
 				default:
-					scrape("one", up)
+					g.scrapeNamesake("path", "one", up)
 				}
 			}
 			if named := g.cluster.NamedAt("a", time.Now().UnixMilli()-20_000); named != (up == 0) {
@@ -168,4 +172,39 @@ func TestARefusedUpRecoversUnderNewLabelsWithoutAMarker(t *testing.T) {
 			t.Errorf("whether it is named is %t for the failure, and %t now", then, still)
 		}
 	})
+}
+
+func TestATeamsFailureStaysNamedIfANamesakeBeginsWhileItsSenderIsPaused(t *testing.T) {
+	for _, paused := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			g := newTeamsGateway(t)
+			g.cluster.SetTeams(`{k="v"}`)
+			for n := range 90 { // A series that a recovery lacks is named for five minutes anyway.
+				switch {
+				case n < 10:
+					g.scrapeNamesake("cluster", "old", 1, 1)
+				case n == 10:
+					g.scrapeNamesake("cluster", "old", 0, math.Float64frombits(value.StaleNaN))
+				case paused && 15 <= n && n < 25:
+					g.pushHealthy(3)
+				default:
+					g.scrapeNamesake("cluster", "old", 0)
+				}
+				if n < 15 {
+					g.pushHealthy(3)
+				} else {
+					g.scrapeNamesake("cluster", "new", 1, 1)
+				}
+			}
+			var symptom error
+			if !g.cluster.NamedAt("a", time.Now().UnixMilli()-20_000) {
+				symptom = errors.New("the failure is clean")
+			}
+			if paused {
+				testkit.KnownIssue(t, "a-namesake-takes-over-a-paused-failure", symptom)
+			} else if symptom != nil {
+				t.Error(symptom)
+			}
+		})
+	}
 }

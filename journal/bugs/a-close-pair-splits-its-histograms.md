@@ -1,0 +1,11 @@
+# A healthy pair whose scrapes are close together splits its histograms (open)
+
+**How it showed.** A real pair scraped 40 hosts every 15 s, with four queues each. After one failed scrape, three hosts were named as a `gap` and withheld. They still were 200 s later, when the run ended. A histogram's first scrape can begin it too.
+
+**Found by.** A tester of [the fix that names split buckets](a-failover-splits-a-histogram.md). Before that fix the same mixed buckets were clean, so it stays.
+
+**Cause.** The replicas scrape within about a second of each other, and their queues flush at different times. Where the buckets begin or resume, each replica publishes some of them. The later one then leads, but the earlier one goes on publishing its own, and every scrape is named as split.
+
+**Fix.** None.
+
+**Test.** One case of `TestAHealthyPairsHistogramIsCleanLongAfterAFailedScrape` is expected to fail.
