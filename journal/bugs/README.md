@@ -199,6 +199,7 @@ An entry's title says whether it is still open, and [the known issues](../../REA
 - [A failover takes a histogram's buckets and its count from two replicas](a-failover-parts-buckets-from-their-count.md)
 - [A healthy pair whose scrapes are close together splits its histograms](a-close-pair-splits-its-histograms.md)
 - [A team's new target takes over the failure of a namesake whose sender is paused](a-namesake-takes-over-a-paused-failure.md)
+- [A team's target that fails during an upgrade stays failing](an-upgrade-leaves-a-teams-target-failing.md)
 - [A series that ended while a pair's leader was cut off had its host withheld](an-ending-during-a-cut-is-named.md)
 - [A replica's late queue can revise a clean answer beside a collector](a-late-queue-revises-an-answer.md)
 - [A healthy pair can be named while series come and go](a-healthy-pair-is-named.md)
