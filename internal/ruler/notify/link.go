@@ -66,6 +66,7 @@ type said struct {
 // A word is the last that a link has posted on one alert.
 type word struct {
 	*message
+	newsAt     time.Time // when it was last accepted as news, and not as a repeat
 	answeredAt time.Time // zero if the post failed, and so may or may not have arrived
 	refusals   int       // of posts that had only this alert
 	among      int       // while it is a suspect, the most alerts that a post with it may have
@@ -330,6 +331,9 @@ func (l *link) postAlerts(ctx context.Context, some []*message, p payload) error
 		w := l.told[m.key]
 		if err == nil {
 			l.noteAccepted(w, m)
+			if m.owed || w.message != nil && w.status != m.status {
+				w.newsAt = answeredAt
+			}
 		}
 		w.settled = err == nil || w.settles(m)
 		w.message, w.answeredAt = m, answeredAt

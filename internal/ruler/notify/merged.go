@@ -42,7 +42,7 @@ func (w word) endedBefore(m *message) bool {
 func (l *link) noteAccepted(last word, m *message) {
 	switch {
 	case !l.isNext(last, m) || !last.endedBefore(m):
-	case m.displaces == nil && time.Since(last.answeredAt).Milliseconds() < min(moment, m.startsAt-last.endsAt-moment):
+	case m.displaces == nil && time.Since(last.newsAt).Milliseconds() < min(moment, m.startsAt-last.endsAt-moment):
 		l.merged[m.key] = merger{start: m.startsAt}
 	default:
 		l.destination.noteDistinct(m)
