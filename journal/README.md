@@ -181,6 +181,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 - [promise-check-11](promise-check-11.md): the check of slabs, programs, zones and teams, with random queries beside Prometheus
 - [promise-check-12](promise-check-12.md): the last check of 0.4.0, with every scenario, seeded bug and reproduction, and a double count after forgetting
 - [promise-check-13](promise-check-13.md): checks of 0.5 between its fixes
+- [The last check of 0.5](promise-check-14.md)
 - [small-print](small-print.md): the limits of 0.2 that took back a promise, and what became of each
 - [changed-checks](changed-checks.md): a second reading of the checks that changed in 0.3.0, and which of them are weaker than they should be
 - [changed-checks-2](changed-checks-2.md): the same for the checks that were changed after that reading

@@ -6,7 +6,7 @@
 
 **Cause.** The replicas scrape within about two seconds of each other, and their queues flush at different times. Where the buckets begin or resume, each replica publishes some of them. The later one then leads, but the earlier one goes on publishing its own, and every scrape is named as split.
 
-**Fix.** None is in. One was tried, on the branch `k1-try`: a bucket yields to its leader's later value if the leader has begun to publish that scrape.
+**Fix.** None is in. One was tried: a bucket yields to its leader's later value if the leader has begun to publish that scrape.
 Of 256 orders in which the queues may flush, 50 were named before, and none after. In one run on real processes, 4 of 30 hosts were refused before, and none after. One first scrape was still split.
 The tests of the roster, the queries and the generated worlds showed no harm. It came too late for the simulator, a real pair and an independent test.
 

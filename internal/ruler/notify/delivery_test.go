@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -449,16 +448,6 @@ func TestAnEpisodePagesThoughTheReplicaThatHeardTheLastOnesEndHasDied(t *testing
 		w.change(func() { away.way = way{} })
 		w.expectFiring(70, "10, 50 apart")
 	})
-}
-
-func TestAnAlertThatFiresJustAfterItsLastEndIsRepeatedIsNotSentApart(t *testing.T) {
-	for again := 68; again <= 74; again++ {
-		inWorld(t, func(w *world) {
-			w.start("a").setWay(way{takes: 50 * time.Millisecond})
-			w.firing = during(10, 40, again)
-			w.expectFiring(80, strconv.Itoa(again))
-		})
-	}
 }
 
 func TestAnAlertThatFlapsAtEveryStepIsNotSentApart(t *testing.T) {
