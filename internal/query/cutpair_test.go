@@ -206,12 +206,13 @@ func TestALeadersBacklogRevisesNoAnswerJustAfterItsStandbys(t *testing.T) {
 }
 
 func TestAStandbysBacklogRevisesNoAnswerAtALongIntervalOrWithTwoJobs(t *testing.T) {
-	const entry = "the-seal-misses-some-stand-ins"
 	t.Run("60 s", func(t *testing.T) {
 		all := asTheyArrive(
 			cutReplica{5000, 195_000, 270_000, xOfTime}.scrapes(t, 1, upOfA, 60_000, 300_000),
 			cutReplica{40_000, 195_000, 250_000, xOfTime}.scrapes(t, 2, upOfA, 60_000, 300_000))
-		testkit.KnownIssue(t, entry, newScene(t).revisionOf(all, "sum(x)", 237, 248))
+		if err := newScene(t).revisionOf(all, "sum(x)", 237, 248); err != nil {
+			t.Error(err)
+		}
 	})
 	t.Run("two jobs", func(t *testing.T) {
 		const otherUp = "up{instance='a',job='k'} "
@@ -220,6 +221,16 @@ func TestAStandbysBacklogRevisesNoAnswerAtALongIntervalOrWithTwoJobs(t *testing.
 			scrapesOfPair(t, cutReplica{15_000, 78_000, 125_000, xOfTime}, cutReplica{8000, 46_000, 99_000, xOfTime}),
 			cutReplica{1000, 78_000, 125_000, y}.scrapes(t, 1, otherUp, 15_000, 180_000),
 			cutReplica{14_000, 46_000, 99_000, y}.scrapes(t, 2, otherUp, 15_000, 180_000))
-		testkit.KnownIssue(t, entry, newScene(t).revisionOf(all, "sum(x)", 86, 97))
+		testkit.KnownIssue(t, "the-seal-misses-some-stand-ins", newScene(t).revisionOf(all, "sum(x)", 86, 97))
 	})
+}
+
+// Nothing is late or cut off. The leader stops after 245 s, and its standby scrapes 40 s after it.
+func TestARollingRestartOfAPairRevisesNoAnswer(t *testing.T) {
+	all := asTheyArrive(
+		cutReplica{first: 5000, series: xOfTime}.scrapes(t, 1, upOfA, 60_000, 300_000),
+		cutReplica{first: 45_000, series: xOfTime}.scrapes(t, 2, upOfA, 60_000, 400_000))
+	if err := newScene(t).revisionOf(all, "sum(x)", 290, 310); err != nil {
+		t.Error(err)
+	}
 }

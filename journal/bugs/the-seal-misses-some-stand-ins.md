@@ -6,6 +6,6 @@
 
 **Cause.** `beforeStandIn` holds the seal only for intervals up to 40 s. It also works out one turn for each replica, from its newest sample, and so misses those of its other targets.
 
-**Fix.** None has been tried. To hold the seal at 60 s would make every answer up to 30 s older. Two jobs need a turn for each target.
+**Fix.** The seal is now held at intervals up to 60 s, which makes such a pair's answers up to 30 s older. At 60 s no cut was needed: a rolling restart changed a clean 240 to 280 on real processes. The last scrape of a backlog holds the seal too. Longer intervals and two jobs need a turn for each target.
 
-**Test.** `TestAStandbysBacklogRevisesNoAnswerAtALongIntervalOrWithTwoJobs` is expected to fail.
+**Test.** `TestAStandbysBacklogRevisesNoAnswerAtALongIntervalOrWithTwoJobs` is expected to fail with two jobs. `TestARollingRestartOfAPairRevisesNoAnswer` and `TestTheLastScrapeOfABacklogHoldsTheSeal` hold what is fixed.
