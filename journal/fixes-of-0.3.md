@@ -79,7 +79,7 @@ Format 5 changed while this version was being made. This version does not start 
 - A pusher's lost samples are named also just after a late sample, and just after its first scrape. A changed interval, or a sender's stall of a second, leaves no gap, and a slow job's new series is not overdue by a quick one's interval.
 - A failed scrape is named though its series follow one replica of a pair and its `up` the other, and though its series came back before its first `up` arrived.
 - Answers wait for a slow scrape, and for [targets that date their own samples](../docs/collectors.md#scraping), which are no longer named while healthy.
-- A pushed stale marker is [a failure until its scrape's `up` shows otherwise](../internal/storage/roster/README.md#failed-scrapes), whatever their labels, order or age. A gateway tells a producer of a failure that another's `up` shows.
+- A pushed stale marker is [a failure until its scrape's `up` shows otherwise](../internal/roster/README.md#failed-scrapes), whatever their labels, order or age. A gateway tells a producer of a failure that another's `up` shows.
 - A push from a host's token is marked as such, and its failures are matched with no other producer's markers.
 - A pusher's long gaps are named at once, and taken back if they prove to be its interval, which takes ten. A series takes 8 bytes more in the roster.
 - Every answer that reads time which a restore or a recovery may have lost has a warning, and alerting rules take that time as unknown.

@@ -31,7 +31,7 @@ Its snapshot was refused for damage elsewhere, which it could not repair before 
 | Lend only for producers with no late batch since | The record that needs the loan is often just such a batch |
 | **The borrower cuts at its own newest time for the producer, and the lender saves its list of late batches with each checkpoint** | Chosen. The list is kept for as long as the log has those records, so a long outage does not expire it either |
 
-[lend.go](../internal/storage/roster/lend.go) has it. The list adds at most 8 MiB to a checkpoint. A replica still needs a snapshot if its position is before a deletion, or before what fitted in that list.
+[lend.go](../internal/roster/lend.go) has it. The list adds at most 8 MiB to a checkpoint. A replica still needs a snapshot if its position is before a deletion, or before what fitted in that list.
 
 ## What was weighed
 

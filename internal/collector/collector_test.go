@@ -22,7 +22,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 
 	"vouch/internal/collector/shardtest"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
 	"vouch/tools/testkit"
 )

@@ -12,7 +12,7 @@ import (
 	"vouch/internal/promql/summary"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/cut"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/storage/slabs/block"

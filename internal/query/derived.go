@@ -14,7 +14,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/ownseries"
 	"vouch/internal/query/recording"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/refusal"
 )
 

@@ -18,9 +18,9 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/mirror/mirrortest"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/refusal"
 )

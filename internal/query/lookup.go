@@ -21,8 +21,8 @@ import (
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/recording/tile"
 	"vouch/internal/query/spread"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/meter"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )

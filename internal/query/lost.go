@@ -11,7 +11,7 @@ import (
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/gaps"
 	"vouch/internal/query/ownseries"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 

@@ -21,8 +21,8 @@ import (
 	"vouch/internal/query/recall"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/scopes"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/exact"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/refusal"
 )

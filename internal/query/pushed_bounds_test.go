@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/query/querytest"
-	"vouch/internal/storage/roster"
+	"vouch/internal/roster"
 	"vouch/internal/wire/batch"
 )
 

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"vouch/internal/query/querytest"
-	"vouch/internal/storage/roster"
-	"vouch/internal/storage/roster/quota"
+	"vouch/internal/roster"
+	"vouch/internal/roster/quota"
 	"vouch/internal/wire/batch"
 )
 

@@ -13,7 +13,7 @@ import (
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/ownseries"
 	"vouch/internal/query/reading"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )

@@ -15,7 +15,7 @@ import (
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/recording/tile"
 	"vouch/internal/query/spread"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 )
 
 // stepsOf returns a request for the steps of one rule, as a client with some options reads them.

@@ -20,8 +20,8 @@ import (
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/recording/tile"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/exact"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/refusal"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/plan"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/storage/shard"
 )
 

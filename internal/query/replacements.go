@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"vouch/internal/query/coverage"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"vouch/internal/query/coverage"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )

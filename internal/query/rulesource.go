@@ -13,10 +13,10 @@ import (
 	"vouch/internal/query/reading"
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/rulebook"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/rawstore"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )

@@ -13,7 +13,7 @@ import (
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/spread"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/meter"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/team"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"vouch/internal/query/querytest"
-	"vouch/internal/storage/roster"
-	"vouch/internal/storage/roster/quota"
+	"vouch/internal/roster"
+	"vouch/internal/roster/quota"
 	"vouch/internal/wire/batch"
 )
 

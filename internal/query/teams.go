@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/certificate"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 )
 
 // A team's answer can lack what is another's: behind a rule of the cluster's, or where a limit has refused series that nobody

@@ -8,8 +8,8 @@ import (
 	"weak"
 
 	"vouch/internal/query/recording"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/exact"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 )
 

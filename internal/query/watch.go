@@ -13,7 +13,7 @@ import (
 	"vouch/internal/query/reading"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/scopes"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )

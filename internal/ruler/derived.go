@@ -14,10 +14,10 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/ownseries"
 	"vouch/internal/query/unconfirmed"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/builtin"
 	"vouch/internal/ruler/rule"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )

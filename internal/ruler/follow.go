@@ -6,8 +6,8 @@ import (
 
 	"vouch/internal/log/shardlog"
 	"vouch/internal/log/statelog"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/ruler/alert"
-	"vouch/internal/storage/roster/rosterview"
 )
 
 const (

@@ -14,9 +14,9 @@ import (
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/pinned"
 	"vouch/internal/query/recording/rulebook"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/refusal"
 )
 

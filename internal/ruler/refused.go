@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/sched/pause"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 )
 

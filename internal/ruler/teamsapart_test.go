@@ -10,9 +10,9 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
 	"vouch/internal/query/recording/rulebook"
+	"vouch/internal/roster/quota"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/ruler/alert"
-	"vouch/internal/storage/roster/quota"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/team"
 	"vouch/internal/wire/apiv1"
 )

@@ -16,10 +16,10 @@ import (
 
 	"vouch/internal/log/placement"
 	"vouch/internal/query"
+	"vouch/internal/roster"
 	"vouch/internal/ruler"
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/memory"
-	"vouch/internal/storage/roster"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/storage/store"
 	"vouch/internal/storage/store/retention"

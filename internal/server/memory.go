@@ -7,10 +7,10 @@ import (
 
 	"vouch/internal/log/placement"
 	"vouch/internal/promql/program"
+	"vouch/internal/roster"
+	"vouch/internal/roster/quota"
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/server/capacity"
-	"vouch/internal/storage/roster"
-	"vouch/internal/storage/roster/quota"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/team"
 )

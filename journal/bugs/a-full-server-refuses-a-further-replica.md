@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Test.** `TestAFullServerTakesKnownSeriesFromAFurtherReplica` in `internal/storage/roster` is expected to fail.
+**Test.** `TestAFullServerTakesKnownSeriesFromAFurtherReplica` in `internal/roster` is expected to fail.

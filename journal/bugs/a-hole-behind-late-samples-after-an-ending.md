@@ -10,6 +10,6 @@ Random histories in random orders then showed more of the kind: a marker in a ho
 **Fix.** The time for which a pushed series was away is kept for as long as `--max-late` takes samples. A late sample in it makes the rest a gap, and a late marker that proves to be an ending makes the gap after it time away. Markers are read again when a hole in their `up` comes to light, and a series keeps the interval that it is held to across an ending.
 That takes a series that [has shown its interval](a-hole-among-the-first-samples-to-arrive.md), and has not lost it again by being [given up twice running](a-series-that-was-given-up-lost-its-interval.md).
 
-**Test.** `TestWhatIsMissingIsNamedInWhateverOrderTheRestArrives` in `internal/storage/roster`, `TestAHoleBehindLateSamplesOfASeriesThatHadEndedIsNamed` and `TestAHoleInTheBacklogOfASeriesThatWasGivenUpIsNamedInLaterWindows`.
+**Test.** `TestWhatIsMissingIsNamedInWhateverOrderTheRestArrives` in `internal/roster`, `TestAHoleBehindLateSamplesOfASeriesThatHadEndedIsNamed` and `TestAHoleInTheBacklogOfASeriesThatWasGivenUpIsNamedInLaterWindows`.
 
 **Cost.** It takes format 5, and 24 bytes for each such time. A producer keeps the newest 256, and one more for each of its series.

@@ -8,6 +8,6 @@
 
 **Fix.** A host with eight ports or more in a shard shares the bounds among them. A shard keeps two million endings, and four for each of its series. Beyond that its oldest cuts expire.
 
-**Test.** `TestWhatIsHeldForReplicasIsBoundedForAllOfAHostsPorts` in `internal/query`, and `TestSeriesThatKeepEndingAndResumingExpireCutsRatherThanFillTheMemory` in `internal/storage/roster`.
+**Test.** `TestWhatIsHeldForReplicasIsBoundedForAllOfAHostsPorts` in `internal/query`, and `TestSeriesThatKeepEndingAndResumingExpireCutsRatherThanFillTheMemory` in `internal/roster`.
 
 **Cost.** The first holds from format 5. Under such a flood a cut may last as little as 14 s, and is then refused as `cut_expired`.

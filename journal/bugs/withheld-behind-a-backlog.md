@@ -8,4 +8,4 @@
 
 **Fix.** It also does so whenever the producer's newest sample has moved on by 30 to 45 s, and every 5 s while one queue is far behind the others.
 
-**Test.** `TestABacklogInPiecesLeavesFewCatalogsAndThenNoAbsence` in `internal/storage/roster`. It had demanded at most 4 catalogs for 500 s of backlog, which only the bug could meet. It now allows 13, and demands that nothing is named a minute behind the slowest queue.
+**Test.** `TestABacklogInPiecesLeavesFewCatalogsAndThenNoAbsence` in `internal/roster`. It had demanded at most 4 catalogs for 500 s of backlog, which only the bug could meet. It now allows 13, and demands that nothing is named a minute behind the slowest queue.

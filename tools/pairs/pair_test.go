@@ -32,10 +32,11 @@ func named(metric string) labels.Labels {
 func push(rig *querytest.Rig, scrapes ...scrape) {
 	var up, count, gauge []promql.FPoint
 	for _, s := range scrapes {
-		ok := 1.0
-		if !s.failed {
-			gauge = append(gauge, promql.FPoint{T: start + s.t, F: float64(s.t)})
-		} else if ok = 0; s.marks {
+		ok := 0.0
+		switch {
+		case !s.failed:
+			ok, gauge = 1, append(gauge, promql.FPoint{T: start + s.t, F: float64(s.t)})
+		case s.marks:
 			gauge = append(gauge, promql.FPoint{T: start + s.t, F: math.Float64frombits(value.StaleNaN)})
 		}
 		up, count = append(up, promql.FPoint{T: start + s.t, F: ok}), append(count, promql.FPoint{T: start + s.t, F: ok})

@@ -16,8 +16,8 @@ import (
 
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
+	"vouch/internal/roster"
 	"vouch/internal/storage/rawstore"
-	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"

@@ -15,7 +15,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/plan"
-	"vouch/internal/storage/roster"
+	"vouch/internal/roster"
 	"vouch/internal/wire/batch"
 	"vouch/tools/faults/produced"
 )

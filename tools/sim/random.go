@@ -7,7 +7,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/plan"
-	"vouch/internal/storage/roster"
+	"vouch/internal/roster"
 	"vouch/tools/sim/oracle"
 )
 

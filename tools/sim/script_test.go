@@ -18,7 +18,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/collector/stream"
 	"vouch/internal/promql/plan"
-	"vouch/internal/storage/roster"
+	"vouch/internal/roster"
 	"vouch/internal/wire/batch"
 	"vouch/tools/sim/oracle"
 )

@@ -9,10 +9,10 @@ import (
 
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
+	"vouch/internal/roster/evidence"
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/mirror/mirrortest"
-	"vouch/internal/storage/roster/evidence"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"

@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/storage/roster/evidence"
+	"vouch/internal/roster/evidence"
 )
 
 func (r *replica) noteEffect(e evidence.Effect) {

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/storage/slabs"
 )
 

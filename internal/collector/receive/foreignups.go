@@ -9,8 +9,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
-	"vouch/internal/storage/roster/scrapes"
-	"vouch/internal/storage/roster/via"
+	"vouch/internal/roster/scrapes"
+	"vouch/internal/roster/via"
 	"vouch/internal/wire/batch"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/value"
 
-	"vouch/internal/storage/roster/via"
+	"vouch/internal/roster/via"
 	"vouch/internal/wire/batch"
 	"vouch/tools/testkit"
 )

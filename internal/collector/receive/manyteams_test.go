@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/storage/roster/via"
+	"vouch/internal/roster/via"
 	"vouch/internal/wire/batch"
 	"vouch/tools/testkit"
 )

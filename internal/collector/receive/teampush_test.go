@@ -16,9 +16,9 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/collector/otlpwire"
-	"vouch/internal/storage/roster/rosterview"
-	"vouch/internal/storage/roster/scrapes"
-	"vouch/internal/storage/roster/via"
+	"vouch/internal/roster/rosterview"
+	"vouch/internal/roster/scrapes"
+	"vouch/internal/roster/via"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
 )

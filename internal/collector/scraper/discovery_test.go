@@ -32,7 +32,7 @@ import (
 	"vouch/internal/collector/shardtest"
 	"vouch/internal/collector/spool"
 	"vouch/internal/collector/stream"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/tools/testkit"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/prometheus/prometheus/discovery"
 
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/tools/testkit"
 )
 

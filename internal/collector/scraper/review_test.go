@@ -18,7 +18,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/collector/shardtest"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 

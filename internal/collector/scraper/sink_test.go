@@ -18,7 +18,7 @@ import (
 
 	"vouch/internal/collector/shardtest"
 	"vouch/internal/collector/stream"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 

@@ -16,7 +16,7 @@ import (
 	"vouch/internal/collector/spool"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 

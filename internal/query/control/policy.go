@@ -3,7 +3,7 @@ package control
 import (
 	"context"
 
-	"vouch/internal/storage/roster/quota"
+	"vouch/internal/roster/quota"
 	"vouch/internal/team"
 )
 

@@ -5,7 +5,7 @@ import (
 
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/plan"
-	"vouch/internal/storage/roster/quota"
+	"vouch/internal/roster/quota"
 	"vouch/internal/team"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 

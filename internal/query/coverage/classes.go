@@ -7,7 +7,7 @@ import (
 	"maps"
 	"slices"
 
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 

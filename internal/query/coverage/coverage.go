@@ -11,7 +11,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/function"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 )
 
 // Withheld says that the results that fit Pattern are left out at the steps from From to To.

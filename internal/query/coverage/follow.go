@@ -11,8 +11,8 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/function"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/meter"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 

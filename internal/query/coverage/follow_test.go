@@ -12,8 +12,8 @@ import (
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/querytest"
 	"vouch/internal/query/reading"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/meter"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 

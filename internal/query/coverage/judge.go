@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 

@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/prometheus/schema"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 

@@ -12,9 +12,9 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/querytest"
-	"vouch/internal/storage/roster"
-	"vouch/internal/storage/roster/rostertest"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster"
+	"vouch/internal/roster/rostertest"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 

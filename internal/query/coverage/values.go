@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/prometheus/schema"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 )
 
 // The groups of count_values go by their members' values, which no roster has. Withhold takes all of them for one, and so

@@ -18,8 +18,8 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/meter"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )

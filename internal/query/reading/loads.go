@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"vouch/internal/promql/function"
 	"vouch/internal/query/coverage"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 

@@ -3,7 +3,7 @@ package reading
 import (
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 

@@ -8,8 +8,8 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/partial"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/meter"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 

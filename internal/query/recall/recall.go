@@ -16,9 +16,9 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/forms"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/meter"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )

@@ -9,9 +9,9 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/meter"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 

@@ -13,8 +13,8 @@ import (
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/forms"
 	"vouch/internal/query/wording"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/meter"
-	"vouch/internal/storage/roster/rosterview"
 )
 
 // A State is what the queries with the same selectors know about their producers. Rules that differ

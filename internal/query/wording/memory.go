@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 
 	"vouch/internal/certificate"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 )
 
 const (

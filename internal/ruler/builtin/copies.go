@@ -7,8 +7,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/query"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/ruler/rule"
-	"vouch/internal/storage/roster/rosterview"
 )
 
 // alertsOfPrometheus are what its alerting rules write.

@@ -14,9 +14,9 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
 	"vouch/internal/query/ownseries"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
-	"vouch/internal/storage/roster/rosterview"
 )
 
 const (

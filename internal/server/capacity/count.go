@@ -4,7 +4,7 @@ import (
 	"unique"
 
 	"vouch/internal/promql/shape"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/team"
 )
 

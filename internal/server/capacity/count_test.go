@@ -7,8 +7,8 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
-	"vouch/internal/storage/roster"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 

@@ -8,9 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/roster/quota"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/pause"
-	"vouch/internal/storage/roster/quota"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/team"
 )
 

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"vouch/internal/query/querytest"
-	"vouch/internal/storage/roster/quota"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/quota"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/team"
 	"vouch/internal/wire/batch"
 )

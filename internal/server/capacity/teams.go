@@ -7,8 +7,8 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/shape"
-	"vouch/internal/storage/roster/absence"
-	"vouch/internal/storage/roster/quota"
+	"vouch/internal/roster/absence"
+	"vouch/internal/roster/quota"
 	"vouch/internal/team"
 )
 

@@ -5,8 +5,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/storage/roster/rosterview"
-	"vouch/internal/storage/roster/scrapes"
+	"vouch/internal/roster/rosterview"
+	"vouch/internal/roster/scrapes"
 	"vouch/internal/wire/apiv1"
 )
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"vouch/internal/query/querytest"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/team"
 	"vouch/internal/wire/apiv1"
 )

@@ -5,7 +5,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/shape"
-	"vouch/internal/storage/roster"
+	"vouch/internal/roster"
 )
 
 // A collector could send partials that are not those of its samples. So a task sometimes computes a producer's steps

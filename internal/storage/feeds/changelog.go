@@ -8,7 +8,7 @@ import (
 	"sort"
 	"sync"
 
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 

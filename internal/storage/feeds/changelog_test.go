@@ -8,7 +8,7 @@ import (
 	"sync"
 	"testing"
 
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 )
 
 func TestBothWaysThroughTheChangeLogFindWhatAListHas(t *testing.T) {

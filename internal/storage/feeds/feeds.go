@@ -14,7 +14,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/program"
 	"vouch/internal/promql/shape"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 

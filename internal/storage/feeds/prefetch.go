@@ -1,6 +1,6 @@
 package feeds
 
-import "vouch/internal/storage/prefetch"
+import "vouch/internal/prefetch"
 
 // Prefetch asks for the memory that Added will need for a producer, so many loads deep. Only the goroutine that applies the log may call it.
 func (f *Feeds) Prefetch(index, depth int) {

@@ -9,8 +9,8 @@ import (
 	"io"
 	"time"
 
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/pause"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 )
 

@@ -17,9 +17,9 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/promql/plan"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/remoteraw"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
 )

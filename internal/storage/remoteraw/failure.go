@@ -6,7 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/refusal"
 )
 

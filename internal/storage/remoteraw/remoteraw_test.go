@@ -19,9 +19,9 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/remoteraw"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/refusal"
 )

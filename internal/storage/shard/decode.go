@@ -4,8 +4,8 @@ import (
 	"iter"
 	"slices"
 
-	"vouch/internal/storage/prefetch"
-	"vouch/internal/storage/roster"
+	"vouch/internal/prefetch"
+	"vouch/internal/roster"
 	"vouch/internal/wire/batch"
 )
 

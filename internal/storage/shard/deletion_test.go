@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/storage/rawstore"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )

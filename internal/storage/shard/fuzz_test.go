@@ -19,9 +19,9 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
+	"vouch/internal/roster"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/storage/rawstore"
-	"vouch/internal/storage/roster"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )

@@ -11,10 +11,10 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/roster"
+	"vouch/internal/roster/evidence"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/storage/rawstore"
-	"vouch/internal/storage/roster"
-	"vouch/internal/storage/roster/evidence"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 

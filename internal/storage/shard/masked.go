@@ -14,9 +14,9 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/window"
+	"vouch/internal/roster"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/storage/rawstore"
-	"vouch/internal/storage/roster"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/shard/senders"
 	"vouch/internal/wire/batch"
 )

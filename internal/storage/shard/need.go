@@ -9,8 +9,8 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/promql/plan"
-	"vouch/internal/storage/roster"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
 )

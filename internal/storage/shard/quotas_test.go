@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/storage/roster"
-	"vouch/internal/storage/roster/quota"
+	"vouch/internal/roster"
+	"vouch/internal/roster/quota"
 	"vouch/internal/wire/batch"
 )
 

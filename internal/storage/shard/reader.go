@@ -11,8 +11,8 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/turns"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/slabs"
 )
 

@@ -12,8 +12,8 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/shape"
 	"vouch/internal/promql/window"
+	"vouch/internal/roster"
 	"vouch/internal/storage/rawstore"
-	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard/senders"
 )
 

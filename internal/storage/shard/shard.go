@@ -10,11 +10,11 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/shape"
+	"vouch/internal/roster"
+	"vouch/internal/roster/evidence"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/storage/feeds"
 	"vouch/internal/storage/rawstore"
-	"vouch/internal/storage/roster"
-	"vouch/internal/storage/roster/evidence"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
 )

@@ -4,8 +4,8 @@ import (
 	"sync/atomic"
 
 	"vouch/internal/promql/plan"
-	"vouch/internal/storage/roster"
-	"vouch/internal/storage/roster/rosterview"
+	"vouch/internal/roster"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/storage/slabs"
 )
 

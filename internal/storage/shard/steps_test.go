@@ -19,7 +19,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/summary"
 	"vouch/internal/query/querytest"
-	"vouch/internal/storage/roster"
+	"vouch/internal/roster"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/storage/slabs/block"
 	"vouch/internal/wire/batch"

@@ -11,7 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 
-	"vouch/internal/storage/roster"
+	"vouch/internal/roster"
 	"vouch/internal/wire/batch"
 )
 

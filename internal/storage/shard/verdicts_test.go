@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
-	"vouch/internal/storage/roster"
+	"vouch/internal/roster"
 	"vouch/internal/wire/batch"
 )
 

@@ -14,8 +14,8 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/shape"
+	"vouch/internal/roster"
 	"vouch/internal/storage/rawstore"
-	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )

@@ -23,8 +23,8 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/program"
 	"vouch/internal/promql/shape"
+	"vouch/internal/roster"
 	"vouch/internal/storage/rawstore"
-	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )

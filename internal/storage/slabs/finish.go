@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"vouch/internal/promql/cells"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/storage/feeds"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/storage/slabs/block"
 )
 

@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 
 	"vouch/internal/promql/plan"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/feeds"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/storage/feeds"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 

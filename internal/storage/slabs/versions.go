@@ -1,6 +1,6 @@
 package slabs
 
-import "vouch/internal/storage/roster/rosterview"
+import "vouch/internal/roster/rosterview"
 
 // versionLife is how long replaced steps stay readable, in milliseconds. A query's cut is older than the newest round when its read arrives.
 // While they are few, they stay for as long as a cut can be repeated.

@@ -10,10 +10,10 @@ import (
 	"slices"
 	"time"
 
+	"vouch/internal/roster"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/backup"
 	"vouch/internal/storage/rawstore"
-	"vouch/internal/storage/roster"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 )

@@ -21,7 +21,7 @@ import (
 
 	"vouch/internal/log/shardlog"
 	"vouch/internal/promql/plan"
-	"vouch/internal/storage/roster"
+	"vouch/internal/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"

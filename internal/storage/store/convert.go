@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"vouch/internal/log/shardlog"
+	"vouch/internal/roster"
 	"vouch/internal/sched/pause"
-	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/store/inventory"
 	"vouch/internal/storage/store/logrecord"

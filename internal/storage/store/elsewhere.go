@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/pause"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 

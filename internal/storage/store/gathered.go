@@ -4,8 +4,8 @@ import (
 	"context"
 	"sync"
 
+	"vouch/internal/roster"
 	"vouch/internal/sched/pause"
-	"vouch/internal/storage/roster"
 	"vouch/internal/storage/store/logrecord"
 	"vouch/internal/storage/store/logwriter"
 )

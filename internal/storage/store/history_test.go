@@ -15,9 +15,9 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/log/shardlog"
+	"vouch/internal/roster"
 	"vouch/internal/storage/backup"
 	"vouch/internal/storage/rawstore"
-	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )

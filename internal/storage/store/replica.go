@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"vouch/internal/log/shardlog"
+	"vouch/internal/roster"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/rawstore"
-	"vouch/internal/storage/roster"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/store/inventory"
 	"vouch/internal/storage/store/logwriter"

@@ -1,6 +1,6 @@
 package store
 
-import "vouch/internal/storage/roster/rosterview"
+import "vouch/internal/roster/rosterview"
 
 // Rosters returns those of all shards, owned or mirrored, without confirming that they are current. One that this
 // server does not have yet is nil.

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"vouch/internal/storage/roster"
+	"vouch/internal/roster"
 	"vouch/internal/storage/store/logwriter"
 	"vouch/internal/wire/batch"
 )

@@ -11,9 +11,9 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/plan"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/server/api/call"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 )

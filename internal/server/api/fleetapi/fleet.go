@@ -7,9 +7,9 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/clock"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"

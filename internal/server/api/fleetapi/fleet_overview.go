@@ -13,10 +13,10 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/meter"
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/apiv1"
 )
 

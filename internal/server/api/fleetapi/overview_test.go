@@ -10,10 +10,10 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/server/api/apitest"
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
-	"vouch/internal/storage/roster/rosterview"
 	"vouch/internal/wire/apiv1"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/storage/roster/sendername"
+	"vouch/internal/roster/sendername"
 	"vouch/internal/wire/batch"
 )
 

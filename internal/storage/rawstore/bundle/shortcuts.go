@@ -3,7 +3,7 @@ package bundle
 import (
 	"math/bits"
 
-	"vouch/internal/storage/prefetch"
+	"vouch/internal/prefetch"
 )
 
 // Shortcuts lead from bundles to what a map has for them, in one read of memory where the map takes three. The bundles of a

@@ -16,8 +16,8 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/alike"
 	labelset "vouch/internal/promql/shape"
-	"vouch/internal/storage/alike"
 	"vouch/internal/storage/rawstore/bundle"
 )
 

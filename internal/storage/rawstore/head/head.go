@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sync"
 
-	"vouch/internal/storage/prefetch"
+	"vouch/internal/prefetch"
 	"vouch/internal/storage/rawstore/bundle"
 )
 

@@ -16,7 +16,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/storage/roster/publish"
+	"vouch/internal/roster/publish"
 	"vouch/internal/wire/batch"
 )
 

@@ -5,7 +5,7 @@ import (
 	"reflect"
 	"testing"
 
-	"vouch/internal/storage/roster"
+	"vouch/internal/roster"
 	"vouch/internal/wire/format"
 )
 

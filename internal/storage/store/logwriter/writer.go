@@ -12,11 +12,11 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/log/shardlog"
+	"vouch/internal/roster"
+	"vouch/internal/roster/quota"
 	"vouch/internal/sched/pause"
 	"vouch/internal/sched/share"
 	"vouch/internal/storage/lease"
-	"vouch/internal/storage/roster"
-	"vouch/internal/storage/roster/quota"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/store/logrecord"
 	"vouch/internal/storage/store/uptime"

@@ -1,0 +1,60 @@
+package lane
+
+import (
+	"vouch/internal/promql/engine"
+	"vouch/internal/roster/absence"
+	"vouch/internal/wire/batch"
+)
+
+// backWithin is how long a sender's queues may take after a restore until each has been heard.
+const backWithin = 60_000
+
+// endIfMarkerWasLost is for a pushed series that is late. If the rest of its member is back after a restore, it has most likely ended
+// since the backup. Nobody knows when, so it leaves answers only from the restore on, and counts against no group.
+// But its queue may have stalled, so it stays named for as long as any overdue one.
+func (v *review) endIfMarkerWasLost(i int32) bool {
+	s := v.at(i)
+	if s.heardAt() >= v.Restored || v.collector() != nil || s.has(isUp|stale) || s.imported() || !s.timed() {
+		return false
+	}
+	back := max(v.Restored, v.listening()) + s.interval()
+	if !v.proves || v.carriedOn()[source{v.memberOf(i), v.speaksFor(i), v.job(i), true}] <= back+backWithin || v.judged.Fails(i, s.last) {
+		return false
+	}
+	lost := v.missingOf(i, absence.Gap, v.Restored)
+	v.noted.Add(lost, i)
+	v.doubtLookback(i, batch.Span{From: v.Restored, To: back})
+	if s.last+engine.Lookback.Milliseconds() <= v.Restored { // It has no value that a marker would hide.
+		v.setStatus(s, ended)
+		return true
+	}
+	turns := max(0, v.Restored-1-s.last)/s.interval() + 1
+	end := s.last + turns*s.interval() // On a turn, so that a backlog displaces the marker.
+	v.noted.Add(absence.Extent{Cause: absence.Gap, Span: batch.Span{From: end - 1, To: end}, Untimed: true, Reason: absence.Guessed}, i)
+	v.endBy(i, end, true)
+	return true
+}
+
+// withoutExtras leaves out those of one series' samples that come out of order, and between the turns that a restore has lost.
+// They were sent beside the lost ones, and so make none of them good.
+func (l *Lane) withoutExtras(gap absence.Extent, late []Sample) (onTurns []Sample) {
+	i := late[0].Series
+	if gap.Reason != absence.Lost || gap.Interval == 0 || !l.at(i).remoteWritten() || l.countOf(i) != nil {
+		return late
+	}
+	slack := jitter(gap.Interval)
+	turn := gap.From + slack
+	for _, s := range late {
+		if s.Doubtful && !s.IsMarker() && (max(s.T-turn, turn-s.T)+slack)%gap.Interval > 2*slack {
+			continue
+		}
+		onTurns, turn = append(onTurns, s), s.T
+	}
+	return onTurns
+}
+
+// doubtLookback names a series for some time, and for as long after it as a sample would be read. That counts against no group.
+func (l *Lane) doubtLookback(i int32, span batch.Span) {
+	span.To += endAfter
+	l.noted.Add(absence.Extent{Cause: absence.Gap, Span: span, Untimed: true}, i)
+}

@@ -1,0 +1,220 @@
+package publish_test
+
+import (
+	"flag"
+	"fmt"
+	"iter"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/histogram"
+
+	"vouch/internal/roster/publish"
+	"vouch/tools/testkit"
+)
+
+var oneWorldIn = flag.Int("one-in", 211, "try one world in so many, which should be a prime; 1 tries all, in seven minutes")
+
+// choices yields ways of choosing one number below each bound.
+func choices(bounds ...int) iter.Seq[[]int] {
+	return func(yield func([]int) bool) {
+		total := 1
+		for _, b := range bounds {
+			total *= b
+		}
+		for n := 0; n < total; n += *oneWorldIn {
+			choice, rest := make([]int, len(bounds)), n
+			for i, b := range bounds {
+				choice[i], rest = rest%b, rest/b
+			}
+			if !yield(choice) {
+				return
+			}
+		}
+	}
+}
+
+// A failover is a counter that two replicas read, of which the first goes away. Times are in seconds.
+type failover struct {
+	phase     int64    // of the second replica
+	slow      [2]int64 // from a scrape's beginning to its reading
+	skew      int64    // of the second replica's clock
+	reset     int64    // or 0
+	step      int64    // from one increment to the next
+	outage    int      // see scrapes
+	histogram bool
+	earlier   int64 // a reset before the other, or 0
+}
+
+func (w failover) scrapes(lane int, t int64) bool {
+	switch w.outage {
+	case 1: // One scrape is lost.
+		return lane == 1 || t != 310
+	case 2: // The first replica is back after a while, and then the second dies.
+		return lane == 0 && (t <= 300 || t > 330) || lane == 1 && t < 350
+	}
+	return lane == 1 || t <= 300
+}
+
+func (w failover) read(t int64) (s publish.Sample) {
+	s.F = float64(1e6 + t/w.step)
+	for _, reset := range []int64{w.earlier, w.reset} {
+		if reset != 0 && t >= reset {
+			s.F = float64((t - reset) / w.step)
+		}
+	}
+	if w.histogram {
+		low := float64(int64(s.F) / 2)
+		s.H = &histogram.FloatHistogram{Count: s.F, Sum: s.F, PositiveSpans: []histogram.Span{{Length: 2}}, PositiveBuckets: []float64{low, s.F - low}}
+	}
+	return s
+}
+
+func (w failover) messages() (all []message) {
+	for lane := range 2 {
+		for t := int64(lane) * w.phase; t < 600; t += 10 {
+			if w.scrapes(lane, t) {
+				s := w.read(t + w.slow[lane])
+				s.T = (t + int64(lane)*w.skew) * second
+				all = append(all, message{(t + w.slow[lane]) * second, publish.Lane(lane), 0, s})
+			}
+		}
+	}
+	return all
+}
+
+func countFalls(samples []publish.Sample) (n int) {
+	for i := 1; i < len(samples); i++ {
+		if samples[i].F < samples[i-1].F {
+			n++
+		}
+	}
+	return n
+}
+
+func TestNoFailoverFakesAReset(t *testing.T) {
+	t.Parallel()
+	slow, skews := []int64{0, 4, 9}, []int64{-60, -23, -3, 0, 3, 23, 60}
+	var worlds, gaps, failed int
+	for c := range choices(10, 3, 3, 7, 34, 2, 3, 2) {
+		w := failover{int64(c[0]), [2]int64{slow[c[1]], slow[c[2]]}, skews[c[3]], int64(min(c[4], 1) * (143 + 7*c[4])), int64(1 + 44*c[5]), c[6], c[7] == 1, 0}
+		p := newProducer(named("x_total"))
+		p.play(w.messages())
+		faults := p.faults()
+		if countFalls(p.published(0)) > min(c[4], 1) {
+			faults = append(faults, "a reset is faked")
+		}
+		calm := w.reset == 0 && w.skew == 0 && w.slow == [2]int64{}
+		if calm && len(p.named[0]) > 0 {
+			faults = append(faults, "a calm failover is named")
+		}
+		worlds++
+		if len(p.named[0]) > 0 {
+			gaps++
+		}
+		if len(faults) > 0 {
+			if failed++; failed <= 5 {
+				t.Errorf("%+v: %v, named for %v", w, faults, p.named[0])
+			}
+		}
+	}
+	t.Logf("%d worlds, %d with a named gap, %d failed", worlds, gaps, failed)
+}
+
+func TestAFailoverAfterResetsFakesNoneAndHidesNothingThatIsInOrder(t *testing.T) {
+	t.Parallel()
+	skews, between := []int64{0, 0, -23, -3, 3, 23, 60}, []int64{0, 25, 40, 70, 100, 140}
+	for c := range choices(10, 7, 33, 6, 2, 16) { // The last only makes the choice denser.
+		w := failover{phase: int64(c[0]), skew: skews[c[1]], reset: int64(150 + 7*c[2]), step: 1, outage: c[4]}
+		w.earlier = w.reset - between[c[3]]
+		p := newProducer(named("x_total"))
+		p.play(w.messages())
+		if faults := p.faults(); faults != nil || countFalls(p.published(0)) > 1+min(c[3], 1) {
+			t.Errorf("%+v: %d falls, and the faults %v", w, countFalls(p.published(0)), faults)
+		}
+		if w.skew == 0 && len(p.named[0]) > 0 {
+			t.Errorf("%+v is named for %v", w, p.named[0])
+		}
+	}
+}
+
+func TestAnUntypedCounterIsNoGaugeAfterSomeRestarts(t *testing.T) {
+	w := failover{phase: 8, skew: 9, earlier: 200, reset: 250, step: 1}
+	p := newProducer(named("x"))
+	p.play(w.messages())
+	if falls := countFalls(p.published(0)); falls != 2 {
+		t.Errorf("two resets show as %d", falls)
+	}
+}
+
+func TestAReplicaThatJoinsAfterAResetCanTakeOver(t *testing.T) {
+	all := failover{reset: 250, step: 1}.messages()
+	p := newProducer(named("x_total"))
+	p.play(slices.DeleteFunc(all, func(m message) bool { return m.lane == 1 && m.T < 300*second }))
+	if len(p.published(0)) != 60 || len(p.named[0]) > 0 {
+		t.Errorf("%d of 60 scrapes are published, and %v is named", len(p.published(0)), p.named[0])
+	}
+}
+
+func TestOnlyWhatMayBeACounterIsHeldToItsSeam(t *testing.T) {
+	f := func(metric string, kind model.MetricType, wobbles, wantNamed bool) {
+		t.Helper()
+		var all []message
+		for turn := range int64(30) {
+			v := float64(100 + turn)
+			if wobbles {
+				v = float64(100 + turn%2)
+			}
+			if turn < 20 {
+				all = append(all, punctual(0, 0, turn*10, v))
+			}
+			all = append(all, punctual(1, 0, turn*10+7, v-50))
+		}
+		p := newProducer(named(metric))
+		p.kind = kind
+		p.play(all)
+		if len(p.named[0]) > 0 != wantNamed {
+			t.Errorf("%s of type %q is named for %v", metric, kind, p.named[0])
+		}
+	}
+	f("x", "", false, true)
+	f("x", "", true, false)
+	f("x", model.MetricTypeGauge, false, false)
+	f("x", model.MetricTypeCounter, true, true)
+	f("x", model.MetricTypeSummary, false, false)
+	f("x_count", model.MetricTypeSummary, true, true)
+	f("x_bucket", "", true, true)
+	f("up", "", false, false)
+}
+
+func TestAStandbyThatMissedAResetCanTakeOver(t *testing.T) {
+	t.Parallel()
+	skews, between := []int64{0, 0, -23, -3, 3, 23, 60}, []int64{25, 40, 70}
+	for c := range choices(10, 7, 20, 3, 3, 2, 16) { // The last only makes the choice denser.
+		w := failover{phase: int64(c[0]), skew: skews[c[1]], reset: int64(150 + 7*c[2]), step: 1, outage: c[4]}
+		w.earlier = w.reset - between[c[3]]
+		isMissed := func(m message) bool {
+			return m.lane == 1 && m.arrives < w.reset*second && (m.arrives > (w.earlier-10)*second || c[5] == 1)
+		}
+		p := newProducer(named("x_total"))
+		p.play(slices.DeleteFunc(w.messages(), isMissed))
+		if faults := p.faults(); faults != nil || countFalls(p.published(0)) > 2 {
+			t.Errorf("%+v: %d falls, and the faults %v", w, countFalls(p.published(0)), faults)
+		}
+		if w.skew == 0 && len(p.named[0]) > 0 {
+			t.Errorf("%+v is named for %v", w, p.named[0])
+		}
+	}
+}
+
+func TestAStandbyThatHasNoSignOfAResetCanTakeOver(t *testing.T) {
+	all := failover{phase: 3, reset: 280, step: 1}.messages()
+	p := newProducer(named("x_total"))
+	p.play(slices.DeleteFunc(all, func(m message) bool { return m.lane == 1 && m.T < 300*second }))
+	var symptom error
+	if len(p.named[0]) > 0 {
+		symptom = fmt.Errorf("%d of 60 scrapes are published", len(p.published(0)))
+	}
+	testkit.KnownIssue(t, "a-standby-with-no-sign-of-a-reset", symptom)
+}

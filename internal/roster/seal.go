@@ -1,0 +1,309 @@
+package roster
+
+import (
+	"cmp"
+	"math"
+
+	"vouch/internal/roster/absence"
+	"vouch/internal/roster/evidence"
+	"vouch/internal/roster/lane"
+	"vouch/internal/roster/rosterview"
+	"vouch/internal/wire/batch"
+)
+
+func centisOf(ms int64) rosterview.Centis {
+	return rosterview.Centis(min(max(ms, 0)/10, math.MaxUint16))
+}
+
+// An arrivalStats is how the series of a producer's lanes arrive.
+type arrivalStats struct {
+	delay     rosterview.Centis // the longest usual delay of those that hold its seal
+	lateDelay rosterview.Centis // the same of those that are delayed,
+	lateSeal  int64             // and how far they are complete
+	untimed   bool              // it is absent, and its interval is not known yet
+}
+
+// judge runs a producer's timers.
+func (r *Roster) judge(p *Producer) {
+	if r.keepsGathering(p) {
+		return
+	}
+	if r.keepsWaiting(p) {
+		if p.splice != nil && p.splice.Due() <= r.clock {
+			r.change.mayWait = true
+			r.conclude(p)
+		}
+		return
+	} else if p.postponed != nil {
+		r.conclude(p)
+	}
+	retireAfter := p.Times.Retire.Milliseconds()
+	if p.state == Absent && r.clock > p.heard+retireAfter {
+		r.retire(p)
+	}
+	for s := range p.lanes {
+		switch {
+		case s.ReviewIsDue():
+			r.review(p, s, false)
+		case r.retireFinished(s):
+			r.change.reviewed = true
+		case !p.Shared || s.State() != lane.Absent || s.Progress().Open == 0:
+		case r.clock > s.Progress().Heard+retireAfter:
+			s.Retire(r.clock)
+			r.change.reviewed = true
+		case r.isLeftBehind(p, s.Progress()):
+			r.review(p, s, false)
+		}
+	}
+	if r.change.reviewed || p.splice != nil && p.splice.Due() <= r.clock {
+		r.conclude(p)
+	}
+}
+
+// isLeftBehind reports whether other senders have carried on since a silent one was last reviewed, and that is a while ago.
+func (r *Roster) isLeftBehind(p *Producer, g lane.Progress) bool {
+	const every = 5000
+	return g.Heard < p.heard && g.Reviewed <= p.heard && r.clock >= g.Reviewed+every
+}
+
+// review follows a sender's news, or one of its timers. The producer must then be concluded.
+func (r *Roster) review(p *Producer, s *sender, news bool) {
+	s.Review(news, p.hasLiveLane(s))
+	r.change.reviewed = true
+}
+
+func (p *Producer) hasLiveLane(except *sender) bool {
+	for s := range p.lanes {
+		if s != except && s.State() == lane.Live {
+			return true
+		}
+	}
+	return false
+}
+
+// retire ends all of a producer's series now.
+func (r *Roster) retire(p *Producer) {
+	if p.Through == batch.Never {
+		r.hearUnsaved(p)
+	}
+	for s := range p.lanes {
+		s.Retire(r.clock)
+		s.witnesses, s.contested = nil, false
+	}
+	p.complete = r.clock
+	r.setState(p, Retired)
+	r.change.reviewed = true
+}
+
+// conclude follows whatever has changed a producer's lanes. It publishes what is due, and adds the lanes up to the producer's
+// state, its absences and its seal.
+func (r *Roster) conclude(p *Producer) {
+	switch {
+	case r.isUnmoved(p):
+	case r.change.mayWait && r.putOff(p):
+		r.touch(p)
+	default:
+		r.addUpLanes(p)
+	}
+	r.listChange(p)
+	r.rest(p)
+}
+
+func (r *Roster) decideAndNote(p *Producer) {
+	sofar := r.change.published
+	r.decide(p)
+	if r.change.published > sofar && p.Shared { // The verdict goes by who has published, too.
+		p.Changed = true
+	}
+	r.showElsewhere(p)
+	r.record(p)
+}
+
+func (r *Roster) addUpLanes(p *Producer) {
+	for s := range p.lanes {
+		if p.postponed != nil && s.HasUnreviewedNews() {
+			r.review(p, s, true)
+		}
+	}
+	p.postponed = nil
+	for s := range p.lanes {
+		if p.Shared && p.Changed && s.YieldStrays() {
+			r.review(p, s, false)
+		}
+	}
+	// A silent lane's series are overdue one by one beside a live lane, and otherwise absent with their producer.
+	live := p.hasLiveLane(nil)
+	changed := live != (p.state == Live) || live && p.Changed
+	for s := range p.lanes {
+		if p.Shared && changed && s.State() == lane.Absent && s.Progress().Open > 0 {
+			r.review(p, s, false)
+		}
+	}
+	r.decideAndNote(p)
+	if live && p.state != Live {
+		r.change.revises = true
+		p.Arrived = min(p.Arrived, r.clock-1)
+		p.Returned = r.clock
+	}
+	r.setState(p, p.stateOfLanes())
+	r.addUp(p)
+	p.moveSeal()
+	r.touch(p)
+}
+
+// listChange tells readers of new series and of a revision.
+func (r *Roster) listChange(p *Producer) {
+	c := &r.change
+	if len(c.born) > 0 {
+		r.tell(p, evidence.Effect{Kind: evidence.Born, Columns: c.born, Late: true})
+	}
+	if c.revises && p.state == Live { // What it sends above its seal is no revision, even where answers have been.
+		r.revise(p, min(c.from, p.seal+1))
+	} else if c.revises {
+		r.revise(p, c.from)
+	}
+	*c = change{from: unrevised, born: c.born[:0], unjudged: c.unjudged[:0]}
+}
+
+// stateOfLanes is Live if any lane is, and Retired once some have retired and the rest are owed nothing.
+func (p *Producer) stateOfLanes() State {
+	if p.hasLiveLane(nil) {
+		return Live
+	}
+	retired := p.state == Retired
+	for s := range p.lanes {
+		retired = retired || s.State() == lane.Retired
+	}
+	if retired && p.Active() == 0 {
+		return Retired
+	}
+	return Absent
+}
+
+// moveSeal takes the least of the lanes that are in the producer's own state. It stays below any sample that may yet be published.
+func (p *Producer) moveSeal() {
+	p.arrivalStats = arrivalStats{lateSeal: batch.Forever, untimed: p.state == Absent}
+	if p.state == Retired {
+		p.sealRetired()
+		return
+	}
+	complete := batch.Forever
+	interval := batch.Forever
+	for s := range p.lanes {
+		g := s.Progress()
+		awaited := g.State == lane.Live || p.state == Absent && g.Open > 0 && g.Waits && g.Complete != batch.Never
+		if !awaited || s.spare {
+			continue
+		}
+		complete = min(complete, g.Complete)
+		interval = min(interval, cmp.Or(g.Interval, batch.Forever))
+		p.delay = max(p.delay, centisOf(g.Delay))
+		p.lateDelay = max(p.lateDelay, centisOf(g.LateDelay))
+		p.lateSeal = min(p.lateSeal, g.LateSeal)
+		p.untimed = p.untimed && g.Untimed
+	}
+	if p.splice != nil {
+		complete = min(complete, p.splice.Hold(), p.beforeOpenTurn(), p.beforeStandIn())
+	}
+	if complete != batch.Forever {
+		p.complete = complete
+	}
+	if interval != batch.Forever {
+		p.interval = interval
+	}
+	// No answer has covered the future, so that part of a seal can be taken back when a pusher
+	// turns out to be quicker than its first gap suggested.
+	p.seal = max(min(p.seal, p.Clock), p.complete)
+}
+
+// longestHold bounds how far a silent sender keeps the seal back. Every answer is older by as much.
+const longestHold = 30_000
+
+// beforeOpenTurn is just short of a turn that a silent leader has missed, and that its standby has yet to supply, or else batch.Forever.
+// The leader's backlog would still be published there, so the standby's later turn cannot vouch for it.
+func (p *Producer) beforeOpenTurn() int64 {
+	before := batch.Forever
+	for leader := range p.lanes {
+		own := leader.Progress()
+		if own.State != lane.Absent || own.Open == 0 || own.Interval == 0 || leader.published != own.Newest {
+			continue
+		}
+		missed := absence.ShortOf(own.Newest, own.Interval)
+		standsBy, supplied := false, false
+		for other := range p.lanes {
+			g := other.Progress()
+			if p.splice.AreRivals(leader.number, other.number) {
+				// Once the standby is overdue too, the host is named. Any third sender would otherwise keep all answers waiting.
+				awaited := p.state != Live || g.State == lane.Live && min(g.Complete, g.LateSeal) <= missed+longestHold
+				standsBy = standsBy || awaited && g.Open > 0 && g.Newest > own.Newest && g.Newest+g.Interval <= missed+longestHold
+				supplied = supplied || g.Newest > missed || other.published > leader.published
+			}
+		}
+		if standsBy && !supplied {
+			before = min(before, missed)
+		}
+	}
+	return before
+}
+
+// beforeStandIn is just short of a silent replica's turn that would be published if the other missed its next, or else batch.Forever.
+// It would hold the seal there if it were heard, and its backlog may yet come before the other's turn does.
+func (p *Producer) beforeStandIn() int64 {
+	before := batch.Forever
+	for standby := range p.lanes {
+		own := standby.Progress()
+		if !isReplica(standby) || own.State != lane.Absent || own.Open == 0 || own.Interval == 0 || own.Interval/2 > longestHold {
+			continue
+		}
+		for leader := range p.lanes {
+			g := leader.Progress()
+			isDue := g.State == lane.Live && own.Newest < g.Newest && g.Complete < g.Newest+own.Interval
+			if isDue && isReplica(leader) && p.splice.AreRivals(leader.number, standby.number) {
+				supplied := (g.Newest + own.Interval/2 - own.Newest) / own.Interval // of the standby's turns since its last
+				before = min(before, absence.ShortOf(own.Newest+supplied*own.Interval, own.Interval))
+			}
+		}
+	}
+	return before
+}
+
+// sealRetired has the producer retire with the last of its lanes.
+func (p *Producer) sealRetired() {
+	last := batch.Never
+	for s := range p.lanes {
+		if s.State() == lane.Retired {
+			last = max(last, s.Progress().Complete)
+		}
+	}
+	if last != batch.Never {
+		// A producer whose other series are still being refused has not gone. Their interval is not known, so it may be a minute.
+		for _, s := range p.refused {
+			p.refusedUntil = max(p.refusedUntil, s.last+max(p.interval, lane.FirstInterval))
+		}
+		p.complete = max(last, p.refusedUntil)
+	}
+	p.seal = max(p.seal, p.Through)
+}
+
+// isSpare reports whether answers need not wait for a sender, since another has all of its series and has lacked nothing that this
+// one has yet to send. That is so for a standby that is much later than the other. To wait for such a
+// one would make every answer older, only to spare a failover its revision.
+func (p *Producer) isSpare(s *sender) bool {
+	const muchLater = 10_000
+	if s.within == 0 {
+		return false
+	}
+	own := s.Progress()
+	leads := s.published > own.Newest-3*own.Interval || s.published == own.Newest
+	if leads || min(own.Complete, own.LateSeal) < s.reliedOn {
+		return false
+	}
+	for other := range p.lanes {
+		theirs := other.Progress()
+		slow := max(own.Delay, own.LateDelay) > theirs.Delay+muchLater
+		if s.within>>other.number&1 != 0 && slow && !theirs.Young {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,302 @@
+package roster
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/shape"
+	"vouch/internal/roster/absence"
+	"vouch/internal/roster/evidence"
+	"vouch/internal/roster/lane"
+	"vouch/internal/roster/publish"
+	"vouch/internal/wire/batch"
+)
+
+// A spliceSource shows a producer to its publish.Splice.
+type spliceSource struct {
+	roster   *Roster
+	producer *Producer
+}
+
+func (s spliceSource) Labels(column int32) labels.Labels { return s.producer.name(column) }
+
+func (s spliceSource) Group(column int32) uint64 {
+	l := s.producer.name(column)
+	hash, _ := l.HashForLabels(nil, model.MetricNameLabel, model.JobLabel, batch.SenderShardLabel)
+	return hash + s.producer.Members.Key(l)
+}
+
+func (s spliceSource) Metric(column int32) string {
+	return s.producer.Labels.Shapes()[column].Get(model.MetricNameLabel)
+}
+
+func (s spliceSource) Type(column int32) model.MetricType {
+	kind := model.MetricTypeUnknown
+	for _, m := range s.roster.descriptions.set[s.Metric(column)] {
+		if kind != model.MetricTypeCounter && (m.Team == "" || m.Team == s.roster.quotas.TeamOf(s.producer.name(column))) {
+			kind = model.MetricType(m.Type)
+		}
+	}
+	return kind
+}
+
+func (s spliceSource) Sender(number publish.Lane) publish.Sender {
+	l := s.producer.senders[number]
+	pushes := l.Sender.Kind == evidence.Export || l.Sender.Kind == evidence.Anonymous && !l.Scrapes()
+	collects := l.Sender.Kind == evidence.Collector
+	return publish.Sender{Name: l.Name, Scrapes: !pushes, Replica: isReplica(l), Collects: collects, Exports: l.Sender.Kind == evidence.Export,
+		Imports: l.Sender.Kind == evidence.Import, Gone: collects && l.State() != lane.Live, Claimed: l.IsClaimed(), HeldUp: l.LastHeldUp()}
+}
+
+// lane is nil if it has been forgotten.
+func (s spliceSource) lane(number publish.Lane) *lane.Lane {
+	if int(number) >= len(s.producer.senders) {
+		return nil
+	}
+	return s.producer.senders[number].orNil()
+}
+
+func (s spliceSource) Standing(number publish.Lane, column int32) publish.Standing {
+	return s.lane(number).Standing(column)
+}
+
+func (s spliceSource) EndedBy(number publish.Lane, column int32, marker int64) bool {
+	l := s.lane(number)
+	return l != nil && l.EndedBy(column, marker)
+}
+
+func (s spliceSource) Read(column int32, sender string, span batch.Span) (samples []publish.Sample) {
+	if whole := s.roster.wholeFrom; whole != 0 && span.From < whole {
+		span.From = whole - 1
+	}
+	if span.From >= span.To {
+		return nil
+	}
+	p := s.producer
+	name := p.Labels.Slice(int(column), int(column)+1)
+	refs := []storage.SeriesRef{p.columns.refs.at(column)}
+	if sender != "" {
+		name = name.With(labels.Label{Name: engine.SenderLabel, Value: sender})
+		refs[0] = p.hiddenRef(column, sender)
+	}
+	saved := s.roster.readSaved(name, refs, []int64{span.From}, span.To)[0]
+	samples = slices.Grow(samples, len(saved.Floats)+len(saved.Histograms))
+	for _, point := range saved.Floats {
+		samples = append(samples, publish.Sample{T: point.T, F: point.F})
+	}
+	for _, point := range saved.Histograms {
+		samples = append(samples, publish.Sample{T: point.T, H: point.H.Copy()})
+	}
+	slices.SortFunc(samples, func(a, b publish.Sample) int { return cmp.Compare(a.T, b.T) })
+	return samples
+}
+
+// hiddenRef is zero if it is not known.
+func (p *Producer) hiddenRef(column int32, sender string) storage.SeriesRef {
+	for s := range p.lanes {
+		if s.Name == sender {
+			return s.hidden.at(column)
+		}
+	}
+	return 0
+}
+
+// sentBy looks up what one sender has sent. It reads many series at once, since a retry that costs much more than the push
+// would keep an overloaded server overloaded.
+func (r *Roster) sentBy(p *Producer, from *sender) lookUp {
+	if p.splice == nil {
+		return r.publishedOf(p)
+	}
+	return func(first int32, after []int64, through int64) []promql.Series {
+		var published, hidden lookUps
+		var owners []publish.Owners
+		for i, t := range after {
+			if r.wholeFrom != 0 && t < r.wholeFrom {
+				t = r.wholeFrom - 1
+			}
+			if t >= through {
+				continue
+			}
+			column := first + int32(i)
+			hidden.add(i, p.storedName(column, from.Name), 0, t)
+			its := p.splice.Owners(column)
+			for name := range its.During(batch.Span{From: t, To: through}) {
+				if name == from.Name {
+					published.add(i, p.name(column), p.columns.refs.at(column), t)
+					owners = append(owners, its)
+					break
+				}
+			}
+		}
+		all := make([]promql.Series, len(after))
+		for n, saved := range hidden.read(r, through) {
+			addPoints(&all[hidden.places[n]], saved, func(int64) bool { return true })
+		}
+		for n, saved := range published.read(r, through) {
+			addPoints(&all[published.places[n]], saved, func(t int64) bool { return owners[n].At(t) == from.Name })
+		}
+		return all
+	}
+}
+
+// lookUps are stored series that are to be read together, each with its place in a result.
+type lookUps struct {
+	places []int
+	names  []labels.Labels
+	refs   []storage.SeriesRef
+	after  []int64
+}
+
+func (l *lookUps) add(place int, name labels.Labels, ref storage.SeriesRef, after int64) {
+	l.places = append(l.places, place)
+	l.names = append(l.names, name)
+	l.refs = append(l.refs, ref)
+	l.after = append(l.after, after)
+}
+
+func (l *lookUps) read(r *Roster, through int64) []promql.Series {
+	if l.places == nil {
+		return nil
+	}
+	return r.readSaved(shape.Of(l.names...), l.refs, l.after, through)
+}
+
+// addPoints copies the wanted points of one series to those times of another that have none.
+func addPoints(to *promql.Series, from promql.Series, wanted func(t int64) bool) {
+	for _, point := range from.Floats {
+		if f, _, _, filled := placeOf(to, point.T); !filled && wanted(point.T) {
+			to.Floats = slices.Insert(to.Floats, f, point)
+		}
+	}
+	for _, point := range from.Histograms {
+		if _, h, _, filled := placeOf(to, point.T); !filled && wanted(point.T) {
+			to.Histograms = slices.Insert(to.Histograms, h, promql.HPoint{T: point.T, H: point.H.Copy()})
+		}
+	}
+}
+
+// offer is save for a producer that has several senders.
+func (in *intake) offer(refuse func(*Sample, error)) {
+	r := in.roster
+	p := in.producer
+	from := in.sender
+	straight := r.straight[:0]
+	kept := r.kept[:0]
+	for i := range in.samples {
+		s := &in.samples[i]
+		if s.T <= p.Forgotten {
+			p.splice.Recall(s.Series, s.T, p.Forgotten)
+		}
+		if p.splice.Offer(from.number, s.Series, s.T, s.IsMarker(), r.clock) {
+			straight = append(straight, *s)
+		} else {
+			kept = append(kept, *s)
+		}
+	}
+	r.lookUpPublished(p, straight)
+	for i := range straight {
+		if s := straight[i]; s.Found == lane.Conflicts { // Another sender has that very time.
+			s.Found = lane.Vacant
+			kept = append(kept, s)
+		}
+	}
+	r.publishSamples(p, from, straight, refuse)
+	r.straight = straight
+	in.keep(kept, refuse)
+	r.kept = kept
+	p.Changed = p.Changed || p.namesUnsealed()
+	for i := 0; i < len(kept) && !p.Changed; i++ {
+		p.Changed = p.splice.MayBeUnsealed(kept[i].Series)
+	}
+}
+
+// unsealed names the series that have a value waiting which the seal does not wait for.
+func (p *Producer) unsealed() []*Absence {
+	var named absence.Builder
+	for i := range int32(p.columns.size) {
+		named.Add(unpublished(batch.Span{From: p.splice.Unsealed(i) - 1, To: unbounded}), i)
+	}
+	return named.Done()
+}
+
+// namesUnsealed reports whether the verdict has any such series, and so changes with whatever ends a wait.
+func (p *Producer) namesUnsealed() bool {
+	n := len(p.unshownGaps)
+	return n > 0 && p.unshownGaps[n-1].Reason == absence.Unpublished
+}
+
+// keep stores some of a batch's samples in their sender's own series.
+func (in *intake) keep(samples []Sample, refuse func(*Sample, error)) {
+	r := in.roster
+	p := in.producer
+	from := in.sender
+	if len(samples) == 0 {
+		return
+	}
+	lane.Sort(samples)
+	span := lane.SpanOf(samples)
+	for i := range samples { // That was of all its samples, of which the one before may have been published.
+		samples[i].SameHole = samples[i].SameHole && len(r.straight) == 0
+	}
+	if !in.notePiece(from) {
+		r.noteLate(p, from, samples)
+	}
+	r.noteKept(p, span.To)
+	for i := range samples {
+		s := &samples[i]
+		if err := r.put(p, &from.hidden, from.Name, s); err != nil {
+			refuse(s, err)
+		}
+	}
+	if in.batch.Kind == batch.Sequenced { // The collector's partials have them.
+		p.Foreign = max(p.Foreign, span.To)
+	}
+	r.tellKept(p, r.columnsOf(samples), span)
+}
+
+func (r *Roster) tellKept(p *Producer, columns []int32, span batch.Span) {
+	late := span.From < p.seal || p.state != Live
+	if late {
+		r.holdAcks(p)
+	}
+	r.tell(p, evidence.Effect{Kind: evidence.Kept, Columns: columns, Span: span, Late: late})
+}
+
+// decide publishes what has waited and is now due, and the stale markers of the series that lanes have ended without one.
+func (r *Roster) decide(p *Producer) {
+	var decided []Sample
+	for s := range p.lanes {
+		for _, e := range s.TakeEndings() {
+			if p.splice != nil {
+				p.splice.End(s.number, e.Column, e.T, r.clock)
+			} else {
+				decided = append(decided, Sample{Series: e.Column, Sample: publish.Sample{T: e.T, F: math.Float64frombits(value.StaleNaN)}})
+			}
+		}
+	}
+	if p.splice != nil && p.splice.Due() <= r.clock && !r.change.settlesLater {
+		decisions := p.splice.Settle(r.clock, r.limits.Ahead.Milliseconds(), nil)
+		r.nameUnpublished(p, decisions)
+		p.Changed = p.Changed || p.namesUnsealed()
+		for _, d := range decisions {
+			if d.Action != publish.Publish {
+				continue
+			}
+			decided = append(decided, Sample{Series: d.Column, Sample: d.Sample})
+			if from := p.senders[d.Lane]; from != nil && !d.IsMarker() {
+				from.published = max(from.published, d.T)
+			}
+		}
+	}
+	if decided != nil {
+		r.publishOwn(p, decided)
+	}
+}
