@@ -56,11 +56,13 @@ func TestTheJournalsIndexHasEveryEntry(t *testing.T) {
 
 func TestEveryOpenBugIsAKnownIssue(t *testing.T) {
 	_, issues, _ := strings.Cut(read(t, "../README.md"), "\n## Known issues\n")
+	others, _, _ := strings.Cut(read(t, "known-issues.md"), "\n## Limits\n")
+	issues += others
 	entries, _ := filepath.Glob("../journal/bugs/*.md")
 	for _, entry := range entries {
 		title, _, _ := strings.Cut(read(t, entry), "\n")
 		if open, listed := strings.HasSuffix(title, "(open)"), strings.Contains(issues, strings.TrimPrefix(entry, "../")); open != listed {
-			t.Errorf("%s: its title says open: %t; the README's known issues list it: %t", entry, open, listed)
+			t.Errorf("%s: its title says open: %t; README.md or docs/known-issues.md lists it as a bug: %t", entry, open, listed)
 		}
 	}
 }
