@@ -42,31 +42,6 @@ func read(t *testing.T, path string) string {
 	return string(text)
 }
 
-func TestTheJournalsIndexHasEveryEntry(t *testing.T) {
-	for _, folder := range []string{"../journal/", "../journal/bugs/"} {
-		index := read(t, folder+"README.md")
-		entries, _ := filepath.Glob(folder + "*.md")
-		for _, entry := range entries {
-			if name := filepath.Base(entry); name != "README.md" && !strings.Contains(index, "]("+name+")") {
-				t.Errorf("%sREADME.md has no line for %s", folder, name)
-			}
-		}
-	}
-}
-
-func TestEveryOpenBugIsAKnownIssue(t *testing.T) {
-	_, issues, _ := strings.Cut(read(t, "../README.md"), "\n## Known issues\n")
-	others, _, _ := strings.Cut(read(t, "known-issues.md"), "\n## Limits\n")
-	issues += others
-	entries, _ := filepath.Glob("../journal/bugs/*.md")
-	for _, entry := range entries {
-		title, _, _ := strings.Cut(read(t, entry), "\n")
-		if open, listed := strings.HasSuffix(title, "(open)"), strings.Contains(issues, strings.TrimPrefix(entry, "../")); open != listed {
-			t.Errorf("%s: its title says open: %t; README.md or docs/known-issues.md lists it as a bug: %t", entry, open, listed)
-		}
-	}
-}
-
 // A promise or a fix that names a test which has gone only seems to be checked.
 func TestEveryTestThatIsNamedExists(t *testing.T) {
 	name, declared := regexp.MustCompile(`\b(?:Test|Fuzz)[A-Z]\w*`), map[string]bool{}
@@ -83,9 +58,12 @@ func TestEveryTestThatIsNamedExists(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, pattern := range []string{"../*.md", "*.md", "../tools/faults/*.md", "../journal/bugs/*.md"} {
+	for _, pattern := range []string{"../*.md", "*.md", "../tools/faults/*.md", "../journal/bugs/open/*.md", "../journal/limits/*.md", "../journal/bugs/fixed/*/*.md"} {
 		pages, _ := filepath.Glob(pattern)
 		for _, page := range pages {
+			if strings.Contains(page, "/before-0.4/") {
+				continue // These describe designs that have gone, with their tests.
+			}
 			for _, test := range name.FindAllString(read(t, page), -1) {
 				if !declared[test] {
 					t.Errorf("%s names %s, which does not exist", page, test)

@@ -37,13 +37,13 @@ tools find them, such as AWS_ACCESS_KEY_ID, AWS_REGION and AWS_ENDPOINT_URL.`,
 	r := newRemote(cmd)
 	f := cmd.Flags()
 	// This finds a damaged backup before it is needed. It is off because it then makes none. Use it on a backup that has been copied or has lain
-	// for long. Nothing was measured: journal/bugs/damaged-backup-called-whole.md.
+	// for long. Nothing was measured: journal/bugs/fixed/storage/damaged-backup-called-whole.md.
 	check := f.Bool("check", false, "make no backup, but read the one in DIR, or the newest there, and fail unless it is whole")
 	// A series copies only what is new. It is off because it deletes old backups, and because none of its backups can be moved by itself.
-	// Turn it on for any backup that you repeat: journal/incremental-backups.md.
+	// Turn it on for any backup that you repeat: journal/decisions/storage/incremental-backups.md.
 	keep := f.Int("keep", 0, "add an incremental backup to the series in DIR, and then delete all but this `many` of this cluster's")
 	// The next two take the place of cron, and let an alert tell that backups fail. They are off because the command then never ends.
-	// Turn them on in a service: journal/incremental-backups.md.
+	// Turn them on in a service: journal/decisions/storage/incremental-backups.md.
 	var schedule backupSchedule
 	durationVar(f, &schedule.every, "every", "with --keep: keep running, and take a backup this often")
 	f.StringVar(&schedule.status, "status", "", "with --every: `host:port` at which anybody may read /metrics, for the alert VouchBackupOverdue")

@@ -23,7 +23,7 @@ for them, and their history stays. Without a selector, it lists what is being dr
 	r := newRemote(cmd)
 	f := cmd.Flags()
 	// These three choose what the command does, and nothing was measured. --yes is off because a dropped sample cannot be had back, and an
-	// alert on it goes quiet. Turn it on once you have read the list: journal/usage.md.
+	// alert on it goes quiet. Turn it on once you have read the list: journal/decisions/operating/usage.md.
 	yes := f.Bool("yes", false, "drop them even though something reads them")
 	dryRun := f.Bool("dry-run", false, "only say what would change")
 	undo := f.Bool("undo", false, "take the series again")

@@ -27,7 +27,7 @@ func portFlags(f *pflag.FlagSet, port *access.Port) {
 		return err
 	})
 	// An open port spares the work of handing out credentials. It saves 0.52 µs a request for the token, and what it saves in TLS was not
-	// measured. It is off because whoever reaches the port is then its admin. Turn it on only if you trust all who can: journal/access.md.
+	// measured. It is off because whoever reaches the port is then its admin. Turn it on only if you trust all who can: journal/decisions/access/access.md.
 	f.BoolVar(&port.Open, "open", false, "listen beyond loopback without credentials, for whoever can reach the port")
 	f.StringSliceVar(&port.Hosts, "allowed-hosts", nil, "without credentials: public DNS `names` by which clients reach this node, such as vouch.example.com or *.example.com")
 }

@@ -31,12 +31,12 @@ func newQuestion(f *pflag.FlagSet) *question {
 	durationVar(f, &q.span, "range", "ask about this long a range")
 	durationVar(f, &q.step, "step", "the range's step; without --time, its end is rounded down to one")
 	// A full certificate lists all that is missing, and not just the first 20. It is off because it is as long as the outage: with 1,000 of
-	// 5,000 hosts dark, a cached panel took 317 µs in place of 18. Turn it on to find every missing host: journal/readings.md.
+	// 5,000 hosts dark, a cached panel took 317 µs in place of 18. Turn it on to find every missing host: journal/decisions/completeness/readings.md.
 	f.BoolVar(&q.full, "full", false, "list every absent producer and withheld group")
 	q.demand(f, "max_staleness", "how far the watermark may lag, as a `duration`")
 	q.demand(f, "max_error", "the largest `error` accepted from a sketch")
 	// A bound on rank holds whatever the values are: the worst error seen was 0.40%, where the usual bins had 6.5% on a narrow band. It is off
-	// because it says nothing of how far the value is off. Ask for it if the values lie close together: journal/rank-sketch.md.
+	// because it says nothing of how far the value is off. Ask for it if the values lie close together: journal/decisions/summaries/rank-sketch.md.
 	q.demand(f, "error_kind", "the `kind` of error that --max-error bounds: relative or rank")
 	q.demand(f, "min_confidence", "accept bounds that hold with only this `probability`")
 	q.demand(f, "min_coverage", "the `share` of a group's producers that must be complete")

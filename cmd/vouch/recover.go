@@ -32,7 +32,7 @@ do not recover if a lost disk may come back. One lost disk of three needs none o
 	var wait time.Duration
 	cmd.Flags().StringSliceVar(&recovery.Without, "without", nil, "`names` of servers that are gone for good, and are not to be waited for")
 	// This lets a cluster that has lost most of a log's disks go on. It is off because what only they held is then given up for good. Turn it on
-	// once you have read what would be lost, and no lost disk can come back. Nothing was measured for the flag: journal/raft.md, under Recovery.
+	// once you have read what would be lost, and no lost disk can come back. Nothing was measured for the flag: journal/decisions/replication/raft.md, under Recovery.
 	cmd.Flags().BoolVar(&recovery.Confirm, "yes", false, "give up what is shown, and recover")
 	durationVar(cmd.Flags(), &wait, "wait", "wait up to this long until the cluster has settled, and fail if it has not")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

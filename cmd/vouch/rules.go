@@ -64,7 +64,7 @@ func rulesCommand() *cobra.Command {
 		},
 	}
 	// This lets one command rename or remove most of a file's rules. It is off because another team's file of the same name would
-	// then remove them, and their pages. Turn it on when you mean them to go. Nothing was measured: journal/bugs/apply-replaced-rules-in-silence.md.
+	// then remove them, and their pages. Turn it on when you mean them to go. Nothing was measured: journal/bugs/fixed/access/apply-replaced-rules-in-silence.md.
 	apply.Flags().BoolVar(&replace, "replace", false, "replace a file of the same name even if most of its rules would go")
 	cmd.AddCommand(apply, diffRulesCommand(r), syncRulesCommand(r), &cobra.Command{
 		Use: "delete NAME", Args: arguments(1, 1),
@@ -124,7 +124,7 @@ func alertingFlags(f *pflag.FlagSet, s *ruler.Settings) {
 	f.Var(pathFlag{&s.ConfigFile}, "alerting-config", "a Prometheus configuration `file`, for its alerting section, external_labels, evaluation_interval and rule_query_offset")
 	// With this and --min-coverage 0, Vouch passes all four groups of Prometheus's suite for alert generators, and with its defaults none.
 	// It is off because an outage of Vouch would then resolve every alert, and pages would not name the missing hosts. Turn it on for that
-	// suite, or for a receiver that takes nothing else: journal/compliance.md.
+	// suite, or for a receiver that takes nothing else: journal/checks/compliance.md.
 	f.BoolVar(&s.Plain, "plain-notifications", false, "notify just as Prometheus does: with no vouch_* annotations, and alerts that resolve 4 minutes after Vouch falls silent")
 	f.StringVar(&s.ExternalURL, "external-url", "", "the `URL` that notifications link to (default: the sending server's)")
 }

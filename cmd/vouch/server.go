@@ -69,7 +69,7 @@ A server that joins a running cluster takes the other flags from it, and then it
 	f.StringVar(&cfg.Dir, "dir", "", "`folder` for this server's data (required)")
 	f.StringVar(&cfg.Name, "name", "server-0", "this server's `name` among the members")
 	// With zones, a cluster outlives the loss of a whole one: in a test at a tenth of the fleet, no dashboard failed. It is off because a server
-	// cannot find out its zone. Give this or the next wherever servers are in three or more: journal/zones.md.
+	// cannot find out its zone. Give this or the next wherever servers are in three or more: journal/decisions/replication/zones.md.
 	f.StringVar(&cfg.Zone, "zone", "", "the `name` of this server's availability zone, or of whatever else fails as one. With three or more, no shard has two replicas in one (default: the zone that it last had)")
 	f.StringVar(&node, "zone-of-node", "", "take --zone from the label topology.kubernetes.io/zone of the Kubernetes node of this `name`")
 	f.StringSliceVar(&members, "members", nil, "every founding server, as `name=host:port`; none for a single server with one replica. With --join: only servers whose address has changed")
@@ -78,19 +78,19 @@ A server that joins a running cluster takes the other flags from it, and then it
 	f.StringVar(&cfg.Listen, "listen", "", "`host:port` to listen on (default: this member's, or 127.0.0.1:9090)")
 	portFlags(f, &cfg.Port)
 	// This keeps a server from planning its work for cores that its neighbours use. No gain was measured for the flag. It is off because most
-	// servers have their machine or their control group to themselves. Set it where they do not: journal/bursts.md.
+	// servers have their machine or their control group to themselves. Set it where they do not: journal/decisions/queries/bursts.md.
 	f.IntVar(&cores, "cores", 0, "the cores to plan its work for, on a machine that is shared; during long queries it runs twice as many threads (default: all)")
 	f.StringVar(&cfg.Restore, "restore", "", restoreUsage)
 	// With this, any two servers of three go on after a reboot, where they would wait for the third or for an operator. The time that
 	// saves was not measured. It is off because a volume that was rolled back could then vote acknowledged samples away. Turn it on
-	// if nobody and nothing ever restores the volumes from snapshots: journal/old-snapshots.md.
+	// if nobody and nothing ever restores the volumes from snapshots: journal/decisions/replication/old-snapshots.md.
 	f.BoolVar(&cfg.TrustVolume, "trust-volume", false, "promise that the volume of --dir is never rolled back to a snapshot, so that after a reboot this server votes without first hearing from all the other owners of its logs")
 	// This recovers from lost disks with no operator's command. The time that saves was not measured. It is off because it gives up
 	// data without showing anybody what. Turn it on for one start, from a script or for a single server with a damaged log, and
-	// then take it out: journal/raft.md, under Recovery.
+	// then take it out: journal/decisions/replication/raft.md, under Recovery.
 	f.BoolVar(&cfg.ForceJoin, "force-join", false, "give up what this server has lost, as vouch recover would, once the other owners of its logs are all running and those that lost theirs have this flag too")
 	// This proves that a test of power cuts can see a loss: in one run of 50 s the check of saved samples then failed 567 times. What it
-	// gains in speed was not measured. It is off because it loses acknowledged data. Turn it on only in such a test: journal/real-machines.md.
+	// gains in speed was not measured. It is off because it loses acknowledged data. Turn it on only in such a test: journal/checks/real-machines.md.
 	f.BoolVar(&cfg.UnsafeNoSync, "unsafe-no-sync", false, "acknowledge without syncing, which loses data; the control of power-loss tests")
 	f.MarkHidden("unsafe-no-sync")
 	logs = newLogging(cmd)
@@ -152,7 +152,7 @@ func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 	durationVar(f, &t.ReplaceAfter, "replace-after", "how long a server may be away before others take its shards, if they have room; 0 for ever. A whole zone is always waited for")
 	f.Int64Var(&t.ScrubRate, "scrub-rate", t.ScrubRate, "the most bytes a second that a server reads to check its stored samples for damage")
 	// A limit keeps raw samples from filling the disk. No gain was measured. It is off because it deletes samples that are within
-	// --retention, which only an operator may ask for. Set it if the disk may not hold that much: journal/bugs/full-disks-not-freed.md.
+	// --retention, which only an operator may ask for. Set it if the disk may not hold that much: journal/bugs/fixed/storage/full-disks-not-freed.md.
 	f.Int64Var(&t.RetentionBytes, "retention-bytes", 0, "the most disk for one replica of all raw samples, in equal parts for the shards; 0 for no limit")
 
 	durationVar(f, &t.Limits.Overdue, "overdue", "how late a producer may be before it is absent")
@@ -165,21 +165,21 @@ func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 	f.StringVar((*string)(&t.Limits.Members), "member-labels", string(t.Limits.Members), "the `labels`, between commas, that tell apart sources which share an instance. Each source is missed and counted by itself")
 	f.StringVar((*string)(&t.Limits.Hosts), "host-labels", string(t.Limits.Hosts), "more such `labels`, for series that have no instance")
 	// This keeps slow or short-lived jobs from being named as absent between their runs. Nothing was measured. It is off because a longer time
-	// also delays their pages. Set it for jobs that push seldom: journal/produced.md.
+	// also delays their pages. Set it for jobs that push seldom: journal/decisions/testing/produced.md.
 	f.StringVar(&t.Limits.ByLabel, "absence-for", "", "other times for the producers that a selector matches, as in '{job=\"batch\"} overdue=2m down-after=1h retire-after=2h'. Of several `settings`, between semicolons, the first that matches counts")
 
 	durationVar(f, &t.Defaults.MaxStaleness, "max-staleness", "a query's max_staleness, unless it gives one")
 	f.Float64Var(&t.Defaults.MaxError, "max-error", t.Defaults.MaxError, "a query's max_error, unless it gives one")
 	// Below 1, a count of over 4,096 distinct values may be estimated: 2 million take 262 kB a step in place of 11 bytes each, and the
 	// worst error seen was 0.49%. It is 1 because the bound then holds only with a probability. Lower it if such counts are too large
-	// to plan and nobody is paged on them: journal/distinct-counts.md.
+	// to plan and nobody is paged on them: journal/decisions/summaries/distinct-counts.md.
 	f.Float64Var(&t.Defaults.MinConfidence, "min-confidence", t.Defaults.MinConfidence, "a query's min_confidence, unless it gives one")
 	f.Float64Var(&t.Defaults.MinCoverage, "min-coverage", t.Defaults.MinCoverage, "a query's min_coverage, unless it gives one")
 	durationVar(f, &t.QueryTimeout, "query-timeout", "the longest that a query may take")
 	durationVar(f, &t.SlowQuery, "slow-query", "log the queries that take this long; 0s for none")
 	// A barrier makes an answer safe whatever the clocks do, and with a server killed the p99 of acks was 961 ms in place of 1,631.
 	// It is off because the dashboards' p99 went from 15 ms to 109, and from 26 to 1,141 with that server killed, at 5.4 cores in place
-	// of 3.6 (one run each). Turn it on if the servers' clocks cannot be trusted to run at the same rate: journal/leases.md.
+	// of 3.6 (one run each). Turn it on if the servers' clocks cannot be trusted to run at the same rate: journal/decisions/replication/leases.md.
 	f.BoolVar(&t.BarrierReads, "barrier-reads", false, "confirm each query through the log, in place of holding a lease")
 
 	alertingFlags(f, &t.Alerting)

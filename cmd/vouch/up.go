@@ -43,7 +43,7 @@ them all, and up on the same DIR resumes with its data.`,
 	f.IntVar(&cfg.Port, "port", 9090, "the first server's; gateways count from 100 above, and the log from 200 above")
 	// This keeps out the machine's other users, and tries a cluster as it would run in earnest. It is off because up listens only on
 	// loopback, and a first try should need no token. Turn it on for a shared machine. A token costs 0.52 µs a request, and the cost of
-	// TLS was not measured: journal/access.md.
+	// TLS was not measured: journal/decisions/access/access.md.
 	f.BoolVar(&cfg.Secure, "secure", false, "use TLS and tokens everywhere, made under DIR/credentials; an existing DIR stays secure")
 	restore := f.String("restore", "", restoreUsage)
 	browse := f.Bool("browser", true, "with --hosts, open the dashboard in a browser, if this is a terminal on a desktop")

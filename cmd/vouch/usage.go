@@ -19,7 +19,7 @@ func usageCommand() *cobra.Command {
 	}
 	r := newRemote(cmd)
 	limit := cmd.Flags().Int("limit", 30, "the most metrics to list, up to 1000")
-	// This finds what can be dropped. It is off because most ask what is large. Nothing was measured: journal/usage.md.
+	// This finds what can be dropped. It is off because most ask what is large. Nothing was measured: journal/decisions/operating/usage.md.
 	unread := cmd.Flags().Bool("unread", false, "list only the metrics that nothing reads")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		report, err := r.Usage(cmd.Context(), url.Values{"match": args, "limit": {fmt.Sprint(*limit)}, "unread": {fmt.Sprint(*unread)}})

@@ -16,7 +16,7 @@ import (
 )
 
 // The long tests wait out the real delays of pages, and are off for the minutes that takes. Turn them on after changing the rules'
-// engine or the notifier. No gain was measured: journal/alerts.md.
+// engine or the notifier. No gain was measured: journal/decisions/alerts/alerts.md.
 var long = flag.Bool("long", false, "run the tests that take minutes")
 
 const unknownAfter, heldBackAfter = 2 * time.Minute, time.Minute

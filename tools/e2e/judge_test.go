@@ -13,7 +13,7 @@ import (
 )
 
 // The judge checks answers from outside, and is off because other tests beside it would starve it. Turn it on when it runs alone, as
-// continuous integration does. No gain was measured. journal/ci.md has what starving does to such tests.
+// continuous integration does. No gain was measured. journal/decisions/testing/ci.md has what starving does to such tests.
 var runJudge = flag.Bool("judge", false, "run TestJudge, which needs a machine that does nothing else")
 
 // TestJudge runs the smoke workload of tools/judge, which checks answers from outside.

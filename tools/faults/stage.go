@@ -79,7 +79,7 @@ func drive(ctx context.Context, args []string) error {
 	gateways := flags.String("gateways", "", "the `URLs` of the gateways")
 	lasting := flags.Duration("for", 2*time.Minute, "how long to keep the load on; all faults must be over by then")
 	// This adds the demands of 10 s, 95% from summaries and nobody absent. It is off because worse faults rightly miss them. Turn it on
-	// if your faults take at most one server at a time. No gain was measured: journal/real-machines.md.
+	// if your faults take at most one server at a time. No gain was measured: journal/checks/real-machines.md.
 	oneLost := flags.Bool("one-lost", false, "demand the progress that is promised with one server of three lost")
 	hosts := flags.Int("hosts", 9, "collectors to run on this machine")
 	pushers := flags.Int("pushers", 6, "producers that push")

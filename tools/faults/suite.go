@@ -54,7 +54,7 @@ func runSuite(ctx context.Context, args []string) error {
 	flags := flag.NewFlagSet("faults", flag.ExitOnError)
 	// The short list fits into continuous integration, and is off because it leaves most faults untried. Turn it on for a quick check.
 	// The long outage tests a backfill of ten minutes (26,317 answers in one run), and is off for the time it takes. Turn it on before a
-	// release. Neither gain was measured otherwise: journal/fault-suite.md.
+	// release. Neither gain was measured otherwise: journal/decisions/testing/fault-suite.md.
 	short := flags.Bool("short", false, "run only the scenarios of continuous integration")
 	long := flags.Bool("long", false, "cut the depot off for ten minutes")
 	vouch := flags.String("vouch", "", "the `binary` to test (default: build ./cmd/vouch)")

@@ -31,7 +31,7 @@ var (
 	seed      = flag.Uint64("seed", 1, "of the queries")
 	memoryMiB = flag.Int("memory", 6<<10, "the MiB that one process may take")
 	// With a limit this tests --memory too, and without it the budgets of requests alone, which is why it is off. Continuous integration
-	// turns it on, and so should you after changing a bound on memory. No gain was measured: journal/request-budget.md.
+	// turns it on, and so should you after changing a bound on memory. No gain was measured: journal/decisions/queries/request-budget.md.
 	limited = flag.Bool("limited", false, "give the servers that bound as their --memory")
 	timed   = flag.Bool("timed", true, "fail if honest clients are slowed even a little, which takes a quiet machine to judge")
 	planned = flag.Bool("planned", true, "have hostile queries learned and declared too")

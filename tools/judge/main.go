@@ -41,7 +41,7 @@ func main() {
 	duration := flag.Duration("duration", -1, "overrides the workload's duration")
 	senders := flag.Int("senders", -1, "put this many `hosts` behind each Prometheus-like sender; with 0, each host pushes for itself")
 	// Pairs show what a standby's samples cost, and the ruler how late pages come. Both are off because a peer has no such thing, and
-	// the figures would not compare. Turn them on to measure Vouch as it is run. They are no gain, and journal/worlds.md has a run with both.
+	// the figures would not compare. Turn them on to measure Vouch as it is run. They are no gain, and journal/decisions/testing/worlds.md has a run with both.
 	pairs := flag.Bool("pairs", false, "make each sender a pair, told apart by __replica__")
 	flag.BoolVar(&o.Ruler, "ruler", false, "load the rules into the target's ruler, in place of sending them as queries, and time its pages")
 	flag.StringVar(&o.Alertmanager, "alertmanager", "", "with --ruler, be the target's Alertmanager at this `host:port`, in place of polling for pages")
@@ -50,7 +50,7 @@ func main() {
 	flag.StringVar(&o.Cluster, "cluster", "", "the target's cluster.json `file`")
 	// Declaring measures Vouch with its plan ready, and is off so that it must learn the queries, as after a plain install. Turn it on to leave
 	// learning out. A peer, such as Prometheus, has no certificates, so turn that on to measure one; it is off because Vouch must have them.
-	// No gain was measured for either. journal/baseline.md has a run that declares, and docs/performance.md has those of a peer.
+	// No gain was measured for either. journal/runs/baseline.md has a run that declares, and docs/performance.md has those of a peer.
 	flag.BoolVar(&o.Declare, "declare", false, "PUT the recurring queries as a plan set, and wait for it")
 	flag.BoolVar(&o.Peer, "peer", false, "do not require certificates (implied by --write)")
 	flag.StringVar(&o.Write, "write", "", "the full remote write `URL`")

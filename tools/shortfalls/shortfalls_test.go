@@ -20,7 +20,7 @@ import (
 )
 
 // The tests are off because each takes minutes, and a faster machine may meet the aim. Turn them on after working on one of
-// the issues: journal/showing-slowness.md.
+// the issues: journal/decisions/testing/showing-slowness.md.
 var core = flag.String("core", "", "the number of the core that a whole cluster must share; without it, the tests are skipped")
 
 func TestMain(m *testing.M) {

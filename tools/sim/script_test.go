@@ -24,7 +24,7 @@ import (
 )
 
 // Rewriting spares you editing the scripts, and is off because they could then never fail. Turn it on after a change that you
-// meant, and read the difference. Nothing was measured: journal/simulation.md describes the simulation.
+// meant, and read the difference. Nothing was measured: journal/decisions/testing/simulation.md describes the simulation.
 var rewrite = flag.Bool("rewrite", false, "replace what the scripts expect with what happens")
 
 // TestScripts runs the stories in testdata, whose README lists the commands.

@@ -14,7 +14,7 @@ import (
 )
 
 // Playing the bugs shows that the oracle's excuses hide none of them. It is off because each takes a build. Turn it on after
-// changing the oracle: journal/mended-checks.md.
+// changing the oracle: journal/checks/mended-checks.md.
 var seeded = flag.Bool("seeded", false, "see each bug in testdata/seeded caught, and not just that it applies")
 
 // A patch changes one file, and begins by naming the test that must fail, and what that must say.

@@ -3,7 +3,7 @@ package testkit
 import "testing"
 
 // KnownIssue marks a test as expected to fail. symptom is how the bug shows, or nil if it does not, and entry is the
-// name of the bug's file in journal/bugs. Once the bug is gone the test fails, so that the known issues stay true.
+// name of the bug's file in journal/bugs/open. Once the bug is gone the test fails, so that the known issues stay true.
 func KnownIssue(t testing.TB, entry string, symptom error) {
 	t.Helper()
 	if symptom == nil {

@@ -18,7 +18,7 @@ import (
 // then have too few for the same traffic late, and it stays late. A shard does gather the late pieces that come in one record, though.
 //
 // So while late samples wait for cores, the late pushes of one sender go together, in one request at a time. No sender waits for
-// another. See journal/bugs/a-backlog-sustains-itself.md.
+// another. See journal/bugs/open/a-backlog-sustains-itself.md.
 
 const (
 	// convoyAfter is the age of its newest sample from which a push is late.

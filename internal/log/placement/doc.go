@@ -1,5 +1,5 @@
 // Package placement says who the log's members are, which of them own each stream, and which replica should move
-// next. It only decides: it has no clock, disk or network. journal/membership.md and journal/zones.md have the reasons.
+// next. It only decides: it has no clock, disk or network. journal/decisions/replication/membership.md and journal/decisions/replication/zones.md have the reasons.
 //
 // A Map is committed to a log of its own, and each stream's leader then makes its Raft group follow. One member
 // calls Advance several times a second, with the Health that it sees. Say that c1 is drained:

@@ -9,7 +9,7 @@ import (
 	"vouch/internal/promql/window"
 )
 
-// These are in milliseconds. See journal/flat-programs.md.
+// These are in milliseconds. See journal/decisions/summaries/flat-programs.md.
 const (
 	// leastFar is the window from which its middle is not kept.
 	leastFar = 12 * 60_000

@@ -1,5 +1,5 @@
 // Package vitals decides whether a server is so much slower than its peers that it should hand over what it leads.
-// It has no clock, disk or network. journal/slow-and-dead.md has the reasons.
+// It has no clock, disk or network. journal/decisions/replication/slow-and-dead.md has the reasons.
 //
 // Each server times its own disk, processor and link in a [Window] each, and tells the others in its heartbeats.
 // Once a second, its [Judge] compares:

@@ -16,7 +16,7 @@ import (
 
 // A backup restores into any multiple of its shards. A producer's shard is its hash modulo their number, so shards
 // 3 and 11 of sixteen have just the producers of shard 3 of eight. Each begins with that one's checkpoint, at
-// the same position, and less the producers of the other. See journal/more-shards.md.
+// the same position, and less the producers of the other. See journal/decisions/storage/more-shards.md.
 
 // PieceFor returns the piece of a backup that has a shard's producers.
 func PieceFor(b *backup.Backup, shard int) backup.Piece {

@@ -13,7 +13,7 @@ import (
 
 // A sender's queue has one push in flight, so it catches up only if acknowledgements are quick. Each late push also calls for
 // repairs, which the next one puts out of date. If those take the cores, the pushes stay late, and the backlog sustains itself.
-// So while late samples are kept waiting for cores, the summaries' work gives way. See journal/bugs/a-backlog-sustains-itself.md.
+// So while late samples are kept waiting for cores, the summaries' work gives way. See journal/bugs/open/a-backlog-sustains-itself.md.
 
 const (
 	// mostStragglers is how many late batches may come together without being a backlog.

@@ -9,7 +9,7 @@ import (
 )
 
 // A replica that was frozen or cut off has the log again before it has the summaries that were computed meanwhile. If it
-// counted as whole then, it would at once be the writer and get queries, which would wait for it. See journal/zones.md.
+// counted as whole then, it would at once be the writer and get queries, which would wait for it. See journal/decisions/replication/zones.md.
 
 const (
 	// shortestReturn lets it notice the gap in the writer's stream.

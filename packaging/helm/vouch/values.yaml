@@ -7,7 +7,7 @@ imagePullSecrets: [] # such as {name: registry}
 # Without TLS and tokens, for whoever can reach the pods. Otherwise the Secrets RELEASE-server,
 # RELEASE-gateway and RELEASE-collector must exist: see docs/kubernetes.md.
 # It spares you those Secrets, and what it saves in TLS was not measured. It is off because any pod
-# could then write, delete and change rules. Turn it on only if you trust them all: journal/access.md.
+# could then write, delete and change rules. Turn it on only if you trust them all: journal/decisions/access/access.md.
 open: false
 
 # Each of servers, gateways and collectors takes the usual values that are listed under servers.

@@ -1,11 +1,0 @@
-# A fleet of 40,000 hosts does not ride out an incident (open)
-
-**How it showed.** On [the bad day](../../docs/scale.md#the-bad-day), with 32 cores, 73% of its dashboards failed and pages took 150 s. With a collector on each host, it [never reached the incident](../both-targets.md).
-
-**Found by.** The project's benchmarks.
-
-**Cause.** A dark region, a rush and a dead server together take [four to five times the cores of calm](../ordered-repairs.md).
-
-**Not fixed.** Those entries have what was tried, and what is left to try.
-
-**Test.** `TestTheFleetRidesOutABadDay`, which is [timed](../showing-slowness.md) and expected to fail. It has one core's share of the fleet, and neither twelve servers nor collectors.

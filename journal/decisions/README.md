@@ -1,0 +1,170 @@
+# Decisions
+
+<!-- Do not edit this list, but run: go test ./docs -rewrite -->
+
+## access
+
+- [Access: one authority, signed tokens, and certificates for members only](access/access.md): Current. One authority, signed tokens, and certificates for members.
+- [Strangers, web pages and private folders](access/ports.md): Current. Strangers' connections, web pages, and private folders.
+- [Teams are selectors, and not tenants](access/teams.md): Current. Sharing a cluster by rewriting queries, and routes that refuse teams unless they know of them.
+
+## alerts
+
+- [Alerts: decisions in a log](alerts/alerts.md): Current. Alerts as decisions in a log.
+- [The outbox: every episode reaches Alertmanager](alerts/outbox.md): Current. Every episode of an alert reaches Alertmanager.
+- [Paging on part of a group](alerts/partial-pages.md): Replaced in part by two-readings. Paging on part of a group, and knowing a deploy from an outage.
+- [Rules in batches](alerts/rules-in-batches.md): Current. What a rule's step costs, in calm and with a region dark.
+- [Deciding alerts by two readings](alerts/two-readings.md): Current. Deciding alerts by values, with the missing hosts gone and carried on.
+
+## clocks
+
+- [One time for the cluster](clocks/clocks.md): Current. One time for the cluster, which a wrong wall clock cannot move.
+
+## completeness
+
+- [The completeness rule](completeness/completeness.md): Current. Up to when an answer is complete, when some producer is always late.
+- [Counting absentees while a backlog drains](completeness/coverage-in-a-drain.md): Current. Counting absentees when every one of them changes between two refreshes.
+- [Series that their target dates](completeness/dated-series.md): Current. How a pushed cAdvisor is judged, whose timestamps keep no interval.
+- [A series ends only on proof](completeness/ending-on-proof.md): Current. What a stale marker means, and when a silent series has ended.
+- [When a series was there](completeness/lifetimes.md): Current. When a series was there, once the roster has forgotten it, and what is withheld if too many are.
+- [Several sources in one producer, and silences that are no loss](completeness/members.md): Current. Several sources in one producer, and silences that are no loss.
+- [The cluster's own trouble is no host's fault](completeness/own-trouble.md): Current. Why no host pages for the cluster's outage, refusal or lost shard.
+- [Readings that cost what has changed](completeness/readings.md): Current. Why a query costs no more when thousands of its producers are absent.
+- [How long a refused sample is missing](completeness/refused-samples.md): Current. How long a refused sample is missing, samples out of turn, and what naming a producer costs its acks.
+- [Sources that nothing tells apart](completeness/sources.md): Current. Hosts that all scrape `localhost`, senders without a replica label, and OTLP scopes.
+- [Nothing missing goes unnamed](completeness/streams.md): Current. Why each series is judged on its own, and how whatever is missing stays named.
+- [Waiting for a pod's stale markers](completeness/waiting-for-markers.md): Current. What clean answers cost in age, while pods come and go.
+
+## ingest
+
+- [What a server spends on a sample and on a series](ingest/applying.md): Current. What a server spends on a sample and on a series, in calm, behind and under churn.
+- [Bad input: a limit on inflated bytes is not a limit on memory](ingest/bad-input.md): Current. The worst input that fits each limit.
+- [The format of a batch](ingest/batch-format.md): Current. What a producer sends, with its labels only once.
+- [One beat for a server's shards](ingest/beat.md): Current. A server's shards append to the log together.
+- [Discovery, reloading, and why a target is down](ingest/collecting.md): Current. Service discovery within the collector's budget, reloading, and why a target is down.
+- [Seals, epochs and the spool](ingest/collector-streams.md): Current. Seals, epochs and the spool.
+- [Exemplars](ingest/exemplars.md): Current. Through the log, into a queue that is bounded by bytes.
+- [A write storm must cost only those who make it](ingest/fairness.md): Replaced in part by recovery. Making a write storm cost only those who make it.
+- [A full server refuses whoever has grown, and not everybody](ingest/full-servers.md): Current. Whose new series a full server refuses, and how a deletion frees room.
+- [A gateway that keeps nothing](ingest/gateway.md): Current. Taking pushes while keeping nothing.
+- [Importing a Prometheus's history](ingest/import.md): Current. A Prometheus's history as marked pushes, and dashboards without their variables.
+- [Scrapes that come in pieces](ingest/pieces.md): Current. Admitting scrapes that a Prometheus has split, in work, memory and cache misses.
+- [The defaults of real senders and files](ingest/real-senders.md): Current. Right numbers under the defaults of Prometheus, its Operator, OpenTelemetry and Grafana.
+- [Coming back from an outage](ingest/recovery.md): Current. Draining a whole fleet's backlog after an outage.
+- [Keeping 40,000 collectors out of step](ingest/stampedes.md): Current. Keeping 40,000 collectors out of step.
+- [Lists of series that are nearly known](ingest/sublists.md): Current. Sending no labels for a piece that a request has cut.
+- [From a gateway's request to its acks](ingest/submitting.md): Current. Acks that waited for a tick, the garbage of lining batches up, and how fast a backlog drains.
+- [Taking the files and senders that people already have](ingest/what-people-have.md): Current. OTLP over gRPC, rule objects and their sync, and Alertmanagers by discovery.
+
+## operating
+
+- [What somebody sees who is paged for a dark zone](operating/at-night.md): Current. What refusals, the status and a page's links tell somebody who is paged.
+- [Format 6: one set of rules, entered by one restart](operating/format-6.md): Current. One set of rules, entered by one restart.
+- [Format 7](operating/format-7.md): Current. Why 0.5 takes one restart of all servers.
+- [A guide that a test follows](operating/moving-over.md): Current. The order of the guide's steps, and a test that follows them.
+- [Upgrading a fleet one process at a time](operating/upgrades.md): Replaced by format-6. One format for the cluster, so that two builds can run side by side.
+- [Saying what a metric costs and feeds, and dropping it](operating/usage.md): Current. What a metric costs and feeds, where a drop acts, and the log of queries.
+- [The web page](operating/web.md): Current. The web page.
+
+## pairs
+
+- [A lane for each sender](pairs/lanes.md): Current. Why each sender has a state of its own, how those add up, and what a piece of a scrape costs.
+- [Checking that answers are one sender's view](pairs/one-view.md): Current. Checking what answers show against each sender's view, in place of more rules for publishing.
+- [Publishing one series out of several senders](pairs/publishing.md): Current. One series out of several senders, with no faked reset, and each sender readable alone.
+- [Counting a pair of Prometheus servers once](pairs/replicas.md): Replaced by publishing. Counting a pair of Prometheus servers once.
+
+## queries
+
+- [Which queries a server works on](queries/admission.md): Current. Which of people's queries a server works on in an overload.
+- [Bursts and backfill](queries/bursts.md): Replaced in part by incident. Keeping queries quick through each step's burst, and through backfill.
+- [Cold queries and lookups](queries/cold-queries.md): Current. Label values without a walk over all series, and idle cores for one large query.
+- [Correctly rounded sums, without a fork of Prometheus's engine](queries/engine.md): Current. Getting those from Prometheus's engine without a fork.
+- [Who gets the exact path](queries/exact-budget.md): Current. Who gets the exact path.
+- [The exact path: on other servers, and faster](queries/exact-path.md): Current. Reading raw samples on other servers, and faster.
+- [A server that is not ready](queries/forwarding.md): Current. What a server does until it is ready.
+- [Every server answers everything](queries/home-servers.md): Replaced in part by prefetching. Every server answering everything, or each expression at one.
+- [Staying fast while a region is dark and everybody comes to look](queries/incident.md): Current. A dark region, a rush of viewers and a backlog, change by change.
+- [One queue for all long work](queries/one-queue.md): Current. All long work takes turns, by weight.
+- [Twelve servers, and no dashboard waits for more than one](queries/prefetching.md): Current. Twelve servers, of which a dashboard waits for only one.
+- [One URL for queries](queries/read-proxy.md): Current. One URL for queries, through a server's failure.
+- [Reads in a rush](queries/reads-in-a-rush.md): Current. A results cache for exact answers, and how long a query may wait.
+- [Writing replies](queries/replies.md): Current. Writing JSON fast, and byte for byte.
+- [One budget for each request](queries/request-budget.md): Current. One budget of memory and time for each request, and what may be learned.
+- [The slowest dashboards](queries/tail.md): Current. The slowest dashboards.
+
+## recording-rules
+
+- [Recording rules are views](recording-rules/recording-rules.md): Replaced by tiles. Recording rules as views.
+- [A recording rule can outlive its samples](recording-rules/rule-archives.md): Replaced by tiles. Recording rules that outlive their samples.
+- [Recording rules as tiles](recording-rules/tiles.md): Current. Recording rules as a cache of their steps, in the place of views and archives.
+
+## replication
+
+- [Histories](replication/histories.md): Current. Telling apart two uses of the same log positions.
+- [Reads under a lease, or behind a barrier](replication/leases.md): Current. How an acknowledged sample gets into every later answer, on any server.
+- [The log: JetStream, and the guard that makes it safe](replication/log.md): Replaced by raft. The first log, on JetStream, and its guard.
+- [Life without a majority](replication/lost-majority.md): Current. What is still answered, and what is said, when most of a shard's servers are gone.
+- [Membership: three copies on N servers, and moving them](replication/membership.md): Replaced in part by raft. Three copies on any number of servers, and moving them.
+- [Shards on three servers, answers from any](replication/mirrors.md): Current. Shards on three servers, and answers from any.
+- [A volume that was rolled back](replication/old-snapshots.md): Current. A volume that was rolled back, and which of two promises had to give way.
+- [Producers are placed by hash](replication/placement.md): Current. Producers in shards by hash, or by depot.
+- [A quiet cluster](replication/quiet.md): Current. Making more servers cost little by themselves.
+- [The log: etcd's Raft in place of JetStream](replication/raft.md): Current. The log on etcd's Raft: a new identity for a doubtful disk, recovery, and both logs measured.
+- [A slow server hands over, and a dead one is replaced](replication/slow-and-dead.md): Current. A slow server hands over, and a dead one is replaced.
+- [A plan for 400,000 hosts](replication/ten-fleets.md): Current. A plan for 400,000 hosts, of which nothing is built.
+- [Pauses, rollbacks and hang-ups that one machine cannot see](replication/witnesses.md): Current. Pauses, rollbacks and hang-ups that one machine cannot see.
+- [Replicas go to three zones](replication/zones.md): Current. Replicas in three zones, and how a pod learns its own.
+
+## storage
+
+- [Backup and restore](storage/backup.md): Current. Backup and restore.
+- [Checkpoints are folders of hard links](storage/checkpoints.md): Replaced by raw-store. Trimming the log, and how checkpoints were made with the TSDB.
+- [Deleting series](storage/deletion.md): Current. Deleting series, when every cache assumes that samples are only added.
+- [Backups in a bucket, which share their segments](storage/incremental-backups.md): Current. Backups in a bucket, which share their segments and run on a schedule.
+- [Long windows from stored aggregates](storage/long-windows.md): Current. Weeks of samples from stored aggregates, with the same bits.
+- [Lost spans, backups and readiness](storage/lost-spans.md): Current. Damage that is no loss, and a loss that must not keep a restore from being ready.
+- [A series in tens of bytes, and one flag that bounds a server](storage/memory-bound.md): Current. A series in tens of bytes, and one flag that bounds a server.
+- [Memory](storage/memory.md): Replaced by memory-bound. Where it went, with the TSDB.
+- [A backup restores into more shards](storage/more-shards.md): Current. Restoring a backup into more shards.
+- [A raw store of our own](storage/raw-store.md): Current. The store that replaced Prometheus's TSDB.
+- [The retention goes through the log](storage/retention-in-the-log.md): Current. Making replicas and summaries agree on what has gone.
+- [Repairing damage by content](storage/scrubbing.md): Current. Repairing a damaged file from replicas whose files are all different.
+
+## summaries
+
+- [Auditing collectors' partials](summaries/audits.md): Current. Catching a collector whose partials are not those of its samples.
+- [The canary checks what was really sent](summaries/canary.md): Current. Checking what a running server really sent.
+- [Selected series stay in memory between steps](summaries/columns-in-memory.md): Replaced by flat-programs. What a step keeps for the next, so that it reads only new samples.
+- [Plan sets and learning over one stream](summaries/control-stream.md): Current. Plan sets and learning over one stream.
+- [Summaries are derived state](summaries/derived-summaries.md): Replaced by summaries-as-a-cache. The first design, in which summaries were updated with each batch and never saved.
+- [Distinct counts](summaries/distinct-counts.md): Current. Counting label values, exactly or by sketch.
+- [Evaluating a producer's partials](summaries/evaluating.md): Replaced by flat-programs. Computing a producer's partials: kernels, or Prometheus's engine.
+- [Exact sums](summaries/exact-sums.md): Current. Sums that do not depend on order.
+- [A flat program for each producer](summaries/flat-programs.md): Current. Evaluating a producer by one flat program, and when collectors' partials pay.
+- [Does learning work on what is really sent?](summaries/learning.md): Current. Whether learning works on what clients really send.
+- [Grafana's lists of values](summaries/lists.md): Current. Grafana's lists of values.
+- [One writer for each summary, and repairs in rounds](summaries/one-writer.md): Current. One replica computes each summary and repairs in rounds, and readers only wait.
+- [A query orders the repair of its own views](summaries/ordered-repairs.md): Current. Under a backlog, a query has only its own views repaired.
+- [Partials that pay](summaries/partials-that-pay.md): Current. What collectors' partials save, for how many bytes, and why gateways do not merge them.
+- [A plan changes by differences](summaries/plans-by-differences.md): Current. A change of the plan that costs what it changes.
+- [A rank sketch that replicas agree on](summaries/rank-sketch.md): Current. Quantiles with a bound on the rank, on which replicas agree.
+- [Older steps on a shelf](summaries/shelves.md): Current. The steps that only an opening dashboard reads leave memory.
+- [Quantile sketches](summaries/sketches.md): Current. Quantiles with a bound on the value.
+- [Slabs in place of tables](summaries/slabs.md): Replaced in part by one-queue. One checked position for a shard in place of a table for each view, repairs on several cores, and files that only grow.
+- [Summaries are a cache that knows when it is out of date](summaries/summaries-as-a-cache.md): Replaced in part by one-writer. Summaries that never hold up the log, are computed once, and are saved.
+- [Pushes are summarized at the store](summaries/summarizing-pushes.md): Current. At the store, or in the gateway.
+- [What a step of the summaries costs](summaries/the-cost-of-a-step.md): Replaced by flat-programs. What made a step of the summaries cheaper, and what it still spends.
+- [One query, several splits](summaries/variants.md): Current. One query, split in several ways.
+
+## testing
+
+- [The journal is sorted into folders, and its indexes are generated](testing/a-sorted-journal.md): Current. Where an entry goes, and why closing a bug edits no list by hand.
+- [Tests that pass on a busy machine](testing/ci.md): Current. Tests that pass on a busy machine.
+- [The fault suite](testing/fault-suite.md): Current. Real processes under load, judged from outside.
+- [Faults on more than three servers, and speed under overload](testing/faults-at-scale.md): Current. The same on more than three servers, and under overload.
+- [Holding answers to what was produced](testing/produced.md): Current. Holding answers to what a fleet produced, and not only to what was saved.
+- [How we know that a summary answer is right](testing/query-testing.md): Current. Summary answers against raw samples, from a seed.
+- [Showing the known issues of speed](testing/showing-slowness.md): Current. Timed tests of the known issues of speed, and three issues that have none.
+- [A simulation of the core, and what it found](testing/simulation.md): Current. The core in one goroutine, and what that found.
+- [Splitting the largest types](testing/splitting-large-types.md): Current. Where the roster, the store, the API and a query were cut, and why the lane was not.
+- [Enumerating small worlds](testing/worlds.md): Current. Every small world of a few senders, held to an oracle, and which still get wrong answers.

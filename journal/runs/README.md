@@ -1,0 +1,15 @@
+# Runs
+
+<!-- Do not edit this list, but run: go test ./docs -rewrite -->
+
+- [Baseline](baseline.md): The first version that ran end to end.
+- [Both targets on separate machines](both-targets.md): The fleet and the platform on separate machines.
+- [The figures that the manual gave before 0.4](figures-before-0.4.md): The peers, long histories and separate machines, on older builds.
+- [The first bad days with one writer](first-days-with-one-writer.md): A blackout and a bad day at a quarter of the fleet, and a whole fleet that gave no figure.
+- [The large workloads on a quiet machine](large-runs.md): The whole fleet, its bad day and the platform on a quiet machine.
+- [The versions, measured against one another](past-runs.md): The versions, measured against one another.
+- [Five times the series, and pods that come and go](platform.md): Five times the series, giant producers, and pods that come and go.
+- [Showing the fleet on real machines](scale.md): Showing the fleet on real machines.
+- [Getting the whole fleet to start](whole-fleet-start.md): Why the whole fleet could not catch up, though calm had become cheap.
+- [The whole fleet through gateways](whole-fleet.md): 40,000 pushers through gateways, when we first held them.
+- [The whole fleet, with 400 shapes and TLS](wide-fleet.md): The whole fleet with 400 shapes and TLS, and what collapsed.
