@@ -11,7 +11,7 @@ import (
 )
 
 // lastRelease is the commit of the last version with an older format.
-const lastRelease = "7b64f192"
+const lastRelease = "7ea33814"
 
 // ofUpgrades are the scenarios that begin on the last release.
 var ofUpgrades = []scenario{

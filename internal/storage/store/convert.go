@@ -182,7 +182,7 @@ func (f *follower) replay(ctx context.Context, end uint64) error {
 // these rules may, which must still refuse no sample that those took.
 func limitsOf(tick *logrecord.Record) shard.Limits {
 	limits := tick.Limits
-	if tick.OlderFormat != 4 && tick.OlderFormat != 5 {
+	if !tick.IsFromBefore(6) {
 		return limits
 	}
 	const factor = 4

@@ -212,9 +212,8 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 	}
 	if r.Has(logrecord.IsTick) {
 		f.store.retention.Saw(r.Limits.Keep)
-		refusing := r.Has(logrecord.IsRefusing)
-		f.core.Tick(limitsOf(r), r.Has(logrecord.PausesAbsence) || refusing && r.OlderFormat != 0) // Those had one flag for both.
-		f.core.Attend(!refusing)
+		f.core.Tick(limitsOf(r), r.PausesAbsence())
+		f.core.Attend(!r.Has(logrecord.IsRefusing))
 		f.reportDue = true
 	}
 	if r.Has(logrecord.ClaimsLease) && !ours {

@@ -6,12 +6,12 @@
 //
 // # An example
 //
-// Three servers and their collectors run a build of format 6.
+// Three servers and their collectors run a build of format 7.
 //
 //	server-0 is upgraded   it finds older servers running, so it waits, and leaves its folder as it is
-//	the other two are      all three mark their folders as format 7, which the old build refuses from then on
+//	the other two are      all three mark their folders as format 8, which the old build refuses from then on
 //	each shard             is converted by one replica, and the other two copy that (see package store)
-//	the collectors         go on writing format 6, which the servers read, until their own turn
+//	the collectors         go on writing format 7, which the servers read, until their own turn
 //
 // # What must hold
 //

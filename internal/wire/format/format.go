@@ -7,7 +7,7 @@ import (
 
 const (
 	// Current is the format that this build writes.
-	Current = 7
+	Current = 8
 	// Oldest is the first whose folders, spools and collectors it reads.
 	Oldest = 4
 	// OldestBackup is the first whose backups it restores.

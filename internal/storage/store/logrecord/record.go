@@ -58,6 +58,8 @@ const (
 const (
 	versionOfFormat4   = 2 // Since then, a record's version is its format.
 	firstWithMoreFlags = 6
+	firstWithPauseFlag = 7
+	firstWithRuns      = 7
 	fixedHeader        = 18
 	HeaderRoom         = 4 << 10 // what a record leaves free for all that precedes its batches
 )
@@ -66,9 +68,17 @@ var errBadRecord = errors.New("not a record of this version")
 
 func (r *Record) Has(flag RecordFlags) bool { return r.Flags&flag != 0 }
 
-// Run tells a writer's records from those of its earlier incarnations. It is zero in older formats, whose nonces were all random.
+// IsFromBefore reports whether the record was written in a format before the given one.
+func (r *Record) IsFromBefore(format int) bool { return r.OlderFormat != 0 && r.OlderFormat < format }
+
+// PausesAbsence reports whether a tick stops the producers' timers. Before format 7, one flag stood for that and for IsRefusing.
+func (r *Record) PausesAbsence() bool {
+	return r.Has(PausesAbsence) || r.Has(IsRefusing) && r.IsFromBefore(firstWithPauseFlag)
+}
+
+// Run tells a writer's records from those of its earlier incarnations. It is zero before format 7, whose nonces were all random.
 func (r *Record) Run() uint32 {
-	if r.OlderFormat != 0 {
+	if r.IsFromBefore(firstWithRuns) {
 		return 0
 	}
 	return uint32(r.Nonce >> 32)

@@ -14,6 +14,7 @@ var sampleRecords = []Record{
 	{OlderFormat: 4, Flags: FromMirror, Writer: "four"},
 	{OlderFormat: 5, Flags: FromMirror, Writer: "five"},
 	{OlderFormat: 6, Flags: IsExpiry, Writer: "six", Floor: 7, WholeFrom: 8},
+	{OlderFormat: 7, Flags: EndsGathering, Writer: "seven"},
 	{Flags: IsTick | IsRefusing | ClaimsLease, Nonce: 1 << 63, Writer: "a", Limits: roster.DefaultLimits()},
 	{Flags: IsTick, Writer: "b", Limits: roster.DefaultLimits(), Batches: [][]byte{[]byte("one"), {}, make([]byte, 300)}},
 }
@@ -23,6 +24,18 @@ func TestRecordRoundTrip(t *testing.T) {
 		got := Record{Limits: roster.DefaultLimits(), Flags: IsRefusing} // Left over from another record.
 		if err := got.Decode(want.Encode()); err != nil || !reflect.DeepEqual(got, want) {
 			t.Errorf("got %+v, %v; want %+v", got, err, want)
+		}
+	}
+}
+
+func TestARecordMeansWhatItMeantInItsFormat(t *testing.T) {
+	for written := format.Oldest; written <= format.Current; written++ {
+		var r Record
+		if err := r.Decode((&Record{OlderFormat: written, Flags: IsTick | IsRefusing, Nonce: 5 << 32}).Encode()); err != nil {
+			t.Fatal(err)
+		}
+		if r.PausesAbsence() != (written < 7) || (r.Run() == 5) != (written >= 7) {
+			t.Errorf("in format %d, a refusing tick has run %d, and pauses absence: %v", written, r.Run(), r.PausesAbsence())
 		}
 	}
 }
