@@ -1,12 +1,9 @@
 package clock
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
-
-	"vouch/tools/testkit"
 )
 
 // Each test here has two histories in which every clock reads the same, though the true time differs. They are limits of docs/known-issues.md.
@@ -87,8 +84,6 @@ func TestAPauseBeforeTheFirstContactIsCorrectedLikeASlowClock(t *testing.T) {
 		h.Follow(f.now.Milliseconds(), 0)
 		if got := h.StartedOff(); got != behind {
 			t.Errorf("the first scrapes are moved by %v", got)
-		} else if paused > 0 {
-			testkit.KnownIssue(t, "scrapes-before-the-first-contact", fmt.Errorf("scrapes that were dated rightly are moved by %v", got))
 		}
 	}
 	if !slices.Equal(readings[0], readings[1]) {

@@ -13,7 +13,6 @@ import (
 	"vouch/internal/collector/spool"
 	"vouch/internal/collector/stream"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 func TestRedatingMovesAllButWhatTargetsHaveDated(t *testing.T) {
@@ -117,10 +116,15 @@ func TestAClockThatIsSlowInTwoBootsLooksLikeOneThatTheRebootMadeSlow(t *testing.
 	}
 }
 
-func TestAMisdatedSpoolIsCorrectedAfterAReboot(t *testing.T) {
-	var symptom error
-	if runs := misdatedRuns([]loneRun{{Boot: "1", Suspect: true, Even: true}}, loneRun{Boot: "2", Booted: 3600_000}); runs[0].by == 0 {
-		symptom = fmt.Errorf("%+v is dropped", runs)
+func TestAMisdatedSpoolIsDroppedAfterAReboot(t *testing.T) {
+	const minute = 60_000
+	left := func(booted, skew int64) []loneRun {
+		return []loneRun{{Boot: "1", Booted: booted + skew, Suspect: true, Even: true}}
 	}
-	testkit.KnownIssue(t, "the-only-witness-is-gone", symptom)
+	// The two need different corrections, and leave the same record.
+	ahead, behind := left(10*minute, 5*minute), left(20*minute, -5*minute)
+	runs := misdatedRuns(ahead, loneRun{Boot: "2", Booted: 60 * minute, Segment: 1})
+	if !slices.Equal(ahead, behind) || !slices.Equal(runs, []misdatedRun{{0, 1, 0}}) {
+		t.Errorf("%+v is mended as %+v, or differs from %+v", ahead, runs, behind)
+	}
 }

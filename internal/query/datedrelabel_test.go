@@ -221,7 +221,7 @@ func TestALabelThatSiblingsHaveLooksLikeANewContainer(t *testing.T) {
 	if isNamed() {
 		t.Error("a new container is named")
 	}
-	s.knownToBeClean("relabelled-dated-series-before-their-up", `count(x)`, newLabel.arrived)
+	s.want(`count(x)`, newLabel.arrived, "3")
 	s.pushScraped("a", newLabel.arrived, "up{instance='a',job='j',container='d'} 1")
 	if !isNamed() {
 		t.Error("the new up has come, and both series are clean")

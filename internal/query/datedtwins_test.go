@@ -109,7 +109,7 @@ func TestAnAgentsLostSampleIsCleanLikeARepeatThatItDropped(t *testing.T) {
 	s := scrapingTwins(t,
 		scraping{every: 15, until: 330, agent: true, series: housekept(295, 307, 322), lost: lostAt(300)},
 		scraping{every: 15, until: 330, agent: true, series: housekept(307, 322)})
-	s.knownToBeClean("a-pushed-target-with-its-own-timestamps-is-named", `sum(count_over_time(x[30s]))`, 320)
+	s.want(`sum(count_over_time(x[30s]))`, 320, "1")
 }
 
 // To name both would name every small target whose sender has many queues.
@@ -117,7 +117,7 @@ func TestALossJustAfterASmallRequestIsSentAgainIsCleanLikeARepeat(t *testing.T) 
 	s := scrapingTwins(t,
 		scraping{every: 15, until: 330, series: housekept(295, 307, 322), resentAt: 300, lost: lostAt(300)},
 		scraping{every: 15, until: 330, series: housekept(307, 322)})
-	s.knownToBeClean("a-pushed-target-with-its-own-timestamps-is-named", `sum(count_over_time(x[30s]))`, 320)
+	s.want(`sum(count_over_time(x[30s]))`, 320, "1")
 }
 
 // The healthy twin drops a series in just that scrape, and none in the next.
@@ -158,7 +158,7 @@ func TestALostFirstSampleBesideDroppedSeriesIsCleanLikeALaterStart(t *testing.T)
 	s := scrapingTwins(t,
 		scraping{every: 15, until: 330, series: []targetSeries{old, early, {series: "unwanted", dropped: true, from: 300}}, lost: lostAt(285)},
 		scraping{every: 15, until: 330, series: []targetSeries{old, late, {series: "unwanted", dropped: true, from: 285}}})
-	s.knownToBeClean("a-dated-loss-among-other-faults", `sum(count_over_time(y[1m]))`, 320)
+	s.want(`sum(count_over_time(y[1m]))`, 320, "2")
 }
 
 func TestAContainersLostFirstSampleIsNamedIfItsRequestIsMissed(t *testing.T) {

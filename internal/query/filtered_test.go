@@ -50,11 +50,11 @@ func TestAMetricThatAReplicaDropsKeepsNoOtherNamed(t *testing.T) {
 }
 
 // The exporter sends the duration only of a slow scrape.
-func TestAnExporterThatFiltersDurationsDoesNotPassForOneThatSplits(t *testing.T) {
+func TestAnExporterThatFiltersDurationsPassesForOneThatSplitsOnlyOnceItSendsSome(t *testing.T) {
 	const steady = upOfJ + "1" + xOfJ + "1\nscrape_series_added{instance='a',job='j'} 0"
 	t.Run("never slow", func(t *testing.T) { endingAfterFilter(t, steady, "").wantNamed(`sum(y)`, 170, false) })
 	t.Run("slow twice", func(t *testing.T) {
 		s := endingAfterFilter(t, steady, "\nscrape_duration_seconds{instance='a',job='j'} 9")
-		s.knownToBeNamed("the-lost-half-of-a-first-split-export", `sum(y)`, 170)
+		s.wantNamed(`sum(y)`, 170, true)
 	})
 }

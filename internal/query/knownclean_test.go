@@ -32,12 +32,12 @@ func TestATargetThatMovesIsCleanLikeOneThatIsGoneUntilItsNextScrape(t *testing.T
 	s.knownToBeClean("a-target-between-two-senders", `sum(x)`, 120)
 }
 
-func TestAnExportThatAShutdownCancelsIsNamed(t *testing.T) {
+func TestAnExportThatAShutdownCancelsIsCleanLikeALateTimer(t *testing.T) {
 	exports := stint{series: "x{instance='a'} 1", from: 10_000, to: 100_000, every: 10_000, as: batch.Batch{Stream: 1}, lost: turn(100_000)}
 	last := stint{series: exports.series, from: 100_400, to: 100_400, every: 1, as: exports.as}
 	unhurried := exports // Its timer is 400 ms late, so that the shutdown comes first and cancels nothing.
 	unhurried.to, unhurried.lost = 90_000, nil
 	s := alikeWorlds(t, arrivals(t, []stint{exports, last}), arrivals(t, []stint{unhurried, last}))
 	s.until(105)
-	s.knownToBeClean("a-cancelled-export-is-clean", `sum(count_over_time(x[30s]))`, 102)
+	s.want(`sum(count_over_time(x[30s]))`, 102, "3")
 }

@@ -21,7 +21,7 @@ func TestARaisedIntervalIsCleanLikeARemovalUntilItsNextScrape(t *testing.T) {
 	s := twins(t, []stint{before, markers, yetToCome}, []stint{before, markers})
 	s.until(125)
 	s.want(`sum(x) or vector(0)`, 110, "0")
-	s.knownToBeClean("a-raised-interval-leaves-a-hole", `sum(x)`, 110)
+	s.want(`sum(x)`, 110, "0 series")
 }
 
 // To end both would make a clean zero of a queue that has stalled. A Prometheus states its count, which tells them apart.
@@ -126,5 +126,5 @@ func TestARaisedIntervalIsCleanLikeAScaleDownBesideAMovedPod(t *testing.T) {
 	moved := []stint{of("b", "1", 141_000, 400_000, 15_000)}
 	s := twins(t, slices.Concat(before, raised), slices.Concat(before, moved))
 	s.until(149)
-	s.knownToBeClean("a-raised-interval-leaves-a-hole", `sum(x)`, 145)
+	s.want(`sum(x)`, 145, "1")
 }

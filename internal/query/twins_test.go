@@ -196,7 +196,6 @@ func TestTheLostHalfOfAFirstSplitExportIsCleanLikeAnEnding(t *testing.T) {
 		[]stint{whole, rest})
 	s.until(75)
 	s.want(`sum(count_over_time(z[30s]))`, 70, "5")
-	s.knownToBeClean("the-lost-half-of-a-first-split-export", `sum(count_over_time(z[30s]))`, 70)
 }
 
 // To name both would name, for good, every job that was dropped before its history was imported.

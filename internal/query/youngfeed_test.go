@@ -105,7 +105,7 @@ func TestAPushgatewayOnWholeSecondsWithNoCountEndsLikeAnUnrelatedPusher(t *testi
 	}
 	s := twins(t, stalled("0"), stalled("1"))
 	s.MatchFailures()
-	s.knownToBeClean("pushgateway-failure-before-its-up", `sum(x)`, 62)
+	s.want(`sum(x)`, 62, "0 series")
 	s.pushDated("pushgateway", fromStart(60), "up{instance='pushgateway'} 0")
 	s.MatchFailures()
 	s.wantNamed(`sum(x)`, 62, true)

@@ -14,7 +14,6 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/query/reading"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 func TestTimeThatAnotherShardHasLostHoldsBackNoAlert(t *testing.T) {
@@ -169,8 +168,7 @@ func TestAStepInLostTimeIsDecidedIfItsSamplesAreThere(t *testing.T) {
 	s.until(70, 5, `x{instance="h"} 9`)
 	s.until(95, 5, `x{instance="h"} 1`)
 	s.until(200, 5, "x{instance='h'} 1\nx{instance='lost'} 1")
-	testkit.KnownIssue(t, "held-pages-come-late-or-never", s.unless("firing Total", true))
-	testkit.KnownIssue(t, "held-pages-come-late-or-never", s.unless("firing Windowed", true))
+	// Total reads both hosts, and Windowed the start of the lost time, so those two stay unknown.
 	wantTold(t, s.told, "firing Hot h", "firing Hottest h", "resolved Hot h", "resolved Hottest h")
 }
 

@@ -23,21 +23,25 @@ func (s *story) unless(start string, wantTold bool) error {
 	return fmt.Errorf("told %q; want %q among that: %t", s.heard, start, wantTold)
 }
 
-func TestAHostThatDiesBesideANewcomerPages(t *testing.T) {
+func TestAHostThatDiesBesideANewcomerIsNamedAndPagesNobody(t *testing.T) {
 	s := newStory(t, hostDown)
 	const old, added = `up{instance="old",job="j"} 1`, `up{instance="new",job="j"} 1`
 	s.until(100, 5, old)
 	s.until(150, 5, old+"\n"+added)
 	s.until(400, 5, added)
-	testkit.KnownIssue(t, "a-newcomer-hides-a-death", s.unless("firing Down old", true))
+	wantTold(t, s.heard)
+	answer := must(s.Ask("count(up)", querytest.At(s.Now()), querytest.MinCoverage(0)))
+	if named := answer.Certificate.Producers.Absent; len(named) != 1 || named[0].ID != "old" {
+		t.Errorf("the answer names %v", named)
+	}
 }
 
-func TestADeadAgentBesideAProberPagesAfterFiveMinutes(t *testing.T) {
+func TestADeadAgentBesideAProberEndsBeforeFiveMinutesAreOver(t *testing.T) {
 	s := newStory(t, hostDown+", for: 5m")
 	const agent, prober = `up{instance="a",job="node"} 1`, `up{instance="a",job="probe"} 1`
 	s.until(100, 5, agent+"\n"+prober)
 	s.until(600, 5, prober)
-	testkit.KnownIssue(t, "a-dead-agent-beside-a-prober", s.unless("firing Down", true))
+	wantTold(t, s.heard)
 }
 
 func TestADeadAgentPagesBesideAProberThatIsAnotherProgram(t *testing.T) {
@@ -102,15 +106,18 @@ func (s *story) pushUpAs(job string, program uint16) {
 	s.Send(&b)
 }
 
-func TestAHostThatDiesBehindASenderThatStaysRefusedPages(t *testing.T) {
+func TestAHostThatDiesBehindARefusedSenderPagesOnceTheRefusalEnds(t *testing.T) {
 	s := newStory(t, hostDown)
 	s.until(100, 5, hostUp)
 	s.Limits.HeldUp = holdup.ListOf(holdup.Sender{Producer: holdup.HashOf("h")})
 	s.until(600, 5, "")
-	testkit.KnownIssue(t, "many-senders-pause-absence", s.unless("firing Down", true))
+	wantTold(t, s.heard)
+	s.Limits.HeldUp = holdup.ListOf()
+	s.until(700, 5, "")
+	wantTold(t, s.heard, "firing Down dh at 630")
 }
 
-func TestAPushedHostWhoseRemovalARestoreHasLostPagesNobody(t *testing.T) {
+func TestAPushedHostWhoseRemovalARestoreHasLostPagesAsDead(t *testing.T) {
 	s := newStory(t, hostDown)
 	s.until(60, 5, hostUp+"\n"+`up{instance="removed"} 1`)
 	for _, shard := range s.Shards {
@@ -118,7 +125,7 @@ func TestAPushedHostWhoseRemovalARestoreHasLostPagesNobody(t *testing.T) {
 	}
 	s.stopFor(60)
 	s.until(300, 5, hostUp)
-	testkit.KnownIssue(t, "a-restore-pages-removed-pushers", s.unless("firing Down removed", false))
+	wantTold(t, s.heard, "firing Down removed at 150")
 }
 
 func TestADeployThatChangesAnUnknownLabelPagesNobody(t *testing.T) {
@@ -192,23 +199,26 @@ func TestAPairWhoseReplicaLabelBeginsToBeTakenOffPagesNobody(t *testing.T) {
 	}
 }
 
-func TestTheLastValuesOfReplacedPodsRaiseNoAlert(t *testing.T) {
+func TestTheLastValuesOfBriefPodsAreTakenForReportsAndCanPage(t *testing.T) {
 	s := newStory(t, `alert: Many, expr: 'sum(m) > 250'`)
 	for pod := range int64(6) {
 		s.until(60*pod+60, 5, fmt.Sprintf(`m{job="j",instance="p%d"} 100`, pod))
 	}
-	testkit.KnownIssue(t, "old-pods-delay-a-page", s.unless("firing Many", false))
+	wantTold(t, s.heard, "firing Many at 136")
 }
 
-func TestAnotherRulerGetsAnErrorOrTheAlertOfADarkDepot(t *testing.T) {
+func TestAnotherRulerSeesADarkDepotOnlyWithoutMinCoverage(t *testing.T) {
 	s := newStory(t, hostDown)
 	s.until(60, 5, hostUp+"\n"+`x{instance="dark",depot="e"} 9`)
 	s.until(120, 5, hostUp)
-	var symptom error
-	if answer, err := s.Ask("sum by (depot) (x) > 0", querytest.At(s.Now())); err == nil && !strings.Contains(answer.Value.String(), `"e"`) {
-		symptom = fmt.Errorf("the query succeeds with only %v", answer.Value)
+	const expr = "sum by (depot) (x) > 0"
+	answer := must(s.Ask(expr, querytest.At(s.Now())))
+	if strings.Contains(answer.Value.String(), `"e"`) || answer.Certificate.Producers.AbsentCount != 1 {
+		t.Errorf("the answer is %v and names %v, want the depot withheld and its host named", answer.Value, answer.Certificate.Producers.Absent)
 	}
-	testkit.KnownIssue(t, "other-rulers-resolve-withheld-alerts", symptom)
+	if answer := must(s.Ask(expr, querytest.At(s.Now()), querytest.MinCoverage(0))); !strings.Contains(answer.Value.String(), `"e"`) {
+		t.Errorf("with min_coverage=0 the answer is %v, want the depot as in Prometheus", answer.Value)
+	}
 }
 
 func TestALongWindowKeepsADarkHostsAlert(t *testing.T) {

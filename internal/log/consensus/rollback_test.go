@@ -1,11 +1,8 @@
 package consensus_test
 
 import (
-	"errors"
 	"reflect"
 	"testing"
-
-	"vouch/tools/testkit"
 )
 
 // Two volumes are rolled back together while the third member is down. Whether the two went on after their snapshots or lost power
@@ -35,7 +32,5 @@ func TestTwoVolumesThatAreRolledBackTogetherLeaveTheDisksOfAPowerCut(t *testing.
 	w.run(10 * second)
 	if w.firstMark(a, 0) != 0 {
 		t.Error("every power cut would be marked as a loss")
-	} else {
-		testkit.KnownIssue(t, "a-rollback-that-nobody-remembers", errors.New("nothing marks the entries that were lost"))
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/promql/engine"
-	"vouch/tools/testkit"
 )
 
 func miscounts(t *testing.T, text string) error {
@@ -53,6 +52,9 @@ func TestASumOfHistogramsHasEachObservationOnce(t *testing.T) {
 	}
 }
 
-func TestAddingTwoHistogramsHasEachObservationOnce(t *testing.T) {
-	testkit.KnownIssue(t, "histograms-with-different-zero-buckets", miscounts(t, `x{i="0"} + on () x{i="1"}`))
+func TestAddingTwoHistogramsMiscountsAsInPrometheus(t *testing.T) {
+	const text = `x{i="0"} + on () x{i="1"}`
+	if miscounts(t, text) == nil {
+		t.Error("Prometheus's engine now adds these rightly; take the limit out of docs/known-issues.md")
+	}
 }

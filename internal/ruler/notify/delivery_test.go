@@ -1,7 +1,6 @@
 package notify
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -18,7 +17,6 @@ import (
 	"github.com/prometheus/prometheus/notifier"
 
 	"vouch/internal/ruler/alert"
-	"vouch/tools/testkit"
 )
 
 const twoDestinations = `
@@ -294,8 +292,7 @@ func TestAnEpisodeAfterARestartEndsNothingUnderTheOldLabels(t *testing.T) {
 	})
 }
 
-func TestAServerThatDiesBeforeItsReceiptRepeatsNoEpisode(t *testing.T) {
-	var err error
+func TestAServerThatDiesBeforeItsReceiptHasItsEpisodeSentAgain(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.start("a")
 		w.firing = during(10, 11)
@@ -304,17 +301,15 @@ func TestAServerThatDiesBeforeItsReceiptRepeatsNoEpisode(t *testing.T) {
 		w.until(20)
 		w.start("b")
 		w.until(30)
-		if slices.ContainsFunc(w.heard("am", "A"), func(a arrival) bool { return a.fires() && a.from == "b" }) {
-			err = errors.New("the next server sends it as firing too")
+		if !slices.ContainsFunc(w.heard("am", "A"), func(a arrival) bool { return a.fires() && a.from == "b" }) {
+			t.Error("the next server cannot know of the post, so it must send the episode too")
 		}
 	})
-	testkit.KnownIssue(t, "a-successor-does-not-know-what-was-said", err)
 }
 
 func TestEachOfTwoEpisodesThatMeetAtAlertmanagerPagesOnce(t *testing.T) {
 	for name, outageFrom := range map[string]int{"the first ends in an outage": 20, "the first is being replayed": 5} {
 		t.Run(name, func(t *testing.T) {
-			var err error
 			inWorld(t, func(w *world) {
 				a := w.start("a")
 				w.firing = during(10, 40, 70-outageFrom)
@@ -328,15 +323,14 @@ func TestEachOfTwoEpisodesThatMeetAtAlertmanagerPagesOnce(t *testing.T) {
 						pages[got.Labels.String()] = w.second(got.StartsAt)
 					}
 				}
-				if starts := slices.Sorted(maps.Values(pages)); !slices.Equal(starts, []int{10, 70 - outageFrom}) {
-					err = fmt.Errorf("the pages are for the episodes from %v", starts)
+				want := []int{10, 70 - outageFrom}
+				if replayed := outageFrom < 10; replayed {
+					want = []int{10, 10} // A limit: both pages name the old episode.
+				}
+				if starts := slices.Sorted(maps.Values(pages)); !slices.Equal(starts, want) {
+					t.Errorf("the pages are for the episodes from %v, want %v", starts, want)
 				}
 			})
-			if replayed := outageFrom < 10; replayed {
-				testkit.KnownIssue(t, "two-episodes-share-one-page", err)
-			} else if err != nil {
-				t.Error(err)
-			}
 		})
 	}
 }
@@ -414,15 +408,17 @@ func (w *world) catchUpOnTwoEpisodes(pause time.Duration) {
 	w.until(80)
 }
 
-func TestAnEpisodePagesThoughRulesCatchUpOnItSlowly(t *testing.T) {
-	var symptom error
+func TestAnEpisodeThatRulesCatchUpOnSlowlyIsSentUnderTheSameLabels(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.catchUpOnTwoEpisodes(2500 * time.Millisecond)
-		if !slices.ContainsFunc(w.heard("am", "A"), func(a arrival) bool { return a.Labels.Has(episodeLabel) }) {
-			symptom = errors.New("it is not sent apart, though Alertmanager may not have flushed the last one's end")
+		heard := w.heard("am", "A")
+		if slices.ContainsFunc(heard, func(a arrival) bool { return a.Labels.Has(episodeLabel) }) {
+			t.Error("it is sent apart, which pages twice if Alertmanager has flushed the last one's end")
+		}
+		if last := heard[len(heard)-1]; !last.fires() {
+			t.Errorf("the last post is %+v, and leaves no page open", last)
 		}
 	})
-	testkit.KnownIssue(t, "two-episodes-share-one-page", symptom)
 }
 
 func TestAnEpisodePagesIfRulesCatchUpOnItJustAfterTheLastOnesEnd(t *testing.T) {

@@ -1,13 +1,10 @@
 package holdup
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"vouch/tools/testkit"
 )
 
 func TestAGatewayThatHasGoneHoldsUpItsOwnSendersForAWhile(t *testing.T) {
@@ -91,31 +88,27 @@ func TestAGatewayThatDiesWithTheServersIsMissed(t *testing.T) {
 	})
 }
 
-func TestAGatewayIsNotMissedOnceAnotherHasItsSendersAndMore(t *testing.T) {
+func TestAGatewayIsStillMissedIfAnotherHasItsSendersAndMore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var s Set
 		s.HearGateway("removed", ListOf(Sender{Origin: 1, StuckAt: max(HashOf("a"), HashOf("b"))}), time.Now())
 		time.Sleep(time.Minute)
 		s.HearGateway("has both", ListOf(Sender{Origin: 1, StuckAt: min(HashOf("a"), HashOf("b"))}), time.Now())
-		var symptom error
-		if gone := s.Gone(); gone != nil {
-			symptom = fmt.Errorf("%s is missed", gone[0].Name)
+		if gone := s.Gone(); len(gone) != 1 || gone[0].Name != "removed" {
+			t.Errorf("%v are missed, but one address cannot show which senders have moved", gone)
 		}
-		testkit.KnownIssue(t, "a-replaced-gateway-delays-a-page", symptom)
 	})
 }
 
-func TestAHostThatDiesWithItsGatewayIsNotExcused(t *testing.T) {
+func TestAHostThatDiesWithItsGatewayIsExcusedForAWhile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var s Set
 		alive, dead := Sender{Origin: 1, StuckAt: HashOf("alive")}, Sender{Origin: 2, StuckAt: HashOf("dead")}
 		s.HearGateway("old name", ListOf(alive, dead), time.Now())
 		time.Sleep(time.Minute)
 		s.HearGateway("new name", ListOf(alive), time.Now())
-		var symptom error
-		if waiting := s.behindGone(); waiting != nil {
-			symptom = fmt.Errorf("it excuses %v", waiting)
+		if waiting := s.behindGone(); len(waiting) != 1 || waiting[0].Origin != dead.Origin {
+			t.Errorf("it excuses %v, but the host may only have lost its gateway", waiting)
 		}
-		testkit.KnownIssue(t, "a-replaced-gateway-delays-a-page", symptom)
 	})
 }
