@@ -71,7 +71,7 @@ With --listen it is a gateway, which takes remote write at /api/v1/write and OTL
 	f.Int64Var(&spoolMiB, "spool-mib", collector.DefaultSpoolLimit>>20, "the most that may wait in --dir")
 	// A host that signs off is at once no longer named or paged for, where it would be for a day. Nothing was measured. It is off because
 	// a host that is rebooted and never comes back must page. Turn it on where every stop is for good, as on a machine that is made for
-	// one job: journal/bugs/open/a-newcomer-hides-a-death.md.
+	// one job: journal/limits/a-newcomer-hides-a-death.md.
 	f.BoolVar(&cfg.SignOff, "sign-off", false, "on stopping, retire what it scrapes, as on a host that is not coming back")
 	// With this, a collector whose folder goes with its pod loses nothing to an outage that ends in time. It is off because a folder that lasts
 	// keeps the samples anyway, and a host should shut down quickly. Turn it on where --dir is an emptyDir, as the chart does: journal/decisions/replication/zones.md.

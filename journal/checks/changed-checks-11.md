@@ -19,7 +19,7 @@ A finding comes from reading unless it says that something was run. **Three chec
 | --- | --- |
 | the bulk fleet's oracle | Shards' cuts may lie any distance apart among samples in flight. It still demands one cut for each shard, where one for each producer is promised, and every acknowledged sample. Its shortcut can only reject. |
 | the simulation's oracle | It has [three new allowances](../bugs/fixed/testing/four-seeds-fail-unsafely.md). A producer whose newest samples are hidden may be down that much sooner. The new marker needs its exact time and a sign-off. Mere caution still fails a seed. |
-| `mayBeBackEmpty` in the worlds | It needs a removed Pushgateway, and a twin with the same samples so far. Such clean answers are [a known issue](../bugs/open/a-target-between-two-senders.md). Questions are skipped only in the new worlds with held queues. |
+| `mayBeBackEmpty` in the worlds | It needs a removed Pushgateway, and a twin with the same samples so far. Such clean answers are [a known issue](../limits/a-target-between-two-senders.md). Questions are skipped only in the new worlds with held queues. |
 | `TestRemoteReadIsNeverPartialInSilence` | A host that is presumed down is named in the header, where the read was refused. A query would not withhold either. But a Prometheus ignores that header, which the README now says of such hosts too. |
 | a recovery after a reboot | **It passes by recovering twice,** which was its symptom. The command now does that, and the test demands the same plan. A client of the HTTP API must do it itself. |
 | an ended series at its team's limit | It waits 400 s for 10 s, since a series that may be failing keeps its room. Another test holds it to that. |

@@ -31,7 +31,7 @@ Four seeds left `TestADisturbedHostIsNamedOnlyForWhatItLacks`, and must now pass
 | --- | --- |
 | the worlds' oracle | Its excuses need a deletion or a second reset, which only new worlds have. A series may be absent for an interval and a half after deleted time. A cut is repeated for the 15 minutes that are promised, and not across a deletion. |
 | a failure in the first minute; a window over the start of lost time; a replaced gateway | Their fixes were undone, so they are expected to fail, as they were. |
-| another ruler that says what it is | The test went with the fix, which was [undone](../bugs/open/other-rulers-resolve-withheld-alerts.md). |
+| another ruler that says what it is | The test went with the fix, which was [undone](../limits/other-rulers-resolve-withheld-alerts.md). |
 | a pair's backlog | The bound on reads is the same, but the cluster now holds the pair up. A pair that is behind for its own reasons was no longer played. It is again, as [a known issue](../bugs/open/a-pair-that-is-behind-by-itself-is-dear.md). |
 | a sender's first piece; a target between two senders; a dark host's alert | Each passes for a part of its bug. The rest is still a known issue. |
 | the routes' memory | Pushes have a bound of their own, of 160 MiB. The other routes keep theirs. |
@@ -49,10 +49,10 @@ Four seeds left `TestADisturbedHostIsNamedOnlyForWhatItLacks`, and must now pass
 
 | claim | verdict |
 | --- | --- |
-| [two writers with one address and no `up`](../bugs/open/senders-that-cannot-be-told-apart.md) | It stands. The twins send the same, and a fix was built and named healthy senders. |
+| [two writers with one address and no `up`](../limits/senders-that-cannot-be-told-apart.md) | It stands. The twins send the same, and a fix was built and named healthy senders. |
 | [a resent request](../bugs/open/a-pushed-target-with-its-own-timestamps-is-named.md) | One fix was tried and measured. |
-| [a collector that is cut off](../bugs/open/a-late-sender-of-an-ended-series.md) | The twins compare samples, and not when they came. The safe answer is possible, and names hosts whenever a redundant collector stops. |
-| [a pair that slows down](../bugs/open/pair-at-a-change-of-interval.md) | **The twins are alike only until the next scrape.** After that the time could be named, so this is a choice. |
+| [a collector that is cut off](../limits/a-late-sender-of-an-ended-series.md) | The twins compare samples, and not when they came. The safe answer is possible, and names hosts whenever a redundant collector stops. |
+| [a pair that slows down](../limits/pair-at-a-change-of-interval.md) | **The twins are alike only until the next scrape.** After that the time could be named, so this is a choice. |
 | a new container; a raised interval; a Pushgateway on whole seconds | **Not shown.** Each entry names a fix that has not been tried. |
 | relabelled containers; a split export; removed pushers after a restore; an edge's copy; a pod's last values | The new paragraphs are arguments, with no new twin or attempt. |
 

@@ -28,7 +28,7 @@ No other failed. That includes 130 runs of `TestSummariesAreComputedOnceAndOutli
 | --- | --- |
 | a copy of a rule's result | It is hidden for five minutes after the result, where the test had wanted it back within 90 s. The manual says so. |
 | an OTLP series that ended in lost time | A whole series had to be clean, and now must warn for five minutes. It must name nobody, and be clean afterwards. The manual says so. |
-| a label that siblings have | Its kubelet's clock is now ahead from the start. A healthy one that is first ahead in that request is now named, which is [the fix's cost](../bugs/open/relabelled-dated-series-before-their-up.md). |
+| a label that siblings have | Its kubelet's clock is now ahead from the start. A healthy one that is first ahead in that request is now named, which is [the fix's cost](../limits/relabelled-dated-series-before-their-up.md). |
 | a late replica's queues | One of its two worlds now passes, with seven like it. Another joins the one that is expected to fail. That fails on `0502bb33` too, as does the new world of a late queue. Both were run. |
 | `TestManyServersShareRoundsOfEchoesAndOutlastTheirHub` | It failed once on a busy machine. Servers leave a hub alone after one slow answer, for about as long as its queries took. It now asks until rounds are shared, for up to 90 s. The bound on questions is unchanged. |
 | `TestAResentSampleOfTheLostTimeKeepsNoSeriesAbsent` | It is expected to fail, since its fix was undone. That came after the second reading. |
@@ -48,13 +48,13 @@ No other failed. That includes 130 runs of `TestSummariesAreComputedOnceAndOutli
 
 | claim | verdict |
 | --- | --- |
-| [a federation](../bugs/open/a-federation-at-another-interval-is-a-conflict.md); [a first sample beside dropped series](../bugs/open/a-dated-loss-among-other-faults.md) | They stand. The twins send equal bytes at equal times throughout. The first leaves out the federating target's own series, which might tell. |
-| [a first piece](../bugs/open/first-piece-before-its-up.md); [a raised interval](../bugs/open/a-raised-interval-leaves-a-hole.md) | They stand for the time that they claim: until the `up`, and for 29 s after the markers. Bytes and times are equal until then. |
-| [a late queue](../bugs/open/a-late-queue-revises-an-answer.md); [a collector that is cut off](../bugs/open/a-late-sender-of-an-ended-series.md) | Samples and their times of arrival are equal until the answer. Seals are not compared. The safe answer is possible, and would name healthy hosts. |
-| [a label that siblings have](../bugs/open/relabelled-dated-series-before-their-up.md) | It stands, narrowly. One request is compared, and is equal only if a clock is set right just as the label changes. |
-| [a clock that is slow in two boots](../bugs/open/the-only-witness-is-gone.md) | **It is an argument.** Both records are written by hand, and are equal by arithmetic. It shows that no one correction is right for both, and is not about the scrapes that are dropped. |
+| [a federation](../bugs/open/a-federation-at-another-interval-is-a-conflict.md); [a first sample beside dropped series](../limits/a-dated-loss-among-other-faults.md) | They stand. The twins send equal bytes at equal times throughout. The first leaves out the federating target's own series, which might tell. |
+| [a first piece](../limits/first-piece-before-its-up.md); [a raised interval](../limits/a-raised-interval-leaves-a-hole.md) | They stand for the time that they claim: until the `up`, and for 29 s after the markers. Bytes and times are equal until then. |
+| [a late queue](../bugs/open/a-late-queue-revises-an-answer.md); [a collector that is cut off](../limits/a-late-sender-of-an-ended-series.md) | Samples and their times of arrival are equal until the answer. Seals are not compared. The safe answer is possible, and would name healthy hosts. |
+| [a label that siblings have](../limits/relabelled-dated-series-before-their-up.md) | It stands, narrowly. One request is compared, and is equal only if a clock is set right just as the label changes. |
+| [a clock that is slow in two boots](../limits/the-only-witness-is-gone.md) | **It is an argument.** Both records are written by hand, and are equal by arithmetic. It shows that no one correction is right for both, and is not about the scrapes that are dropped. |
 
 ## The known issues
 
-Two bugs that had shown on real processes were not listed: [a new label's hole](../bugs/open/a-new-label-leaves-a-hole.md) and [a conflict after a long gap](../bugs/open/a-long-gap-makes-an-old-reset-a-conflict.md). Both now have tests.
+Two bugs that had shown on real processes were not listed: [a new label's hole](../limits/a-new-label-leaves-a-hole.md) and [a conflict after a long gap](../bugs/open/a-long-gap-makes-an-old-reset-a-conflict.md). Both now have tests.
 Two that had been narrowed had no test for what is left, and now do: a slow catch-up on two episodes, and a point that a later import adds to an archive.

@@ -42,7 +42,7 @@ Each row is the verdict of somebody who did not write the change.
 | `excuse` in the naive twin of coverage | As strict. It shares `rulesOut` with the real code, as it shared `contradicts`. `TestAnErrorThatNoSuccessorHasHadYetWithholdsNothing` was run without that, and fails. |
 | Five checks of `TestEachValueThatIsCountedHasItsOwnCoverage`, which ask with `source=auto` | The values are as strict, and must still come from summaries. They had stopped comparing whom the two sources name, and that is back. `source=summary` has a test of its own, which was seen to fail without its fix. |
 | The tests of a collector that starts wrong and alone, which wait for three scrapes | As strict. The wait only comes after the old one, and the test of an earlier run can no longer pass with an empty spool. |
-| "A host with a collector" in `TestWhoPagesThoughAnotherHasJustStarted` | Weaker, and openly so. It was added with a fix that paged for every rolling replacement, and was flipped as that was undone. The lost page is [a known issue](../bugs/open/a-newcomer-hides-a-death.md), and a new case demands the page if the jobs differ. |
+| "A host with a collector" in `TestWhoPagesThoughAnotherHasJustStarted` | Weaker, and openly so. It was added with a fix that paged for every rolling replacement, and was flipped as that was undone. The lost page is [a known issue](../limits/a-newcomer-hides-a-death.md), and a new case demands the page if the jobs differ. |
 | The store's test of an empty entry, which expects doubted time | As strict about the span and the restarts, and it now also demands that nothing is named as lost. The promise is weaker on purpose: answers still warn, but [rules are decided](../bugs/fixed/completeness/a-doubt-was-taken-for-a-loss.md). |
 | `old-disk-trusted`, a third time | Only a line of context differs, and it applies. |
 | `TestALongQueueOfConfirmationsHoldsNoPageUp` | It was seen to fail without its fix. |

@@ -48,9 +48,9 @@ The oracle's `twins` says that it is the only excuse for a lacking series. `has`
 
 | limit | what is lacking |
 | --- | --- |
-| [senders-that-cannot-be-told-apart](../bugs/open/senders-that-cannot-be-told-apart.md) | No twin. Its test has only the case that was fixed. With a counter of no known type, `up` still shows two schedules. And batches now have an `Origin`, which differs unless the two share a proxy. |
-| [an-edge-that-looks-like-a-copy](../bugs/open/an-edge-that-looks-like-a-copy.md) | The test compares parsed series. Two senders have two origins, and one has one. The twin needs a shared proxy, which the limit does not say. The dead agent's limit does say so. |
-| [pair-at-a-change-of-interval](../bugs/open/pair-at-a-change-of-interval.md) | The twin has only a raised interval, and only up to the next scrape. The old test's lowered interval, which loses scrapes, is gone with no twin. |
+| [senders-that-cannot-be-told-apart](../limits/senders-that-cannot-be-told-apart.md) | No twin. Its test has only the case that was fixed. With a counter of no known type, `up` still shows two schedules. And batches now have an `Origin`, which differs unless the two share a proxy. |
+| [an-edge-that-looks-like-a-copy](../limits/an-edge-that-looks-like-a-copy.md) | The test compares parsed series. Two senders have two origins, and one has one. The twin needs a shared proxy, which the limit does not say. The dead agent's limit does say so. |
+| [pair-at-a-change-of-interval](../limits/pair-at-a-change-of-interval.md) | The twin has only a raised interval, and only up to the next scrape. The old test's lowered interval, which loses scrapes, is gone with no twin. |
 | [an-ending-in-the-millisecond-of-a-failure](../bugs/fixed/completeness/an-ending-in-the-millisecond-of-a-failure.md) | It holds for a target with no earlier `up`. The limit says any target, but one whose earlier turns all arrived, at other times than the series', has sent other bytes. |
 | [a-sign-off-soon-after-a-move](../bugs/fixed/completeness/a-sign-off-soon-after-a-move.md) | One world, and no comparison. A Prometheus that drops a job goes on sending its others, and one that is cut off does not. |
 | [one-sample-withholds-nothing](../limits/one-sample-withholds-nothing.md) | It is shown only for a sender with no `up` and no count. The limit has no such condition. |

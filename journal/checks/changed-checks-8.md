@@ -15,12 +15,12 @@ The same samples were already a conflict under the name `localhost`, so a clean 
 
 | limit | verdict |
 | --- | --- |
-| [a newcomer hides a death](../bugs/open/a-newcomer-hides-a-death.md) | The twin holds. Run with six hosts, one newcomer hid exactly one of three deaths, and none that came 200 s later. |
-| [late pages](../bugs/fixed/alerts/dead-pushed-targets-page-late.md), [a dropped job](../bugs/fixed/completeness/a-sign-off-soon-after-a-move.md), [an ending beside a failure](../bugs/fixed/completeness/an-ending-in-the-millisecond-of-a-failure.md), [a single sample](../limits/one-sample-withholds-nothing.md), [a pair that loses every other scrape](../bugs/open/pair-at-a-change-of-interval.md), the other conflicts | The twins hold. |
+| [a newcomer hides a death](../limits/a-newcomer-hides-a-death.md) | The twin holds. Run with six hosts, one newcomer hid exactly one of three deaths, and none that came 200 s later. |
+| [late pages](../bugs/fixed/alerts/dead-pushed-targets-page-late.md), [a dropped job](../bugs/fixed/completeness/a-sign-off-soon-after-a-move.md), [an ending beside a failure](../bugs/fixed/completeness/an-ending-in-the-millisecond-of-a-failure.md), [a single sample](../limits/one-sample-withholds-nothing.md), [a pair that loses every other scrape](../limits/pair-at-a-change-of-interval.md), the other conflicts | The twins hold. |
 | [targets that date their samples](../bugs/open/a-pushed-target-with-its-own-timestamps-is-named.md) | The twins hold. Run with clocks up to 45 s behind, no sample came after a clean answer. But a healthy kubelet that is 20 s behind was named in 86% to 100% of answers, at intervals of 30 and 60 s, which the limit does not say. |
-| [a host behind a refused push](../bugs/open/many-senders-pause-absence.md) | The twin holds. The half about a server that takes nobody's samples has only an argument. |
-| [an edge that looks like a copy](../bugs/open/an-edge-that-looks-like-a-copy.md) | The twin holds. Its default loses a true page to avoid a false one, though answers warn. |
-| [a Pushgateway's failure before its `up`](../bugs/open/pushgateway-failure-before-its-up.md) | The twin has none of the Pushgateway's own series. The limit spoke only of `up`, and now says what the twin shows. |
+| [a host behind a refused push](../limits/many-senders-pause-absence.md) | The twin holds. The half about a server that takes nobody's samples has only an argument. |
+| [an edge that looks like a copy](../limits/an-edge-that-looks-like-a-copy.md) | The twin holds. Its default loses a true page to avoid a false one, though answers warn. |
+| [a Pushgateway's failure before its `up`](../limits/pushgateway-failure-before-its-up.md) | The twin has none of the Pushgateway's own series. The limit spoke only of `up`, and now says what the twin shows. |
 | a Pushgateway on whole seconds with no count | The twin holds, until the `up` arrives. |
 | a pair's own `topk`; pushers without `up` at irregular times; hosts that 0.2 imported | No twin. |
 

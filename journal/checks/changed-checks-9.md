@@ -36,8 +36,8 @@ Ten tests and one benchmark have lost their names, all with the kernels and `pro
 | limit | verdict |
 | --- | --- |
 | [a stalled sender ends a conflict](../bugs/fixed/completeness/a-conflict-lapsed-between-requests.md) | The bytes are equal, but only because the stalled requests are left out. That is all that a stall means. |
-| [a container's lost first sample](../bugs/open/a-dated-loss-among-other-faults.md) | The bytes are equal. The healthy world needs a series that is scraped just once and dropped by relabelling, which is far-fetched. |
-| [a label that siblings have](../bugs/open/relabelled-dated-series-before-their-up.md) | Weaker than the others: it compares the text and times of one request, and plays one world. It needs a target whose clock is 3 s ahead. |
+| [a container's lost first sample](../limits/a-dated-loss-among-other-faults.md) | The bytes are equal. The healthy world needs a series that is scraped just once and dropped by relabelling, which is far-fetched. |
+| [a label that siblings have](../limits/relabelled-dated-series-before-their-up.md) | Weaker than the others: it compares the text and times of one request, and plays one world. It needs a target whose clock is 3 s ahead. |
 
 ## Seeded bugs
 

@@ -13,7 +13,7 @@ The tests of the other 38 were run once, and were not run without their fixes. A
 | [a-sample-between-two-senders-is-left-out](../bugs/fixed/pairs/a-sample-between-two-senders-is-left-out.md) | [publishing](../decisions/pairs/publishing.md) | `TestASampleThatIsSentBesideACollectorsIsSaved` |
 | [a-collector-and-one-of-a-pair-let-a-target-go](../bugs/fixed/pairs/a-collector-and-one-of-a-pair-let-a-target-go.md) | [publishing](../decisions/pairs/publishing.md) | `TestATargetThatACollectorAndOneOfAPairLetGoIsNeverCleanAndAbsent` |
 | [one-of-a-pair-ends-a-series](../bugs/fixed/pairs/one-of-a-pair-ends-a-series.md) | [publishing](../decisions/pairs/publishing.md) | `TestASeriesThatOneOfAPairEndsIsNoCleanZeroBeforeTheOthersNextScrape` |
-| [pushgateway-failure-before-its-up](../bugs/open/pushgateway-failure-before-its-up.md) | [ending-on-proof](../decisions/completeness/ending-on-proof.md) | `TestAFailureIsNamedBeforeAnothersUpHasCome` |
+| [pushgateway-failure-before-its-up](../limits/pushgateway-failure-before-its-up.md) | [ending-on-proof](../decisions/completeness/ending-on-proof.md) | `TestAFailureIsNamedBeforeAnothersUpHasCome` |
 | [a-failing-target-that-is-moved-in-haste](../bugs/fixed/completeness/a-failing-target-that-is-moved-in-haste.md) | [ending-on-proof](../decisions/completeness/ending-on-proof.md) | `TestAFailingTargetThatMovesIsStillFailingThoughItsOldCollectorCannotBeTold` |
 | [a-pod-that-comes-back-failing](../bugs/fixed/completeness/a-pod-that-comes-back-failing.md) | [ending-on-proof](../decisions/completeness/ending-on-proof.md) | `TestAPodThatIsSoonBackAndFailingIsNamed` |
 | [a-next-sender-that-fails-leaves-a-short-hole](../bugs/fixed/completeness/a-next-sender-that-fails-leaves-a-short-hole.md) | [ending-on-proof](../decisions/completeness/ending-on-proof.md) | `TestATargetThatMovesToAPrometheusThatFailsAtTheCollectorsOwnTimesIsNeverCleanAndAbsent` |

@@ -10,7 +10,7 @@ A review of completeness, summaries and queries left some things that were only 
 | One host's token can pause absence through a gateway. | [Confirmed and fixed](../bugs/fixed/ingest/one-sender-pauses-absence.md). |
 | Finding a producer's common labels is quadratic. | True, and now bounded: [a series has at most 256](../bugs/fixed/completeness/series-with-many-labels.md). |
 | A reload to a longer interval leaves gaps. | [Confirmed and fixed](../bugs/fixed/completeness/reload-moved-a-targets-turn.md). |
-| A dead agent's `up` ends beside a prober. | [Confirmed, and open](../bugs/open/a-dead-agent-beside-a-prober.md). |
+| A dead agent's `up` ends beside a prober. | [Confirmed, and open](../limits/a-dead-agent-beside-a-prober.md). |
 | A long window over a gap turns clean when its producer retires. | As promised: retiring frees the later steps, whatever their windows, and no earlier one. |
 | The rate of a gauge histogram differs on five servers. | [Confirmed and fixed](../bugs/fixed/completeness/rate-of-a-gauge-histogram.md). |
 | `@ end()` stays at the time asked for when an instant query moves back. | As meant. It is the request's time, as in Prometheus, and the answer warns if its window passes the watermark. |

@@ -43,7 +43,7 @@ Of those lost samples, 2,874 are clean where 16,689 were. They include 58 that u
 | A container ends beside series that the sender drops. | A dropped one ends, and the container's queue stalls. | named for 5 minutes | `TestAContainerThatEndsBesideDroppedSeriesIsNamedLikeAStalledOne` |
 
 **Test.** `internal/query/datedpush_test.go`, above all `TestAHealthyKubeletIsCleanWhoeverPushesIt`, `TestTheLostSamplesOfAKubeletAreNamedThoughAnAgentPushesIt` and `TestAPushedTargetWhoseClockIsBehindIsNotCertifiedTooSoon`.
-`TestNoCleanAnswerLacksTheFirstSampleThatIsDatedFarBeforeItsScrape` is expected to fail.
+`TestASampleThatIsDatedFarBeforeItsScrapeIsMissedOnlyUntilThatScrape` pins the limit.
 `TestAHealthyKubeletWhoseClockIsTwentySecondsBehindNamesNobody` is expected to fail.
 
 **Why not the safe answer.** For the second row it was tried: no request that has only repeats vouched for a scrape. The loss was then named, and with up to three queues no healthy answer was.

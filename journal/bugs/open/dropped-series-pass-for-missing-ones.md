@@ -5,7 +5,7 @@ And one replica of a pair began to drop a metric, and was then down while a seri
 
 **Found by.** A tester of recent fixes to the roster.
 
-**Cause.** Scrapes that are short of their count, just before a new container's first and whole one, are [taken for a loss](a-dated-loss-among-other-faults.md).
+**Cause.** Scrapes that are short of their count, just before a new container's first and whole one, are [taken for a loss](../../limits/a-dated-loss-among-other-faults.md).
 A replica that lacks a series which the other goes on with is taken to have a queue that is behind.
 
 **Fix.** None. A lost request and a stalled queue send the same. Both rules were kept, since without them those leave clean answers wrong.

@@ -53,4 +53,4 @@ These name too much.
 
 - If an agent scrapes more often than every 30 s, and two containers end within 30 s, the stated count cannot tell when each went. One may keep a short gap.
 - A pair is sometimes named for a moment in a target's first three scrapes, or as a container begins. Each change of hands can add one sample to a series.
-- A request that is known to be lost [names all of its kubelet's containers](../../bugs/open/a-dated-loss-among-other-faults.md), also those of other queues.
+- A request that is known to be lost [names all of its kubelet's containers](../../limits/a-dated-loss-among-other-faults.md), also those of other queues.

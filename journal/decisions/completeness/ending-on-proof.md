@@ -92,4 +92,4 @@ It was also wrong to demand a series that comes back from the first healthy repl
 - A lane hears of at most 32 other producers' targets that fail in one millisecond.
 - Between a removal and the next sender's first scrape, nobody has the target, and answers given then are clean.
 - Until the old labels' markers have come, answers wait for a pushed target that was relabelled. At intervals over 30 s they cannot, and [name it instead](../pairs/one-view.md#one-sender-that-relabels).
-- A new Pushgateway's lanes are bound 7.5 s after its first scrape, which their markers wait for, and [not at all while none of its `up` has come](../../bugs/open/pushgateway-failure-before-its-up.md).
+- A new Pushgateway's lanes are bound 7.5 s after its first scrape, which their markers wait for, and [not at all while none of its `up` has come](../../limits/pushgateway-failure-before-its-up.md).

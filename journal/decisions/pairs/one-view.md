@@ -51,7 +51,7 @@ A Prometheus marks the old series up to two intervals after it has begun the new
 `lane/relabel.go` now names a target from the first scrape of another with its job, until it is scraped again or overdue. That does not count against coverage, since a second target of the same job and instance looks the same.
 
 That left the seconds in which new series had come and their `up` had not. `lane/forerunner.go` takes a series for the same sign if it begins between a target's turns, and the target's series of that metric have its scrapes' timestamps.
-Without the second condition every new container of a kubelet would name its host, so a metric that its target dates has [rules of its own](../../bugs/open/relabelled-dated-series-before-their-up.md). `TestNewLabelsThatComeBeforeTheirUpAreNotCountedTwice` failed in 6 of 13 cases.
+Without the second condition every new container of a kubelet would name its host, so a metric that its target dates has [rules of its own](../../limits/relabelled-dated-series-before-their-up.md). `TestNewLabelsThatComeBeforeTheirUpAreNotCountedTwice` failed in 6 of 13 cases.
 
 ## What is left
 

@@ -12,4 +12,4 @@ None of the 96 plan sets is saved now. No deletion or retirement was carried out
 
 **Test.** `TestAChangeIsRefusedIfItsSenderHasClosedOnlyItsTLS` in `wire/access`, and `TestAReloadThatWasGivenUpIsNotMadeWhenItsServerWakes` in `tools/e2e`.
 
-**Cost.** A reload that has waited out a pause of over 3 s gets a 503. A `close_notify` counts only once the server has read it, for which it has the two round trips that a change waits. Until then it is [a hang-up that is not seen](../../open/a-hang-up-that-is-not-seen.md).
+**Cost.** A reload that has waited out a pause of over 3 s gets a 503. A `close_notify` counts only once the server has read it, for which it has the two round trips that a change waits. Until then it is [a hang-up that is not seen](../../../limits/a-hang-up-that-is-not-seen.md).

@@ -16,4 +16,4 @@ An independent test of the first version found two regressions, since each chang
 
 **Test.** The tests of `manyteams_test.go` in `internal/collector/receive`.
 
-**Cost.** If a team stops scraping a shared exporter without stale markers, its series stay named as they would with a saved `up`. One that is relabelled while it fails is named, but does not count against coverage for [its first minute](../../open/a-first-minute-failure-withholds-nothing.md).
+**Cost.** If a team stops scraping a shared exporter without stale markers, its series stay named as they would with a saved `up`. One that is relabelled while it fails is named, but does not count against coverage for [its first minute](../../../limits/a-first-minute-failure-withholds-nothing.md).

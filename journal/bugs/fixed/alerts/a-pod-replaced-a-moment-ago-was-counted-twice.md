@@ -1,6 +1,6 @@
 # A pod that had been replaced under a second ago was counted beside its successor
 
-**How it showed.** In a deploy whose new pods started before the old ones stopped, without stale markers, `sum(connections) < 1300` resolved though the total was 1200. It stayed resolved, since [last values keep an alert from beginning](../../open/old-pods-delay-a-page.md). In a deploy with pauses, too high a total paged falsely.
+**How it showed.** In a deploy whose new pods started before the old ones stopped, without stale markers, `sum(connections) < 1300` resolved though the total was 1200. It stayed resolved, since [last values keep an alert from beginning](../../../limits/old-pods-delay-a-page.md). In a deploy with pauses, too high a total paged falsely.
 
 **Found by.** A tester of the fixes to alerting rules, and the false page by the developer who fixed it.
 

@@ -10,4 +10,4 @@
 
 **Test.** `TestAPodThatStopsBeforeItsAgentIsNotDown` in `internal/ruler`.
 
-**Cost.** A pod that fails and is replaced before the `for` is over does not page, as with stale markers. Brief pods, and a series such as `ready`, remain [a known issue](../../open/old-pods-delay-a-page.md).
+**Cost.** A pod that fails and is replaced before the `for` is over does not page, as with stale markers. Brief pods, and a series such as `ready`, remain [a known issue](../../../limits/old-pods-delay-a-page.md).

@@ -2,7 +2,7 @@
 
 **How it showed.** A Prometheus 3 replaced a 2 at one address, with 20 s of overlap and a new name for the job. `up == 0` went on firing for the old job, and sums stayed refused.
 
-**Found by.** An independent test of [the fix for a dead agent beside a prober](../../open/a-dead-agent-beside-a-prober.md), which had caused it.
+**Found by.** An independent test of [the fix for a dead agent beside a prober](../../../limits/a-dead-agent-beside-a-prober.md), which had caused it.
 
 **Cause.** Any overlap made another program a second sender.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A link knows an alert by the labels that it sends. A new link inherits what the old one had told the same address, and ends what is no longer wanted.
 
-**Cost.** A link keeps each alert's relabelled labels. [A restart still forgets](../../open/a-successor-does-not-know-what-was-said.md).
+**Cost.** A link keeps each alert's relabelled labels. [A restart still forgets](../../../limits/a-successor-does-not-know-what-was-said.md).
 
 **Tests.** `TestAReloadEndsAlertsUnderTheirOldLabels` and `TestAlertsThatRelabellingMakesEqualAreOne`.

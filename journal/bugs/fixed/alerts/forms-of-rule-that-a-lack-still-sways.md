@@ -16,7 +16,7 @@
 1. It is left where a host has several values of the label, the sides are of different metrics, one side selects a tenant, or the missing series have ended. There a tenant that only healthy hosts have looks just like a status code that only they have returned yet, so a page for errors would be held back with it.
 2. The dark hosts may be serving any amount, so the samples cannot settle it. Carrying them on, as is done for a few, would rest a page on made-up samples, which so far can only hold one back.
 3. It is left for all but a mean over at most 5 minutes. Any other range may be there to remember the dead, as in `sum(max_over_time(member[1h])) > 2 * sum(up)`, which must page.
-4. It would take a confirmation at every step, as for [replaced pods](../../open/old-pods-delay-a-page.md).
+4. It would take a confirmation at every step, as for [replaced pods](../../../limits/old-pods-delay-a-page.md).
 
 **Fix.** [Two readings](../../../decisions/alerts/two-readings.md) closed all four. The first is false with the dark hosts carried on, and was already true of the others before. The second is true in both readings. The third is false once the dead host is counted as up, and also once its gauge is left out. The fourth is false in both.
 

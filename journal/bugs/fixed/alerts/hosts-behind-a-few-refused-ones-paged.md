@@ -10,4 +10,4 @@
 
 **Test.** `TestAGatewaySaysThatHostsWaitBehindTheFewThatTheClusterRefuses` in `internal/collector/receive`. On real processes, two hosts of one shard flooded a gateway while 24 others were held back. Without the fix 20 were absent within 20 s, and all within 45. With it none was until the flood had ended.
 
-**Cost.** While such a sender is being refused, [none of its hosts pages](../../open/many-senders-pause-absence.md).
+**Cost.** While such a sender is being refused, [none of its hosts pages](../../../limits/many-senders-pause-absence.md).

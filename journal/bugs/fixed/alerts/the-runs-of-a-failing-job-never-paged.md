@@ -10,4 +10,4 @@
 
 **Test.** `TestTheRunsOfAFailingJobPage` in `internal/ruler`.
 
-**Cost.** Such series of the pods in a deploy are again counted beside their successors', as in a Prometheus that is pushed to. A job that reports a changing value for over two minutes is still taken for a pod, and its last value goes when the next run has replaced it. Both are [known issues](../../open/old-pods-delay-a-page.md).
+**Cost.** Such series of the pods in a deploy are again counted beside their successors', as in a Prometheus that is pushed to. A job that reports a changing value for over two minutes is still taken for a pod, and its last value goes when the next run has replaced it. Both are [known issues](../../../limits/old-pods-delay-a-page.md).

@@ -4,7 +4,7 @@
 
 **Found by.** A tester of recent fixes to the roster.
 
-**Cause.** The return of any of a scraper's own series [proved a split](../../open/the-lost-half-of-a-first-split-export.md). But `scrape_series_added` is mostly 0, so under such a filter it comes and goes.
+**Cause.** The return of any of a scraper's own series [proved a split](../../../limits/the-lost-half-of-a-first-split-export.md). But `scrape_series_added` is mostly 0, so under such a filter it comes and goes.
 
 **Fix.** That series proves nothing. The others still do, so a sender that filters them by value can be taken to split. That names a host in vain, where to ignore them would leave a loss clean.
 

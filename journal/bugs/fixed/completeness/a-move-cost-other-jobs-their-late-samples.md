@@ -10,4 +10,4 @@
 
 **Test.** `TestAMoveLeavesTheLateSamplesOfOtherJobsAlone`.
 
-**Cost.** It is part of format 5. A misfit that is sent again after three newer pushes in a row is saved, and [can fake a reset](../../open/senders-that-cannot-be-told-apart.md). A series takes one more spare bit. One that began before format 5, or has had two senders, [can still lose such a sample](../pairs/a-sample-between-two-senders-is-left-out.md).
+**Cost.** It is part of format 5. A misfit that is sent again after three newer pushes in a row is saved, and [can fake a reset](../../../limits/senders-that-cannot-be-told-apart.md). A series takes one more spare bit. One that began before format 5, or has had two senders, [can still lose such a sample](../pairs/a-sample-between-two-senders-is-left-out.md).

@@ -6,7 +6,7 @@
 
 **Cause.** The series and their `up` are different producers, mostly in different shards. Only [a gateway that saw both](pushgateway-failure.md) within 5 minutes could connect them.
 
-**Fix.** Each shard publishes the times at which its pushed targets began to fail, so every server has them all, and lists the pushed markers of series that have no `up`. Five times a second a server looks for a time in both, and tells the marker's shard through its log, as a gateway would. The two may come in any order, up to two hours apart. [Until both have come](../../open/pushgateway-failure-before-its-up.md), the marker is an ending.
+**Fix.** Each shard publishes the times at which its pushed targets began to fail, so every server has them all, and lists the pushed markers of series that have no `up`. Five times a second a server looks for a time in both, and tells the marker's shard through its log, as a gateway would. The two may come in any order, up to two hours apart. [Until both have come](../../../limits/pushgateway-failure-before-its-up.md), the marker is an ending.
 
 **Test.** `TestAFailureIsToldThoughItsUpGoesThroughAnotherGateway` and `TestAPushgatewaysFailureIsNamedThroughTwoGateways`.
 

@@ -11,7 +11,7 @@
 | `replica:fr,lag=25 replica:fr,phase=7 via=1 count=1`: named for good. | The late replica's failure was relayed as outlasting the other's removal. It turned out to have ended before, which nobody was told. | Its end is relayed then too. |
 | `pusher:rrf,uplag=4` and `rro,uplag=-4`, with `wide=2 count=1 via=1`: clean without a series. | The oracle lacked a twin. For those 4 s the sender has sent just what it sends for a Pushgateway that is back without its groups. | The oracle plays that twin, and excuses an answer only while the samples are the same. |
 
-To hold answers in the last case would hold every query at each new target, since nothing says whose series it has. It is the limit of [a target between two senders](../../open/a-target-between-two-senders.md).
+To hold answers in the last case would hold every query at each new target, since nothing says whose series it has. It is the limit of [a target between two senders](../../../limits/a-target-between-two-senders.md).
 Seed 7700070 was [the oracle's](../testing/four-seeds-fail-unsafely.md). In 7700000, 7700129 and 7700376, [a host is named that lacks nothing](../../open/a-disturbed-host-is-named-for-too-long.md).
 
 **Test.** `TestWhatIsForgottenLaterChangesNoAnswerAtACut`, `TestStraysThatKeepAScheduleOfTheirOwnEndNoSeries`, `TestAFailingPushgatewayThatAPairHasRemovedIsNamedNoMore` and `TestAPushgatewayThatReturnsIsNamedAsSoonAsItCannotBeEmpty`.

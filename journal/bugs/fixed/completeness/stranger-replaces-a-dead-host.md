@@ -10,4 +10,4 @@
 
 **Test.** `TestAStrangerReplacesNobody` and `TestAGroupThatNoSuccessorHasFedStaysWithheld` in `internal/query/coverage`.
 
-**Cost.** A deploy without stale markers that drops a job or a target label looks like a death. A newcomer of the very same kind [can still hide a death](../../open/a-newcomer-hides-a-death.md).
+**Cost.** A deploy without stale markers that drops a job or a target label looks like a death. A newcomer of the very same kind [can still hide a death](../../../limits/a-newcomer-hides-a-death.md).

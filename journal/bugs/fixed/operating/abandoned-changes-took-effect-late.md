@@ -11,7 +11,7 @@
 - The log asks again before each proposal. Edits of plans, rules and the placement name a state that was read before that, so one that is held up afterwards is void, and is not tried again.
 - A deletion follows a barrier in each shard, and the leader refuses it if that lies over 64 records back. Before its 204, a deletion moves every log on by as many, which puts it beyond the reach of any earlier attempt. That needs no clock, and changes no stored byte. A barrier that takes over 6 s ends the attempt.
 
-[A hang-up that is not seen](../../open/a-hang-up-that-is-not-seen.md) stays open.
+[A hang-up that is not seen](../../../limits/a-hang-up-that-is-not-seen.md) stays open.
 
 **Test.** `TestChangesThatWereGivenUpAreNotMadeWhenANodeWakes` in `tools/e2e`, `TestADeletionThatIsHeldUpDoesNotOutliveTheNext` in `storage/store`, `TestAnEditThatWasGivenUpDoesNotUndoTheNext` in `query/control`, and `TestNothingIsAppendedTooLateOrForACallerWhoHasGone` in `log/shardlog`.
 

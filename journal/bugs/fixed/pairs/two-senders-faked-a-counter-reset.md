@@ -14,4 +14,4 @@ Saving the neighbour's value in the sample's place was weighed. It leaves no hol
 
 **Test.** `TestAChangeOfSenderIsNoCounterReset`, and against dropping too much `TestResetsAndFallingGaugesOutliveAChangeOfSender` and `TestAStrayPushCostsACollectorNoSample`.
 
-**Cost.** It takes format 5. A sample that got a 2xx may be left out for the other sender's. [Without replicas, it is refused if the other has none for its scrape](../completeness/a-misfit-cost-acknowledged-samples.md). A failover between clocks that differ by over an interval leaves a gap as long as the difference. A gauge that has only risen lately, or a counter that is reset to about what it had a minute before, can lose its samples for a minute or so after a change of sender; that time is named too. A batch that meets another sender's samples reads up to 16 intervals of each such series, and while two collectors scrape a target, most of their batches do. [Some meetings are not seen](../../open/senders-that-cannot-be-told-apart.md).
+**Cost.** It takes format 5. A sample that got a 2xx may be left out for the other sender's. [Without replicas, it is refused if the other has none for its scrape](../completeness/a-misfit-cost-acknowledged-samples.md). A failover between clocks that differ by over an interval leaves a gap as long as the difference. A gauge that has only risen lately, or a counter that is reset to about what it had a minute before, can lose its samples for a minute or so after a change of sender; that time is named too. A batch that meets another sender's samples reads up to 16 intervals of each such series, and while two collectors scrape a target, most of their batches do. [Some meetings are not seen](../../../limits/senders-that-cannot-be-told-apart.md).

@@ -6,7 +6,7 @@
 
 **Cause.** Any two senders passed for an overload, in which hosts that the shard has not heard from may be waiting too.
 
-**Fix.** A lasting overload takes more than eight senders, in a shard, a gateway or a relay. Two to eight pass for one for 20 s, which is how a true one begins and ends, and again only after a calm minute. Meanwhile the shard lists them in its ticks, as it did one alone, so they are then named but not paged for. Each host has its part of that list, whatever its ports. Their waiting batches stall no queue while the log moves. [More senders than that](../../open/many-senders-pause-absence.md) now pause only themselves.
+**Fix.** A lasting overload takes more than eight senders, in a shard, a gateway or a relay. Two to eight pass for one for 20 s, which is how a true one begins and ends, and again only after a calm minute. Meanwhile the shard lists them in its ticks, as it did one alone, so they are then named but not paged for. Each host has its part of that list, whatever its ports. Their waiting batches stall no queue while the log moves. [More senders than that](../../../limits/many-senders-pause-absence.md) now pause only themselves.
 
 **Test.** `TestTwoHostsThatAreRefusedAllTheTimeDoNotPauseAbsenceForGood`, `TestEveryTickListsAHostThatIsRefusedBesideAFewWithManyPorts` and `TestAFewHostsUsualFloodsKeepOutNobodyWhileTheLogMoves` in `storage/store`, and `TestOnlyManySendersPassForAnOverloadForLong` in `sched/share`.
 

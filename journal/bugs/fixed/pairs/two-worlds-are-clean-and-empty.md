@@ -2,7 +2,7 @@
 
 **How it showed.** In two worlds, a clean answer lacked a series for a few seconds in which one sender had it: `replica:el replica:ld,phase=7 counter=1`, and `collector:do,lag=25 replica:eo,phase=3 delete=65 upto=200 counter=1`.
 
-**Found by.** The developer who tried to fix [a late sender of an ended series](../../open/a-late-sender-of-an-ended-series.md).
+**Found by.** The developer who tried to fix [a late sender of an ended series](../../../limits/a-late-sender-of-an-ended-series.md).
 
 **Cause.** In the first, one replica's marker hid the rest of the other's last turn. In the second, the splice published no marker, because the value before it had been deleted. The roster finds what answers lack by the published markers.
 

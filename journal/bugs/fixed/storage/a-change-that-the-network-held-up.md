@@ -6,7 +6,7 @@
 
 **Cause.** The client's kernel goes on sending a request after a close, and sends the close only once the request is acknowledged. So [the server saw an open connection and fresh bytes](../operating/abandoned-changes-took-effect-late.md), and was done before the close came.
 
-**Fix.** Before any change, a server or a gateway acknowledges the request, waits for two of the connection's round trips, and looks again. If the close itself is lost then, [it is still not seen](../../open/a-hang-up-that-is-not-seen.md).
+**Fix.** Before any change, a server or a gateway acknowledges the request, waits for two of the connection's round trips, and looks again. If the close itself is lost then, [it is still not seen](../../../limits/a-hang-up-that-is-not-seen.md).
 
 **Test.** `TestAChangeIsRefusedIfItsCloseFollowsARoundTripLater` in `wire/access`.
 

@@ -10,4 +10,4 @@
 
 **Test.** `TestAReceiptShowsARollbackThoughTheStoreHasRestartedSince` in `internal/storage/store`.
 
-**Cost.** A checkpoint of format 5 ends with up to 200 more bytes. A collector that stays away through 16 more outages of the whole cluster is [no witness](../../open/a-rollback-that-nobody-remembers.md).
+**Cost.** A checkpoint of format 5 ends with up to 200 more bytes. A collector that stays away through 16 more outages of the whole cluster is [no witness](../../../limits/a-rollback-that-nobody-remembers.md).

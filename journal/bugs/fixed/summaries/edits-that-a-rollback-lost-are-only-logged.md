@@ -7,7 +7,7 @@
 **Cause.** The log [marks the place](../replication/rolled-back-volume-and-emptied-witness.md) with an empty entry. A shard makes a span of time of that, which answers warn of. The plan and the rules passed over the entry.
 
 **Fix.** Both keep the time of the mark in their state, and `vouch status` on any server warns of it for a week. A later edit does not end that, since it need not be the one that was lost. When [a collector shows a loss](../storage/disks-that-fail-together-said-nothing.md), both logs now get such a mark too.
-The edit itself cannot be brought back: the three disks are exactly those of a run in which A lost power and no edit was made. To stop deciding rules in both runs would let a power cut beside one bad disk silence every page. If [nobody remembers the rollback](../../open/a-rollback-that-nobody-remembers.md), there is no mark.
+The edit itself cannot be brought back: the three disks are exactly those of a run in which A lost power and no edit was made. To stop deciding rules in both runs would let a power cut beside one bad disk silence every page. If [nobody remembers the rollback](../../../limits/a-rollback-that-nobody-remembers.md), there is no mark.
 
 **Test.** `TestAClientCanTellThatAnEditMayHaveBeenLost` in `query/control`, `TestTheLedgerKeepsTheTimeOfAnEmptyEntry` in `ruler`, `TestEditsThatMayBeLostAreShownForAWeek` in `server/api`, `TestAGatewayTellsEmptiedFoundersWhatTheyHaveLost` in `tools/e2e`, and `TestAReceiptShowsThatAllFoundersHaveLostTheirDisks` in `storage/store`.
 

@@ -1,11 +1,0 @@
-# A reload that adds a label leaves some pushed targets a clean hole (open)
-
-**How it showed.** A Prometheus pushed healthy targets, and a reload gave them a new label. For some seconds, clean answers counted 6 of 10.
-
-**Found by.** A developer, with real senders. `0502bb33` has it too.
-
-**Cause.** The old series' markers are dated at their next turn, and the first scrape under the new labels can be later than that. Nothing names the time between.
-
-**Not fixed.** Until that scrape, the target looks removed, as at [a raised interval](a-raised-interval-leaves-a-hole.md). After it the hole could be named. That was not tried.
-
-**Test.** `TestATargetThatGainsALabelIsInEveryCleanAnswer`, which is expected to fail.

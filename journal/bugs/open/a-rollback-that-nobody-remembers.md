@@ -1,16 +1,0 @@
-# A rollback that no server and no collector remembers is silent (open)
-
-**How it showed.** In simulation. C is down while A and B acknowledge. Both volumes are rolled back, both machines reboot, and all three start. They go on, and nothing marks the place. It is the same if all founders are emptied, or if A is resumed with its memory and its wall clock while B is away. **This is still open** where no collector that had an acknowledgement from that time still runs or has its `--dir`.
-
-**Found by.** The project's own developers or reviewers. Which of them was not recorded.
-
-**Cause.** Take a second run, in which A and B were stopped at the moment of the snapshots and nothing was lost. Every disk and every memory that is left is the same in both, so the servers do the same.
-
-**Fix.** None is possible without a witness, and [the collectors now are](../fixed/storage/disks-that-fail-together-said-nothing.md). To wait or to warn in both runs would do so whenever all servers are restarted on machines that have rebooted, and at every first start. That would name a healthy fleet after each power cut. Where a second sign makes the harmless run rare, [the servers do warn](../fixed/replication/rolled-back-volume-and-emptied-witness.md) or [wait](../fixed/replication/a-machine-rolled-back-with-its-memory.md).
-
-**Test.** `TestTwoVolumesThatAreRolledBackTogetherLeaveTheDisksOfAPowerCut` in `log/consensus`.
-
-**Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.
-
-**Gateways.** `vouch up` and the Debian package give them a `--dir`. The chart did not, so a power cut of a fleet that only pushes left no witness. It now mounts an `emptyDir`, which outlasts a container and a reboot, but not a pod. `TestValuesReachThePodsThatTheyAreFor` shows that.
-A default folder for a bare `vouch collector` was rejected: each new cluster at the same addresses would name its past as lost.

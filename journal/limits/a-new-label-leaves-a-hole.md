@@ -1,0 +1,13 @@
+# A reload that adds a label leaves some pushed targets a clean hole (a limit)
+
+**How it showed.** A Prometheus pushed healthy targets, and a reload gave them a new label. For some seconds, clean answers counted 6 of 10.
+
+**Found by.** A developer, with real senders. `0502bb33` has it too.
+
+**Cause.** The old series' markers are dated at their next turn, and the first scrape under the new labels can be later than that. Nothing names the time between.
+
+**Not fixed.** Until that scrape, the target looks removed, as at [a raised interval](a-raised-interval-leaves-a-hole.md). After it the hole could be named. That was not tried.
+
+**Test.** `TestATargetThatGainsALabelLeavesACleanHole`, which pins the limit. `TestATargetThatGainsALabelIsCleanLikeARemovalAndANewTarget` has the twins.
+
+**Why it is a limit.** A review of every open loss and wrong answer found that this breaks no promise, or cannot be helped. No scrape was made, and the sender's own answers have the hole. Naming it would warn of a healthy reload.
