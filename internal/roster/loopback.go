@@ -5,7 +5,6 @@ import (
 
 	"vouch/internal/roster/evidence"
 	"vouch/internal/roster/lane"
-	"vouch/internal/wire/batch"
 )
 
 // A target called localhost is another one on every host, whatever a replica label says. So such a name is held to more than unlabelled.go asks.
@@ -28,15 +27,5 @@ func (in *intake) compareMachines() {
 				in.nameWitnessed(column, conflictIn(span))
 			}
 		}
-	}
-}
-
-// nameSecondValue is for a sample whose time has another value. Under a name like localhost that is another host's, since clones scrape at the same times.
-func (in *intake) nameSecondValue(s *Sample) {
-	if in.isLivePush() && in.batch.Machine != 0 && !s.IsMarker() {
-		interval := cmp.Or(in.sender.Standing(s.Series).Interval, lane.FirstInterval)
-		in.roster.noted.Add(conflictIn(batch.Span{From: s.T - 1, To: s.T + 2*interval}), s.Series)
-		in.roster.holdAcks(in.producer)
-		in.proveConflict(s.Series, s.T, interval)
 	}
 }

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -62,10 +63,11 @@ func (in *intake) hearAddresses() {
 		if w == nil {
 			continue
 		}
+		isSaved := func(t int64) bool { return len(in.sentIn(w.Column, batch.Span{From: t - 1, To: t})) > 0 }
 		grown := false
 		for i := range samples {
 			if s := &samples[i]; !s.Start && !s.IsMarker() {
-				grown = w.Hear(s.T, in.batch.Origin, is) || grown
+				grown = w.Hear(s.T, in.batch.Origin, isSaved, is) || grown
 			}
 		}
 		in.heed(w, grown)
@@ -141,18 +143,44 @@ func (in *intake) firstWitness() int32 {
 	return -1
 }
 
-// proveConflict tells the witness of a series that the values at a time have shown several senders.
-func (in *intake) proveConflict(column int32, t, period int64) {
+// witnessOf returns the one that speaks for a series at a time, or nil.
+func (in *intake) witnessOf(column int32, t int64) *sources.Witness {
 	is := in.traits()
 	witness := spliceSource{in.roster, in.producer}.Target(column)
 	if !is.Scraped {
 		witness = in.firstWitness()
 	}
 	if witness < 0 || is.Scraped && !in.sender.IsUp(witness) {
+		return nil
+	}
+	return in.sender.witnesses.Of(witness, t, is)
+}
+
+// proveConflict tells the witness of a series that the values at a time have shown several senders.
+func (in *intake) proveConflict(column int32, t, period int64) {
+	if w := in.witnessOf(column, t); w != nil {
+		in.heed(w, w.Prove(t, t, period, in.traits()))
+	}
+}
+
+// nameSecondValue is for a sample whose time has another value. That may be another host's, since clones scrape at the same times.
+// Under a name like localhost it is. Otherwise the addresses must show two senders as well.
+func (in *intake) nameSecondValue(s *Sample) {
+	if !in.isLivePush() || s.IsMarker() {
 		return
 	}
-	if w := in.sender.witnesses.Of(witness, t, is); w != nil {
-		in.heed(w, w.Prove(t, t, period, is))
+	is := in.traits()
+	if is.Loopback {
+		interval := cmp.Or(in.sender.Standing(s.Series).Interval, lane.FirstInterval)
+		in.roster.noted.Add(conflictIn(batch.Span{From: s.T - 1, To: s.T + 2*interval}), s.Series)
+		in.roster.holdAcks(in.producer)
+		in.proveConflict(s.Series, s.T, interval)
+	}
+	if !is.Scraped {
+		return
+	}
+	if w := in.witnessOf(s.Series, s.T); w != nil {
+		in.heed(w, w.HearSecondValue(s.T, is))
 	}
 }
 

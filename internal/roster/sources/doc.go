@@ -17,6 +17,7 @@
 //	                       └ in doubt: a may have restarted elsewhere. Only a counter's fall is named
 //
 // Either proof names all the time since the doubt began. Addresses alone prove nothing, as one sender may have a pool of them.
+// Nor do two addresses with the same times, as one sender may have two relays. Those are two senders only if their values differ.
 // A conflict then goes on until one sender has been heard alone for a while.
 //
 // # Scopes

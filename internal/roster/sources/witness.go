@@ -44,8 +44,8 @@ type Traits struct {
 	Loopback bool // its producer has a name like localhost
 }
 
-// Hear takes the time and the origin of a sample, which may be a replay. It reports whether Conflict has grown.
-func (w *Witness) Hear(t int64, origin uint32, is Traits) bool {
+// Hear takes the time and the origin of a sample, which may be a replay. isSaved looks that up. Hear reports whether Conflict has grown.
+func (w *Witness) Hear(t int64, origin uint32, isSaved func(t int64) bool, is Traits) bool {
 	newest := batch.Never
 	for _, a := range w.addresses {
 		newest = max(newest, a.last)
@@ -57,8 +57,9 @@ func (w *Witness) Hear(t int64, origin uint32, is Traits) bool {
 	}
 	previous := own.last
 	keptPace := own.extend(t)
-	other := slices.IndexFunc(w.addresses, func(a address) bool { return a.origin != origin && a.since <= t && a.last >= previous })
-	if !keptPace || other < 0 {
+	// An address that has the same times is no second schedule. It may be a second relay, which only the values can show; see HearSecondValue.
+	other := slices.IndexFunc(w.addresses, func(a address) bool { return a.origin != origin && a.since <= t && a.last > previous && a.last != t })
+	if !keptPace || other < 0 || t < newest && isSaved(t) {
 		return false
 	}
 	w.alternated = max(w.alternated, t)
@@ -68,6 +69,20 @@ func (w *Witness) Hear(t int64, origin uint32, is Traits) bool {
 	suspect := is.Loopback || t <= w.doubt.To || own.turns == sureTurns
 	if is.Scraped && suspect || t <= w.conflict.To && !w.HasLapsed(is) {
 		return w.Prove(max(own.since, w.addresses[other].since), t, own.gap, is)
+	}
+	return false
+}
+
+// HearSecondValue takes a time for which one of the witness's series has had two values. If two addresses keep one pace, they are clones
+// and no relays. It reports whether Conflict has grown.
+func (w *Witness) HearSecondValue(t int64, is Traits) bool {
+	keepsPace := func(a address) bool { return a.gap != 0 && a.since <= t && t <= a.last+a.gap*11/10 }
+	for i, a := range w.addresses {
+		for _, b := range w.addresses[:i] {
+			if keepsPace(a) && keepsPace(b) {
+				return w.Prove(max(a.since, b.since), t, min(max(a.gap, b.gap), Reach), is)
+			}
+		}
 	}
 	return false
 }

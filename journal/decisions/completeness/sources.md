@@ -23,6 +23,7 @@ The state is for each `up`, and not for each series. Without an `up`, a batch's 
 | --- | --- |
 | An address keeps its pace with another's in between, and the gaps are uneven or the name is a loopback one | at the first sender's next scrape |
 | The same with even gaps, from a new address's first scrape on | 6 intervals |
+| Two addresses keep their pace, and one time has two values. [The same times alone prove nothing](../../bugs/fixed/completeness/two-relays-made-a-conflict.md) | at the second sender's second scrape |
 | Uneven gaps repeat to within 25 ms | 4 intervals, or 3 under a loopback name |
 | Under a loopback name, two lanes are from different hosts | at once |
 | Under a loopback name, two requests' times interleave, or one time has two values | at once |
