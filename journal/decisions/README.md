@@ -164,6 +164,7 @@
 - [Faults on more than three servers, and speed under overload](testing/faults-at-scale.md): Current. The same on more than three servers, and under overload.
 - [Holding answers to what was produced](testing/produced.md): Current. Holding answers to what a fleet produced, and not only to what was saved.
 - [How we know that a summary answer is right](testing/query-testing.md): Current. Summary answers against raw samples, from a seed.
+- [The roster's rules as scripts](testing/roster-scripts.md): Current. Why each rule of the roster has a story that can be read without the code.
 - [Showing the known issues of speed](testing/showing-slowness.md): Current. Timed tests of the known issues of speed, and three issues that have none.
 - [A simulation of the core, and what it found](testing/simulation.md): Current. The core in one goroutine, and what that found.
 - [Splitting the largest types](testing/splitting-large-types.md): Current. Where the roster, the store, the API and a query were cut, and why the lane was not.
