@@ -2,11 +2,8 @@ package roster_test
 
 import (
 	"cmp"
-	"flag"
 	"fmt"
 	"math"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -22,61 +19,29 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit/script"
 )
-
-// Rewriting spares you editing the scripts, and is off because they could then never fail. Turn it on after a change that you
-// meant, and read the difference. Nothing was measured: journal/decisions/testing/roster-scripts.md says why there are scripts.
-var rewrite = flag.Bool("rewrite", false, "replace what the scripts expect with what happens")
 
 // TestScripts runs the stories in testdata, whose README lists the commands. Each must also go the same way if the server restarts before every answer.
 func TestScripts(t *testing.T) {
-	files, _ := filepath.Glob("testdata/*/*.txt")
-	if len(files) == 0 {
-		t.Fatal("there are no scripts")
-	}
-	for _, file := range files {
-		t.Run(strings.TrimPrefix(file, "testdata/"), func(t *testing.T) {
-			t.Parallel()
-			want, err := os.ReadFile(file)
-			if err != nil {
-				t.Fatal(err)
-			}
-			got := perform(t, string(want), false)
-			if *rewrite {
-				err = os.WriteFile(file, []byte(got), 0o644)
-			} else if got != string(want) {
-				err = fmt.Errorf("it went otherwise; if this is right, use -rewrite:\n%s", got)
-			}
-			if err != nil {
-				t.Error(err)
-			}
-			if restarted := perform(t, string(want), true); restarted != got {
-				t.Errorf("with restarts it goes otherwise:\n%s", restarted)
-			}
-		})
-	}
+	script.Check(t, "*/*.txt", func(t *testing.T, text string) string {
+		got := perform(t, text, false)
+		if restarted := perform(t, text, true); restarted != got {
+			t.Errorf("with restarts it goes otherwise:\n%s", restarted)
+		}
+		return got
+	})
 }
 
-// perform returns a script with what happens in place of what is expected.
-func perform(t *testing.T, script string, restarts bool) string {
+func perform(t *testing.T, text string, restarts bool) string {
 	var output strings.Builder
 	var s *story
-	expected := false
-	for line := range strings.Lines(script) {
-		if expected = line == "----\n" || expected && line != "\n"; expected {
-			continue
-		}
-		output.WriteString(line)
-		if line == "\n" || line[0] == '#' {
-			continue
-		}
-		if s == nil || line == "anew\n" {
+	script.Perform(&output, text, func(command string) string {
+		if s == nil || command == "anew" {
 			s = &story{t: t, rig: querytest.New(t, 1, querytest.Epoch), restarts: restarts, due: map[int][]*batch.Batch{}}
 		}
-		if result := s.do(line); result != "" {
-			output.WriteString("----\n" + result + "\n")
-		}
-	}
+		return s.do(command)
+	})
 	return output.String()
 }
 
@@ -94,7 +59,7 @@ type story struct {
 }
 
 func (s *story) do(line string) string {
-	head, text, _ := strings.Cut(strings.TrimSpace(line), " : ")
+	head, text, _ := strings.Cut(line, " : ")
 	s.options, s.text = map[string]string{}, text
 	words := strings.Fields(head + " 0")
 	for _, word := range words[1:] {

@@ -2,11 +2,8 @@ package sim
 
 import (
 	"cmp"
-	"flag"
 	"fmt"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,44 +18,23 @@ import (
 	"vouch/internal/roster"
 	"vouch/internal/wire/batch"
 	"vouch/tools/sim/oracle"
+	"vouch/tools/testkit/script"
 )
-
-// Rewriting spares you editing the scripts, and is off because they could then never fail. Turn it on after a change that you
-// meant, and read the difference. Nothing was measured: journal/decisions/testing/simulation.md describes the simulation.
-var rewrite = flag.Bool("rewrite", false, "replace what the scripts expect with what happens")
 
 // TestScripts runs the stories in testdata, whose README lists the commands.
 func TestScripts(t *testing.T) {
-	files, _ := filepath.Glob("testdata/*.txt")
-	if len(files) == 0 {
-		t.Fatal("there are no scripts")
-	}
-	for _, file := range files {
-		t.Run(filepath.Base(file), func(t *testing.T) {
-			t.Parallel()
-			want, err := os.ReadFile(file)
-			if err != nil {
-				t.Fatal(err)
-			}
-			s := &script{world: newWorld(setup{shards: 2, servers: 2, limits: roster.DefaultLimits(), realStore: true, dir: t.TempDir()}),
-				answers: map[string]exchange{}, folders: map[string]string{}}
-			if err := s.playAs(t.Name(), func() { s.perform(string(want)) }); err != nil {
-				t.Fatalf("%s\n%v", &s.output, err)
-			}
-			got := s.output.String()
-			if *rewrite {
-				err = os.WriteFile(file, []byte(got), 0o644)
-			} else if got != string(want) {
-				err = fmt.Errorf("it went otherwise; if this is right, use -rewrite:\n%s", got)
-			}
-			if err != nil {
-				t.Error(err)
-			}
-		})
-	}
+	script.Check(t, "*.txt", func(t *testing.T, text string) string {
+		s := &story{world: newWorld(setup{shards: 2, servers: 2, limits: roster.DefaultLimits(), realStore: true, dir: t.TempDir()}),
+			answers: map[string]exchange{}, folders: map[string]string{}}
+		perform := func() { script.Perform(&s.output, text, func(line string) string { return s.do(parseCommand(line)) }) }
+		if err := s.playAs(t.Name(), perform); err != nil {
+			t.Fatalf("%s\n%v", &s.output, err)
+		}
+		return s.output.String()
+	})
 }
 
-type script struct {
+type story struct {
 	*world
 	output  strings.Builder
 	panels  []panel
@@ -88,24 +64,7 @@ func parseCommand(line string) command {
 	return c
 }
 
-// perform copies the script to the output, with what happens in place of what is expected.
-func (s *script) perform(text string) {
-	expected := false
-	for line := range strings.Lines(text) {
-		if expected = line == "----\n" || expected && line != "\n"; expected {
-			continue
-		}
-		s.output.WriteString(line)
-		if line == "\n" || line[0] == '#' {
-			continue
-		}
-		if result := s.do(parseCommand(strings.TrimSpace(line))); result != "" {
-			s.output.WriteString("----\n" + result + "\n")
-		}
-	}
-}
-
-func (s *script) do(c command) string {
+func (s *story) do(c command) string {
 	switch c.verb {
 	case "collector", "pusher":
 		for _, id := range c.words {
@@ -149,7 +108,7 @@ func (s *script) do(c command) string {
 	return ""
 }
 
-func (s *script) change(server *server, c command) {
+func (s *story) change(server *server, c command) {
 	switch c.verb {
 	case "cut-off", "reconnect":
 		server.paused = c.verb == "cut-off"
@@ -163,7 +122,7 @@ func (s *script) change(server *server, c command) {
 	}
 }
 
-func (s *script) alter(h *host, c command) {
+func (s *story) alter(h *host, c command) {
 	switch c.verb {
 	case "cut-off", "reconnect":
 		h.link.cut = c.verb == "cut-off"
@@ -187,7 +146,7 @@ func (s *script) alter(h *host, c command) {
 	}
 }
 
-func (s *script) set(h *host, options map[string]string) {
+func (s *story) set(h *host, options map[string]string) {
 	for name, value := range options {
 		switch name {
 		case "clock":
@@ -206,7 +165,7 @@ func (s *script) set(h *host, options map[string]string) {
 	}
 }
 
-func (s *script) sendSample(c command) {
+func (s *story) sendSample(c command) {
 	l, err := parser.NewParser(parser.Options{}).ParseMetric(c.text)
 	s.must(err)
 	sample := stream.Sample{Labels: l, T: s.instant(c.options["at"]), F: s.number(c.options["value"])}
@@ -219,7 +178,7 @@ func (s *script) sendSample(c command) {
 	})
 }
 
-func (s *script) panel(c command) panel {
+func (s *story) panel(c command) panel {
 	p := panel{plan.Query{Expr: c.text, Step: 15 * time.Second, Range: duration(s.span(cmp.Or(c.options["range"], "0s")))}, oracle.Loosely}
 	if !strings.Contains(c.text, "/") && !strings.Contains(c.text, "offset") && !strings.Contains(c.text, " or ") && !strings.Contains(c.text, "up") {
 		p.judged = oracle.Groups
@@ -227,7 +186,7 @@ func (s *script) panel(c command) panel {
 	return p
 }
 
-func (s *script) query(c command) string {
+func (s *story) query(c command) string {
 	var x exchange
 	server, source := s.server(cmp.Or(c.options["on"], "server-0")), certificate.Source(cmp.Or(c.options["source"], "auto"))
 	if c.verb == "again" {
@@ -249,26 +208,26 @@ func (s *script) query(c command) string {
 	return strings.TrimSpace(text.String() + "\n" + x.summary())
 }
 
-func (s *script) host(id string) *host {
+func (s *story) host(id string) *host {
 	return s.hosts[slices.IndexFunc(s.hosts, func(h *host) bool { return h.id == id })]
 }
 
-func (s *script) server(name string) *server {
+func (s *story) server(name string) *server {
 	return s.servers[slices.IndexFunc(s.servers, func(s *server) bool { return s.name == name })]
 }
 
-func (s *script) span(text string) int64 {
+func (s *story) span(text string) int64 {
 	d, err := time.ParseDuration(text)
 	s.must(err)
 	return d.Milliseconds()
 }
 
 // instant reads what clock writes.
-func (s *script) instant(text string) int64 {
+func (s *story) instant(text string) int64 {
 	return origin + s.span(strings.Replace(text, ":", "m", 1)+"s")
 }
 
-func (s *script) number(text string) float64 {
+func (s *story) number(text string) float64 {
 	f, err := strconv.ParseFloat(cmp.Or(text, "0"), 64)
 	s.must(err)
 	return f
