@@ -14,7 +14,11 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"vouch/internal/wire/format"
 )
+
+var greeting = fmt.Sprintf("\x00vouch log %d\n", format.Current)
 
 // selfSigned returns settings that trust their own certificate and no other.
 func selfSigned(t *testing.T) *tls.Config {
@@ -94,7 +98,7 @@ func greet(addr string, settings *tls.Config) error {
 	}
 	defer conn.Close()
 	_ = conn.SetDeadline(time.Now().Add(timeout))
-	if _, err := fmt.Fprint(conn, "\x00vouch log 7\n", `{"From":"z","To":"a"}`, "\n"); err != nil {
+	if _, err := fmt.Fprint(conn, greeting, `{"From":"z","To":"a"}`, "\n"); err != nil {
 		return err
 	}
 	_, err = bufio.NewReader(conn).ReadString('\n')
@@ -118,7 +122,7 @@ func TestAStrangerCannotPutAWordInOnAnOpenCluster(t *testing.T) {
 		conn, err := net.Dial("tcp", configs[0].Members[0].Addr)
 		must(t, err)
 		frame := append(logs[0].wrap(nil, gossipFrame), "\x01tforged"...)
-		fmt.Fprintf(conn, "\x00vouch log 7\n{\"From\":%q,\"To\":\"a\"}\n%s%s", name, binary.BigEndian.AppendUint32(nil, uint32(len(frame))), frame)
+		fmt.Fprintf(conn, greeting+"{\"From\":%q,\"To\":\"a\"}\n%s%s", name, binary.BigEndian.AppendUint32(nil, uint32(len(frame))), frame)
 		defer conn.Close()
 	}
 	_, err = logs[2].Append(ctx, "s", nil)
