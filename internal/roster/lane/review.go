@@ -307,12 +307,12 @@ func (v *review) seal(accompanied bool) {
 				mark = s.last
 			}
 		}
-		switch delay := l.waitFor(i); {
+		switch {
 		case late && wasLive && v.awaitMarkers(i, mark, due):
 		case late:
 			l.setStatus(s, overdue)
 		default:
-			v.await(s, delay, mark, due)
+			v.await(s, l.waitFor(i, mark, due), mark, due)
 		}
 	}
 	if v.complete != batch.Forever && v.complete > v.now+maxAhead { // Summaries would be made that far in advance.
@@ -325,19 +325,25 @@ func (v *review) seal(accompanied bool) {
 	}
 }
 
+// A waiting is what it takes to wait for a series' next sample.
+type waiting struct {
+	delay centis // a request waits only if its max_staleness allows this
+	lag   centis // how far behind the clock the series holds the watermark just before that sample is due
+}
+
 // await is for a series that is not late.
-func (v *review) await(s *series, delay centis, mark, due int64) {
-	if v.state == Live && delay.millis() > v.Wait { // Summaries go on without it, and take its samples as revisions.
+func (v *review) await(s *series, w waiting, mark, due int64) {
+	if v.state == Live && w.lag.millis() > v.Wait { // Summaries go on without it, and take its samples as revisions.
 		v.setStatus(s, delayed)
 		v.lateSeal = min(v.lateSeal, mark)
-		v.lateDelay = max(v.lateDelay, delay)
-		mark += delay.millis()
+		v.lateDelay = max(v.lateDelay, w.delay, 1)
+		mark += w.lag.millis()
 		if s.has(stamped) {
 			mark = min(mark, s.beforeNextNote())
 		}
 	} else {
 		v.setStatus(s, expected)
-		v.delay = max(v.delay, delay)
+		v.delay = max(v.delay, w.delay)
 	}
 	v.hold(s, 1, mark, due)
 	v.young = v.young && s.gaps[1] == 0

@@ -407,13 +407,18 @@ func (l *Lane) lagsFar(i int32) bool {
 	return c != nil && c.LagsFar(l.at(i).last, l.at(i).delay.millis())
 }
 
-// waitFor is the same for delayOf. A series that lags far is waited for only by the requests that can afford it.
-func (l *Lane) waitFor(i int32) centis {
-	if l.counts == nil || !l.lagsFar(i) {
-		return l.delayOf(l.at(i))
+// waitFor takes what expectOf has returned. A counted series is complete only up to about its last scrape, so its interval
+// and its delay both hold the watermark back.
+func (l *Lane) waitFor(i int32, mark, due int64) waiting {
+	delay := l.delayOf(l.at(i))
+	if l.countOf(i) == nil {
+		return waiting{delay, delay}
 	}
-	mark, due := l.expectOf(i)
-	return centisOf(min(due-mark, MaxDelay))
+	lag := centisOf(min(due-mark, MaxDelay))
+	if l.lagsFar(i) { // Only the requests that can afford all of that wait for it.
+		return waiting{lag, lag}
+	}
+	return waiting{delay, max(delay, lag)}
 }
 
 // missingOf is the same for missing.
