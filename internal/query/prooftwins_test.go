@@ -77,7 +77,7 @@ func TestWithoutACountAMarkerThatARestoreHasLostSoonWithholdsNothing(t *testing.
 			s.Jump(fromStart(130))
 			s.senders["stays"] = &sender{series: kept, every: 5}
 			s.until(220)
-			s.want(`sum(x)`, 215, `1; a gap {k="2"}`)
+			s.want(`sum(x)`, 215, `3; a gap {k="2"}`)
 			stalled, want := &sender{series: gone, every: 5}, "1"
 			if sequel != "ended" {
 				s.senders["stalled"], want = stalled, "3"
@@ -90,8 +90,7 @@ func TestWithoutACountAMarkerThatARestoreHasLostSoonWithholdsNothing(t *testing.
 			for at := 100; sequel != "ended" && at < 300; at++ {
 				a, _ := s.Ask(`x{k="2"}`, querytest.At(fromStart(at)), querytest.MinCoverage(0))
 				shown, named := len(a.Value.(promql.Vector)) > 0, a.Certificate.Producers.AbsentCount > 0
-				hiddenByMarker := at == 130 && sequel == "jittered backlog"
-				if !shown && !named || named && (at >= 225 || !hiddenByMarker && sequel != "lost") {
+				if !shown || named && (at >= 225 || sequel != "lost") {
 					t.Errorf("the answer for %d is %v, and names %v", at, a.Value, a.Certificate.Producers.Absent)
 				}
 			}
@@ -105,8 +104,8 @@ func TestARestoreEndsNoSeriesInTheTimeThatItLost(t *testing.T) {
 	s.ShardOf("a").Restored(fromStart(130))
 	s.Jump(fromStart(130))
 	s.senders["stays"] = &sender{series: kept, every: 5}
-	s.until(255)
-	for at, want := range map[int]float64{120: 3, 250: 1} {
+	s.until(415)
+	for at, want := range map[int]float64{120: 3, 250: 3, 410: 1} {
 		a, err := s.Ask(`sum(x)`, querytest.At(fromStart(at)), querytest.MinCoverage(0))
 		if v, _ := a.Value.(promql.Vector); len(v) != 1 || v[0].F != want || len(a.Warnings) == 0 {
 			t.Errorf("the sum for %d is %v, with the warnings %q (%v)", at, v, a.Warnings, err)

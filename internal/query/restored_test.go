@@ -1,9 +1,10 @@
 package query_test
 
 import (
-	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -68,29 +69,79 @@ func TestARestoreHidesNoSavedSample(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			var symptom error
 			if len(a.Value.(promql.Vector)) == 0 {
-				symptom = errors.New("a marker hides the last saved sample")
-			}
-			if name == "fresh backup" {
-				testkit.KnownIssue(t, "a-restore-made-up-a-marker", symptom)
-			} else if symptom != nil {
-				t.Error(symptom)
+				t.Error("a marker hides the last saved sample")
 			}
 		})
 	}
 }
 
-// Had the lost time held a remote write of that name, the lookback would show it.
+// Had the lost time held a remote write of that name, the lookback would show it. A range shows only what lies in it.
 func TestAnAnswerWhoseLookbackReadsTheLostTimeWarns(t *testing.T) {
 	s := restoredScene(t, keptSeries, 130)
-	s.until(200)
-	a, err := s.Ask(`sum(cron)`, querytest.At(fromStart(190)))
-	if err != nil {
-		t.Fatal(err)
+	s.until(800)
+	f := func(expr string, at int, want bool) {
+		t.Helper()
+		if a, err := s.Ask(expr, querytest.At(fromStart(at))); err != nil || len(a.Warnings) > 0 != want {
+			t.Errorf("%s at %d has the warnings %q (%v)", expr, at, a.Warnings, err)
+		}
 	}
-	if len(a.Warnings) == 0 {
-		err = errors.New("the answer is clean and empty")
+	f(`sum(cron)`, 190, true)
+	f(`sum(cron)`, 429, true)
+	f(`sum(cron)`, 440, false)
+	f(`sum(cron offset 5m)`, 729, true)
+	f(`max_over_time(sum(cron)[1m:10s])`, 480, true)
+	f(`sum(last_over_time(cron[1m]))`, 180, true)
+	f(`sum(last_over_time(cron[1m]))`, 200, false)
+}
+
+// Series stop, stall or go on around a restore. Whatever the roster guesses, an answer has just the saved samples, and is not clean if the lost ones would have changed it.
+func TestNoGuessAfterARestoreChangesAValue(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			rng := rand.New(rand.NewPCG(seed, 0))
+			const backup, every, count = 100, 5, 6
+			restore := backup + every*(2+rng.IntN(70))
+			name := func(k int) string { return fmt.Sprintf(`x{instance="a",k="%d"} %d`, k, 1<<k) }
+			var inBackup []string
+			var first, last, back [count]int // back is when its queue is heard again
+			for k := range count {
+				first[k] = []int{every, every, every, backup + every}[rng.IntN(4)]
+				last[k] = []int{backup + every, restore - every, restore + 600}[rng.IntN(3)]
+				back[k] = restore + every*[]int{0, 0, 20, 40}[rng.IntN(4)]
+				if k == 0 {
+					first[k], last[k], back[k] = every, restore+600, restore
+				}
+				if first[k] <= backup {
+					inBackup = append(inBackup, name(k))
+				}
+			}
+			s := restoredScene(t, strings.Join(inBackup, "\n"), restore)
+			delete(s.senders, "stays")
+			for now := restore + every; now <= restore+420; now += every {
+				s.until(now)
+				saved, sent := 0, 0 // the sums at the time asked
+				at := now - 20
+				for k := range count {
+					if back[k] < now && now <= last[k] {
+						s.send(&sender{}, now, name(k))
+					}
+					isLive := at <= last[k]
+					if isLive && back[k] < at || first[k] <= backup && at < backup+300 {
+						saved += 1 << k
+					}
+					if first[k] <= at && at < last[k]+300 {
+						sent += 1 << k
+					}
+				}
+				a, err := s.Ask(`sum(x) or vector(0)`, querytest.At(fromStart(at)), querytest.MinCoverage(0), func(r *query.Request) { r.MaxStaleness = time.Hour })
+				if err != nil {
+					t.Fatal(err)
+				}
+				if got := a.Value.(promql.Vector)[0]; got.T == fromStart(at) && (got.F != float64(saved) || saved != sent && len(a.Warnings) == 0) {
+					t.Fatalf("restored at %d, the sum for %d is %v with the warnings %q; saved %d, sent %d", restore, at, got.F, a.Warnings, saved, sent)
+				}
+			}
+		})
 	}
-	testkit.KnownIssue(t, "a-lost-remote-write-leaves-a-clean-lookback", err)
 }

@@ -254,7 +254,7 @@ func (p *Producer) slow() bool {
 // LoseUntil is for a roster from a backup. Any producer may have had samples acknowledged since, which
 // it will not send again, so no series is complete from where it had got to until the restore.
 func (r *Roster) LoseUntil(restored int64) {
-	r.addLost(r.lostUntil(restored))
+	r.lost.Sure = withLost(r.lost.Sure, r.lostUntil(restored))
 	// No epoch may be given out twice. A batch of the first use would take a place in the sequence,
 	// and the rightful one then be acknowledged as a replay. None has counted as fast as the clock.
 	r.epochFloor = max(r.epochFloor, uint64(max(restored, 0)))

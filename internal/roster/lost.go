@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"vouch/internal/roster/evidence"
 	"vouch/internal/roster/lane"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
@@ -55,26 +54,7 @@ func (r *Roster) Lose(span batch.Span) {
 		span.From -= r.nextSamples()
 	}
 	span.To += r.nextSamples()
-	r.addLost(span)
-}
-
-func (r *Roster) addLost(span batch.Span) {
 	r.lost.Sure = withLost(r.lost.Sure, span)
-	if span.To != batch.Forever {
-		r.doubtLookback(span.To - r.nextSamples())
-	}
-}
-
-// doubtLookback follows a loss. OTLP series end without markers, so a query would have read a lost one's last value for that long.
-func (r *Roster) doubtLookback(lostUntil int64) {
-	for _, p := range r.producers {
-		for s := range p.lanes {
-			if s.Sender.Kind == evidence.Export {
-				r.lost.Doubted = withLost(r.lost.Doubted, batch.Span{From: lostUntil, To: lostUntil + rosterview.Lookback})
-				return
-			}
-		}
-	}
 }
 
 func withLost(spans []batch.Span, lost batch.Span) []batch.Span {
@@ -88,9 +68,6 @@ func withLost(spans []batch.Span, lost batch.Span) []batch.Span {
 
 // endLost comes with each record that has a time.
 func (r *Roster) endLost() {
-	if slices.ContainsFunc(r.lost.Sure, func(lost batch.Span) bool { return lost.To == batch.Forever }) {
-		r.doubtLookback(r.clock)
-	}
 	for _, spans := range [...]*[]batch.Span{&r.lost.Sure, &r.lost.Doubted} {
 		for i, lost := range *spans {
 			if lost.To == batch.Forever {

@@ -607,6 +607,19 @@ func TestAnArchiveTakesInAnImportThatNoServerLivedToSee(t *testing.T) {
 	}
 }
 
+func TestAStepWhoseLookbackHasLostTimeWarnsOfIt(t *testing.T) {
+	d := newArchiveDesk(t)
+	d.load("rules", retainedRule("1m", "sum(load)"))
+	d.Shards[0].Lose(batch.Span{From: epoch + 22*archiveMinute, To: epoch + 23*archiveMinute})
+	d.Advance(time.Second)
+	for expr, want := range map[string]bool{`r offset 36m`: false, `r offset 29m`: true, `max_over_time(r[2m] offset 28m)`: true, `r offset 26m`: false} {
+		warnings := fmt.Sprint(must(d.Ask(expr, minutes(56, 56, 0), querytest.MinCoverage(0))).Warnings)
+		if strings.Contains(warnings, "may have lost") != want {
+			t.Errorf("%s has the warnings %s", expr, warnings)
+		}
+	}
+}
+
 func TestAStepWhoseWindowHasLostTimeWarnsOfItFromTheArchiveToo(t *testing.T) {
 	for shard := range 2 {
 		d := newArchiveDesk(t)

@@ -12,7 +12,7 @@ These ran on one busy machine, on the builds that are named. None is a check of 
 | 66 fault scenarios beyond those that continuous integration had, without floods and storms | `48e98022` | All passed. |
 | Upgrades from 0.3 and 0.4 with a pair, a collector and an import | `fb9150c5` | Raw values were the same. |
 | The judge, at 5% of the fleet with pairs and rules | `6c05cd23` | No wrong answer, lost page or lost sample. |
-| The recorder, five shapes | `da30c41d` | Three passed. The disaster met [a made-up marker](../bugs/open/a-restore-made-up-a-marker.md), and two later runs of it failed too. On fifteen servers a page came after the recorder had stopped its senders. |
+| The recorder, five shapes | `da30c41d` | Three passed. The disaster met [a made-up marker](../bugs/fixed/completeness/a-restore-made-up-a-marker.md), and two later runs of it failed too. On fifteen servers a page came after the recorder had stopped its senders. |
 | The recorder, one new seed | `c25d31d8` | It passed. |
 | `tools/alerts -long` | `da30c41d` | It passed. |
 | The fault suite's 40 seeded bugs | `0e82745e` | All were caught. |

@@ -14,7 +14,7 @@ Two checkers who wrote none of it ran `b4b2d9ea`, on 32 cores at a load of 87 to
 | `tools/alerts -long` | Two of 20 failed, with [double pages](../bugs/open/two-episodes-share-one-page.md). |
 | Seeds 300 to 2,299 of the simulation | 24 failed, of which only 564 passes on `0502bb33`. Twenty are too cautious, 672 and 2150 call a host down, and 1449 and 2091 count a producer as complete beyond its seal. |
 
-Of the recorder's failures, two met [a restore's marker](../bugs/open/a-restore-made-up-a-marker.md) and [a leader's marker](../bugs/open/a-leaders-marker-outlasts-a-backlog.md), and 141012 resembles the second.
+Of the recorder's failures, two met [a restore's marker](../bugs/fixed/completeness/a-restore-made-up-a-marker.md) and [a leader's marker](../bugs/open/a-leaders-marker-outlasts-a-backlog.md), and 141012 resembles the second.
 One had cuts of a recorded name expire under a short retention, probably since the recorder gives such names no lookback.
 Five hid a few acknowledged scrapes of a pair: 141005, 141007, 141008, 141010 and 141011. The first also withheld a whole OTLP host once, and the last had two clean answers that differ. Those are open, and not traced.
 

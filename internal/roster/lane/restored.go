@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"vouch/internal/promql/engine"
 	"vouch/internal/roster/absence"
 	"vouch/internal/wire/batch"
 )
@@ -10,8 +9,8 @@ import (
 const backWithin = 60_000
 
 // endIfMarkerWasLost is for a pushed series that is late. If the rest of its member is back after a restore, it has most likely ended
-// since the backup. Nobody knows when, so it leaves answers only from the restore on, and counts against no group.
-// But its queue may have stalled, so it stays named for as long as any overdue one.
+// since the backup, so it is no longer waited for, and counts against no group. That is a guess, since its queue may have stalled.
+// So it gets no stale marker: its last value is shown for the rest of its lookback, and it stays named for as long as any overdue one.
 func (v *review) endIfMarkerWasLost(i int32) bool {
 	s := v.at(i)
 	if s.heardAt() >= v.Restored || v.collector() != nil || s.has(isUp|stale) || s.imported() || !s.timed() {
@@ -24,14 +23,7 @@ func (v *review) endIfMarkerWasLost(i int32) bool {
 	lost := v.missingOf(i, absence.Gap, v.Restored)
 	v.noted.Add(lost, i)
 	v.doubtLookback(i, batch.Span{From: v.Restored, To: back})
-	if s.last+engine.Lookback.Milliseconds() <= v.Restored { // It has no value that a marker would hide.
-		v.setStatus(s, ended)
-		return true
-	}
-	turns := max(0, v.Restored-1-s.last)/s.interval() + 1
-	end := s.last + turns*s.interval() // On a turn, so that a backlog displaces the marker.
-	v.noted.Add(absence.Extent{Cause: absence.Gap, Span: batch.Span{From: end - 1, To: end}, Untimed: true, Reason: absence.Guessed}, i)
-	v.endBy(i, end, true)
+	v.setStatus(s, ended)
 	return true
 }
 

@@ -262,6 +262,7 @@
 - [A lost sample went unnamed beside one that was off its schedule](completeness/a-loss-beside-a-late-sample-was-clean.md)
 - [A pushed series' losses just after its target had recovered were clean](completeness/a-loss-just-after-a-failure-was-clean.md)
 - [A failing target's series ended once its collector had lost its folder, if its up was another producer's](completeness/a-lost-folder-ended-a-failing-target.md)
+- [A remote write that a restore has lost leaves its lookback clean](completeness/a-lost-remote-write-leaves-a-clean-lookback.md)
 - [A stale marker was an ending if its target's `up` began as 0 just after it](completeness/a-marker-before-a-first-zero-was-an-ending.md)
 - [A stalled series was ended by a scrape that only seemed whole](completeness/a-miscounted-scrape-ended-a-stalled-series.md)
 - [The guard against false counter resets dropped acknowledged samples that nobody else had sent](completeness/a-misfit-cost-acknowledged-samples.md)
@@ -297,6 +298,7 @@
 - [A collector's restart erased the outage of a target whose timestamps are tracked](completeness/a-restart-erased-a-tracked-outage.md)
 - [A restart with new labels counted dated series twice](completeness/a-restart-with-new-labels-counted-dated-series-twice.md)
 - [A pushed series whose stale marker a restore has lost withheld its groups for five minutes](completeness/a-restore-loses-a-pushed-marker.md)
+- [After a restore, a pushed series got a stale marker that nobody had sent](completeness/a-restore-made-up-a-marker.md)
 - [A retired host made good an outage in a group that it had left before](completeness/a-retired-host-made-good-a-group-that-it-had-left.md)
 - [A collector's series ended just as it came back, if another had kept its producer live](completeness/a-returning-collectors-series-ended-early.md)
 - [A pusher that jitters was absent, or had a clean loss, just after a late sample](completeness/a-rhythm-left-a-late-sample-without-an-interval.md)
@@ -358,6 +360,7 @@
 - [Hosts that had only one operand of a join made its group look complete](completeness/hosts-with-one-operand-made-a-group-complete.md)
 - [A collector that was killed at its first scrape forgot the run before](completeness/killed-at-first-scrape-forgot-the-run-before.md)
 - [A dated series is clean and absent if its labels change and change back before its timestamp moves](completeness/labels-that-change-back-hide-a-dated-sample.md)
+- [Kubelets whose Prometheus was steadily late made everybody's answers stale](completeness/late-kubelets-made-answers-stale.md)
 - [A late stale marker was dropped though no collector had its series at that time](completeness/late-marker-beneath-a-collector.md)
 - [Late samples in the time that a restore had lost were taken for more than they showed](completeness/late-samples-in-lost-time-proved-too-much.md)
 - [A host was complete at steps before it had started](completeness/later-hosts-make-good-an-outage.md)

@@ -10,7 +10,7 @@
 Calling the state `gap` in place of `absent` was tried. It changed only the word, and the groups were withheld as before. A gateway could keep the markers that it has passed on, but only for minutes and until it restarts, while a backup is mostly hours old.
 
 **Fix.** A Prometheus states how many samples each scrape had, so its next whole scrape [ends the series](../../../decisions/completeness/ending-on-proof.md). Other pushers state nothing, so both histories get one answer that is safe for either.
-Once the rest of its job has been back for a minute, the series gets a marker [at the restore](../../open/a-restore-made-up-a-marker.md), and counts against no group. It stays named as a gap for the five minutes. A sample that still comes displaces the marker, or has what that hides named.
+Once the rest of its job has been back for a minute, the series gets a marker [at the restore](a-restore-made-up-a-marker.md), and counts against no group. It stays named as a gap for the five minutes. A sample that still comes displaces the marker, or has what that hides named.
 
 **Cost.** A queue that stalls for over a minute after a restore gives sums that are too low and warn, where they were withheld.
 
