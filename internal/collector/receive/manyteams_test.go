@@ -1,9 +1,9 @@
 package receive
 
 import (
-	"errors"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -15,7 +15,6 @@ import (
 
 	"vouch/internal/roster/via"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 func TestARefusedUpFailsHoweverManyTargetsOtherTeamsHaveThere(t *testing.T) {
@@ -174,36 +173,60 @@ func TestARefusedUpRecoversUnderNewLabelsWithoutAMarker(t *testing.T) {
 	})
 }
 
-func TestATeamsFailureStaysNamedIfANamesakeBeginsWhileItsSenderIsPaused(t *testing.T) {
-	for _, paused := range []bool{false, true} {
+func TestARefusedUpFailsOnUnderNewLabelsWithoutAMarker(t *testing.T) {
+	for _, revisions := range []int{1, 50} {
 		synctest.Test(t, func(t *testing.T) {
 			g := newTeamsGateway(t)
 			g.cluster.SetTeams(`{k="v"}`)
-			for n := range 90 { // A series that a recovery lacks is named for five minutes anyway.
+			for range 10 {
+				g.scrapeRevision(0, 1, 1)
+			}
+			g.scrapeRevision(0, 0, math.Float64frombits(value.StaleNaN))
+			var now int64
+			for n := range 150 {
+				now = g.scrapeRevision(1+n*revisions/150, 0)
+			}
+			if !g.cluster.NamedAt("a", now-10_000) {
+				t.Errorf("after %d changes of labels, its failure is clean", revisions)
+			}
+		})
+	}
+}
+
+// A target's Prometheus pauses, and a namesake begins meanwhile. Once the first is heard again, it alone speaks for its series.
+func TestANamesakeEndsNothingOfATargetWhoseSenderIsPaused(t *testing.T) {
+	for seed := range uint64(16) {
+		synctest.Test(t, func(t *testing.T) {
+			rng := rand.New(rand.NewPCG(seed, 0))
+			g := newTeamsGateway(t)
+			g.cluster.SetTeams(`{k="v"}`)
+			fails, pauses := seed%4 != 0, 12+rng.IntN(5)
+			begins, resumes := pauses+rng.IntN(3), pauses+[]int{0, 4, 10, 70, 200}[rng.IntN(5)]
+			othersUp := float64(min(rng.IntN(4), 1))
+			old := labels.MustNewMatcher(labels.MatchEqual, "cluster", "old")
+			for n := range resumes + 65 { // A series that a recovery lacks is named for five minutes anyway.
 				switch {
-				case n < 10:
+				case pauses <= n && n < resumes:
+					g.pushHealthy(3)
+				case n < 10 || !fails:
 					g.scrapeNamesake("cluster", "old", 1, 1)
 				case n == 10:
 					g.scrapeNamesake("cluster", "old", 0, math.Float64frombits(value.StaleNaN))
-				case paused && 15 <= n && n < 25:
-					g.pushHealthy(3)
 				default:
 					g.scrapeNamesake("cluster", "old", 0)
 				}
-				if n < 15 {
+				if n < begins {
 					g.pushHealthy(3)
 				} else {
-					g.scrapeNamesake("cluster", "new", 1, 1)
+					g.scrapeNamesake("cluster", "new", othersUp, make([]float64, int(othersUp))...)
+				}
+				isOverdue := pauses+5 < n && n < min(resumes, pauses+40)
+				if isOverdue && !g.cluster.NamedFor(old, "a", time.Now().UnixMilli()-15_000) {
+					t.Fatalf("seed %d: %d scrapes into the pause, its series is not named", seed, n-pauses)
 				}
 			}
-			var symptom error
-			if !g.cluster.NamedAt("a", time.Now().UnixMilli()-20_000) {
-				symptom = errors.New("the failure is clean")
-			}
-			if paused {
-				testkit.KnownIssue(t, "a-namesake-takes-over-a-paused-failure", symptom)
-			} else if symptom != nil {
-				t.Error(symptom)
+			if named := g.cluster.NamedFor(old, "a", time.Now().UnixMilli()-20_000); named != fails {
+				t.Errorf("seed %d: paused for %d scrapes, whether it fails is %t, and whether it is named %t", seed, resumes-pauses, fails, named)
 			}
 		})
 	}

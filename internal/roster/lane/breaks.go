@@ -80,7 +80,7 @@ func (in *Intake) hearUps() {
 		if !in.batch.Confined {
 			in.failsAnew = in.failsAnew || turn.Unsaved && turn.Outcome == scrapes.Failed && in.open > 0 && !in.scrapes.FailedAt(turn.At)
 			in.scrapes.Hear(turn)
-			in.turns = append(in.turns, in.scrapes.TakeOverFormer(turn)...)
+			in.turns = append(in.turns, in.scrapes.RemoveFormer(turn)...)
 			in.listens = true
 			in.reopened = true
 		}

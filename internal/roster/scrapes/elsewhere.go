@@ -82,8 +82,9 @@ func (l *Lane) makeRoomFor(turn batch.Turn) bool {
 			continue
 		}
 		alike++
-		isOver := t.unsaved && (t.isRemoved() || t.turns.last() < turn.At-lookback)
-		if isOver && (stalest < 0 || t.turns.last() < l.targets[stalest].turns.last()) {
+		isOver := t.isRemoved() || t.turns.last() < turn.At-lookback
+		isStalest := stalest < 0 || t.turns.last() < l.targets[stalest].turns.last()
+		if t.unsaved && isOver && isStalest && !l.explainsOpenBreak(&t) {
 			stalest = place
 		}
 	}
@@ -92,6 +93,17 @@ func (l *Lane) makeRoomFor(turn batch.Turn) bool {
 		alike--
 	}
 	return alike < maxElsewhere
+}
+
+// explainsOpenBreak reports whether a series is still named for a failure that began with one of a target's turns.
+func (l *Lane) explainsOpenBreak(t *target) bool {
+	for c, named := range l.named {
+		isOpen := slices.ContainsFunc(named, func(a Absence) bool { return a.To == batch.Forever })
+		if p := l.open(c); isOpen && p != nil && t.sharesTime(*p) {
+			return true
+		}
+	}
+	return false
 }
 
 // UnsavedFailures yields the last turn of each failing target whose up is not saved, and its interval, or 0 if that is not known.

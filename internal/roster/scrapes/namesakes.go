@@ -67,9 +67,15 @@ const labelBits = 20
 // UnsavedHash makes the hash that via.TeamsTarget takes from those of an up's job and of all its labels.
 func UnsavedHash(job, labels uint64) uint64 { return (job<<labelBits | labels%(1<<labelBits)) << 32 }
 
-// TakeOverFormer follows Hear. An unsaved target that has begun since a namesake fell silent is that one under new labels, and
-// takes its turns. It returns the namesake's removal, or else nothing.
-func (l *Lane) TakeOverFormer(turn batch.Turn) []batch.Turn {
+// isNamesakeOf reports whether two unsaved targets differ only in labels other than job and instance.
+func (t *target) isNamesakeOf(other *target) bool {
+	return t.unsaved && other.unsaved && t.feed != other.feed && t.feed>>labelBits == other.feed>>labelBits
+}
+
+// RemoveFormer follows Hear. An unsaved target that has begun since a namesake fell silent is probably that one under new labels.
+// So the namesake is taken to have been removed at the other's first turn, which RemoveFormer returns for other lanes.
+// That is a guess, since its sender may only be paused. So both keep their turns, and heirOf tells such a removal from one that was sent.
+func (l *Lane) RemoveFormer(turn batch.Turn) []batch.Turn {
 	if !turn.Unsaved || turn.Counts {
 		return nil
 	}
@@ -77,21 +83,26 @@ func (l *Lane) TakeOverFormer(turn batch.Turn) []batch.Turn {
 	if !known {
 		return nil
 	}
-	t := &l.targets[place]
-	first := t.turns[0].first
-	was := slices.IndexFunc(l.others(), func(other target) bool {
-		isNamesake := other.unsaved && other.feed>>labelBits == t.feed>>labelBits
-		return isNamesake && other.turns.last() < first && first < turn.At && !other.isRemoved() && other.turns.hasMissedTurn(t.turns.before(turn.At))
-	})
-	if was < 0 {
+	heir := &l.targets[place]
+	began, previous := heir.turns[0].first, heir.turns.before(turn.At)
+	if previous == batch.Never {
 		return nil
 	}
-	former := l.targets[was]
-	t.turns = slices.Concat(former.turns, t.turns)
-	if len(t.stated) == 0 || former.stated.last() < t.stated[0].first {
-		t.stated = slices.Concat(former.stated, t.stated)
+	for i := range l.others() {
+		former := &l.targets[i]
+		if former.isNamesakeOf(heir) && !former.isRemoved() && former.turns.last() < began && former.turns.hasMissedTurn(previous) {
+			former.turns.add(began, Removed)
+			return []batch.Turn{{Target: former.feed, At: began, Outcome: Removed}}
+		}
 	}
-	l.overlong = l.overlong || len(t.turns) > maxRuns+keptRuns
-	l.dropOther(was)
-	return []batch.Turn{{Target: former.feed, At: first, Outcome: Removed}}
+	return nil
+}
+
+// heirOf returns the namesake for whose first turn a target's removal was guessed, if it was.
+func (l *Lane) heirOf(former *target, removed int64) (heir int32, guessed bool) {
+	if !former.unsaved {
+		return 0, false
+	}
+	place := slices.IndexFunc(l.others(), func(t target) bool { return t.isNamesakeOf(former) && t.turns[0].first == removed })
+	return int32(place), place >= 0
 }

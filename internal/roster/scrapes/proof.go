@@ -180,7 +180,10 @@ func (j *Judge) firstAttested(place int32, after int64) int64 {
 	turns := j.lane.targets[place].turns
 	first := batch.Forever
 	for _, r := range turns[turns.search(after+1):] {
-		if r.value == Removed && r.first > after {
+		if r.value != Removed || r.first <= after {
+			continue
+		}
+		if _, guessed := j.lane.heirOf(&j.lane.targets[place], r.first); !guessed {
 			first = r.first
 			break
 		}

@@ -70,6 +70,8 @@ func (l *Lane) trimPauses(src Source, now, blurred int64, keep func(Column, Abse
 			case j.isSettled(c, p):
 			case p.At > max(now-breakLife, blurred) || v.Member || v.State != Ended || v.Recovered > now-backlogLife:
 				return false
+			case v.guessed && v.Recovered > now-breakLife: // Its own target may yet be heard again, and still fail.
+				return false
 			case len(v.Missing) == 0 && p.At > blurred: // An up may yet turn up.
 				return false
 			}

@@ -38,6 +38,8 @@ type Verdict struct {
 	Member bool
 	// Bare says that none of the producer's own targets speaks for the series.
 	Bare bool
+
+	guessed bool // the verdict takes another target for the series' own under new labels, and may have to be taken back
 }
 
 // A Cause says why a series is named.
@@ -350,6 +352,13 @@ func (d *derivation) walk(place int32, since, turn int64) {
 			member = false
 		case Removed:
 			d.name(Failure, since, turn)
+			if heir, guessed := d.lane.heirOf(t, turn); guessed {
+				since = max(turn, d.At)
+				if outcome, isBack := t.turns.at(end); !isBack || outcome != Failed { // Or else its own next turn has undone the guess.
+					place, end, d.guessed = heir, turn, true
+				}
+				break
+			}
 			was := place
 			place, since, end = d.afterRemoval(place, turn, end)
 			starting = starting || since == batch.Forever || place != was
@@ -385,7 +394,10 @@ func (d *derivation) afterRemoval(place int32, removed, back int64) (next int32,
 	step := min(turns.stepBefore(removed), lookback)
 	next = place
 	turn = back
-	if other, began, found := d.successor(place, removed); found && began < back {
+	// Another producer's target may have been removed by a guess, which its next failure undoes; see RemoveFormer.
+	outcome, isBack := turns.at(back)
+	failsOn := isBack && outcome == Failed && d.lane.targets[place].up == elsewhere
+	if other, began, found := d.successor(place, removed); found && began < back && !failsOn {
 		next = other
 		turn = began
 	}
