@@ -51,6 +51,7 @@ type prepared struct {
 	mayMatchAlerts bool // some selector does, without having that name
 	readsSaved     bool // beside its builtins
 	stepwise       bool // see isStepwise
+	shardJoins     []shardJoin
 
 	// A query that reads rules, or ALERTS by a pattern, is bound: its selectors are those of the samples behind it.
 	forClients, forRules atomic.Pointer[binding]
@@ -107,6 +108,7 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 	})
 	q.selectorState = c.selectorStates.Of(q.selectors)
 	q.selectors = q.selectorState.Selectors
+	q.shardJoins = shardJoins(expr, &c.selectorStates)
 	q.builtins = ownseries.Builtins(expr)
 	if q.builtins > 0 {
 		q.inputs = parser.ExtractSelectors(expr)

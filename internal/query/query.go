@@ -165,6 +165,7 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 		a.noteFallback()
 	}
 	a.warnOfSenders()
+	a.warnOfShardJoins()
 	a.warnOfLoss()
 	a.warnOfForgotten()
 	a.warnOfRetention()
