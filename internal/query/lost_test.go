@@ -36,7 +36,7 @@ func TestLostTimeIsNamedEvenForSeriesThatWereNeverSeen(t *testing.T) {
 						{`(sum(errors) or vector(0)) < 1`, 150, true, true},
 						{`absent(errors)`, 150, true, true},
 						{`(sum(errors) or vector(0)) < 1`, 230, true, true}, // Its next sample may not have come yet.
-						{`sum(errors) or vector(0)`, 300, true, false}, // Its lookback would show a lost sample.
+						{`sum(errors) or vector(0)`, 300, true, false},      // Its lookback would show a lost sample.
 						{`sum(errors) or vector(0)`, 570, false, false},
 						{`sum(last_over_time(errors[30s])) or vector(0)`, 300, false, false},
 						{`sum(errors offset 30m) < 1`, 1950, true, true},

@@ -74,7 +74,7 @@ func (t *target) isNamesakeOf(other *target) bool {
 
 // RemoveFormer follows Hear. An unsaved target that has begun since a namesake fell silent is probably that one under new labels.
 // So the namesake is taken to have been removed at the other's first turn, which RemoveFormer returns for other lanes.
-// That is a guess, since its sender may only be paused. So both keep their turns, and heirOf tells such a removal from one that was sent.
+// That is a guess, since its sender may only be paused. So both keep their turns, and newcomerAt tells such a removal from one that was sent.
 func (l *Lane) RemoveFormer(turn batch.Turn) []batch.Turn {
 	if !turn.Unsaved || turn.Counts {
 		return nil
@@ -83,14 +83,14 @@ func (l *Lane) RemoveFormer(turn batch.Turn) []batch.Turn {
 	if !known {
 		return nil
 	}
-	heir := &l.targets[place]
-	began, previous := heir.turns[0].first, heir.turns.before(turn.At)
+	newcomer := &l.targets[place]
+	began, previous := newcomer.turns[0].first, newcomer.turns.before(turn.At)
 	if previous == batch.Never {
 		return nil
 	}
 	for i := range l.others() {
 		former := &l.targets[i]
-		if former.isNamesakeOf(heir) && !former.isRemoved() && former.turns.last() < began && former.turns.hasMissedTurn(previous) {
+		if former.isNamesakeOf(newcomer) && !former.isRemoved() && former.turns.last() < began && former.turns.hasMissedTurn(previous) {
 			former.turns.add(began, Removed)
 			return []batch.Turn{{Target: former.feed, At: began, Outcome: Removed}}
 		}
@@ -98,8 +98,8 @@ func (l *Lane) RemoveFormer(turn batch.Turn) []batch.Turn {
 	return nil
 }
 
-// heirOf returns the namesake for whose first turn a target's removal was guessed, if it was.
-func (l *Lane) heirOf(former *target, removed int64) (heir int32, guessed bool) {
+// newcomerAt returns the namesake for whose first turn a target's removal was guessed, if it was.
+func (l *Lane) newcomerAt(former *target, removed int64) (newcomer int32, guessed bool) {
 	if !former.unsaved {
 		return 0, false
 	}

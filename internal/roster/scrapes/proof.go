@@ -183,7 +183,7 @@ func (j *Judge) firstAttested(place int32, after int64) int64 {
 		if r.value != Removed || r.first <= after {
 			continue
 		}
-		if _, guessed := j.lane.heirOf(&j.lane.targets[place], r.first); !guessed {
+		if _, guessed := j.lane.newcomerAt(&j.lane.targets[place], r.first); !guessed {
 			first = r.first
 			break
 		}

@@ -352,10 +352,10 @@ func (d *derivation) walk(place int32, since, turn int64) {
 			member = false
 		case Removed:
 			d.name(Failure, since, turn)
-			if heir, guessed := d.lane.heirOf(t, turn); guessed {
+			if newcomer, guessed := d.lane.newcomerAt(t, turn); guessed {
 				since = max(turn, d.At)
 				if outcome, isBack := t.turns.at(end); !isBack || outcome != Failed { // Or else its own next turn has undone the guess.
-					place, end, d.guessed = heir, turn, true
+					place, end, d.guessed = newcomer, turn, true
 				}
 				break
 			}
