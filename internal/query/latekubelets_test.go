@@ -70,3 +70,11 @@ func TestLateKubeletsMakeNoAnswerStale(t *testing.T) {
 		}
 	}
 }
+
+func TestAPushedKubeletsEvidenceIsInferred(t *testing.T) {
+	pushes, _ := lateKubelets(t, rand.New(rand.NewPCG(1, 0)), 1, 30_000, 0, 200_000)
+	a, err := newScene(t).playBetween(pushes, 0, 200).Ask(`sum(x)`, querytest.At(fromStart(200)))
+	if err != nil || a.Certificate.Evidence != "inferred" {
+		t.Errorf("the evidence is %q (%v)", a.Certificate.Evidence, err)
+	}
+}

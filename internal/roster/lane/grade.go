@@ -11,7 +11,7 @@ func (l *Lane) Grade() evidence.Grade {
 	switch {
 	case l.Sender.Kind == evidence.Collector, l.Sender.Kind == evidence.Import:
 		return evidence.Attested
-	case !l.HasUp():
+	case !l.HasUp(), l.habits.Irregular(): // No up vouches for the timestamps of a series that its target dates.
 		return evidence.Inferred
 	case l.allScraped, l.Labels.IsCommon(model.JobLabel):
 		return evidence.Scraped

@@ -73,7 +73,7 @@ func hasManyTimes(hearings []hearing) bool {
 func (in *Intake) countHearings() {
 	habits := in.habits
 	in.previewHearings()
-	in.Changed = in.Changed || in.habits.DropsRepeats() != habits.DropsRepeats()
+	in.Changed = in.Changed || in.habits.DropsRepeats() != habits.DropsRepeats() || in.habits.Irregular() != habits.Irregular()
 	var gaps, unsure absence.Builder
 	withdrawn := map[int32]batch.Span{}
 	for n := range in.hearings {
