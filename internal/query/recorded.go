@@ -231,8 +231,10 @@ func (a *attempt) certifyPinned(refused *refusal.Error) {
 	if a.viewed == nil {
 		return
 	}
-	if lost := a.lostSteps(); a.evidence.Blank && refused != nil && lost != nil {
-		refused.Message = lost[0]
+	if a.evidence.Blank && refused != nil {
+		if lost := a.lostSteps(); lost != nil {
+			refused.Message = lost[0]
+		}
 	}
 	c := &a.answer.Certificate
 	named := map[string]certificate.Absent{}
@@ -263,18 +265,23 @@ func (a *attempt) certifyPinned(refused *refusal.Error) {
 
 // lostSteps describes those that the query reads, for each name.
 func (a *attempt) lostSteps() (all []string) {
-	lost := map[string]tile.Note{}
+	texts := map[tile.Kind]string{
+		tile.Lacking: "the archive of %s lacks steps between %s and %s, so points that need those are withheld, or at min_coverage=0 may be missing or wrong",
+		tile.Short:   "samples behind the steps of %s between %s and %s have expired, so those steps are withheld, or at min_coverage=0 may be missing or wrong; vouch_retention would keep them",
+	}
+	lost := map[tile.Note]tile.Span{} // by kind and name
 	for _, n := range a.viewed.Notes {
-		if was, twice := lost[n.Text]; n.Kind == tile.Lacking && twice {
-			lost[n.Text] = tile.Note{Since: min(was.Since, n.Since), Until: max(was.Until, n.Until)}
-		} else if n.Kind == tile.Lacking {
-			lost[n.Text] = n.Note
+		key := tile.Note{Kind: n.Kind, Text: n.Text}
+		if was, twice := lost[key]; twice {
+			lost[key] = tile.Span{From: min(was.From, n.Since), To: max(was.To, n.Until)}
+		} else if texts[n.Kind] != "" {
+			lost[key] = tile.Span{From: n.Since, To: n.Until}
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(lost)) {
-		all = append(all, fmt.Sprintf("the archive of %s lacks steps between %s and %s, so points that need those are withheld, or at min_coverage=0 may be missing or wrong",
-			name, timeText(lost[name].Since), timeText(lost[name].Until)))
+	for n, steps := range lost {
+		all = append(all, fmt.Sprintf(texts[n.Kind], n.Text, timeText(steps.From), timeText(steps.To)))
 	}
+	slices.Sort(all)
 	return all
 }
 

@@ -58,7 +58,7 @@ func (a *attempt) newRuleSource(ctx context.Context) *ruleSource {
 	}
 	s.session = &recording.Session{
 		State: a.rules, Cache: cache, Source: s,
-		Cut: a.cut.Positions, Watermark: a.evidence.Watermark, Horizon: a.gaps().Horizon(), Recent: a.now - (RuleHistory - time.Minute).Milliseconds(),
+		Cut: a.cut.Positions, Taken: a.cut.Taken, Watermark: a.evidence.Watermark, Horizon: a.gaps().Horizon(), Recent: a.now - (RuleHistory - time.Minute).Milliseconds(),
 		Private:  !shared || a.req.Source == certificate.Exact,
 		Urgent:   a.req.Class == exact.Alert,
 		Deadline: time.Now().Add(longest),

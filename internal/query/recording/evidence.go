@@ -28,6 +28,7 @@ type Evidence struct {
 type judging struct {
 	shelfKey
 	tile.Span
+	hasShort bool // some of them are withheld for their expired samples
 }
 
 // NoteAbsence says that a producer of a rule lacks samples in a span, and counts against coverage in another.
@@ -42,10 +43,11 @@ func (e *Evidence) NoteAbsence(r *rulebook.Rule, producer string, lacks, counts 
 func (s *Session) evidenceOn(ctx context.Context, p *part, lens Lens, complete bool) (*Evidence, error) {
 	r := p.rule
 	changesAll := lens.CountsDoubted || lens.Reading.At != 0 // Such a reading may change any step, and the rule itself.
-	if hasTerms := r.Term != 0 || r.Query == nil || r.Query.HasTerms; !hasTerms && !changesAll && (complete || lens == Lens{}) {
+	hasTerms := r.Term != 0 || r.Query == nil || r.Query.HasTerms
+	if !hasTerms && !changesAll && p.short == nil && (complete || lens == Lens{}) {
 		return nil, nil
 	}
-	key := judging{shelfKey{version: r.Version, lens: lens}, p.wanted.Span}
+	key := judging{shelfKey{version: r.Version, lens: lens}, p.wanted.Span, p.short != nil}
 	if known := s.knownEvidence(key); known != nil {
 		return known, nil
 	}
@@ -63,7 +65,7 @@ func (s *Session) evidenceOn(ctx context.Context, p *part, lens Lens, complete b
 		s.widest = map[shelfKey]tile.Span{}
 	}
 	s.evidence[key] = e
-	if widest := s.widest[key.shelfKey]; key.To-key.From >= widest.To-widest.From {
+	if widest := s.widest[key.shelfKey]; key.To-key.From >= widest.To-widest.From && !key.hasShort {
 		s.widest[key.shelfKey] = key.Span
 	}
 	return e, nil
@@ -73,7 +75,7 @@ func (s *Session) evidenceOn(ctx context.Context, p *part, lens Lens, complete b
 func (s *Session) knownEvidence(key judging) *Evidence {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if widest := s.widest[key.shelfKey]; key.Within(widest) == key.Span {
+	if widest := s.widest[key.shelfKey]; key.Within(widest) == key.Span && !key.hasShort {
 		key.Span = widest
 	}
 	return s.evidence[key]
@@ -88,6 +90,9 @@ func (s *Session) judge(ctx context.Context, p *part, lens Lens) (*Evidence, err
 	for _, steps := range p.lacking {
 		e.Lacking = append(e.Lacking, coverage.Withheld{Pattern: r.Pattern(nil), From: steps.From, To: steps.To})
 		e.Notes = append(e.Notes, tile.Noted{Note: tile.Note{Kind: tile.Lacking, Text: r.Name, Since: steps.From, Until: steps.To}, From: steps.From, To: steps.To})
+	}
+	for _, steps := range p.short {
+		e.addShort(r, steps)
 	}
 	for _, steps := range p.evaluated {
 		own, err := s.Source.Judge(ctx, r, engine.Grid{Start: steps.From, End: steps.To, Step: r.Interval}, lens)

@@ -25,6 +25,8 @@ type layout struct {
 	pinned    []pinnedBlock
 	evaluated []tile.Span
 	lacking   []tile.Span
+	expired   []tile.Span // they are left out, with their samples
+	short     []tile.Span // they have lost some of their samples, and are withheld
 }
 
 func (s *Session) layoutOf(ctx context.Context, r *rulebook.Rule, steps tile.Span) (l layout, _ error) {

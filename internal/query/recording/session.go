@@ -77,6 +77,7 @@ type Session struct {
 	Source Source
 
 	Cut       []uint64 // a position for each shard
+	Taken     int64    // the time of the cut
 	Watermark int64    // no later step is evaluated
 	Horizon   int64    // samples before this may have expired; 0 if none have
 	Recent    int64    // summaries have the rules' steps from here on
@@ -89,6 +90,8 @@ type Session struct {
 	once sync.Once
 	use  int64
 	made atomic.Int64 // bytes
+
+	shortReaders sync.Map // what readersOfShort has found, by rule
 
 	mu       sync.Mutex
 	held     map[shelfKey]*held

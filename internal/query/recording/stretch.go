@@ -169,10 +169,9 @@ func (s *stretch) hide(sent *selected, results sight, times []tile.Span) (steps 
 		}
 		last, wasHidden, counts = i, hidden, counts || !hidden
 	}
-	isSubquery := func(n parser.Node) bool { _, is := n.(*parser.SubqueryExpr); return is }
 	switch before, _ := rd.Width(); {
 	case breaks == nil:
-	case slices.ContainsFunc(rd.Path, isSubquery):
+	case rd.inSubquery():
 		s.breaks = append(s.breaks, breaks...)
 	case before == 0 && !slices.ContainsFunc(rd.Path, function.ReadsSelector.In): // A sample that shows again after a marker has a new timestamp.
 		sent.mask = &mask{stretch: s, hidden: results}

@@ -100,8 +100,11 @@ func (s *Session) Open(ctx context.Context, q *rulebook.Query, reader *rulebook.
 }
 
 func (v *View) open(ctx context.Context, rd *read, p *part, complete bool) (err error) {
-	p.layout, err = v.session.layoutOf(ctx, p.rule, p.wanted.Span)
-	if err == nil && !v.reader.SeesEarlierStepOf(p.rule) { // Or else it has been judged in its turn.
+	if p.layout, err = v.session.layoutOf(ctx, p.rule, p.wanted.Span); err != nil {
+		return err
+	}
+	v.leaveOutExpired(rd, p)
+	if !v.reader.SeesEarlierStepOf(p.rule) { // Or else it has been judged in its turn.
 		p.evidence, err = v.session.evidenceOn(ctx, p, rd.lens, complete)
 	}
 	return err
@@ -124,7 +127,7 @@ func (v *View) newRead(u *rulebook.Use, at rulebook.Site) *read {
 	if rd.lens.Reading != v.lens.Reading && at.IsCompared() { // In absent(job:up > 0), dead targets must count as down.
 		rd.lens.Reading.Kind = reading.Saved
 	}
-	if slices.ContainsFunc(at.Path, function.AsksPresence.In) {
+	if rd.asksPresence() {
 		rd.lens.MinCoverage = 0
 		rd.lens.Gaps = false
 	}
@@ -301,6 +304,12 @@ func (rd *read) isRange() bool {
 	_, is := rd.Whole.(*parser.MatrixSelector)
 	return is
 }
+
+func (rd *read) inSubquery() bool {
+	return slices.ContainsFunc(rd.Path, func(n parser.Node) bool { _, is := n.(*parser.SubqueryExpr); return is })
+}
+
+func (rd *read) asksPresence() bool { return slices.ContainsFunc(rd.Path, function.AsksPresence.In) }
 
 // Failure returns the error of a rule that fails at every step that a selector reads, unless a namesake does not.
 func (v *View) Failure() error {

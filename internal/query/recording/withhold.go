@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/promql/function"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/reading"
 	"vouch/internal/query/recording/rulebook"
@@ -190,7 +189,7 @@ func (v *View) Holes(s *parser.VectorSelector, saved []coverage.Withheld) (holes
 
 // restingOn returns the evaluated steps of which some holes in the saved samples make up over a tenth of the window.
 func (p *part) restingOn(saved []coverage.Withheld) (steps []coverage.Withheld) {
-	for _, evaluated := range p.evaluated {
+	for _, evaluated := range slices.Concat(p.expired, p.evaluated) {
 		window := &parser.MatrixSelector{VectorSelector: new(parser.VectorSelector), Range: time.Duration(min(p.rule.Query.Reach.Window, 1<<40)) * time.Millisecond}
 		g := engine.Grid{Start: evaluated.From, End: evaluated.To, Step: p.rule.Interval}
 		if len(saved) > 0 && p.rule.Query.Reach.Raw > 0 {
@@ -219,7 +218,7 @@ func (v *View) RestsOn(samples batch.Span) bool {
 func (v *View) DoubtsPresence() bool {
 	if v != nil {
 		for rd, p := range v.parts {
-			if slices.ContainsFunc(rd.Path, function.AsksPresence.In) && !engine.TakesAnyName(rd.Use.Matchers) && len(rd.standing(p, p.unknown(), false)) > 0 {
+			if rd.asksPresence() && !engine.TakesAnyName(rd.Use.Matchers) && len(rd.standing(p, p.unknown(), false)) > 0 {
 				return true
 			}
 		}
@@ -232,10 +231,10 @@ func (v *View) Evidence() *Evidence {
 	e := &Evidence{RawFrom: v.rawFrom}
 	some := false
 	for rd, p := range v.parts {
+		if q := p.rule.Query; (p.evidence == nil || p.expired != nil) && q != nil && q.Reach.Raw > 0 {
+			e.RawFrom = min(e.RawFrom, p.wanted.From-q.Reach.Raw+1)
+		}
 		if p.evidence == nil {
-			if q := p.rule.Query; q != nil && q.Reach.Raw > 0 {
-				e.RawFrom = min(e.RawFrom, p.wanted.From-q.Reach.Raw+1)
-			}
 			continue
 		}
 		some = some || len(p.evidence.Frozen)+len(p.evidence.Lacking) > 0

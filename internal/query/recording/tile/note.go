@@ -20,6 +20,7 @@ const (
 	Doubted             // and those with the Labels may well be none
 	Pinned              // the name in Text is read from its pinned steps
 	Lacking             // the name in Text has lost the steps from Since to Until
+	Short               // the steps of the name in Text, from Since to Until, have lost samples to the retention
 	Absent              // a producer was when the steps were pinned
 	Unknown             // the results with the Labels are computed from a rule that fails
 	Cause               // see Basis
