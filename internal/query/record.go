@@ -28,7 +28,7 @@ func stepsOf(r *rulebook.Rule, g engine.Grid, options Options, take func(context
 // Advance evaluates a rule's newest complete step, so that no client has to, and returns that. It fails if the rule does.
 func (e *Engine) Advance(ctx context.Context, r *rulebook.Rule, options Options) (step int64, _ error) {
 	_, err := e.answer(ctx, stepsOf(r, engine.Grid{Start: e.Now(), End: e.Now()}, options, func(_ context.Context, a *attempt) error {
-		step = partial.Floor(a.grid.End, r.Interval)
+		step = partial.Floor(min(a.grid.End, r.Recorded(a.cut.Taken, a.evidence.Watermark)), r.Interval)
 		return a.view.Failure()
 	}))
 	return step, err

@@ -22,6 +22,7 @@ import (
 	"vouch/internal/query/recording/tile"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/exact"
+	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
 
@@ -87,6 +88,15 @@ func (a *attempt) awaitRules(ctx context.Context, demand rosterview.Demand) erro
 	return nil
 }
 
+// windows is that of the question, which has no cut, and so must allow for the whole delay of each rule.
+func (a *attempt) windows(rule *coverage.Rule, g engine.Grid) (_ batch.Span, first int64) {
+	if !a.query.rules.IsDelayed() {
+		return a.question.windows(rule, g)
+	}
+	own, first := rule.Windows(g)
+	return a.query.rules.RecordedWindows(own, first, a.cut.Taken, a.evidence.Watermark)
+}
+
 // manyRules are too many for a request to evaluate a step of, if the server is about to.
 const manyRules = 16
 
@@ -104,7 +114,7 @@ func (a *attempt) keptUpTo(watermark int64) int64 {
 	held := watermark
 	for r := range a.query.rules.Rules {
 		r.ReadAt.Store(a.now)
-		if step := partial.Floor(min(watermark, a.req.Grid.End), r.Interval); r.Kept.Load() == step-r.Interval {
+		if step := partial.Floor(min(watermark, a.req.Grid.End), r.Interval); r.Kept.Load() == step-r.Interval && r.Delay() == 0 {
 			behind++
 			held = min(held, step-1)
 		}
@@ -289,6 +299,9 @@ func (a *attempt) lostSteps() (all []string) {
 func (a *attempt) warnOfRules() {
 	if a.view == nil {
 		return
+	}
+	if first := a.view.Unrecorded(); first != 0 {
+		a.answer.Infos = append(a.answer.Infos, fmt.Sprintf("Vouch: by its query_offset, a recording rule has yet to record its steps from %s on. Until then its last one stands.", timeText(first)))
 	}
 	all := a.lostSteps()
 	for _, n := range slices.Concat(a.viewed.Notes, a.view.Notes()) {

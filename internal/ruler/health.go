@@ -79,7 +79,7 @@ func (r *Ruler) checkRecordings(ctx context.Context) {
 func isRead(each *rulebook.Rule, now int64) bool { return now-each.ReadAt.Load() < keptFor }
 
 func isNeglected(each *rulebook.Rule, now int64) bool {
-	return !isRead(each, now) && each.Kept.Load() < partial.Floor(now, each.Interval)-each.Interval
+	return !isRead(each, now) && each.Kept.Load() < partial.Floor(now-each.Delay(), each.Interval)-each.Interval
 }
 
 // keepRecordings evaluates each step of the rules that clients read here as soon as it is complete.
@@ -98,7 +98,7 @@ func (r *Ruler) keepRecordings(ctx context.Context) {
 
 func (r *Ruler) hasNewStep(each *rulebook.Rule, shards []shard.Reader, now int64) bool {
 	next := each.Kept.Load() + each.Interval
-	if next > now {
+	if next+each.Delay() > now {
 		return false
 	}
 	watch, err := r.cfg.Engine.WatchRule(each)

@@ -28,7 +28,7 @@ func (s *Session) oldestSteps(r *rulebook.Rule) (short tile.Span, fits bool) {
 		// Each step makes do, as in Prometheus. What it has there varies by a block, which is a tenth of the retention.
 		needs = kept - kept/10
 	}
-	short = tile.Span{From: s.Horizon, To: min(s.Horizon+needs, partial.Floor(s.Taken, r.Interval)-r.Interval) - 1}
+	short = tile.Span{From: s.Horizon, To: min(s.Horizon+needs, partial.Floor(s.Taken-r.Delay(), r.Interval)-r.Interval) - 1}
 	if r.Query.HasTerms { // What it reads of archives is not gone.
 		short.From = -tile.Forever
 	}

@@ -70,19 +70,50 @@ func (v *View) canSeeThrough(operand parser.Expr) (can, sent bool) {
 	return reads && !past && (v.anew || rulebook.SelectorOf(operand) == nil), sent
 }
 
-// judge withholds a result wherever the last step of one of the intervals lacks too much.
-func (o *operand) judge(judge Judge, g engine.Grid) (withheld []coverage.Withheld, blank bool) {
-	for _, interval := range o.intervals {
-		steps := g
-		if g.Start%interval != 0 || g.Step%interval != 0 {
-			steps = engine.Grid{Start: partial.Floor(g.Start, interval), End: partial.Floor(g.End, interval), Step: interval}
+// lastSteps returns, for each delay of the rules that an operand sees through, the time after which it reads no new step of them.
+// It is nil if none of those is delayed.
+func (v *View) lastSteps(e parser.Expr, o *operand) (lasts []int64) {
+	if !o.seesThrough || v.Unrecorded() == 0 {
+		return nil
+	}
+	if slices.Contains(o.intervals, 1) { // It has saved samples too.
+		lasts = append(lasts, tile.Forever)
+	}
+	rulebook.EachSelector(e, engine.Grid{}, func(s rulebook.Site) {
+		rd := v.readOf(s.Whole)
+		for i := 0; rd != nil && i < len(rd.parts); i++ {
+			if p := &rd.parts[i]; p.delayed && !p.rule.Sent {
+				lasts = append(lasts, p.through+s.Selector.OriginalOffset.Milliseconds())
+			} else if !p.rule.Sent {
+				lasts = append(lasts, tile.Forever)
+			}
 		}
-		found, none := judge(o.rule, steps)
-		for i := range found {
-			found[i].To += interval - 1
+	})
+	slices.Sort(lasts)
+	return slices.Compact(lasts)
+}
+
+// judge withholds a result wherever the last step of one of the intervals lacks too much. lasts are as from lastSteps.
+func (o *operand) judge(judge Judge, g engine.Grid, lasts []int64) (withheld []coverage.Withheld, blank bool) {
+	if lasts == nil {
+		lasts = []int64{tile.Forever}
+	}
+	for _, last := range lasts {
+		for _, interval := range o.intervals {
+			steps := g
+			if g.Start%interval != 0 || g.Step%interval != 0 || last < g.End {
+				steps = engine.Grid{Start: partial.Floor(min(g.Start, last), interval), End: partial.Floor(min(g.End, last), interval), Step: interval}
+			}
+			found, none := judge(o.rule, steps)
+			for i := range found {
+				if last < g.End && found[i].To == steps.End {
+					found[i].To = g.End
+				}
+				found[i].To += interval - 1
+			}
+			withheld = append(withheld, coverage.AtSteps(found, new(parser.VectorSelector), g)...)
+			blank = blank || none
 		}
-		withheld = append(withheld, coverage.AtSteps(found, new(parser.VectorSelector), g)...)
-		blank = blank || none
 	}
 	return withheld, blank
 }

@@ -20,7 +20,7 @@ func (v *View) missesOnlyReplaced(operand parser.Expr, g engine.Grid, producerLa
 	all := true
 	rulebook.EachSelector(operand, g, func(s rulebook.Site) {
 		if rd := v.readOf(s.Whole); rd != nil && rd.sent && all && !engine.TakesAnyName(rd.Use.Matchers) {
-			missing, _ := v.operand(s.Whole, producerLabel, true).judge(judge, s.Grid)
+			missing, _ := v.operand(s.Whole, producerLabel, true).judge(judge, s.Grid, nil)
 			some = some || len(missing) > 0
 			all = len(v.unreplaced(rd, s.Grid, missing)) == 0
 		}

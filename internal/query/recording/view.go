@@ -53,6 +53,7 @@ type read struct {
 
 	originals []part // its parts with the steps of a copyLag before, if it may find copies
 
+	unrecorded   int64 // the first step that it would read but for a rule's delay; 0 if there is none
 	lackedPoints bool
 }
 
@@ -63,6 +64,7 @@ type part struct {
 	layout
 	lag      int64        // by how much each window is lengthened
 	through  int64        // no later step is seen
+	delayed  bool         // the later ones that it would read are not recorded yet
 	stale    int64        // when the last step of a rule that has ended no longer stands
 	evidence *Evidence    // nil if nothing is lacking
 	pieces   []tile.Piece // once it is filled
@@ -148,6 +150,11 @@ func (v *View) partsOf(rd *read, lag int64) []part {
 	for i := 0; i < len(rd.Rules) && ends.Len() > 0; i++ {
 		r := rd.Rules[i]
 		p := part{rule: r, through: min(v.session.Watermark, v.reader.Sees(r, v.grid.End)), stale: rd.StaleOf(r, v.reader)}
+		if recorded := v.recordedOf(r); partial.Floor(recorded, r.Interval) < partial.Floor(min(ends.End, p.through), r.Interval) {
+			p.through, p.delayed = recorded, true
+			next := partial.Floor(recorded, r.Interval) + r.Interval
+			rd.unrecorded = min(cmp.Or(rd.unrecorded, next), next)
+		}
 		if !v.reader.InCycleWith(r) {
 			p.lag = lag
 		}
@@ -162,6 +169,24 @@ func (v *View) partsOf(rd *read, lag int64) []part {
 		}
 	}
 	return parts
+}
+
+// recordedOf returns the time up to which the view has a rule's steps. A rule waits for those that it reads, and so does pinning.
+func (v *View) recordedOf(r *rulebook.Rule) int64 {
+	if s := v.session; v.reader == nil && s.Pinning == nil {
+		return r.Recorded(s.Taken, s.Watermark)
+	}
+	return tile.Forever
+}
+
+// Unrecorded returns the first step that the query would read if no rule had a delay, or 0. The view may be nil.
+func (v *View) Unrecorded() (first int64) {
+	for i := 0; v != nil && i < len(v.reads); i++ {
+		if rd := v.reads[i]; rd != nil && rd.unrecorded != 0 {
+			first = min(cmp.Or(first, rd.unrecorded), rd.unrecorded)
+		}
+	}
+	return first
 }
 
 // longestOneOff bounds the time whose steps are evaluated for one query alone. Summaries have about as much.

@@ -26,13 +26,13 @@ func (v *View) Withheld(producerLabel string, judge Judge) (withheld []coverage.
 			return nil, false
 		}
 		o := v.operand(e, producerLabel, true)
-		found, none := o.judge(judge, g)
+		found, none := o.judge(judge, g, v.lastSteps(e, o))
 		if rd := v.readOf(e); rd != nil && len(found) > 0 {
 			found = v.unreplaced(rd, g, found)
 			none = none && len(found) > 0
 		} else if o.seesThrough && len(found) > 0 && v.missesOnlyReplaced(e, g, producerLabel, judge) {
 			o = v.operand(e, producerLabel, false)
-			found, none = o.judge(judge, g)
+			found, none = o.judge(judge, g, v.lastSteps(e, o))
 		}
 		if !o.seesThrough {
 			carried := v.follow(e, g, false, func(e *Evidence) []coverage.Withheld { return e.Withheld })
@@ -109,6 +109,8 @@ func (rd *read) standing(p *part, steps []coverage.Withheld, inWindow bool) (fou
 			w.To = read.To + lasts - 1
 			if read.To+p.rule.Interval > p.rule.Steps.To && !rd.isRange() {
 				w.To = p.stale - 1
+			} else if p.delayed && read.To+p.rule.Interval > p.through {
+				w.To = tile.Forever
 			}
 			found = append(found, w)
 		}
@@ -230,6 +232,12 @@ func (v *View) DoubtsPresence() bool {
 func (v *View) Evidence() *Evidence {
 	e := &Evidence{RawFrom: v.rawFrom}
 	some := false
+	for _, rd := range v.reads {
+		if rd != nil && rd.unrecorded != 0 { // The results from there on change when that step is recorded.
+			steps := rd.Use.Lag.Readers(tile.Span{From: rd.unrecorded, To: tile.Forever})
+			e.Notes = append(e.Notes, tile.Noted{Note: tile.Note{Kind: tile.Cause, Hash: uint64(rd.unrecorded)}, From: steps.From, To: steps.To})
+		}
+	}
 	for rd, p := range v.parts {
 		if q := p.rule.Query; (p.evidence == nil || p.expired != nil) && q != nil && q.Reach.Raw > 0 {
 			e.RawFrom = min(e.RawFrom, p.wanted.From-q.Reach.Raw+1)

@@ -15,7 +15,7 @@ import (
 
 // Definition is that of a recording rule.
 func (r *Rule) Definition() pinned.Definition {
-	return pinned.Definition{Name: r.Name, Expr: r.Expr, Labels: r.Labels, Interval: r.Group.Interval, Retention: r.Retention, Within: r.Within}
+	return pinned.Definition{Name: r.Name, Expr: r.Expr, Labels: r.Labels, Interval: r.Group.Interval, Offset: r.Group.Offset, Retention: r.Retention, Within: r.Within}
 }
 
 // Definitions returns those of the recording rules, in their order.

@@ -18,6 +18,8 @@ type Definition struct {
 	Expr     string
 	Labels   labels.Labels `json:",omitzero"`
 	Interval int64
+	// Offset is its group's query_offset.
+	Offset int64 `json:",omitempty"`
 	// Sent marks a rule that nobody wrote. It pins what was sent under a name whose rules have a retention.
 	Sent      bool  `json:",omitempty"`
 	Retention int64 `json:",omitempty"`
@@ -27,7 +29,7 @@ type Definition struct {
 	Unshared bool `json:",omitempty"`
 }
 
-// ID is the same for definitions that differ at most in their retention, and who shares it.
+// ID is the same for definitions that differ at most in their offset, their retention, and who shares that. They have the same steps.
 func (d *Definition) ID() uint64 {
 	b := binary.AppendVarint(make([]byte, 0, 1024), d.Interval)
 	b = strconv.AppendBool(b, d.Sent)

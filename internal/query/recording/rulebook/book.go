@@ -121,6 +121,7 @@ func (b *Book) loadedNodes(c Contents, earlier *Book) (all []*node) {
 		id := d.ID()
 		if twin := b.loaded[id]; twin != nil { // This rule would only repeat its results.
 			twin.Retention = max(twin.Retention, d.Retention)
+			twin.Offset = min(twin.Offset, d.Offset)
 			continue
 		}
 		b.loaded[id] = b.newNode(d, len(all), earlier)
@@ -320,7 +321,7 @@ func (b *Book) stepsOf(n *node, cyclic bool) tile.Span {
 func hashesOf(members []*node) (meaning, version uint64) {
 	for _, n := range members {
 		meaning = Hash(meaning, n.ID())
-		version = Hash(version, n.ID(), uint64(n.Retention), uint64(n.serial), uint64(n.after))
+		version = Hash(version, n.ID(), uint64(n.Offset), uint64(n.Retention), uint64(n.serial), uint64(n.after))
 		if n.term != nil {
 			version = Hash(version, uint64(n.term.Until))
 		}

@@ -32,6 +32,8 @@ type Query struct {
 	Operands    sync.Map        // for a view to keep how its coverage is judged
 	hasCycle    bool            // some rule behind it reads itself
 	bySender    bool            // some selector behind it shows senders' own samples, which need not be revisions
+	delay       int64           // the longest of the rules that it reads by their names
+	anyDelay    int64           // and of all that it reads
 	repeats     bool
 	aggregates  bool
 
@@ -149,6 +151,7 @@ func newQuery(expr parser.Expr, reads [][]*Rule) *Query {
 		}
 		q.below[r.Interval] = q.below[r.Interval].Or(behind)
 	}
+	q.measureDelay()
 	return q
 }
 

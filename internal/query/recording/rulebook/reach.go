@@ -165,11 +165,18 @@ func (s Site) Ends() engine.Grid {
 
 // Reads widens the times that the query's own selectors read to those of the samples behind its rules. The query may be nil.
 func (q *Query) Reads(own batch.Span) batch.Span {
-	return q.widen(own, func(r Reach) int64 { return r.Back })
+	return q.widen(own, func(r Reach) int64 { return r.Back + q.anyDelay })
 }
 
 // Windows does the same for the times at which a missing sample matters, and the first at which a selector is evaluated.
 func (q *Query) Windows(own batch.Span, first int64) (batch.Span, int64) {
+	if q.IsDelayed() && own.From < own.To {
+		own.From, first = own.From-q.anyDelay, first-q.anyDelay
+	}
+	return q.stepWindows(own, first)
+}
+
+func (q *Query) stepWindows(own batch.Span, first int64) (batch.Span, int64) {
 	at := q.widen(batch.Span{From: first - 1, To: first}, func(r Reach) int64 { return r.first + 1 })
 	return q.widen(own, func(r Reach) int64 { return r.Window }), at.From + 1
 }
