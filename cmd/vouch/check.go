@@ -10,6 +10,7 @@ import (
 
 	"vouch/internal/cli/migration"
 	"vouch/internal/cli/render"
+	"vouch/internal/collector/receive"
 	"vouch/internal/server"
 )
 
@@ -26,6 +27,7 @@ It needs no cluster. It fails if a collector or a server would refuse one of the
 	}
 	var check migration.Check
 	cmd.Flags().StringVar(&check.ProducerLabel, "producer-label", server.Defaults().ProducerLabel, "the `label` that will name a producer")
+	cmd.Flags().StringSliceVar((*[]string)(&check.ReplicaLabels), "replica-label", receive.DefaultReplicaLabels, "the `labels` by which the gateways will tell replicas apart")
 	// JSON is for scripts and for finding every place, and off because it is long. Nothing was measured, and the journal has no entry on it.
 	asJSON := cmd.Flags().Bool("json", false, "print JSON, with every place of each finding")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {

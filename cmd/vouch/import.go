@@ -17,6 +17,7 @@ import (
 
 	"vouch/internal/cli/importer"
 	"vouch/internal/cli/render"
+	"vouch/internal/collector/receive"
 	"vouch/internal/collector/uplink"
 	"vouch/internal/promql/engine"
 	"vouch/internal/wire/apiv1"
@@ -29,6 +30,7 @@ const connectWait = 10 * time.Second
 type importing struct {
 	from, until, match, bookmark string
 	labels                       map[string]string
+	replicaLabels                []string
 }
 
 func importCommand() *cobra.Command {
@@ -46,7 +48,8 @@ Where Vouch's collectors have scraped the same targets, queries see each scrape 
 	f.StringVar(&in.from, "from", "", "the `time` of the first samples to import, in Unix seconds or RFC 3339")
 	f.StringVar(&in.until, "until", "", "the `time` of the last")
 	f.StringVar(&in.match, "match", "", "import only the series that this `selector` matches")
-	f.StringToStringVar(&in.labels, "label", nil, "`name=value` to add to each series: Prometheus's external_labels, but for the replica label")
+	f.StringToStringVar(&in.labels, "label", nil, "`name=value` to add to each series: Prometheus's external_labels, but for the replica label. Those in Thanos's blocks are added anyway")
+	f.StringSliceVar(&in.replicaLabels, "replica-label", receive.DefaultReplicaLabels, "`labels` that tell replicas apart, and are not saved; the same as on the gateways")
 	f.StringVar(&in.bookmark, "bookmark", "vouch-import.json", "`file` that says how far an unfinished import has come")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		source, err := importer.Open(args[0])
@@ -68,6 +71,9 @@ Where Vouch's collectors have scraped the same targets, queries see each scrape 
 			job.From = oldest
 			job.Cut = true
 		}
+		if err := importer.CheckReplicas(cmd.Context(), source, job); err != nil {
+			return fmt.Errorf("nothing is imported: %w", err)
+		}
 		dir, _ := filepath.Abs(args[0]) // It has been opened.
 		mark := bookmark{Job: fmt.Sprint(r.URL, " ", dir, " ", in, " ", source.Blocks()), From: job.From, History: link.History()}
 		p, err := mark.run(cmd, in.bookmark, source, link, job)
@@ -88,7 +94,10 @@ Where Vouch's collectors have scraped the same targets, queries see each scrape 
 }
 
 func (in importing) job(source *importer.Source) (job importer.Job, err error) {
-	job = importer.Job{From: source.First, To: source.Last, Labels: in.labels}
+	job = importer.Job{From: source.First, To: source.Last, ReplicaLabels: in.replicaLabels}
+	if job.Labels, err = source.ExternalLabels(in.labels, job.ReplicaLabels); err != nil {
+		return job, err
+	}
 	if in.from != "" {
 		if job.From, err = apiv1.ParseTime(in.from); err != nil {
 			return job, fmt.Errorf("--from: %w", err)

@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"golang.org/x/sync/errgroup"
 
+	"vouch/internal/collector/receive"
 	"vouch/internal/collector/uplink"
 	"vouch/internal/sched/pause"
 	"vouch/internal/wire/batch"
@@ -47,6 +48,8 @@ type Job struct {
 	Cut      bool  // From is later than was asked for, because of the retention
 	Matchers []*labels.Matcher
 	Labels   map[string]string // for each series that lacks them, like Prometheus's external labels
+
+	ReplicaLabels receive.ReplicaLabels // as the gateways have them
 }
 
 // Progress is how far a job has come.
@@ -91,15 +94,6 @@ func Run(ctx context.Context, from storage.Queryable, link *uplink.Uplink, job J
 	})
 	err := group.Wait()
 	return p, err
-}
-
-func (j Job) withLabels(series labels.Labels) labels.Labels {
-	if len(j.Labels) == 0 {
-		return series
-	}
-	builder := labels.NewBuilder(labels.FromMap(j.Labels))
-	series.Range(func(l labels.Label) { builder.Set(l.Name, l.Value) })
-	return builder.Labels()
 }
 
 func deliver(ctx context.Context, link *uplink.Uplink, producers map[string]*history, p Progress) (Progress, error) {

@@ -83,7 +83,7 @@ func (r *reader) read(ctx context.Context, start, end int64) (_ *slice, err erro
 		if err != nil {
 			return nil, err
 		}
-		name := r.job.withLabels(set.At().Labels())
+		name, _ := r.job.nameOf(set.At().Labels())
 		producer := name.Get(r.producerLabel)
 		h := s.producers[producer]
 		if h == nil {

@@ -26,6 +26,7 @@ type Source struct {
 	First, Last int64
 
 	blocks   []block
+	thanos   labels.Labels   // the external labels in its blocks
 	head     storage.Querier // what is not in a block yet, and the block before it; nil for a snapshot
 	headFrom int64
 	dbs      []*tsdb.DBReadOnly
@@ -120,7 +121,7 @@ func (s *Source) open(dir string) error {
 		s.First = min(s.First, b.first)
 		s.Last = max(s.Last, b.last)
 	}
-	if err := errors.Join(s.checkBlocks(dir), s.checkOneSource()); err != nil {
+	if err := errors.Join(s.checkBlocks(dir), s.readThanosLabels()); err != nil {
 		return err
 	}
 	if _, err := os.Stat(filepath.Join(dir, "wal")); err == nil {
@@ -152,24 +153,28 @@ func (s *Source) checkBlocks(dir string) error {
 	return err
 }
 
-// checkOneSource fails for blocks that Thanos has uploaded for different servers. Their external labels are only in each meta.json,
-// so their series would be merged.
-func (s *Source) checkOneSource() error {
-	var first labels.Labels
+// readThanosLabels finds the external labels, which are only in each meta.json. It fails for blocks that Thanos has uploaded for different servers.
+func (s *Source) readThanosLabels() error {
 	for _, b := range s.blocks {
 		var meta struct {
-			Thanos struct{ Labels map[string]string }
+			Thanos struct {
+				Labels     map[string]string
+				Downsample struct{ Resolution int64 }
+			}
 		}
 		text, err := os.ReadFile(filepath.Join(b.dir(), "meta.json"))
 		if err := errors.Join(err, json.Unmarshal(text, &meta)); err != nil {
 			return err
 		}
+		if meta.Thanos.Downsample.Resolution > 0 {
+			return fmt.Errorf("the block %s is downsampled, and has no raw samples; move such blocks away", filepath.Base(b.dir()))
+		}
 		own := labels.FromMap(meta.Thanos.Labels)
-		if first.IsEmpty() {
-			first = own
-		} else if !own.IsEmpty() && !labels.Equal(first, own) {
+		if s.thanos.IsEmpty() {
+			s.thanos = own
+		} else if !own.IsEmpty() && !labels.Equal(s.thanos, own) {
 			return fmt.Errorf("its blocks are from different servers, with the Thanos labels %s and %s; "+
-				"give each server's blocks a folder of their own, and import that with --label", first, own)
+				"give each server's blocks a folder of their own, and import only one replica of a pair", s.thanos, own)
 		}
 	}
 	return nil

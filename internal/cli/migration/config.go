@@ -75,9 +75,7 @@ func (c *Check) checkConfig(path string, cfg *config.Config) {
 			c.blocks(path, "A server would not start: "+err.Error())
 		}
 	}
-	if !cfg.GlobalConfig.ExternalLabels.IsEmpty() {
-		c.differs(path, "external_labels become labels of every scraped series, as with remote write. The replica label does not. Give the others to `vouch import --label`.")
-	}
+	c.checkExternalLabels(path, cfg.GlobalConfig.ExternalLabels)
 	for _, am := range cfg.AlertingConfig.AlertmanagerConfigs {
 		for _, source := range am.ServiceDiscoveryConfigs {
 			static, _ := source.(discovery.StaticConfig)
@@ -86,7 +84,6 @@ func (c *Check) checkConfig(path string, cfg *config.Config) {
 			}
 		}
 	}
-	c.external = cfg.GlobalConfig.ExternalLabels
 	c.defaults = ruler.DefaultsOf(cfg)
 	for _, job := range cfg.ScrapeConfigs {
 		c.report.Jobs++

@@ -11,13 +11,26 @@ import (
 	"vouch/internal/promql/engine"
 )
 
+func (c *Check) checkExternalLabels(path string, all labels.Labels) {
+	c.external = labels.NewBuilder(all).Del(c.ReplicaLabels...).Labels()
+	c.external.Range(func(l labels.Label) {
+		if c.ReplicaLabels.Overlook(l.Name) {
+			c.differs(path, fmt.Sprintf("The external label %s would be saved, so a pair that it tells apart would count twice in every sum. "+
+				"Give --replica-label %[1]s to every gateway and collector, and to `vouch import`.", l.Name))
+		} else {
+			c.differs(path+": "+l.Name, "These external_labels become labels of every scraped series, as with remote write. Give them to `vouch import --label`. "+
+				"If one tells a pair's replicas apart, name it in every gateway's --replica-label instead.")
+		}
+	})
+}
+
 // checkMatching finds the external labels that only one side of an operation has. Prometheus's queries see them on neither.
 func (c *Check) checkMatching(place string, b *parser.BinaryExpr) {
 	c.external.Range(func(l labels.Label) {
 		t := trace{label: l.Name, recorded: c.recorded, known: map[string]bool{}}
 		if m := b.VectorMatching; m != nil && t.isCompared(m) && t.reaches(b.LHS) != t.reaches(b.RHS) {
 			c.differs(place, fmt.Sprintf("Only one side of an operation would have the external label %s, so nothing would match. "+
-				"Unless it is the replica label, add it to `by`, or match with on() or ignoring().", l.Name))
+				"Add it to `by`, or match with on() or ignoring().", l.Name))
 		}
 	})
 }

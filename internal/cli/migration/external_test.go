@@ -33,3 +33,15 @@ func TestAnAlertmanagerOnLoopbackIsReported(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaLabelThatTheGatewaysWouldSaveIsReported(t *testing.T) {
+	for label, want := range map[string][]string{
+		"replica":            {"Give --replica-label replica to"},
+		"rule_replica":       {"Give --replica-label rule_replica to"},
+		"ha_member":          {"[prometheus.yml: ha_member] These external_labels become labels"},
+		"prometheus_replica": nil,
+		"__replica__":        nil,
+	} {
+		expect(t, check(t, "prometheus.yml", "global: {external_labels: {"+label+": a}}"), want...)
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"vouch/internal/cli/planfile"
+	"vouch/internal/collector/receive"
 	"vouch/internal/query/ownseries"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/ruler/rule"
@@ -37,10 +38,11 @@ type Report struct {
 // A Check gathers files, and then reports on them together, since any query may use a recorded name.
 type Check struct {
 	ProducerLabel string
+	ReplicaLabels receive.ReplicaLabels
 
 	report    Report
 	defaults  rule.Defaults // of the prometheus.yml, if there is one
-	external  labels.Labels // likewise
+	external  labels.Labels // likewise, without the replica labels
 	ruleTexts []ruleText
 	ruleFiles map[string]rule.File
 	recorded  map[string]string // an expression for each recorded name

@@ -7,13 +7,15 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"vouch/internal/collector/receive"
 )
 
 // check takes names and contents in turn, and is given the files whose names do not start with a dot.
 func check(t *testing.T, files ...string) (lines []string) {
 	t.Helper()
 	t.Chdir(t.TempDir())
-	c := Check{ProducerLabel: "instance"}
+	c := Check{ProducerLabel: "instance", ReplicaLabels: receive.DefaultReplicaLabels}
 	for file := range slices.Chunk(files, 2) {
 		if err := os.WriteFile(filepath.Clean(file[0]), []byte(file[1]), 0o600); err != nil {
 			t.Fatal(err)
@@ -88,7 +90,7 @@ func TestAllThatIsIgnoredIsReported(t *testing.T) {
 		if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		check := Check{ProducerLabel: "instance"}
+		check := Check{ProducerLabel: "instance", ReplicaLabels: receive.DefaultReplicaLabels}
 		if err := check.Add(path); err != nil {
 			t.Fatal(err)
 		}

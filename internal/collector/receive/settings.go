@@ -2,6 +2,7 @@ package receive
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -29,6 +30,11 @@ var DefaultReplicaLabels = ReplicaLabels(batch.DefaultReplicaLabels)
 
 func (r ReplicaLabels) has(name []byte) bool {
 	return slices.ContainsFunc(r, func(label string) bool { return label == string(name) })
+}
+
+// Overlook reports whether an external label is none of them, though its name suggests a replica, as Thanos's `replica` does.
+func (r ReplicaLabels) Overlook(name string) bool {
+	return strings.Contains(strings.ToLower(name), "replica") && !slices.Contains(r, name)
 }
 
 // valueIn returns the replica that a set's labels name, as the decoders of remote write do.

@@ -1,0 +1,90 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+
+	"vouch/internal/collector/receive"
+)
+
+// An imported series must get the name that a gateway gives to the same series when it is pushed, or the two would count twice.
+
+// nameOf returns a series as it is saved, and the replica that it is from, or "".
+func (j Job) nameOf(series labels.Labels) (_ labels.Labels, replica string) {
+	if len(j.Labels) > 0 {
+		builder := labels.NewBuilder(labels.FromMap(j.Labels))
+		series.Range(func(l labels.Label) { builder.Set(l.Name, l.Value) })
+		series = builder.Labels()
+	}
+	if !slices.ContainsFunc(j.ReplicaLabels, series.Has) {
+		return series, ""
+	}
+	return j.ReplicaLabels.Cut(series)
+}
+
+// ExternalLabels returns those that were given, and the others that Thanos has noted in the source's blocks.
+func (s *Source) ExternalLabels(given map[string]string, replicas receive.ReplicaLabels) (map[string]string, error) {
+	all := map[string]string{}
+	for name, value := range s.thanos.Map() {
+		_, isGiven := given[name]
+		isUnclear := replicas.Overlook(name) || strings.HasPrefix(name, model.ReservedLabelPrefix) && !slices.Contains(replicas, name)
+		switch {
+		case isGiven:
+		case !isUnclear:
+			all[name] = value
+		case len(given) == 0: // Otherwise it has been left out on purpose.
+			return nil, fmt.Errorf("the blocks have the Thanos label %s=%q, which the gateways may not save. If it tells replicas apart, give --replica-label %[1]s, "+
+				"here and to every gateway. Otherwise keep it with --label %[1]s=%[2]s, or leave it out with --label %[1]s=", name, value)
+		}
+	}
+	maps.Copy(all, given)
+	return all, nil
+}
+
+// eachSeries visits those of a job that also fit some matchers, and may have samples between two times.
+func (j Job) eachSeries(ctx context.Context, from storage.Queryable, start, end int64, visit func(storage.Series) (more bool, _ error), matchers ...*labels.Matcher) error {
+	querier, err := from.Querier(start, end)
+	if err != nil {
+		return err
+	}
+	defer querier.Close()
+	set := selectIn(ctx, querier, start, end, slices.Concat(j.Matchers, matchers, []*labels.Matcher{everySeries, notAlerts})...)
+	for more := true; more && set.Next(); {
+		if more, err = visit(set.At()); err != nil {
+			return err
+		}
+	}
+	return set.Err()
+}
+
+// CheckReplicas fails if a job has one series from several replicas. An import is one sender, so both would count.
+func CheckReplicas(ctx context.Context, from storage.Queryable, job Job) error {
+	hasSome := false
+	for _, name := range job.ReplicaLabels {
+		found := func(storage.Series) (bool, error) { hasSome = true; return false, nil }
+		if err := job.eachSeries(ctx, from, job.From, job.To, found, labels.MustNewMatcher(labels.MatchNotEqual, name, "")); err != nil {
+			return err
+		}
+	}
+	if !hasSome {
+		return nil
+	}
+	replicas := map[uint64]string{} // by the hash of a series' name
+	return job.eachSeries(ctx, from, job.From, job.To, func(s storage.Series) (bool, error) {
+		name, replica := job.nameOf(s.Labels())
+		if first, seen := replicas[name.Hash()]; seen && first != replica {
+			return false, fmt.Errorf("the series %s is there from two replicas, %s and %s, and would count twice. Import one replica of each pair, as with --match '%s'. "+
+				"If those are no replicas, give the --replica-label that the gateways have", name, cmp.Or(first, "{}"), cmp.Or(replica, "{}"), cmp.Or(first, replica))
+		}
+		replicas[name.Hash()] = replica
+		return true, nil
+	})
+}
