@@ -97,6 +97,7 @@
 - [Recording rules are views](recording-rules/recording-rules.md): Replaced by tiles. Recording rules as views.
 - [A recording rule can outlive its samples](recording-rules/rule-archives.md): Replaced by tiles. Recording rules that outlive their samples.
 - [Recording rules as tiles](recording-rules/tiles.md): Current. Recording rules as a cache of their steps, in the place of views and archives.
+- [A step exists from its offset until its samples expire](recording-rules/when-a-step-exists.md): Current. What a group's `query_offset` and the retention do to the steps of a recording rule.
 
 ## replication
 

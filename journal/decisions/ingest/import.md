@@ -40,3 +40,14 @@ most are Loki's, and the rest are not PromQL once filled in. Of a third of those
 Loading all 212 rule files of the monitoring mixins into a running cluster found what `vouch check` had passed. Kubernetes's `apiserver_request:availability30d` comes to 557 operators once its recorded names are
 replaced, and the limit was 500. The plan refused it, and with it the queries of every other rule. The limit is now 600, and an expansion beyond it is an error of that one rule or query.
 Leaving out needless parentheses saved only 40. All 1,131 rules now load and are healthy, though on a cluster with few of their series.
+
+## Replicas and sites
+
+A snapshot of a Prometheus that had federated a pair gave a clean 160 for 80, since the import kept `prometheus_replica`, which a gateway takes off. Two regions' Thanos blocks gave 10 for 42, since their labels are only in `meta.json`.
+
+Now each series goes through the gateway's own `ReplicaLabels.Cut`, after the blocks' labels are added. An import is one sender, so two replicas of a series would be interleaved, with false resets.
+Sending each replica as a sender of its own would fill their holes, but needs imports in the choice between senders, which failed when it was modelled. So such a folder is refused before anything is sent, with the `--match` that takes one replica.
+That costs a walk of the index, and only if some series has a replica label.
+
+The servers do not know the gateways' `--replica-label`. So a Thanos label such as `replica` is refused until the user says what it is, unless `--label` has been given without it, as the guide always asked.
+Two imports of different replicas for the same time are not noticed.
