@@ -52,7 +52,8 @@ func TestARecordedNameWithAQueryOffsetIsAsInPrometheus(t *testing.T) {
 
 func (p *reference) ask(expr string, g engine.Grid) querytest.Numbers {
 	var q promql.Query
-	if start := time.UnixMilli(g.Start); g.Step == 0 {
+	start := time.UnixMilli(g.Start)
+	if g.Step == 0 {
 		q = must(p.engine.NewInstantQuery(p.t.Context(), p.db, nil, expr, start))
 	} else {
 		q = must(p.engine.NewRangeQuery(p.t.Context(), p.db, nil, expr, start, time.UnixMilli(g.End), millis(g.Step)))
