@@ -52,6 +52,7 @@ type link struct {
 	lag        int64                  // see arrivedLate
 	wary       bool                   // a post might hang, and arrive out of date
 	searching  bool                   // the last round left suspects that are owed, and so gave no receipt
+	heardOver  map[string]bool        // see askOfEndings
 }
 
 // said is what a server has posted to one Alertmanager. It outlasts a reload.
@@ -66,7 +67,7 @@ type said struct {
 // A word is the last that a link has posted on one alert.
 type word struct {
 	*message
-	newsAt     time.Time // when it was last accepted as news, and not as a repeat
+	newsAt     time.Time // when it was last accepted as something that the Alertmanager did not know
 	answeredAt time.Time // zero if the post failed, and so may or may not have arrived
 	refusals   int       // of posts that had only this alert
 	among      int       // while it is a suspect, the most alerts that a post with it may have
@@ -97,6 +98,9 @@ func newLink(n *Notifier, to *alertmanager, a *destination) *link {
 func (l *link) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		done, err := l.round(ctx)
+		if done || err != nil { // The Alertmanager may hear from others before the next round.
+			l.heardOver = nil
+		}
 		switch {
 		case err != nil && ctx.Err() == nil:
 			if l.failure.Swap(&failure{err, time.Now()}) == nil {
@@ -150,6 +154,7 @@ func (l *link) round(ctx context.Context) (done bool, err error) {
 	if _, err := l.postFor(ctx, math.MaxInt64, l.endingsBefore(due), v.now); err != nil {
 		return false, err
 	}
+	due, lateEndings := l.holdLateEndings(due, v.now)
 	all, unsure := due, l.mayMerge(due)
 	isSuspect := func(m *message) bool { return l.told[m.key].among > 0 }
 	suspects := slices.DeleteFunc(slices.Clone(all), func(m *message) bool { return !isSuspect(m) })
@@ -174,8 +179,9 @@ func (l *link) round(ctx context.Context) (done bool, err error) {
 	}
 	if err == nil {
 		l.findMerged(ctx, unsure)
+		l.askOfEndings(ctx, lateEndings)
 	}
-	return len(due) == 0, err
+	return len(due)+len(lateEndings) == 0, err
 }
 
 func isOwed(m *message) bool { return m.owed }
@@ -331,7 +337,7 @@ func (l *link) postAlerts(ctx context.Context, some []*message, p payload) error
 		w := l.told[m.key]
 		if err == nil {
 			l.noteAccepted(w, m)
-			if m.owed || w.message != nil && w.status != m.status {
+			if l.isNews(w, m) {
 				w.newsAt = answeredAt
 			}
 		}

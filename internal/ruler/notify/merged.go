@@ -3,9 +3,12 @@ package notify
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/ruler/alert"
 )
 
 // If Alertmanager has not heard that an episode is over, it takes the next for more of the same, and pages nobody. It then keeps the
@@ -49,6 +52,54 @@ func (l *link) noteAccepted(last word, m *message) {
 	}
 }
 
+// lateEnding is how long after an episode's end another server may have taken over, and told of that end.
+const lateEnding = alert.Silence
+
+// holdLateEndings takes out the endings that the link is late with, and of which it has yet to ask. Whether the next episode pages by
+// itself depends on when the Alertmanager first heard such an ending, from any server. Once the link has posted it, the list cannot tell.
+func (l *link) holdLateEndings(due []*message, now int64) (rest, late []*message) {
+	rest = slices.DeleteFunc(due, func(m *message) bool {
+		isOver := m.episode != nil && m.episode.EndedAt != 0 && !m.owed && !m.unsent
+		if !isOver || l.notifier.cfg.Plain || now-max(m.shownUntil, m.episode.ResolvedAt) < lateEnding {
+			return false
+		}
+		last := l.told[m.key]
+		_, asked := l.heardOver[m.key]
+		if asked || last.message != nil && last.status == m.status {
+			return false
+		}
+		late = append(late, m)
+		return true
+	})
+	return rest, late
+}
+
+// askOfEndings notes which of those the Alertmanager has heard already. If its list cannot be read, that is none, since to page twice is the safe mistake.
+func (l *link) askOfEndings(ctx context.Context, late []*message) {
+	if len(late) == 0 {
+		return
+	}
+	held, err := l.to.heldAlerts(ctx, l.client)
+	fires := map[string]bool{}
+	for _, a := range held {
+		fires[keyOf(a.Labels)] = a.EndsAt.After(time.Now())
+	}
+	if l.heardOver == nil {
+		l.heardOver = map[string]bool{}
+	}
+	for _, m := range late {
+		l.heardOver[m.key] = err == nil && !fires[m.key]
+	}
+}
+
+// isNews reports whether a message that was just accepted has changed what the Alertmanager holds.
+func (l *link) isNews(last word, m *message) bool {
+	if heard, asked := l.heardOver[m.key]; asked && !m.owed {
+		return !heard
+	}
+	return m.owed || last.message != nil && last.status != m.status
+}
+
 // findMerged follows their post. It also finds those that another server has begun to send in that way.
 func (l *link) findMerged(ctx context.Context, posted []*message) {
 	if len(posted) == 0 {
@@ -56,7 +107,8 @@ func (l *link) findMerged(ctx context.Context, posted []*message) {
 	}
 	starts := map[string]int64{}
 	openApart := map[string][]heldAlert{} // by the keys of their alerts. A replay ends by itself
-	for _, a := range l.to.heldAlerts(ctx, l.client) {
+	held, _ := l.to.heldAlerts(ctx, l.client) // Without the list, no episode is known to be merged.
+	for _, a := range held {
 		starts[keyOf(a.Labels)] = a.StartsAt.UnixMilli()
 		if a.Labels.Has(episodeLabel) && time.Until(a.EndsAt) > longestReplay*time.Millisecond {
 			key := keyOf(labels.NewBuilder(a.Labels).Del(episodeLabel).Labels())
@@ -65,10 +117,10 @@ func (l *link) findMerged(ctx context.Context, posted []*message) {
 	}
 	for _, m := range posted {
 		l.adoptEarlier(m, openApart[m.key])
-		start, held := starts[m.key]
-		if _, begun := starts[m.apart().key]; begun || held && start < m.follows.EndedAt {
+		start, isHeld := starts[m.key]
+		if _, begun := starts[m.apart().key]; begun || isHeld && start < m.follows.EndedAt {
 			l.merged[m.key] = merger{m.startsAt, begun}
-		} else if held {
+		} else if isHeld {
 			l.destination.noteDistinct(m)
 		}
 	}

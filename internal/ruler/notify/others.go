@@ -69,7 +69,8 @@ func (n *Notifier) newestWatermark(ctx context.Context) (newest time.Time) {
 		if err != nil {
 			continue
 		}
-		for _, a := range l.to.heldAlerts(ctx, client) {
+		held, _ := l.to.heldAlerts(ctx, client)
+		for _, a := range held {
 			if t := a.decided(); t.After(newest) {
 				newest = t
 			}
@@ -90,26 +91,30 @@ func (a *alertmanager) keptLabels() labels.Labels {
 	return kept.Labels()
 }
 
-func (a *alertmanager) heldAlerts(ctx context.Context, client *http.Client) (alerts []heldAlert) {
+// heldAlerts lists the cluster's alerts that the Alertmanager has as firing, or those of them that have some labels.
+func (a *alertmanager) heldAlerts(ctx context.Context, client *http.Client, with ...labels.Label) (alerts []heldAlert, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	ours := url.Values{}
-	a.keptLabels().Range(func(l labels.Label) { ours.Add("filter", fmt.Sprintf("%s=%q", l.Name, l.Value)) })
+	wanted := a.keptLabels()
+	if len(with) > 0 {
+		wanted = labels.New(with...)
+	}
+	filters := url.Values{}
+	wanted.Range(func(l labels.Label) { filters.Add("filter", fmt.Sprintf("%s=%q", l.Name, l.Value)) })
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, a.url.String(), nil)
 	if err != nil {
-		return nil
+		return nil, err
 	}
-	req.URL.RawQuery = ours.Encode()
-	req.Close = true
+	req.URL.RawQuery = filters.Encode()
 	resp, err := client.Do(req)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	defer resp.Body.Close()
-	if json.NewDecoder(io.LimitReader(resp.Body, longestAlerts)).Decode(&alerts) != nil {
-		return nil
+	if err := json.NewDecoder(io.LimitReader(resp.Body, longestAlerts)).Decode(&alerts); err != nil {
+		return nil, err
 	}
-	return alerts
+	return alerts, nil
 }
 
 type heldAlert struct {
