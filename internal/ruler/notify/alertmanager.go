@@ -2,6 +2,7 @@ package notify
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -11,7 +12,6 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
-	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -52,7 +52,8 @@ type alertmanager struct {
 
 func alertmanagersOf(alerting *config.Config, found discovered) (all []*alertmanager) {
 	for i, cfg := range alerting.AlertingConfig.AlertmanagerConfigs {
-		for _, address := range urlsOf(cfg, found[strconv.Itoa(i)]) {
+		urls, _ := urlsOf(cfg, found[strconv.Itoa(i)]) // See invalidTarget.
+		for _, address := range urls {
 			all = append(all, &alertmanager{
 				url:      address,
 				cfg:      cfg,
@@ -64,30 +65,35 @@ func alertmanagersOf(alerting *config.Config, found discovered) (all []*alertman
 	return all
 }
 
-// urlsOf applies relabel_configs to the static targets and to those that were discovered.
-func urlsOf(cfg *config.AlertmanagerConfig, found discovery.StaticConfig) (all []url.URL) {
-	defaults := model.LabelSet{
-		model.SchemeLabel: model.LabelValue(cfg.Scheme),
-		pathLabel:         model.LabelValue(path.Join("/", cfg.PathPrefix, "api/v2/alerts")),
+// invalidTarget says why some Alertmanagers of a configuration are left out, if any are.
+func invalidTarget(alerting *config.Config, found discovered) error {
+	for i, cfg := range alerting.AlertingConfig.AlertmanagerConfigs {
+		if _, err := urlsOf(cfg, found[strconv.Itoa(i)]); err != nil {
+			return fmt.Errorf("a group of Alertmanagers is left out: %w; check the relabel_configs of --alerting-config", err)
+		}
 	}
+	return nil
+}
+
+// urlsOf has Prometheus's code relabel the static targets and those that were discovered. That leaves out a whole group
+// in which some address is invalid. The error is about such a group, and the URLs are those of the others.
+func urlsOf(cfg *config.AlertmanagerConfig, found discovery.StaticConfig) (all []url.URL, invalid error) {
 	found = slices.SortedFunc(slices.Values(found), func(a, b *targetgroup.Group) int { return strings.Compare(a.Source, b.Source) })
 	for _, source := range append(slices.Clip(cfg.ServiceDiscoveryConfigs), found) {
 		groups, _ := source.(discovery.StaticConfig)
 		for _, group := range groups {
-			for _, target := range group.Targets {
-				b := labels.NewBuilder(labels.EmptyLabels())
-				for name, value := range group.Labels.Merge(target).Merge(defaults) {
-					b.Set(string(name), string(value))
-				}
-				kept := relabel.ProcessBuilder(b, cfg.RelabelConfigs...)
-				address := url.URL{Scheme: b.Get(model.SchemeLabel), Host: b.Get(model.AddressLabel), Path: b.Get(pathLabel)}
-				if kept && !slices.Contains(all, address) {
+			kept, _, err := notifier.AlertmanagerFromGroup(group, cfg)
+			invalid = cmp.Or(invalid, err)
+			for _, target := range kept {
+				label := target.(interface{ Get(string) string }).Get // A target exports its labels, but not its URL.
+				address := url.URL{Scheme: label(model.SchemeLabel), Host: label(model.AddressLabel), Path: label(pathLabel)}
+				if !slices.Contains(all, address) {
 					all = append(all, address)
 				}
 			}
 		}
 	}
-	return all
+	return all, invalid
 }
 
 const pathLabel = "__alerts_path__"

@@ -6,19 +6,25 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/config"
+	"github.com/prometheus/prometheus/discovery"
+	"github.com/prometheus/prometheus/discovery/targetgroup"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/notifier"
 
 	"vouch/internal/ruler/alert"
 )
@@ -177,4 +183,52 @@ func TestOnlyAnAlertmanagersAnswerCountsAsADelivery(t *testing.T) {
 			t.Errorf("%s: the outcome is %v", name, err)
 		}
 	}
+}
+
+// The oracle is Prometheus's own notifier.
+func FuzzPagesGoWherePrometheusSendsThem(f *testing.F) {
+	for seed := range uint64(30) {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		oneOf := func(options ...string) string { return options[rng.IntN(len(options))] }
+		group := func(host string) string {
+			return fmt.Sprintf(`{targets: ["%s:1", "%[1]s"], labels: {%s %s}}`, host, oneOf("", "__scheme__: https,", "__scheme__: http,"), oneOf("", "__alerts_path__: /own/alerts"))
+		}
+		cfg := must(config.Load(fmt.Sprintf("alerting: {alertmanagers: [{%s %s static_configs: [%s, %s], relabel_configs: [%s]}]}",
+			oneOf("", "scheme: https,"), oneOf("", "path_prefix: am,", "path_prefix: /a/b/,"), group("a"), group("b"),
+			oneOf("", "{target_label: __scheme__, replacement: https}", "{source_labels: [__alerts_path__], target_label: __alerts_path__, replacement: /x$1}",
+				"{source_labels: [__scheme__], regex: https, action: keep}", "{source_labels: [__address__], regex: b, target_label: __address__, replacement: b/c}")), quiet))
+
+		theirs := notifier.NewManager(&notifier.Options{}, model.UTF8Validation, quiet)
+		must(0, theirs.ApplyConfig(cfg))
+		targets := make(chan map[string][]*targetgroup.Group)
+		var running sync.WaitGroup
+		defer running.Wait()
+		defer theirs.Stop()
+		running.Go(func() { theirs.Run(targets) })
+		for range 2 { // It takes the second once it has applied the first.
+			targets <- map[string][]*targetgroup.Group{"config-0": cfg.AlertingConfig.AlertmanagerConfigs[0].ServiceDiscoveryConfigs[0].(discovery.StaticConfig)}
+		}
+		var got, want []string
+		for _, u := range theirs.Alertmanagers() {
+			want = append(want, u.String())
+		}
+		for _, to := range alertmanagersOf(cfg, nil) {
+			got = append(got, to.url.String())
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("seed %d: pages go to %q, want %q", seed, got, want)
+		}
+	})
+}
+
+func TestAnAddressThatRelabellingSpoilsIsReported(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.alerting = strings.Replace(oneAlertmanager, "static_configs", "relabel_configs: [{target_label: __address__, replacement: 'http://am'}], static_configs", 1)
+		if says := w.start("a").mute(); !strings.Contains(says, "http://am") {
+			t.Errorf("it says %q", says)
+		}
+	})
 }

@@ -78,7 +78,7 @@ func (n *Notifier) takeDiscovered(from map[string]discovery.Configs, found disco
 	if !reflect.DeepEqual(from, sourcesOf(n.alerting)) {
 		return
 	}
-	n.found = found
+	n.found, n.invalid = found, invalidTarget(n.alerting, found)
 	isLinked := func(l *link, to *alertmanager) bool { return l.to.url == to.url && l.to.cfg == to.cfg }
 	if !slices.EqualFunc(*n.links.Load(), alertmanagersOf(n.alerting, found), isLinked) {
 		n.relink()

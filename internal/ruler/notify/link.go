@@ -53,6 +53,7 @@ type link struct {
 	wary       bool                   // a post might hang, and arrive out of date
 	searching  bool                   // the last round left suspects that are owed, and so gave no receipt
 	heardOver  map[string]bool        // see askOfEndings
+	unlistedAt time.Time              // when findDropped last failed
 }
 
 // said is what a server has posted to one Alertmanager. It outlasts a reload.
@@ -180,6 +181,7 @@ func (l *link) round(ctx context.Context) (done bool, err error) {
 	if err == nil {
 		l.findMerged(ctx, unsure)
 		l.askOfEndings(ctx, lateEndings)
+		l.findDropped(ctx, all, v.now)
 	}
 	return len(due)+len(lateEndings) == 0, err
 }

@@ -79,11 +79,7 @@ func (l *link) askOfEndings(ctx context.Context, late []*message) {
 	if len(late) == 0 {
 		return
 	}
-	held, err := l.to.heldAlerts(ctx, l.client)
-	fires := map[string]bool{}
-	for _, a := range held {
-		fires[keyOf(a.Labels)] = a.EndsAt.After(time.Now())
-	}
+	fires, err := l.to.firingKeys(ctx, l.client, l.to.keptLabels())
 	if l.heardOver == nil {
 		l.heardOver = map[string]bool{}
 	}
@@ -106,8 +102,8 @@ func (l *link) findMerged(ctx context.Context, posted []*message) {
 		return
 	}
 	starts := map[string]int64{}
-	openApart := map[string][]heldAlert{} // by the keys of their alerts. A replay ends by itself
-	held, _ := l.to.heldAlerts(ctx, l.client) // Without the list, no episode is known to be merged.
+	openApart := map[string][]heldAlert{}                        // by the keys of their alerts. A replay ends by itself
+	held, _ := l.to.heldAlerts(ctx, l.client, l.to.keptLabels()) // Without the list, no episode is known to be merged.
 	for _, a := range held {
 		starts[keyOf(a.Labels)] = a.StartsAt.UnixMilli()
 		if a.Labels.Has(episodeLabel) && time.Until(a.EndsAt) > longestReplay*time.Millisecond {

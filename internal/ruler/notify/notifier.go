@@ -55,6 +55,7 @@ type Notifier struct {
 	configuring  sync.Mutex // guards the rest, and is held to replace the links
 	alerting     *config.Config
 	found        discovered
+	invalid      error                              // see invalidTarget
 	destinations map[alert.Destination]*destination // also those of which discovery lists no Alertmanager
 }
 
@@ -101,11 +102,13 @@ func (n *Notifier) relink() {
 	n.destinations = map[alert.Destination]*destination{}
 	sources := sourcesOf(n.alerting)
 	for i, cfg := range n.alerting.AlertingConfig.AlertmanagerConfigs {
-		if len(sources[strconv.Itoa(i)]) > 0 || len(urlsOf(cfg, nil)) > 0 {
+		static, invalid := urlsOf(cfg, nil)
+		if len(sources[strconv.Itoa(i)]) > 0 || len(static) > 0 || invalid != nil {
 			id := destinationOf(cfg)
 			n.destinations[id] = cmp.Or(before[id], &destination{id: id})
 		}
 	}
+	n.invalid = invalidTarget(n.alerting, n.found)
 	var links []*link
 	for _, to := range alertmanagersOf(n.alerting, n.found) {
 		links = append(links, newLink(n, to, n.destinations[destinationOf(to.cfg)]))
@@ -176,7 +179,7 @@ func (n *Notifier) Wake() {
 // Report fills in a heartbeat's part on notifications.
 func (n *Notifier) Report(heartbeat *alert.Record) {
 	n.configuring.Lock()
-	links, destinations := *n.links.Load(), n.destinations
+	links, destinations, invalid := *n.links.Load(), n.destinations, n.invalid
 	n.configuring.Unlock()
 	if len(destinations) == 0 {
 		heartbeat.Mute = "it was started without --alertmanager"
@@ -190,6 +193,9 @@ func (n *Notifier) Report(heartbeat *alert.Record) {
 		if !slices.ContainsFunc(links, func(l *link) bool { return l.destination == d }) { // Its alerts wait for the one that it will find.
 			heartbeat.Mute = "it has discovered no Alertmanager"
 		}
+	}
+	if invalid != nil {
+		heartbeat.Mute = invalid.Error()
 	}
 	n.cfg.Server.ReadLedger(func(ledger *alert.Ledger, _ int64) {
 		each := map[alert.Destination]alert.Receipts{}

@@ -67,19 +67,24 @@ func (l *link) hasAnotherTry(m *message, err error) bool {
 	w := l.told[m.key]
 	w.refusals++
 	l.told[m.key] = w
-	name := cut(m.labels.String(), longestLabels)
 	if w.refusals <= lastTry {
 		if w.form() == trimmed {
-			l.notifier.cfg.Logger.Warn("Alertmanager refuses an alert; sending less of it", "alertmanager", l.to.url.String(), "alert", name, "err", err)
+			l.notifier.cfg.Logger.Warn("Alertmanager refuses an alert; sending less of it", "alertmanager", l.to.url.String(), "alert", cut(m.labels.String(), longestLabels), "err", err)
 		}
 		return true
 	}
+	l.putOffRefused(m, err)
+	return false
+}
+
+// putOffRefused reports a message that the Alertmanager takes in no form. It is tried afresh when it would have been repeated.
+func (l *link) putOffRefused(m *message, err error) {
+	name := cut(m.labels.String(), longestLabels)
 	if !l.refused.Swap(&failure{fmt.Errorf("the alert %s is refused: %w", name, err), time.Now()}).counts() {
 		l.notifier.cfg.Logger.Error("Alertmanager refuses an alert in every form, so it pages nobody", "alertmanager", l.to.url.String(), "alert", name, "err", err)
 	}
 	l.putOff.note(m, 0)
-	l.told[m.key] = word{message: m, answeredAt: time.Now(), settled: true} // It is tried afresh when it would have been repeated.
-	return false
+	l.told[m.key] = word{message: m, answeredAt: time.Now(), settled: true}
 }
 
 // putOff has the episodes that were refused in every form. A receipt covers them, lest they hold up others, so only the link knows that they are unsent.

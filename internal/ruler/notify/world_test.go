@@ -236,6 +236,9 @@ func (s *server) RoundTrip(r *http.Request) (*http.Response, error) {
 		am.empty++
 	}
 	for _, a := range alerts {
+		if am.limit > 0 && am.isFullFor(a) {
+			continue
+		}
 		am.heard = append(am.heard, arrival{a, time.Now(), s.cfg.Name})
 		if old := am.held[a.Labels.String()]; a.StartsAt.After(old.StartsAt) && a.StartsAt.Before(old.EndsAt) {
 			a.StartsAt = old.StartsAt // Alertmanager merges alerts that overlap.
@@ -251,9 +254,20 @@ type receiver struct {
 	held  map[string]notifier.Alert
 	heard []arrival
 	empty int // posts
+	limit int // of firing alerts with one name, or 0. It drops further ones, and answers 200
 
 	dislikes  func(notifier.Alert) bool
 	objection int // its answer to a post with such an alert, or 0 if it hangs up
+}
+
+func (r *receiver) isFullFor(a notifier.Alert) bool {
+	others := 0
+	for key, held := range r.held {
+		if key != a.Labels.String() && held.Name() == a.Name() && !held.Resolved() {
+			others++
+		}
+	}
+	return others >= r.limit
 }
 
 type arrival struct {
