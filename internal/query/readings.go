@@ -13,6 +13,7 @@ import (
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/ownseries"
 	"vouch/internal/query/reading"
+	"vouch/internal/query/recording"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
@@ -143,7 +144,7 @@ func (a *attempt) describeReading() {
 		a.answer.Unheard = fleet.HasUnheard(a.readSoFar(), a.grid.Start)
 		a.answer.Late = fleet.Late(a.readSoFar())
 		a.answer.Down = a.completeness.PresumesDown(a.grid.End)
-		a.answer.Clocked = a.answer.Down && (reading.ComparesWithClock(a.query.Expr) || a.query.rules.ReadsClock())
+		a.answer.Immovable = a.answer.Down && (reading.ComparesWithClock(a.query.Expr) || !recording.CanResume(a.query.rules))
 		a.answer.Reach = max(0, a.grid.Start-max(0, a.reads(a.grid).From))
 	}
 	holes := a.holes()

@@ -104,8 +104,8 @@ type Answer struct {
 	Down bool
 	// Reach goes with Down. It is how long before a step the samples may be that it reads.
 	Reach int64
-	// Clocked goes with Down. It says that the query may set samples against a time.
-	Clocked bool
+	// Immovable goes with Down. It says that the reading Resumed cannot be made for the query.
+	Immovable bool
 	// Late has the times that those which are merely late have reached, if there are any.
 	Late *batch.Span
 	// Settled says that no reading from Gone on can have another value.

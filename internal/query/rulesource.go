@@ -109,6 +109,7 @@ func (s *ruleSource) nest(q *prepared, text string, g engine.Grid, lens recordin
 	outer := s.outer
 	req := Request{Expr: text, Grid: g, Options: outer.req.Options, Quiet: true, Reading: lens.Reading, lens: &lens}
 	req.Cut = s.cutText()
+	req.AwaitsSince = outer.req.AwaitsSince // Coverage cannot see through every rule, and then goes by the rule's own.
 	req.MinCoverage = lens.MinCoverage
 	req.MaxError = 0
 	req.Limit = 0

@@ -103,7 +103,8 @@ func Step(q Question, gone *View) (o Outcome, _ error) {
 		if gone.has(a.Series) || trueLate.Has(gone.alertOf(a.Series)) {
 			continue
 		}
-		if s.verdict(a.Series, false) != unknown && (a.FiredAt == 0 || !s.isStillDark(a)) {
+		isKept := s.verdict(a.Series, false) == unknown || s.endedByOwnTrouble(a.Series) || a.FiredAt != 0 && s.isStillDark(a)
+		if !isKept {
 			continue
 		}
 		o.Unknown.Add(a.Series)
@@ -205,7 +206,7 @@ func (s *step) isStillDark(a *alert.Alert) bool {
 	holds := func(since, asAt int64) bool {
 		return !s.view(reading.Reading{Kind: reading.Resumed, At: s.Step, Then: batch.Span{From: since, To: asAt}}, s.Step).says(a.Series, false)
 	}
-	return s.gone.Clocked || holds(0, s.Step) || holds(since, lastTrue) || holds(read, lastTrue) // The first reading is one query for all alerts.
+	return s.gone.Immovable || holds(0, s.Step) || holds(since, lastTrue) || holds(read, lastTrue) // The first reading is one query for all alerts.
 }
 
 // isDark reports whether a series' group has nobody but hosts that have fallen silent since a time.
@@ -232,7 +233,12 @@ func (s *step) raisedByStillness(series labels.Labels) bool {
 
 // raisedByOwnTrouble reports whether an alert would fire only for lack of samples that the cluster could not have heard.
 func (s *step) raisedByOwnTrouble(series labels.Labels) bool {
-	return s.gone.Unheard && s.Policy != rule.Fire && !s.firing.Has(s.gone.alertOf(series)) && !s.now(reading.Heard).has(series)
+	return s.gone.Unheard && s.Policy != rule.Fire && !s.firing.Has(s.gone.alertOf(series)) && !s.now(reading.Heard).surelyHas(series)
+}
+
+// endedByOwnTrouble reports whether an alert would end only for lack of those.
+func (s *step) endedByOwnTrouble(series labels.Labels) bool {
+	return s.gone.Unheard && s.Policy != rule.Fire && !s.now(reading.Heard).says(series, false)
 }
 
 // stepUpTo returns the rule's last step that is not after a time.

@@ -20,7 +20,7 @@
 //
 //  1. That a host is out of reach is not in doubt. If its being down gives the same outcome whether its other series
 //     are carried on or left out, that outcome stands. So `up == 0 or x > 5` pages, and sum(x) / sum(up) > 10 does not.
-//     But nothing fires only for lack of samples that the cluster itself could not have heard.
+//     But nothing fires or ends only for lack of samples that the cluster itself could not have heard.
 //  2. An overloaded survivor must page, though the values that are carried on keep a mean low. So after 45 s, an alert fires if
 //     it is true of any number of hosts like those that are left, and was not true of them when the others went.
 //  3. Made-up samples cannot stand for much of a group. So one with nobody left resolves nothing until they retire, and one that falls short fires
@@ -32,6 +32,7 @@
 //
 // # What must hold
 //
-//   - No alert changes on one reading. If another cannot be had, Step fails, and the step waits.
+//   - No alert changes on one reading. If another cannot be had now, Step fails, and the step waits.
+//     If it cannot be made at all, the alerts that rest on it are unknown.
 //   - A reading is asked for only if its results can bear on which alerts fire. That saves work, and changes no page.
 package decide

@@ -27,8 +27,10 @@ type View struct {
 	Unheard   bool        // some of the missing senders could not have been heard
 	Down      bool        // some are presumed down
 	Reach     int64       // how long before a step the samples may be that it reads
-	Clocked   bool        // it may set samples against a time, so they cannot be moved
+	Immovable bool        // their samples cannot be moved forward, so there is no reading Resumed
 	Late      *batch.Span // how far those have got that are merely late, if any are
+	// Unmade says that the reading could not be made. It then says of no series that the rule is true, or that it is false.
+	Unmade bool
 	// Settled says that every reading but Heard has these results.
 	Settled bool
 	// Named says that results which differ only in their metric's name may be different alerts.
@@ -84,8 +86,10 @@ func (v *View) doubts(series labels.Labels) (found bool) {
 
 // says reports whether the rule is known to be true, or known to be false, for a series.
 func (v *View) says(series labels.Labels, holds bool) bool {
-	return v.has(series) == holds && !v.doubts(series)
+	return !v.Unmade && v.has(series) == holds && !v.doubts(series)
 }
+
+func (v *View) surelyHas(series labels.Labels) bool { return !v.Unmade && v.has(series) }
 
 // share returns the least coverage among the groups that fall short and that a series is computed from, or 1 if there is none.
 func (v *View) share(series labels.Labels) (least float64, short bool) {

@@ -142,11 +142,16 @@ func (v *sight) reread(ctx context.Context, r reading.Reading, g engine.Grid) ([
 }
 
 func (v *sight) askAgain(ctx context.Context, g engine.Grid, change func(*query.Request)) ([]decide.View, error) {
+	var kind reading.Kind
 	answer, err := v.engine.Reread(ctx, v.gone, func(req *query.Request) {
 		req.Grid = g
 		change(req)
+		kind = req.Reading.Kind
 	})
 	switch {
+	case engine.IsClash(err) && (kind == reading.Resumed || kind == reading.Heard):
+		// The first reading cannot stand in for these, which alone keep it from changing an alert. And the clash may be of another alert's series.
+		return slices.Repeat([]decide.View{{Unmade: true}}, g.Len()), nil
 	case engine.IsClash(err) && v.grid.Len() == 1:
 		// Other series have taken the place of the missing ones, so those cannot have carried on.
 		return slices.Repeat(v.views, g.Len()), nil
@@ -234,7 +239,7 @@ func viewsOf(r *rule.Rule, answer *query.Answer, g engine.Grid) []decide.View {
 			Away:      answer.Away,
 			Down:      answer.Down,
 			Reach:     answer.Reach,
-			Clocked:   answer.Clocked,
+			Immovable: answer.Immovable,
 			Late:      answer.Late,
 			Unheard:   answer.Unheard,
 			Settled:   answer.Settled,
