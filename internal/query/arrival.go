@@ -93,7 +93,7 @@ func (a *attempt) noteArrival(err error) {
 
 // Repaired reports whether it is worth asking for a step again, if its summaries were late.
 func (w *Watch) Repaired(shards []shard.Reader, step int64) bool {
-	if !w.arrival.late || w.arrival.steps.Start != step {
+	if !w.arrival.late || w.arrival.steps.Start != step-w.Shift {
 		return true
 	}
 	scopes := w.query().awaitedScopes(len(shards))

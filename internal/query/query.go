@@ -115,6 +115,13 @@ func New(cfg Config) *Engine {
 // Query answers a request. The answer is never nil, and has a certificate even beside an error,
 // which is a *refusal.Error, Invalid, or the engine's own.
 func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
+	if req.Watch != nil && req.Watch.Shift != 0 {
+		return e.queryShifted(ctx, req)
+	}
+	return e.query(ctx, req)
+}
+
+func (e *Engine) query(ctx context.Context, req Request) (*Answer, error) {
 	ctx = lease.AskedAt(ctx, time.Now())
 	req.team = team.Of(ctx)
 	if req.isClients() {

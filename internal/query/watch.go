@@ -27,8 +27,11 @@ type Watch struct {
 	MaxStaleness time.Duration
 	// Every, unless it is 0, is the time between their steps.
 	Every int64
+	// Shift is how long before a step its query is asked, in place of the request's own. The steps that its methods take are not shifted.
+	Shift int64
 
 	engine  *Engine
+	text    string
 	written *prepared
 
 	arrival arrival
@@ -36,19 +39,20 @@ type Watch struct {
 
 // Another returns one for the same query, for another goroutine.
 func (w *Watch) Another() *Watch {
-	return &Watch{MaxStaleness: Defaults().MaxStaleness, engine: w.engine, written: w.written}
+	return &Watch{MaxStaleness: Defaults().MaxStaleness, Shift: w.Shift, engine: w.engine, text: w.text, written: w.written}
 }
 
 // A WatchedScope is equal for watches that are complete together.
 type WatchedScope struct {
 	selectors    *scopes.State
 	maxStaleness time.Duration
+	shift        int64
 }
 
 // Scope returns the watch's, as the recording rules are now.
 func (w *Watch) Scope() WatchedScope {
 	q := w.query()
-	return WatchedScope{cmp.Or(q.awaited, q.selectorState), w.MaxStaleness}
+	return WatchedScope{cmp.Or(q.awaited, q.selectorState), w.MaxStaleness, w.Shift}
 }
 
 // AnyElsewhere reports whether this server has to ask others for some of the shards.
@@ -79,7 +83,7 @@ func (e *Engine) Watch(shards []shard.Reader, expr string) (*Watch, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Watch{MaxStaleness: Defaults().MaxStaleness, engine: e, written: q}
+	w := &Watch{MaxStaleness: Defaults().MaxStaleness, engine: e, text: expr, written: q}
 	for i, scope := range w.query().awaitedScopes(len(shards)) {
 		scope.Size(shards[i].Roster())
 	}
@@ -107,13 +111,14 @@ func (w *Watch) Complete(shards []shard.Reader, step int64) bool {
 type Vigil struct {
 	query     *prepared
 	staleness int64
+	shift     int64
 	scopes    []*rosterview.Scope
 	laggard   int // the shard that was last found incomplete
 }
 
 // Vigil returns one that also holds for the other watches of the same scope.
 func (w *Watch) Vigil() *Vigil {
-	return &Vigil{query: w.query(), staleness: w.MaxStaleness.Milliseconds()}
+	return &Vigil{query: w.query(), staleness: w.MaxStaleness.Milliseconds(), shift: w.Shift}
 }
 
 // Complete is that of its watch.
@@ -123,7 +128,7 @@ func (v *Vigil) Complete(shards []shard.Reader, step int64) bool {
 	}
 	for range shards {
 		s := shards[v.laggard]
-		if !s.Roster().Await(v.scopes[v.laggard], s.Position(), step, v.staleness) {
+		if !s.Roster().Await(v.scopes[v.laggard], s.Position(), step-v.shift, v.staleness) {
 			return false
 		}
 		v.laggard = (v.laggard + 1) % len(shards)
@@ -138,7 +143,7 @@ func Summarized(shards []shard.Reader) int64 { return summarized(shards, batch.F
 // the query's answer for, or batch.Forever. It may leave out what bears only on steps before the oldest.
 func (w *Watch) FirstRevised(shards []shard.Reader, after []uint64, oldest int64) int64 {
 	readsAfter := func() int64 {
-		from, to := engine.Span(w.query().Expr, engine.Grid{Start: oldest, End: oldest}, engine.Lookback)
+		from, to := engine.Span(w.query().Expr, engine.Grid{Start: oldest - w.Shift, End: oldest - w.Shift}, engine.Lookback)
 		return w.query().rules.Reads(batch.Span{From: from - 1, To: to}).From
 	}
 	first := batch.Forever
@@ -148,7 +153,10 @@ func (w *Watch) FirstRevised(shards []shard.Reader, after []uint64, oldest int64
 			first = min(first, r.FirstAdded(scope, after[i]), r.FirstDeleted(scope, after[i], readsAfter))
 		}
 	}
-	return first
+	if first == batch.Forever {
+		return first
+	}
+	return first + min(w.Shift, 0) // A step that reads ahead comes before its samples.
 }
 
 // FirstAdded is like FirstRevised, but only for samples that have come, however long ago.

@@ -121,7 +121,7 @@ func (d *desk) readers() []shard.Reader { return must(d.Engine.Shards(d.t.Contex
 func (d *desk) watch(r *rule.Rule) *query.Watch { return d.slot(r).watch.Load() }
 
 func (d *desk) complete(s *slot) bool {
-	return d.isDue(s, batch.Forever) && s.task.Watch.Complete(d.readers(), s.step())
+	return d.isDue(s, batch.Forever) && s.step() <= d.Now() && s.task.Watch.Complete(d.readers(), s.step())
 }
 
 // advanceFrom tries again as the scheduler would, since an attempt evaluates recorded steps for only a second.

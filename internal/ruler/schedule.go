@@ -149,11 +149,16 @@ func (c *scheduler) reshare() {
 // newSlot takes the rule's producers from its former slot, which may be nil, if that has found them.
 func (c *scheduler) newSlot(each *rule.Rule, rank int, former *slot) *slot {
 	s := &slot{rule: each, rank: rank}
-	if former != nil && former.rule.Expr == each.Expr && former.watch.Load() != nil {
+	if former != nil && asksTheSame(former.rule, each) && former.watch.Load() != nil {
 		s.equip(former.watch.Load().Another())
 	}
 	c.rest(s)
 	return s
+}
+
+// asksTheSame reports whether two rules have one query, with one shift.
+func asksTheSame(a, b *rule.Rule) bool {
+	return a.Expr == b.Expr && a.Group.Interval == b.Group.Interval && a.Group.Offset == b.Group.Offset
 }
 
 func (s *slot) equip(watch *query.Watch) {
@@ -195,7 +200,8 @@ func (c *scheduler) poll(shards []shard.Reader) (ready []*slot) {
 			continue
 		}
 		// Once one rule has asked too early, the others need not find that out for themselves.
-		beingComputed := summarized < key.step && c.askedTooEarly.Load() == key.step
+		asked := key.step - p.slots[0].task.Watch.Shift
+		beingComputed := summarized < asked && c.askedTooEarly.Load() == asked
 		left := p.slots[:0]
 		for _, s := range p.slots {
 			s.completed = cmp.Or(s.completed, now)

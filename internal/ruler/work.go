@@ -168,7 +168,7 @@ func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source
 	case s.rank > 0: // What stops a stand-in has most likely stopped the owner too, which goes on trying.
 		r.release(s, standInAfter/3)
 	default:
-		r.askedTooEarly.Store(s.step())
+		r.askedTooEarly.Store(s.step() - watch.Shift)
 		s.tries++
 		r.release(s, restAfterTries(s.tries, late))
 	}
@@ -187,13 +187,15 @@ func restAfterTries(tries int, catchingUp bool) time.Duration {
 func (r *Ruler) prepare(ctx context.Context, s *slot) {
 	shards, err := r.cfg.Engine.ShardsAtHand(ctx)
 	var watch *query.Watch
+	expr, shift := s.rule.Shifted()
 	if err == nil {
-		watch, err = r.cfg.Engine.Watch(shards, s.rule.Expr)
+		watch, err = r.cfg.Engine.Watch(shards, expr)
 	}
 	if err != nil {
 		r.release(s, retryAfter)
 		return
 	}
+	watch.Shift = shift
 	s.equip(watch)
 	r.release(s, 0)
 }

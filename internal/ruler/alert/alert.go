@@ -101,6 +101,7 @@ func (i *Instance) Key() string { return i.Labels.String() }
 // Evidence is the part of an answer's certificate that goes out with a notification.
 type Evidence struct {
 	Step           int64
+	Shift          int64 `json:",omitempty"` // see [rule.Rule.Shifted]
 	Source         certificate.Source
 	Watermark      float64
 	Cut            string

@@ -128,10 +128,23 @@ func (p *packer) instance(i *Instance) {
 	}
 }
 
+// What a decision's evidence begins with. Before format 8 none is shifted.
+const (
+	noEvidence = iota
+	plainEvidence
+	shiftedEvidence
+)
+
 func (p *packer) evidence(e *Evidence) {
-	p.flags(e != nil)
-	if e == nil {
+	switch {
+	case e == nil:
+		p.count(noEvidence)
 		return
+	case e.Shift == 0:
+		p.count(plainEvidence)
+	default:
+		p.count(shiftedEvidence)
+		p.ints(e.Shift)
 	}
 	p.ints(e.Step, e.StalenessBound)
 	p.text(string(e.Source))
@@ -207,10 +220,15 @@ func (u *unpacker) instance() Instance {
 }
 
 func (u *unpacker) evidence() *Evidence {
-	if !u.flag() {
+	var shift int64
+	switch u.UpTo(shiftedEvidence) {
+	case noEvidence:
 		return nil
+	case shiftedEvidence:
+		shift = u.Varint64()
 	}
 	return &Evidence{
+		Shift:          shift,
 		Step:           u.Varint64(),
 		StalenessBound: u.Varint64(),
 		Source:         certificate.Source(u.text()),

@@ -54,15 +54,16 @@ func (e *Evaluator) forgotten(ctx context.Context, task *Task, s *alert.State) (
 		return alert.Decision{}, false
 	}
 	r := task.Rule
-	since := s.Last
+	var since int64
 	shards, _ := e.engine.Shards(ctx) // The query meets the same refusal.
 	for _, shard := range shards {
 		since = max(since, shard.Roster().Remembers())
 	}
+	first := since + task.Watch.Shift // of the steps that read no earlier time
 	return alert.Decision{
-		Rule: r.ID, After: s.Last, Step: r.Next(since-1) - r.Group.Interval,
+		Rule: r.ID, After: s.Last, Step: r.Next(first-1) - r.Group.Interval,
 		Refused: "who was absent is remembered only from " + timeText(since),
-	}, r.Next(s.Last) < since
+	}, r.Next(s.Last) < first
 }
 
 // catchUp shortens its stride until the query works. What fails at a single step is left to decide.

@@ -81,6 +81,13 @@ type Task struct {
 	stride int64 // while it catches up
 }
 
+func (t *Task) shift() int64 {
+	if t.Watch == nil {
+		return 0
+	}
+	return t.Watch.Shift
+}
+
 // ask takes the first reading of a rule.
 func (e *Evaluator) ask(ctx context.Context, task *Task, g engine.Grid, source certificate.Source, maxStaleness time.Duration) (*query.Answer, error) {
 	req := query.Request{Expr: task.Rule.Expr, Watch: task.Watch, Grid: g, Options: e.options, Quiet: true, Reading: reading.Reading{Kind: reading.Gone}}
@@ -188,7 +195,10 @@ func (e *Evaluator) observeAll(ctx context.Context, r *rule.Rule, s *alert.State
 	}
 	c := at.Certificate
 	if len(d.True)+len(s.Alerts) > 0 {
-		d.Evidence = &alert.Evidence{Step: d.Step, Source: c.Source, Watermark: c.Watermark, Cut: c.Cut, AbsentCount: c.Producers.AbsentCount, StalenessBound: d.StalenessBound}
+		d.Evidence = &alert.Evidence{
+			Step: d.Step, Shift: at.shift, Source: c.Source, Watermark: c.Watermark - certificate.Seconds(at.shift),
+			Cut: c.Cut, AbsentCount: c.Producers.AbsentCount, StalenessBound: d.StalenessBound,
+		}
 		for _, p := range c.Producers.Absent {
 			d.Evidence.Absent = append(d.Evidence.Absent, p.ID)
 		}

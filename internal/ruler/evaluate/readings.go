@@ -28,6 +28,7 @@ type Observation struct {
 	short       bool // some group lacks too many producers, or samples that no reading can supply
 	missing     string
 	Certificate *certificate.Certificate
+	shift       int64 // see [query.Watch.Shift]
 	// recovering says that the step is in time that was lost, or soon after. Most rules then hold something back
 	// until their windows have filled again, and nobody can do anything about that.
 	recovering bool
@@ -38,6 +39,7 @@ type Observation struct {
 type sight struct {
 	*Evaluator
 	rule      *rule.Rule
+	shift     int64
 	grid      engine.Grid
 	gone      *query.Answer
 	views     []decide.View           // of that, by step
@@ -52,7 +54,7 @@ func (e *Evaluator) see(ctx context.Context, task *Task, s *alert.State, g engin
 	if err != nil {
 		return answer, nil, err
 	}
-	return answer, &sight{Evaluator: e, rule: task.Rule, grid: g, gone: answer, views: viewsOf(task.Rule, answer, g)}, nil
+	return answer, &sight{Evaluator: e, rule: task.Rule, shift: task.shift(), grid: g, gone: answer, views: viewsOf(task.Rule, answer, g)}, nil
 }
 
 // takesOneReading reports whether a rule is to decide on the samples that there are, as Prometheus does.
@@ -81,6 +83,7 @@ func (v *sight) observation(ctx context.Context, i int, s *alert.State) (Observa
 		short:       gone.Short.Len()+gone.Unknown.Len() > 0 && v.rule.WhenPartial() != rule.Fire,
 		missing:     v.missing(),
 		Certificate: &v.gone.Certificate,
+		shift:       v.shift,
 		recovering:  step < v.gone.LostUntil+alert.UnknownAfter,
 	}, err
 }

@@ -42,15 +42,15 @@ func (c *Config) body(m *message, now int64) notifier.Alert {
 	e := m.episode
 	// The ledger of an earlier release may have lost an alert's evidence.
 	evidence := cmp.Or(e.Evidence, &alert.Evidence{Step: e.FiredAt})
-	step := strconv.FormatFloat(certificate.Seconds(evidence.Step), 'f', -1, 64)
 	page, query := "alerts", ""
 	if len(e.Expr) <= longestLinked {
-		view := url.Values{"expr": {e.Expr}, "end": {step}, "view": {"table"}}
+		view := url.Values{"expr": {e.Expr}, "end": {secondsText(evidence.Step)}, "view": {"table"}}
 		if e.Partial != nil {
 			view.Set("min_coverage", "0")
 		}
 		page = "query?" + view.Encode()
-		query = c.ExternalURL + "/api/v1/query?" + url.Values{"query": {e.Expr}, "time": {step}}.Encode()
+		asked := url.Values{"query": {rule.ShiftedBy(e.Expr, evidence.Shift)}, "time": {secondsText(evidence.Step - evidence.Shift)}}
+		query = c.ExternalURL + "/api/v1/query?" + asked.Encode()
 	}
 	a := notifier.Alert{Labels: m.labels, StartsAt: time.UnixMilli(e.FiredAt), GeneratorURL: c.link(page)}
 	if c.Plain {
@@ -99,3 +99,5 @@ func withEvidence(e *alert.Occurrence, v *alert.Evidence, query string) labels.L
 func (c *Config) link(view string) string { return c.ExternalURL + "/#/" + view }
 
 func timeText(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC3339) }
+
+func secondsText(ms int64) string { return strconv.FormatFloat(certificate.Seconds(ms), 'f', -1, 64) }
