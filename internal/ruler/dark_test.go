@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-
-	"vouch/tools/testkit"
 )
 
 // hotThenDark has a host get hot just before it falls silent, at the second 180.
@@ -81,7 +79,9 @@ func TestAWindowOfHoursOverARecordedNameKeepsADarkHostsAlert(t *testing.T) {
 	s.load("slow", `groups: [{name: g, interval: 1m, rules: [{record: r, expr: warm}, {alert: Hot, expr: 'min_over_time(r[61m]) > 5'}]}]`)
 	s.hotThenDark(hostUp)
 	s.until(5000, 5, hostUp)
-	testkit.KnownIssue(t, "a-dark-hosts-alert-resolved", s.unless("resolved Hot", false))
+	if err := s.unless("resolved Hot", false); err != nil {
+		t.Error(err)
+	}
 }
 
 // aheadThenDark has a host whose clock is a minute ahead fall silent, until it is presumed down.

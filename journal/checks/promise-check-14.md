@@ -11,7 +11,7 @@ Two checkers who wrote none of it ran `b4b2d9ea`, on 32 cores at a load of 87 to
 | 10 of hangs, and 30 older findings | All passed, but for one hang that did not finish. |
 | 95 fault scenarios | Six floods and storms missed the 100 ms, and `query-flood` also had 312 failures that were not explicit. `slow` took 30.9 s to hand over. None is traced. |
 | 40 seeded bugs | 36 were caught, and four did not finish. |
-| `tools/alerts -long` | Two of 20 failed, with [double pages](../bugs/open/two-episodes-share-one-page.md). |
+| `tools/alerts -long` | Two of 20 failed, with [double pages](../limits/two-episodes-share-one-page.md). |
 | Seeds 300 to 2,299 of the simulation | 24 failed, of which only 564 passes on `0502bb33`. Twenty are too cautious, 672 and 2150 call a host down, and 1449 and 2091 count a producer as complete beyond its seal. |
 
 Of the recorder's failures, two met [a restore's marker](../bugs/fixed/completeness/a-restore-made-up-a-marker.md) and [a leader's marker](../bugs/open/a-leaders-marker-outlasts-a-backlog.md), and 141012 resembles the second.

@@ -11,6 +11,7 @@
 ## alerts
 
 - [Alerts: decisions in a log](alerts/alerts.md): Current. Alerts as decisions in a log.
+- [A rule with offsets is asked earlier](alerts/offsets.md): Current. A step waits only for the times that its selectors read.
 - [The outbox: every episode reaches Alertmanager](alerts/outbox.md): Current. Every episode of an alert reaches Alertmanager.
 - [Paging on part of a group](alerts/partial-pages.md): Replaced in part by two-readings. Paging on part of a group, and knowing a deploy from an outage.
 - [Rules in batches](alerts/rules-in-batches.md): Current. What a rule's step costs, in calm and with a region dark.

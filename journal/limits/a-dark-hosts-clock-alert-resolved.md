@@ -2,7 +2,7 @@
 
 **How it showed.** `node_time_seconds - timestamp(node_time_seconds) > 5` fired, and its host fell silent. Once the host was presumed down the alert resolved, though nothing had been heard or edited.
 
-**Found by.** An independent test, on real processes, of [the second fix for dark hosts' alerts](../bugs/open/a-dark-hosts-alert-resolved.md), which caused it.
+**Found by.** An independent test, on real processes, of [the second fix for dark hosts' alerts](../bugs/fixed/alerts/a-dark-hosts-alert-resolved.md), which caused it.
 
 **Cause.** The reading `Resumed` moves the times of samples and not their values. So a value that is a time lags `time()` and `timestamp()`, and the rule reads as false.
 

@@ -45,6 +45,7 @@
 - [A server that was cut off paged that rules are unknown, if no alert showed that the others decide](alerts/a-cut-off-server-pages-for-the-others.md)
 - [A rule that reads itself had no readings](alerts/a-cycle-had-no-readings.md)
 - [A dark depot paged for the others' share of a total](alerts/a-dark-depot-raised-the-share-of-the-others.md)
+- [A dark host's alert resolved after 15 minutes](alerts/a-dark-hosts-alert-resolved.md)
 - [A dead gateway could go unnoticed, and page its healthy hosts](alerts/a-dead-gateway-goes-unnoticed.md)
 - [A dead host's page had an error for a label](alerts/a-dead-hosts-page-had-an-error-for-a-label.md)
 - [On an overloaded server, a dead host's page waited for every rule that needs raw samples](alerts/a-dead-hosts-page-waited-for-all-rules.md)
@@ -108,6 +109,7 @@
 - [A template's regular expression exhausted the memory](alerts/a-templates-pattern-exhausted-memory.md)
 - [A host that was over 330 s late, or late and in bursts, never paged](alerts/a-very-late-host-does-not-page.md)
 - [Widening a team's selector resolved its alerts](alerts/a-widened-team-resolved-its-alerts.md)
+- [A server that woke from a pause paged the next episode twice](alerts/a-woken-server-paged-twice.md)
 - [A rule on the absence of `up` never fired](alerts/absent-up-never-pages.md)
 - [An alert that began and ended while rules caught up paged nobody](alerts/alert-within-a-catch-up.md)
 - [A CA file that was missing at the start silenced a server for good](alerts/alertmanager-ca-late.md)
@@ -124,6 +126,7 @@
 - [After an upgrade, a rule with `@ end()` inside a subquery froze its alerts and held up every edit](alerts/an-old-rule-froze-alerts-and-edits.md)
 - [An old step of a missing host's gauge passed for a trend, and confirmed a false page](alerts/an-old-step-of-a-gauge-passed-for-a-trend.md)
 - [`up == 0 or pg_up == 0` did not page for a host that died with its collector](alerts/an-or-muted-up-equals-zero.md)
+- [An outage of Vouch resolved an alert on presence](alerts/an-outage-resolved-an-alert-on-presence.md)
 - [A renamed job paged for good if its sender's upgrade overlapped it](alerts/an-overlapped-upgrade-paged-for-good.md)
 - [A `helm upgrade` from 0.3 paged its first node's targets](alerts/an-upgrade-from-0.3-pages-its-first-node.md)
 - [Any 400 counted as a delivery, so one server with a wrong scheme muted every page](alerts/any-400-counted-as-a-delivery.md)
@@ -166,6 +169,7 @@
 - [Some ordinary files were refused](alerts/ordinary-files-are-refused.md)
 - [The cluster's own outage counted as a host's downtime](alerts/own-outage-pages-host-down.md)
 - [Vouch's own trouble paged for healthy hosts](alerts/own-trouble-pages-healthy-hosts.md)
+- [Pages went to the wrong URL, or were dropped behind a 200](alerts/pages-went-to-the-wrong-url.md)
 - [The advice for a pair of Prometheus servers doubled every page](alerts/pair-pages-twice.md)
 - [`DepotDark` went by labels that had ended](alerts/presence-kept-ended-labels.md)
 - [Samples that were sent under one of Vouch's own names got into its answers](alerts/pushed-samples-under-own-names.md)

@@ -8,7 +8,7 @@
 
 **Fix.** For rare events, in part: a counter that has risen two or three times in 10 minutes goes on making its last rise as often. With fewer rises, those minutes show no pace.
 
-A deploy that changes an unknown label sends what one service does that dies as another starts, and to excuse that would lose its page. [A dark host's own alerts now stay](a-dark-hosts-alert-resolved.md).
+A deploy that changes an unknown label sends what one service does that dies as another starts, and to excuse that would lose its page. [A dark host's own alerts now stay](../fixed/alerts/a-dark-hosts-alert-resolved.md).
 
 **Test.** `TestTheArchiveOfACycleKeepsNoDipThatAGapMade` in `internal/ruler` is expected to fail. So is `TestADeployThatChangesAnUnknownLabelPagesNobody`.
 `TestARuleOnEventsThatAreTenMinutesApartDoesNotPageForAHostThatIsCutOff` is too. `TestARuleOnRareEventsDoesNotPageForAHostThatIsCutOff` shows the fix.

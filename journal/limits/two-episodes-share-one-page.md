@@ -1,8 +1,8 @@
-# Two episodes that meet at Alertmanager share one page (open)
+# Two episodes that meet at Alertmanager share one page (a limit)
 
 **How it shows.** An alert ends and fires again during an outage. Its first page stayed open, and the second episode got none. And if an episode is being replayed when the next begins, the second notification is for the old one again, under `vouch_episode`.
 
-**Found by.** The tests of [the outbox](../../decisions/alerts/outbox.md#several-episodes-of-one-alert).
+**Found by.** The tests of [the outbox](../decisions/alerts/outbox.md#several-episodes-of-one-alert).
 
 **Cause.** Alertmanager notifies once for a set of labels, and an episode that fires now must have the alert's own.
 
@@ -18,7 +18,7 @@ With a real Alertmanager and a server that was killed for 90 s, the second episo
 
 **What failed.** At first each link judged alone. An independent test had one of two Alertmanagers away, which paged a third time on its return. So the links to replicas now share which episodes one of them has taken for new: see `TestAReplicaThatReturnsDoesNotPageAgainForWhatAnotherHasPaged`.
 A link said so before its post, though. By reading, a replica that heard the end and then died thus kept the other from paging. It now says so once the post is accepted: see `TestAnEpisodePagesThoughTheReplicaThatHeardTheLastOnesEndHasDied`.
-That second was at first counted from the end's last repeat, so about one alert in 30 that fired again paged twice. An independent run of `tools/alerts -long` found it. It is now counted from the end's first post, which is only a part of the cure: `TestTheWebhookHearsEveryBeatOnceWhileServersFail` still doubled one page in two runs of four. Without the rule a page is lost, which is worse.
+That second was at first counted from the end's last repeat, so about one alert in 30 that fired again paged twice. An independent run of `tools/alerts -long` found it. It is now counted from the end's first post, [by any server](../bugs/fixed/alerts/a-woken-server-paged-twice.md). Without the rule a page is lost, which is worse.
 A successor also looked only for the newest episode's second alert, and left an earlier one's open for an hour. It now ends those: see `TestASuccessorEndsWhatWasSentApartThoughALaterEpisodeFires`.
 Posting the first one's end just before the second was tried, and resolved pages that were rightly open. To wait until Alertmanager has noticed that end would delay a live page by a `group_interval`.
 

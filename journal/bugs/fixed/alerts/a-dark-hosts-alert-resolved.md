@@ -1,4 +1,4 @@
-# A dark host's alert resolved after 15 minutes (open)
+# A dark host's alert resolved after 15 minutes
 
 **How it showed.** `x > 5` fired for a host, and its depot went dark. A quarter of an hour later the alert resolved, though nothing had been heard.
 
@@ -27,5 +27,7 @@ Carrying them on at their last slope was rejected: a burst of errors would pass 
 The tests are `TestADarkHostsAlertEndsOnceAnEditMakesItFalse`, `TestADarkHostsAlertEndsOnceItsGateCloses`, `TestADarkHostsAlertStaysWhileNothingElseChanges` and `TestALongWindowKeepsADarkHostsAlert`.
 It costs such a rule one more query at each step, and up to two for each alert that was false by the time its host fell silent. Before a host is presumed down, an edit ends none of its alerts, as ever.
 
-**What is left.** No more than an hour of a recording rule's steps is evaluated for one query alone. So a longer window over a recorded name does not get that reading, and its alert resolves once the window has passed.
-`TestAWindowOfHoursOverARecordedNameKeepsADarkHostsAlert` is expected to fail.
+**Third fix.** Where that reading could not be made, another stood in for it, in which those hosts were missing, and so the alert resolved. That was so for a window of over an hour on a recorded name, for a cycle, and for a join that clashed with a successor's series.
+Such an alert is now unknown, and so outlasts an edit, like [one about a clock](../../../limits/a-dark-hosts-clock-alert-resolved.md). The test also showed that a cycle's group never counted as dark, since the rule's own coverage left out the hosts that were presumed down.
+To evaluate the hours for each such query was rejected: at every step of a dark depot it would read what summaries do not keep.
+`FuzzADarkHostsAlertStaysWhereItsReadingCannotBeMade` has the kinds, of which four resolved before.
