@@ -63,14 +63,15 @@ func (l *link) holdLateEndings(due []*message, now int64) (rest, late []*message
 		if !isOver || l.notifier.cfg.Plain || now-max(m.shownUntil, m.episode.ResolvedAt) < lateEnding {
 			return false
 		}
-		last := l.told[m.key]
-		_, asked := l.heardOver[m.key]
-		if asked || last.message != nil && last.status == m.status {
+		if _, asked := l.heardOver[m.key]; asked || l.told[m.key].hasDelivered(m) {
 			return false
 		}
 		late = append(late, m)
 		return true
 	})
+	if len(late) > 0 { // Only new pages go ahead of the question, and the rest go together after it.
+		rest = slices.DeleteFunc(rest, func(m *message) bool { return !m.owed })
+	}
 	return rest, late
 }
 
@@ -93,8 +94,10 @@ func (l *link) isNews(last word, m *message) bool {
 	if heard, asked := l.heardOver[m.key]; asked && !m.owed {
 		return !heard
 	}
-	return m.owed || last.message != nil && last.status != m.status
+	return m.owed || last.message != nil && !last.hasDelivered(m)
 }
+
+func (w word) hasDelivered(m *message) bool { return !w.answeredAt.IsZero() && w.status == m.status }
 
 // findMerged follows their post. It also finds those that another server has begun to send in that way.
 func (l *link) findMerged(ctx context.Context, posted []*message) {

@@ -9,7 +9,7 @@ If the next episode began within a second, the link feared that Alertmanager had
 The wrong rule was that what is news to one link is news to Alertmanager.
 
 **Fix.** A link that is over 3 s late with an end, which is as soon as another server can have taken over, first reads Alertmanager's list. The end is news only if the alert still fires there.
-That also saves a page: a successor never took its first post of an end for news, even if nobody else had sent it.
+That also saves a page. An end was never taken for news by a successor, or by a link whose first post of it had failed, even if nobody else had sent it.
 
 | option | outcome |
 | --- | --- |
