@@ -39,21 +39,21 @@ func FuzzARuleWithAnOffsetPagesWhenPrometheusDoes(f *testing.F) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		delay := []int64{100, 40, 200}[seed%3] + 10*rng.Int64N(2)
 		offset, rise := delay+20+10*rng.Int64N(4), 600+10*rng.Int64N(20)
-		file := "groups:\n- name: g\n  interval: 10s\n  rules:\n  - {record: total, expr: sum(depth)}\n"
+		file := []byte("groups:\n- name: g\n  interval: 10s\n  rules:\n  - {record: total, expr: sum(depth)}\n")
 		rules := offsetRules
 		if delay > 60 {
 			rules = append(slices.Clip(rules), mixedOffsetRule)
 		}
 		for i, expr := range rules {
-			file += fmt.Sprintf("  - {alert: R%d, expr: '%s'}\n", i, strings.ReplaceAll(expr, "OFFSET", fmt.Sprint(offset, "s")))
+			file = fmt.Appendf(file, "  - {alert: R%d, expr: '%s'}\n", i, strings.ReplaceAll(expr, "OFFSET", fmt.Sprint(offset, "s")))
 		}
 		d, p := newDesk(t, epoch), newReference(t)
 		ours, theirs := map[string]int64{}, map[string]int64{}
 		for second := int64(1); second < rise+offset+200; second++ {
 			d.Advance(time.Second)
 			if second == 560 {
-				d.load("rules", file)
-				p.load(strings.Replace(file, "sum(total offset", "sum(depth offset", 1)) // It would record what it has at the moment.
+				d.load("rules", string(file))
+				p.load(strings.Replace(string(file), "sum(total offset", "sum(depth offset", 1)) // It would record what it has at the moment.
 			}
 			if second%10 == 0 {
 				series := querytest.Series(t, d.Now(), 0, `prompt{instance="near"} 1`)
