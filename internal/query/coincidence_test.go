@@ -3,7 +3,11 @@ package query_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
+
+	"vouch/internal/query/querytest"
+	"vouch/internal/wire/batch"
 )
 
 // In these tests the series x, which has no up, gets a stale marker at second 60, just as the target "other" begins to fail.
@@ -83,4 +87,37 @@ func TestAnEndingBesideAFailingTargetThatHadOnlyItsOwnSeriesIsClean(t *testing.T
 			s.wantNamed(`sum(y)`, 65, true)
 		})
 	}
+}
+
+func TestAnEndingIsCleanBesideSuchAFailureThatCameInABacklog(t *testing.T) {
+	for _, last := range []int{60, 70} {
+		t.Run(fmt.Sprint(last), func(t *testing.T) {
+			s, backlog := newScene(t), batch.Batch{Producer: "other"}
+			for _, l := range withEnding(scrapeOther(exposed{series: "y{instance='other'}"}), 0) {
+				if isHeld := 45 <= l.at && l.at <= last && !strings.HasPrefix(l.text, "x"); !isHeld {
+					s.sendLines([]line{l})
+					continue
+				}
+				for _, series := range querytest.Series(t, fromStart(l.at), 0, l.text) {
+					backlog.Samples.Add(series.Metric, series.Floats, nil)
+				}
+				if l.at == last && strings.HasPrefix(l.text, "up") {
+					s.until(last)
+					s.Send(&backlog)
+					s.MatchFailures()
+				}
+			}
+			s.want(`sum(x) or vector(0)`, 65, "0")
+			s.wantNamed(`sum(y)`, 65, true)
+		})
+	}
+}
+
+func TestAnEndingStaysCleanBesideSuchAFailureAfterARestart(t *testing.T) {
+	s := newScene(t)
+	s.sendLines(withEnding(scrapeOther(exposed{series: "y{instance='other'}"}), 0))
+	s.Restart()
+	s.until(72)
+	s.MatchFailures()
+	s.want(`sum(x) or vector(0)`, 65, "0")
 }

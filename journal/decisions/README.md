@@ -27,6 +27,7 @@
 - [Counting absentees while a backlog drains](completeness/coverage-in-a-drain.md): Current. Counting absentees when every one of them changes between two refreshes.
 - [Series that their target dates](completeness/dated-series.md): Current. How a pushed cAdvisor is judged, whose timestamps keep no interval.
 - [A series ends only on proof](completeness/ending-on-proof.md): Current. What a stale marker means, and when a silent series has ended.
+- [A guess may name, but never end, hide or merge](completeness/guesses-only-name.md): Current. What the roster and the ruler may do on evidence that two histories would both leave.
 - [When a series was there](completeness/lifetimes.md): Current. When a series was there, once the roster has forgotten it, and what is withheld if too many are.
 - [Several sources in one producer, and silences that are no loss](completeness/members.md): Current. Several sources in one producer, and silences that are no loss.
 - [The cluster's own trouble is no host's fault](completeness/own-trouble.md): Current. Why no host pages for the cluster's outage, refusal or lost shard.

@@ -92,9 +92,19 @@ func (in *Intake) showTurn(up *Sample, changes bool) {
 	switch {
 	case in.scrapes.HasSeriesElsewhere():
 		in.turns = append(in.turns, batch.Turn{Target: in.feedOf(up.Series), At: up.T, Outcome: up.outcome(), Binds: true})
-	case changes && in.scrapes.HasFailed(up.Series) && !in.hadOnlyOwnSeries(up):
-		in.showTurns(up.Series, up.T)
-		in.showFormerTurns(up.Series)
+	case changes && in.scrapes.HasFailed(up.Series):
+		in.changedUps = append(in.changedUps, *up)
+	}
+}
+
+// showFailures comes once a batch's samples have extended their series, since a backlog brings a failure together with the scrape before it.
+func (in *Intake) showFailures() {
+	for _, up := range in.changedUps {
+		j := in.judge()
+		if !in.isRemoteWrite() || !j.HadOnlyOwnSeries(up.Series, up.T) { // Or else the failure explains no other producer's stale markers.
+			in.showTurns(up.Series, up.T)
+			in.showFormerTurns(up.Series)
+		}
 	}
 }
 
@@ -172,8 +182,10 @@ func (l *Lane) address() via.Address {
 
 // showAllTurns is for a lane from a checkpoint.
 func (l *Lane) showAllTurns() {
+	j := l.judge()
 	for up := range l.ups.All {
-		if l.isRelayed() && (l.scrapes.HasFailed(up) || l.scrapes.HasSeriesElsewhere()) {
+		explainsOthers := l.scrapes.HasFailed(up) && !(l.at(up).remoteWritten() && j.FailedWithOnlyOwnSeries(up))
+		if l.isRelayed() && (explainsOthers || l.scrapes.HasSeriesElsewhere()) {
 			l.showTurns(up, batch.Never)
 		}
 	}
@@ -253,10 +265,4 @@ func (l *Lane) TakeListener() *via.Listener {
 	l.listens = false
 	return &via.Listener{Address: l.address(), Values: l.offered, Markers: slices.Clone(l.bare), Heard: l.scrapes.Heard(),
 		Teams: l.teams, Confined: l.confined}
-}
-
-// hadOnlyOwnSeries reports whether a pushed target's failure can explain no other producer's stale markers.
-func (in *Intake) hadOnlyOwnSeries(up *Sample) bool {
-	j := in.judge()
-	return in.isRemoteWrite() && j.HadOnlyOwnSeries(up.Series, up.T)
 }

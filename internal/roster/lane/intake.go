@@ -120,6 +120,7 @@ type Intake struct {
 	exportPace   int64                      // the interval of an OTLP export's series: 0 until it is needed, and -1 if they have none
 
 	replayed    bool          // it is the replay of a series, whose up may be late too; see rejudge.go
+	changedUps  []Sample      // those that begin or end a failure; see showFailures
 	hearings    []hearing     // in order; see scrapecount.go
 	full        dated.Hearing // the one in hand
 	original    bool          // it has a new sample, and so is no request that is sent again
@@ -181,6 +182,7 @@ func (in *Intake) Take() {
 	in.extendAll(false)
 	in.clearGaps()
 	in.applyVerdicts()
+	in.showFailures()
 	if len(in.away) > 2*(leastAway+in.size) {
 		in.trimAway()
 	}

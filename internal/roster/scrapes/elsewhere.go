@@ -250,12 +250,16 @@ func (l *Lane) FailedAt(at int64) bool {
 
 // HasFailed reports whether one of an up's latest runs is a failure.
 func (l *Lane) HasFailed(up Column) bool {
+	return slices.ContainsFunc(l.latestRuns(up), func(r run[Outcome]) bool { return r.value == Failed })
+}
+
+func (l *Lane) latestRuns(up Column) timeline[Outcome] {
 	i, known := l.find(up)
 	if !known {
-		return false
+		return nil
 	}
 	turns := l.targets[i].turns
-	return slices.ContainsFunc(turns[max(0, len(turns)-2*exactRuns):], func(r run[Outcome]) bool { return r.value == Failed })
+	return turns[max(0, len(turns)-2*exactRuns):]
 }
 
 // HasSeriesElsewhere reports whether the lane's targets have ever, once settled, stated more samples than the lane has series, or stated no count.

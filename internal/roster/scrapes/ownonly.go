@@ -1,6 +1,10 @@
 package scrapes
 
-import "vouch/internal/wire/batch"
+import (
+	"slices"
+
+	"vouch/internal/wire/batch"
+)
 
 // HadOnlyOwnSeries reports whether a target's last good scrape before a time proves that no other producer has series of it:
 // the lane has as many as that scrape states, and no turn has been lost since.
@@ -14,4 +18,11 @@ func (j *Judge) HadOnlyOwnSeries(up Column, before int64) bool {
 	interval := turns.stepBefore(reached)
 	lostNone := interval != batch.Forever && turns.after(reached) <= reached+interval*3/2
 	return lostNone && j.meetsCount(scrape{int32(place), reached}, batch.Never)
+}
+
+// FailedWithOnlyOwnSeries reports whether HadOnlyOwnSeries holds before each of an up's failures that HasFailed looks at.
+func (j *Judge) FailedWithOnlyOwnSeries(up Column) bool {
+	return !slices.ContainsFunc(j.lane.latestRuns(up), func(r run[Outcome]) bool {
+		return r.value == Failed && !j.HadOnlyOwnSeries(up, r.first)
+	})
 }

@@ -237,6 +237,7 @@
 - [A failing target is clean if it leaves its collector before the next has reported it](completeness/a-failing-target-that-is-moved-in-haste.md)
 - [A target that moved from a Prometheus to a slower collector that could not reach it was a clean zero](completeness/a-failing-target-that-leaves-a-prometheus.md)
 - [A failing target that was moved to another collector became a clean zero](completeness/a-failing-target-that-moved-was-a-clean-zero.md)
+- [A target's failure in a backlog, or a restart, named an unrelated host whose series ended in that millisecond](completeness/a-failure-in-a-backlog-named-a-stranger.md)
 - [A failure in imported history or a backlog was named only until the end of its batch](completeness/a-failure-in-history-ended-with-its-batch.md)
 - [A healthy host stayed failing if its collector had lost its folder during a failure](completeness/a-failure-outlived-its-collector.md)
 - [A failing target that dates its samples was clean for a while, if its collector had started in an outage](completeness/a-failure-spooled-without-notes-was-clean.md)
