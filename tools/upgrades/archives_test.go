@@ -79,8 +79,7 @@ func TestMakeArchives(t *testing.T) {
 		t.Skip("needs -make")
 	}
 	s := newSite(t, *makeWith)
-	s.startServers(archiveFlags...)
-	s.vouch("status", "--wait", "1m")
+	s.found(archiveFlags...)
 	collector := s.startCollector("scrape_configs: []")
 	s.vouch("rules", "apply", harness.File(t, "kept.yml", archivedRules("1s")))
 	s.vouch("rules", "apply", harness.File(t, "gone.yml", `groups: [{name: g, interval: 1s, rules: [{record: gone, expr: 'min(last_over_time(load[3s]))', labels: {vouch_retention: 400d}}]}]`))
@@ -110,7 +109,7 @@ func TestMakeArchives(t *testing.T) {
 
 func TestTheArchivesOfEachFormatAnswerAsTheyDidAndAreCarriedOn(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"e4d012a", "58391f9b", "7b64f192", "e4d012a/backup", "58391f9b/backup", "7b64f192/backup"} {
+	for _, name := range []string{"e4d012a", "58391f9b", "7b64f192", "7ea33814", "e4d012a/backup", "58391f9b/backup", "7b64f192/backup", "7ea33814/backup"} {
 		t.Run(name, func(t *testing.T) {
 			commit, _, fromBackup := strings.Cut(name, "/")
 			s, flags := unpack(t, "testdata/archives-of-"+commit+".zip"), archiveFlags

@@ -63,8 +63,7 @@ func TestMakeFixture(t *testing.T) {
 	var scrapes atomic.Int64
 	target := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "scraped", scrapes.Add(1)) }))
 	defer target.Close()
-	s.startServers()
-	s.vouch("status", "--wait", "1m")
+	s.found()
 	collector := s.startCollector(fmt.Sprintf("scrape_configs: [{job_name: node, scrape_interval: 1s, static_configs: [{targets: [%q], labels: {instance: target}}]}]", target.Listener.Addr()))
 	s.vouch("rules", "apply", harness.File(t, "fixture.yml", fixtureRules))
 	s.importHistory()

@@ -84,6 +84,15 @@ func (s *site) startServers(flags ...string) {
 	}
 }
 
+// found starts a new cluster. A release before 0.6 has no init, and needs none.
+func (s *site) found(flags ...string) {
+	s.startServers(flags...)
+	if _, err := harness.Run(s.t, s.binary, "init", "--help"); err == nil {
+		s.vouch("init")
+	}
+	s.vouch("status", "--wait", "1m")
+}
+
 // restore starts the servers on empty folders, from the backup.
 func (s *site) restore(flags ...string) {
 	for i := range s.servers {
