@@ -115,7 +115,7 @@ func New(cfg Config) *Engine {
 // Query answers a request. The answer is never nil, and has a certificate even beside an error,
 // which is a *refusal.Error, Invalid, or the engine's own.
 func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
-	if req.Watch != nil && req.Watch.Shift != 0 {
+	if req.Watch != nil && req.Watch.Shift != 0 && !req.isShifted {
 		return e.queryShifted(ctx, req)
 	}
 	return e.query(ctx, req)

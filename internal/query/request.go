@@ -40,6 +40,7 @@ type Request struct {
 	Watch *Watch
 
 	complete      *sync.Map // what the complete producers gave to earlier readings at its cut; see evaluateApart
+	isShifted     bool      // by its watch already, as when Config.Answered has heard it
 	prefetch      bool      // only the results cache is wanted
 	countsDoubted bool      // the sent series that may be copies are taken not to be
 

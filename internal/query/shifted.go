@@ -28,7 +28,7 @@ func (e *Engine) queryShifted(ctx context.Context, req Request) (*Answer, error)
 }
 
 func (r Request) earlier(by int64) Request {
-	r.Expr = r.Watch.text
+	r.Expr, r.isShifted = r.Watch.text, true
 	r.Grid.Start -= by
 	r.Grid.End -= by
 	for _, t := range []*int64{&r.Reading.At, &r.Reading.Then.From, &r.Reading.Then.To, &r.AwaitsSince} {

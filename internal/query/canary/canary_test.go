@@ -136,3 +136,24 @@ func TestItWorksForUnderOnePercentOfTheTime(t *testing.T) {
 		}
 	}
 }
+
+// The canary hears the request as the engine has shifted it, and asks that again.
+func TestItAgreesWithARuleThatIsShifted(t *testing.T) {
+	w := newWatch(t, epoch)
+	const expr = "sum(x)"
+	w.Declare(plan.Query{Expr: expr, Range: time.Hour})
+	for i := range 20 {
+		w.Advance(step * time.Millisecond)
+		w.Push(querytest.Series(t, w.Now(), 0, fmt.Sprint(`x{instance="a"} `, i))...)
+		w.Backfill()
+	}
+	shifted, err := w.Engine.Watch(w.Readers(), expr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	shifted.Shift, w.Answered = 4*step, w.Offer
+	w.ask("sum(x offset 1m)", querytest.At(w.Now()), func(r *query.Request) { r.Watch = shifted })()
+	if w.count(agreed) != 1 {
+		t.Errorf("it reports %q", w.reports)
+	}
+}

@@ -50,6 +50,8 @@ type Rig struct {
 	Limits shard.Limits // take effect at the next tick
 	// AfterDistant, if not nil, is called after each read of summaries through a mirror.
 	AfterDistant func()
+	// Answered, if not nil, is query.Config.Answered.
+	Answered func(*query.Request, *query.Answer)
 	// WhileWaiting is what the shards' writers do while a query waits for them. At first it is ServeReaders, which brings no new steps.
 	WhileWaiting func()
 	// Distance is how long a mirror takes to reach its shard, for raw samples and the like.
@@ -99,6 +101,11 @@ func NewWithMemory(t testing.TB, shards int, start int64, size memory.Size) *Rig
 				r.AfterDistant()
 			}
 			return err
+		},
+		Answered: func(req *query.Request, a *query.Answer) {
+			if r.Answered != nil {
+				r.Answered(req, a)
+			}
 		},
 		Plan:         r.plan.Load,
 		Saw:          r.saw,

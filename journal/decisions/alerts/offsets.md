@@ -28,5 +28,6 @@ A negative offset shifts the other way, so the step waits for what it reads. Tha
 ## What went wrong on the way
 
 The generated test of `Shift` found that under `timestamp()` an `@` overrides the offset. The test against Prometheus's rule engine first paged too early, because the tests' own scheduler had never needed to look at the clock.
+An independent test on real processes then raised `VouchSummaryWrong` on a healthy cluster: the canary asks a request again as the engine saw it, which was shifted a second time. See `TestItAgreesWithARuleThatIsShifted`.
 
 `FuzzARuleWithAnOffsetPagesWhenPrometheusDoes` has twelve spellings. Eleven paged late by their hosts' delay, and all now page in the same second as Prometheus.
