@@ -110,3 +110,18 @@ func TestARestoreResolvesNoAlertOfAHostThatHasYetToSendAgain(t *testing.T) {
 		t.Errorf("the host is back and cool, and the post is %v", alerts)
 	}
 }
+
+// The marker of the old series was acknowledged after the backup. Its last value is still in the lookback beside its successor's.
+func TestASeriesWhoseMarkerARestoreHasLostPagesNobody(t *testing.T) {
+	s := newStory(t, `alert: Two, expr: 'count(leader == 1) > 1'`, `alert: Much, expr: 'sum(leader) > 1.5'`, `alert: Some, expr: 'sum(leader) * sum(load) > 0'`)
+	s.until(100, 5, `leader{instance="h",name="old"} 1`+"\n"+`load{instance="h"} 0`)
+	s.second += 30
+	for _, shard := range s.Shards {
+		shard.Restored(s.Now() + 30_000)
+	}
+	s.Jump(s.Now() + 30_000)
+	s.Restart()
+	s.until(250, 5, `leader{instance="h",name="new"} 1`+"\n"+`load{instance="h"} 0`)
+	s.until(600, 5, `leader{instance="h",name="new"} 1`+"\n"+`load{instance="h"} 1`)
+	wantTold(t, s.heard, "firing Some at 255")
+}

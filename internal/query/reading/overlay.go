@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/promql/function"
 	"vouch/internal/query/coverage"
+	"vouch/internal/roster/absence"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
@@ -148,6 +149,8 @@ func (f *Fleet) eachGap(reads batch.Span, visit func(rosterview.Absentee, roster
 		for _, m := range p.Missing {
 			if isBack(m) && m.From < m.To {
 				m.Span = m.Of.Span // Between two samples, it can be filled however long it is.
+			} else if mayHaveEnded(m) {
+				m.Span = m.Of.Span // It counts against no group, but its last value is in doubt.
 			}
 			if isRead(m, reads) {
 				visit(p, m)
@@ -180,6 +183,9 @@ func (f *Fleet) Late(reads batch.Span) (reached *batch.Span) {
 	return reached
 }
 
+// mayHaveEnded reports whether a restore has probably lost the stale markers of some series.
+func mayHaveEnded(m rosterview.Missing) bool { return m.Of != nil && m.Of.Reason == absence.Guessed }
+
 // isBack reports whether series have gone on after a gap.
 func isBack(m rosterview.Missing) bool { return !isOpen(m) && m.Of.Cause != rosterview.Overdue }
 
@@ -203,6 +209,9 @@ func (o *Overlay) addCarried(others []use, f *Fleet) (selectors [][]*labels.Matc
 	others = slices.DeleteFunc(slices.Clone(others), func(u use) bool { return u.marked })
 	f.eachGap(o.reads, func(p rosterview.Absentee, m rosterview.Missing) {
 		for _, u := range others {
+			if u.ranged && mayHaveEnded(m) { // A range has no lookback, so it shows nothing that is in doubt.
+				continue
+			}
 			u.selector.Missing(p.Catalog, m.Of, func(l labels.Labels) { o.carryFor(u, p, m, l) })
 		}
 	})

@@ -44,7 +44,7 @@ const (
 	Excused            // its sender has shown that it leaves such series out, so it counts only in the groups that its member no longer feeds
 	Finished           // its sender is a job that has finished, so it does not count against coverage
 	Lost               // a Gap that a restore has left. Its sender may have sent every sample
-	Guessed            // a Gap of one millisecond, whose stale marker format 7 made up after a restore
+	Guessed            // a Gap after a restore, whose series has probably ended. One of a millisecond has a stale marker that format 7 made up
 )
 
 // An Absence says that some of a producer's series lack samples for a time. It never changes once published.

@@ -64,7 +64,7 @@ func (in *Intake) leaveOut() {
 		if gap > s.usual(first)*3/2 && !drifts { // The exports before this one are missing, and may have had it.
 			in.noted.Add(s.missing(absence.Overdue, oldest), i)
 			if s.heardAt() < in.Restored { // They will never come, and its lookback shows an older value.
-				in.doubtLookback(i, batch.Span{From: oldest - 1, To: oldest})
+				in.noted.Add(lookbackAfter(batch.Span{From: oldest - 1, To: oldest}), i)
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"vouch/internal/promql/engine"
 	"vouch/internal/roster/absence"
 	"vouch/internal/wire/batch"
 )
@@ -22,7 +23,11 @@ func (v *review) endIfMarkerWasLost(i int32) bool {
 	}
 	lost := v.missingOf(i, absence.Gap, v.Restored)
 	v.noted.Add(lost, i)
-	v.doubtLookback(i, batch.Span{From: v.Restored, To: back})
+	doubt := lookbackAfter(batch.Span{From: v.Restored, To: back})
+	if s.last+engine.Lookback.Milliseconds() > v.Restored { // Its last value is still shown, and no alert may rest on that.
+		doubt.Reason = absence.Guessed
+	}
+	v.noted.Add(doubt, i)
 	v.setStatus(s, ended)
 	return true
 }
@@ -45,8 +50,8 @@ func (l *Lane) withoutExtras(gap absence.Extent, late []Sample) (onTurns []Sampl
 	return onTurns
 }
 
-// doubtLookback names a series for some time, and for as long after it as a sample would be read. That counts against no group.
-func (l *Lane) doubtLookback(i int32, span batch.Span) {
+// lookbackAfter names a series for some time, and for as long after it as a sample would be read. That counts against no group.
+func lookbackAfter(span batch.Span) absence.Extent {
 	span.To += endAfter
-	l.noted.Add(absence.Extent{Cause: absence.Gap, Span: span, Untimed: true}, i)
+	return absence.Extent{Cause: absence.Gap, Span: span, Untimed: true}
 }

@@ -21,6 +21,7 @@ Once the series is forgotten, it goes by label values. It can then also leave ou
 
 **Fix.** A guess may name a series, but never end or hide it. So no marker is written. The series is no longer waited for and counts against no group, its last value is shown for the rest of its lookback, and it is named meanwhile.
 That settles the conflict against the earlier reproduction, which wants a sum without a saved value that no sender has ended. After a fresh backup, a sum now has both a replaced series and its successor for up to five minutes, with a warning, as a Prometheus that had lost the marker would.
+A tester found that this made false pages: both readings of a rule kept the value, so `count(leader == 1) > 1` fired until the lookback ended. Readings now take the series as missing for instant selectors, so such an alert is unknown and keeps its state. `TestASeriesWhoseMarkerARestoreHasLostPagesNobody` has that.
 Remote read still leaves out the markers that format 7 wrote.
 
 **Test.** `TestNoGuessAfterARestoreChangesAValue` holds every answer to the saved samples, and to a warning wherever the lost ones would have changed it. `TestARestoreHidesNoSavedSample`, `TestARestoreEndsNoSeriesInTheTimeThatItLost` and `TestRemoteReadHasJustTheMarkersThatWereSentAroundARestore` have cases.
