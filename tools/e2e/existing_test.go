@@ -68,7 +68,8 @@ func exportByGRPC(t *testing.T, security credentials.TransportCredentials, flags
 		if len(instances) > 1 {
 			options = append(options, grpc.UseCompressor(gzip.Name))
 		}
-		reply, err := pmetricotlp.NewGRPCClient(conn).Export(metadata.AppendToOutgoingContext(t.Context(), "authorization", authorization), request, options...)
+		headers := append([]string{"authorization"}, strings.Split(authorization, "\n")...) // Further lines are names and values.
+		reply, err := pmetricotlp.NewGRPCClient(conn).Export(metadata.AppendToOutgoingContext(t.Context(), headers...), request, options...)
 		if err != nil {
 			return err.Error()
 		}
@@ -89,6 +90,9 @@ func (c shared) testGRPC(t *testing.T) {
 	c.await(t, "teams/zebra/read", "unheard_of # min_coverage=0", "a push that was too large")
 	c.await(t, "teams/ours/read", "unheard_of", `"absent_count":0`)
 	harness.Must(t, lacks(export(c.as(t, "teams/ours/write").authorization, "mine"), "PermissionDenied", "only team ours"))
+	tenant := c.as(t, "write").authorization + "\nx-scope-orgid\n"
+	harness.Must(t, lacks(export(tenant+"ours", "mine"), "PermissionDenied", "only team ours"))
+	harness.Must(t, lacks(export(tenant+"nobody", "mine"), "Unavailable", "knows no team"))
 }
 
 func TestAnExportByGRPCIsToBeSentAgainWhileTheClusterIsAway(t *testing.T) {

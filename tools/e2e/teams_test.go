@@ -121,6 +121,7 @@ func TestTeamsShareACluster(t *testing.T) {
 	t.Run("usage and drop", c.testDrop)
 	t.Run("rules sync", c.testSync)
 	t.Run("gRPC", c.testGRPC)
+	t.Run("X-Scope-OrgID", c.testTenants)
 	t.Run("limits", c.testLimits)
 	t.Run("a new selector", c.testNewSelector)
 }

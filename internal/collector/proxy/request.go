@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"vouch/internal/sched/share"
+	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
@@ -21,7 +22,7 @@ import (
 
 // Only these headers are passed on, so a client cannot pose as a server that forwards.
 var (
-	requestHeaders = []string{"Authorization", "Content-Type", "Accept-Encoding", batch.ClusterHeader, apiv1.TeamHeader,
+	requestHeaders = []string{"Authorization", "Content-Type", "Accept-Encoding", batch.ClusterHeader, apiv1.TeamHeader, access.TenantKey,
 		apiv1.AddressHeader, apiv1.AgentHeader, apiv1.UserHeader, apiv1.DashboardHeader, apiv1.PanelHeader}
 	replyHeaders = []string{"Content-Type", "Content-Encoding", "Content-Length", "Vary", "Retry-After", "Www-Authenticate", apiv1.CertificateHeader}
 )

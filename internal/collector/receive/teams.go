@@ -42,7 +42,7 @@ type pushingTeam struct {
 	checked map[uint64]bool // the fingerprints of pieces that have only its series
 }
 
-// teamOf returns the team whose token has sent a push, or nil for any other token. Its errors have the sender keep the samples.
+// teamOf returns the team whose token or header a push has, or nil. Its errors have the sender keep the samples.
 func (r *receiver) teamOf(ctx context.Context) (*pushingTeam, error) {
 	name := access.GrantOf(ctx).Team()
 	if name == "" {
@@ -56,7 +56,7 @@ func (r *receiver) teamOf(ctx context.Context) (*pushingTeam, error) {
 	}
 	found, known := r.teams.byName.Load(name)
 	if !known {
-		return nil, fmt.Errorf("nothing was taken: this gateway knows no team %q; an administrator makes it with `vouch teams set`", name)
+		return nil, fmt.Errorf("nothing was taken: this gateway knows no team %q; an administrator makes it with `vouch teams set`. If the header %s has named it, you may leave that out instead", name, apiv1.TenantHeader)
 	}
 	return found.(*pushingTeam), nil
 }
@@ -136,7 +136,7 @@ func (p *push) refuseOthersSeries(g *piece, t *pushingTeam, now int64) {
 		if p.isOwnInfo(&s) {
 			return true
 		} else if err == nil {
-			err = fmt.Errorf("this token writes only team %s's series, which match %s", t.Name, t.Selector)
+			err = fmt.Errorf("this sender writes only team %s's series, which match %s", t.Name, t.Selector)
 			p.refusals.forbidden = true
 			p.noteForeignUp(g, &s, set, t.Selector, now)
 		}

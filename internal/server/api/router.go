@@ -97,7 +97,7 @@ func (routes *router) findTeam(ctx context.Context, name string) (*team.Team, er
 	if t := b.Control.Policy().Team(name); t != nil {
 		return t, nil
 	}
-	return nil, call.Denied(http.StatusForbidden, fmt.Errorf("there is no team %.100q; an administrator makes it with `vouch teams set`", name))
+	return nil, call.Denied(http.StatusForbidden, fmt.Errorf("there is no team %.100q; an administrator makes it with `vouch teams set`. If the header %s has named it, you may leave that out instead", name, apiv1.TenantHeader))
 }
 
 // A visitWriter gives up the team's turn as the reply begins. A client that reads slowly must not keep it.

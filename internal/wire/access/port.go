@@ -99,6 +99,7 @@ func (p Port) Guard(next http.Handler, needs func(*http.Request) Role, refuse fu
 		if !known && conn.inTheWay() {
 			w.Header().Set("Connection", "close")
 		}
+		narrowed, tenantErr := forTenant(r, grant, need)
 		switch {
 		case errors.Is(err, errTimeUnknown) && need != Anyone:
 			w.Header().Set("Retry-After", "1")
@@ -108,8 +109,10 @@ func (p Port) Guard(next http.Handler, needs func(*http.Request) Role, refuse fu
 			refuse(w, withoutBody(w, r), http.StatusUnauthorized, err)
 		case !grant.Has(need):
 			refuse(w, withoutBody(w, r), http.StatusForbidden, fmt.Errorf("this is a %s token, and the request needs %s", grant.Role, credentialFor[need]))
+		case tenantErr != nil:
+			refuse(w, withoutBody(w, r), tenantStatus(need), tenantErr)
 		case known:
-			next.ServeHTTP(w, WithGrant(r, grant))
+			next.ServeHTTP(w, WithGrant(r, narrowed))
 		case need == Anyone:
 			next.ServeHTTP(w, WithGrant(withoutBody(w, r), grant))
 		default:

@@ -8,6 +8,9 @@ const TeamsPath = "/internal/v1/teams"
 // TeamHeader names the team as which a request is to be served. It can only narrow what the request's credentials allow.
 const TeamHeader = "Vouch-Team"
 
+// TenantHeader is what clients of Mimir, Cortex and Loki send. It names a team as TeamHeader does, and for a push too.
+const TenantHeader = "X-Scope-OrgID"
+
 // A Team is a name for the series that a selector matches, and its limits. A limit of zero is the default.
 type Team struct {
 	Name     string `json:"name"`
