@@ -35,6 +35,8 @@ const (
 	windowShare, slowSeries = 8, 10_000_000
 	// typicalLabels is the size of a series' labels where none has been seen.
 	typicalLabels = 256
+	// The stock engine has a window's histograms in a ring, which grows by doubling, and again in a list.
+	windowCopies = 3
 )
 
 // A shape bounds a node's result. It is in floats, because hostile sizes overflow integers.
@@ -44,6 +46,8 @@ type shape struct {
 	written        map[string]float64 // bytes of each value that was
 	// relabeling is the work of the calls of label_replace on its way. The stock engine goes from one to the next without a look at its context.
 	relabeling float64
+	bulk       bulk
+	histograms float64 // bytes, at all its steps
 }
 
 func (s *shape) add(l labels.Labels) {
@@ -53,7 +57,9 @@ func (s *shape) add(l labels.Labels) {
 	s.widest = max(s.widest, size)
 }
 
-func (s shape) bytes() float64 { return s.series*seriesBytes + s.labels + s.points*pointBytes }
+func (s shape) bytes() float64 {
+	return s.series*seriesBytes + s.labels + s.points*pointBytes + s.histograms
+}
 
 func (s shape) value(name string) float64 { return max(s.widest, s.written[name]) }
 
@@ -83,6 +89,7 @@ type estimate struct {
 
 	held, peak, work float64
 	unbroken         float64 // the most work that the stock engine does without a look at its context
+	inWindow         bool    // the next node is the selector of a range
 	slow             bool    // one series may take so long that the stock engine has to be able to stop within it
 }
 
@@ -110,7 +117,9 @@ func (e *estimate) cost() meter.Cost {
 
 // node leaves its result held, and gives back its operands.
 func (e *estimate) node(expr parser.Expr, g Grid) (out shape) {
-	before, steps := e.held, float64(max(0, g.Len()))
+	before, inWindow := e.held, e.inWindow
+	e.inWindow = false
+	steps := float64(max(0, g.Len()))
 	reserved := min(steps, reservedPoints)
 	switch n := expr.(type) {
 	case *parser.ParenExpr:
@@ -119,7 +128,10 @@ func (e *estimate) node(expr parser.Expr, g Grid) (out shape) {
 		return shape{}
 	case *parser.MatrixSelector:
 		e.slow = e.slow || steps*n.Range.Seconds() > slowSeries
-		return e.node(n.VectorSelector, g)
+		e.inWindow = true
+		out = e.node(n.VectorSelector, g)
+		e.hold(windowCopies * out.bulk.window)
+		return out
 	case *parser.SubqueryExpr:
 		inner := SubqueryGrid(g, n)
 		out = e.node(n.Expr, inner)
@@ -127,15 +139,21 @@ func (e *estimate) node(expr parser.Expr, g Grid) (out shape) {
 		e.work += out.series * steps * window / windowShare
 		e.slow = e.slow || steps*window > slowSeries
 		e.hold(2 * pointBytes * max(0, float64(inner.Len()))) // Its statistics, and one window.
+		e.hold(windowCopies * window * out.bulk.largest)
+		out.bulk = out.bulk.everywhere()
 		return out
 	case *parser.VectorSelector:
 		out = e.leaf(n)
+		if n.SkipHistogramBuckets {
+			out.bulk = out.bulk.withoutBuckets()
+		}
 		reserved = 0
 	case *parser.StepInvariantExpr:
 		if t := n.Expr.Type(); t == parser.ValueTypeMatrix || t == parser.ValueTypeString {
 			return e.node(n.Expr, Grid{g.Start, min(g.Start, g.End), g.Step})
 		}
 		out = e.node(n.Expr, Grid{g.Start, min(g.Start, g.End), g.Step})
+		out.bulk = out.bulk.everywhere()
 		reserved = 0
 	case *parser.UnaryExpr:
 		out = e.node(n.Expr, g)
@@ -154,6 +172,10 @@ func (e *estimate) node(expr parser.Expr, g Grid) (out shape) {
 		out = shape{series: 1}
 	}
 	out.points = max(min(out.series*steps, e.maxPoints), out.series*reserved)
+	out.histograms = out.bulk.mean * steps
+	if inWindow { // Only the function around it has steps.
+		out.histograms = 0
+	}
 	e.work += (out.series+stepWork)*steps + out.series*seriesWork + out.labels/64
 	e.hold(out.bytes())
 	e.held = before + out.bytes()
@@ -185,6 +207,7 @@ func binaryShape(b *parser.BinaryExpr, left, right shape) shape {
 		left, right = right, left
 	}
 	out := left
+	out.bulk = binaryBulk(b, left, right)
 	if b.Op == parser.LOR || m.FillValues.LHS != nil || m.FillValues.RHS != nil {
 		out.series = left.series + right.series
 		out.labels = left.labels + right.labels
@@ -227,6 +250,13 @@ func (e *estimate) aggregate(a *parser.AggregateExpr, g Grid) shape {
 		out.labels *= series / max(1, out.series)
 	}
 	out.series = series
+	switch a.Op {
+	case parser.SUM, parser.AVG:
+		out.bulk = out.bulk.inSeries(series)
+	case parser.LIMITK, parser.LIMIT_RATIO:
+	default:
+		out.bulk = bulk{}
+	}
 	if a.Op == parser.COUNT_VALUES {
 		out.write(literal(a.Param), numberBytes)
 	}
@@ -271,6 +301,9 @@ func (e *estimate) call(c *parser.Call, g Grid) (out shape) {
 		if t := arg.Type(); (t == parser.ValueTypeVector || t == parser.ValueTypeMatrix) && (i == 0 || !isInfo(c)) {
 			out = s
 		}
+	}
+	if givesOnlyFloats(c.Func.Name) {
+		out.bulk = bulk{}
 	}
 	switch c.Func.Name {
 	case "absent", "absent_over_time":
@@ -343,14 +376,19 @@ type runCost struct {
 	expr      parser.Expr
 	grid      Grid
 	maxPoints int
-	raw       map[**labels.Matcher]shape // by the address of a selector's first matcher
+	lookback  int64
+	raw       map[selectorKey]shape
+	err       error // why it cannot go on reading histograms
 	charged   meter.Cost
 	slow      bool
 	groups    map[*parser.AggregateExpr]int
 }
 
+// A selectorKey is the address of a selector's first matcher.
+type selectorKey **labels.Matcher
+
 // firstOf is nil for a view's selector whose only matchers the plan has lifted out.
-func firstOf(selector []*labels.Matcher) **labels.Matcher {
+func firstOf(selector []*labels.Matcher) selectorKey {
 	if len(selector) == 0 {
 		return nil
 	}
@@ -363,6 +401,9 @@ func (r *runCost) leaf(s *parser.VectorSelector) (found shape) {
 	}
 	for _, series := range s.Series {
 		found.add(series.Labels())
+		if weighed, is := series.(weighedSeries); is {
+			found.bulk = found.bulk.plus(weighed.bulk)
+		}
 	}
 	return found
 }
@@ -370,7 +411,10 @@ func (r *runCost) leaf(s *parser.VectorSelector) (found shape) {
 // raise charges what the bound has grown by.
 func (r *runCost) raise(ctx context.Context) error {
 	e := estimate{leaf: r.leaf, groups: r.groups, maxPoints: float64(r.maxPoints)}
-	e.node(r.expr, r.grid)
+	out := e.node(r.expr, r.grid)
+	if r.expr.Type() == parser.ValueTypeMatrix { // The samples themselves are the result.
+		e.hold(out.bulk.read)
+	}
 	if e.unbroken > maxUnbroken {
 		return meter.Exceeded("a label_replace or sort_by_label could take too long; simplify any regular expression, or give it fewer series or shorter labels")
 	}
@@ -385,10 +429,10 @@ func (r *runCost) raise(ctx context.Context) error {
 }
 
 // watch has a selector's series count once they have been listed.
-func (r *runCost) watch(ctx context.Context, set storage.SeriesSet, selector []*labels.Matcher) storage.SeriesSet {
-	return &meteredSet{SeriesSet: set, ended: func(found shape) error {
+func (r *runCost) watch(ctx context.Context, set storage.SeriesSet, hints *storage.SelectHints, selector []*labels.Matcher) storage.SeriesSet {
+	return &meteredSet{SeriesSet: set, scale: r.newScale(ctx, firstOf(selector), hints), ended: func(found shape) error {
 		if r.raw == nil {
-			r.raw = map[**labels.Matcher]shape{}
+			r.raw = map[selectorKey]shape{}
 		}
 		r.raw[firstOf(selector)] = found
 		return r.raise(ctx)
@@ -398,7 +442,8 @@ func (r *runCost) watch(ctx context.Context, set storage.SeriesSet, selector []*
 // A meteredSet reports its series when it ends, and then fails if the evaluation cannot afford them.
 type meteredSet struct {
 	storage.SeriesSet
-	at    storage.Series
+	scale *scale
+	slab  []seriesOnScale // its last is the current one
 	found shape
 	ended func(shape) error
 	err   error
@@ -406,8 +451,11 @@ type meteredSet struct {
 
 func (s *meteredSet) Next() bool {
 	if s.SeriesSet.Next() {
-		s.at = s.SeriesSet.At()
-		s.found.add(s.at.Labels())
+		if len(s.slab) == cap(s.slab) {
+			s.slab = make([]seriesOnScale, 0, min(1024, 1+2*cap(s.slab)))
+		}
+		s.slab = append(s.slab, seriesOnScale{s.SeriesSet.At(), s.scale})
+		s.found.add(s.At().Labels())
 		s.err = meter.DefaultLimit.Allows(meter.Cost{Bytes: int64(s.found.bytes())})
 		if s.err == nil {
 			return true
@@ -418,7 +466,7 @@ func (s *meteredSet) Next() bool {
 	return false
 }
 
-func (s *meteredSet) At() storage.Series { return s.at }
+func (s *meteredSet) At() storage.Series { return &s.slab[len(s.slab)-1] }
 func (s *meteredSet) Err() error         { return s.err }
 
 // Size is the memory that a result holds.

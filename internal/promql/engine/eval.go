@@ -295,16 +295,20 @@ func (ev *evaluation) evaluateOperand(agg *parser.AggregateExpr, g Grid) error {
 		})
 	}
 	if agg.Op == parser.COUNT_VALUES || g.Len() > manySteps {
-		if ev.groups == nil {
-			ev.groups = map[*parser.AggregateExpr]int{}
-		}
-		ev.groups[agg] = countGroups(agg, m)
+		ev.noteGroups(agg, countGroups(agg, m))
 	}
 	agg.Expr = standIn(filled(m, g), position)
 	if agg.Param == nil {
 		return nil
 	}
 	return ev.substitute(&agg.Param, g)
+}
+
+func (ev *evaluation) noteGroups(agg *parser.AggregateExpr, n int) {
+	if ev.groups == nil {
+		ev.groups = map[*parser.AggregateExpr]int{}
+	}
+	ev.groups[agg] = n
 }
 
 // standIn puts a placeholder in parentheses. They keep the position of what it replaces, for annotations,

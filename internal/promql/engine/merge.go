@@ -140,6 +140,7 @@ func addUp(kind summary.Kind, members [][]promql.FPoint, g Grid, block []summary
 // withHistograms lets the stock engine aggregate an operand that has histograms, and decide what to
 // drop and what to warn of. Its floats are then replaced with ours, and its histograms added up anew.
 func (ev *evaluation) withHistograms(agg *parser.AggregateExpr, floats promql.Matrix, groups []group, g Grid) (promql.Matrix, error) {
+	ev.noteGroups(agg, len(groups))
 	v, _, err := ev.run(agg, g)
 	if err != nil {
 		return nil, err

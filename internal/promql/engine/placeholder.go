@@ -32,6 +32,9 @@ func fill(placeholder *parser.VectorSelector, m promql.Matrix, g Grid) {
 		placeholder.Series[i] = promql.NewStorageSeries(promql.Series{
 			Metric: s.Metric, Floats: markGaps(s, g), Histograms: s.Histograms,
 		})
+		if len(s.Histograms) > 0 {
+			placeholder.Series[i] = weigh(placeholder.Series[i], s.Histograms, g)
+		}
 	}
 }
 
@@ -97,7 +100,7 @@ func (q *placeholderQuerier) Select(ctx context.Context, sorted bool, hints *sto
 		}
 		q.opened = opened
 	}
-	return q.cost.watch(ctx, q.opened.Select(ctx, sorted, hints, matchers...), matchers)
+	return q.cost.watch(ctx, q.opened.Select(ctx, sorted, hints, matchers...), hints, matchers)
 }
 
 func (q *placeholderQuerier) Close() error {

@@ -61,6 +61,10 @@ type scan struct {
 	samples    []promql.FPoint // of one series
 	points     []promql.FPoint // of all results, one after another
 	histograms []promql.HPoint // of one result
+
+	peak   meter.Peak // pays for those, and for the ones that they are made of
+	ctx    context.Context
+	unpaid error
 }
 
 var scans = sync.Pool{New: func() any { return &scan{windows: new(window.Call)} }}
@@ -128,6 +132,7 @@ func (s *scan) bind(call *parser.Call) {
 }
 
 func (s *scan) recycle() {
+	s.peak.Release()
 	*s = (scan{points: s.points, samples: s.samples, windows: s.windows})
 	if cap(s.points)+cap(s.samples) <= keptPoints {
 		scans.Put(s)
@@ -186,6 +191,10 @@ func (s *scan) each(ev *evaluation, visit func(promql.Series) (more bool, _ erro
 		return false, err
 	}
 	defer q.Close()
+	if s.aggregated {
+		s.ctx, s.windows.Payer = ev.ctx, s
+		defer func() { s.windows.Payer = nil }()
+	}
 	set := q.Select(ev.ctx, false, hints, s.selector.LabelMatchers...)
 	for it := chunkenc.Iterator(nil); set.Next(); {
 		if ev.in.Yield != nil {
@@ -243,7 +252,10 @@ func (s *scan) add(ctx context.Context, series storage.Series, it *chunkenc.Iter
 	offset := s.selector.Offset.Milliseconds()
 	s.histograms = nil
 	if stored, can := series.(Aggregator); can && s.aggregated {
-		if ok, err := stored.Aggregate(&s.windows.Series); ok || err != nil {
+		ok, err := stored.Aggregate(&s.windows.Series)
+		if s.unpaid != nil {
+			return false, s.unpaid
+		} else if ok || err != nil {
 			s.input[0].Metric = series.Labels()
 			s.points, s.histograms = s.windows.Slide(s.points, offset)
 			// Where the query needs no buckets, the stock engine finds a gauge's resets by its count alone.
@@ -260,6 +272,14 @@ func (s *scan) add(ctx context.Context, series storage.Series, it *chunkenc.Iter
 		err = s.slide(ctx, s.samples)
 	}
 	return onlyFloats, cmp.Or(err, (*it).Err())
+}
+
+// Affords makes room for the histograms that the aggregates of one series have, and for a result at each step.
+func (s *scan) Affords(all, largest int) bool {
+	if s.unpaid == nil {
+		s.unpaid = s.peak.Reach(s.ctx, int64(all+largest*s.grid.Len()))
+	}
+	return s.unpaid == nil
 }
 
 // makeRoom starts a new slab if the next series' points might not fit. Growing one would copy it, which

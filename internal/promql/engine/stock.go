@@ -49,7 +49,7 @@ func (ev *evaluation) run(expr parser.Expr, g Grid) (v parser.Value, recycle fun
 	if err := g.check(); err != nil {
 		return nil, nil, err
 	}
-	cost := &runCost{meter: ev.meter, expr: expr, grid: g, groups: ev.groups, maxPoints: ev.in.MaxSamples}
+	cost := &runCost{meter: ev.meter, expr: expr, grid: g, groups: ev.groups, maxPoints: ev.in.MaxSamples, lookback: cmp.Or(ev.in.Lookback, Lookback).Milliseconds()}
 	defer func() { ev.meter.Refund(cost.charged.Bytes) }()
 	if err := cost.raise(ev.ctx); err != nil {
 		return nil, nil, err
@@ -72,8 +72,8 @@ func (ev *evaluation) run(expr parser.Expr, g Grid) (v parser.Value, recycle fun
 
 	result := exec(ev.ctx, query)
 	ev.annotations.Merge(result.Warnings)
-	if result.Err != nil {
-		return nil, nil, result.Err
+	if err := cmp.Or(cost.err, result.Err); err != nil {
+		return nil, nil, err
 	}
 	if salted {
 		removeSalt(result.Value)

@@ -51,6 +51,9 @@ func (s *Series) AddHistograms(a *Aggregate, ends Ends) {
 	s.added = a.Last.T
 	s.histograms = true
 	if n == 0 || n != len(s.Aggregates) || a.First.T > s.open || !s.follows(s.Ends[n-1].Last, ends.First) {
+		if !s.affords(ends) {
+			s.irregular, ends = true, s.lastEndsOr(ends)
+		}
 		s.Ends = append(s.Ends, ends)
 		s.begin(a)
 		return
@@ -61,6 +64,23 @@ func (s *Series) AddHistograms(a *Aggregate, ends Ends) {
 	}
 	last.Last, last.Count, last.Resets, last.Changes = a.Last, last.Count+a.Count, last.Resets+a.Resets, last.Changes+a.Changes
 	s.Ends[n-1].Last = ends.Last
+}
+
+func (s *Series) affords(ends Ends) bool {
+	if s.Payer == nil {
+		return true
+	}
+	size := max(ends.First.Size(), ends.Last.Size())
+	s.endBytes, s.largestEnd = s.endBytes+2*size, max(s.largestEnd, size)
+	return s.Payer.Affords(s.endBytes, s.largestEnd)
+}
+
+// lastEndsOr stands in for ends that are not to be kept, since the source goes on to the end of its series.
+func (s *Series) lastEndsOr(ends Ends) Ends {
+	if n := len(s.Ends); n > 0 {
+		return s.Ends[n-1]
+	}
+	return ends
 }
 
 // follows reports whether two neighbours may be in one aggregate.

@@ -75,7 +75,13 @@ type Series struct {
 	Sums       []summary.State // of each aggregate, if they are needed
 	Ends       []Ends          // likewise, if they are of histograms
 
+	// Payer, if not nil, is asked before more Ends are kept. If it refuses, the series is not usable.
+	Payer interface {
+		Affords(allBytes, largest int) bool
+	}
+
 	histograms, irregular bool
+	endBytes, largestEnd  int // are counted only for a Payer
 
 	all     []Pane
 	panes   []Pane // those that are not yet past, less what is hidden
@@ -102,6 +108,7 @@ func (s *Series) Rewind() {
 	s.Ends = s.Ends[:0]
 	s.histograms = false
 	s.irregular = false
+	s.endBytes, s.largestEnd = 0, 0
 	s.through = math.MaxInt64 - 1
 	s.added = math.MinInt64
 	s.open = math.MinInt64

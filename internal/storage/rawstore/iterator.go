@@ -56,6 +56,9 @@ func (it *iterator) AppendFloats(dst []promql.FPoint) (_ []promql.FPoint, all bo
 	return append(dst, it.points.Floats...), len(it.points.Histograms) == 0
 }
 
+// HasHistograms implements engine.HistogramTeller.
+func (it *iterator) HasHistograms() bool { return len(it.points.Histograms) > 0 }
+
 func (it *iterator) At() (int64, float64) { return it.current.T, it.current.F }
 func (it *iterator) AtT() int64           { return it.current.T }
 func (*iterator) AtST() int64             { return 0 }

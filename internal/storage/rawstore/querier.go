@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/promql/window"
+	"vouch/internal/sched/meter"
 	"vouch/internal/storage/rawstore/bundle"
 	"vouch/internal/storage/rawstore/catalog"
 	"vouch/internal/wire/refusal"
@@ -46,6 +47,7 @@ type querier struct {
 	ahead      *seriesSet         // for which the read buffer was made
 	unused     bundle.Slots       // of the read buffer
 	aggregator *aggregator        // nil until it is needed
+	peak       meter.Peak         // pays for the histograms of one series
 }
 
 func (q *querier) Close() error {
@@ -54,6 +56,7 @@ func (q *querier) Close() error {
 	if q.readBuffer != nil {
 		readBuffers.Put(q.readBuffer)
 		q.readBuffer = nil
+		q.peak.Release()
 		if q.aggregator != nil {
 			q.aggregator.close()
 			aggregators.Put(q.aggregator)
@@ -75,7 +78,7 @@ func (q *querier) Select(ctx context.Context, sorted bool, hints *storage.Select
 	if sorted {
 		slices.SortFunc(found, func(a, b catalog.Series) int { return labels.Compare(a.Labels, b.Labels) })
 	}
-	set := &seriesSet{querier: q, found: found, series: make([]series, len(found)), at: -1}
+	set := &seriesSet{querier: q, ctx: ctx, found: found, series: make([]series, len(found)), at: -1}
 	for i := range found {
 		set.series[i] = series{set, i}
 	}
@@ -105,7 +108,7 @@ func (q *querier) take(set *seriesSet, i int, p *bundle.Points) error {
 	id, slot := bundle.Of(set.found[i].Ref)
 	if q.ahead != set || r.ID != id || !q.unused.Has(slot) {
 		q.ahead = nil
-		if err := q.readAhead(set.found[i:]); err != nil {
+		if err := q.readAhead(set.ctx, set.found[i:]); err != nil {
 			return err
 		}
 		q.ahead = set
@@ -117,7 +120,7 @@ func (q *querier) take(set *seriesSet, i int, p *bundle.Points) error {
 }
 
 // readAhead reads the first of some series, and as many as fit of those that follow in its bundle.
-func (q *querier) readAhead(series []catalog.Series) error {
+func (q *querier) readAhead(ctx context.Context, series []catalog.Series) error {
 	r := q.readBuffer
 	id, first := bundle.Of(series[0].Ref)
 	r.Start(id)
@@ -128,14 +131,15 @@ func (q *querier) readAhead(series []catalog.Series) error {
 		}
 		r.Want(slot, s.Span)
 	}
-	err := q.db.read(q.db.closing, r, func() error {
+	r.Check = func() error {
 		r.Shed(first, readAheadBytes)
 		if r.Points[first].Bytes() > mostSeriesBytes {
 			return errSeriesTooLong
 		}
-		return nil
-	})
-	return refuseIfDamaged(err)
+		return q.peak.Reach(ctx, 2*int64(r.Points[first].HistogramBytes())) // Its reader still has the series before.
+	}
+	defer func() { r.Check = nil }()
+	return refuseIfDamaged(q.db.read(q.db.closing, r, r.Check))
 }
 
 // refuseIfDamaged has the query go to another server. Any other error would count as the expression's own, and so as a rule's.
@@ -148,6 +152,7 @@ func refuseIfDamaged(err error) error {
 
 type seriesSet struct {
 	querier *querier
+	ctx     context.Context // has the meter
 	found   []catalog.Series
 	series  []series
 	at      int

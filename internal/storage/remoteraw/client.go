@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/sched/meter"
 	"vouch/internal/storage/shard"
 )
 
@@ -57,6 +58,10 @@ func (c *Client) Evaluate(ctx context.Context, shard int, e shard.Evaluation) (p
 	for i, s := range r.series {
 		if m[i], err = s.unpack(nil); err != nil {
 			return nil, nil, err
+		} else if bytes := histogramBytes(m[i]); bytes > 0 { // They are many times as large as the reply that had them.
+			if err := meter.Charge(ctx, meter.Cost{Bytes: bytes}); err != nil {
+				return nil, nil, err
+			}
 		}
 	}
 	var annos annotations.Annotations
@@ -83,6 +88,7 @@ type querier struct {
 	room    room
 	selects sync.WaitGroup
 	cancels []context.CancelFunc
+	peak    meter.Peak // pays for the histograms of the series that is being read
 }
 
 func (q *querier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
@@ -99,7 +105,7 @@ func (q *querier) Select(ctx context.Context, sorted bool, hints *storage.Select
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	q.cancels = append(q.cancels, cancel)
-	set := &seriesSet{arrived: make(chan struct{})}
+	set := &seriesSet{arrived: make(chan struct{}), ctx: ctx, peak: &q.peak}
 	q.selects.Go(func() {
 		defer close(set.arrived)
 		var r *reply
@@ -139,6 +145,7 @@ func (q *querier) Close() error {
 	}
 	q.selects.Wait()
 	q.room.vacate()
+	q.peak.Release()
 	return nil
 }
 
@@ -147,6 +154,9 @@ type seriesSet struct {
 	at      *packedSeries
 	rest    []*packedSeries
 	err     error
+
+	ctx  context.Context
+	peak *meter.Peak
 }
 
 func (s *seriesSet) Next() bool {
@@ -155,6 +165,7 @@ func (s *seriesSet) Next() bool {
 		return false
 	}
 	s.at = s.rest[0]
+	s.at.payer = s
 	s.rest = s.rest[1:]
 	return true
 }

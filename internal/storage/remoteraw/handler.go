@@ -152,11 +152,13 @@ func sendLabels(set storage.SeriesSet, limit int, out *replyWriter) error {
 func sendSamples(ctx context.Context, set storage.SeriesSet, out *replyWriter) error {
 	var it chunkenc.Iterator
 	var s promql.Series
+	var peak meter.Peak
+	defer peak.Release()
 	for set.Next() {
 		series := set.At()
 		it = series.Iterator(it)
 		s = engine.AppendSamples(promql.Series{Metric: series.Labels(), Floats: s.Floats[:0]}, it)
-		if err := cmp.Or(it.Err(), ctx.Err()); err != nil {
+		if err := cmp.Or(it.Err(), ctx.Err(), peak.Reach(ctx, 2*histogramBytes(s))); err != nil {
 			return err
 		}
 		if err := out.sendSeries(s); err != nil {

@@ -63,6 +63,7 @@ func appendField(dst []byte, fill func([]byte) []byte) []byte {
 type packedSeries struct {
 	labels  labels.Labels
 	samples []byte
+	payer   *seriesSet // nil unless it is one of a select
 }
 
 func decodeSeries(data []byte, builder *labels.ScratchBuilder) (*packedSeries, error) {
@@ -74,7 +75,7 @@ func decodeSeries(data []byte, builder *labels.ScratchBuilder) (*packedSeries, e
 	if !d.Require(pairs.Err() == nil && len(data)-d.Len() < maxLabels) {
 		return nil, errDamaged
 	}
-	return &packedSeries{builder.Labels(), d.Rest()}, nil
+	return &packedSeries{labels: builder.Labels(), samples: d.Rest()}, nil
 }
 
 // maxLabels is the length of a label at which Prometheus's builder panics.
@@ -124,12 +125,22 @@ func (s *packedSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 	}
 	var series promql.Series
 	series, it.err = s.unpack(it.floats[:0])
+	if it.err == nil && s.payer != nil { // Its owner has afforded it, so it is not too large to decode first.
+		it.err = s.payer.peak.Reach(s.payer.ctx, histogramBytes(series))
+	}
 	if it.err != nil {
 		series = promql.Series{}
 	}
 	it.mixed = len(series.Histograms) > 0
 	it.floats, it.Iterator = series.Floats, promql.NewStorageSeries(series).Iterator(it.Iterator)
 	return it
+}
+
+func histogramBytes(s promql.Series) (bytes int64) {
+	for _, p := range s.Histograms {
+		bytes += int64(p.H.Size())
+	}
+	return bytes
 }
 
 // unpacked iterates over one series, and keeps its memory for the next.
@@ -144,5 +155,8 @@ type unpacked struct {
 func (it *unpacked) AppendFloats(dst []promql.FPoint) (_ []promql.FPoint, all bool) {
 	return append(dst, it.floats...), !it.mixed
 }
+
+// HasHistograms implements engine.HistogramTeller.
+func (it *unpacked) HasHistograms() bool { return it.mixed }
 
 func (it *unpacked) Err() error { return it.err }

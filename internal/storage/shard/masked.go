@@ -167,6 +167,9 @@ func (it *maskedIterator) AppendFloats(dst []promql.FPoint) (_ []promql.FPoint, 
 	return dst[:start+len(points)], all
 }
 
+// HasHistograms implements engine.HistogramTeller.
+func (it *maskedIterator) HasHistograms() bool { return engine.MayHaveHistograms(it.Iterator) }
+
 // AtFloatHistogram takes back a hint that there was no reset since a sample that the reader has not seen.
 func (it *maskedIterator) AtFloatHistogram(into *histogram.FloatHistogram) (int64, *histogram.FloatHistogram) {
 	t, h := it.Iterator.AtFloatHistogram(into)

@@ -98,6 +98,17 @@ type ReadBuffer struct {
 	Points    [Size]Points
 	LostSpans []LostSpan // what a source should have added, and could not
 	Buffer    []byte     // for a source's own use
+	// Check, if not nil, may shed series, or stop the read. Sources call it after every few histograms, which are large.
+	Check func() error
+}
+
+// StillWants calls Check, and reports whether a slot is then to be read on.
+func (r *ReadBuffer) StillWants(slot int) (bool, error) {
+	if r.Check == nil {
+		return true, nil
+	}
+	err := r.Check()
+	return err == nil && r.Wanted.Has(slot), err
 }
 
 // A LostSpan is a time for which some of a series' samples may be missing, because a file is damaged.
@@ -207,6 +218,9 @@ func (p *Points) Len() int { return len(p.Floats) + len(p.Histograms) }
 
 // Bytes is about the memory that the points take.
 func (p *Points) Bytes() int { return 16*p.Len() + p.histogramBytes }
+
+// HistogramBytes is the part of that which is not in a float too.
+func (p *Points) HistogramBytes() int { return p.histogramBytes }
 
 // Span bounds the points, which must be in order.
 func (p *Points) Span() Span {

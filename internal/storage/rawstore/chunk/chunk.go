@@ -117,6 +117,11 @@ type Decoder struct {
 
 // Decode adds the samples within a span to p.
 func (d *Decoder) Decode(p *bundle.Points, data []byte, base int64, within bundle.Span) error {
+	return d.DecodeWhile(p, data, base, within, func() bool { return true })
+}
+
+// DecodeWhile is Decode, but asks after each chunk of histograms whether to go on.
+func (d *Decoder) DecodeWhile(p *bundle.Points, data []byte, base int64, within bundle.Span, more func() bool) error {
 	for r := codec.NewDecoder(data); r.Len() > 0; {
 		h, body := readHeader(&r, base)
 		ok := r.Err() == nil
@@ -128,7 +133,9 @@ func (d *Decoder) Decode(p *bundle.Points, data []byte, base int64, within bundl
 			inner.Bytes()
 			r, base = codec.NewDecoder(data[len(data)-r.Len()-inner.Len():]), h.span.First
 		case h.kind == histograms:
-			ok = decodeHistograms(p, body, within)
+			if ok = decodeHistograms(p, body, within); ok && !more() {
+				return nil
+			}
 		default:
 			ok = d.floats(p, h, body, within)
 		}

@@ -232,9 +232,17 @@ func (h *Head) Read(r *bundle.ReadBuffer) error {
 	for i := range runs {
 		runs[i].read(r, wanted, slabs)
 	}
+	const checkEvery = 64
 	for _, s := range c.histograms {
-		if _, slot := bundle.Of(s.Ref); wanted.Has(slot) && r.Spans[slot].HasHistogram(s.T) {
-			r.Points[slot].AddHistogram(s.T, s.H.Copy())
+		_, slot := bundle.Of(s.Ref)
+		if !(wanted & r.Wanted).Has(slot) || !r.Spans[slot].HasHistogram(s.T) {
+			continue
+		}
+		r.Points[slot].AddHistogram(s.T, s.H.Copy())
+		if len(r.Points[slot].Histograms)%checkEvery == 0 {
+			if _, err := r.StillWants(slot); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

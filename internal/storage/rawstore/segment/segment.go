@@ -142,18 +142,26 @@ func (s *Segment) Read(r *bundle.ReadBuffer) error {
 		return err
 	}
 	var decoder chunk.Decoder
-	for ; len(rest) > 0; rest = rest[1:] {
+	var stopped error
+	for ; len(rest) > 0 && stopped == nil; rest = rest[1:] {
 		slot := rest[0].slot
+		if !r.Wanted.Has(slot) { // It has been shed.
+			continue
+		}
+		more := func() (wanted bool) {
+			wanted, stopped = r.StillWants(slot)
+			return wanted
+		}
 		data, err := w.series(rest)
 		if isDamage(err) {
 			r.MissFor(1<<slot, p.Span, Unreadable(err))
 		} else if err != nil {
 			return err
-		} else if err := decoder.Decode(&r.Points[slot], data, s.base, r.Spans[slot]); err != nil {
+		} else if err := decoder.DecodeWhile(&r.Points[slot], data, s.base, r.Spans[slot], more); err != nil {
 			return fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
 	}
-	return nil
+	return stopped
 }
 
 // isDamage tells bytes that are wrong, unreadable or gone from a passing trouble.
