@@ -283,3 +283,24 @@ func TestASenderOfRecordedSeriesThatGoesDarkMutesNoPage(t *testing.T) {
 	s.until(90, 5, `up{instance="h",depot="d"} 1`+"\n"+`x{instance="h",depot="d"} 50`)
 	wantTold(t, s.heard, "firing High d at 65", "firing Total at 65")
 }
+
+// Counting series reads none of their samples.
+func TestOwnSeriesDoNotCountBeforeTheyExisted(t *testing.T) {
+	d := newDesk(t, epoch)
+	d.load("rules", `groups: [{name: g, rules: [{alert: A, expr: x > 0}]}]`)
+	for range 4 {
+		d.Advance(15 * time.Second)
+		d.Push(querytest.Series(t, d.Now(), 0, `x{instance="h"} 1`)...)
+		d.catchUp()
+	}
+	for _, selector := range []string{`ALERTS`, `{__name__=~"A.+"}`, `{__name__=~".+",alertname="A"}`} {
+		for end, want := range map[int64]bool{d.Now(): true, epoch - 3600_000: false} {
+			matchers := must(engine.ParseSelector(selector))
+			q := must(must(d.Engine.Samples(t.Context(), matchers, end-300_000, end)).Querier(end-300_000, end))
+			if got := q.Select(t.Context(), false, nil, matchers...).Next(); got != want {
+				t.Errorf("%s has a series %d ms ago: %t", selector, d.Now()-end, got)
+			}
+			q.Close()
+		}
+	}
+}

@@ -68,11 +68,13 @@ type timelineSet struct {
 }
 
 func (s *timelineSet) Next() bool {
-	if len(s.rest) == 0 {
-		return false
+	for len(s.rest) > 0 {
+		// Whoever counts series reads no samples. A stale marker at mint follows a value just before it.
+		if s.at, s.rest = s.rest[0], s.rest[1:]; s.at.Overlaps(s.mint-1, s.maxt) {
+			return true
+		}
 	}
-	s.at, s.rest = s.rest[0], s.rest[1:]
-	return true
+	return false
 }
 
 // At makes a series' samples only when the engine comes to it.
