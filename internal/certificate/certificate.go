@@ -58,8 +58,16 @@ var NoError = Bound{Kind: None, Confidence: 1}
 type Producers struct {
 	Required    int      `json:"required"`
 	Repaired    int      `json:"repaired"`
+	Evidence    Grades   `json:"evidence"`
 	AbsentCount int      `json:"absent_count"`
 	Absent      []Absent `json:"absent"`
+}
+
+// Grades divides the required producers by the grounds on which they count as complete.
+type Grades struct {
+	Attested int `json:"attested"`
+	Scraped  int `json:"scraped"`
+	Inferred int `json:"inferred"`
 }
 
 // Absent names a producer whose samples are in the answer only up to Through.

@@ -128,11 +128,19 @@ func checkComplete(e *Evidence) *refusal.Error {
 	case !e.Rosters.some():
 		return unproven("it knows every producer")
 	case e.Blank:
-		return refusal.New(refusal.Incomplete, "every group is withheld, because too many of its producers are absent; see who in the certificate, or lower min_coverage")
+		return refusal.New(refusal.Incomplete, "%s; see who in the certificate, or lower min_coverage", e.WhyBlank())
 	case slices.ContainsFunc(e.Parts, func(p Part) bool { return p.Failed }):
 		return refusal.New(refusal.Incomplete, "the query fails on some producer's samples; use source=auto to see how").ForGood()
 	}
 	return nil
+}
+
+// WhyBlank begins the refusal of an answer of which nothing is left.
+func (e *Evidence) WhyBlank() string {
+	if e.Emptied {
+		return "the answer would be empty, but too many of its producers are absent to be sure of that"
+	}
+	return "every group is withheld, because too many of its producers are absent"
 }
 
 // Stale is the check that is made before any sample is read: the raw store lacks what summaries lack.

@@ -19,7 +19,8 @@ type Evidence struct {
 	Rosters   ShardCount
 	Watermark int64
 	Missing   int  // producers that could match, and lack samples
-	Blank     bool // every group is withheld at every step
+	Blank     bool // every group is withheld at every step,
+	Emptied   bool // or else no result is left, and too many producers are missing to say that there is none
 
 	// Where the steps of a summary answer come from.
 	Steps     int // in the answer

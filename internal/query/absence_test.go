@@ -133,11 +133,11 @@ func TestAProberDoesNotVouchForADeadHostsCollector(t *testing.T) {
 	s.want(`sum(x)`, 60, "1")
 	delete(s.senders, "own")
 	s.until(600) // It is not taken to have ended.
-	s.want(`sum(x)`, 60, `1; a absent {job="node"}`)
+	s.want(`sum(x)`, 60, "1")
 	s.want(`sum(x) or vector(0)`, 600, `incomplete; a absent {job="node"}`)
 	s.want(`probe`, 600, "1")
 	s.until(1000)
-	s.want(`sum(x)`, 1000, `0 series; a down {job="node"}`)
+	s.want(`sum(x)`, 1000, `incomplete; a down {job="node"}`)
 }
 
 func TestAStalledQueueIsNamedUntilItsSamplesArrive(t *testing.T) {
@@ -411,12 +411,12 @@ func TestTheThreeTimesCanBeSetByLabel(t *testing.T) {
 	s.until(60)
 	clear(s.senders)
 	s.until(90)
-	s.want(`count(x)`, 60, "3; b absent; c absent")
+	s.want(`count(x)`, 61, "3; b absent; c absent") // An answer about no later time than their last samples would name nobody.
 	s.Restart()
 	s.until(130)
-	s.want(`count(x)`, 60, "3; a absent; b down; c absent")
+	s.want(`count(x)`, 61, "3; a absent; b down; c absent")
 	s.until(190)
-	s.want(`count(x)`, 60, "3; a absent; c absent")
+	s.want(`count(x)`, 61, "3; a absent; c absent")
 }
 
 func TestManyGapsAreMergedAndNoneIsLost(t *testing.T) {

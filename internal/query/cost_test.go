@@ -15,7 +15,7 @@ func TestABurstThatStoppedCostsOnlyItsOwnSamples(t *testing.T) {
 	for i := range 50 {
 		r.Push(querytest.Series(t, epoch-20*60*minute, time.Millisecond, fmt.Sprintf(`x{instance="h%d"} 1x9`, i))...)
 	}
-	a, err := question{r, `sum(count_over_time(x[1d]))`, epoch, nil}.ask(certificate.Exact)
+	a, err := question{r, `sum(count_over_time(x[1d]))`, epoch, []querytest.Option{querytest.MinCoverage(0)}}.ask(certificate.Exact)
 	if err != nil || values(a) != "{} 500" {
 		t.Errorf("got %q, %v; want 500", values(a), err)
 	}

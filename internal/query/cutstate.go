@@ -12,6 +12,8 @@ import (
 	"vouch/internal/promql/summary"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/cut"
+	"vouch/internal/query/results"
+	"vouch/internal/roster/evidence"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
@@ -251,10 +253,12 @@ func (a *attempt) certify() *refusal.Error {
 	r := a.completeness
 	source := a.evidence.Source
 	a.narrow()
+	watermark := min(a.evidence.Watermark, a.spareLater())
 	given := a.cut
 	given.Ceiling = a.evidence.Watermark
-	c.Source, c.Cut, c.Watermark, c.Error = source, given.String(), certificate.Seconds(a.evidence.Watermark), a.evidence.Bound
+	c.Source, c.Cut, c.Watermark, c.Error = source, given.String(), certificate.Seconds(watermark), a.evidence.Bound
 	c.Producers = certificate.Producers{Required: r.Required, AbsentCount: a.evidence.Missing}
+	c.Producers.Evidence = certificate.Grades{Attested: r.Graded[evidence.Attested], Scraped: r.Graded[evidence.Scraped], Inferred: r.Graded[evidence.Inferred]}
 	if grade, found := r.Grade(); found {
 		c.Evidence = grade.String()
 	}
@@ -266,11 +270,26 @@ func (a *attempt) certify() *refusal.Error {
 		c.Producers.Absent = nil
 		return a.expired(r.Err).(*refusal.Error)
 	}
-	c.WithheldCount, c.Withheld = len(a.withheld), a.withheld[:a.listed(len(a.withheld))].ForCertificate()
+	withheld := results.Withholding(coverage.ForPeople(a.withheld, a.grid.Step))
+	c.WithheldCount, c.Withheld = len(withheld), withheld[:a.listed(len(withheld))].ForCertificate()
 	checks, failure := a.evidence.Verify(make([]certificate.Check, 0, 7))
 	c.Checks = checks
 	a.describeMissing(failure)
 	return failure
+}
+
+// spareLater takes off the certificate the producers that went only after the times that the request is about. It returns how far
+// they are complete. The watermark must then be no later, since it vouches for everybody who is not named.
+func (a *attempt) spareLater() int64 {
+	isRule := a.inReading() || a.nested || a.req.rule != nil // Those go on from the watermark to their next steps.
+	if a.evidence.Missing == 0 || isRule {
+		return batch.Forever
+	}
+	whole := a.completeness.EndAt(max(1, a.req.Grid.End, a.reads(a.req.Grid).To))
+	if whole != batch.Forever {
+		a.evidence.Missing = a.completeness.Count()
+	}
+	return whole
 }
 
 func (a *cutState) listAbsent() []certificate.Absent {

@@ -16,6 +16,6 @@ func (a *attempt) describeMissing(failure *refusal.Error) {
 		a.missingGroup = a.query.selectorState.Wording.Group(a.completeness, c.Producers, withheld, &a.wordingBudget, a.now)
 	}
 	if withheld {
-		failure.Message = wording.Withheld(a.missingGroup, c.Names(), a.quoted, a.now)
+		failure.Message = wording.Withheld(a.evidence.WhyBlank(), a.missingGroup, c.Names(), a.quoted, a.now)
 	}
 }

@@ -116,7 +116,7 @@ func TestNothingIsWithheldBeforeAProducersFirstSample(t *testing.T) {
 	}
 	s.Send(spooled)
 	s.until(130)
-	s.want(`sum(x)`, 50, "1; a absent")
+	s.want(`sum(x)`, 50, "1")
 }
 
 func TestNoStepIsCleanBetweenTwoRefusalsOfASlowerStream(t *testing.T) {

@@ -224,8 +224,12 @@ func (a *cutState) withheldOf(v *recording.View, least float64) (_ []coverage.Wi
 	if a.req.AwaitsSince != 0 {
 		v.JudgeAnew()
 	}
+	return v.Withheld(a.cfg.ProducerLabel, a.judgeBy(least))
+}
+
+func (a *cutState) judgeBy(least float64) recording.Judge {
 	cache := &a.query.selectorState.Coverage
-	return v.Withheld(a.cfg.ProducerLabel, func(rule *coverage.Rule, g engine.Grid) ([]coverage.Withheld, bool) {
+	return func(rule *coverage.Rule, g engine.Grid) ([]coverage.Withheld, bool) {
 		switch {
 		case a.evidence.Missing == 0:
 			return nil, false
@@ -233,7 +237,7 @@ func (a *cutState) withheldOf(v *recording.View, least float64) (_ []coverage.Wi
 			return rule.FallingShort(cache, a.excused(), least, g), false
 		}
 		return rule.Withhold(cache, a.completeness, least, g)
-	})
+	}
 }
 
 // certifyPinned adds to the certificate who was absent from the pinned steps that were read.

@@ -235,8 +235,9 @@ func (a *attempt) answerWith(m *resultsCache, r results.Result) {
 		return
 	}
 	blank := a.decideCoverage()
-	data, empty := m.AppendData(a.req.Encode, g, &a.withheld)
-	a.answer.Data, a.evidence.Blank = data, empty && blank
+	data, rest := m.AppendData(a.req.Encode, g, &a.withheld)
+	a.answer.Data = data
+	a.judgeRest(rest, blank)
 }
 
 func (a *attempt) empty(m *resultsCache) {

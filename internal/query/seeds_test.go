@@ -133,7 +133,7 @@ func TestAnAbsentProducersSeriesAreCompleteEachAsFarAsItCame(t *testing.T) {
 	s.until(70)
 	delete(s.senders, "a")
 	s.until(100)
-	s.want(`sum(x)`, 70, "1; a absent")
+	s.want(`sum(x)`, 70, "1")
 	s.want(`sum(y)`, 70, "incomplete; a absent")
 }
 
@@ -149,7 +149,7 @@ func TestACollectorThatNeverSealedWithholdsNoEarlierStep(t *testing.T) {
 	}
 	s.Send(spooled)
 	s.until(110)
-	s.want(`sum(x)`, 50, "1; a absent")
+	s.want(`sum(x)`, 50, "1")
 	s.want(`sum(x)`, 80, "incomplete; a absent")
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/coverage"
+	"vouch/internal/query/results"
 	"vouch/internal/query/wording"
 	"vouch/internal/wire/promjson"
 )
@@ -54,11 +55,29 @@ func (a *attempt) finish(value parser.Value) {
 	if blank && a.req.isClients() {
 		a.quoted = wording.Quote(value)
 	}
-	value, empty := a.withheld.From(value, a.grid)
-	a.evidence.Blank = empty && blank || value == nil
+	value, rest := a.withheld.From(value, a.grid)
+	a.judgeRest(rest, blank || value == nil)
 	if !a.evidence.Blank {
 		a.deliver(value)
 	}
+}
+
+// judgeRest decides whether what withholding has left is a refusal. blank is from decideCoverage.
+// An empty answer says that nothing matches, so it needs as many of all its producers as a max would.
+// So does the mere zero of `sum by (queue) (x) > 100 or vector(0)`, which no withheld group has the labels of.
+func (a *attempt) judgeRest(rest results.Rest, blank bool) {
+	hasConstant := func() bool { return a.coverageRule().HasConstant() || a.query.rules.HasConstant() }
+	allWithheld := rest == results.Nothing && blank
+	saysNone := len(a.withheld) > 0 && (rest == results.Nothing || rest == results.OnlyBare && hasConstant())
+	a.evidence.Emptied = !allWithheld && saysNone && a.lacksAsOne(a.req.MinCoverage)
+	a.evidence.Blank = allWithheld || a.evidence.Emptied
+}
+
+func (a *attempt) lacksAsOne(least float64) bool {
+	if a.view != nil {
+		return a.view.LacksAsOne(a.cfg.ProducerLabel, a.judgeBy(least))
+	}
+	return a.coverageRule().LacksAsOne(&a.query.selectorState.Coverage, a.completeness, least, a.grid)
 }
 
 func (a *attempt) deliver(value parser.Value) {

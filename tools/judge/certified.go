@@ -395,11 +395,22 @@ func (f *Fleet) checkCoverage(a *Answer, q Query, got Result, s scope, through m
 	if len(through) == 0 {
 		return Verdict{Name: right}
 	}
+	if len(got.values) == 0 && len(c.Withheld) > 0 && len(parser.ExtractSelectors(root)) == 1 && !strings.Contains(q.Expr, "@") {
+		isHeard := func(stop Millis) bool {
+			return stop+f.interval > newestRead(root, q.Start) || (q.End-stop).Duration() >= lookback
+		}
+		if missing := len(slices.DeleteFunc(f.heldAgainst(s.hosts, through, a.Done), isHeard)); missing > 0 && !covered(len(s.hosts)-missing, missing, least) {
+			return wrong("empty, not refused", "it lacks %d of %d producers", missing, len(s.hosts))
+		}
+	}
 	times := map[string][]Millis{}
 	for p := range got.values {
 		times[p.series] = append(times[p.series], p.t)
 	}
 	for series, l := range got.labels {
+		if top := picksOne(root); top != nil {
+			l = l.MatchLabels(!top.Without, top.Grouping...)
+		}
 		if l.Has("instance") || l.IsEmpty() && f.addsAConstant(root) {
 			continue
 		}
@@ -428,6 +439,18 @@ func (f *Fleet) checkCoverage(a *Answer, q Query, got Result, s scope, through m
 		}
 	}
 	return Verdict{Name: right}
+}
+
+// picksOne returns an expression's first aggregation if that is topk(1, ...) or bottomk(1, ...), which are judged as max is.
+func picksOne(node parser.Node) *parser.AggregateExpr {
+	if a, ok := node.(*parser.AggregateExpr); ok {
+		if k, ok := unwrap(a.Param).(*parser.NumberLiteral); ok && k.Val == 1 && (a.Op == parser.TOPK || a.Op == parser.BOTTOMK) {
+			return a
+		}
+	} else if children := parser.Children(node); len(children) > 0 {
+		return picksOne(children[0])
+	}
+	return nil
 }
 
 // sides returns a function that divides a group's hosts by operand, since each is judged on its own. A host

@@ -173,7 +173,7 @@ func TestADisturbedHostIsNamedOnlyForWhatItLacks(t *testing.T) {
 	const needless = "is said to have a gap, but lacks nothing"
 	for seed, symptom := range map[uint64]string{
 		40000036: needless, 40000096: needless, 40000310: needless, 40000339: needless, 40000688: needless,
-		7700841: "at 4:48.745: the watermark", 7700901: "is called absent, but is on time",
+		7700841: "at 4:48.745: the watermark",
 	} {
 		_, err := runSeed(t, seed)
 		if err != nil {
@@ -189,7 +189,7 @@ func TestTheOracleAllowsForRefusedSamplesAndRetiredCollectors(t *testing.T) {
 	passes(t, 7701165, 7701214, 40000044, 40000458, 40000543)
 }
 
-func TestADisturbedHostThatLacksNothingIsNotNamed(t *testing.T) { passes(t, 40000328) }
+func TestADisturbedHostThatLacksNothingIsNotNamed(t *testing.T) { passes(t, 40000328, 7700901) }
 
 func TestAStraySampleInALaterGapNamesNobody(t *testing.T) { passes(t, 17700090) }
 
@@ -206,9 +206,8 @@ func TestWhatIsForgottenLaterChangesNoAnswerAtACut(t *testing.T) { passes(t, 770
 // The oracle knows what happened, and the cluster only what was sent. So these seeds end at a limit of docs/known-issues.md, and at nothing else.
 func TestSeedsThatEndAtALimit(t *testing.T) {
 	for seed, symptom := range map[uint64]string{
-		16001244: "at 4:49.760: host-3 is said to have a gap",             // a stray sample halves a first gap
-		29000091: `instance="host-1"} 1800000315000}: shown is false`,     // likewise
-		16005350: "at 68:10.499: host-2 is required, but has sealed only", // pauses that are alike pass for an interval
+		16001244: "at 4:49.760: host-3 is said to have a gap",         // a stray sample halves a first gap
+		29000091: `instance="host-1"} 1800000315000}: shown is false`, // likewise
 	} {
 		_, err := runSeed(t, seed)
 		endsWith(t, seed, err, symptom)

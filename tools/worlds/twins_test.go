@@ -77,7 +77,9 @@ func TestAFailingPushgatewayThatAPairHasRemovedIsNamedNoMore(t *testing.T) {
 func TestAHostIsNotNamedForAReplicaThatIsFarBehind(t *testing.T) {
 	const entry = "a-far-late-replica-names-its-host"
 	failsOnlyAs(t, entry, check.NamedWhole, "replica:fr,lag=1000 replica:oo,phase=3")
-	failsOnlyAs(t, entry, check.NamedWhole, "replica:do,lag=2000 replica:oo,phase=3,lag=1100")
+	if _, _, failures := judge(t, "replica:do,lag=2000 replica:oo,phase=3,lag=1100"); failures != nil {
+		t.Error(failures)
+	}
 	failsOnlyAs(t, entry, check.NamedGone, "replica:rr,lag=1000 replica:er,phase=7")
 	failsOnlyAs(t, entry, check.NamedWhole, "collector:of,lag=25 replica:oo,phase=7 delete=85 upto=200 counter=1")
 }

@@ -29,6 +29,7 @@ type class struct {
 	aside    int // members, counted or not, that are in a timeline instead
 	young    int // members that are not complete at some steps, since they began later
 	lacking  int // absentees that are missing at some step
+	down     int // outages; see down.go
 	timeline timeline
 	counts   bool // its groups have it among their classes. Otherwise it only stands for those groups
 }

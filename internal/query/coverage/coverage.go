@@ -23,6 +23,8 @@ type Withheld struct {
 	Bare bool
 	// Shard narrows it to the results of that shard's producers.
 	Shard Shard
+	// Down says that no producer counts against the group any longer, but that it has none left.
+	Down bool `json:",omitempty"`
 
 	shortfalls []shortfall // its steps that forgotten series may make good
 }
@@ -40,7 +42,8 @@ type Rule struct {
 	expr          parser.Expr
 	producerLabel string
 	operands      map[parser.Expr]*operand
-	countsValues  bool // some operand is a count_values
+	countsValues  bool     // some operand is a count_values
+	merged        sync.Map // *operand by mergedKey, for the aggregations of asone.go
 }
 
 // NewRule analyses an expression in which durations and @ are resolved.
@@ -59,6 +62,25 @@ func NewRule(expr parser.Expr, producerLabel string) *Rule {
 	}
 	find(expr)
 	return r
+}
+
+type mergedKey struct {
+	of       parser.Expr
+	grouping string
+}
+
+// operand returns nil unless coverage is judged on the results of e.
+func (r *Rule) operand(e parser.Expr) *operand {
+	if o := r.operands[e]; o != nil || !judged(e) {
+		return o
+	}
+	a := e.(*parser.AggregateExpr)
+	key := mergedKey{a.Expr, GroupingOf(a)}
+	o, known := r.merged.Load(key)
+	if !known {
+		o, _ = r.merged.LoadOrStore(key, newOperand(a, r.producerLabel))
+	}
+	return o.(*operand)
 }
 
 // judged reports whether coverage is judged on the results of e, when nothing above it is.
@@ -92,27 +114,40 @@ func children(e parser.Expr) (all []parser.Expr) {
 // Withhold returns what is withheld on g if groups need the share least of their producers. blank
 // says that some operand has no group left at any step.
 func (r *Rule) Withhold(cache *Cache, completeness *rosterview.Completeness, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
-	return r.withhold(cache, completeness, least, g, false)
+	return r.withhold(r.expr, cache, completeness, policy{least: least, forClients: true}, g)
+}
+
+// LacksAsOne reports whether all the producers behind the query, as one group, are withheld at every step of g.
+func (r *Rule) LacksAsOne(cache *Cache, completeness *rosterview.Completeness, least float64, g engine.Grid) bool {
+	withheld, _ := r.withhold(AsOne(r.expr), cache, completeness, policy{least: least, forClients: true}, g)
+	return WithholdsAll(withheld, g)
+}
+
+// A policy says how groups are judged.
+type policy struct {
+	least      float64
+	latest     bool // only the last step of a subquery counts
+	forClients bool // what is in down.go and asone.go applies. Alerting rules have readings instead
 }
 
 // FallingShort returns the groups that lack too many producers at the steps of g themselves. Withhold
 // also has those that are computed from earlier steps of a subquery, at which they did.
 func (r *Rule) FallingShort(cache *Cache, completeness *rosterview.Completeness, least float64, g engine.Grid) []Withheld {
-	short, _ := r.withhold(cache, completeness, least, g, true)
+	short, _ := r.withhold(r.expr, cache, completeness, policy{least: least, latest: true}, g)
 	return short
 }
 
-func (r *Rule) withhold(cache *Cache, completeness *rosterview.Completeness, least float64, g engine.Grid, latest bool) (withheld []Withheld, blank bool) {
-	if least == 0 {
+func (r *Rule) withhold(top parser.Expr, cache *Cache, completeness *rosterview.Completeness, by policy, g engine.Grid) (withheld []Withheld, blank bool) {
+	if by.least == 0 {
 		return nil, false
 	}
 	// Pairing takes a pass over all the producers, and is needed only once a group falls short.
 	replacements := sync.OnceValue(func() *pairing { return cache.pairing(completeness, r.producerLabel) })
-	return r.spread(g, latest, func(o *operand, g engine.Grid) ([]Withheld, bool) {
+	return r.spread(top, g, by, func(o *operand, g engine.Grid) ([]Withheld, bool) {
 		if completeness.Recall != nil {
-			return o.withholdRecalling(cache, completeness, least, g)
+			return o.withholdRecalling(cache, completeness, by, g)
 		}
-		return cache.producerCount(o).withhold(completeness, replacements, least, g)
+		return cache.producerCount(o).withhold(completeness, replacements, by, g)
 	})
 }
 
@@ -120,12 +155,12 @@ func (r *Rule) withhold(cache *Cache, completeness *rosterview.Completeness, lea
 // operands there are. So a client's query with more than fewOperands, which withhold over maxFollowed groups in all, is withheld whole.
 const fewOperands, maxFollowed = 8, 1 << 17
 
-// spread follows what each operand withholds up to the query's results.
-func (r *Rule) spread(g engine.Grid, latest bool, judge func(*operand, engine.Grid) ([]Withheld, bool)) (withheld []Withheld, blank bool) {
+// spread follows what each operand withholds up to the results of top.
+func (r *Rule) spread(top parser.Expr, g engine.Grid, by policy, judge func(*operand, engine.Grid) ([]Withheld, bool)) (withheld []Withheld, blank bool) {
 	operands, total := 0, 0
-	tooMany := func() bool { return !latest && operands > fewOperands && total > maxFollowed }
-	withheld = climber{latest: latest, leaf: func(e parser.Expr, g engine.Grid) ([]Withheld, bool) {
-		o := r.operands[e]
+	tooMany := func() bool { return !by.latest && operands > fewOperands && total > maxFollowed }
+	c := climber{latest: by.latest, leaf: func(e parser.Expr, g engine.Grid) ([]Withheld, bool) {
+		o := r.operand(e)
 		if o == nil || len(o.sources) == 0 || tooMany() {
 			return nil, o != nil
 		}
@@ -133,103 +168,41 @@ func (r *Rule) spread(g engine.Grid, latest bool, judge func(*operand, engine.Gr
 		operands++
 		total += len(found)
 		blank = blank || none
-		if e != engine.Unwrap(r.expr) && slices.Contains(o.by, model.MetricNameLabel) { // The name comes and goes further up.
+		if e != engine.Unwrap(top) && slices.Contains(o.by, model.MetricNameLabel) { // The name comes and goes further up.
 			for i := range found {
 				found[i].Pattern = drop(model.MetricNameLabel)(found[i].Pattern)
 			}
 		}
 		return found, true
-	}}.climb(r.expr, g)
+	}}
+	if by.forClients {
+		c.asOne = func(a *parser.AggregateExpr, g engine.Grid) []Withheld {
+			found, _ := c.leaf(a, g)
+			return found
+		}
+	}
+	withheld = c.climb(top, g)
 	if tooMany() {
 		return []Withheld{{From: g.Start, To: g.At(g.Len() - 1)}}, true
 	}
-	blank = blank || slices.ContainsFunc(withheld, func(w Withheld) bool {
-		return len(w.Pattern) == 0 && !w.Bare && w.From == g.Start && w.To == g.At(g.Len()-1)
-	})
+	blank = blank || WithholdsAll(withheld, g)
 	slices.SortFunc(withheld, func(a, b Withheld) int {
 		return cmp.Or(a.Pattern.compare(b.Pattern), cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), cmp.Compare(a.Coverage, b.Coverage))
 	})
 	return slices.CompactFunc(withheld, func(a, b Withheld) bool {
-		return a.Pattern.compare(b.Pattern) == 0 && a.From == b.From && a.To == b.To && a.Bare == b.Bare
+		return a.Pattern.compare(b.Pattern) == 0 && a.From == b.From && a.To == b.To && a.Bare == b.Bare && a.Down == b.Down
 	}), blank
 }
 
-// A climber follows up through an expression what is withheld from the results of the nodes that leaf takes.
-type climber struct {
-	leaf   func(parser.Expr, engine.Grid) (_ []Withheld, taken bool)
-	latest bool // only the last step of a subquery counts
-}
-
-// climb returns what is withheld from e's results.
-func (c climber) climb(e parser.Expr, g engine.Grid) (found []Withheld) {
-	if g.End < g.Start {
-		return nil
-	}
-	if found, taken := c.leaf(e, g); taken {
-		return found
-	}
-	if sq, ok := e.(*parser.SubqueryExpr); ok {
-		if c.latest {
-			sq = new(*sq)
-			sq.Range = min(sq.Range, cmp.Or(sq.Step, engine.SubqueryStep))
-		}
-		return outOfSubquery(c.climb(sq.Expr, engine.SubqueryGrid(g, sq)), sq, g)
-	}
-	for _, child := range children(e) {
-		below := c.climb(child, g)
-		if len(below) == 0 {
-			continue
-		}
-		up, _ := upward(e, child)
-		for _, w := range below {
-			if zeroFills(e, child) {
-				found = append(found, w, Withheld{From: w.From, To: w.To, Coverage: w.Coverage, Bare: true})
-				continue
-			}
-			w.Pattern, w.Bare, w.Shard = up(w.Pattern), w.Bare && keepsBare(e), w.Shard.upward(e, child)
-			found = append(found, w)
+// WithholdsAll reports whether every result is withheld at every step of g.
+func WithholdsAll(withheld []Withheld, g engine.Grid) bool {
+	var all []Withheld
+	for _, w := range withheld {
+		if len(w.Pattern) == 0 && !w.Bare {
+			all = append(all, Withheld{From: w.From, To: w.To})
 		}
 	}
-	return found
-}
-
-// zeroFills reports whether e is `child or on() vector(...)`, whose other groups must not go
-// down with a withheld one, as they would by the general rule for operators.
-func zeroFills(e, child parser.Expr) bool {
-	b, ok := e.(*parser.BinaryExpr)
-	if !ok || b.Op != parser.LOR || b.LHS != child || !b.VectorMatching.On {
-		return false
-	}
-	c, ok := engine.Unwrap(b.RHS).(*parser.Call)
-	return ok && c.Func.Name == "vector"
-}
-
-// keepsBare reports whether what e computes from a result with no labels has none either.
-func keepsBare(e parser.Expr) bool {
-	switch n := e.(type) {
-	case *parser.Call:
-		return !(function.Collapses | function.WritesLabel).In(n)
-	case *parser.BinaryExpr:
-		return n.VectorMatching == nil || n.VectorMatching.Card == parser.CardOneToOne
-	}
-	return true
-}
-
-// outOfSubquery widens each span to the outer steps whose range includes it.
-func outOfSubquery(inner []Withheld, sq *parser.SubqueryExpr, g engine.Grid) (outer []Withheld) {
-	offset := sq.OriginalOffset.Milliseconds()
-	for _, w := range inner {
-		first := 0
-		last := g.Len() - 1
-		if sq.Timestamp == nil {
-			first, last = stepsIn(g, w.From+offset-1, w.To+offset+sq.Range.Milliseconds()-1)
-		}
-		if first <= last {
-			w.From, w.To = g.At(first), g.At(last)
-			outer = append(outer, w)
-		}
-	}
-	return outer
+	return slices.ContainsFunc(joinRuns(all, g.Step), func(w Withheld) bool { return w.From == g.Start && w.To == g.At(g.Len()-1) })
 }
 
 // stepsIn returns the positions of g's first and last step in (after, through].

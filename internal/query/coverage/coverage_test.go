@@ -143,7 +143,8 @@ func TestAnAnswerWithNothingLeftIsARefusal(t *testing.T) {
 	f.want(`sum(x)`, 0.8, "refused: incomplete")
 	f.want(`x{instance="dark0"}`, 0.9, "refused: incomplete")
 	f.want(`scalar(sum(x))`, 0.9, "refused: incomplete")
-	f.want(`sum by (depot) (x) > 100`, 0.9, "-dark -thin") // Some groups were there, and none passed.
+	f.want(`sum by (depot) (x) > 100`, 0.79, "-dark -thin") // Some groups were there, and none passed.
+	f.want(`sum by (depot) (x) > 100`, 0.8, "refused: incomplete")
 	f.want(`sum(nothing)`, 0.9, "")
 }
 

@@ -35,7 +35,7 @@ type uncertainty struct {
 }
 
 // withholdRecalling judges an operand for a report that can look forgotten series up.
-func (o *operand) withholdRecalling(cache *Cache, r *rosterview.Completeness, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
+func (o *operand) withholdRecalling(cache *Cache, r *rosterview.Completeness, by policy, g engine.Grid) (withheld []Withheld, blank bool) {
 	judge := func(report *rosterview.Completeness) {
 		counts, pairings := cache, cache
 		if report != r { // Its copies of catalogs are of no use to the next.
@@ -44,8 +44,8 @@ func (o *operand) withholdRecalling(cache *Cache, r *rosterview.Completeness, le
 		if mostlyCopies(report) {
 			counts = pairings
 		}
-		short, dark := counts.producerCount(o).withhold(report, func() *pairing { return pairings.pairing(report, o.producerLabel) }, least, g)
-		rest, someShown := o.outnumber(short, r, least, g)
+		short, dark := counts.producerCount(o).withhold(report, func() *pairing { return pairings.pairing(report, o.producerLabel) }, by, g)
+		rest, someShown := o.outnumber(short, r, by.least, g)
 		withheld = rest
 		blank = dark && !someShown
 	}
@@ -61,7 +61,7 @@ func (o *operand) withholdRecalling(cache *Cache, r *rosterview.Completeness, le
 	if fuller != r {
 		judge(fuller)
 	}
-	if more := o.aboutGroups(r, withheld, least); len(more) > 0 {
+	if more := o.aboutGroups(r, withheld, by.least); len(more) > 0 {
 		if fullest, n := r.Recall.Answer(r, append(questions[:answered], more...)); n > answered && fullest != r {
 			judge(fullest)
 		}
@@ -100,6 +100,9 @@ func (t *producerCount) putBack(r *rosterview.Completeness, start int64, was *pa
 
 // missedRun returns the steps of g at which something that an absentee lacks may count against a source's groups, if there are some.
 func (s *source) missedRun(a *rosterview.Absentee, m rosterview.Missing, g engine.Grid) (_ run, some bool) {
+	if down, some := downFor(a, m); some {
+		m.To = down.To
+	}
 	m, _ = a.Unexcused(m)
 	return runIn(g, s.steps(m.Span))
 }
@@ -160,16 +163,14 @@ func (s *source) feedOneGroup(a *rosterview.Absence) bool {
 // aboutGroups asks for the series that feed what is withheld, the newest first.
 func (o *operand) aboutGroups(r *rosterview.Completeness, withheld []Withheld, least float64) (questions []rosterview.Question) {
 	mayHaveSuccessor := func(list *rosterview.ProducerList) bool { return list.FirstSilent < r.Forgotten }
-	if least == 1 && !slices.ContainsFunc(r.Lists, mayHaveSuccessor) { // They can make nothing good.
-		return nil
-	}
+	makesGood := least < 1 || slices.ContainsFunc(r.Lists, mayHaveSuccessor)
 	sources := o.sources
 	if o.joins {
 		sources = o.selected
 	}
 	var old []Withheld
 	for _, w := range withheld {
-		if readBefore(sources, w.From, r.Forgotten) && !o.owns(w.Pattern) {
+		if (makesGood || w.Down) && readBefore(sources, w.From, r.Forgotten) && !o.owns(w.Pattern) {
 			old = append(old, w)
 		}
 	}

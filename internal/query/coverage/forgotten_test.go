@@ -447,8 +447,8 @@ func TestAPartnerThatComesBackMakesNoOutageGood(t *testing.T) {
 			say(`owner{instance="kube",pod="b",team="t"} 1`)
 		}
 	})
-	const expr = `sum by (team) (count_over_time(x[15s]) * on (pod) group_left (team) owner) or vector(0)`
-	if got := describe(f.Ask(expr, querytest.At(epoch+37*step.Milliseconds()))); got != "all=0 -t" {
+	const expr = `sum by (team) (count_over_time(x[15s]) * on (pod) group_left (team) owner) or label_replace(vector(0), "team", "none", "", "")`
+	if got := describe(f.Ask(expr, querytest.At(epoch+37*step.Milliseconds()))); got != "none=0 -t" {
 		t.Errorf("it is %s", got)
 	}
 }

@@ -28,7 +28,7 @@ func TestManyOperandsThatEachWithholdMuchAreWithheldWhole(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		withheld, blank := NewRule(expr, "instance").spread(engine.Grid{}, false, func(*operand, engine.Grid) (found []Withheld, _ bool) {
+		withheld, blank := NewRule(expr, "instance").spread(expr, engine.Grid{}, policy{forClients: true}, func(*operand, engine.Grid) (found []Withheld, _ bool) {
 			for i := range groups {
 				found = append(found, Withheld{Pattern: Pattern{}.with("instance", strconv.Itoa(i))})
 			}

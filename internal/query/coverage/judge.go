@@ -14,13 +14,15 @@ func covered(complete, missing int, least float64) bool {
 	return missing == 0 || complete > 0 && (sparesOne || share(complete, missing) >= least)
 }
 
-func share(complete, missing int) float64 { return float64(complete) / float64(complete+missing) }
+func share(complete, missing int) float64 {
+	return float64(complete) / float64(max(1, complete+missing))
+}
 
 // withhold returns the operand's groups that fall short. blank says that none is left at any step.
-func (t *producerCount) withhold(r *rosterview.Completeness, replacements func() *pairing, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
+func (t *producerCount) withhold(r *rosterview.Completeness, replacements func() *pairing, by policy, g engine.Grid) (withheld []Withheld, blank bool) {
 	for allowance := int64(firstAllowance); ; allowance *= 4 {
 		e := &effort{allowance: allowance}
-		withheld, blank = t.withholdWithin(e, r, replacements, least, g)
+		withheld, blank = t.withholdWithin(e, r, replacements, by, g)
 		if e.Work > 0 && r.Pay != nil && !r.Pay(e.Cost) {
 			return []Withheld{{From: g.Start, To: g.At(g.Len() - 1)}}, true
 		} else if !e.overrun() {
@@ -30,7 +32,7 @@ func (t *producerCount) withhold(r *rosterview.Completeness, replacements func()
 }
 
 // withholdWithin gives nothing of use if it overruns.
-func (t *producerCount) withholdWithin(e *effort, r *rosterview.Completeness, replacements func() *pairing, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
+func (t *producerCount) withholdWithin(e *effort, r *rosterview.Completeness, replacements func() *pairing, by policy, g engine.Grid) (withheld []Withheld, blank bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.fleet = followFleet(r, t.producerLabel)
@@ -41,7 +43,7 @@ func (t *producerCount) withholdWithin(e *effort, r *rosterview.Completeness, re
 	if r.Plain != nil {
 		defer t.putBack(r, g.Start, t.pairing)
 	}
-	doubts := t.doubts(least)
+	doubts := t.doubts(by)
 	if len(doubts) == 0 {
 		return nil, false
 	}
@@ -50,24 +52,36 @@ func (t *producerCount) withholdWithin(e *effort, r *rosterview.Completeness, re
 	dark := map[uint64]bool{} // by the pattern of the results
 	for _, group := range doubts {
 		before := len(withheld)
-		withheld = group.judge(withheld, least, g, old)
-		if len(withheld) == before+1 {
+		withheld = group.judge(withheld, by, g, old)
+		if runs := withheld[before:]; adjoin(runs, g.Step) {
 			hash := group.pattern.hash()
-			dark[hash] = dark[hash] || withheld[before].From == g.Start && withheld[before].To == g.At(g.Len()-1)
+			dark[hash] = dark[hash] || runs[0].From == g.Start && runs[len(runs)-1].To == g.At(g.Len()-1)
 		}
 	}
 	return withheld, len(dark) > 0 && !t.lit(r, dark, g.Start)
 }
 
+// adjoin reports whether there are runs, and no step lies between them.
+func adjoin(runs []Withheld, step int64) bool {
+	for i := 1; i < len(runs); i++ {
+		if runs[i].From != runs[i-1].To+step {
+			return false
+		}
+	}
+	return len(runs) > 0
+}
+
 // doubts returns the groups that would fall short if all their absentees were missing at once. Their members are all counted.
-func (t *producerCount) doubts(least float64) (doubts []*group) {
+func (t *producerCount) doubts(by policy) (doubts []*group) {
 	safe := func(g *group) bool {
-		steady, lacking := 0, 0
+		steady, lacking, down := 0, 0, 0
 		for _, c := range g.classes {
 			steady = steady + c.steady() - c.young
 			lacking += c.lacking
+			down += c.down
 		}
-		return covered(max(steady, 0), lacking, g.needs(least))
+		mayHaveNobody := by.forClients && down > 0 && steady <= 0
+		return !mayHaveNobody && covered(max(steady, 0), lacking, g.needs(by.least))
 	}
 	for _, g := range t.groups {
 		for !safe(g) {
@@ -89,12 +103,13 @@ func (group *group) needs(least float64) float64 {
 }
 
 // judge appends the runs of steps at which the group is withheld. Up to the step old, it may have had series that are forgotten.
-func (group *group) judge(withheld []Withheld, least float64, g engine.Grid, old int64) []Withheld {
+func (group *group) judge(withheld []Withheld, by policy, g engine.Grid, old int64) []Withheld {
 	running := false
 	for at, next := 0, 0; at < g.Len(); at = next {
 		complete := 0
 		missing := 0
 		replaced := 0
+		down := 0
 		through := batch.Forever
 		for _, c := range group.classes {
 			h, same := c.timeline.at(g.At(at))
@@ -102,6 +117,7 @@ func (group *group) judge(withheld []Withheld, least float64, g engine.Grid, old
 			missing += int(h.missing)
 			through = min(through, same)
 			replaced += int(h.replaced)
+			down += int(h.down)
 		}
 		next, _ = stepsIn(g, max(through, g.At(at)), batch.Forever)
 		if group.own { // Its one producer may not have been counted.
@@ -110,12 +126,13 @@ func (group *group) judge(withheld []Withheld, least float64, g engine.Grid, old
 		if complete == 0 { // Nothing shows that the group has outlived them.
 			missing += replaced
 		}
-		if covered(complete, missing, group.needs(least)) {
+		allDown := by.forClients && complete == 0 && missing == 0 && down > 0
+		if !allDown && covered(complete, missing, group.needs(by.least)) {
 			running = false
 			continue
 		}
-		if !running {
-			running, withheld = true, append(withheld, Withheld{Pattern: group.pattern, From: g.At(at), Coverage: 1})
+		if !running || withheld[len(withheld)-1].Down != allDown {
+			running, withheld = true, append(withheld, Withheld{Pattern: group.pattern, From: g.At(at), Coverage: 1, Down: allDown})
 		}
 		w := &withheld[len(withheld)-1]
 		w.To, w.Coverage = g.At(next-1), min(w.Coverage, share(complete, missing))

@@ -22,7 +22,7 @@ func (r *Rule) NaiveWithhold(completeness *rosterview.Completeness, least float6
 		}
 	}
 	found := Replacements(completeness, r.producerLabel)
-	return r.spread(g, false, func(o *operand, g engine.Grid) ([]Withheld, bool) {
+	return r.spread(r.expr, g, policy{forClients: true}, func(o *operand, g engine.Grid) ([]Withheld, bool) {
 		return twin{o, followFleet(completeness, r.producerLabel)}.naiveWithhold(l, func() map[string]Replacement { return found }, least, g)
 	})
 }
@@ -82,6 +82,8 @@ type absence struct {
 	missing [][2]int
 	excused [][2]int // where it is missing after all if nobody is complete
 	away    [][2]int // where it is not complete in between
+	down    [][2]int // where it gives nothing, and no longer counts against the group
+	wasDown [][2]int // likewise, and it has come back since
 	born    int      // before here it is not complete
 	gone    int      // from here on it is not complete, even where it is not missing
 }
@@ -136,14 +138,17 @@ func stepAfter(g engine.Grid, t int64) int {
 
 // excuse stops holding against a group the absentees whose successors can feed it.
 func (o twin) excuse(l *listing, d *doubt, replacements func() map[string]Replacement, g engine.Grid) {
-	if o.owns(d.pattern) {
-		return
-	}
 	for _, a := range d.absentees {
-		if r, ok := replacements()[a.of.ID]; ok && !unmarked(d.pattern).rulesOut(a.of.Catalog, r.By) {
+		r, ok := replacements()[a.of.ID]
+		if !ok || a.of.State == rosterview.Live {
+			continue
+		}
+		down := a.down
+		a.down = nil
+		if !o.owns(d.pattern) && !unmarked(d.pattern).rulesOut(a.of.Catalog, r.By) {
 			gone := o.after(g, r.excuse(*l.Whole[a.of.ID]).Gone)
 			if !slices.Contains(o.fed(r.By), d.pattern.hash()) && unmarked(d.pattern).setsApart(a.of.Catalog, r.By) {
-				a.excused = slices.Clone(a.missing)
+				a.excused, a.down = slices.Clone(a.missing), down
 			}
 			a.gone, a.missing = min(a.gone, gone), slices.DeleteFunc(a.missing, func(m [2]int) bool { return m[0] >= gone })
 			for i := range a.missing {
@@ -168,12 +173,12 @@ func (o twin) naiveWithhold(r *listing, replacements func() map[string]Replaceme
 		o.excuse(r, d, replacements, g)
 		o.retired(r, group, d, g)
 		for _, a := range d.absentees {
-			a.away = o.away(g, a.of.Catalog, group)
+			a.away = append(o.away(g, a.of.Catalog, group), a.wasDown...)
 		}
 		before := len(withheld)
-		if withheld = d.judge(withheld, least, g); len(withheld) == before+1 {
+		if withheld = d.judge(withheld, least, g); adjoin(withheld[before:], g.Step) {
 			results := unmarked(d.pattern).hash()
-			dark[results] = dark[results] || withheld[before].From == g.Start && withheld[before].To == g.At(g.Len()-1)
+			dark[results] = dark[results] || withheld[before].From == g.Start && withheld[len(withheld)-1].To == g.At(g.Len()-1)
 		}
 	}
 	lit := func(c *rosterview.Catalog) bool {
@@ -191,18 +196,30 @@ func (o twin) doubts(r *listing, g engine.Grid) map[uint64]*doubt {
 	doubts := map[uint64]*doubt{}
 	for _, a := range r.Absent {
 		for _, m := range a.Missing {
-			if o.runs(g, m.Span) == nil {
-				continue
-			}
 			lacking := o.feeding(o.partOf(a.Catalog, m))
 			for i, group := range lacking.groups {
-				if doubts[group] == nil {
+				if doubts[group] == nil && (o.runs(g, m.Span) != nil || o.down(g, &a, m, group) != nil) {
 					doubts[group] = &doubt{pattern: lacking.patterns[i]}
 				}
 			}
 		}
 	}
 	return doubts
+}
+
+// down returns the stretches of g in which something missing leaves a group without an absentee that is down.
+func (o twin) down(g engine.Grid, a *rosterview.Absentee, m rosterview.Missing, group uint64) [][2]int {
+	span, some := downFor(a, m)
+	if !some || o.runs(g, span) == nil || !o.knowsGroups(m.Of) {
+		return nil
+	}
+	if m.Of != nil && !a.LacksAll(m.Of) {
+		others := o.feeding(o.partOf(a.Catalog, rosterview.Missing{Span: m.Span, Of: besideOnceDown(a, m)}))
+		if slices.Contains(others.groups, group) {
+			return nil
+		}
+	}
+	return o.runs(g, span)
 }
 
 // enter adds an absentee to the doubts that it bears on. It is missing only from the groups of the series
@@ -217,19 +234,19 @@ func (o twin) enter(doubts map[uint64]*doubt, a *rosterview.Absentee, g engine.G
 	}
 	for _, m := range a.Missing {
 		runs, open := o.runs(g, m.Span), m.Of != nil && m.Of.Open()
-		if runs == nil && !open {
-			continue
-		}
 		for _, group := range o.feeding(o.partOf(a.Catalog, m)).groups {
-			d := doubts[group]
-			if d == nil {
+			d, down := doubts[group], o.down(g, a, m, group)
+			if d == nil || runs == nil && down == nil && !open {
 				continue
 			}
 			if n := len(d.absentees); n == 0 || d.absentees[n-1].of != a { // Its series there have ended since.
 				d.absentees = append(d.absentees, &absence{of: a})
 			}
 			own := d.absentees[len(d.absentees)-1]
-			own.missing = append(own.missing, runs...)
+			own.missing, own.down = append(own.missing, runs...), append(own.down, down...)
+			if m.Of != nil && !open {
+				own.wasDown = append(own.wasDown, down...)
+			}
 			if open && !o.carriesOn(a.Catalog, group, m.To) {
 				own.gone = min(own.gone, o.after(g, m.To))
 			}
@@ -268,7 +285,7 @@ func (d *doubt) judge(withheld []Withheld, least float64, g engine.Grid) []Withh
 	edges := append([]int{g.Len()}, d.complete...)
 	for _, a := range d.absentees {
 		edges = append(edges, a.born, a.gone)
-		for _, m := range slices.Concat(a.missing, a.excused, a.away, d.away) {
+		for _, m := range slices.Concat(a.missing, a.excused, a.away, a.down, d.away) {
 			edges = append(edges, m[0], m[1]+1)
 		}
 	}
@@ -291,12 +308,15 @@ func (d *doubt) judge(withheld []Withheld, least float64, g engine.Grid) []Withh
 				missing++
 			}
 		}
-		if covered(complete, missing, least) {
+		allDown := complete+missing == 0 && slices.ContainsFunc(d.absentees, func(a *absence) bool {
+			return slices.ContainsFunc(a.down, func(m [2]int) bool { return !elsewhere(m) })
+		})
+		if !allDown && covered(complete, missing, least) {
 			running = false
 			continue
 		}
-		if !running {
-			running, withheld = true, append(withheld, Withheld{Pattern: unmarked(d.pattern), From: g.At(at), Coverage: 1})
+		if !running || withheld[len(withheld)-1].Down != allDown {
+			running, withheld = true, append(withheld, Withheld{Pattern: unmarked(d.pattern), From: g.At(at), Coverage: 1, Down: allDown})
 		}
 		w := &withheld[len(withheld)-1]
 		w.To, w.Coverage = g.At(edges[i+1]-1), min(w.Coverage, share(complete, missing))

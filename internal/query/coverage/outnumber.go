@@ -76,7 +76,7 @@ func (o *operand) outnumber(withheld []Withheld, r *rosterview.Completeness, lea
 	for i, w := range withheld {
 		for _, span := range except([]batch.Span{{From: w.From - 1, To: w.To}}, union(shown[i], batch.Forever)) {
 			if steps, some := runIn(g, span); some {
-				rest = append(rest, Withheld{Pattern: w.Pattern, From: steps.first, To: steps.last, Coverage: w.Coverage})
+				rest = append(rest, Withheld{Pattern: w.Pattern, From: steps.first, To: steps.last, Coverage: w.Coverage, Down: w.Down})
 			}
 		}
 	}

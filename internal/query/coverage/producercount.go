@@ -104,11 +104,12 @@ func (t *producerCount) lookAheadTo(step int64) {
 	t.ceiling = now
 }
 
-// firstDown returns the last step before some of an absentee's series are presumed down while it carries on.
+// firstDown returns the last step before some of an absentee's series are presumed down.
 func (t *producerCount) firstDown(a *rosterview.Absentee) int64 {
 	first := int64(math.MaxInt64)
 	for _, m := range a.Missing {
-		if m, _ = a.Unexcused(m); m.Of != nil && m.Of.Open() {
+		_, goesDown := downFor(a, m)
+		if m, _ = a.Unexcused(m); goesDown || m.Of != nil && m.Of.Open() {
 			first = min(first, t.lastStep(m.To))
 		}
 	}
@@ -447,9 +448,11 @@ func (t *producerCount) enterAs(a *rosterview.Absentee, replaced Replacement, si
 			lacks = append(lacks, lack{m, t.remember(t.partOf(a.Base(), m))})
 		}
 	}
-	if len(lacks) == 0 && a.State == rosterview.Live {
+	outages := t.outagesOf(a)
+	if len(lacks)+len(outages) == 0 && a.State == rosterview.Live {
 		return
 	}
+	t.enterOutages(a, outages, replaced, sign)
 	own := t.remember(part{catalog: a.Base()}).countIn()
 	own.aside += sign
 	life := t.lifetimeOf(a.Base(), own)
@@ -467,7 +470,8 @@ func (t *producerCount) enterAs(a *rosterview.Absentee, replaced Replacement, si
 		return
 	}
 	carried := t.carried(a, lacks)
-	feedsAllAlike := replaced.By == nil && len(life.former)+len(life.joined)+len(life.away)+len(life.alone)+len(left)+len(carried) == 0
+	feedsAllAlike := replaced.By == nil && len(life.former)+len(life.joined)+len(life.away)+len(life.alone)+len(left)+len(carried) == 0 &&
+		!slices.ContainsFunc(outages, func(o outage) bool { return o.over })
 	if feedsAllAlike && !slices.ContainsFunc(lacks, func(l lack) bool { return !own.hasAll(l.from) }) {
 		t.traceWithin(own, lacks, feeds, a.StandsFor(), sign)
 		return
@@ -497,8 +501,9 @@ func (t *producerCount) enterAs(a *rosterview.Absentee, replaced Replacement, si
 		if !carries {
 			since = batch.Forever
 		}
-		t.trace(t.classOf(g), here, t.untilDown(feeds, here, since), slices.Concat(life.away[g], life.alone), excused, a.StandsFor(), sign)
-		if excused != batch.Forever && len(here) > 0 && !t.remember(part{catalog: replaced.By}).has(g) && g.pattern.setsApart(a.Catalog, replaced.By) {
+		away := appendPastOutages(slices.Concat(life.away[g], life.alone), outages, g)
+		t.trace(t.classOf(g), here, t.untilDown(feeds, here, since), away, excused, a.StandsFor(), sign)
+		if excused != batch.Forever && len(here) > 0 && t.isLeftUnfed(g, a, replaced.By) {
 			for _, m := range union(t.appendMissing(nil, here), batch.Forever) {
 				t.classOf(g).timeline.add(batch.Span{From: max(m.From, excused), To: m.To}, stepCount{replaced: 1}, sign)
 			}
@@ -533,12 +538,16 @@ func (t *producerCount) appendExcused(lacks []lack, a *rosterview.Absentee, m ro
 	if !t.reaches(m.To) {
 		return lacks
 	}
-	fed := t.find(t.partOf(a.Base(), rosterview.Missing{Span: m.Span, Of: a.Beside(m.Of)}))
-	starved := slices.DeleteFunc(slices.Clone(t.remember(t.partOf(a.Base(), m)).groups), fed.has)
-	if len(starved) == 0 {
-		return lacks
+	if starved := t.starved(a, m, a.Beside(m.Of)); len(starved.groups) > 0 {
+		return append(lacks, lack{m, starved})
 	}
-	return append(lacks, lack{m, t.classWith(starved...)})
+	return lacks
+}
+
+// starved returns the groups of something missing that some other series of the absentee do not feed.
+func (t *producerCount) starved(a *rosterview.Absentee, m rosterview.Missing, others *rosterview.Absence) *class {
+	fed := t.find(t.partOf(a.Base(), rosterview.Missing{Span: m.Span, Of: others}))
+	return t.classWith(slices.DeleteFunc(slices.Clone(t.remember(t.partOf(a.Base(), m)).groups), fed.has)...)
 }
 
 // carried returns the groups that an absentee goes on feeding though some of its series have stopped, with the steps after which it has.

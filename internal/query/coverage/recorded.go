@@ -22,6 +22,25 @@ func Follow(expr parser.Expr, g engine.Grid, latest bool, leaf func(parser.Expr,
 	return joinRuns(climber{leaf: leaf, latest: latest}.climb(expr, g), g.Step)
 }
 
+// FollowForClients is Follow for a query that is no alerting rule's. It has leaf take topk(1, ...) as a max, and
+// asOne judge the other aggregations that the query does not have. Such a one has the position of its operand.
+func FollowForClients(expr parser.Expr, g engine.Grid, leaf func(parser.Expr, engine.Grid) (_ []Withheld, taken bool),
+	asOne func(*parser.AggregateExpr, engine.Grid) []Withheld) []Withheld {
+	return joinRuns(climber{leaf: leaf, asOne: asOne}.climb(expr, g), g.Step)
+}
+
+// ForPeople returns one entry for each run of a group's steps, whether or not its producers are down at some.
+func ForPeople(withheld []Withheld, step int64) []Withheld {
+	if !slices.ContainsFunc(withheld, func(w Withheld) bool { return w.Down }) {
+		return withheld
+	}
+	plain := slices.Clone(withheld)
+	for i := range plain {
+		plain[i].Down = false
+	}
+	return joinRuns(plain, step)
+}
+
 // AtSteps turns spans of the times at which a selector's window ends into the steps of g at which it does.
 func AtSteps(ends []Withheld, s *parser.VectorSelector, g engine.Grid) (steps []Withheld) {
 	var reader source

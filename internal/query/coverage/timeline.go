@@ -13,12 +13,13 @@ type stepCount struct {
 	missing, complete int32
 
 	replaced int32 // by a successor that has shown no sign of feeding the group
+	down     int32 // that give the group nothing, and no longer count against it
 	present  int32 // not yet gone, whatever they lack
 }
 
 func (h stepCount) plus(o stepCount, sign int) stepCount {
 	n := int32(sign)
-	return stepCount{h.missing + n*o.missing, h.complete + n*o.complete, h.replaced + n*o.replaced, h.present + n*o.present}
+	return stepCount{h.missing + n*o.missing, h.complete + n*o.complete, h.replaced + n*o.replaced, h.down + n*o.down, h.present + n*o.present}
 }
 
 // A timeline is a count for every time that a step can have, and so serves any grid.

@@ -29,17 +29,17 @@ func (r *Rule) CountsValues() bool { return r.countsValues }
 
 // ByValue returns what must be withheld besides what Withhold gives.
 func (r *Rule) ByValue(cache *Cache, completeness *rosterview.Completeness, least float64, g engine.Grid, evaluate Evaluator) (_ []Withheld, err error) {
-	evaluated := 0
-	withheld, _ := r.spread(g, false, func(o *operand, g engine.Grid) (found []Withheld, _ bool) {
+	evaluated, by := 0, policy{least: least}
+	withheld, _ := r.spread(r.expr, g, by, func(o *operand, g engine.Grid) (found []Withheld, _ bool) {
 		if !isCountValues(o.expr) || err != nil {
 			return nil, false
 		}
 		agg := o.expr.(*parser.AggregateExpr)
-		missing, _ := NewRule(agg.Expr, r.producerLabel).Withhold(cache, completeness, least, g)
+		missing, _ := NewRule(agg.Expr, r.producerLabel).withhold(agg.Expr, cache, completeness, by, g)
 		if len(missing) == 0 {
 			return nil, false
 		} else if evaluated++; evaluated > mostByValue {
-			return NewRule(agg, r.producerLabel).Withhold(cache, completeness, 1, g)
+			return NewRule(agg, r.producerLabel).withhold(agg, cache, completeness, policy{least: 1}, g)
 		}
 		found, err = r.byValue(agg, missing, least, g, evaluate)
 		return found, false

@@ -76,16 +76,16 @@ func weighed(inner []Withheld, sq *parser.SubqueryExpr, g engine.Grid) (outer []
 }
 
 func byGroup(a, b Withheld) int {
-	bare := func(w Withheld) int {
-		if w.Bare {
+	bit := func(is bool) int {
+		if is {
 			return 1
 		}
 		return 0
 	}
-	return cmp.Or(a.Pattern.compare(b.Pattern), cmp.Compare(bare(a), bare(b)),
+	return cmp.Or(a.Pattern.compare(b.Pattern), cmp.Compare(bit(a.Bare), bit(b.Bare)), cmp.Compare(bit(a.Down), bit(b.Down)),
 		cmp.Compare(a.Shard.Of, b.Shard.Of), cmp.Compare(a.Shard.Index, b.Shard.Index), cmp.Compare(a.From, b.From))
 }
 
 func sameGroup(a, b Withheld) bool {
-	return a.Bare == b.Bare && a.Shard == b.Shard && a.Pattern.compare(b.Pattern) == 0
+	return a.Bare == b.Bare && a.Down == b.Down && a.Shard == b.Shard && a.Pattern.compare(b.Pattern) == 0
 }

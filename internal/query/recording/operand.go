@@ -32,9 +32,13 @@ func (v *View) operand(e parser.Expr, producerLabel string, withSent bool) *oper
 	type key struct {
 		start, end     int
 		through, asked bool
+		grouping       string // tells it from an aggregation that package coverage has put around it
 	}
 	at := e.PositionRange()
 	k := key{start: int(at.Start), end: int(at.End)}
+	if a, ok := e.(*parser.AggregateExpr); ok && a.Expr.PositionRange() == at {
+		k.grouping = coverage.GroupingOf(a)
+	}
 	k.through, k.asked = v.canSeeThrough(e)
 	k.asked = k.asked && withSent
 	if known, ok := v.query.Operands.Load(k); ok {

@@ -61,7 +61,7 @@ func (v *View) unreplaced(rd *read, g engine.Grid, missing []coverage.Withheld) 
 			continue
 		}
 		for _, span := range rest {
-			part := coverage.Withheld{Pattern: w.Pattern, From: span.From, To: span.To, Coverage: w.Coverage}
+			part := coverage.Withheld{Pattern: w.Pattern, From: span.From, To: span.To, Coverage: w.Coverage, Down: w.Down}
 			left = append(left, coverage.AtSteps([]coverage.Withheld{part}, new(parser.VectorSelector), g)...)
 		}
 	}

@@ -25,27 +25,53 @@ func (v *View) Withheld(producerLabel string, judge Judge) (withheld []coverage.
 		if !coverage.IsOperand(e) {
 			return nil, false
 		}
-		o := v.operand(e, producerLabel, true)
-		found, none := o.judge(judge, g, v.lastSteps(e, o))
-		if rd := v.readOf(e); rd != nil && len(found) > 0 {
-			found = v.unreplaced(rd, g, found)
-			none = none && len(found) > 0
-		} else if o.seesThrough && len(found) > 0 && v.missesOnlyReplaced(e, g, producerLabel, judge) {
-			o = v.operand(e, producerLabel, false)
-			found, none = o.judge(judge, g, v.lastSteps(e, o))
-		}
-		if !o.seesThrough {
+		found, none, seesThrough := v.judgeOperand(e, g, producerLabel, judge)
+		if !seesThrough {
 			carried := v.follow(e, g, false, func(e *Evidence) []coverage.Withheld { return e.Withheld })
 			found = append(found, carried...)
-			none = none || len(carried) > 0 && !v.hasShownSeries(e)
+			none = none || len(carried) > 0 && !v.hasShownSeries(e) && !v.outweighs(e, g, producerLabel, judge)
 		}
 		blank = blank || none
 		return found, true
 	}
-	withheld = coverage.Follow(v.expr, v.grid, v.lens.Reading.Kind != reading.None, ofOperand)
-	return withheld, blank || slices.ContainsFunc(withheld, func(w coverage.Withheld) bool {
-		return len(w.Pattern) == 0 && !w.Bare && w.From == v.grid.Start && w.To == v.grid.At(v.grid.Len()-1)
-	})
+	if v.lens.Reading.Kind != reading.None {
+		withheld = coverage.Follow(v.expr, v.grid, true, ofOperand)
+	} else {
+		withheld = coverage.FollowForClients(v.expr, v.grid, ofOperand, func(a *parser.AggregateExpr, g engine.Grid) []coverage.Withheld {
+			found, _, _ := v.judgeOperand(a, g, producerLabel, judge)
+			return found
+		})
+	}
+	return withheld, blank || coverage.WithholdsAll(withheld, v.grid)
+}
+
+// LacksAsOne is that of package coverage. Pinned steps have no producers to judge.
+func (v *View) LacksAsOne(producerLabel string, judge Judge) bool {
+	found, _, _ := v.judgeOperand(coverage.AsOne(v.expr), v.grid, producerLabel, judge)
+	return coverage.WithholdsAll(found, v.grid)
+}
+
+// outweighs reports whether the producers behind a selector are known to be enough as one group. A rule that filters may then rightly have no series.
+func (v *View) outweighs(operand parser.Expr, g engine.Grid, producerLabel string, judge Judge) bool {
+	if v.readOf(operand) == nil || v.lens.Reading.Kind != reading.None {
+		return false
+	}
+	found, _, seesThrough := v.judgeOperand(coverage.AsOne(operand), g, producerLabel, judge)
+	return seesThrough && !coverage.WithholdsAll(found, g)
+}
+
+// judgeOperand returns what the rosters withhold of an operand. Unless it sees through the rules, that is only for its saved series.
+func (v *View) judgeOperand(e parser.Expr, g engine.Grid, producerLabel string, judge Judge) (found []coverage.Withheld, none, seesThrough bool) {
+	o := v.operand(e, producerLabel, true)
+	found, none = o.judge(judge, g, v.lastSteps(e, o))
+	if rd := v.readOf(e); rd != nil && len(found) > 0 {
+		found = v.unreplaced(rd, g, found)
+		none = none && len(found) > 0
+	} else if o.seesThrough && len(found) > 0 && v.missesOnlyReplaced(e, g, producerLabel, judge) {
+		o = v.operand(e, producerLabel, false)
+		found, none = o.judge(judge, g, v.lastSteps(e, o))
+	}
+	return found, none, o.seesThrough
 }
 
 // readOf returns that of a selector with a range or without, or nil.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -38,17 +39,38 @@ func (w *Withholding) dropIdle(s *sieve) {
 	*w = slices.DeleteFunc(*w, func(one coverage.Withheld) bool { return one.Bare && !s.sawBare })
 }
 
-// From removes the withheld points from a value on g. empty reports whether that has left nothing. The value is nil if it was a scalar.
-func (w *Withholding) From(value parser.Value, g engine.Grid) (_ parser.Value, empty bool) {
+// A Rest is what a withholding has left of an answer.
+type Rest uint8
+
+// The rests, from the least.
+const (
+	Nothing  Rest = iota
+	OnlyBare      // a result with no labels, but for a rule's name
+	Something
+)
+
+// with adds a result that is shown.
+func (r Rest) with(l labels.Labels) Rest {
+	if r == Nothing && (l.IsEmpty() || l.Len() == 1 && l.Has(model.MetricNameLabel)) {
+		return OnlyBare
+	}
+	return Something
+}
+
+// From removes the withheld points from a value on g. The value is nil if it was a scalar.
+func (w *Withholding) From(value parser.Value, g engine.Grid) (_ parser.Value, rest Rest) {
 	if len(*w) == 0 {
-		return value, false
+		return value, Something
 	}
 	s := sieve{index: coverage.NewIndex(*w)}
 	defer w.dropIdle(&s)
 	switch v := value.(type) {
 	case promql.Vector:
 		v = slices.DeleteFunc(v, func(sample promql.Sample) bool { return len(s.spansOf(sample.Metric)) > 0 })
-		return v, len(v) == 0
+		for _, sample := range v[:min(2, len(v))] {
+			rest = rest.with(sample.Metric)
+		}
+		return v, rest
 	case promql.Matrix:
 		for i := range v {
 			spans := s.spansOf(v[i].Metric)
@@ -59,9 +81,12 @@ func (w *Withholding) From(value parser.Value, g engine.Grid) (_ parser.Value, e
 			v[i].Histograms = slices.DeleteFunc(v[i].Histograms, func(p promql.HPoint) bool { return isWithheld(p.T) })
 		}
 		v = slices.DeleteFunc(v, func(s promql.Series) bool { return len(s.Floats)+len(s.Histograms) == 0 })
-		return v, len(v) == 0
+		for _, series := range v[:min(2, len(v))] {
+			rest = rest.with(series.Metric)
+		}
+		return v, rest
 	}
-	return nil, true // A scalar cannot leave a group out.
+	return nil, Nothing // A scalar cannot leave a group out.
 }
 
 // ForCertificate returns it as a certificate lists it.
@@ -77,13 +102,12 @@ func (w Withholding) ForCertificate() (list []certificate.Withheld) {
 }
 
 // AppendData writes the API's `data` for some of a range query's steps, less what is withheld.
-func (p *Points) AppendData(dst []byte, g engine.Grid, withheld *Withholding) (_ []byte, empty bool) {
+func (p *Points) AppendData(dst []byte, g engine.Grid, withheld *Withholding) (_ []byte, rest Rest) {
 	size := 64
 	for _, s := range p.series {
 		size += 32 + len(s.head) + len(s.floats.text) + len(s.histograms.text) + min(len(p.times.text), 3*len(s.floats.text))
 	}
 	dst = append(slices.Grow(dst, size), `{"resultType":"matrix","result":[`...)
-	start := len(dst)
 	first := p.stepAt(g.Start)
 	sieve := sieve{index: coverage.NewIndex(*withheld)}
 	defer withheld.dropIdle(&sieve)
@@ -96,14 +120,13 @@ func (p *Points) AppendData(dst []byte, g engine.Grid, withheld *Withholding) (_
 		if len(dst) == before+len(s.head) {
 			dst = dst[:before]
 		} else {
-			dst = append(dst, "},"...)
+			dst, rest = append(dst, "},"...), rest.with(s.labels)
 		}
 	}
-	empty = len(dst) == start
-	if !empty {
+	if rest != Nothing {
 		dst = dst[:len(dst)-1]
 	}
-	return append(dst, "]}"...), empty
+	return append(dst, "]}"...), rest
 }
 
 func (p *Points) appendTrack(dst []byte, opening string, t *track, first, end int, withheld []batch.Span) []byte {

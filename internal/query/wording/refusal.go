@@ -41,8 +41,8 @@ func Quote(value parser.Value) string {
 }
 
 // Withheld is the message for an answer of which nothing is left. The group may be nil, and quote is from Quote.
-func Withheld(g *certificate.Group, names, quote string, now int64) string {
-	const lead, everything = "every group is withheld, because too many of its producers are absent", "the comment `# min_coverage=0` to see everything"
+func Withheld(lead string, g *certificate.Group, names, quote string, now int64) string {
+	const everything = "the comment `# min_coverage=0` to see everything"
 	if g == nil && names != "" {
 		return fmt.Sprintf("%s (%s). %sAdd %s", lead, names, quote, everything)
 	} else if g == nil {

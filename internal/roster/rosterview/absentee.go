@@ -37,8 +37,9 @@ type Absentee struct {
 
 	// What follows from Missing.
 	latest  latestAbsence
-	always  bool // every answer names it
-	partial bool // it has an Absence
+	always  bool  // every answer names it
+	whole   int64 // if so, it lacks nothing for that reason up to here
+	partial bool  // it has an Absence
 	delayed bool
 }
 
@@ -103,20 +104,33 @@ func absenteeOf(producer int, c *Catalog, p *Progress) *Absentee {
 // shared returns a copy that is fit to be shared, with all that follows from Missing worked out.
 func (a Absentee) shared() *Absentee {
 	a.head, a.latest = headOf(a.ID), latestAbsence{Span: batch.Span{From: batch.Forever, To: math.MinInt64}}
-	a.always = false
+	a.always, a.whole = false, batch.Forever
 	a.partial = false
 	a.delayed = false
 	for _, m := range a.Missing {
 		a.partial = a.partial || m.Of != nil
 		a.delayed = a.delayed || m.Of != nil && m.Of.Cause == Delayed
 		if m.absent() {
-			a.always = true
+			a.always, a.whole = true, min(a.whole, a.wholeUpTo(m))
 			a.latest = latestAbsence{batch.Span{From: math.MinInt64, To: math.MaxInt64}, math.MaxInt64}
 		} else if m.Of.To > a.latest.To {
 			a.latest = latestAbsence{m.Of.Span, a.lastConcerned(m)}
 		}
 	}
 	return &a
+}
+
+// wholeUpTo returns a time up to which the series that are not waited for surely have their samples.
+func (a *Absentee) wholeUpTo(m Missing) int64 {
+	switch {
+	case m.Of == nil && a.State == Live, m.isDelayed(): // It is merely slow, and its Through is not kept up.
+		return m.From
+	case m.Of == nil:
+		return min(m.From, a.Through)
+	case m.Of.Untimed:
+		return m.Of.From - a.times.FirstWait()
+	}
+	return m.Of.From - absence.ShortOf(0, m.Of.Interval)
 }
 
 // keeping returns the absentee itself if it loses nothing, and nil if nothing is left to say.

@@ -14,6 +14,8 @@ type Completeness struct {
 	Watermark int64 // every required producer is complete up to here
 	Required  int
 	Repaired  int
+	// Graded divides Required by the grounds on which they count as complete.
+	Graded [evidence.Grades]int
 	// Unsummarized says that a producer is not waited for whose samples summaries hold only up to its seal.
 	Unsummarized bool
 	// Lists has one for each shard that was read, in that order.
@@ -46,7 +48,16 @@ type window struct {
 	batch.Span
 	first  int64 // the earliest time at which it evaluates a selector
 	narrow bool  // else its steps are not known yet
+	ends   int64 // unless 0; see [Completeness.EndAt]
 }
+
+// spares reports whether an absentee that is not waited for went only after all that the query reads.
+func (w window) spares(a *Absentee) bool {
+	lacksEarlier := func(m Missing) bool { return !m.absent() && w.concerns(a, m) }
+	return w.ends != 0 && a.always && w.ends <= a.whole && !slices.ContainsFunc(a.Missing, lacksEarlier)
+}
+
+func (w window) maySpare(r *ProducerList) bool { return w.ends != 0 && w.ends <= r.lastWhole }
 
 func (w window) concerns(a *Absentee, m Missing) bool {
 	if m.absent() || m.Of.Open() && !w.narrow {
@@ -59,7 +70,7 @@ func (w window) concerns(a *Absentee, m Missing) bool {
 // names mostly knows from the absentee's latest absence, without looking at the absentee.
 func (w window) names(r *ProducerList, place int) bool {
 	switch latest := &r.latest[place]; {
-	case latest.To <= w.From:
+	case latest.To <= w.From, w.maySpare(r) && w.spares(r.Absentees[place]):
 		return false
 	case latest.From < w.To && w.first <= latest.last:
 		return true
@@ -69,7 +80,7 @@ func (w window) names(r *ProducerList, place int) bool {
 }
 
 func (w window) count(r *ProducerList) (n int) {
-	if r.until <= w.From {
+	if r.until <= w.From && !w.maySpare(r) {
 		return r.always
 	}
 	for place := range r.latest {
@@ -93,7 +104,7 @@ func (g *Completeness) Partial() bool {
 // Narrow drops what does not concern the query after all, now that its steps are known. windows is the span
 // that its selectors' ranges cover, with no lookback, and first is the earliest time at which it evaluates one.
 func (g *Completeness) Narrow(windows batch.Span, first int64) {
-	g.window = window{windows, first, true}
+	g.window = window{Span: windows, first: first, narrow: true}
 	for i, r := range g.Lists { // Only these could count against coverage at a step that they do not concern.
 		edit := listEdit{from: r}
 		for _, a := range r.retired {
@@ -105,8 +116,31 @@ func (g *Completeness) Narrow(windows batch.Span, first int64) {
 	}
 }
 
-// Grade returns the weakest grounds on which any of the producers counts as complete. It reports false if there is no producer.
+// EndAt is for a query that asks and reads nothing after a time. Producers that went later lack nothing for it, so they become
+// required, and are no longer named. It returns how far they are complete, or batch.Forever. Coverage must have been judged before.
+func (g *Completeness) EndAt(end int64) (whole int64) {
+	whole = batch.Forever
+	first := g.window.ends == 0
+	g.window.ends = end
+	for _, r := range g.Lists {
+		for i := 0; i < len(r.Absentees) && g.window.maySpare(r); i++ {
+			if a := r.Absentees[i]; g.window.spares(a) {
+				whole = min(whole, a.whole)
+				if first && !a.OnlyUnlisted && a.State != Retired {
+					g.Required++
+					g.Graded[a.times.Grade]++
+				}
+			}
+		}
+	}
+	return whole
+}
+
+// Grade returns the weakest grounds on which any of the producers counts as complete, or if none does, would. It reports false if there is no producer.
 func (g *Completeness) Grade() (weakest evidence.Grade, found bool) {
+	if i := slices.IndexFunc(g.Graded[:], func(n int) bool { return n > 0 }); i >= 0 {
+		return evidence.Grade(i), true
+	}
 	for grade := range evidence.Grades {
 		if slices.ContainsFunc(g.Lists, func(r *ProducerList) bool { return r.grades[grade] > 0 }) {
 			return grade, true

@@ -3,6 +3,8 @@ package rosterview
 import (
 	"slices"
 
+	"vouch/internal/roster/evidence"
+
 	"vouch/internal/wire/batch"
 )
 
@@ -10,17 +12,17 @@ import (
 // keeps its address from one list to the next.
 type memberFilter struct {
 	in, out  *ProducerList
-	required int // how many more members than producers are required
+	required [evidence.Grades]int // how many more members than producers are required
 	divided  []*Catalog
 	selected map[*Catalog][]*Catalog   // by the producer's base catalog
 	lacking  map[*Absentee][]*Absentee // by the producer's absentee
 }
 
 // byMember also returns how many more are required in the list than in the producers'.
-func (s *Scope) byMember(in *ProducerList) (_ *ProducerList, required int) {
+func (s *Scope) byMember(in *ProducerList) (_ *ProducerList, required [evidence.Grades]int) {
 	if in.divided == 0 {
 		s.memberFilter = nil
-		return in, 0
+		return in, required
 	}
 	old := s.memberFilter
 	if old == nil {
@@ -79,7 +81,7 @@ func (f *memberFilter) replaceAbsentee(s *Scope, old *memberFilter, c *Catalog, 
 	}
 	place, lacks := slices.BinarySearchFunc(f.in.Absentees, &Absentee{Catalog: c, head: headOf(c.ID)}, byID)
 	if !lacks {
-		f.required += required - 1
+		f.required[c.times.Grade] += required - 1
 		return
 	}
 	whole := f.in.Absentees[place]
@@ -94,7 +96,7 @@ func (f *memberFilter) replaceAbsentee(s *Scope, old *memberFilter, c *Catalog, 
 		required -= int(bit(part.always && !part.OnlyUnlisted))
 	}
 	if whole.State == Live {
-		f.required += required - int(bit(!whole.always))
+		f.required[c.times.Grade] += required - int(bit(!whole.always))
 	}
 }
 

@@ -24,6 +24,8 @@ type ProducerList struct {
 
 	divided             int                    // how many of the catalogs have several members
 	grades              [evidence.Grades]int32 // how many have each
+	unrequired          [evidence.Grades]int32 // of those, how many have retired or are not waited for
+	lastWhole           int64                  // no absentee that every answer names is whole up to a later time
 	latest              []latestAbsence        // by absentee, side by side for a quick count
 	always              int                    // absentees that every answer names
 	until               int64                  // the others lack nothing after this
@@ -36,14 +38,17 @@ var emptyList = (&ProducerList{Newest: batch.Never}).withAbsentees(nil)
 // withAbsentees returns a producer list of the same members.
 func (o *ProducerList) withAbsentees(absentees []*Absentee) *ProducerList {
 	r := &ProducerList{Producers: o.Producers, Catalogs: o.Catalogs, Newest: o.Newest, Absentees: absentees, Divided: o.Divided, divided: o.divided, grades: o.grades,
-		FirstSilent: batch.Forever, until: batch.Never, latest: make([]latestAbsence, len(absentees))}
+		FirstSilent: batch.Forever, until: batch.Never, lastWhole: batch.Never, latest: make([]latestAbsence, len(absentees))}
 	for i, a := range absentees {
 		r.latest[i] = a.latest
 		if a.OnlyUnlisted {
 			r.Newest = max(r.Newest, a.Born)
+		} else if a.always || a.State == Retired {
+			r.unrequired[a.times.Grade]++
 		}
 		if a.always {
 			r.always++
+			r.lastWhole = max(r.lastWhole, a.whole)
 			r.waived, r.waivedFixed = r.waived+int(bit(a.waited)), r.waivedFixed+int(bit(a.waited && a.repaired))
 		} else {
 			r.until = max(r.until, a.latest.To)

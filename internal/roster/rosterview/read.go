@@ -53,7 +53,10 @@ func (r *View) Read(s *Scope, position uint64, d Demand, g *Completeness) (match
 
 	whole := edit.done()
 	list, more := s.byMember(whole)
-	g.Required += more
+	for grade, n := range more {
+		g.Required += n
+		g.Graded[grade] += n + int(whole.grades[grade]-whole.unrequired[grade])
+	}
 	g.Lists = append(g.Lists, list)
 	g.sources = append(g.sources, source{r, Publication{Position: position, Clock: clock}, whole, s.selectors})
 	return matched, nil

@@ -92,6 +92,9 @@ func compare(t *testing.T, rng *rand.Rand, r *roster.Roster, q []rosterview.Sele
 	if g != w {
 		t.Fatalf("%v at %d of %d, %+v:\n got %s\nwant %s", q, position, r.Position(), d, g, w)
 	}
+	if n := got.Graded; n[0]+n[1]+n[2] != got.Required || slices.Min(n[:]) < 0 {
+		t.Fatalf("%v at %d: %d are required, but by grade %v", q, position, got.Required, n)
+	}
 	if got.Watermark >= d.Time && position == r.Position() && !r.View().Await(scope, position, d.Time, d.Staleness) && !strings.Contains(g, "absent") {
 		t.Fatalf("%v at %d: a rule would wait, though it is complete", q, position)
 	}

@@ -216,9 +216,9 @@ func (c *check) history(a absent) (text string) {
 func (c *check) checkWithheld() error {
 	for _, w := range c.reply.Certificate.Withheld {
 		for t := millis(w.From); t <= millis(w.To); t += c.Step {
-			missing, complete := c.standing(w.Labels, t)
+			missing, complete, down := c.standing(w.Labels, t)
 			share := float64(complete) / float64(complete+missing)
-			if c.MinCoverage == 0 || missing == 0 || complete > 0 && (share >= c.MinCoverage || missing == 1 && c.MinCoverage < 1) {
+			if c.MinCoverage == 0 || missing == 0 && (complete > 0 || !down) || complete > 0 && (share >= c.MinCoverage || missing == 1 && c.MinCoverage < 1) {
 				return fmt.Errorf("%w: %v is withheld at %d, with %d producers complete and %d missing", ErrBlameless, w.Labels, t, complete, missing)
 			}
 		}
@@ -233,7 +233,8 @@ type member struct {
 }
 
 // standing counts the members of a group that may be held against it at a step, and those that surely count for it.
-func (c *check) standing(group map[string]string, t int64) (missing, complete int) {
+// down says that some may still lack samples, though for too long to be held against it.
+func (c *check) standing(group map[string]string, t int64) (missing, complete int, down bool) {
 	lacking, sure := map[member]bool{}, map[member][]*Series{}
 	for _, s := range c.matching {
 		if !has(s.Labels, group) {
@@ -248,6 +249,7 @@ func (c *check) standing(group map[string]string, t int64) (missing, complete in
 		lacks := func(s *Series) bool {
 			return len(s.samples) > 0 && c.mayLack(s, at)
 		}
+		down = down || lacks(s) || slices.ContainsFunc(s.producer.silences, func(h span) bool { return h.from < t && h.to > c.Asked })
 		justFailed := slices.ContainsFunc(s.failures, func(from int64) bool { return from <= t && t <= from+downAfter })
 		// One that is not waited for is complete only as far as its slowest series.
 		if catchingUp || (lacks(s) || c.tooLate(s) && slices.ContainsFunc(s.producer.series, lacks)) && (t <= c.downSince(s, t)+s.Every+s.Lag+downAfter || justFailed) {
@@ -264,7 +266,7 @@ func (c *check) standing(group map[string]string, t int64) (missing, complete in
 	if len(sure) > 0 {
 		maps.DeleteFunc(lacking, func(p member, _ bool) bool { return p.replaced })
 	}
-	return len(lacking), len(sure)
+	return len(lacking), len(sure), down
 }
 
 // downSince is the time from which a series that is missing at a step counts against coverage for 15 minutes:

@@ -126,10 +126,15 @@ func (c *check) checkFresh(o *Oracle) error {
 	if c.Step == 0 {
 		least -= c.Grain
 	}
-	if c.watermark < least {
+	if c.watermark < least && !c.waitsForNobody() {
 		c.tooCautious("the watermark %d is held back by more than anyone may be overdue", c.watermark)
 	}
 	return nil
+}
+
+// waitsForNobody reports whether the watermark covers all that was asked, and stops at a producer that may have gone since.
+func (c *check) waitsForNobody() bool {
+	return c.End <= c.watermark && slices.ContainsFunc(c.views, func(v *view) bool { return !v.punctual() || v.partly() })
 }
 
 func (c *check) checkProducers() error {
@@ -151,7 +156,7 @@ func (c *check) checkProducers() error {
 			return fmt.Errorf("%s is said to be in up to %v, but its newest sample is at %d", v.id, a.Through, v.shownThrough)
 		case a.State == "down" && v.now().clock <= v.countsUntil() && !v.partly():
 			return fmt.Errorf("%s is called down, %d ms after its last sample", v.id, v.now().clock-v.through)
-		case !away && v.known() && v.overdue():
+		case !away && v.known() && v.overdue() && (named || c.watermark < c.End): // Otherwise checkWatermark holds it to the watermark.
 			return fmt.Errorf("%s has been silent for %d ms, and is not called absent", v.id, v.silence())
 		case away && v.punctual() && !v.justRestored() && v.delay() <= c.Query.MaxStaleness:
 			c.tooCautious("%s is called %s, but is on time", v.id, a.State)
@@ -255,8 +260,8 @@ func (c *check) checkCoverage(group labels.Labels, t int64, shown bool) error {
 	} else if c.Judged == Loosely {
 		return nil
 	}
-	var complete, missing [2]int // the least and the most
-	var lacking []*view
+	var complete, missing, down [2]int // the least and the most
+	var lacking, dead []*view
 	for _, v := range c.views {
 		feeds, sure := v.feeds(group)
 		if !feeds {
@@ -275,17 +280,23 @@ func (c *check) checkCoverage(group labels.Labels, t int64, shown bool) error {
 		if isMissing && sure && !isComplete && t <= v.countsUntil() {
 			lacking = append(lacking, v)
 		}
+		isDown := named && isAway(a) && !isComplete && t > v.countsUntil()
+		count(&down, isDown, sure && !v.mayBeRetired())
+		if isDown {
+			dead = append(dead, v)
+		}
 	}
 	missing[0] -= c.mostReplaced(lacking)
-	covered := func(complete, missing int) bool {
-		return missing == 0 || complete > 0 && (missing == 1 && c.MinCoverage < 1 || float64(complete)/float64(complete+missing) >= c.MinCoverage)
+	down[0] -= c.mostReplaced(dead)
+	covered := func(complete, missing, down int) bool {
+		return missing == 0 && (complete > 0 || down <= 0) || complete > 0 && (missing == 1 && c.MinCoverage < 1 || float64(complete)/float64(complete+missing) >= c.MinCoverage)
 	}
-	const symptom = "shown is %t with %v complete and %v missing producers"
-	if shown && !covered(complete[1], missing[0]) {
-		return fmt.Errorf(symptom, shown, complete, missing)
+	const symptom = "shown is %t with %v complete, %v missing and %v down producers"
+	if shown && !covered(complete[1], missing[0], down[0]) {
+		return fmt.Errorf(symptom, shown, complete, missing, down)
 	}
-	if !shown && covered(complete[0], missing[1]) {
-		c.tooCautious("{%s %d}: "+symptom, group, t, shown, complete, missing)
+	if !shown && covered(complete[0], missing[1], down[1]) {
+		c.tooCautious("{%s %d}: "+symptom, group, t, shown, complete, missing, down)
 	}
 	return nil
 }

@@ -132,5 +132,18 @@ func (c *check) checkValues() error {
 			return fmt.Errorf("%v: %w", p, err)
 		}
 	}
-	return nil
+	return c.checkEmpty()
+}
+
+// checkEmpty judges an answer that is empty, with something withheld, as one group. That must be covered at some step.
+func (c *check) checkEmpty() (err error) {
+	if len(c.Values) > 0 || len(c.Withheld) == 0 || c.Refused != "" {
+		return nil
+	}
+	for t := c.Start; t <= c.End; t += max(1, c.Step) {
+		if err = c.checkCoverage(labels.EmptyLabels(), t, true); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("it is empty, and not refused: %w", err)
 }

@@ -75,6 +75,9 @@ func (b *Book) Bind(expr parser.Expr) *Query {
 // ReadsClock reports whether a rule behind the query takes the time of a step or of a sample.
 func (q *Query) ReadsClock() bool { return q != nil && anyHasNode(q.behind(), function.GivesTime.In) }
 
+// HasConstant reports whether a rule behind the query makes a result of its own.
+func (q *Query) HasConstant() bool { return q != nil && anyHasNode(q.behind(), coverage.IsConstant) }
+
 // BySender reports whether the query or a rule behind it selects senders' own samples.
 func (q *Query) BySender() bool { return q.bySender }
 

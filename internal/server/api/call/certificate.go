@@ -53,6 +53,9 @@ func appendCertificate(dst []byte, c *certificate.Certificate) []byte {
 	dst = append(Key(dst, "producers"), '{')
 	dst = number(dst, "required", c.Producers.Required)
 	dst = number(dst, "repaired", c.Producers.Repaired)
+	dst = number(append(Key(dst, "evidence"), '{'), "attested", c.Producers.Evidence.Attested)
+	dst = number(dst, "scraped", c.Producers.Evidence.Scraped)
+	dst = append(number(dst, "inferred", c.Producers.Evidence.Inferred), '}')
 	dst = number(dst, "absent_count", c.Producers.AbsentCount)
 	dst = append(promjson.AppendArray(Key(dst, "absent"), c.Producers.Absent, appendAbsent), '}')
 

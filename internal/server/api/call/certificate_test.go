@@ -13,7 +13,7 @@ func fullCertificate() *certificate.Certificate {
 	return &certificate.Certificate{
 		Source: certificate.Summary, Refused: refusal.Stale, Plan: 12, Cut: "AbC", Watermark: 1798761600.25, MaxStaleness: 60,
 		Error: certificate.Bound{Kind: certificate.Relative, Bound: 0.01, Confidence: 1},
-		Producers: certificate.Producers{Required: 4997, Repaired: 2, AbsentCount: 3,
+		Producers: certificate.Producers{Required: 4997, Repaired: 2, Evidence: certificate.Grades{Attested: 4000, Scraped: 990, Inferred: 7}, AbsentCount: 3,
 			Absent: []certificate.Absent{{ID: "host\"17", Through: 1798761540.2, State: "down"}, {}}},
 		WithheldCount: 2,
 		Withheld:      []certificate.Withheld{{Labels: map[string]string{"z": "{", "depot": "d7"}, From: 1, To: 2, Coverage: 0.4}, {Labels: map[string]string{}}},
