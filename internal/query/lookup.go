@@ -1,11 +1,9 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"github.com/prometheus/common/model"
@@ -13,18 +11,15 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 
-	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/gaps"
 	"vouch/internal/query/ownseries"
 	"vouch/internal/query/recall"
 	"vouch/internal/query/recording/rulebook"
-	"vouch/internal/query/recording/tile"
 	"vouch/internal/query/spread"
-	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/meter"
+	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
-	"vouch/internal/wire/refusal"
 )
 
 // smallLookup is the cost up to which a lookup is not worth queueing for again.
@@ -33,18 +28,18 @@ const smallLookup = 1_000_000
 // Lookup returns every acknowledged sample, for listing the series and labels that the selectors
 // match from start to end, once the exact budget has room for that. The context is from Metered, and keeps the turn.
 func (e *Engine) Lookup(ctx context.Context, selectors [][]*labels.Matcher, start, end int64) (storage.Queryable, error) {
-	return e.lookup(ctx, selectors, selectors, &batch.Span{From: start - 1, To: end})
+	return e.lookup(ctx, selectors, selectors, &batch.Span{From: start - 1, To: end}, nil)
 }
 
 // LookupNames is like Lookup, but only for listing the metrics' names. Completion asks for those
 // by a pattern at each keystroke, and no rule need be evaluated for that.
 func (e *Engine) LookupNames(ctx context.Context, selectors [][]*labels.Matcher, start, end int64) (storage.Queryable, error) {
-	return e.lookup(ctx, selectors, slices.DeleteFunc(slices.Clone(selectors), isMerePattern), &batch.Span{From: start - 1, To: end})
+	return e.lookup(ctx, selectors, slices.DeleteFunc(slices.Clone(selectors), isMerePattern), &batch.Span{From: start - 1, To: end}, nil)
 }
 
 // LookupSent is like Lookup, without the series that rules and the cluster make up.
 func (e *Engine) LookupSent(ctx context.Context, selectors [][]*labels.Matcher, _, _ int64) (storage.Queryable, error) {
-	return e.lookup(ctx, selectors, nil, nil)
+	return e.lookup(ctx, selectors, nil, nil, nil)
 }
 
 // isMerePattern reports whether a selector asks nothing but that the name be one of several.
@@ -82,9 +77,13 @@ func (e *Engine) listedFrom(matchers []*labels.Matcher, start, end int64) int64 
 }
 
 // recorded returns some saved samples together with the steps of rules from start to end, for one selector.
-// It returns nil if that matches no rule.
-func (e *Engine) recorded(ctx context.Context, matchers []*labels.Matcher, start, end int64) (over func(storage.Queryable) storage.Queryable, _ error) {
-	rules, err := e.derived.Recordings(ctx, 0)
+// It returns nil if that matches no rule. Without a snapshot, they are the newest.
+func (e *Engine) recorded(ctx context.Context, matchers []*labels.Matcher, start, end int64, at *Snapshot) (over func(storage.Queryable) storage.Queryable, _ error) {
+	options, now, logged := Defaults(), e.Now(), uint64(0)
+	if at != nil {
+		options.Cut, now, logged = at.token, at.fixed.cut.Taken, at.fixed.logged
+	}
+	rules, err := e.derived.Recordings(ctx, logged)
 	if err != nil || rules.Book().Bind(&parser.VectorSelector{LabelMatchers: matchers}) == nil {
 		return nil, err
 	}
@@ -92,13 +91,13 @@ func (e *Engine) recorded(ctx context.Context, matchers []*labels.Matcher, start
 	if err != nil {
 		return nil, err
 	}
-	end = min(end, e.Now())
+	end = min(end, now)
 	// A rule that reads no series, as vector(1) does, has had steps for ever.
 	start = max(start, min(gaps.Shards{Readers: shards}.Earliest(), rules.Terms.First(), end-RuleHistory.Milliseconds()))
 	if start > end || end < 0 {
 		return nil, nil
 	}
-	req := rangeOf(matchers, start, end, Defaults())
+	req := rangeOf(matchers, start, end, options)
 	req.takeView = func(_ context.Context, a *attempt) error {
 		if a.view != nil {
 			over = a.view.Only
@@ -118,60 +117,11 @@ func rangeOf(matchers []*labels.Matcher, start, end int64, o Options) Request {
 	return Request{Expr: fmt.Sprintf("%s[%dms]", rulebook.Selector(matchers), end-start+1), Grid: engine.Grid{Start: end, End: end}, Options: o, Quiet: true}
 }
 
-// Certify says what the samples of a selector lack from start to end, and reads none. A later call of Samples has at least
-// what it vouches for. The error is a refusal if a query of that range would withhold some series, or if the certificate cannot say what is lacking.
-func (e *Engine) Certify(ctx context.Context, matchers []*labels.Matcher, start, end int64, o Options) (certificate.Certificate, error) {
-	end = max(0, min(end, e.Now()))
-	req := rangeOf(matchers, min(max(0, start), end), end, o)
-	var lack error
-	req.takeView = func(_ context.Context, a *attempt) error {
-		lack = a.lackAt(end)
-		return nil
-	}
-	answer, err := e.Query(ctx, req)
-	return answer.Certificate, cmp.Or(err, lack)
-}
-
-// lackAt returns a refusal if a producer counts against coverage at the end of the attempt's range. As in any window, an earlier gap is only named.
-func (a *attempt) lackAt(end int64) error {
-	var missing certificate.Producers
-	add := func(entry certificate.Absent) {
-		missing.AbsentCount++
-		missing.Absent = append(missing.Absent, entry)[:a.listed(missing.AbsentCount)]
-	}
-	overlaps := func(m rosterview.Missing) bool { return m.From < end && end <= m.To }
-	a.narrow()
-	for p := range a.completeness.Absent {
-		if slices.ContainsFunc(p.Missing, overlaps) {
-			add(a.entryFor(p))
-		}
-	}
-	if a.completeness.Count() == 0 {
-		a.warnOfLoss()
-	}
-	lost := a.answer.Warnings
-	if a.viewed != nil {
-		lost = slices.Concat(lost, a.lostSteps())
-		for _, n := range a.viewed.Notes {
-			if n.Kind == tile.Absent && n.From <= end && end <= n.To {
-				add(a.pinnedEntryFor(n.Absent))
-			}
-		}
-	}
-	switch {
-	case missing.AbsentCount > 0:
-		return refusal.New(refusal.Incomplete, "some producers lack samples in that time (%s)", (&certificate.Certificate{Producers: missing}).Names())
-	case len(lost) > 0:
-		return refusal.New(refusal.Incomplete, "%s", strings.TrimSuffix(lost[0], "."))
-	}
-	return nil
-}
-
 // listDerived returns the series that rules and the cluster make up.
 func (e *Engine) listDerived(ctx context.Context, selectors [][]*labels.Matcher, start, end int64) (storage.Queryable, error) {
 	var found []labels.Labels
 	for _, matchers := range selectors {
-		over, err := e.recorded(ctx, matchers, e.listedFrom(matchers, start, end), end)
+		over, err := e.recorded(ctx, matchers, e.listedFrom(matchers, start, end), end, nil)
 		if err != nil {
 			return nil, err
 		} else if over == nil {
@@ -187,28 +137,44 @@ func (e *Engine) listDerived(ctx context.Context, selectors [][]*labels.Matcher,
 
 // Samples is like Lookup, for reading the samples of one selector.
 func (e *Engine) Samples(ctx context.Context, matchers []*labels.Matcher, start, end int64) (storage.Queryable, error) {
+	return e.samples(ctx, matchers, start, end, nil)
+}
+
+func (e *Engine) samples(ctx context.Context, matchers []*labels.Matcher, start, end int64, at *Snapshot) (storage.Queryable, error) {
 	if e.derived == nil {
-		return e.lookup(ctx, [][]*labels.Matcher{matchers}, nil, nil)
+		return e.lookup(ctx, [][]*labels.Matcher{matchers}, nil, nil, at)
 	}
-	over, err := e.recorded(ctx, matchers, start, end) // Its queries take turns of their own, so it comes first.
+	over, err := e.recorded(ctx, matchers, start, end, at) // Its queries take turns of their own, so it comes first.
 	if err != nil {
 		return nil, err
 	}
-	all, err := e.lookup(ctx, [][]*labels.Matcher{matchers}, nil, nil)
+	all, err := e.lookup(ctx, [][]*labels.Matcher{matchers}, nil, nil, at)
 	if err != nil {
 		return nil, err
 	}
-	all = ownseries.WithAlerts(all, e.derived, true, true)
+	alerts, err := e.alertsOf(at, matchers)
+	if err != nil {
+		return nil, err
+	}
+	all = ownseries.WithAlerts(all, alerts, true, true)
 	if over != nil {
 		return over(all), nil
 	}
 	return all, nil
 }
 
-func (e *Engine) lookup(ctx context.Context, selectors, evaluated [][]*labels.Matcher, derivedIn *batch.Span) (storage.Queryable, error) {
+// shardsOf returns those of a snapshot, or if that is nil, those that have every acknowledged sample of some selectors.
+func (e *Engine) shardsOf(ctx context.Context, at *Snapshot, selectors [][]*labels.Matcher) ([]shard.Reader, error) {
+	if at != nil {
+		return at.fixed.shards, nil
+	}
 	need := needOf(selectors, e.cfg.ProducerLabel)
 	need.Timely = true // These replies have no watermark to say where they end.
-	shards, err := e.shardsFor(ctx, need)
+	return e.shardsFor(ctx, need)
+}
+
+func (e *Engine) lookup(ctx context.Context, selectors, evaluated [][]*labels.Matcher, derivedIn *batch.Span, at *Snapshot) (storage.Queryable, error) {
+	shards, err := e.shardsOf(ctx, at, selectors)
 	if err != nil {
 		return nil, err
 	}
@@ -243,8 +209,12 @@ func (e *Engine) lookup(ctx context.Context, selectors, evaluated [][]*labels.Ma
 		var all spread.Union
 		span := batch.Span{From: max(mint, batch.Never+1) - 1, To: maxt}
 		for i, s := range shards {
-			if len(selectors) == 0 || !s.Roster().Lacks(scopes[i], s.Position(), span) {
-				all = append(all, spread.Member{Queryable: s.Latest(), Elsewhere: elsewhere(s)})
+			position := s.Position()
+			if at != nil {
+				position = at.fixed.cut.Positions[i]
+			}
+			if len(selectors) == 0 || !s.Roster().Lacks(scopes[i], position, span) {
+				all = append(all, spread.Member{Queryable: at.samplesOf(s, position), Elsewhere: elsewhere(s)})
 			}
 		}
 		return append(all, derived...).QuerierWith(e.cfg.Budget, mint, maxt)

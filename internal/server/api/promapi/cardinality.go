@@ -49,7 +49,7 @@ type labelCounts struct {
 func countLabels(ctx context.Context, b *dispatch.Backend, matchers []*labels.Matcher, at time.Time) (labelCounts, error) {
 	c := labelCounts{values: map[string]map[string]*int{}}
 	span := storage.SelectHints{Start: at.Add(-activeFor).UnixMilli(), End: at.UnixMilli(), Func: "series"}
-	err := eachSeries(ctx, b, matchers, span, false, func(s storage.Series) error {
+	err := eachSeries(ctx, b.Engine, matchers, span, false, func(s storage.Series) error {
 		if added := c.add(s.Labels()); added > 0 {
 			return meter.Charge(ctx, meter.Cost{Bytes: added})
 		}

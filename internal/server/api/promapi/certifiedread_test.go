@@ -1,9 +1,13 @@
 package promapi
 
 import (
+	"cmp"
+	"encoding/json"
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"net/http/httptest"
-	"net/url"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -11,14 +15,19 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 
+	"vouch/internal/certificate"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/server/api/call"
-	"vouch/internal/server/api/dispatch"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
+
+func readFrom(t *testing.T, r *querytest.Rig, params string, queries ...*prompb.Query) (_ *prompb.ReadResponse, certificate string, _ error) {
+	c := &call.Call{W: httptest.NewRecorder(), R: httptest.NewRequest("POST", "/?"+params, nil)}
+	reply, err := (&handler{defaults: query.Defaults()}).read(t.Context(), c, r.Engine, queries)
+	return reply, c.W.Header().Get(apiv1.CertificateHeader), err
+}
 
 func TestRemoteReadIsNeverPartialInSilence(t *testing.T) {
 	r := querytest.New(t, 2, querytest.Epoch)
@@ -32,15 +41,12 @@ func TestRemoteReadIsNeverPartialInSilence(t *testing.T) {
 	f := func(params string, from, to int64, label, value string, want ...string) {
 		t.Helper()
 		q := &prompb.Query{StartTimestampMs: from, EndTimestampMs: to, Matchers: []*prompb.LabelMatcher{{Name: "__name__", Value: "x"}, {Name: label, Value: value}}}
-		c := &call.Call{W: httptest.NewRecorder(), R: httptest.NewRequest("POST", "/?"+params, nil)}
-		b := &dispatch.Backend{Engine: r.Engine}
+		reply, header, err := readFrom(t, r, params, q)
 		var got string
-		if selectors, err := (&handler{defaults: query.Defaults()}).certifyRead(t.Context(), c, b, []*prompb.Query{q}); err != nil {
+		if err != nil {
 			got = "refused: " + call.Classify(err).Message
 		} else {
-			var result prompb.QueryResult
-			err := readSelector(t.Context(), b, selectors[0][0], q, &result)
-			got = fmt.Sprint(len(result.Timeseries), " series ", c.W.Header().Get(apiv1.CertificateHeader), err)
+			got = fmt.Sprint(len(reply.Results[0].Timeseries), " series ", header)
 		}
 		for _, text := range want {
 			if !strings.Contains(got, text) {
@@ -64,7 +70,8 @@ func TestRemoteReadIsNeverPartialInSilence(t *testing.T) {
 	for range 5 {
 		run("x{instance='steady'} 1")
 	}
-	f("", r.Now()-60_000, r.Now(), "job", "", "1 series", `"id":"flaky"`) // It is presumed down.
+	f("", r.Now()-60_000, r.Now(), "job", "", "1 series", `"id":"flaky"`)   // It is presumed down.
+	f("", r.Now()-60_000, r.Now(), "instance", "flaky", "refused", "flaky") // Nobody else is left.
 }
 
 func TestAReplicaReadsBackJustWhatItHasSent(t *testing.T) {
@@ -84,11 +91,11 @@ func TestAReplicaReadsBackJustWhatItHasSent(t *testing.T) {
 		"saved": `{__name__="x", __replica__="saved", instance="b"} 4 4 4`, "new": "",
 	} {
 		q := &prompb.Query{EndTimestampMs: r.Now(), Matchers: []*prompb.LabelMatcher{{Name: "__name__", Value: "x"}, {Name: "__replica__", Value: replica}}}
-		parts, err := selectionsOf(t.Context(), q, nil)
-		var result prompb.QueryResult
-		for i := 0; i < len(parts) && err == nil; i++ {
-			err = readSelector(t.Context(), &dispatch.Backend{Engine: r.Engine}, parts[i], q, &result)
+		reply, _, err := readFrom(t, r, "min_coverage=0", q)
+		if err != nil {
+			t.Fatal(err)
 		}
+		result := reply.Results[0]
 		var got strings.Builder
 		for _, s := range result.Timeseries {
 			fmt.Fprint(&got, s.ToLabels(new(labels.ScratchBuilder), nil))
@@ -96,41 +103,65 @@ func TestAReplicaReadsBackJustWhatItHasSent(t *testing.T) {
 				fmt.Fprint(&got, " ", sample.Value)
 			}
 		}
-		if got.String() != want || err != nil {
-			t.Errorf("%s reads %s (%v), want %s", replica, &got, err, want)
+		if got.String() != want {
+			t.Errorf("%s reads %s, want %s", replica, &got, want)
 		}
 	}
 }
 
+// Each round pushes new, late and early samples, and a read has just those that were saved by its cut.
 func TestACutFixesARemoteRead(t *testing.T) {
-	r := querytest.New(t, 1, querytest.Epoch)
-	for range 5 {
-		r.Advance(15 * time.Second)
-		r.Push(querytest.Series(t, r.Now(), 0, "x{instance='a'} 1")...)
-	}
-	answer, err := r.Ask("x", querytest.At(r.Now()))
-	if err != nil {
-		t.Fatal(err)
-	}
-	q := &prompb.Query{EndTimestampMs: r.Now(), Matchers: []*prompb.LabelMatcher{{Name: "__name__", Value: "x"}}}
-	seriesAtCut := func() int {
-		c := &call.Call{W: httptest.NewRecorder(), R: httptest.NewRequest("POST", "/?cut="+url.QueryEscape(answer.Certificate.Cut), nil)}
-		b := &dispatch.Backend{Engine: r.Engine}
-		var result prompb.QueryResult
-		selectors, err := (&handler{defaults: query.Defaults()}).certifyRead(t.Context(), c, b, []*prompb.Query{q})
-		if err == nil {
-			err = readSelector(t.Context(), b, selectors[0][0], q, &result)
+	for seed := range uint64(8) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		r := querytest.New(t, 1+rng.IntN(3), querytest.Epoch)
+		var queries []*prompb.Query
+		for _, name := range []string{"x", "y"} {
+			queries = append(queries, &prompb.Query{EndTimestampMs: apiv1.Farthest, Matchers: []*prompb.LabelMatcher{{Name: "__name__", Value: name}}})
 		}
-		if err != nil {
-			t.Fatal(err)
+		read := func(params string) (samples map[string]bool, c certificate.Certificate) {
+			reply, header, err := readFrom(t, r, "min_coverage=0&"+params, queries...)
+			if err = cmp.Or(err, json.Unmarshal([]byte(header), &c)); err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+			samples = map[string]bool{}
+			for _, result := range reply.Results {
+				for _, s := range result.Timeseries {
+					for _, p := range s.Samples {
+						samples[fmt.Sprint(s.ToLabels(new(labels.ScratchBuilder), nil), p.Timestamp)] = true
+					}
+				}
+			}
+			return samples, c
 		}
-		return len(result.Timeseries)
+		type reading struct {
+			samples map[string]bool
+			certificate.Certificate
+		}
+		var earlier []reading
+		saved := map[string]bool{}
+		for round := range 20 {
+			r.Advance(15 * time.Second)
+			for range 6 {
+				at := r.Now() + []int64{0, 0, 20_000, -1000 * rng.Int64N(200)}[rng.IntN(4)]
+				s := querytest.Series(t, at, 0, fmt.Sprintf("%c{instance='h%d',k='%d'} 1", "xy"[rng.IntN(2)], rng.IntN(2+round/4), rng.IntN(2)))
+				r.Push(s...)
+				saved[fmt.Sprint(s[0].Metric, at)] = true
+			}
+			now, c := read("")
+			if !maps.Equal(now, saved) {
+				t.Fatalf("seed %d: a read has %d of %d samples", seed, len(now), len(saved))
+			}
+			earlier = append(earlier, reading{now, c})
+			then := earlier[rng.IntN(len(earlier))]
+			if again, c := read("cut=" + then.Cut); !maps.Equal(again, then.samples) || !reflect.DeepEqual(c, then.Certificate) {
+				t.Fatalf("seed %d: a cut had %d samples and %+v, and has %d and %+v", seed, len(then.samples), then.Certificate, len(again), c)
+			}
+		}
+		r.Advance(16 * time.Minute)
+		for params, want := range map[string]string{"cut=" + earlier[0].Cut: "no longer keeps that cut", "cut=nonsense": "copy it whole"} {
+			if _, _, err := readFrom(t, r, "min_coverage=0&"+params, queries...); err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("%s: %v", params, err)
+			}
+		}
 	}
-	first := seriesAtCut()
-	r.Push(querytest.Series(t, r.Now(), 0, "x{instance='late'} 1")...)
-	var symptom error
-	if again := seriesAtCut(); again != first {
-		symptom = fmt.Errorf("it had %d series, and has %d", first, again)
-	}
-	testkit.KnownIssue(t, "some-reads-are-outside-cuts", symptom)
 }

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"vouch/internal/certificate"
+	"vouch/internal/query"
 	"vouch/internal/sched/meter"
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
@@ -56,19 +57,9 @@ func (a *handler) remoteRead(ctx context.Context, c *call.Call, b *dispatch.Back
 		through = max(through, q.EndTimestampMs)
 	}
 	b.Store.AdmitGathered(ctx, through)
-	selectors, err := a.certifyRead(ctx, c, b, request.Queries) // That takes turns of its own, so it comes first.
+	reply, err := a.read(ctx, c, b.Engine, request.Queries)
 	if err != nil {
 		return err
-	}
-	var reply prompb.ReadResponse
-	for i, q := range request.Queries {
-		result := &prompb.QueryResult{}
-		for _, selector := range selectors[i] {
-			if err := readSelector(ctx, b, selector, q, result); err != nil {
-				return err
-			}
-		}
-		reply.Results = append(reply.Results, result)
 	}
 	body, err := reply.Marshal()
 	if err != nil {
@@ -80,9 +71,8 @@ func (a *handler) remoteRead(ctx context.Context, c *call.Call, b *dispatch.Back
 	return nil
 }
 
-// certifyRead returns the selectors of some queries. A Prometheus reads neither headers nor warnings, so what a query would withhold is
-// refused unless the URL asks for what there is. The header has the certificate of the first such query, or else of the one that names most, or is least fresh.
-func (a *handler) certifyRead(ctx context.Context, c *call.Call, b *dispatch.Backend, queries []*prompb.Query) (selectors [][]readSelection, _ error) {
+// read certifies and reads all the queries of a request at one cut.
+func (a *handler) read(ctx context.Context, c *call.Call, e *query.Engine, queries []*prompb.Query) (*prompb.ReadResponse, error) {
 	p := call.Params{Values: c.R.URL.Query()} // The body is no form, whatever its type says.
 	options := a.defaults
 	options.MaxStaleness = call.Param(&p, "max_staleness", options.MaxStaleness, apiv1.ParseDuration)
@@ -90,29 +80,59 @@ func (a *handler) certifyRead(ctx context.Context, c *call.Call, b *dispatch.Bac
 	if p.Err != nil {
 		return nil, p.Err
 	}
-	var worst *certificate.Certificate
+	reply := new(prompb.ReadResponse)
+	var parts []readSelection
+	var selectors [][]*labels.Matcher
 	for _, q := range queries {
-		parts, err := selectionsOf(ctx, q, c.R.Header[batch.ReplicaLabelHeader])
+		own, err := selectionsOf(ctx, q, c.R.Header[batch.ReplicaLabelHeader])
 		if err != nil {
 			return nil, err
 		}
-		selectors = append(selectors, parts)
-		for _, part := range parts {
-			found, err := b.Engine.Certify(ctx, part.matchers, q.StartTimestampMs, q.EndTimestampMs, options)
-			if err != nil && options.MinCoverage > 0 {
-				return nil, fmt.Errorf("%w; add ?min_coverage=0 to the URL of remote read to get what there is", err)
-			} else if refused, ok := errors.AsType[*refusal.Error](err); ok {
-				found.Refused = refused.Reason
-			}
-			if worst == nil || worst.Refused == "" && (err != nil || cmp.Or(found.Producers.AbsentCount-worst.Producers.AbsentCount, cmp.Compare(worst.Watermark, found.Watermark)) > 0) {
-				worst = &found
-			}
+		result := new(prompb.QueryResult)
+		reply.Results = append(reply.Results, result)
+		for _, part := range own {
+			part.span = storage.SelectHints{Start: max(q.StartTimestampMs, -apiv1.Farthest), End: min(q.EndTimestampMs, apiv1.Farthest)}
+			part.result = result
+			parts, selectors = append(parts, part), append(selectors, part.matchers)
 		}
 	}
-	if worst != nil {
-		c.SetCertificate(worst)
+	if len(parts) == 0 {
+		return reply, nil
 	}
-	return selectors, nil
+	at, err := e.Snapshot(ctx, selectors, p.Get("cut"))
+	if err != nil {
+		return nil, err
+	}
+	worst, err := certifyRead(ctx, at, parts, options) // That takes turns of its own, so it comes first.
+	for i := 0; i < len(parts) && err == nil; i++ {
+		err = at.Explain(readSelector(ctx, e, at, parts[i]))
+	}
+	if err != nil {
+		return nil, err
+	}
+	c.SetCertificate(worst)
+	return reply, nil
+}
+
+// certifyRead returns the certificate of the first part that a query would withhold from, or else of the one that names most, or is least fresh.
+// A Prometheus reads neither headers nor warnings, so the former is a refusal unless the URL asks for what there is.
+func certifyRead(ctx context.Context, at *query.Snapshot, parts []readSelection, options query.Options) (worst *certificate.Certificate, _ error) {
+	for _, part := range parts {
+		found, err := at.Certify(ctx, part.matchers, part.span.Start, part.span.End, options)
+		refused, isRefused := errors.AsType[*refusal.Error](err)
+		switch {
+		case isRefused && refused.Reason == refusal.CutExpired:
+			return nil, err
+		case err != nil && options.MinCoverage > 0:
+			return nil, fmt.Errorf("%w; add ?min_coverage=0 to the URL of remote read to get what there is", err)
+		case isRefused:
+			found.Refused = refused.Reason
+		}
+		if worst == nil || worst.Refused == "" && (err != nil || cmp.Or(found.Producers.AbsentCount-worst.Producers.AbsentCount, cmp.Compare(worst.Watermark, found.Watermark)) > 0) {
+			worst = &found
+		}
+	}
+	return worst, nil
 }
 
 func decodeRead(body []byte) (request prompb.ReadRequest, err error) {
@@ -162,13 +182,13 @@ func matchersOf(ctx context.Context, q *prompb.Query) ([]*labels.Matcher, error)
 }
 
 // readSelector adds to a query's result.
-func readSelector(ctx context.Context, b *dispatch.Backend, selector readSelection, q *prompb.Query, result *prompb.QueryResult) error {
-	span := storage.SelectHints{Start: max(q.StartTimestampMs, -apiv1.Farthest), End: min(q.EndTimestampMs, apiv1.Farthest)}
-	isGuessed, err := b.Engine.GuessedMarkers(ctx, selector.matchers)
+func readSelector(ctx context.Context, e *query.Engine, at *query.Snapshot, selector readSelection) error {
+	span, result := selector.span, selector.result
+	isGuessed, err := e.GuessedMarkers(ctx, selector.matchers)
 	if err != nil {
 		return err
 	}
-	return eachSeries(ctx, b, selector.matchers, span, true, func(s storage.Series) error {
+	return eachSeries(ctx, at, selector.matchers, span, true, func(s storage.Series) error {
 		series, err := readSeries(ctx, s, span)
 		unsent := func(t int64, v float64) bool { return value.IsStaleNaN(v) && isGuessed(s.Labels(), t) }
 		series.Samples = slices.DeleteFunc(series.Samples, func(p prompb.Sample) bool { return unsent(p.Timestamp, p.Value) })
@@ -181,9 +201,14 @@ func readSelector(ctx context.Context, b *dispatch.Backend, selector readSelecti
 	})
 }
 
+// A sampler is an engine, which has the newest samples, or a snapshot.
+type sampler interface {
+	Samples(ctx context.Context, matchers []*labels.Matcher, start, end int64) (storage.Queryable, error)
+}
+
 // eachSeries visits the series that match in a span. Their labels last until it returns.
-func eachSeries(ctx context.Context, b *dispatch.Backend, matchers []*labels.Matcher, span storage.SelectHints, sorted bool, visit func(storage.Series) error) error {
-	raw, err := b.Engine.Samples(ctx, matchers, span.Start, span.End)
+func eachSeries(ctx context.Context, from sampler, matchers []*labels.Matcher, span storage.SelectHints, sorted bool, visit func(storage.Series) error) error {
+	raw, err := from.Samples(ctx, matchers, span.Start, span.End)
 	if err != nil {
 		return err
 	}

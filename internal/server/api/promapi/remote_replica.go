@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
+	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/roster/sendername"
@@ -21,6 +22,8 @@ import (
 type readSelection struct {
 	matchers []*labels.Matcher
 	bySender bool // in place of the replica labels, which a gateway has left out
+	span     storage.SelectHints
+	result   *prompb.QueryResult // of the query
 }
 
 // selectionsOf returns a query's own matchers, and if it asks for a replica, those for what that has sent.
@@ -42,7 +45,7 @@ func selectionsOf(ctx context.Context, q *prompb.Query, replicaLabels []string) 
 	}
 	all := []readSelection{{matchers: asked}}
 	if sender != "" {
-		all = append(all, readSelection{append(sent, labels.MustNewMatcher(labels.MatchEqual, engine.SenderLabel, sendername.OfReplica(sender))), true})
+		all = append(all, readSelection{matchers: append(sent, labels.MustNewMatcher(labels.MatchEqual, engine.SenderLabel, sendername.OfReplica(sender))), bySender: true})
 	}
 	return all, nil
 }

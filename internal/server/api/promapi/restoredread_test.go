@@ -9,7 +9,6 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 
 	"vouch/internal/query/querytest"
-	"vouch/internal/server/api/dispatch"
 )
 
 func TestRemoteReadHasJustTheMarkersThatWereSentAroundARestore(t *testing.T) {
@@ -23,19 +22,19 @@ func TestRemoteReadHasJustTheMarkersThatWereSentAroundARestore(t *testing.T) {
 	wantMarked := func(want string) {
 		t.Helper()
 		q := &prompb.Query{EndTimestampMs: r.Now(), Matchers: []*prompb.LabelMatcher{{Name: "__name__", Value: "x"}}}
-		var result prompb.QueryResult
-		parts, err := selectionsOf(t.Context(), q, nil)
-		if err == nil {
-			err = readSelector(t.Context(), &dispatch.Backend{Engine: r.Engine}, parts[0], q, &result)
+		reply, _, err := readFrom(t, r, "min_coverage=0", q)
+		if err != nil {
+			t.Fatal(err)
 		}
+		result := reply.Results[0]
 		var got []byte
 		for _, s := range result.Timeseries {
 			if value.IsStaleNaN(s.Samples[len(s.Samples)-1].Value) {
 				got = append(got, s.ToLabels(new(labels.ScratchBuilder), nil).Get("k")...)
 			}
 		}
-		if string(got) != want || len(result.Timeseries) != 4 || err != nil {
-			t.Errorf("of %d series, %q end in markers (%v), want %q", len(result.Timeseries), got, err, want)
+		if string(got) != want || len(result.Timeseries) != 4 {
+			t.Errorf("of %d series, %q end in markers, want %q", len(result.Timeseries), got, want)
 		}
 	}
 	const kept = "x{instance='a',k='0'} 1"
