@@ -38,5 +38,5 @@ This is what became of them. All that is *open* is among [the known issues](../.
 | A pair's old samples get a 2xx and are dropped. | [Fixed](../bugs/fixed/ingest/pair-drops-scrapes.md), but [not at a change of interval](../limits/pair-at-a-change-of-interval.md). |
 | A recording rule hides what is sent under its name. | [Fixed](../bugs/fixed/alerts/copies-of-recorded-series-count-twice.md). What may be a copy is left out with a warning, and can be selected. |
 | A push that is sent again undoes a deletion. | [No fix is possible](../limits/a-resent-push-undoes-a-deletion.md). |
-| Some reads have no certificate or cut. | [Fixed](../bugs/fixed/alerts/a-cut-did-not-fix-the-producers-series.md) for `vouch_producer_*`, and [open](../bugs/open/some-reads-are-outside-cuts.md) for the rest. |
+| Some reads have no certificate or cut. | [Fixed](../bugs/fixed/alerts/a-cut-did-not-fix-the-producers-series.md) for `vouch_producer_*`, and [open](../bugs/fixed/queries/some-reads-are-outside-cuts.md) for the rest. |
 | The upgrade from 0.1 is not rolling. | That is in the released versions. The one from 0.2 is rolling. |

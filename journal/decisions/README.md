@@ -7,6 +7,7 @@
 - [Access: one authority, signed tokens, and certificates for members only](access/access.md): Current. One authority, signed tokens, and certificates for members.
 - [Strangers, web pages and private folders](access/ports.md): Current. Strangers' connections, web pages, and private folders.
 - [Teams are selectors, and not tenants](access/teams.md): Current. Sharing a cluster by rewriting queries, and routes that refuse teams unless they know of them.
+- [`X-Scope-OrgID` names a team](access/tenant-header.md): Current. The header of Mimir's clients is honoured or refused, on every port.
 
 ## alerts
 
@@ -30,6 +31,7 @@
 - [A guess may name, but never end, hide or merge](completeness/guesses-only-name.md): Current. What the roster and the ruler may do on evidence that two histories would both leave.
 - [When a series was there](completeness/lifetimes.md): Current. When a series was there, once the roster has forgotten it, and what is withheld if too many are.
 - [Several sources in one producer, and silences that are no loss](completeness/members.md): Current. Several sources in one producer, and silences that are no loss.
+- [What is missing is neither empty nor zero](completeness/neither-empty-nor-zero.md): Current. Groups whose producers are all down, `topk(1, …)` and empty answers, and hosts that went after the time asked for.
 - [The cluster's own trouble is no host's fault](completeness/own-trouble.md): Current. Why no host pages for the cluster's outage, refusal or lost shard.
 - [Readings that cost what has changed](completeness/readings.md): Current. Why a query costs no more when thousands of its producers are absent.
 - [How long a refused sample is missing](completeness/refused-samples.md): Current. How long a refused sample is missing, samples out of turn, and what naming a producer costs its acks.
@@ -84,6 +86,7 @@
 - [Who gets the exact path](queries/exact-budget.md): Current. Who gets the exact path.
 - [The exact path: on other servers, and faster](queries/exact-path.md): Current. Reading raw samples on other servers, and faster.
 - [A server that is not ready](queries/forwarding.md): Current. What a server does until it is ready.
+- [Native histograms are inside a query's budget](queries/histograms-in-the-budget.md): Current. Where histograms take memory in a query, and how each place is charged without slowing floats.
 - [Every server answers everything](queries/home-servers.md): Replaced in part by prefetching. Every server answering everything, or each expression at one.
 - [Staying fast while a region is dark and everybody comes to look](queries/incident.md): Current. A dark region, a rush of viewers and a backlog, change by change.
 - [One queue for all long work](queries/one-queue.md): Current. All long work takes turns, by weight.

@@ -600,6 +600,7 @@
 - [Remote read was partial in silence](queries/remote-read-was-partial-in-silence.md)
 - [Three requests that Prometheus takes got a 400](queries/requests-that-prometheus-takes-were-refused.md)
 - [Small requests swelled a hundredfold as they were decoded, and lists as they were encoded](queries/requests-that-swelled.md)
+- [Remote read is outside cuts](queries/some-reads-are-outside-cuts.md)
 - [Summaries lost the sign of a histogram's zero](queries/summaries-lost-the-sign-of-a-histograms-zero.md)
 - [One request of tiny batches stopped a server's writes to a shard](queries/tiny-batches-stopped-a-writer.md)
 - [`topk by (instance)` lost its order in summaries](queries/topk-by-host-lost-its-order.md)
