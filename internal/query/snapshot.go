@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
 	"vouch/internal/query/ownseries"
 	"vouch/internal/query/recording/tile"
 	"vouch/internal/roster/rosterview"
@@ -87,10 +88,11 @@ func (s *Snapshot) samplesOf(r shard.Reader, position uint64) storage.Queryable 
 func (s *Snapshot) Certify(ctx context.Context, matchers []*labels.Matcher, start, end int64, o Options) (certificate.Certificate, error) {
 	end = max(0, min(end, s.fixed.cut.Taken))
 	o.Cut = s.token
-	req := rangeOf(matchers, min(max(0, start), end), end, o)
+	start = min(max(0, start), end)
+	req := rangeOf(matchers, start, end, o)
 	var lack error
 	req.takeView = func(_ context.Context, a *attempt) error {
-		lack = a.lackAt(end)
+		lack = a.lackIn(start, end)
 		return nil
 	}
 	answer, err := s.fixed.Query(ctx, req)
@@ -98,9 +100,9 @@ func (s *Snapshot) Certify(ctx context.Context, matchers []*labels.Matcher, star
 	return answer.Certificate, cmp.Or(s.Explain(err), lack)
 }
 
-// lackAt returns a refusal if a producer counts against coverage at the end of the attempt's range, or if all are down.
+// lackIn returns a refusal if a producer counts against coverage at the end of the attempt's range, or if all are down at both its ends.
 // As in any window, an earlier gap is only named.
-func (a *attempt) lackAt(end int64) error {
+func (a *attempt) lackIn(start, end int64) error {
 	var missing certificate.Producers
 	add := func(entry certificate.Absent) {
 		missing.AbsentCount++
@@ -108,7 +110,7 @@ func (a *attempt) lackAt(end int64) error {
 	}
 	overlaps := func(m rosterview.Missing) bool { return m.From < end && end <= m.To }
 	a.narrow()
-	noneIsLeft := a.evidence.Missing > 0 && a.lacksAsOne(1)
+	noneIsLeft := a.evidence.Missing > 0 && a.lacksAsOne(1, engine.Grid{Start: start, End: end, Step: end - start})
 	for p := range a.completeness.Absent {
 		if noneIsLeft || slices.ContainsFunc(p.Missing, overlaps) {
 			add(a.entryFor(p))

@@ -69,15 +69,15 @@ func (a *attempt) judgeRest(rest results.Rest, blank bool) {
 	hasConstant := func() bool { return a.coverageRule().HasConstant() || a.query.rules.HasConstant() }
 	allWithheld := rest == results.Nothing && blank
 	saysNone := len(a.withheld) > 0 && (rest == results.Nothing || rest == results.OnlyBare && hasConstant())
-	a.evidence.Emptied = !allWithheld && saysNone && a.lacksAsOne(a.req.MinCoverage)
+	a.evidence.Emptied = !allWithheld && saysNone && a.lacksAsOne(a.req.MinCoverage, a.grid)
 	a.evidence.Blank = allWithheld || a.evidence.Emptied
 }
 
-func (a *attempt) lacksAsOne(least float64) bool {
+func (a *attempt) lacksAsOne(least float64, g engine.Grid) bool {
 	if a.view != nil {
-		return a.view.LacksAsOne(a.cfg.ProducerLabel, a.judgeBy(least))
+		return a.view.LacksAsOne(a.cfg.ProducerLabel, a.judgeBy(least), g)
 	}
-	return a.coverageRule().LacksAsOne(&a.query.selectorState.Coverage, a.completeness, least, a.grid)
+	return a.coverageRule().LacksAsOne(&a.query.selectorState.Coverage, a.completeness, least, g)
 }
 
 func (a *attempt) deliver(value parser.Value) {

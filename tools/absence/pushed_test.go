@@ -60,7 +60,7 @@ func overdue(t trial) {
 		}
 	}
 	certifies("source=exact", 10)
-	t.want(`sum(od)`, "11; od-b absent", strict, t.at(-30))
+	t.want(`sum(od)`, "11", strict, t.at(-30))
 	t.wantByNextStep(`sum(od)`, "incomplete; od-b absent", strict)
 	certifies("source=auto", 1)
 	t.want(`sum(od{instance!="od-b"})`, "1", strict)
@@ -95,7 +95,7 @@ func coverage(t trial) {
 	t.want(`sum by (depot) (cv)`, "10 2 20; "+all+"; 1 withheld", "min_coverage=0.8")
 	t.want(`sum by (depot) (cv)`, "10 2 2 20; "+all, loose)
 	t.want(`sum by (depot) (cv)`, "incomplete; "+all, strict)
-	t.want(`sum by (depot) (cv)`, "10 2 2 20; "+all, strict, t.at(-90))
+	t.want(`sum by (depot) (cv)`, "10 2 2 20", strict, t.at(-90))
 	t.want(`topk(9, sum by (depot) (cv))`, "2 20; "+all+"; 2 withheld")
 	t.want(`avg(sum by (instance) (cv{depot="pair"}))`, "1; cv-pair-1 absent")
 	t.want(`sum(cv{depot="pair"}) / sum(cv{depot="dark"})`, "incomplete; "+dark+"; cv-pair-1 absent")
@@ -166,7 +166,7 @@ func failing(t trial) {
 	t.await(`sum(fl)`, "2", strict)
 	t.want(`sum(fl{job="a"}) or vector(0)`, "incomplete; "+named, t.at(-25*minute))
 	t.want(`sum by (job) (fl)`, "1; "+named+"; 1 withheld", t.at(-25*minute))
-	t.want(`sum by (job) (fl)`, "1; "+named, t.at(-12*minute))
+	t.want(`sum by (job) (fl)`, "1; "+named+"; 1 withheld", t.at(-12*minute))
 	t.want(other, "1", strict, t.at(-25*minute))
 	t.want(up, "0", strict, t.at(-25*minute))
 	t.want(`sum(count_over_time(fl{job="a"}[20m]))`, "600; "+named, strict, t.at(-1))

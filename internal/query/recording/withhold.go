@@ -46,9 +46,9 @@ func (v *View) Withheld(producerLabel string, judge Judge) (withheld []coverage.
 }
 
 // LacksAsOne is that of package coverage. Pinned steps have no producers to judge.
-func (v *View) LacksAsOne(producerLabel string, judge Judge) bool {
-	found, _, _ := v.judgeOperand(coverage.AsOne(v.expr), v.grid, producerLabel, judge)
-	return coverage.WithholdsAll(found, v.grid)
+func (v *View) LacksAsOne(producerLabel string, judge Judge, g engine.Grid) bool {
+	found, _, _ := v.judgeOperand(coverage.AsOne(v.expr), g, producerLabel, judge)
+	return coverage.WithholdsAll(found, g)
 }
 
 // outweighs reports whether the producers behind a selector are known to be enough as one group. A rule that filters may then rightly have no series.

@@ -72,6 +72,7 @@ func TestRemoteReadIsNeverPartialInSilence(t *testing.T) {
 	}
 	f("", r.Now()-60_000, r.Now(), "job", "", "1 series", `"id":"flaky"`)   // It is presumed down.
 	f("", r.Now()-60_000, r.Now(), "instance", "flaky", "refused", "flaky") // Nobody else is left.
+	f("", 0, r.Now(), "instance", "flaky", "1 series", `"id":"flaky"`)
 }
 
 func TestAReplicaReadsBackJustWhatItHasSent(t *testing.T) {
