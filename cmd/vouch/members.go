@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -109,7 +110,7 @@ func ask(ctx context.Context, r *remote, problem func(apiv1.Status) string) stri
 	case err != nil:
 		return r.URL + " does not answer"
 	case status.Placement == nil:
-		return status.Self + " is starting"
+		return cmp.Or(status.WaitsFor, status.Self+" is starting")
 	}
 	why := problem(status)
 	if due := status.Placement.MovesDue; why != "" && due > 0 {

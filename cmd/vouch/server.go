@@ -30,6 +30,7 @@ func serverCommand() *cobra.Command {
 		Long: `A server answers queries and takes collectors' batches on one HTTP port. With --members it also
 replicates the log, on the port 200 above that one. It listens beyond loopback only with
 --credentials or --open. Give all servers the same flags but for --name, --zone, --dir, --listen and --credentials.
+Several servers on empty folders wait until vouch init has them found a cluster.
 A server that joins a running cluster takes the other flags from it, and then its share of the shards.`,
 		Example: `  vouch server --dir /var/lib/vouch
   vouch server --dir /var/lib/vouch --name a --credentials certs/servers/a --members a=10.0.0.1:9090,b=10.0.0.2:9090,c=10.0.0.3:9090

@@ -117,6 +117,7 @@ func (s *server) Status() apiv1.Status {
 	turnover := int(s.members.turnover.Load())
 	members := s.members.all()
 	status := apiv1.Status{Turnover: turnover, Settings: s.cfg.Settings, Formats: apiv1.Formats{Format: format.Current, Newest: format.Current}, Replicas: min(placement.Replicas, len(members)), Self: s.cfg.Name}
+	status.WaitsFor = s.founding.WaitsFor()
 	status.Servers = make([]apiv1.ServerStatus, 0, len(members))
 	for _, m := range members {
 		state, itsFormat := s.stateOf(m.Name)

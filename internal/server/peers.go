@@ -33,8 +33,6 @@ type peer struct {
 	seen   atomic.Pointer[probeResult]
 	pace   *probePace
 	pulse  pulse
-	// strayed says that a server with its name has answered the last probe for another cluster.
-	strayed bool
 	// witnessed is as in its last Directory.
 	witnessed bool
 }
@@ -72,7 +70,6 @@ func (p *peer) probe(ctx context.Context, ours apiv1.Settings, history string, c
 	last := p.seen.Load()
 	asked := time.Now()
 	d, ok := p.directory(ctx)
-	p.strayed = ok && d.Self == p.Name && p.isStranger(d, history)
 	if ok && !p.isStranger(d, history) {
 		if err = cmp.Or(p.checkFormat(d.Formats), agree(ours, d.Settings, p.Name)); err == nil {
 			c.Hear(p.Name, d.Clock, time.Since(asked))
@@ -136,9 +133,6 @@ func (s *server) watch(ctx context.Context, p *peer) error {
 		}
 		err := p.probe(ctx, s.cfg.Settings, history, s.clock)
 		p.pulse.timeProbe(time.Since(asked))
-		if p.strayed {
-			p.claim(ctx, b.Log.Standing())
-		}
 		if p.witnessed {
 			s.witnessed.Store(true)
 		}

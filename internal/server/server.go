@@ -49,17 +49,17 @@ import (
 )
 
 type server struct {
-	cfg       Config
-	log       *slog.Logger
-	members   *members
-	clock     *clock.Clock
-	memory    memory.HeapMonitor
-	capacity  capacity.Keeper
-	registry  *prometheus.Registry
-	archives  *filestore.Store
-	restore   *backup.Backup    // nil without --restore, like the next
-	bases     map[string]uint64 // its position in each stream
-	abandoned string            // see giveWay
+	cfg      Config
+	log      *slog.Logger
+	members  *members
+	clock    *clock.Clock
+	memory   memory.HeapMonitor
+	capacity capacity.Keeper
+	registry *prometheus.Registry
+	archives *filestore.Store
+	restore  *backup.Backup    // nil without --restore, like the next
+	bases    map[string]uint64 // its position in each stream
+	founding shardlog.Founding
 
 	backend    atomic.Pointer[dispatch.Backend]
 	served     atomic.Bool // it has caught up with the log at least once
@@ -78,13 +78,13 @@ var errSuperseded = errors.New("the cluster has begun another history")
 // Mirrors, leases, caches, the plan and the alerts are all kept by position, and a new history of the log
 // uses positions again. So the server then starts afresh, and none of them has to know about histories.
 func Run(ctx context.Context, cfg Config, log *slog.Logger) error {
-	for abandoned := ""; ; {
-		s := &server{log: log, abandoned: abandoned}
+	for {
+		s := &server{log: log}
 		if err := s.run(ctx, cfg); !errors.Is(err, errSuperseded) {
 			return err
 		}
 		log.Warn("the cluster has begun another history; starting again by itself, as after every restore or recovery")
-		cfg.ForceJoin, abandoned = false, s.abandoned
+		cfg.ForceJoin = false
 		if s.served.Load() { // The restore is done, and the backup may have been deleted.
 			cfg.Restore = ""
 		}
@@ -158,9 +158,6 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 		group.Go(func() error { s.markFolderOnceServed(ctx); return nil })
 	}
 	err = group.Wait()
-	if errors.Is(err, errClaimed) {
-		return cmp.Or(s.giveWay(), errSuperseded)
-	}
 	if errors.Is(err, shardlog.ErrRemoved) && s.Backend() != nil {
 		log.Info("drained, and removed from the cluster; its folder can be deleted")
 		return nil
@@ -201,7 +198,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	s.registry.MustRegister(gauges{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	s.cfg.Port.Credentials.Export(s.registry)
 	handler := api.New(api.Config{Node: s, Clock: s.clock, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Registry: s.registry, Port: s.cfg.Port, Flags: s.cfg.Flags, Founder: s.cfg.Joined == nil,
-		Witnessed: &s.witnessed, Files: s.archives, SeriesOf: s.capacity.SeriesOf, SlowQuery: s.cfg.SlowQuery, Logger: s.log, ReplyBytes: s.cfg.Memory.Replies(), BodyBytes: s.cfg.Memory.Bodies()})
+		Founding: &s.founding, Witnessed: &s.witnessed, Files: s.archives, SeriesOf: s.capacity.SeriesOf, SlowQuery: s.cfg.SlowQuery, Logger: s.log, ReplyBytes: s.cfg.Memory.Replies(), BodyBytes: s.cfg.Memory.Bodies()})
 	port := s.cfg.Port.Named(s.cfg.Listen)
 	for _, m := range s.cfg.Members {
 		port = port.Named(m.Addr)
@@ -211,17 +208,15 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 
 func (s *server) runBackend(ctx context.Context) (err error) {
 	cfg, b := s.cfg, &dispatch.Backend{Clock: s.clock}
-	claimed, claim := context.WithCancel(context.Background())
-	defer claim()
-	b.Claimed = func() {
-		if s.served.Load() && b.Store.IsUnused() {
-			claim()
-		}
-	}
 	if b.Log, err = s.openLog(ctx); err != nil {
 		return fmt.Errorf("cannot open the log: %w", err)
 	}
-	defer func() { err = errors.Join(err, b.Log.Close()) }()
+	defer func() {
+		if errors.Is(err, errSuperseded) { // A log that has failed is closed in the same way, but would only fail again.
+			err = cmp.Or(b.Log.Err(), err)
+		}
+		err = errors.Join(err, b.Log.Close())
+	}()
 	restored, err := s.readStates(ctx, b.Log)
 	if errors.Is(err, shardlog.ErrClosed) {
 		return errSuperseded
@@ -326,8 +321,6 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		select {
 		case <-b.Log.Superseded():
 			stop(errSuperseded)
-		case <-claimed.Done():
-			stop(errClaimed)
 		case <-ctx.Done():
 		}
 	})
@@ -351,7 +344,7 @@ func (s *server) reloadOnSignal(ctx context.Context, r *ruler.Ruler) {
 
 func (s *server) openLog(ctx context.Context) (_ *shardlog.Log, err error) {
 	cfg := shardlog.Config{
-		Name: s.cfg.Name, Dir: filepath.Join(s.cfg.Dir, "log"), Streams: s.cfg.streams(), Bases: s.bases, Abandoned: s.abandoned,
+		Name: s.cfg.Name, Dir: filepath.Join(s.cfg.Dir, "log"), Streams: s.cfg.streams(), Bases: s.bases, Founding: &s.founding,
 		Light: []string{control.Stream, ruler.Stream}, Joined: s.cfg.Joined, OnPlacement: s.members.follow,
 		Checkpointed: store.Streams(s.cfg.Shards), Dispensable: s.dispensable,
 		TLS: s.cfg.Port.Credentials.WithMembers(), ConsentToRecovery: s.cfg.ForceJoin, TrustVolume: s.cfg.TrustVolume, UnsafeNoSync: s.cfg.UnsafeNoSync, Clock: s.clock, Logger: s.log,

@@ -106,6 +106,7 @@
 
 ## replication
 
+- [Founding is an order](replication/founding.md): Current. Why a new cluster needs `vouch init`, and how the chart gives it.
 - [Histories](replication/histories.md): Current. Telling apart two uses of the same log positions.
 - [Reads under a lease, or behind a barrier](replication/leases.md): Current. How an acknowledged sample gets into every later answer, on any server.
 - [The log: JetStream, and the guard that makes it safe](replication/log.md): Replaced by raft. The first log, on JetStream, and its guard.

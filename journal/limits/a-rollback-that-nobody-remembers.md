@@ -1,6 +1,6 @@
 # A rollback that no server and no collector remembers is silent (a limit)
 
-**How it showed.** In simulation. C is down while A and B acknowledge. Both volumes are rolled back, both machines reboot, and all three start. They go on, and nothing marks the place. It is the same if all founders are emptied, or if A is resumed with its memory and its wall clock while B is away. **This is still open** where no collector that had an acknowledgement from that time still runs or has its `--dir`.
+**How it showed.** In simulation. C is down while A and B acknowledge. Both volumes are rolled back, both machines reboot, and all three start. They go on, and nothing marks the place. It is the same if a lone server's folder is emptied, or if A is resumed with its memory and its wall clock while B is away. **This is still open** where no collector that had an acknowledgement from that time still runs or has its `--dir`.
 
 **Found by.** The project's own developers or reviewers. Which of them was not recorded.
 
@@ -16,3 +16,5 @@
 A default folder for a bare `vouch collector` was rejected: each new cluster at the same addresses would name its past as lost.
 
 **Why it is a limit.** A review of every open loss and wrong answer found that this breaks no promise, or cannot be helped. Every copy and every witness is gone. Its twin holds: the disks equal those after a power cut.
+
+**Narrowed.** Founders that were all emptied used to be a case of this. They now [wait for an order](../decisions/replication/founding.md).

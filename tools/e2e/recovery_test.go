@@ -35,14 +35,7 @@ func TestAGatewayTellsEmptiedFoundersWhatTheyHaveLost(t *testing.T) {
 	if warning := lostEdits(); warning != "" {
 		t.Error("a sound cluster warns that ", warning)
 	}
-	servers := []string{"server-0", "server-1", "server-2"}
-	for _, name := range servers {
-		c.Kill(name)
-	}
-	for _, name := range servers {
-		harness.Must(t, os.RemoveAll(c.Process(name).Dir))
-		c.Restart(name)
-	}
+	c.FoundAnew()
 	harness.Eventually(t, func() error {
 		if err := write(); err != nil {
 			return err
@@ -93,14 +86,7 @@ func TestAHostTellsEmptiedFoundersWhatTheyHaveLostOnlyWithTheirSignature(t *test
 		return warnings
 	}
 	signed := show("a", "")
-	servers := []string{"server-0", "server-1", "server-2"}
-	for _, name := range servers {
-		c.Kill(name)
-	}
-	for _, name := range servers {
-		harness.Must(t, os.RemoveAll(c.Process(name).Dir))
-		c.Restart(name)
-	}
+	c.FoundAnew()
 	text, _, _ := strings.Cut(signed, ".")
 	_, another, _ := strings.Cut(show("a", ""), ".")
 	for _, forged := range []string{text, text + "." + another} {

@@ -169,6 +169,7 @@ func (s *stage) run(scenario scenario) error {
 		bystander = s.AddBystander()
 	}
 	s.StartAll()
+	s.Found(s.ctx)
 	err = s.load.Run(s.ctx, func() {
 		var timing sync.WaitGroup
 		defer timing.Wait()

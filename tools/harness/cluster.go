@@ -122,6 +122,29 @@ func (c *Cluster) Restart(name string) {
 	p.Pid = Start(c.t, p.Argv...).cmd.Process.Pid
 }
 
+// EmptyServers kills all servers, and starts them on empty folders.
+func (c *Cluster) EmptyServers() {
+	c.t.Helper()
+	servers := slices.DeleteFunc(slices.Clone(c.Processes), func(p cluster.Process) bool { return p.Role != cluster.Server })
+	for _, p := range servers {
+		c.Kill(p.Name)
+		Must(c.t, os.RemoveAll(p.Dir))
+	}
+	for _, p := range servers {
+		c.Restart(p.Name)
+	}
+}
+
+// FoundAnew begins another cluster at the same addresses.
+func (c *Cluster) FoundAnew() {
+	c.t.Helper()
+	c.EmptyServers()
+	ctx, cancel := context.WithTimeout(c.t.Context(), Timeout)
+	defer cancel()
+	_, err := c.Server(0).Init(ctx, func(error) {})
+	Must(c.t, err)
+}
+
 // Crash is kill -9 of every process at once, and of `up`.
 func (c *Cluster) Crash() {
 	c.t.Helper()

@@ -13,7 +13,9 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
+	"vouch/internal/sched/pause"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
 )
@@ -34,6 +36,26 @@ func New(url string, credentials *access.Credentials) Client {
 func (c Client) Status(ctx context.Context) (apiv1.Status, error) {
 	reply, err := call[struct{ Data apiv1.Status }](ctx, c, http.MethodGet, "status/cluster", nil)
 	return reply.Data, err
+}
+
+// Init orders a cluster until there is one, or ctx ends. It tells waiting of each new reason why there is none yet.
+func (c Client) Init(ctx context.Context, waiting func(why error)) (apiv1.Founded, error) {
+	const retryAfter = 50 * time.Millisecond
+	for why := errors.New(c.URL + " does not answer"); ; {
+		status, body, err := c.send(ctx, http.MethodPost, "init", "application/json", nil)
+		if err == nil && status < http.StatusInternalServerError {
+			return decode[apiv1.Founded](c, status, body)
+		} else if err == nil {
+			err = c.failure(status, body)
+		}
+		if ctx.Err() == nil && err.Error() != why.Error() {
+			why = err
+			waiting(why)
+		}
+		if !pause.For(ctx, retryAfter) {
+			return apiv1.Founded{}, fmt.Errorf("gave up waiting: %w", why)
+		}
+	}
 }
 
 // Statuses has the own account of every server that gives one.

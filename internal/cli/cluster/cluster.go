@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,6 +17,10 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/tsdb/fileutil"
+	"golang.org/x/sync/errgroup"
+
+	"vouch/internal/cli/client"
+	"vouch/internal/wire/access"
 )
 
 // A Cluster is running processes. One that dies is reported, and not restarted.
@@ -69,6 +75,29 @@ func (c *Cluster) start(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	starting, ctx := errgroup.WithContext(ctx)
+	first, admin := c.Query[0], c.FolderOf(access.ForRole(access.Admin)) // The other goroutine changes the manifest.
+	starting.Go(func() error { return c.foundIfNew(ctx, first, admin) })
+	starting.Go(func() error { return c.startInStages(ctx, client) })
+	return starting.Wait()
+}
+
+func (c *Cluster) foundIfNew(ctx context.Context, server, credentials string) error {
+	mark := filepath.Join(c.dir, newFile)
+	if _, err := os.Stat(mark); err != nil {
+		return nil
+	}
+	admin, err := access.Load(credentials)
+	if err == nil {
+		_, err = client.New(server, admin).Init(ctx, func(error) {})
+	}
+	if err != nil {
+		return fmt.Errorf("cannot found the cluster: %w", err)
+	}
+	return os.Remove(mark)
+}
+
+func (c *Cluster) startInStages(ctx context.Context, client *http.Client) error {
 	for _, stage := range []struct {
 		role string
 		urls *[]string
@@ -135,7 +164,11 @@ func (c *Cluster) await(ctx context.Context, client *http.Client, url string) er
 	remind := time.NewTicker(15 * time.Second)
 	defer poll.Stop()
 	defer remind.Stop()
-	for slices.Contains(slices.Concat(c.Query, c.Push), url) && !ready(ctx, client, url) {
+	for slices.Contains(slices.Concat(c.Query, c.Push), url) {
+		unready := askReady(ctx, client, url)
+		if unready == nil {
+			break
+		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -148,26 +181,32 @@ func (c *Cluster) await(ctx context.Context, client *http.Client, url string) er
 			return fmt.Errorf("%s ended while the cluster was starting (%s). %s ends with: %s",
 				child.Name, child.cmd.ProcessState, child.logPath(), child.lastWords())
 		case <-remind.C:
-			c.log.Info("still waiting for a process to be ready", "url", url, "logs", c.dir)
+			c.log.Info("still waiting for a process to be ready", "url", url, "why", unready, "logs", c.dir)
 		case <-poll.C:
 		}
 	}
 	return nil
 }
 
-func ready(ctx context.Context, client *http.Client, url string) bool {
+// askReady says why a process is not ready, if that is so.
+func askReady(ctx context.Context, client *http.Client, url string) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/-/ready", nil)
 	if err != nil {
-		return false
+		return err
 	}
 	resp, err := client.Do(req)
 	if err != nil {
-		return false
+		return err
 	}
-	resp.Body.Close()
-	return resp.StatusCode == http.StatusOK
+	defer resp.Body.Close()
+	if resp.StatusCode == http.StatusOK {
+		return nil
+	}
+	var failure struct{ Error string }
+	_ = json.NewDecoder(resp.Body).Decode(&failure) // The status will do.
+	return errors.New(cmp.Or(failure.Error, resp.Status))
 }
 
 // Watch reports the processes that die, until ctx ends.

@@ -15,6 +15,8 @@ const (
 	manifestFile = "cluster.json"
 	serversFile  = "servers"
 	zonesFile    = "zones"
+	// newFile marks a folder whose cluster has yet to be founded. In any other, servers that are empty have lost their data.
+	newFile = "new"
 )
 
 // Nodes says how many servers the cluster in dir has, or 0 if there is none.
@@ -41,7 +43,11 @@ func ReadManifest(dir string) (m Manifest, err error) {
 // claim checks that the folder's data suits the configuration. Clients wait for the manifest, so
 // the one of an earlier run has to go.
 func (c Config) claim() error {
-	if n := Nodes(c.Dir); n != 0 && n != c.Nodes {
+	if n := Nodes(c.Dir); n == 0 {
+		if err := os.WriteFile(filepath.Join(c.Dir, newFile), nil, 0o644); err != nil {
+			return err
+		}
+	} else if n != c.Nodes {
 		return fmt.Errorf("%s holds a cluster of %d servers; resume it with --nodes %d, or choose another --dir", c.Dir, n, n)
 	}
 	if err := os.Remove(filepath.Join(c.Dir, manifestFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {

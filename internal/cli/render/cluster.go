@@ -42,6 +42,9 @@ func Damage(servers []apiv1.Status) (all []string) {
 
 // Status writes the servers, their states and shards, the moves between them, and their Damage.
 func Status(w io.Writer, s apiv1.Status, damage []string) {
+	if s.WaitsFor != "" {
+		fmt.Fprintf(w, "%s.\n\n", s.WaitsFor)
+	}
 	if s.Outages != nil {
 		fmt.Fprintf(w, "%s\nIf they are running, mend the network to %s. If their disks are gone, see /runbook/unavailable.\n\n", s.Outages.Sentence(), s.Self)
 	}

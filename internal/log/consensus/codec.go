@@ -124,7 +124,7 @@ func (r *diskProgress) code(c *coder) { c.numbers(&r.Member, &r.Disk, &r.Boot, &
 func (r *report) code(c *coder) {
 	r.diskProgress.code(c)
 	c.numbers(&r.BootCount, &r.Version)
-	c.flags(&r.Stalled, &r.Consents)
+	c.flags(&r.Stalled, &r.Consents, &r.Orders, &r.Unwanted)
 	list(c, &r.Seen, (*diskProgress).code)
 	list(c, &r.Replicas, (*Replica).code)
 	c.bytes(&r.ClusterMetadata)

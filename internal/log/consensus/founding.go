@@ -25,19 +25,88 @@ func zonesOf(founders []founder) map[string]string {
 	return zones
 }
 
-// mayFound reports whether this member is the first of the founders, and all are here with nothing.
+// Founding is what a member without a history is told from outside. Empty disks alone found nothing: the
+// founders of a living cluster may all have lost theirs, and be cut off from the rest of it.
+type Founding struct {
+	// Ordered says that an operator is asking this member for a cluster, right now.
+	Ordered bool
+	// Caller names somebody who is no founder, and is listening to this member as to one of its own.
+	Caller string
+}
+
+// SetFounding holds until the next call.
+func (n *Node) SetFounding(f Founding) { n.founding = f }
+
+// orders reports whether this member passes on an order. To be given a backup is one.
+func (n *Node) orders() bool {
+	return n.clusterMetadata.id() == 0 && (n.founding.Ordered || len(n.cfg.Bases) > 0)
+}
+
+// isUnwanted reports whether this member has listened for long enough, and no living cluster has called it.
+func (n *Node) isUnwanted() bool {
+	return n.ticks >= foundTicks+int(n.cfg.RedialTime/TickEvery) && n.founding.Caller == ""
+}
+
+func (n *Node) isOrdered() bool {
+	return n.orders() || slices.ContainsFunc(n.peers, func(p *peer) bool { return p.fresh() && p.Orders })
+}
+
+// mayFound reports whether this member is the first of the founders, and either is alone, or has an order that nothing stands against.
 func (n *Node) mayFound() bool {
 	own := n.Placement()
-	if n.clusterMetadata.id() != 0 || n.cfg.Abandoned != "" || own.Version != 0 || own.Members[0].Name != n.cfg.Name || n.ticks < foundTicks && !n.alone() {
-		return false
-	}
-	for _, m := range own.Members[1:] {
-		p := n.peer(m.Name)
-		if p == nil || !p.fresh() || p.clusterMetadata == nil || !slices.Equal(p.clusterMetadata.Placement.Names(), own.Names()) {
-			return false
+	isFirstFounder := own.Version == 0 && own.Members[0].Name == n.cfg.Name
+	return n.clusterMetadata.id() == 0 && isFirstFounder && (n.alone() || n.isOrdered() && n.obstacleToFounding() == "")
+}
+
+// obstacleToFounding is empty if all the founders are here with nothing, and none has a sign of a living cluster.
+func (n *Node) obstacleToFounding() string {
+	for _, p := range n.peers {
+		if p.fresh() && p.history != 0 {
+			return p.name + " is in a cluster already"
 		}
 	}
-	return !slices.ContainsFunc(n.peers, func(p *peer) bool { return p.fresh() && p.history != 0 })
+	if n.founding.Caller != "" {
+		return n.founding.Caller + " takes it for a member of a living cluster; let it reach that server's log port, or stop that server"
+	}
+	for _, m := range n.Placement().Members {
+		switch p := n.peer(m.Name); {
+		case m.Name == n.cfg.Name:
+		case p == nil || !p.fresh():
+			return "it has no word from the founder " + m.Name + "; start that with the same --members, and open the port 200 above its own"
+		case p.clusterMetadata == nil || !slices.Equal(p.clusterMetadata.Placement.Names(), n.Placement().Names()):
+			return m.Name + " has other --members or --shards; give all founders the same"
+		case !p.Unwanted:
+			return m.Name + " is listening for a living cluster, or is being called by one"
+		}
+	}
+	if !n.isUnwanted() {
+		return "it is listening for a living cluster"
+	}
+	return ""
+}
+
+// WaitsFor says why the member has no history, and is empty once it has.
+func (n *Node) WaitsFor() string {
+	switch {
+	case n.clusterMetadata.id() != 0:
+		return ""
+	case n.Placement().Version != 0:
+		return n.cfg.Name + " has an empty log, and waits to hear from the cluster that it has joined"
+	case n.isOrdered() || n.alone():
+		return n.cfg.Name + " is to found a cluster, but " + cmp.Or(n.obstacleToFounding(), "that is not saved yet")
+	}
+	return n.cfg.Name + " has an empty folder, and hears of no cluster; if this is a new one, run `vouch init`, " +
+		"and otherwise bring back the servers that have its data, or restore a backup"
+}
+
+// LacksHistory names a member that is in touch, and has yet to save any history. Until none has, one lost disk might undo a founding.
+func (n *Node) LacksHistory() string {
+	for _, p := range n.peers {
+		if p.fresh() && p.history == 0 && n.Placement().Member(p.name) != nil {
+			return p.name
+		}
+	}
+	return ""
 }
 
 // found begins the first history.

@@ -220,10 +220,11 @@ func (n *Node) settleHistory() {
 	} else if n.mayFound() {
 		n.found()
 	}
+	if n.err != nil {
+		return
+	}
 	if n.clusterMetadata.id() == 0 {
-		if n.ticks%complainTicks == 2*joinTicks {
-			n.cfg.Logger.Warn("held back from the log: its folder is empty, and a new cluster needs all its founders; start the others, with the same members")
-		}
+		n.reportDue = true // The first founder goes by what the others last said.
 		return
 	}
 	if n.Placement().HasRemoved(n.cfg.Name) {
@@ -250,9 +251,6 @@ func (n *Node) betterClusterMetadata() (best *clusterMetadata) {
 	for _, p := range n.peers {
 		theirs := p.clusterMetadata
 		if !p.fresh() || theirs == nil || theirs.id() == 0 || theirs.id() == n.clusterMetadata.id() || !theirs.Placement.Knows(n.cfg.Name) {
-			continue
-		}
-		if n.cfg.Abandoned != "" && theirs.Cluster == n.cfg.Abandoned {
 			continue
 		}
 		if n.clusterMetadata.id() != 0 && !theirs.descendsFrom(n.clusterMetadata.id()) && !n.yieldsTo(theirs) {

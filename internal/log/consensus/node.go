@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -30,8 +31,8 @@ type Config struct {
 	Bases map[string]uint64
 	// Cluster is the one that the backup was made of, if it says.
 	Cluster string
-	// Abandoned is a cluster that this member has left for an older one; see HearClaim. It neither goes back, nor founds a third.
-	Abandoned string
+	// RedialTime is how long a living cluster's call may take to get through to a member that has just started.
+	RedialTime time.Duration
 	// Consent lets a recovery give up, without an operator's command, what this member has lost.
 	Consent bool
 	// TrustVolume is the operator's word that the volume is never rolled back. See replica.verify.
@@ -130,6 +131,7 @@ type Node struct {
 	pending   []*pending
 
 	checkpoints []Checkpoint // By stream.
+	founding    Founding
 
 	outsider      string // The last that has shown itself a rival.
 	outsiderUntil int    // The tick at which that is no longer believed.
@@ -266,6 +268,9 @@ func (n *Node) Tick(now int64) {
 	}
 	n.tickDisk()
 	n.settleHistory()
+	if n.clusterMetadata.id() == 0 && n.ticks%complainTicks == 2*joinTicks {
+		n.cfg.Logger.Warn("waiting for a cluster, and taking no samples or queries; a new one needs `vouch init`", "why", n.WaitsFor())
+	}
 	for r := range n.running {
 		if r.unverified {
 			r.verify()

@@ -77,36 +77,9 @@ func (n *Node) HearOutsider(name string, standing []byte) {
 	if !own.rivals(theirs) && !slices.ContainsFunc(own.Placement.Names(), theirs.Placement.HasRemoved) {
 		return
 	}
-	if n.noteOutsider(name) {
+	if n.ticks >= n.outsiderUntil {
 		n.cfg.Logger.Error("a removed server is at work in another history of this cluster; stop the servers of one side, and empty their folders", "peer", name)
 	}
-}
-
-func (n *Node) noteOutsider(name string) (isNews bool) {
-	isNews = n.ticks >= n.outsiderUntil
 	n.outsider = name
 	n.outsiderUntil = n.ticks + standingLife
-	return isNews
-}
-
-// HearClaim takes the Standing of a server that takes this member for one of its own. The caller must have checked who sends it.
-//
-// The claim holds, and makes that server a Rival, if its cluster is older and knows all the members of this one. Those have then lost
-// their disks, and founded again while they were cut off. One shared name and address would show only that the address has changed hands.
-func (n *Node) HearClaim(standing []byte) (holds bool) {
-	own := &n.clusterMetadata
-	theirs := new(clusterMetadata)
-	if json.Unmarshal(standing, theirs) != nil || theirs.Cluster == own.Cluster || theirs.Born >= own.Born || theirs.Placement.Member(n.cfg.Name) == nil {
-		return false
-	}
-	for _, here := range own.Placement.Members {
-		there := theirs.Placement.Member(here.Name)
-		if !theirs.Placement.Knows(here.Name) || there != nil && there.Addr != here.Addr {
-			return false
-		}
-	}
-	if n.noteOutsider(theirs.Member) {
-		n.cfg.Logger.Warn("this server has founded a second cluster, and the first wants it back; if it has taken samples meanwhile, stop it and move its folder away", "peer", theirs.Member)
-	}
-	return true
 }

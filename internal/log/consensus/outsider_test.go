@@ -2,8 +2,6 @@ package consensus_test
 
 import (
 	"slices"
-	"strconv"
-	"strings"
 	"testing"
 
 	"vouch/internal/log/consensus"
@@ -172,27 +170,6 @@ func TestAnotherClusterAtTheAddressesOfRemovedMembersStopsNobody(t *testing.T) {
 		w.splitForGood(m)
 		if stopped := w.ask(7*second, other.Members); stopped != nil {
 			w.t.Errorf("%v have had a rival", stopped)
-		}
-	})
-}
-
-func TestOnlyAnOlderClusterThatKnowsAllMembersCanClaimThem(t *testing.T) {
-	eachSeed(t, 3, func(w *world, m []*member) {
-		caller := w.join(m[0])
-		w.settle()
-		standing := string(caller.Node.Standing())
-		w.stop(caller)
-		w.wipe(m[:3]...)
-		w.start(m[:3]...)
-		w.idle(5 * second)
-		unrelated := strings.ReplaceAll(standing, strconv.Quote(m[2].String()), `"other"`)
-		for _, claim := range []string{"", "{}", unrelated, string(m[1].Node.Standing())} {
-			if m[0].Node.HearClaim([]byte(claim)) || m[0].Node.Rival() != "" {
-				w.t.Fatalf("it heeds %s", claim)
-			}
-		}
-		if !m[0].Node.HearClaim([]byte(standing)) || m[0].Node.Rival() != caller.String() {
-			w.t.Fatalf("it goes on in %s", m[0].Node.History())
 		}
 	})
 }

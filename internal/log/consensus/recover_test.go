@@ -945,6 +945,7 @@ func (w *world) loseTwoDisksAsTheVotersChange(seed uint64) {
 	}
 	w.run(w.Rand.Int64N(2 * second))
 	w.wipe(m[0], m[1])
+	m[0].Ordered = seed%3 == 0 // The two may have had all that there was of the founding.
 	w.start(m...)
 	w.run(5 * second)
 	through := w.running()[0]

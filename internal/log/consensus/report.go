@@ -16,6 +16,8 @@ type report struct {
 	Version         uint64 // Of its placement.
 	Stalled         bool   // Its disk takes no writes.
 	Consents        bool   // See Config.Consent.
+	Orders          bool   // It has an order to found a cluster.
+	Unwanted        bool   // See isUnwanted.
 	Seen            []diskProgress
 	Replicas        []Replica // By stream.
 	ClusterMetadata []byte    // Only if somebody may lack it.
@@ -68,6 +70,7 @@ func (n *Node) inTouch(p *peer) bool {
 func (n *Node) report() {
 	r := &report{diskProgress: n.run, BootCount: n.bootCount, Version: n.Placement().Version, Stalled: n.stalled(), Consents: n.cfg.Consent, Seen: slices.Clone(n.seen)}
 	r.Count = n.synced
+	r.Orders, r.Unwanted = n.orders(), n.isUnwanted()
 	r.Replicas = make([]Replica, len(n.replicas))
 	for stream := range n.replicas {
 		r.Replicas[stream] = n.reported(n.cfg.Name, stream)

@@ -20,7 +20,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +42,10 @@ const (
 	dialTimeout = time.Second
 	askTimeout  = 5 * time.Second
 	redialAfter = 100 * time.Millisecond
+	// tlsDialTimeout covers the handshake too.
+	tlsDialTimeout = 3 * dialTimeout
+	// LongestRedial is how long it may take for a peer to call a member whose machine was dropping the calls until now.
+	LongestRedial = tlsDialTimeout + redialAfter
 	// silence ends a connection. A member that is alive sends something several times a second.
 	silence = 2 * time.Second
 )
@@ -128,6 +134,13 @@ func (m *Mesh) SetPeers(addrs map[string]string) {
 	}
 }
 
+// Listeners names those who are listening, by their own word.
+func (m *Mesh) Listeners() []string {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return slices.Collect(maps.Keys(m.listeners))
+}
+
 func (m *Mesh) follow(ctx context.Context, name string, p *peer) {
 	for warned := false; ctx.Err() == nil; pause.Until(ctx, p.awake, redialAfter) {
 		err := m.receive(ctx, hello{m.cfg.Name, m.cfg.Addr, name}, p.addr, m.cfg.Receive)
@@ -160,7 +173,7 @@ func (m *Mesh) dial(ctx context.Context, addr string) (net.Conn, error) {
 	if m.cfg.TLS == nil {
 		return dialer.DialContext(ctx, "tcp", addr)
 	}
-	dialer.Timeout *= 3 // It covers the handshake too.
+	dialer.Timeout = tlsDialTimeout
 	return (&tls.Dialer{NetDialer: dialer, Config: m.cfg.TLS}).DialContext(ctx, "tcp", addr)
 }
 

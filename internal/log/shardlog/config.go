@@ -47,8 +47,8 @@ type Config struct {
 	// that the disk gives errors for, and fetch what they hold. Otherwise Open waits for the disk.
 	Dispensable func() bool
 
-	// Abandoned is as in consensus.Config.
-	Abandoned string
+	// Founding is how several members on empty folders are told to found a cluster. Without it, they only do so with Bases.
+	Founding *Founding
 	// ConsentToRecovery says that what this member has lost may be given up without a call of Recover. That happens
 	// once all the owners of every stream without a majority are in touch, and those that lost their replicas consent.
 	ConsentToRecovery bool
@@ -81,6 +81,7 @@ func (c Config) complete() (Config, error) {
 		}
 	}
 	c.Listen = cmp.Or(c.Listen, c.self().Addr)
+	c.Founding = cmp.Or(c.Founding, new(Founding))
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.TLS != nil {
 		c.TLS = c.TLS.Clone()

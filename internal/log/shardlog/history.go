@@ -29,6 +29,13 @@ func (l *Log) Founded() (at int64, restored bool) {
 // nothing. Drop all that was built on it, close it, and open it again.
 func (l *Log) Superseded() <-chan struct{} { return l.superseded.Done() }
 
+// Err says why the member cannot go on, if the log was superseded for that reason. To open it again is then of no use.
+func (l *Log) Err() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.node.Err()
+}
+
 // Inherits reports whether what this member built from a stream of history h, up to a position, holds in the present history.
 func (l *Log) Inherits(h History, stream string, position uint64) bool {
 	l.mu.Lock()
@@ -66,15 +73,6 @@ func (l *Log) AbsentAtRecovery() []string {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.node.AbsentAtRecovery()
-}
-
-// HearClaim is [consensus.Node.HearClaim].
-func (l *Log) HearClaim(standing []byte) (holds bool) {
-	l.do(func() {
-		holds = l.node.HearClaim(standing)
-		l.rival.Store(l.node.Rival())
-	})
-	return holds
 }
 
 // Standing is [consensus.Node.Standing].
@@ -146,7 +144,7 @@ func (l *Log) followHistory() {
 		}
 		return
 	}
-	failed := n.Err() != nil && n.Err() != ErrRemoved // Opening it again says why. A removal shows in the placement.
+	failed := n.Err() != nil && n.Err() != ErrRemoved // Err says why. A removal shows in the placement.
 	if n.Adoptions() != l.adoptions || failed {
 		l.shut()
 		if n.Joined() || failed { // The new history is on the disk.

@@ -83,7 +83,7 @@ type Log struct {
 }
 
 // Open returns once the member knows its history: at once if it is on its disk and the peers have
-// had their say, and otherwise when a peer gives it, or all founders are there. ctx bounds only this
+// had their say, and otherwise when a peer gives it, or the founders are told to found one. ctx bounds only this
 // wait. The streams need not have leaders yet, and calls wait for that.
 func Open(ctx context.Context, cfg Config) (*Log, error) {
 	cfg, err := cfg.complete()
@@ -112,11 +112,9 @@ func Open(ctx context.Context, cfg Config) (*Log, error) {
 	}
 	select {
 	case <-l.joined:
-		l.mu.Lock()
-		err = l.node.Err()
-		l.mu.Unlock()
+		err = l.Err()
 	case <-ctx.Done():
-		err = fmt.Errorf("%s has an empty folder, and has found neither a cluster nor all its founders: %w", cfg.Name, ctx.Err())
+		err = fmt.Errorf("%s has an empty folder, and has neither found nor founded a cluster: %w", cfg.Name, ctx.Err())
 	}
 	if err != nil {
 		l.Close()
@@ -140,7 +138,7 @@ func (l *Log) start() error {
 	}
 	l.wal, l.sleep = files, newSleepWatch(clock.Machine(), cfg.Clock)
 	l.node, err = consensus.New(consensus.Config{
-		Name: cfg.Name, Placement: first, Bases: cfg.Bases, Cluster: cfg.Cluster, Abandoned: cfg.Abandoned, Consent: cfg.ConsentToRecovery, Trusting: cfg.UnsafeNoSync,
+		Name: cfg.Name, Placement: first, Bases: cfg.Bases, Cluster: cfg.Cluster, RedialTime: cfg.redialTime(), Consent: cfg.ConsentToRecovery, Trusting: cfg.UnsafeNoSync,
 		Started: l.now(), Rand: rand.Uint64, Read: files.Read, Logger: cfg.Logger,
 		TrustVolume: cfg.TrustVolume, Checkpointed: cfg.Checkpointed,
 	}, saved)
@@ -234,6 +232,7 @@ func (l *Log) tick() {
 			if onBeat {
 				l.node.KeepBeat()
 			}
+			l.tendFounding()
 			l.node.Tick(l.now())
 			l.rival.Store(l.node.Rival())
 			l.callBack()

@@ -52,6 +52,8 @@ func openAll(t testing.TB, configs []Config) []*Log {
 	logs, errs := make([]*Log, len(configs)), make([]error, len(configs))
 	var wg sync.WaitGroup
 	for i, cfg := range configs {
+		cfg.Founding = new(Founding)
+		defer cfg.Founding.Order()()
 		wg.Go(func() {
 			if logs[i], errs[i] = Open(ctx, cfg); errs[i] == nil {
 				t.Cleanup(func() { logs[i].Close() })

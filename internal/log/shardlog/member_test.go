@@ -42,6 +42,8 @@ func runMember(settings string) error {
 		return err
 	}
 	cfg.Logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("member", cfg.Name)
+	cfg.Founding = new(Founding)
+	cfg.Founding.Order() // No test empties all its members.
 	for ; ; cfg.ConsentToRecovery = false {
 		if err := serveOneHistory(cfg); err != nil {
 			return err

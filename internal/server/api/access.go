@@ -30,7 +30,7 @@ func roleFor(pattern string) access.Role {
 		return access.Write
 	case "/api/v1/write", "/v1/metrics", "": // They only say that there is nothing here.
 		return access.Anyone
-	case "GET " + clusterapi.JoinPath, "POST " + clusterapi.JoinPath, "POST " + clusterapi.ClaimPath, store.PathPrefix, remoteraw.PathPrefix, filestore.PathPrefix:
+	case "GET " + clusterapi.JoinPath, "POST " + clusterapi.JoinPath, store.PathPrefix, remoteraw.PathPrefix, filestore.PathPrefix:
 		return access.Member
 	case clusterapi.BackupRoute:
 		return access.Admin

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"vouch/internal/clock"
+	"vouch/internal/log/shardlog"
 	"vouch/internal/query"
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/clusterapi"
@@ -47,6 +48,7 @@ type Config struct {
 	Flags      []string              // the tuning that servers take over when they join
 	SeriesOf   func(team string) int // that have not ended
 	Founder    bool                  // this server did not join
+	Founding   *shardlog.Founding    // takes the orders of `vouch init`
 	Witnessed  *atomic.Bool          // as in dispatch.Config
 }
 
@@ -70,7 +72,7 @@ func New(cfg Config) *API {
 	ruleapi.Register(mux, d)
 	teamapi.Register(mux, d, cfg.SeriesOf)
 	fleetapi.Register(mux, d, cfg.Defaults)
-	clusterapi.Register(mux, d, clusterapi.Terms{Flags: cfg.Flags, Founder: cfg.Founder})
+	clusterapi.Register(mux, d, clusterapi.Terms{Flags: cfg.Flags, Founder: cfg.Founder}, cfg.Founding)
 	all := collectorapi.Register(mux, d, cfg.Port, cfg.Registry)
 	a.Handler = guard(cfg.Port, cfg.BodyBytes, mux, all)
 	for pattern, page := range web.Routes() {

@@ -80,7 +80,8 @@ func startCluster(t testing.TB, size int, adjust func(*Config)) []*node {
 	errs := make([]error, size)
 	var wg sync.WaitGroup
 	for i, n := range nodes {
-		cfg := shardlog.Config{Name: n.cfg.Name, Dir: t.TempDir(), Members: members, Streams: Streams(n.cfg.Shards)}
+		cfg := shardlog.Config{Name: n.cfg.Name, Dir: t.TempDir(), Members: members, Streams: Streams(n.cfg.Shards), Founding: new(shardlog.Founding)}
+		defer cfg.Founding.Order()()
 		wg.Go(func() {
 			if n.cfg.Log, errs[i] = shardlog.Open(ctx, cfg); errs[i] == nil {
 				t.Cleanup(func() { n.cfg.Log.Close() })

@@ -28,7 +28,7 @@ func (s *Store) checkRival() error {
 		return nil
 	}
 	if rival := s.cfg.Rival(); rival != "" {
-		return refusal.New(refusal.Unavailable, "%s and %s are in different recoveries or foundings of the cluster; stop the servers of one side, and empty their folders", s.cfg.Name, rival)
+		return refusal.New(refusal.Unavailable, "%s and %s are in different recoveries of the cluster; stop the servers of one side, and empty their folders", s.cfg.Name, rival)
 	}
 	return nil
 }

@@ -41,6 +41,8 @@ type Status struct {
 	Turnover int            `json:"-"` // no newer than Servers
 	Outages  Outages        `json:"outages,omitempty"`
 
+	WaitsFor string `json:"waits_for,omitempty"` // why Self is in no cluster yet
+
 	Placement *Placement `json:"placement,omitempty"` // once Self has started
 	History   string     `json:"history,omitempty"`   // likewise: that of the log, as cluster/id
 
@@ -57,6 +59,12 @@ type Status struct {
 
 	RefusedLately       map[string]int `json:"refused_lately,omitempty"`        // as in Queries
 	ArchiveFilesMissing int            `json:"archive_files_missing,omitempty"` // that no server could give it
+}
+
+// Founded is the reply to /api/v1/init, once there is a cluster.
+type Founded struct {
+	History string  `json:"history"` // as in Status
+	At      float64 `json:"at"`      // when the cluster was founded or restored, in Unix seconds
 }
 
 // ServerStatus is one server's part of a Status.

@@ -656,12 +656,14 @@
 - [A replacement or a drain could stall, or fill a server](replication/a-change-of-servers-does-not-end.md)
 - [A disk that was lost in a new cluster's first seconds could take a recovery](replication/a-disk-lost-during-the-founding.md)
 - [A drain never ended if the server that was to take over left first](replication/a-drain-lost-its-only-heir.md)
+- [A server on a folder of another cluster restarted for good](replication/a-folder-of-another-cluster-spun.md)
 - [A virtual machine that was rolled back with its memory forked the log](replication/a-machine-rolled-back-with-its-memory.md)
 - [A recovery could state too late a position for its loss](replication/a-recovery-overstates-what-it-keeps.md)
 - [`vouch recover` told the operator to start a server that was running, or to do without it](replication/a-recovery-waited-for-a-running-server.md)
 - [A server went over to the other side of two recoveries, and took its side's only copy of a shard](replication/a-server-changed-sides.md)
 - [A recovery came to nothing if its survivor restarted before it heard](replication/a-survivor-that-restarted-missed-its-recovery.md)
 - [A reboot in mid-move and one lost disk stopped a log until `vouch recover`](replication/a-vote-given-up-after-a-reboot.md)
+- [Founders that had lost their disks served as a second cluster](replication/an-emptied-zone-founded-a-second-cluster.md)
 - [A server that returned on an old disk had a sound one give up its votes](replication/an-old-disk-condemned-a-sound-one.md)
 - [The emptied source of a move said that it was ready, so the next disk was replaced too soon](replication/emptied-source-of-a-move-was-ready.md)
 - [After a read error that had passed, the log deleted a sound file](replication/failed-read-deleted-the-log.md)

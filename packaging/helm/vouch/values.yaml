@@ -13,6 +13,9 @@ open: false
 # Each of servers, gateways and collectors takes the usual values that are listed under servers.
 servers:
   founders: 3 # fixed at the first install
+  # Whether a Job runs `vouch init`, which founds the cluster. Left empty, it is true for an install that neither restores nor finds
+  # the volume of an added server. To `helm template` and Argo CD all is an install: set it to false once the cluster is there.
+  init:
   added: 0 # that join later. Drain the last of them before you lower this
   storage: 50Gi
   storageClass: ""

@@ -2,6 +2,7 @@ package rig
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"os/exec"
@@ -46,6 +47,17 @@ func (r *Rig) AddCluster(port, founders, shards int, flags ...string) {
 	for i := range gateways {
 		r.Gateways = append(r.Gateways, r.add(fmt.Sprint("gateway-", i), "collector",
 			"--listen", loopback(port+gatewayPorts+i), "--servers", strings.Join(Seeds(servers), ",")))
+	}
+}
+
+// Found tells the running founders to found their cluster. A release before 0.6 needs no telling.
+func (r *Rig) Found(ctx context.Context) {
+	if len(r.Servers) == 0 {
+		return
+	}
+	first := r.Servers[0]
+	if exec.CommandContext(ctx, first.Binary, "init", "--help").Run() == nil && !r.Operate(ctx, first, "init") {
+		r.try(errors.New("vouch init has failed"))
 	}
 }
 

@@ -33,7 +33,7 @@ type Cluster struct {
 	Advanced func(m *Member, stream int)
 }
 
-// New returns founders that are yet to be started. The placement's own stream comes after those given.
+// New returns founders that are yet to be started, of which the last has an order. The placement's own stream comes after those given.
 func New(w World, founders, streams []string) *Cluster {
 	c := &Cluster{World: w, Delay: 3}
 	var members []placement.Member
@@ -44,6 +44,7 @@ func New(w World, founders, streams []string) *Cluster {
 	for _, name := range founders {
 		c.Add(name, placement.First(members, slices.Concat(streams, own), own))
 	}
+	c.Members[len(founders)-1].Ordered = true
 	return c
 }
 
@@ -60,6 +61,8 @@ type Member struct {
 	Node     *consensus.Node  // nil while it is down. Give it inputs through Do.
 	Disk     Disk
 	SyncTime int64 // The most that a write takes.
+	// Ordered says that an operator is asking it for a cluster. As with `vouch init`, that ends once all in touch have saved one.
+	Ordered bool
 
 	cluster    *Cluster
 	remembered uint64 // The last synced write, until the machine loses power.
@@ -88,6 +91,8 @@ func (m *Member) Start() {
 	m.results = map[uint64]func(consensus.Result){}
 	var tick func(*consensus.Node)
 	tick = func(n *consensus.Node) {
+		m.Ordered = m.Ordered && (!n.Joined() || n.LacksHistory() != "")
+		n.SetFounding(consensus.Founding{Ordered: m.Ordered, Caller: m.caller()})
 		n.Tick(c.Now())
 		if m.writing == nil && c.Rand.IntN(40) == 0 {
 			n.Compact(m.Disk.Segments())
@@ -100,6 +105,17 @@ func (m *Member) Start() {
 			other.later(c.Delay, (*consensus.Node).Greet)
 		}
 	}
+}
+
+// caller names a running member that this one does not know, and whose calls reach it.
+func (m *Member) caller() string {
+	c := m.cluster
+	for _, other := range c.Members {
+		if other.Running() && !m.Node.Placement().Knows(other.Config.Name) && (c.Blocked == nil || !c.Blocked(other, m)) {
+			return other.Config.Name
+		}
+	}
+	return ""
 }
 
 // Stop ends the process, and its peers' connections. A write that is under way may reach the disk, in whole or in part.

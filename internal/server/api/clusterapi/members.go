@@ -16,10 +16,6 @@ import (
 // JoinPath is where a new server posts a Joiner, and gets a JoinReply. A GET gives that reply as things stand, and admits nobody.
 const JoinPath = "/internal/v1/join"
 
-// ClaimPath is where a server posts its log's standing to a member that has answered for another cluster. That can stop
-// the member, so it does not go by the log's port, where anybody may call.
-const ClaimPath = "/internal/v1/claim"
-
 // A Joiner is a server that asks to become a member.
 type Joiner struct {
 	Format  int    `json:"format"` // the newest that it knows
@@ -93,7 +89,7 @@ func (a *handler) joinTerms(c *call.Call) error {
 	if b := a.Node.Backend(); b != nil {
 		return c.SendJSON(a.joinReply(b.Log.Placement()))
 	}
-	return call.ErrStarting
+	return a.Explain(call.ErrStarting)
 }
 
 func (a *handler) joinReply(in placement.Map) JoinReply {
@@ -151,16 +147,4 @@ func (a *handler) recover(c *call.Call) error {
 		reply = append(reply, apiv1.Loss{Stream: l.Stream, Lost: l.Lost, Survivor: l.Survivor, Kept: l.Kept, Unsure: l.Unsure, Blanked: l.Blanked, Through: float64(l.Through) / 1000})
 	}
 	return c.SendJSON(reply)
-}
-
-func (a *handler) claim(c *call.Call) error {
-	b := a.Node.Backend()
-	if b == nil {
-		return call.ErrStarting
-	}
-	if !b.Log.HearClaim(c.Body) {
-		return call.BadRequest("this server is of another cluster; give your member its address back")
-	}
-	b.Claimed()
-	return nil
 }

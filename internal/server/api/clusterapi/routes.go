@@ -1,6 +1,7 @@
 package clusterapi
 
 import (
+	"vouch/internal/log/shardlog"
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
 )
@@ -14,20 +15,21 @@ type Terms struct {
 type handler struct {
 	*dispatch.Dispatcher
 	Terms
+	founding *shardlog.Founding
 }
 
 // Register adds the package's routes.
-func Register(mux dispatch.Routes, d *dispatch.Dispatcher, terms Terms) {
-	a := &handler{Dispatcher: d, Terms: terms}
+func Register(mux dispatch.Routes, d *dispatch.Dispatcher, terms Terms, founding *shardlog.Founding) {
+	a := &handler{Dispatcher: d, Terms: terms, founding: founding}
 	mux.Handle("GET /api/v1/status/cluster", call.Handle(a.status))
 	mux.Handle("GET /api/v1/status/servers", call.Handle(a.serverStatuses))
 	mux.Handle("POST /api/v1/servers/{name}/drain", a.Once(a.drain))
 	mux.Handle("DELETE /api/v1/servers/{name}", a.Once(a.remove))
+	mux.Handle("POST /api/v1/init", call.Handle(a.found))
 	mux.Handle("POST /api/v1/recover", call.Handle(a.recover))
 	mux.Handle(BackupRoute, call.Handle(a.backup))
 	mux.Handle("GET "+JoinPath, call.Handle(a.joinTerms))
 	mux.Handle("POST "+JoinPath, a.Once(a.join))
-	mux.Handle("POST "+ClaimPath, call.Handle(a.claim))
 	mux.Handle("GET /-/healthy", call.Handle(healthy))
 	mux.Handle("GET /-/ready", call.Handle(a.ready))
 }

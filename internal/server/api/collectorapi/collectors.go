@@ -24,7 +24,7 @@ func (a *handler) batches(c *call.Call) error {
 	began := time.Now()
 	b := a.Node.Backend()
 	if b == nil {
-		return call.ErrStarting
+		return a.Explain(call.ErrStarting)
 	}
 	encoded, err := batch.SplitRequest(c.Body)
 	if err != nil {

@@ -13,8 +13,11 @@ func (d *Dispatcher) Explain(err error) error {
 	if err == nil || call.Classify(err).Refused != refusal.Unavailable {
 		return err
 	}
-	if outages := d.Node.Status().Outages; outages != nil {
-		return refusal.New(refusal.Unavailable, "%s. Until then, %v", outages, err)
+	switch status := d.Node.Status(); {
+	case status.WaitsFor != "":
+		return refusal.New(refusal.Unavailable, "%s", status.WaitsFor)
+	case status.Outages != nil:
+		return refusal.New(refusal.Unavailable, "%s. Until then, %v", status.Outages, err)
 	}
 	return err
 }

@@ -37,8 +37,6 @@ type Backend struct {
 	Ruler   *ruler.Ruler
 	Clock   *clock.Clock
 	HoldUps holdup.Set
-	// Claimed is called while an older cluster wants this server back.
-	Claimed func()
 }
 
 // ConfirmPlan comes before the plan is shown. No lease covers it, and a client that has changed it through one server asks another next.

@@ -101,7 +101,7 @@ metadata: {name: {{ .Release.Name }}-{{ $set }}, labels: {{ $labels }}}
 spec:
   serviceName: {{ .Release.Name }}-server
   replicas: {{ $count }}
-  podManagementPolicy: Parallel # No founder is ready until all have started.
+  podManagementPolicy: Parallel # No founder is ready until all have started, and init.yaml has run.
   # `vouch status --wait` knows when the next server may stop, and Kubernetes does not.
   updateStrategy: {type: OnDelete}
   selector: {matchLabels: {{ $own }}}
