@@ -38,3 +38,27 @@ Profiles of the slowest packages showed no test that stood out: each took 26 to 
 
 It then took 13 min 10 s at a load of about 80, and 26 minutes of CPU, which is six and a half on each of four cores. The changes were not timed one by one.
 In that run two packages built the binaries with a settable clock at once, beside the running servers. That is now done once, beforehand.
+
+## Three minutes after a change
+
+**The problem.** After one changed line in `internal/roster/lane`, `./test` took **864 s** on four cores, and 50 minutes of CPU. It passed `-count=1`, and started real servers.
+Of 2,504 tests without real servers, the 203 that took over 2 s had nearly all the time. The others took 356 s together.
+
+| option | why, or why not |
+| --- | --- |
+| `if testing.Short()` in each slow test | The usual way, but it edits two hundred tests in files that others were changing. |
+| A build tag on slow files | Slow and quick tests share files and helpers, and the linters would miss those files. |
+| Leave out the slowest packages | Those are `query`, `ruler` and `store`, where most changes are. |
+| **One list, `.ci/slow-tests`, for `-skip`** | Chosen. Go caches a run with `-skip`. A plain `go test -short` does not read the list, and nothing but a reader notices a new slow test. |
+
+By time alone, the list would have had every generated test, and those find the most. So the simulation, the worlds, the random queries, Prometheus's suite and the log's random faults stay, most with fewer seeds.
+The linters run beside the tests. The same change then took **128 s**, and 8 minutes of CPU. After an hour of others' changes it took 377 s, of which most was compiling and linting.
+Each figure is one run, on four cores of a machine whose other cores were busy. In the run of 864 s, `TestMembersGossipOverTLSAndStrangersStayOut` failed with an EOF, which was not traced.
+
+**CI** calls `./test all`, which prints each stage's seconds, and goes on after a stage has failed. These changes should shorten it. They come from reading the scripts, and were not timed on a large machine.
+
+- The linters ran alone, before everything. They now run at a low priority beside the first tests.
+- The binaries of the last stages are built then too.
+- The hostile queries mostly wait. On 24 cores or more they run beside the simulation and the corpus, with 12 cores to themselves.
+
+The fault scenarios and the judge still have the machine to themselves. Running them beside anything would change the load under which they must pass.
