@@ -211,6 +211,7 @@ func (in *intake) passToLane() {
 	in.rejudgeYoung()
 	outcome := learner.Finish()
 	in.holdConflicts()
+	in.nameShardConflicts()
 	if p.Shared && !b.Imported {
 		p.reopenUnshown(learner.Events)
 	}

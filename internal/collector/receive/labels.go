@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"vouch/internal/roster/sendername"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -68,7 +69,7 @@ func (p *labelParser) check(wire []byte, scope string) ([]batch.Label, error) {
 	p.list = slices.DeleteFunc(listLabels(p.list[:0], wire), func(l batch.Label) bool {
 		ofReplica := p.drop.has(l.Name)
 		if ofReplica && shard == nil {
-			shard = shardOfPod(l.Value)
+			_, shard = sendername.SplitPod(l.Value)
 		}
 		return len(l.Value) == 0 || ofReplica || scope != "" && bytes.Equal(l.Name, scopeLabel)
 	})

@@ -1,16 +1,16 @@
 package receive
 
 import (
-	"errors"
-	"fmt"
 	"maps"
+	"math"
 	"net/http"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"vouch/tools/testkit"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
 )
 
 func TestTheTotalsOfAnOperatorsShardsStayApart(t *testing.T) {
@@ -89,45 +89,47 @@ func TestAHostsSeriesHaveTheSameLabelsFromAnyShard(t *testing.T) {
 	}
 }
 
-func TestAPushgatewaysGroupHasTheSameLabelsFromAnyShard(t *testing.T) {
-	var symptom error
-	if n := seriesFromTwoShards(t, "job", "batch"); n != 1 {
-		symptom = fmt.Errorf("a group that moved became %d series", n)
+// A push does not say whether a series was scraped or recorded, and to join the two would hide one shard's total.
+func TestAPushgatewaysGroupWithoutAnInstanceIsKeptApartLikeAShardsTotal(t *testing.T) {
+	if n := seriesFromTwoShards(t, "job", "batch"); n != 2 {
+		t.Errorf("it became %d series", n)
 	}
-	testkit.KnownIssue(t, "labels-do-not-tell-a-shards-total", symptom)
 }
 
-func TestAShardsTotalJoinsWithItsHosts(t *testing.T) {
-	var symptom error
-	if seriesFromTwoShards(t, "job", "j") != seriesFromTwoShards(t, "instance", "h", "job", "j") {
-		symptom = errors.New("only one of them has the shard's label")
+// One host has a job in each of two Prometheus servers, and each records the host's total of its own job.
+func TestATotalThatTwoShardsSendForOneHostIsAConflict(t *testing.T) {
+	f := func(pods [2]string, jobs [2]string, secondFrom, firstUntil time.Duration, wantNamed func(at time.Duration) bool) {
+		t.Helper()
+		synctest.Test(t, func(t *testing.T) {
+			g := newGateway(t)
+			var pushes []scheduled
+			for i, span := range [][2]time.Duration{{0, firstUntil}, {secondFrom + time.Second, 3 * time.Minute}} {
+				for at := span[0]; at <= span[1]; at += 10 * time.Second {
+					now, up, total := g.now+at.Milliseconds(), 1.0, float64(2+i)
+					if i == 0 && at == firstUntil {
+						up, total = math.Float64frombits(value.StaleNaN), math.Float64frombits(value.StaleNaN)
+					}
+					pushes = append(pushes,
+						scheduled{at, sample(now, up, "__name__", "up", "instance", "h", "job", jobs[i], "prometheus_replica", pods[i])},
+						scheduled{at, sample(now, total, "__name__", "total", "instance", "h", "prometheus_replica", pods[i])})
+				}
+			}
+			g.play(3*time.Minute, func(time.Duration) {}, pushes)
+			for at := 5 * time.Second; at < 170*time.Second; at += 10 * time.Second {
+				named := func(metric string) bool {
+					return g.cluster.NamedFor(labels.MustNewMatcher(labels.MatchEqual, "__name__", metric), "h", g.now+at.Milliseconds())
+				}
+				if named("total") != wantNamed(at) || named("up") {
+					t.Errorf("%v with the jobs %v: at %v, whether the total is named is %t, and up %t", pods, jobs, at, named("total"), named("up"))
+				}
+			}
+		})
 	}
-	testkit.KnownIssue(t, "labels-do-not-tell-a-shards-total", symptom)
-}
-
-func TestTheTotalsOfAHostThatIsInTwoShardsStayApart(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g := newGateway(t)
-		var pushes []scheduled
-		for i, pod := range []string{"prometheus-main-0", "prometheus-main-shard-1-0"} {
-			for at := time.Duration(i) * time.Second; at < time.Minute; at += 10 * time.Second {
-				now := g.now + at.Milliseconds()
-				pushes = append(pushes,
-					scheduled{at, sample(now, 1, "__name__", "up", "instance", "h", "job", fmt.Sprint(i), "prometheus_replica", pod)},
-					scheduled{at, sample(now, float64(2+i), "__name__", "total", "instance", "h", "prometheus_replica", pod)})
-			}
-		}
-		g.play(time.Minute, func(time.Duration) {}, pushes)
-		var sum float64
-		for _, series := range g.cluster.Saved() {
-			if series.Metric.Get("__name__") == "total" && !series.Metric.Has("__sender__") {
-				sum += series.Floats[len(series.Floats)-1].F
-			}
-		}
-		var symptom error
-		if sum != 5 {
-			symptom = fmt.Errorf("totals of 2 and 3 add up to %v", sum)
-		}
-		testkit.KnownIssue(t, "labels-do-not-tell-a-shards-total", symptom)
-	})
+	shards, pair := [2]string{"prometheus-main-0", "prometheus-main-shard-1-0"}, [2]string{"prometheus-main-shard-1-0", "prometheus-main-shard-1-1"}
+	divided, same := [2]string{"a", "b"}, [2]string{"a", "a"}
+	never := func(time.Duration) bool { return false }
+	f(shards, divided, 0, 3*time.Minute, func(time.Duration) bool { return true })
+	f(shards, divided, time.Minute, 2*time.Minute, func(at time.Duration) bool { return time.Minute < at && at < 2*time.Minute+10*time.Second })
+	f(shards, same, time.Minute, time.Minute, never) // The host has only moved.
+	f(pair, same, 0, 3*time.Minute, never)
 }

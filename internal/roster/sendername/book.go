@@ -23,6 +23,8 @@ const maxSenderNames = 1 << 16
 type Book struct {
 	mu    sync.RWMutex           // guards the map
 	names map[string]*senderName // by their stored names
+
+	hasShards bool // some name is that of an Operator's later shard
 }
 
 type senderName struct {
@@ -95,6 +97,8 @@ func (k *Book) add(stored, given string, heard int64) {
 		k.names = map[string]*senderName{}
 	}
 	k.names[stored] = &senderName{given, heard}
+	_, shard := SplitPod([]byte(given))
+	k.hasShards = k.hasShards || shard != nil
 }
 
 // Hear notes that a sender still has a lane.

@@ -17,6 +17,7 @@ A guess may decide whom to wait for, whom to name, and what counts against cover
 | Only OTLP series end without markers. | [Left a lookback into lost time clean.](../../bugs/fixed/completeness/a-lost-remote-write-leaves-a-clean-lookback.md) | Nothing. The query's own reach decides. | Instant selectors warn for five minutes after a restore. |
 | A target that begins while its namesake is silent is that one. | [Joined their timelines.](../../bugs/fixed/completeness/a-namesake-takes-over-a-paused-failure.md) | Follows the newcomer until the former fails again. | Old series of a relabelled target are named until they lapse. |
 | A series without `instance` is a shard's total. | Added a label that broke joins in silence. | Still adds it, since totals must stay apart. A join that meets it on one side warns. | Joins of hosts with totals look for that label in the rosters. |
+| Two replica names with one series are a pair. | [Showed one shard's part of a host's total.](../../bugs/fixed/pairs/labels-do-not-tell-a-shards-total.md) | Names a conflict if the names are those of different shards. | A host's recorded totals are withheld while two shards overlap. |
 
 ## What lost
 

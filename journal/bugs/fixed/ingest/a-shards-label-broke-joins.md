@@ -10,4 +10,4 @@
 
 **Test.** `TestAHostsSeriesHaveTheSameLabelsFromAnyShard`.
 
-**Cost.** The totals of a host with jobs in two shards [pass for a pair's again](../../open/labels-do-not-tell-a-shards-total.md).
+**Cost.** The totals of a host with jobs in two shards [pass for a pair's again](../pairs/labels-do-not-tell-a-shards-total.md).
