@@ -66,15 +66,19 @@ func TestSnappyAgreesWithTheLibraryOnSoundAndDamagedBlocks(t *testing.T) {
 	}
 }
 
-func TestWhatSendersEncodeNeedsNoSecondTry(t *testing.T) {
-	content := text(rand.New(rand.NewPCG(3, 4)), 500_000)
-	for name, encode := range map[string]func(dst, src []byte) []byte{"Prometheus's": snappy.Encode, "one with a long window": s2.EncodeSnappy} {
-		block := encode(nil, content)
-		_, headerBytes := binary.Uvarint(block)
-		buffer := slices.Concat(make([]byte, len(content)+stride), block[headerBytes:], make([]byte, stride))
-		if !expand(buffer, len(content)) || !bytes.HasPrefix(buffer, content) {
-			t.Errorf("the block of %s was left to the library, or is wrong", name)
+func TestSnappyRefusesALargeClaimBeforeItTakesMemory(t *testing.T) {
+	claim, room := binary.AppendUvarint(nil, limit+1), make([]byte, 0, 100)
+	sound := snappy.Encode(nil, []byte("sound"))
+	allocations := testing.AllocsPerRun(10, func() {
+		if _, err := Snappy(room, claim, limit); !errors.Is(err, ErrTooLarge) {
+			t.Errorf("a claim past the limit gives %v", err)
 		}
+		if got, err := Snappy(room, sound, limit); err != nil || string(got) != "sound" {
+			t.Errorf("a sound block gives %q, %v", got, err)
+		}
+	})
+	if allocations > 0 {
+		t.Errorf("it made %v allocations, though there was room", allocations)
 	}
 }
 
