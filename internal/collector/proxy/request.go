@@ -159,10 +159,8 @@ func (p *Proxy) exchange(ctx context.Context, q *request, r *reply) error {
 	}
 	req.Header = q.header
 	transport := p.changes
-	if q.read && len(q.uri)+len(q.body) <= largestPooledRequest {
+	if q.read {
 		transport = p.reads
-	} else if q.read {
-		transport = p.largeReads
 	}
 	resp, err := transport.RoundTrip(req)
 	if err != nil {
