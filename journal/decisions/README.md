@@ -50,7 +50,7 @@
 - [Exemplars](ingest/exemplars.md): Current. Through the log, into a queue that is bounded by bytes.
 - [A write storm must cost only those who make it](ingest/fairness.md): Replaced in part by recovery. Making a write storm cost only those who make it.
 - [A full server refuses whoever has grown, and not everybody](ingest/full-servers.md): Current. Whose new series a full server refuses, and how a deletion frees room.
-- [A gateway that keeps nothing](ingest/gateway.md): Current. Taking pushes while keeping nothing.
+- [A gateway that keeps nothing](ingest/gateway.md): Replaced in part by two-libraries. Taking pushes while keeping nothing.
 - [Importing a Prometheus's history](ingest/import.md): Current. A Prometheus's history as marked pushes, and dashboards without their variables.
 - [Scrapes that come in pieces](ingest/pieces.md): Current. Admitting scrapes that a Prometheus has split, in work, memory and cache misses.
 - [The defaults of real senders and files](ingest/real-senders.md): Current. Right numbers under the defaults of Prometheus, its Operator, OpenTelemetry and Grafana.
@@ -58,6 +58,7 @@
 - [Keeping 40,000 collectors out of step](ingest/stampedes.md): Current. Keeping 40,000 collectors out of step.
 - [Lists of series that are nearly known](ingest/sublists.md): Current. Sending no labels for a piece that a request has cut.
 - [From a gateway's request to its acks](ingest/submitting.md): Current. Acks that waited for a tick, the garbage of lining batches up, and how fast a backlog drains.
+- [Snappy and the gateway's connections go back to libraries](ingest/two-libraries.md): Current. What our own decoder and our own HTTP pool saved, and why we gave that up.
 - [Taking the files and senders that people already have](ingest/what-people-have.md): Current. OTLP over gRPC, rule objects and their sync, and Alertmanagers by discovery.
 
 ## operating
@@ -91,7 +92,7 @@
 - [Staying fast while a region is dark and everybody comes to look](queries/incident.md): Current. A dark region, a rush of viewers and a backlog, change by change.
 - [One queue for all long work](queries/one-queue.md): Current. All long work takes turns, by weight.
 - [Twelve servers, and no dashboard waits for more than one](queries/prefetching.md): Current. Twelve servers, of which a dashboard waits for only one.
-- [One URL for queries](queries/read-proxy.md): Current. One URL for queries, through a server's failure.
+- [One URL for queries](queries/read-proxy.md): Replaced in part by two-libraries. One URL for queries, through a server's failure.
 - [Reads in a rush](queries/reads-in-a-rush.md): Current. A results cache for exact answers, and how long a query may wait.
 - [Writing replies](queries/replies.md): Current. Writing JSON fast, and byte for byte.
 - [One budget for each request](queries/request-budget.md): Current. One budget of memory and time for each request, and what may be learned.

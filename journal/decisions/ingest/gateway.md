@@ -1,6 +1,6 @@
 # A gateway that keeps nothing
 
-> Current. Taking pushes while keeping nothing.
+> Replaced in part by [two-libraries](two-libraries.md). Taking pushes while keeping nothing.
 
 A gateway takes hundreds of pushes a second, and Prometheus's own code allocates thousands of objects just to decode one.
 Ours reads a push in place, recognizes a list of labels that it has seen by its hash, and keeps nothing that could be lost.

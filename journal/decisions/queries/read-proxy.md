@@ -1,6 +1,6 @@
 # One URL for queries
 
-> Current. One URL for queries, through a server's failure.
+> Replaced in part by [two-libraries](../ingest/two-libraries.md). One URL for queries, through a server's failure.
 
 Grafana has one URL, and a client that asks a frozen server waits for as long as it is frozen.
 A gateway now passes queries on, and moves on from a server that is silent, though not from one that is only busy.
