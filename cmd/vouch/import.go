@@ -50,6 +50,7 @@ Where Vouch's collectors have scraped the same targets, queries see each scrape 
 	f.StringVar(&in.match, "match", "", "import only the series that this `selector` matches")
 	f.StringToStringVar(&in.labels, "label", nil, "`name=value` to add to each series: Prometheus's external_labels, but for the replica label. Those in Thanos's blocks are added anyway")
 	f.StringSliceVar(&in.replicaLabels, "replica-label", receive.DefaultReplicaLabels, "`labels` that tell replicas apart, and are not saved; the same as on the gateways")
+	allowGaps := f.Bool("allow-gaps", false, "also import samples that a recording rule's archive cannot take in, and have those steps named as a gap for good")
 	f.StringVar(&in.bookmark, "bookmark", "vouch-import.json", "`file` that says how far an unfinished import has come")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		source, err := importer.Open(args[0])
@@ -76,6 +77,12 @@ Where Vouch's collectors have scraped the same targets, queries see each scrape 
 		}
 		dir, _ := filepath.Abs(args[0]) // It has been opened.
 		mark := bookmark{Job: fmt.Sprint(r.URL, " ", dir, " ", in, " ", source.Blocks()), From: job.From, History: link.History()}
+		mark = mark.resumed(cmd, in.bookmark)
+		left := job
+		left.From = max(job.From, mark.Through+1)
+		if err := checkArchives(cmd, r, source, left, *allowGaps); err != nil {
+			return err
+		}
 		p, err := mark.run(cmd, in.bookmark, source, link, job)
 		if err == nil {
 			err = checkHistory(cmd.Context(), r, mark.History)
@@ -114,6 +121,31 @@ func (in importing) job(source *importer.Source) (job importer.Job, err error) {
 		job.Matchers, err = engine.ParseSelector(in.match)
 	}
 	return job, err
+}
+
+// checkArchives fails if a job has samples that an archive cannot take in, or else has those steps named.
+func checkArchives(cmd *cobra.Command, r *remote, source *importer.Source, job importer.Job, allowGaps bool) error {
+	fixed, err := r.FixedSteps(cmd.Context(), job.From, job.To)
+	if err != nil {
+		return fmt.Errorf("cannot check the recording rules' archives: %w; run the same command again", err)
+	}
+	gaps, err := importer.Gaps(cmd.Context(), source, job, fixed)
+	if err != nil || len(gaps) == 0 {
+		return err
+	}
+	var steps []apiv1.ArchivedSteps
+	var clearFrom int64
+	for i, gap := range gaps {
+		if i < shownPlaces {
+			cmd.PrintErrf("The archive of %q cannot take samples into its steps from %s to %s, since %s.\n", gap.Rule, timeText(gap.From), timeText(gap.To), gap.Why)
+		}
+		steps, clearFrom = append(steps, gap.ArchivedSteps), max(clearFrom, gap.To+gap.Ahead+time.Minute.Milliseconds())
+	}
+	if !allowGaps {
+		return fmt.Errorf("nothing is imported, since the archives would lack samples in %s. Leave those out with --match or with --from %s, "+
+			"or give --allow-gaps, and answers will name a gap at those steps", render.Count(len(gaps), "place"), timeText(clearFrom))
+	}
+	return r.NameGaps(cmd.Context(), steps)
 }
 
 // connect returns a link to the cluster, as a collector has.
@@ -165,13 +197,18 @@ func (b bookmark) resumes(job bookmark) bool {
 	return b.Job == job.Job && b.History == job.History && b.From <= job.From
 }
 
-// run carries on from the bookmark in a file, if that is this job's. One that is torn or lost only costs time.
-func (b bookmark) run(cmd *cobra.Command, file string, source *importer.Source, link *uplink.Uplink, job importer.Job) (importer.Progress, error) {
+// resumed returns the bookmark in a file, if that is this job's. One that is torn or lost only costs time.
+func (b bookmark) resumed(cmd *cobra.Command, file string) bookmark {
 	var saved bookmark
 	if text, err := os.ReadFile(file); err == nil && json.Unmarshal(text, &saved) == nil && saved.resumes(b) {
 		b = saved
 		cmd.PrintErrf("Carrying on from %s. Delete %s to begin again.\n", timeText(b.Through), file)
 	}
+	return b
+}
+
+// run carries on from the bookmark, and keeps it in a file.
+func (b bookmark) run(cmd *cobra.Command, file string, source *importer.Source, link *uplink.Uplink, job importer.Job) (importer.Progress, error) {
 	var told time.Time
 	p, err := importer.Run(cmd.Context(), source, link, job, b.Progress, func(p importer.Progress) {
 		if time.Since(told) < progressEvery {

@@ -1,21 +1,30 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/query/coverage"
+	"vouch/internal/query/reading"
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/pinned"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/recording/tile"
 	"vouch/internal/query/spread"
 	"vouch/internal/roster/rosterview"
+	"vouch/internal/sched/exact"
+	"vouch/internal/sched/meter"
+	"vouch/internal/wire/batch"
 )
 
 // stepsOf returns a request for the steps of one rule, as a client with some options reads them.
@@ -49,12 +58,71 @@ func (e *Engine) Record(ctx context.Context, r *rulebook.Rule, g engine.Grid, op
 		return nil, fmt.Errorf("the step at %s is not complete yet", timeText(g.End))
 	}
 	c.Required = answer.Certificate.Producers.Required
-	return c, nil
+	if r.ReadsItself() && len(c.Absent) > 0 {
+		err = e.recordReadings(ctx, c, req)
+	}
+	return c, err
+}
+
+// recordReadings notes the steps of a cycle in each reading that differs from the saved samples.
+func (e *Engine) recordReadings(ctx context.Context, c *pinned.Contents, req Request) error {
+	c.Readings = map[reading.Kind]promql.Matrix{}
+	for _, kind := range []reading.Kind{reading.Saved, reading.Gone, reading.CarriedOn} {
+		req.Reading = reading.Reading{Kind: kind}
+		req.takeView = func(ctx context.Context, a *attempt) error {
+			series, err := a.steps(ctx)
+			for _, at := range pinned.Differences(c.Series, series) {
+				c.Readings[kind], c.ReadingsDiffer = series, max(c.ReadingsDiffer, at.Step)
+			}
+			return err
+		}
+		if _, err := e.answer(ctx, req); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// steps returns the values of those that a request for one rule has in its view.
+func (a *attempt) steps(ctx context.Context) (promql.Matrix, error) {
+	value, _, err := a.view.Evaluate(ctx, a.query.Expr, a.grid, engine.Input{Raw: spread.Union{}, MaxSamples: maxExactSamples})
+	if err != nil {
+		return nil, err
+	}
+	return engine.ToMatrix(value), nil
+}
+
+// sentSamples returns all that the steps of a rule which pins what was sent may see, stale markers too.
+func (a *attempt) sentSamples(ctx context.Context) (all promql.Matrix, _ error) {
+	r := a.req.rule
+	back, ahead, _ := r.Raw()
+	from, to := a.grid.Start-back+1, a.grid.End+ahead-1
+	a.onlyTiles = false
+	querier, err := a.rawAtCut(a.sources(batch.Span{From: from - 1, To: to})).Querier(from, to)
+	if err != nil {
+		return nil, err
+	}
+	defer querier.Close()
+	set := querier.Select(exact.WithClaim(ctx, a.claim(0)), true, &storage.SelectHints{Start: from, End: to}, parser.ExtractSelectors(r.Query.Expr)[0]...)
+	for set.Next() {
+		it := set.At().Iterator(nil)
+		one := promql.Matrix{engine.AppendSamples(promql.Series{Metric: set.At().Labels()}, it)}
+		one = pinned.Choose(one, func(at pinned.Place) bool { return from <= at.Step && at.Step <= to })
+		if err := cmp.Or(it.Err(), a.charge(meter.Cost{Bytes: engine.Size(one)})); err != nil {
+			return nil, err
+		}
+		all = append(all, one...)
+	}
+	return all, set.Err()
 }
 
 // record notes the values of the steps, what would be withheld, and who is absent at which.
-func (a *attempt) record(ctx context.Context, c *pinned.Contents) error {
-	value, _, err := a.view.Evaluate(ctx, a.query.Expr, a.grid, engine.Input{Raw: spread.Union{}, MaxSamples: maxExactSamples})
+func (a *attempt) record(ctx context.Context, c *pinned.Contents) (err error) {
+	if a.req.rule.Sent {
+		c.Sent, err = a.sentSamples(ctx)
+	} else {
+		c.Series, err = a.steps(ctx)
+	}
 	if err != nil {
 		return err
 	}
@@ -66,7 +134,7 @@ func (a *attempt) record(ctx context.Context, c *pinned.Contents) error {
 		short, _ := a.withheldOf(v, least)
 		return slices.Concat(short, a.view.Lacking(), a.view.Unknown())
 	}
-	c.Series, c.Usual, c.Strict = engine.ToMatrix(value), withheld(a.view, c.Least), withheld(strict, 1)
+	c.Usual, c.Strict = withheld(a.view, c.Least), withheld(strict, 1)
 	for _, n := range a.viewed.Notes {
 		if n.Kind == tile.Absent {
 			c.Absent = append(c.Absent, pinned.Absence{Absent: n.Absent, From: n.From, To: n.To})

@@ -2,7 +2,6 @@ package ruler
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/query/reading"
 	"vouch/internal/ruler/alert"
-	"vouch/tools/testkit"
 )
 
 func symptomIf(shows bool, format string, args ...any) error {
@@ -38,10 +36,10 @@ func TestAnImportIsInTheArchiveOfACycleOrIsNamed(t *testing.T) {
 	d.archiveAll()
 	d.Push(querytest.Series(t, epoch+45*archiveMinute, time.Minute, `load{instance="imported"} 9000 stale`)...)
 	d.redoAll()
-	a := must(d.Ask("peak", querytest.At(d.Now()), querytest.MinCoverage(0)))
-	got := vectorOf(a)[0].F
-	named := slices.ContainsFunc(a.Certificate.Producers.Absent, func(p certificate.Absent) bool { return p.ID == "imported" })
-	testkit.KnownIssue(t, "some-reads-are-clean-and-short", symptomIf(got != 9000 && !named, "the peak is %v, and the import is not named", got))
+	a := must(d.Ask("peak", querytest.At(d.Now()), listingAll))
+	if got := vectorOf(a)[0].F; got != 9000 && !namesMissedHistory(a) {
+		t.Errorf("the peak is %v, and the import is not named", got)
+	}
 }
 
 func TestTheArchiveOfACycleKeepsNoDipThatAGapMade(t *testing.T) {
@@ -58,7 +56,9 @@ func TestTheArchiveOfACycleKeepsNoDipThatAGapMade(t *testing.T) {
 		t.Fatalf("with the hosts carried on, the lowest is %v", got)
 	}
 	d.archiveAll()
-	testkit.KnownIssue(t, "rules-misread-a-gap", symptomIf(carriedOn() != 9, "once the gap is archived, the lowest is %v", carriedOn()))
+	if got := carriedOn(); got != 9 {
+		t.Errorf("once the gap is archived, the lowest is %v", got)
+	}
 }
 
 // recheck reviews the rules that a rechecker suspects.

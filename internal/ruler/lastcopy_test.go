@@ -14,9 +14,9 @@ import (
 
 	"vouch/internal/clock"
 	"vouch/internal/query/querytest"
+	"vouch/internal/query/recording"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 func (d *desk) loadRetained(file, name, expr, retention string) {
@@ -119,16 +119,16 @@ func TestAnImportAfterADeletionChangesOnlyThePointsThatTheSamplesStillGive(t *te
 		expr, imported string
 		deletedUntil   int64
 		want           float64
-		missed         bool
+		named          bool
 	}{
 		{`sum by (depot) (parcels{instance="n"}) or on () vector(100)`, `unread{instance="n"}`, 60, 5, false},
 		{`absent(parcels{instance="n"}) or parcels`, `unread{instance="n"}`, 60, 8, false},
 		{`topk(1, parcels)`, `unread{instance="n"}`, 60, 5, false},
 		{`sum by (depot) (parcels)`, `parcels{instance="w",depot="west"}`, 60, 50, false},
-		{`avg(parcels < bool 9)`, `parcels{instance="w"}`, 60, 1, false},
+		{`avg(parcels < bool 9)`, `parcels{instance="w"}`, 60, 1, true},
 		{`sum(parcels)`, `parcels{instance="w"}`, 1, 50, false},
-		{`sum by (depot) (parcels)`, `parcels{instance="w",depot="south"}`, 60, 50, true},
-		{`sum(parcels)`, `parcels{instance="w"}`, 7, 50, true},
+		{`sum by (depot) (parcels)`, `parcels{instance="w",depot="south"}`, 60, 50, false},
+		{`sum(parcels)`, `parcels{instance="w"}`, 7, 8, true},
 	} {
 		t.Run(c.expr, func(t *testing.T) {
 			t.Parallel()
@@ -139,11 +139,8 @@ func TestAnImportAfterADeletionChangesOnlyThePointsThatTheSamplesStillGive(t *te
 			d.Rig.Delete(`parcels{instance="n"}`, batch.Span{From: 0, To: epoch + c.deletedUntil*archiveMinute})
 			d.redoAll()
 			d.importAndRedo(c.imported)
-			if c.missed {
-				testkit.KnownIssue(t, "an-import-straight-after-a-deletion-invents-points", differs(values(must(d.Ask(`sum(r)`, querytest.At(epoch+8*archiveMinute)))), c.want))
-			} else {
-				d.wantValues(`sum(r)`, epoch+8*archiveMinute, "archive", c.want)
-			}
+			d.wantValues(`sum(r)`, epoch+8*archiveMinute, "archive", c.want)
+			d.wantMissedHistory(8, c.named)
 		})
 	}
 }
@@ -261,8 +258,8 @@ func TestAnImportDuringADeletionInventsNoArchivedPoint(t *testing.T) {
 		want           []float64
 	}{
 		{`sum by (depot) (parcels{depot!="south"}) or on () vector(100)`, unread, false, []float64{5}},
-		{`sum by (depot) (parcels{depot!="south"}) or on () vector(100)`, west, false, []float64{5, 42}},
-		{`absent(parcels{instance="n"}) or parcels`, west, false, []float64{3, 5, 42}},
+		{`sum by (depot) (parcels{depot!="south"}) or on () vector(100)`, west, false, []float64{5}},
+		{`absent(parcels{instance="n"}) or parcels`, west, false, []float64{3, 5}},
 		{`sum by (depot) (parcels)`, west, false, []float64{3, 5, 42}},
 		{`parcels{depot="north"} or sum by (job) (label_replace(parcels, "job", "j", "", "")) < 4`, unread, false, []float64{5}},
 		{`parcels{depot="north"} or on () parcels`, unread, false, []float64{5}},
@@ -283,6 +280,9 @@ func TestAnImportDuringADeletionInventsNoArchivedPoint(t *testing.T) {
 			if !slices.Equal(got, c.want) {
 				t.Errorf("the archive has %v, want %v", got, c.want)
 			}
+			if c.imported == west {
+				d.wantMissedHistory(8, !slices.Contains(got, 42))
+			}
 			all := values(must(d.Ask(`r`, querytest.At(epoch+8*archiveMinute), querytest.MinCoverage(0))))
 			if slices.Contains(all, 100) || slices.Contains(all, 1) {
 				t.Errorf("a point that needs no samples is only withheld: %v", all)
@@ -295,7 +295,7 @@ func TestAnImportAfterADeletionAddsNoPointThatTheDeletedSamplesKeptOut(t *testin
 	d := newDeskWithNorthDeleted(t, `parcels{depot="north"} or sum(parcels{depot!="south"} % 39) < 4`)
 	d.redoAll()
 	d.importAndRedo(`parcels{instance="w",depot="west"}`)
-	testkit.KnownIssue(t, "an-import-straight-after-a-deletion-invents-points", differs(values(must(d.Ask(`sum(r)`, querytest.At(epoch+8*archiveMinute)))), 5))
+	d.wantValues(`sum(r)`, epoch+8*archiveMinute, recording.MissedHistory, 5)
 }
 
 // newDeskWithNorthDeleted has archived a rule over 5 parcels in the north and 3 in the south. The archive has not yet followed the deletion.

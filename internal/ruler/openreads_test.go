@@ -16,7 +16,7 @@ func TestAnArchiveRepeatsNoSentSampleOnceThoseHaveExpired(t *testing.T) {
 	const expr, at = `count_over_time(r{depot="slow"}[6m])`, epoch + 10*archiveMinute
 	d.wantValues(expr, at, "archive", 2)
 	d.expire()
-	testkit.KnownIssue(t, "an-archive-keeps-sent-series-at-its-own-interval", differs(values(must(d.Ask(expr, querytest.At(at)))), 2))
+	d.wantValues(expr, at, "archive", 2)
 }
 
 // pagesAsIdle has a host finish a job every so many seconds, and be cut off just before the next.

@@ -245,15 +245,24 @@ func (p *pinning) backlogFrom(ctx context.Context, first pinned.Block, most int)
 	return blocks
 }
 
-func (p *pinning) newBlock(ctx context.Context, g engine.Grid) (pinned.Block, error) {
-	// A block without an origin is never replaced. That is better than losing it, so it waits for one only while there is time.
-	origin, err := p.originOf(ctx, g)
-	if first, last, _ := p.final(); err != nil && g.Start >= first+(last-first)/2 {
-		return pinned.Block{}, err
+// fewGroups are counted apart however few series a rule has.
+const fewGroups = 256
+
+func (p *pinning) newBlock(ctx context.Context, g engine.Grid) (_ pinned.Block, err error) {
+	var origin pinned.Origin
+	if !p.rule.Sent {
+		// A block without an origin is never replaced. That is better than losing it, so it waits for one only while there is time.
+		origin, err = p.originOf(ctx, pinned.Steps{From: g.Start, To: g.End}, p.rule.GroupedBy(p.cfg.Engine.ProducerLabel()))
+		if first, last, _ := p.final(); err != nil && g.Start >= first+(last-first)/2 {
+			return pinned.Block{}, err
+		}
 	}
 	c, err := p.evaluate(ctx, g)
 	if err != nil {
 		return pinned.Block{}, err
+	}
+	if len(origin.Samples) > max(fewGroups, 2*len(c.Series)) { // The counts of `x > 100` would be larger than its points.
+		origin = origin.AsOneGroup()
 	}
 	return blockOf(c, g, origin)
 }

@@ -1,7 +1,6 @@
 package ruler
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -63,11 +62,10 @@ func newArchiveDesk(t *testing.T) *desk {
 
 // pinnings returns what a server that has just started knows of each term, in their order.
 func (d *desk) pinnings() (all []*pinning) {
-	submit := func(_ context.Context, r alert.Record) error { d.record(r); return nil }
 	book := d.KnownRecordings().Book()
 	for _, serial := range slices.Sorted(maps.Keys(book.Terms)) {
 		if r := book.Terms[serial]; r.Query != nil && r.IsPinned() {
-			all = append(all, &pinning{Ruler: d.Ruler, rule: r, submit: submit, steps: 7})
+			all = append(all, &pinning{Ruler: d.Ruler, rule: r, submit: d.submit, steps: 7})
 		}
 	}
 	return all

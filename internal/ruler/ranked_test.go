@@ -1,17 +1,15 @@
 package ruler
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
-// archivedAfterImport deletes the north's 5 parcels, keeps the south's 3, and then imports 42 for a depot.
+// archivedAfterImport deletes the north's 5 parcels, keeps the south's 3, and then imports 42 for a depot. The archive must have that, or name a gap.
 func archivedAfterImport(t *testing.T, expr, depot string) []float64 {
 	d := newArchiveDesk(t)
 	d.load("inputs", `groups: [{name: g, interval: 1m, rules: [{record: each, expr: 'topk by (depot) (1, parcels)'}, {record: best, expr: 'topk(1, parcels % 38)'}]}]`)
@@ -23,15 +21,16 @@ func archivedAfterImport(t *testing.T, expr, depot string) []float64 {
 	d.importAndRedo(`parcels{instance="w",depot="` + depot + `"}`)
 	got := values(must(d.Ask(`r`, querytest.At(epoch+8*archiveMinute))))
 	slices.Sort(got)
+	d.wantMissedHistory(8, !slices.Contains(got, 42))
 	return got
 }
 
-func TestADeletionWithholdsALaterImportOnlyFromItsOwnRanking(t *testing.T) {
+func TestADeletionKeepsALaterImportOnlyOutOfItsOwnRanking(t *testing.T) {
 	for expr, want := range map[string][]float64{
 		`topk by (depot) (1, parcels)`:         {3, 5, 42},
-		`topk without (instance) (1, parcels)`: {3, 5, 42},
+		`topk without (instance) (1, parcels)`: {3, 5},
 		`each * 1`:                             {3, 5, 42},
-		`sum by (depot) (parcels * on (instance) group_left topk by (instance) (1, group by (instance) (parcels)))`: {3, 5, 42},
+		`sum by (depot) (parcels * on (instance) group_left topk by (instance) (1, group by (instance) (parcels)))`: {3, 5},
 
 		`topk by (job) (1, parcels % 38)`:                          {5},
 		`topk by (depot) (1, topk(1, parcels % 38))`:               {5},
@@ -49,11 +48,7 @@ func TestADeletionWithholdsALaterImportOnlyFromItsOwnRanking(t *testing.T) {
 }
 
 func TestADeletionWithholdsNoLaterImportFromAnotherArchivedRanking(t *testing.T) {
-	var symptom error
-	if got := archivedAfterImport(t, `topk by (depot) (2, parcels)`, "south"); slices.Equal(got, []float64{3, 5}) {
-		symptom = fmt.Errorf("the archive has only %v", got)
-	} else if !slices.Equal(got, []float64{3, 5, 42}) {
-		t.Fatalf("the archive has %v", got)
+	if got := archivedAfterImport(t, `topk by (depot) (2, parcels)`, "south"); !slices.Equal(got, []float64{3, 5, 42}) {
+		t.Errorf("the archive has %v", got)
 	}
-	testkit.KnownIssue(t, "an-import-straight-after-a-deletion-invents-points", symptom)
 }

@@ -1,18 +1,13 @@
 package ruler
 
 import (
+	"bytes"
+	"cmp"
 	"context"
-	"fmt"
-	"reflect"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
-	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql"
-
 	"vouch/internal/promql/engine"
-	"vouch/internal/query"
+	"vouch/internal/promql/partial"
 	"vouch/internal/query/recording/pinned"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/ruler/alert"
@@ -21,9 +16,10 @@ import (
 
 // A step is pinned once it is older than --max-late. Samples may come for it all the same, by an import or after that limit
 // has been raised. Every server watches for those, and evaluates the blocks that they bear on again. The first to change a file wins.
-// What is to be done is noted in the ledger, so that it outlasts the servers that have seen it. The watch goes by producers or by
-// minutes, and so finds more than has come for the rule. That must take nothing from a block whose samples have been deleted since.
-// So deletions are noted too, and after one a block notes which of its points the samples no longer give. Only the others follow later samples.
+// What is to be done is noted in the ledger, so that it outlasts the servers that have seen it.
+//
+// A point is evaluated again only if all its samples are still there, and its rule does not read itself. So deletions are watched
+// too. Any other point stays as it is, and is named if samples have come for it.
 
 // settleFor is how long such samples must have stopped coming, in milliseconds, so that an import is followed only once.
 const settleFor = 5000
@@ -107,7 +103,7 @@ func (p *pinning) isBehind() bool {
 	return (term.Revised != 0 || term.Erased.From != 0) && err == nil && p.cfg.Clock.Doubt() == nil
 }
 
-// follow evaluates the revised blocks again, as far as their samples have not expired. It commits a file at a time.
+// follow evaluates the revised blocks again, as far as they can be. It commits a file at a time.
 func (p *pinning) follow(ctx context.Context) error {
 	term := p.term()
 	first, _, err := p.final()
@@ -115,26 +111,25 @@ func (p *pinning) follow(ctx context.Context) error {
 		return err
 	}
 	for _, file := range term.Blocks {
-		// Each step of a rule that reads itself rests on all before it, whose samples may be gone. So it stays as it was pinned.
-		if file.To < first || !term.IsRevised(file) && !term.Erased.Touch(file) || p.rule.ReadsItself() {
+		if file.To < first || !term.IsRevised(file) && !term.Erased.Touch(file) {
 			continue
 		}
-		if done, err := p.redoFile(ctx, file, term, first); !done {
+		if done, err := p.redoFile(ctx, file, term); !done {
 			return err // If another server came first, the next round looks at what that has saved.
 		}
 	}
 	return p.submit(ctx, alert.Record{Repin: &pinned.Revision{Term: p.rule.Term, Done: term.RevisedAt}})
 }
 
-func (p *pinning) redoFile(ctx context.Context, file pinned.Block, term *pinned.Term, first int64) (done bool, _ error) {
+func (p *pinning) redoFile(ctx context.Context, file pinned.Block, term *pinned.Term) (done bool, _ error) {
 	blocks, err := pinned.Loader(p.ArchiveFile).Blocks(ctx, file.File)
 	changed := false
 	for i := 0; i < len(blocks) && err == nil; i++ {
 		old := blocks[i]
-		if old.From >= first && (term.IsRevised(old) || term.Erased.Touch(old)) {
-			blocks[i], err = p.redoBlock(ctx, old, term.Erased.Touch(old))
+		if term.IsRevised(old) || term.Erased.Touch(old) {
+			blocks[i], err = p.redoBlock(ctx, old)
 		}
-		changed = changed || !reflect.DeepEqual(old, blocks[i])
+		changed = changed || !bytes.Equal(old.Data, blocks[i].Data) || !old.Origin.Equal(blocks[i].Origin)
 	}
 	if err != nil || !changed {
 		return err == nil, err
@@ -149,116 +144,53 @@ func (p *pinning) redoFile(ctx context.Context, file pinned.Block, term *pinned.
 	return slices.ContainsFunc(p.term().Blocks, func(b pinned.Block) bool { return b.From == file.From && b.Redone == file.Redone }), nil
 }
 
-// redoBlock is told whether there is a deletion that the block has not been checked for.
-func (p *pinning) redoBlock(ctx context.Context, old pinned.Block, erased bool) (pinned.Block, error) {
-	g := engine.Grid{Start: old.From, End: old.To, Step: old.Step}
-	c, err := p.evaluate(ctx, g)
-	if err != nil {
+// redoBlock returns a block as it is to be after a revision. First it has the steps named that cannot follow.
+func (p *pinning) redoBlock(ctx context.Context, old pinned.Block) (pinned.Block, error) {
+	first, _, err := p.final()
+	_, inputs, _ := p.inputs(ctx)
+	if err = cmp.Or(err, ctx.Err()); err != nil || old.To < first || !p.rule.Sent && old.Origin.Rule != inputs {
 		return old, err
 	}
-	origin, err := p.originOf(ctx, g) // Afterwards, so that it shows a deletion that came meanwhile.
-	if err != nil {
-		return old, err
-	}
-	if err := p.reportRevisions(ctx); err != nil { // Likewise.
-		return old, err
-	}
-	erased = erased || p.term().Erased.Touch(old)
 	was, err := pinned.Decode(old.Data)
 	if err != nil {
 		return old, err
 	}
-	origin.Kept = old.Origin.Kept
-	series := rulebook.Complement(origin.Kept.Outside(c.Series), origin.Kept.Within(was.Series))
-	if p.rule.Ranks() && p.term().IsRevised(old) {
-		was.Doubt(origin.Kept.Beside(was.Series, series, p.rule.Rankings()), old.Step)
+	l := &look{pinning: p, block: old.Steps(), origin: old.Origin}
+	whole := engine.Grid{Start: old.From, End: old.To, Step: old.Step}
+	g := whole
+	g.Start = max(g.Start, partial.Floor(first+g.Step-1, g.Step))
+	var fresh *pinned.Contents
+	if !p.rule.ReadsItself() {
+		if fresh, err = p.evaluate(ctx, g); err != nil {
+			return old, err
+		}
+		l.changed = slices.DeleteFunc(pinned.Differences(was.Series, fresh.Series), func(at pinned.Place) bool { return at.Step < g.Start })
 	}
-	if erased || !origin.Covers(old.Origin) {
-		if !p.term().IsRevised(old) {
-			series = nil
-		}
-		lost := p.term().Erased
-		if !lost.Touch(old) { // Nobody has seen when.
-			lost = pinned.Steps{From: old.From, To: old.To}
-		} else if slices.Equal(origin.Inputs, old.Origin.Inputs) && !pinned.Differ(was.Series, c.Series) {
-			lost = pinned.Steps{}
-		}
-		// If samples have both come and gone since the last look, a changed point may be due to either. So only new ones are taken,
-		// and none that needs no samples. Those that the deletion may have caused all the same are withheld.
-		series = lost.Without(series, p.rule.WithoutSamples(ctx, g))
-		if p.rule.GainsByLoss() {
-			was.Doubt(lost.Beside(was.Series, series), old.Step)
-		}
-		series = rulebook.Complement(slices.Clone(was.Series), series)
-		origin.Kept = origin.Kept.With(series, c.Series, lost, old.Step)
-	} else if origin.Kept == nil {
-		return blockOf(c, g, origin)
+	if err := l.findLosses(ctx, first); err != nil { // Afterwards, so that it shows a deletion that came meanwhile.
+		return old, err
+	}
+	isFixed := func(at pinned.Place) bool { return at.Step < g.Start || l.origin.HasLost(at) }
+	hasGained := slices.ContainsFunc(l.changed, func(at pinned.Place) bool { return !isFixed(at) })
+	if fresh != nil && p.rule.Sent { // Samples only add up, so no deletion is in the way.
+		fresh.Sent, fresh.Series = rulebook.Complement(fresh.Sent, was.Sent), was.Series
+		hasGained = len(pinned.Differences(was.Sent, fresh.Sent)) > 0
+	}
+	if revised := p.term().Revised; (hasGained || l.missed != nil) && revised != 0 && revised < first {
+		// Samples have come for this very rule, and may have for the steps that have expired before they settled.
+		l.missed = append(l.missed, pinned.Steps{From: revised, To: first - 1})
+	}
+	if err := p.nameMissed(ctx, l.missed); err != nil {
+		return old, err
 	}
 	switch {
-	case origin.Kept == nil && slices.Equal(origin.Inputs, old.Origin.Inputs) && p.term().IsRevised(old):
-		return blockOf(c, g, origin) // What has gone was none of the rule's.
-	case !pinned.Differ(was.Series, series):
-		old.Origin = origin
+	case fresh != nil && !l.revised.Empty() && g == whole && len(l.origin.Losses) == 0 && !p.rule.Sent:
+		return blockOf(fresh, whole, l.origin)
+	case !hasGained:
+		old.Origin = l.origin
 		return old, nil
+	case !p.rule.Sent:
+		fresh.Series = rulebook.Complement(pinned.Choose(was.Series, isFixed), pinned.Choose(fresh.Series, func(at pinned.Place) bool { return !isFixed(at) }))
 	}
-	was.Series = series
-	was.Absent = append(was.Absent, c.Absent...)
-	was.Usual = append(was.Usual, c.Usual...)
-	was.Strict = append(was.Strict, c.Strict...)
-	return blockOf(was, g, origin)
-}
-
-// reach is how far before and after a step its samples may lie.
-func (p *pinning) reach() (back, ahead int64) {
-	back, ahead, _ = p.rule.Raw()
-	return max(back, engine.Lookback.Milliseconds()), ahead
-}
-
-// originOf tells what g's steps would be made of now.
-func (p *pinning) originOf(ctx context.Context, g engine.Grid) (pinned.Origin, error) {
-	back, ahead := p.reach()
-	inputs, err := p.rule.Query.Inputs(false, func(int64) error { return ctx.Err() })
-	if err != nil {
-		return pinned.Origin{}, err
-	}
-	origin := pinned.Origin{Rule: xxhash.Sum64(fmt.Append(nil, inputs))}
-	for _, matchers := range inputs {
-		samples, err := p.countSamples(ctx, rulebook.SentOnly(matchers), g.Start-back, g.End+ahead)
-		if err != nil {
-			return pinned.Origin{}, err
-		}
-		origin.Inputs = append(origin.Inputs, samples)
-	}
-	return origin, nil
-}
-
-// countSamples goes by one metric at a time, since count_over_time drops the name, and fails if that was all that told two series apart.
-func (p *pinning) countSamples(ctx context.Context, matchers []*labels.Matcher, after, through int64) (samples int64, _ error) {
-	ask := func(expr string, matchers []*labels.Matcher) (promql.Vector, error) {
-		req := query.Request{Expr: fmt.Sprintf(expr, rulebook.Selector(matchers), through-after), Grid: engine.Grid{Start: through, End: through}, Options: query.Defaults(), Quiet: true}
-		req.MinCoverage = 0
-		answer, err := p.cfg.Engine.Query(ctx, req)
-		results, _ := answer.Value.(promql.Vector) // There are none beside an error.
-		return results, err
-	}
-	metrics := [][]*labels.Matcher{matchers}
-	if engine.MetricName(matchers) == "" {
-		names, err := ask("group by (__name__) (last_over_time(%s[%dms]))", matchers)
-		if err != nil {
-			return 0, err
-		}
-		metrics = nil
-		for _, s := range names {
-			metrics = append(metrics, append(slices.Clip(matchers), labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, s.Metric.Get(model.MetricNameLabel))))
-		}
-	}
-	for _, metric := range metrics {
-		counts, err := ask("sum(count_over_time(%s[%dms]))", metric)
-		if err != nil {
-			return 0, err
-		} else if len(counts) > 0 {
-			samples += int64(counts[0].F)
-		}
-	}
-	return samples, nil
+	fresh.KeepDoubtsOf(was)
+	return blockOf(fresh, whole, l.origin)
 }

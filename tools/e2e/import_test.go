@@ -222,3 +222,52 @@ func TestAnImportLeavesOutWhatIsBeyondTheRetentionAndNeedsTheWriteToken(t *testi
 	succeeds(t, c, append(command, filepath.Join(c.Credentials, "write")), "beyond the cluster's --retention", "Imported")
 	awaitValue(t, c, 0, 3, `count(queue{site="north",job="sorter"})`, "time", fmt.Sprint(time.Now().Add(-46*time.Hour).Unix()))
 }
+
+func TestAnImportThatAnArchiveCannotTakeInIsRefusedOrNamed(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--shards", "1")
+	from := time.Now().Add(-40 * time.Hour).Truncate(time.Hour)
+	blocks := oldBlocks(t, from)
+	bring := func(flags ...string) (string, error) {
+		return harness.Run(t, append([]string{harness.Vouch(), "import", blocks, "--server", c.Query[0], "--bookmark", filepath.Join(t.TempDir(), "bookmark")}, flags...)...)
+	}
+	want := func(expr string, texts ...string) {
+		t.Helper()
+		harness.Eventually(t, func() error {
+			reply, err := c.Ask(1, expr, "time", fmt.Sprint(from.Add(5*time.Minute).Unix()))
+			if err != nil {
+				return err
+			}
+			return lacks(string(reply.JSON), texts...)
+		})
+	}
+	if output, err := bring("--label", "site=north"); err != nil {
+		t.Fatal(err, output)
+	}
+	harness.Must(t, c.Server(0).PutRules(t.Context(), "sites.yml",
+		[]byte(`groups: [{name: g, interval: 5m, rules: [{record: hosts, expr: count by (site) (queue), labels: {vouch_retention: 400d}}]}]`)))
+	harness.Eventually(t, func() error {
+		if reply, err := c.Ask(0, "hosts", "time", fmt.Sprint(from.Add(5*time.Minute).Unix())); err != nil || reply.Certificate.Verifiable == nil {
+			return fmt.Errorf("the step is not archived (%v)", err)
+		}
+		return nil
+	})
+	until := fmt.Sprint(from.Add(10 * time.Minute).Unix())
+	_, err := harness.Do(t.Context(), "POST", c.Query[0]+"/api/v1/admin/tsdb/delete_series?"+url.Values{"match[]": {`queue{instance="old-0"}`}, "end": {until}}.Encode(), nil)
+	harness.Must(t, err)
+
+	again := []string{"--label", "site=north", "--label", "copy=2", "--until", until}
+	if output, err := bring(again...); err == nil || lacks(output, `"hosts"`, "have been deleted", "--allow-gaps") != nil {
+		t.Fatalf("an import into the site that has lost samples gives %v: %s", err, output)
+	}
+	want(`count(queue)`, `"2"]`)
+	if output, err := bring("--label", "site=south", "--until", until); err != nil {
+		t.Fatal(err, output)
+	}
+	want(`sum(hosts)`, `"6"]`, `"absent_count":0`)
+	if output, err := bring(append(again, "--allow-gaps")...); err != nil {
+		t.Fatal(err, output)
+	}
+	want(`count(queue)`, `"8"]`)
+	want(`sum(hosts)`, `"6"]`, `"id":"history that came after it was archived"`)
+}

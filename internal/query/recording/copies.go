@@ -59,7 +59,8 @@ func (rd *read) oldest() int64 {
 // fillOriginals gets the results of which what was sent may be copies.
 func (v *View) fillOriginals(ctx context.Context) error {
 	wasArchived := func(p part) bool {
-		return p.rule.Sent && slices.ContainsFunc(p.pieces, func(piece tile.Piece) bool { return len(piece.Series) > 0 })
+		hasPoints := slices.ContainsFunc(p.pieces, func(piece tile.Piece) bool { return len(piece.Series) > 0 })
+		return p.rule.Sent && (hasPoints || slices.ContainsFunc(p.pinned, func(b pinnedBlock) bool { return len(b.Sent) > 0 }))
 	}
 	for _, rd := range v.reads {
 		if rd == nil || engine.TakesAnyName(rd.Use.Matchers) || !rd.sent && !slices.ContainsFunc(rd.parts, wasArchived) {
@@ -82,7 +83,7 @@ func (v *View) addSaved(rd *read, own, originals []*selected, saved storage.Seri
 	byID := make(map[tile.SeriesID]*selected, len(own))
 	recorded := map[string]bool{}
 	for _, s := range own {
-		byID[s.id], recorded[s.runs[0].part.rule.Name] = s, true
+		byID[s.id], recorded[s.Labels().Get(model.MetricNameLabel)] = s, true
 	}
 	for _, s := range originals {
 		recorded[s.maker().Name] = true

@@ -54,11 +54,22 @@ func (s *Session) fillCycle(ctx context.Context, pieces []tile.Piece, r *ruleboo
 // forkOf returns that of a cycle's steps up to a time, without the plain ones.
 func (s *Session) forkOf(ctx context.Context, r *rulebook.Rule, through int64, lens Lens) (fork, error) {
 	f := fork{from: tile.Forever}
+	if lens == (Lens{}) {
+		return f, nil
+	}
+	carried, err := s.carriedAbsent(ctx, r)
+	if err != nil {
+		return f, err
+	}
 	var causes []tile.Noted
 	for _, member := range r.Cycle {
 		steps := s.unpinned(member, through)
-		if lens == (Lens{}) || steps.Empty() {
+		if steps.Empty() {
 			continue
+		}
+		if carried != nil {
+			causes = append(causes, tile.Noted{Note: carriedCause, From: -tile.Forever, To: tile.Forever})
+			f.from = min(f.from, steps.From)
 		}
 		e, err := s.Source.Judge(ctx, member, engine.Grid{Start: steps.From, End: steps.To, Step: member.Interval}, Lens{Reading: reading.Reading{Kind: reading.Saved}})
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/recording/rulebook"
@@ -85,7 +86,15 @@ func (s *Session) judge(ctx context.Context, p *part, lens Lens) (*Evidence, err
 	r := p.rule
 	e := &Evidence{RawFrom: tile.Forever}
 	for _, b := range p.pinned {
-		e.addPinned(r, b, lens.MinCoverage)
+		e.addPinned(r, b, lens)
+	}
+	if term := s.State.Terms[r.Term]; term != nil {
+		for _, steps := range term.Missed {
+			e.Notes = append(e.Notes, tile.Noted{Note: tile.Note{Kind: tile.Absent, Absent: missedHistory}, From: steps.From, To: steps.To})
+		}
+	}
+	if err := s.addCarried(ctx, e, p, lens); err != nil {
+		return nil, err
 	}
 	for _, steps := range p.lacking {
 		e.Lacking = append(e.Lacking, coverage.Withheld{Pattern: r.Pattern(nil), From: steps.From, To: steps.To})
@@ -109,17 +118,25 @@ func (s *Session) judge(ctx context.Context, p *part, lens Lens) (*Evidence, err
 	return e, nil
 }
 
-func (e *Evidence) addPinned(r *rulebook.Rule, b pinnedBlock, minCoverage float64) {
-	withheld := b.Withheld(minCoverage)
+// MissedHistory is the producer that is named at the steps of an archive which lack samples that came later. Answers show this name.
+const MissedHistory = "history that came after it was archived"
+
+var missedHistory = certificate.Absent{ID: MissedHistory, State: "gap"}
+
+func (e *Evidence) addPinned(r *rulebook.Rule, b pinnedBlock, lens Lens) {
+	withheld := b.Withheld(lens.MinCoverage)
 	e.Withheld = append(e.Withheld, withheld...)
 	e.Frozen = append(e.Frozen, withheld...)
 	e.Required = max(e.Required, b.Required)
 	for _, a := range b.Absent {
 		e.Notes = append(e.Notes, tile.Noted{Note: tile.Note{Kind: tile.Absent, Absent: a.Absent}, From: max(a.From, b.From), To: min(a.To, b.To)})
 	}
-	hasSeries := slices.ContainsFunc(b.row, func(t *tile.Tile) bool { return len(t.Series) > 0 })
+	hasSeries := len(b.Sent) > 0 || slices.ContainsFunc(b.row, func(t *tile.Tile) bool { return len(t.Series) > 0 })
 	if r.Retention > 0 && (hasSeries || !r.Sent) {
 		e.Notes = append(e.Notes, tile.Noted{Note: tile.Note{Kind: tile.Pinned, Text: r.Name}, From: b.From, To: b.To})
+	}
+	if _, differs := b.readings[lens.Reading.Lasting().Kind]; differs {
+		e.Notes = append(e.Notes, tile.Noted{Note: carriedCause, From: b.From, To: b.To})
 	}
 	if b.redone > 0 { // That was some time after the revision, so its readers may have been evaluated in between.
 		e.Notes = append(e.Notes, tile.Noted{Note: tile.Note{Kind: tile.Cause, Hash: rulebook.Hash(uint64(r.Term), uint64(b.From), uint64(b.redone))}, From: b.From, To: b.To})

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/reading"
 	"vouch/internal/query/recording/pinned"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/recording/tile"
@@ -15,8 +16,9 @@ import (
 // A pinnedBlock is one that has been read from its file.
 type pinnedBlock struct {
 	tile.Span
-	*pinned.Contents          // without its series, which are in
-	row, ownSteps    tile.Row // as an instant selector and a range see them
+	*pinned.Contents                           // without its series, which are in
+	row, ownSteps    tile.Row                  // as an instant selector and a range see them
+	readings         map[reading.Kind]tile.Row // of a cycle, where those differ
 	redone           int
 }
 
@@ -29,7 +31,7 @@ type layout struct {
 	short     []tile.Span // they have lost some of their samples, and are withheld
 }
 
-func (s *Session) layoutOf(ctx context.Context, r *rulebook.Rule, steps tile.Span) (l layout, _ error) {
+func (s *Session) layoutOf(ctx context.Context, r *rulebook.Rule, steps tile.Span) (l layout, err error) {
 	if r == s.Pinning && !r.ReadsItself() {
 		return layout{evaluated: []tile.Span{steps}}, nil
 	}
@@ -40,24 +42,12 @@ func (s *Session) layoutOf(ctx context.Context, r *rulebook.Rule, steps tile.Spa
 		}
 		return l, nil
 	}
-	var have []tile.Span
-	first := sort.Search(len(term.Blocks), func(i int) bool { return term.Blocks[i].To >= steps.From })
-	for _, file := range term.Blocks[first:] {
-		if file.From > steps.To {
-			break
-		}
-		blocks, err := s.blocksOf(ctx, file)
-		if err != nil {
-			return l, err
-		}
-		for _, b := range blocks {
-			if !b.Within(steps).Empty() {
-				l.pinned, have = append(l.pinned, b), append(have, b.Span)
-			}
-		}
+	if l.pinned, err = s.blocksIn(ctx, term, steps); err != nil || r.Sent { // The other steps of that are read as they were sent.
+		return l, err
 	}
-	if r.Sent { // Its other steps are read as they were sent.
-		return l, nil
+	var have []tile.Span
+	for _, b := range l.pinned {
+		have = append(have, b.Span)
 	}
 	_, rest := steps.Split(have)
 	possible := s.firstPossible(r, term)
@@ -70,6 +60,29 @@ func (s *Session) layoutOf(ctx context.Context, r *rulebook.Rule, steps tile.Spa
 		}
 	}
 	return l, nil
+}
+
+// blocksIn returns those of a term, which may be nil, that have some steps.
+func (s *Session) blocksIn(ctx context.Context, term *pinned.Term, steps tile.Span) (found []pinnedBlock, _ error) {
+	if term == nil {
+		return nil, nil
+	}
+	first := sort.Search(len(term.Blocks), func(i int) bool { return term.Blocks[i].To >= steps.From })
+	for _, file := range term.Blocks[first:] {
+		if file.From > steps.To {
+			break
+		}
+		blocks, err := s.blocksOf(ctx, file)
+		if err != nil {
+			return nil, err
+		}
+		for _, b := range blocks {
+			if !b.Within(steps).Empty() {
+				found = append(found, b)
+			}
+		}
+	}
+	return found, nil
 }
 
 // firstPossible returns the first step of a rule with a term that can still be evaluated as it was.
@@ -106,7 +119,7 @@ func (s *Session) blocksOf(ctx context.Context, file pinned.Block) ([]pinnedBloc
 		}
 		read.redone = file.Redone
 		all = append(all, read)
-		bytes += read.row.Bytes() + tile.NoteBytes*int64(len(read.Absent)+len(read.Usual)+len(read.Strict))
+		bytes += read.row.Bytes()*int64(1+len(read.readings)) + engine.Size(read.Sent) + tile.NoteBytes*int64(len(read.Absent)+len(read.Usual)+len(read.Strict))
 	}
 	defer s.Cache.makeRoom()
 	shelf.mu.Lock()
@@ -127,8 +140,13 @@ func readBlock(b pinned.Block) (pinnedBlock, error) {
 	if c.Between != nil {
 		read.ownSteps = tile.Cut(c.OwnSteps(b), nil, g, b.Step, nil)
 	}
-	c.Series = nil
-	c.Between = nil
+	for kind, series := range c.Readings {
+		if read.readings == nil {
+			read.readings = map[reading.Kind]tile.Row{}
+		}
+		read.readings[kind] = tile.Cut(series, nil, g, b.Step, nil)
+	}
+	c.Series, c.Between, c.Readings = nil, nil, nil
 	return read, nil
 }
 

@@ -3,10 +3,13 @@ package recording
 import (
 	"cmp"
 	"context"
+	"iter"
 	"slices"
+	"sort"
 	"unique"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/prometheus/prometheus/util/annotations"
@@ -174,7 +177,7 @@ func (rd *read) selectedOf(parts []part, matchers []*labels.Matcher, times tile.
 				}
 				if !seen {
 					if engine.Matches(matchers, s.ID.Value()) {
-						last = &selected{id: s.ID, read: rd, from: times.From, runs: make([]run, 0, min(len(p.pieces)-j, 1+1024/len(piece.Series)))}
+						last = &selected{id: s.ID, read: rd, part: p, from: times.From, runs: make([]run, 0, min(len(p.pieces)-j, 1+1024/len(piece.Series)))}
 						found = append(found, last)
 					}
 					byID[s.ID] = last
@@ -184,8 +187,36 @@ func (rd *read) selectedOf(parts []part, matchers []*labels.Matcher, times tile.
 				}
 			}
 		}
+		for s := range p.sent(matchers, times) {
+			id := unique.Make(s.Metric)
+			if byID[id] == nil {
+				byID[id] = &selected{id: id, read: rd, part: p, from: times.From}
+				found = append(found, byID[id])
+			}
+			byID[id].archived = append(byID[id].archived, s)
+		}
 	}
 	return found
+}
+
+// sent yields what a part's blocks have, at some times, of the sent series that some matchers match.
+func (p *part) sent(matchers []*labels.Matcher, times tile.Span) iter.Seq[promql.Series] {
+	return func(yield func(promql.Series) bool) {
+		for _, b := range p.pinned {
+			for _, s := range b.Sent {
+				s.Floats = between(s.Floats, times, func(p promql.FPoint) int64 { return p.T })
+				s.Histograms = between(s.Histograms, times, func(p promql.HPoint) int64 { return p.T })
+				if len(s.Floats)+len(s.Histograms) > 0 && engine.Matches(matchers, s.Metric) && !yield(s) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func between[P any](points []P, times tile.Span, timeOf func(P) int64) []P {
+	first := func(t int64) int { return sort.Search(len(points), func(i int) bool { return timeOf(points[i]) >= t }) }
+	return points[first(times.From):max(first(times.From), first(min(times.To, tile.Forever)+1))]
 }
 
 // lastSeen returns the last time at which a piece has a sample for a selector, or a stale marker that it heeds.

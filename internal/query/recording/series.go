@@ -20,13 +20,15 @@ import (
 
 // A selected is a recorded series, as the engine reads it. Its samples are put together only when the engine comes to them.
 type selected struct {
-	id      tile.SeriesID
-	read    *read
-	from    int64          // no earlier time is looked at
-	runs    []run          // in order for each rule
-	saved   storage.Series // nil unless samples were sent with the same labels
-	earlier int64          // see findEarlier; 0 if it has none
-	mask    *mask          // nil unless it may be a copy
+	id       tile.SeriesID
+	read     *read
+	from     int64           // no earlier time is looked at
+	part     *part           // the first that has it; nil if it is only saved
+	archived []promql.Series // what was sent with its labels, from the blocks that have that
+	runs     []run           // in order for each rule
+	saved    storage.Series  // nil unless samples were sent with the same labels
+	earlier  int64           // see findEarlier; 0 if it has none
+	mask     *mask           // nil unless it may be a copy
 }
 
 // A run is a series' points in one piece.
@@ -142,18 +144,19 @@ func (s *selected) points() ([]point, error) {
 		}
 	}
 	own, sent = inOrder(own), inOrder(sent)
-	var saved []point
+	var samples promql.Series
 	if s.saved != nil {
 		it := s.saved.Iterator(nil)
-		saved = pointsOf(engine.AppendSamples(promql.Series{}, it))
+		samples = engine.AppendSamples(samples, it)
 		if it.Err() != nil {
 			return nil, it.Err()
 		}
 	}
+	saved := pointsOf(append([]promql.Series{samples}, s.archived...))
 	return s.read.prefer(own, s.read.prefer(s.withoutRepeats(sent, saved), saved)), nil
 }
 
-// withoutRepeats leaves out the archived points that only repeat a sample which is still saved. An archive has one at each step of its rule,
+// withoutRepeats leaves out the archived points that only repeat a sample which is still saved. Formats 6 and 7 archived one at each step of the rule,
 // however often samples came.
 func (s *selected) withoutRepeats(archived, saved []point) []point {
 	last := s.earlier
@@ -181,13 +184,15 @@ func inOrder(points []point) []point {
 	return slices.CompactFunc(points, func(a, b point) bool { return a.t == b.t })
 }
 
-// pointsOf returns saved samples, each of which stands until the next.
-func pointsOf(s promql.Series) (points []point) {
-	for _, p := range s.Floats {
-		points = append(points, point{t: p.T, until: tile.Forever, f: p.F})
-	}
-	for _, p := range s.Histograms {
-		points = append(points, point{t: p.T, until: tile.Forever, f: p.H.Sum, h: p.H})
+// pointsOf returns the samples in some copies of a series, each of which stands until the next. The first copy to have a time counts.
+func pointsOf(copies []promql.Series) (points []point) {
+	for _, s := range copies {
+		for _, p := range s.Floats {
+			points = append(points, point{t: p.T, until: tile.Forever, f: p.F})
+		}
+		for _, p := range s.Histograms {
+			points = append(points, point{t: p.T, until: tile.Forever, f: p.H.Sum, h: p.H})
+		}
 	}
 	points = inOrder(points)
 	for i := 1; i < len(points); i++ {
@@ -272,5 +277,5 @@ func (s *selected) isPlain() bool {
 			return false
 		}
 	}
-	return s.saved == nil && s.earlier == 0
+	return s.saved == nil && s.archived == nil && s.earlier == 0
 }

@@ -163,7 +163,11 @@ func (v *View) partsOf(rd *read, lag int64) []part {
 		if before == 0 {
 			p.wanted.Width, from = r.Interval+p.lag, partial.Floor(min(ends.Start-p.lag, r.Steps.To, p.through), r.Interval)
 		}
-		p.wanted.Span = tile.Span{From: from, To: min(ends.End, p.through)}.Within(r.Steps).Steps(r.Interval)
+		to := ends.End
+		if r.Sent { // A sample is in the blocks of the steps on either side of it.
+			from, to = from-r.Interval+1, to+r.Interval-1
+		}
+		p.wanted.Span = tile.Span{From: from, To: min(to, p.through)}.Within(r.Steps).Steps(r.Interval)
 		if isOver := before == 0 && ends.Start >= p.stale; !isOver && !p.wanted.Empty() {
 			parts = append(parts, p)
 		}
@@ -280,7 +284,9 @@ func (v *View) fill(ctx context.Context, rd *read, p *part, mayEvaluate bool) (e
 	p.pieces = nil
 	for _, b := range p.pinned {
 		r := b.row
-		if rd.isRange() {
+		if inReading, differs := b.readings[v.lensOn(rd, p).Reading.Lasting().Kind]; differs {
+			r = inReading
+		} else if rd.isRange() {
 			r = b.ownSteps
 		}
 		p.pieces, _ = r.Collect(p.pieces, p.wanted.Within(b.Span), nil)
@@ -294,6 +300,14 @@ func (v *View) fill(ctx context.Context, rd *read, p *part, mayEvaluate bool) (e
 		slices.SortFunc(p.pieces, func(a, b tile.Piece) int { return int(a.Time(a.Steps.First()) - b.Time(b.Steps.First())) })
 	}
 	return nil
+}
+
+// lensOn returns the lens through which a selector sees a part. A cycle sees its own steps through one.
+func (v *View) lensOn(rd *read, p *part) Lens {
+	if v.reader.InCycleWith(p.rule) {
+		return v.lens
+	}
+	return rd.lens
 }
 
 func (v *View) fillSteps(ctx context.Context, rd *read, p *part, w tile.Wanted, mayEvaluate bool) (pieces []tile.Piece, err error) {

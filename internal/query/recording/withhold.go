@@ -151,7 +151,7 @@ func (v *View) hasShownSeries(operand parser.Expr) bool {
 		return false
 	}
 	for _, s := range rd.selected(rd.Use.Matchers, tile.Always) {
-		p := s.runs[0].part
+		p := s.part
 		if p.evidence == nil {
 			return true
 		}

@@ -53,13 +53,19 @@ func (all Terms) With(archives Archives) Terms {
 	if len(archives) == 0 {
 		return all
 	}
-	joined := Terms{}
-	maps.Copy(joined, all)
+	both := Terms{}
+	maps.Copy(both, all)
 	for name, a := range archives {
+		var missed []Steps // The terms of the name's later rules have them.
+		for _, t := range all {
+			if t.Name == name {
+				missed = joined(append(missed, t.Missed...), a.Interval)
+			}
+		}
 		last := new(Term)
 		begin := func(interval int64) {
-			last = &Term{Definition: Definition{Name: name, Interval: interval, Retention: a.Retention}, After: last.Until, Closed: true}
-			joined[Serial(1<<63|xxhash.Sum64(fmt.Append(nil, last.After, name)))] = last
+			last = &Term{Definition: Definition{Name: name, Interval: interval, Retention: a.Retention}, After: last.Until, Closed: true, Missed: missed}
+			both[Serial(1<<63|xxhash.Sum64(fmt.Append(nil, last.After, name)))] = last
 		}
 		for _, b := range a.Blocks {
 			if b.Step != last.Interval {
@@ -73,5 +79,5 @@ func (all Terms) With(archives Archives) Terms {
 			last.Until = a.Deleted
 		}
 	}
-	return joined
+	return both
 }

@@ -1,6 +1,8 @@
 package pinned
 
 import (
+	"fmt"
+	"math"
 	"slices"
 
 	"github.com/prometheus/common/model"
@@ -12,11 +14,18 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/log/statelog"
 	"vouch/internal/query/coverage"
+	"vouch/internal/query/reading"
 )
 
 // Contents are a certified answer on some steps, in a form that serves any min_coverage.
 type Contents struct {
-	Series   promql.Matrix `json:"-"` // over all saved samples, with nothing withheld
+	Series promql.Matrix `json:"-"` // over all saved samples, with nothing withheld
+	// Sent has, for a rule that pins what was sent, all the samples that its steps may see, stale markers too. Formats 6 and 7 have Series instead.
+	Sent promql.Matrix `json:"-"`
+	// Readings has the series of a cycle in each reading that differs, and ReadingsDiffer the last step at which one does.
+	Readings       map[reading.Kind]promql.Matrix `json:"-"`
+	ReadingsDiffer int64                          `json:",omitempty"`
+
 	Required int
 	// Back and Ahead are how far before and after a step its rule read samples. Format 4 has neither.
 	Back, Ahead int64     `json:",omitempty"`
@@ -68,31 +77,26 @@ func (c *Contents) Withheld(least float64) (found []coverage.Withheld) {
 	return found
 }
 
-// Doubt withholds some points at every min_coverage but 0.
-func (c *Contents) Doubt(points promql.Matrix, step int64) {
-	for _, s := range points {
-		var pattern coverage.Pattern
-		labels.NewBuilder(s.Metric).Del(model.MetricNameLabel).Range(func(l labels.Label) { pattern = append(pattern, l) })
-		var steps []int64
-		for at := range valuesOf(promql.Matrix{s}) {
-			steps = append(steps, at.step)
-		}
-		slices.Sort(steps)
-		var runs []coverage.Withheld
-		for _, t := range steps {
-			if last := len(runs) - 1; last >= 0 && runs[last].To+step == t {
-				runs[last].To = t
-			} else {
-				runs = append(runs, coverage.Withheld{Pattern: pattern, From: t, To: t})
-			}
-		}
-		c.Usual, c.Strict = append(c.Usual, runs...), append(c.Strict, runs...)
-	}
+// KeepDoubtsOf adds who was absent from an earlier version of the block, and what was withheld, for contents that keep some of its points.
+func (c *Contents) KeepDoubtsOf(was *Contents) {
+	c.Required = max(c.Required, was.Required)
+	c.Absent, c.Usual, c.Strict = union(c.Absent, was.Absent), union(c.Usual, was.Usual), union(c.Strict, was.Strict)
+}
+
+func union[T any](a, b []T) []T {
+	seen := map[string]bool{}
+	return slices.DeleteFunc(slices.Concat(a, b), func(each T) bool {
+		text := fmt.Sprint(each)
+		defer func() { seen[text] = true }()
+		return seen[text]
+	})
 }
 
 type stored struct {
 	*Contents
-	Series []storedSeries `json:",omitempty"`
+	Series   []storedSeries                  `json:",omitempty"`
+	Sent     []storedSeries                  `json:",omitempty"`
+	Readings map[reading.Kind][]storedSeries `json:",omitempty"`
 }
 
 // A storedSeries has its points in Prometheus's encodings, which keep every bit of a NaN.
@@ -102,39 +106,62 @@ type storedSeries struct {
 	Histograms [][]byte `json:",omitempty"`
 }
 
-// Encode returns a block's Data. There must be fewer than 65,536 steps.
+// Encode returns a block's Data.
 func (c *Contents) Encode() []byte {
-	all := stored{Contents: c}
-	for _, s := range c.Series {
-		chunk := chunkenc.NewXORChunk()
-		floats, _ := chunk.Appender() // That of an empty chunk cannot fail.
-		for _, p := range s.Floats {
-			floats.Append(0, p.T, p.F)
-		}
-		one := storedSeries{Labels: s.Metric, Floats: chunk.Bytes()}
-		for _, p := range s.Histograms {
-			data, _ := new(prompb.FromFloatHistogram(p.T, p.H)).Marshal() // Nor can this.
-			one.Histograms = append(one.Histograms, data)
-		}
-		all.Series = append(all.Series, one)
+	all := stored{Contents: c, Series: encodeSeries(c.Series), Sent: encodeSeries(c.Sent), Readings: map[reading.Kind][]storedSeries{}}
+	for kind, series := range c.Readings {
+		all.Readings[kind] = encodeSeries(series)
 	}
 	return statelog.Encode(all)
 }
 
+// encodeSeries divides a series that has more floats than a chunk can.
+func encodeSeries(series promql.Matrix) (all []storedSeries) {
+	for _, s := range series {
+		one := storedSeries{Labels: s.Metric}
+		for _, p := range s.Histograms {
+			data, _ := new(prompb.FromFloatHistogram(p.T, p.H)).Marshal() // It cannot fail.
+			one.Histograms = append(one.Histograms, data)
+		}
+		for first := true; first || len(s.Floats) > 0; first = false {
+			chunk := chunkenc.NewXORChunk()
+			floats, _ := chunk.Appender() // Nor can that of an empty chunk.
+			n := min(len(s.Floats), math.MaxUint16)
+			for _, p := range s.Floats[:n] {
+				floats.Append(0, p.T, p.F)
+			}
+			one.Floats, s.Floats = chunk.Bytes(), s.Floats[n:]
+			all, one = append(all, one), storedSeries{Labels: s.Metric}
+		}
+	}
+	return all
+}
+
 // Decode reads a block's Data.
 func Decode(data []byte) (*Contents, error) {
-	all := stored{Contents: new(Contents)}
-	if err := statelog.Decode(data, &all); err != nil {
-		return nil, err
-	}
-	for _, one := range all.Series {
-		s, err := one.decode()
-		if err != nil {
-			return nil, err
+	c := new(Contents)
+	all := stored{Contents: c}
+	err := statelog.Decode(data, &all)
+	decode := func(stored []storedSeries) (series promql.Matrix) {
+		for i := 0; i < len(stored) && err == nil; i++ {
+			var s promql.Series
+			s, err = stored[i].decode()
+			if last := len(series) - 1; last >= 0 && labels.Equal(series[last].Metric, s.Metric) {
+				series[last].Floats = append(series[last].Floats, s.Floats...)
+			} else {
+				series = append(series, s)
+			}
 		}
-		all.Contents.Series = append(all.Contents.Series, s)
+		return series
 	}
-	return all.Contents, nil
+	c.Series, c.Sent = decode(all.Series), decode(all.Sent)
+	for kind, series := range all.Readings {
+		if c.Readings == nil {
+			c.Readings = map[reading.Kind]promql.Matrix{}
+		}
+		c.Readings[kind] = decode(series)
+	}
+	return c, err
 }
 
 func (one storedSeries) decode() (promql.Series, error) {

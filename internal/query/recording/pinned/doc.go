@@ -17,5 +17,6 @@
 //
 //   - An edit takes no step from a term. Only its retention does.
 //   - A step that is in no block, and whose samples are gone, is lacking. That is not the same as a step without series.
+//   - A step has all the samples that have come for it, or is among its term's missed steps. A deletion takes nothing from it.
 //   - No request is shown a group that the raw samples would have withheld from it. It may be shown fewer.
 package pinned

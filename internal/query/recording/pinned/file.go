@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/gob"
-	"slices"
 )
 
 // A Block is a range of one rule's steps.
@@ -20,18 +19,8 @@ type Block struct {
 	Origin Origin `json:"-"`
 }
 
-// An Origin says what a block was made of. The zero value is that of one of which that is not known.
-type Origin struct {
-	Rule   uint64  // a hash of the selectors behind its rule
-	Inputs []int64 // for each of those, the samples in the time that the steps read
-	Kept   Kept    // what is not made of those
-}
-
-// Covers reports whether a block of origin o may take the place of one of origin old. After a deletion, the old one is all
-// that is left of what it was made of.
-func (o Origin) Covers(old Origin) bool {
-	return o.Rule == old.Rule && slices.EqualFunc(o.Inputs, old.Inputs, func(now, then int64) bool { return now >= then })
-}
+// Steps returns its own.
+func (b Block) Steps() Steps { return Steps{b.From, b.To} }
 
 // A file takes further blocks while it is this small, and spans at most so much time, or a sixteenth of the
 // retention. That keeps the files few, a rewrite cheap, and expiry close to its time.
@@ -50,6 +39,9 @@ func (load Loader) Blocks(ctx context.Context, file string) (blocks []Block, _ e
 		return nil, err
 	}
 	err = gob.NewDecoder(bytes.NewReader(data)).Decode(&blocks)
+	for i, b := range blocks {
+		blocks[i].Origin = b.Origin.upgraded(b.Steps())
+	}
 	return blocks, err
 }
 

@@ -57,10 +57,35 @@ type Term struct {
 	Watched   []uint64 `json:",omitempty"`
 	// Erased are the steps whose samples a deletion may have taken, until their blocks have been checked. It moves RevisedAt too.
 	Erased Steps `json:",omitzero"`
+	// Missed are the steps that lack samples which came after they were pinned, in order. They are named for good.
+	Missed []Steps `json:",omitempty"`
 }
 
 // Steps are those from one time through another. The zero value has none.
 type Steps struct{ From, To int64 }
+
+// Empty reports whether there are none.
+func (s Steps) Empty() bool { return s.From > s.To || s.To == 0 }
+
+// Within returns those that are also among some others.
+func (s Steps) Within(o Steps) Steps { return Steps{max(s.From, o.From), min(s.To, o.To)} }
+
+// HasMissed reports whether it has all of some steps among those that are missed.
+func (t *Term) HasMissed(steps Steps) bool {
+	return slices.ContainsFunc(t.Missed, func(missed Steps) bool { return steps.Within(missed) == steps })
+}
+
+// joined returns the same steps in order, in spans that are apart by more than an interval.
+func joined(all []Steps, interval int64) (spans []Steps) {
+	for _, s := range slices.SortedFunc(slices.Values(all), func(a, b Steps) int { return cmp.Compare(a.From, b.From) }) {
+		if last := len(spans) - 1; last >= 0 && s.From <= spans[last].To+interval {
+			spans[last].To = max(spans[last].To, s.To)
+		} else {
+			spans = append(spans, s)
+		}
+	}
+	return spans
+}
 
 // Touch reports whether a block has some of them.
 func (s Steps) Touch(b Block) bool { return s.From <= b.To && b.From <= s.To }
@@ -192,12 +217,13 @@ func (all Terms) Add(add *Addition, now int64) Terms {
 	})
 }
 
-// A Revision says that samples have come or gone for a term's pinned steps, or that those have been evaluated again, or that it is closed.
+// A Revision says that samples have come or gone for a term's pinned steps, or that those have been evaluated again or cannot be, or that it is closed.
 type Revision struct {
 	Term    Serial
 	From    int64    `json:",omitempty"`
 	Watched []uint64 `json:",omitempty"`
 	Erased  Steps    `json:",omitzero"`
+	Missed  []Steps  `json:",omitempty"`
 	// Done is the term's RevisedAt when the work began. It is void if more samples have been reported since.
 	Done uint64 `json:",omitempty"`
 	// Closes is the term's Until. It is void if the term has been resumed since.
@@ -208,6 +234,8 @@ type Revision struct {
 func (all Terms) Revise(v *Revision, position uint64) Terms {
 	return all.with(v.Term, func(t *Term) {
 		switch {
+		case v.Missed != nil:
+			t.Missed = joined(slices.Concat(t.Missed, v.Missed), t.Interval)
 		case v.From != 0 || v.Erased != Steps{}:
 			t.Revised = earliest(t.Revised, v.From)
 			t.Erased = Steps{earliest(t.Erased.From, v.Erased.From), max(t.Erased.To, v.Erased.To)}
@@ -233,7 +261,10 @@ func (all Terms) Expire(oldest func(retention int64) int64) Terms {
 			all = maps.Clone(all)
 			delete(all, serial)
 		} else if rest := unexpired(t.Blocks, from); len(rest) < len(t.Blocks) {
-			all = all.with(serial, func(t *Term) { t.Blocks = rest })
+			all = all.with(serial, func(t *Term) {
+				t.Blocks = rest
+				t.Missed = slices.DeleteFunc(slices.Clone(t.Missed), func(s Steps) bool { return len(rest) > 0 && s.To < min(from, rest[0].From) })
+			})
 		}
 	}
 	return all

@@ -78,6 +78,17 @@ func (q *Query) ReadsClock() bool { return q != nil && anyHasNode(q.behind(), fu
 // HasConstant reports whether a rule behind the query makes a result of its own.
 func (q *Query) HasConstant() bool { return q != nil && anyHasNode(q.behind(), coverage.IsConstant) }
 
+func anyHasNode(rules []*Rule, is func(parser.Node) bool) (found bool) {
+	eachNode(rules, func(n parser.Node) { found = found || is(n) })
+	return found
+}
+
+func eachNode(rules []*Rule, visit func(parser.Node)) {
+	for _, r := range rules {
+		parser.Inspect(r.Query.Expr, func(n parser.Node, _ []parser.Node) error { visit(n); return nil })
+	}
+}
+
 // BySender reports whether the query or a rule behind it selects senders' own samples.
 func (q *Query) BySender() bool { return q.bySender }
 

@@ -197,5 +197,8 @@ func (q *Query) widen(own batch.Span, back func(Reach) int64) batch.Span {
 // if it has an @ or reads what is volatile, so that an old step cannot be evaluated as it was.
 func (r *Rule) Raw() (back, ahead int64, repeats bool) {
 	reach := r.Query.Reach
+	if r.Sent { // Its blocks have the samples themselves, and overlap so that none falls between two intervals.
+		reach.Raw, reach.Ahead = max(reach.Raw, r.Interval), r.Interval
+	}
 	return reach.Raw, reach.Ahead, reach.Until == 0 && !r.Query.volatile
 }

@@ -79,6 +79,16 @@ func (r *Rule) InCycleWith(other *Rule) bool {
 	return r != nil && r.ReadsItself() && other.ReadsItself() && r.Cycle[0] == other.Cycle[0]
 }
 
+// Memory is how far before its own step a rule of a cycle reads the steps of that cycle, but for the step before.
+func (r *Rule) Memory() (far int64) {
+	for _, u := range r.Query.Uses {
+		if u != nil && slices.ContainsFunc(u.Rules, r.InCycleWith) {
+			far = max(far, u.Lag.Far)
+		}
+	}
+	return far
+}
+
 // Carries reports whether a change at some time can change all of the rule's later steps. It can if it reaches a step of a cycle that is not pinned yet.
 func (r *Rule) Carries(time int64, terms pinned.Terms) bool {
 	return r.Query.hasCycle && slices.ContainsFunc(r.Query.behind(), func(input *Rule) bool {

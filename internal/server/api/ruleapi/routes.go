@@ -3,6 +3,7 @@ package ruleapi
 import (
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
+	"vouch/internal/wire/apiv1"
 )
 
 type handler struct {
@@ -22,5 +23,7 @@ func Register(mux dispatch.Routes, d *dispatch.Dispatcher) {
 	mux.HandleForTeams("POST /api/v1/rules/files", a.Once(putRuleFiles))
 	mux.HandleForTeams("PUT /api/v1/rules/files/{name}", a.Once(putRuleFile))
 	mux.HandleForTeams("DELETE /api/v1/rules/files/{name}", a.Once(deleteRuleFile))
+	mux.Handle("GET "+apiv1.ImportGapsPath, a.Anywhere(listFixedSteps))
+	mux.Handle("POST "+apiv1.ImportGapsPath, a.Anywhere(nameGaps)) // Naming them twice changes nothing.
 	mux.Handle("POST /-/reload", call.Handle(a.reloadRules))
 }
