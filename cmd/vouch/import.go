@@ -72,16 +72,13 @@ Where Vouch's collectors have scraped the same targets, queries see each scrape 
 			job.From = oldest
 			job.Cut = true
 		}
-		if err := importer.CheckReplicas(cmd.Context(), source, job); err != nil {
-			return fmt.Errorf("nothing is imported: %w", err)
-		}
 		dir, _ := filepath.Abs(args[0]) // It has been opened.
 		mark := bookmark{Job: fmt.Sprint(r.URL, " ", dir, " ", in, " ", source.Blocks()), From: job.From, History: link.History()}
 		mark = mark.resumed(cmd, in.bookmark)
 		left := job
 		left.From = max(job.From, mark.Through+1)
-		if err := checkArchives(cmd, r, source, left, *allowGaps); err != nil {
-			return err
+		if err := checkImport(cmd, r, source, left, *allowGaps); err != nil {
+			return fmt.Errorf("nothing is imported: %w", err)
 		}
 		p, err := mark.run(cmd, in.bookmark, source, link, job)
 		if err == nil {
@@ -123,6 +120,18 @@ func (in importing) job(source *importer.Source) (job importer.Job, err error) {
 	return job, err
 }
 
+// checkImport fails if a job would count some scrapes twice, or be missing from an archive.
+func checkImport(cmd *cobra.Command, r *remote, source *importer.Source, job importer.Job, allowGaps bool) error {
+	if job.From > job.To {
+		return nil
+	} else if err := importer.CheckReplicas(cmd.Context(), source, job); err != nil {
+		return err
+	} else if err := importer.CheckEarlierImports(cmd.Context(), source, job, r.ImportedTimes); err != nil {
+		return err
+	}
+	return checkArchives(cmd, r, source, job, allowGaps)
+}
+
 // checkArchives fails if a job has samples that an archive cannot take in, or else has those steps named.
 func checkArchives(cmd *cobra.Command, r *remote, source *importer.Source, job importer.Job, allowGaps bool) error {
 	fixed, err := r.FixedSteps(cmd.Context(), job.From, job.To)
@@ -142,7 +151,7 @@ func checkArchives(cmd *cobra.Command, r *remote, source *importer.Source, job i
 		steps, clearFrom = append(steps, gap.ArchivedSteps), max(clearFrom, gap.To+gap.Ahead+time.Minute.Milliseconds())
 	}
 	if !allowGaps {
-		return fmt.Errorf("nothing is imported, since the archives would lack samples in %s. Leave those out with --match or with --from %s, "+
+		return fmt.Errorf("the archives would lack samples in %s. Leave those out with --match or with --from %s, "+
 			"or give --allow-gaps, and answers will name a gap at those steps", render.Count(len(gaps), "place"), timeText(clearFrom))
 	}
 	return r.NameGaps(cmd.Context(), steps)

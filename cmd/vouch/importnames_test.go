@@ -85,7 +85,7 @@ func TestAnImportNamesSeriesAsAGatewayWouldOrSendsNothing(t *testing.T) {
 		{series: []string{`x{region="us"}`}, thanos: map[string]string{"region": "eu"}, saved: `{x, region="us"}`},
 		{series: one, thanos: map[string]string{"region": "eu", "replica": "a"}, fails: "--replica-label replica"},
 		{series: one, thanos: map[string]string{"region": "eu", "replica": "a"}, flags: `--replica-label replica`, saved: `{x, instance="h", region="eu"}`},
-		{series: one, thanos: map[string]string{"region": "eu", "replica": "a"}, flags: `--label region=eu`, saved: `{x, instance="h", region="eu"}`},
+		{series: one, thanos: map[string]string{"region": "eu", "replica": "a"}, flags: `--label region=eu`, fails: "--replica-label replica"},
 		{series: one, thanos: map[string]string{"replica": "a"}, flags: `--label replica=a`, saved: `{x, instance="h", replica="a"}`},
 		{series: one, thanos: map[string]string{"__org_id__": "shop"}, fails: "--label __org_id__="},
 		{series: one, thanos: map[string]string{"__org_id__": "shop"}, flags: `--label __org_id__=`, saved: `{x, instance="h"}`},

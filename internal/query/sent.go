@@ -74,8 +74,7 @@ func (s *sentSeries) any(matchers []*labels.Matcher, from int64) bool {
 
 // like is a recording.SentLike. Where the rosters do not know the senders, they may be the same.
 func (s *sentSeries) like(series labels.Labels) recording.Sent {
-	var exactly []*labels.Matcher
-	series.Range(func(l labels.Label) { exactly = append(exactly, rulebook.Equal(l.Name, l.Value)) })
+	exactly := rulebook.Exactly(series)
 	return func(matchers []*labels.Matcher, from int64) bool {
 		if !s.any(matchers, from) {
 			return false

@@ -226,7 +226,7 @@ func TestAnImportLeavesOutWhatIsBeyondTheRetentionAndNeedsTheWriteToken(t *testi
 func TestAnImportThatAnArchiveCannotTakeInIsRefusedOrNamed(t *testing.T) {
 	t.Parallel()
 	c := harness.Up(t, "--shards", "1")
-	from := time.Now().Add(-40 * time.Hour).Truncate(time.Hour)
+	from := time.Now().Add(-70 * time.Hour).Truncate(time.Hour)
 	blocks := oldBlocks(t, from)
 	bring := func(flags ...string) (string, error) {
 		return harness.Run(t, append([]string{harness.Vouch(), "import", blocks, "--server", c.Query[0], "--bookmark", filepath.Join(t.TempDir(), "bookmark")}, flags...)...)
@@ -264,10 +264,27 @@ func TestAnImportThatAnArchiveCannotTakeInIsRefusedOrNamed(t *testing.T) {
 	if output, err := bring("--label", "site=south", "--until", until); err != nil {
 		t.Fatal(err, output)
 	}
-	want(`sum(hosts)`, `"6"]`, `"absent_count":0`)
+	want(`sum(hosts)`, `"6"]`, `"absent_count":3`) // The three hosts are down by now.
 	if output, err := bring(append(again, "--allow-gaps")...); err != nil {
 		t.Fatal(err, output)
 	}
 	want(`count(queue)`, `"8"]`)
 	want(`sum(hosts)`, `"6"]`, `"id":"history that came after it was archived"`)
+}
+
+func TestAnImportOfAPairsOtherReplicaIsRefusedWhereItWouldCountTwice(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--shards", "1", "--nodes", "1")
+	from := time.Now().Add(-30 * time.Hour)
+	first, second := oldBlocks(t, from), oldBlocks(t, from.Add(5*time.Hour+11*time.Second))
+	command := func(dir string, flags ...string) []string {
+		return append([]string{"import", dir, "--bookmark", filepath.Join(t.TempDir(), "bookmark")}, flags...)
+	}
+	succeeds(t, c, command(first), "Imported")
+	succeeds(t, c, command(first), "Imported")
+	fails(t, c, command(second), "nothing is imported", "would count")
+	succeeds(t, c, command(second, "--from", fmt.Sprint(from.Add(6*time.Hour).Unix())), "Imported")
+	succeeds(t, c, command(second, "--label", "site=south"), "Imported")
+	reply, err := c.Ask(0, `count_over_time(queue{instance="old-0",site=""}[2h])`, "time", fmt.Sprint(from.Add(7*time.Hour+20*time.Second).Unix()))
+	harness.Must(t, errors.Join(err, lacks(string(reply.JSON), `"240"]`)))
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"maps"
 	"net/http"
 	"net/url"
@@ -70,17 +69,6 @@ func (c Client) Alerts(ctx context.Context) ([]apiv1.Alert, error) {
 // Corrections lists the decisions that late samples have contradicted, newest first.
 func (c Client) Corrections(ctx context.Context) ([]apiv1.Correction, error) {
 	return list[apiv1.Correction](ctx, c, "alerts/corrections", "corrections")
-}
-
-// FixedSteps lists the archived steps that could not take in samples from one time to another, in Unix milliseconds.
-func (c Client) FixedSteps(ctx context.Context, from, to int64) ([]apiv1.FixedSteps, error) {
-	return list[apiv1.FixedSteps](ctx, c, fmt.Sprintf("import/gaps?start=%.3f&end=%.3f", float64(from)/1000, float64(to)/1000), "fixed")
-}
-
-// NameGaps has some of those named as lacking samples.
-func (c Client) NameGaps(ctx context.Context, gaps []apiv1.ArchivedSteps) error {
-	_, err := call[struct{}](ctx, c, http.MethodPost, "import/gaps", gaps)
-	return err
 }
 
 func list[T any](ctx context.Context, c Client, path, key string) ([]T, error) {

@@ -40,7 +40,7 @@ func (s *Source) ExternalLabels(given map[string]string, replicas receive.Replic
 		case isGiven:
 		case !isUnclear:
 			all[name] = value
-		case len(given) == 0: // Otherwise it has been left out on purpose.
+		default:
 			return nil, fmt.Errorf("the blocks have the Thanos label %s=%q, which the gateways may not save. If it tells replicas apart, give --replica-label %[1]s, "+
 				"here and to every gateway. Otherwise keep it with --label %[1]s=%[2]s, or leave it out with --label %[1]s=", name, value)
 		}
@@ -81,7 +81,7 @@ func CheckReplicas(ctx context.Context, from storage.Queryable, job Job) error {
 	return job.eachSeries(ctx, from, job.From, job.To, func(s storage.Series) (bool, error) {
 		name, replica := job.nameOf(s.Labels())
 		if first, seen := replicas[name.Hash()]; seen && first != replica {
-			return false, fmt.Errorf("the series %s is there from two replicas, %s and %s, and would count twice. Import one replica of each pair, as with --match '%s'. "+
+			return false, fmt.Errorf("the series %s is there from two replicas, %s and %s, and would count twice. Import one replica at a time, as with --match '%s'. "+
 				"If those are no replicas, give the --replica-label that the gateways have", name, cmp.Or(first, "{}"), cmp.Or(replica, "{}"), cmp.Or(first, replica))
 		}
 		replicas[name.Hash()] = replica

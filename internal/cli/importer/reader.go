@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
+	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/wire/batch"
 )
 
@@ -206,11 +207,7 @@ func (r *reader) readOn(ctx context.Context, name labels.Labels, one *batch.Samp
 			return err
 		}
 	}
-	var matchers []*labels.Matcher
-	name.Range(func(l labels.Label) {
-		matchers = append(matchers, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
-	})
-	set := selectIn(ctx, r.far, after+1, until, matchers...)
+	set := selectIn(ctx, r.far, after+1, until, rulebook.Exactly(name)...)
 	had := len(one.Times)
 	for set.Next() {
 		if labels.Equal(set.At().Labels(), name) {

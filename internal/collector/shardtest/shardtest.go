@@ -308,8 +308,8 @@ func (c *Cluster) serve(r *http.Request) ([]byte, error) {
 		return []byte(`{"serving": true, "producer_label": "` + c.label + `"}`), err
 	case "/internal/v1/plan":
 		return c.Plan(r.Context(), r.FormValue("producer"))
-	case apiv1.ImportGapsPath:
-		return []byte(`{"status": "success", "data": {"fixed": []}}`), nil
+	case apiv1.ImportGapsPath, apiv1.ImportProbePath:
+		return []byte(`{"status": "success", "data": {}}`), nil
 	case apiv1.ScrapeErrorsPath, holdup.Path:
 		return nil, nil
 	}

@@ -26,7 +26,7 @@ func roleFor(pattern string) access.Role {
 		return access.Anyone
 	case "POST /internal/v1/batches", "GET /internal/v1/plan", "GET /internal/v1/cluster", "POST " + apiv1.ScrapeErrorsPath:
 		return access.Host
-	case "POST " + holdup.Path, "GET " + apiv1.TeamsPath, "GET " + apiv1.ImportGapsPath, "POST " + apiv1.ImportGapsPath:
+	case "POST " + holdup.Path, "GET " + apiv1.TeamsPath, "GET " + apiv1.ImportGapsPath, "POST " + apiv1.ImportGapsPath, "POST " + apiv1.ImportProbePath:
 		return access.Write
 	case "/api/v1/write", "/v1/metrics", "": // They only say that there is nothing here.
 		return access.Anyone

@@ -1,5 +1,20 @@
 package apiv1
 
+import "github.com/prometheus/prometheus/model/labels"
+
+// ImportProbePath takes an ImportProbe. It gives, for each series, the times of some samples that imports have brought.
+const ImportProbePath = "/api/v1/import/probe"
+
+// An ImportProbe has some series that are about to be imported, and their span of time in Unix milliseconds.
+type ImportProbe struct {
+	Series []labels.Labels `json:"series"`
+	From   int64           `json:"from_ms"`
+	To     int64           `json:"to_ms"`
+}
+
+// MostProbed bounds its series.
+const MostProbed = 128
+
 // ImportGapsPath lists FixedSteps for the samples from start to end. A POST of ArchivedSteps has those named as a gap.
 const ImportGapsPath = "/api/v1/import/gaps"
 

@@ -140,6 +140,12 @@ func Equal(name, value string) *labels.Matcher {
 	return labels.MustNewMatcher(labels.MatchEqual, name, value)
 }
 
+// Exactly returns the matchers for each of a series' labels.
+func Exactly(series labels.Labels) (matchers []*labels.Matcher) {
+	series.Range(func(l labels.Label) { matchers = append(matchers, Equal(l.Name, l.Value)) })
+	return matchers
+}
+
 // SentOnly narrows a selector to what was sent.
 func SentOnly(matchers []*labels.Matcher) []*labels.Matcher {
 	return append(slices.Clip(matchers), Equal(engine.SentOnly, ""))

@@ -3,7 +3,13 @@ package ruleapi
 import (
 	"context"
 	"encoding/json"
+	"math"
+	"slices"
+	"time"
 
+	"vouch/internal/promql/engine"
+	"vouch/internal/query"
+	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/wire/apiv1"
@@ -21,6 +27,36 @@ func listFixedSteps(ctx context.Context, c *call.Call, b *dispatch.Backend) erro
 		return err
 	}
 	return c.SendData(map[string]any{"fixed": append([]apiv1.FixedSteps{}, fixed...)})
+}
+
+// probedSteps is how many times of each series a probe is told.
+const probedSteps = 256
+
+func probeImports(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
+	var probe apiv1.ImportProbe
+	if err := json.Unmarshal(c.Body, &probe); err != nil {
+		return call.BadRequest("cannot read the body as a probe: %v", err)
+	} else if len(probe.Series) > apiv1.MostProbed || probe.From < -apiv1.Farthest || probe.From > probe.To || probe.To > apiv1.Farthest {
+		return call.BadRequest("a probe has at most %d series, and a span of time in Unix milliseconds", apiv1.MostProbed)
+	}
+	g := engine.Grid{Start: probe.From, End: min(probe.To, b.Engine.Now()), Step: max(1000, (probe.To-probe.From)/probedSteps)}
+	times := make([][]int64, len(probe.Series))
+	for i := 0; i < len(times) && g.Start <= g.End; i++ {
+		selector := rulebook.Selector(append(rulebook.Exactly(probe.Series[i]), rulebook.Equal(engine.SenderLabel, "import")))
+		req := query.Request{Expr: "timestamp(" + selector + ")", Grid: g, Options: query.Defaults(), Quiet: true}
+		req.MinCoverage, req.MaxStaleness = 0, time.Hour
+		answer, err := b.Engine.Query(ctx, req)
+		if err != nil {
+			return err
+		}
+		for _, s := range engine.ToMatrix(answer.Value) {
+			for j := 0; j < len(s.Floats) && s.Metric.Len() == probe.Series[i].Len(); j++ { // It has lost its name, and gained its sender.
+				times[i] = append(times[i], int64(math.Round(1000*s.Floats[j].F)))
+			}
+		}
+		times[i] = slices.Compact(times[i])
+	}
+	return c.SendData(map[string]any{"times": times})
 }
 
 func nameGaps(ctx context.Context, c *call.Call, b *dispatch.Backend) error {

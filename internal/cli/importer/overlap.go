@@ -1,0 +1,94 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/query/recording/rulebook"
+	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/batch"
+)
+
+// All imports are one sender. If an earlier one has brought the same series from another replica or site, both would count.
+// The sign is that its samples lie between this one's. That holds for nearly all series or none, so some are enough to tell.
+
+// A probe is one of those series, as the source has it and as it is saved.
+type probe struct {
+	source, saved labels.Labels
+	hash          uint64
+}
+
+// ImportedTimes returns, for each of some series, the times of some samples that imports have brought.
+type ImportedTimes func(context.Context, apiv1.ImportProbe) ([][]int64, error)
+
+// CheckEarlierImports fails if the cluster has other imported scrapes of a job's series, for the same time.
+func CheckEarlierImports(ctx context.Context, from storage.Queryable, job Job, ask ImportedTimes) error {
+	probes, err := job.probes(ctx, from)
+	if err != nil || len(probes) == 0 {
+		return err
+	}
+	request := apiv1.ImportProbe{From: job.From, To: job.To}
+	for _, p := range probes {
+		request.Series = append(request.Series, p.saved)
+	}
+	imported, err := ask(ctx, request)
+	if err != nil {
+		return fmt.Errorf("cannot check for earlier imports, which needs the write token: %w", err)
+	}
+	for i, times := range imported[:min(len(imported), len(probes))] {
+		same, between, err := job.compareTimes(ctx, from, probes[i].source, times)
+		if err != nil {
+			return err
+		}
+		if len(between) > max(1, same) { // A few may be from an import that has filled short holes.
+			text := func(t int64) string { return time.UnixMilli(t).UTC().Format(time.RFC3339) }
+			return fmt.Errorf("an earlier import has other scrapes of %s from about %s to %s, so both would count. If this is another site, give it a --label. "+
+				"If it is a pair's other replica, import only the times that the first lacks, with --from and --until", probes[i].saved, text(between[0]), text(between[len(between)-1]))
+		}
+	}
+	return nil
+}
+
+// probes returns the job's series with the lowest hashes.
+func (j Job) probes(ctx context.Context, from storage.Queryable) (lowest []probe, _ error) {
+	err := j.eachSeries(ctx, from, j.From, j.To, func(s storage.Series) (bool, error) {
+		hash := s.Labels().Hash()
+		if i, _ := slices.BinarySearchFunc(lowest, hash, func(p probe, hash uint64) int { return cmp.Compare(p.hash, hash) }); i < apiv1.MostProbed {
+			saved, _ := j.nameOf(s.Labels())
+			lowest = slices.Insert(lowest[:min(len(lowest), apiv1.MostProbed-1)], i, probe{s.Labels().Copy(), saved.Copy(), hash})
+		}
+		return true, nil
+	})
+	return lowest, err
+}
+
+// compareTimes counts those at which a series of the source has a sample, and returns those that lie between two of its scrapes.
+func (j Job) compareTimes(ctx context.Context, from storage.Queryable, series labels.Labels, times []int64) (same int, between []int64, _ error) {
+	if len(times) == 0 {
+		return 0, nil, nil
+	}
+	var own batch.Samples
+	err := j.eachSeries(ctx, from, j.From, j.To, func(s storage.Series) (bool, error) {
+		if !labels.Equal(s.Labels(), series) {
+			return true, nil
+		}
+		return false, appendSamples(&own, s.Iterator(nil), j.From, j.To, math.MaxInt)
+	}, rulebook.Exactly(series)...)
+	for _, t := range times {
+		switch i, found := slices.BinarySearch(own.Times, t); {
+		case found:
+			same++
+		case i > 0 && i < len(own.Times) && !isMarker(&own, i-1) && own.Times[i]-own.Times[i-1] <= engine.Lookback.Milliseconds():
+			between = append(between, t)
+		}
+	}
+	return same, between, err
+}
