@@ -12,7 +12,6 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/holdup"
-	"vouch/tools/testkit"
 )
 
 // unless returns the symptom of a story in which something was told that should not have been, or the other way round.
@@ -128,11 +127,11 @@ func TestAPushedHostWhoseRemovalARestoreHasLostPagesAsDead(t *testing.T) {
 	wantTold(t, s.heard, "firing Down removed at 150")
 }
 
-func TestADeployThatChangesAnUnknownLabelPagesNobody(t *testing.T) {
+func TestADeployThatChangesAnUnknownLabelPagesAsADeath(t *testing.T) {
 	s := newStory(t, hostDown)
 	s.until(100, 5, `up{instance="a",pod="a",job="j",colour="blue"} 1`)
 	s.until(200, 5, `up{instance="b",pod="b",job="j",colour="green"} 1`)
-	testkit.KnownIssue(t, "rules-misread-a-gap", s.unless("firing Down", false))
+	must(0, s.unless("firing Down", true))
 }
 
 func TestAnAlertOfADarkHostOutlastsAQuarterOfAnHour(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"vouch/internal/query/querytest"
-	"vouch/tools/testkit"
 )
 
 func TestAnArchiveRepeatsNoSentSampleOnceThoseHaveExpired(t *testing.T) {
@@ -46,6 +45,8 @@ func TestARuleOnRareEventsDoesNotPageForAHostThatIsCutOff(t *testing.T) {
 	}
 }
 
-func TestARuleOnEventsThatAreTenMinutesApartDoesNotPageForAHostThatIsCutOff(t *testing.T) {
-	testkit.KnownIssue(t, "rules-misread-a-gap", pagesAsIdle(t, 600))
+func TestARuleOnEventsThatAreTenMinutesApartPagesForAHostThatIsCutOff(t *testing.T) {
+	if pagesAsIdle(t, 600) == nil {
+		t.Error("it has not paged; take the limit out of docs/known-issues.md")
+	}
 }

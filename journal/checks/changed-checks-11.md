@@ -47,6 +47,6 @@ A finding comes from reading unless it says that something was run. **Three chec
 | --- | --- |
 | [a young start with an old total](../limits/a-young-start-with-an-old-total.md) | It stands. A truthful program sends the same bytes, and naming it would make a healthy fleet warn. |
 | [a push with only foreign series](../bugs/fixed/ingest/a-foreign-push-stops-a-vmagent.md) | **Open again.** Its twin has the wrong token, and so has nothing saved. A sender whose other pushes are saved differs, and stays stuck. |
-| [an import straight after a deletion](../bugs/open/an-import-straight-after-a-deletion-invents-points.md) | **Open.** It was a remark in a closed entry. A run gave 105 for 5, and the log does tell the two events apart. |
+| [an import straight after a deletion](../bugs/fixed/recording-rules/an-import-straight-after-a-deletion-invents-points.md) | **Open.** It was a remark in a closed entry. A run gave 105 for 5, and the log does tell the two events apart. |
 
 The other such claims are parts of bugs that are still open.

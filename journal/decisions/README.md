@@ -100,6 +100,7 @@
 
 ## recording-rules
 
+- [An archive follows a change, or refuses it](recording-rules/following-or-refusing.md): Current. What an import, a deletion and a gap do to archived steps.
 - [Recording rules are views](recording-rules/recording-rules.md): Replaced by tiles. Recording rules as views.
 - [A recording rule can outlive its samples](recording-rules/rule-archives.md): Replaced by tiles. Recording rules that outlive their samples.
 - [Recording rules as tiles](recording-rules/tiles.md): Current. Recording rules as a cache of their steps, in the place of views and archives.

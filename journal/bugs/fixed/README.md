@@ -624,6 +624,7 @@
 - [A team shortened another's archive](recording-rules/a-team-shortened-anothers-archive.md)
 - [A team's retention archived another's series](recording-rules/a-teams-retention-archived-anothers.md)
 - [`absent({team="x"})` pages though a recording rule has that label](recording-rules/absent-with-no-name-paged-falsely.md)
+- [An archive keeps a sent series at its rule's interval](recording-rules/an-archive-keeps-sent-series-at-its-own-interval.md)
 - [The archive of a rule whose selector has two metrics took in no import](recording-rules/an-archive-of-two-metrics-took-no-import.md)
 - [An archive overlooked what was sent under the recorded names that its rule uses](recording-rules/an-archive-overlooked-sent-series.md)
 - [An archive repeated or skipped samples that were still saved](recording-rules/an-archive-resampled-sent-series.md)
@@ -632,6 +633,7 @@
 - [An import does not get into archived steps whose rule has been edited, or whose samples have been deleted](recording-rules/an-import-after-an-edit-is-not-archived.md)
 - [An import left the archive of a rule with a filter wrong](recording-rules/an-import-left-a-filtering-archive-wrong.md)
 - [An import erased archived steps whose samples had been deleted](recording-rules/an-import-made-up-for-a-deletion.md)
+- [An import straight after a deletion invents archived points](recording-rules/an-import-straight-after-a-deletion-invents-points.md)
 - [An archive missed an import if all servers crashed within a second of it, and could not replay it in time](recording-rules/an-import-that-no-archive-saw.md)
 - [An import of another metric erased the archived steps of a rule that had been edited, or whose samples had been deleted](recording-rules/an-unrelated-import-erased-an-archive.md)
 - [An edit of any recording rule ended the corrections of every alerting rule](recording-rules/any-edit-of-a-recording-rule-ended-all-corrections.md)
@@ -649,6 +651,7 @@
 - [Rules misjudged a failing namesake, a young archive and samples dropped for room](recording-rules/rules-ignore-what-no-producer-lacks.md)
 - [Selectors with no name and lookups by a pattern lacked recorded series, and a rule's `@ end()` meant the query's](recording-rules/selectors-without-a-name-lacked-recorded-series.md)
 - [A series that was sent under a recorded name was missed just beyond its rule's window](recording-rules/sent-series-beyond-a-rules-window.md)
+- [Some reads are clean and too short](recording-rules/some-reads-are-clean-and-short.md)
 - [Steps expired before they were archived](recording-rules/steps-expired-before-they-were-archived.md)
 - [The steps of a deleted rule that had yet to be archived were empty, and not withheld](recording-rules/the-last-steps-of-a-deleted-rule-were-empty.md)
 

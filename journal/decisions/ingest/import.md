@@ -49,5 +49,8 @@ Now each series goes through the gateway's own `ReplicaLabels.Cut`, after the bl
 Sending each replica as a sender of its own would fill their holes, but needs imports in the choice between senders, which failed when it was modelled. So such a folder is refused before anything is sent, with the `--match` that takes one replica.
 That costs a walk of the index, and only if some series has a replica label.
 
-The servers do not know the gateways' `--replica-label`. So a Thanos label such as `replica` is refused until the user says what it is, unless `--label` has been given without it, as the guide always asked.
-Two imports of different replicas for the same time are not noticed.
+The servers do not know the gateways' `--replica-label`. So a Thanos label such as `replica` is refused until the user says what it is.
+At first any `--label` passed for that, to keep old command lines working. A tester merged two sites that way, with an unrelated label.
+
+The same tester imported a pair's replicas one after the other, and counted 80 samples for 40. The importer now asks when earlier imports have samples of 128 of its series, at 256 times, and refuses if those lie between its own.
+That also catches two plain data folders of a pair, and a second site without `--label`. It misses an overlap of under a 256th of the import's time, or of very few of its series.

@@ -13,4 +13,4 @@ A reading that is about one step is about each in its turn. So those steps can b
 
 **Cost.** An alert on such a rule has its steps evaluated once more for each reading, from the start of an absence, whenever that changes. That is at most `--max-late` of steps.
 
-**What is left.** Older steps are archived from the saved samples. So a rule that keeps a dip for over `--max-late` [shows it then](../../open/rules-misread-a-gap.md).
+**What is left.** Older steps are archived from the saved samples. So a rule that keeps a dip for over `--max-late` [shows it then](../../../limits/rules-misread-a-gap.md).

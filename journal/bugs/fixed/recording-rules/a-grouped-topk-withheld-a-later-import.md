@@ -2,7 +2,7 @@
 
 **How it showed.** One namespace was deleted under the archive of `topk by (ns) (1, x)`, and another was imported later. Its points were withheld, and their sum was refused. So were those of a sum over `x * on (instance) group_left topk by (instance) (1, …)`.
 
-**Found by.** An independent test, on real processes, of [the fix that caused it](../../open/an-import-straight-after-a-deletion-invents-points.md).
+**Found by.** An independent test, on real processes, of [the fix that caused it](an-import-straight-after-a-deletion-invents-points.md).
 
 **Cause.** A rule with any ranking withheld every new point at a step that had lost samples, whichever series it could have competed with.
 
@@ -10,4 +10,4 @@
 
 **Cost.** Such a join can give an imported series another partner than the deleted one. A new series is still withheld in any group that the archive had at the deleted steps, since a block cannot tell which of its points rest on the deleted samples.
 
-**Test.** `TestADeletionWithholdsALaterImportOnlyFromItsOwnRanking` in `internal/ruler`.
+**Test.** `TestADeletionKeepsALaterImportOnlyOutOfItsOwnRanking` in `internal/ruler`.

@@ -8,7 +8,7 @@
 
 **Fix.** After a deletion the block is evaluated once more, and notes for each series the steps at which the samples no longer give what it has. Those are kept, with or without a point. So is every point at the steps that have lost samples. All others follow later samples.
 At first only points whose value had changed were kept. An independent test then had a mean of four equal hosts, three of them deleted, rewritten from 1 to 0.5.
-[Samples that come before that look](../../open/an-import-straight-after-a-deletion-invents-points.md) still invent points.
+[Samples that come before that look](an-import-straight-after-a-deletion-invents-points.md) still invent points.
 
 **Test.** `TestAnImportAfterADeletionChangesOnlyThePointsThatTheSamplesStillGive`.
 

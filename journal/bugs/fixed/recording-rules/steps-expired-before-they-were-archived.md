@@ -10,4 +10,4 @@
 
 **Test.** `TestARuleThatReadsItselfKeepsItsValueThoughLateSamplesMayComeForTheWholeRetention` and `TestTimeOffLeavesNoStepOutOfAnArchive`.
 
-**Cost.** With such a retention, a sample in its last quarter [no longer changes a cycle](../../open/some-reads-are-clean-and-short.md).
+**Cost.** With such a retention, a sample in its last quarter [no longer changes a cycle](some-reads-are-clean-and-short.md).
