@@ -69,7 +69,8 @@ type fixedPart struct {
 // fixed returns the fixed ones among some of the term's steps. inputs is the hash of its selectors.
 func (p *pinning) fixed(ctx context.Context, among pinned.Steps, inputs uint64) (all []fixedPart, _ error) {
 	add := func(f fixedPart) {
-		if f.Steps = f.Within(among); f.Empty() {
+		f.Steps = f.Within(among)
+		if f.Empty() {
 			return
 		}
 		for i, earlier := range slices.Backward(all) {

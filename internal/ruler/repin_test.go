@@ -362,7 +362,8 @@ func TestSentSeriesThatFormat7ArchivedAtItsStepsAreStillRead(t *testing.T) {
 	d.Push(querytest.Series(t, epoch+1000, 3*time.Minute, `r{depot="slow",instance="slow"} 1x5`)...)
 	d.archiveAll()
 	d.asInFormat7("r", func(p *pinning, b *pinned.Block) {
-		if c := must(pinned.Decode(b.Data)); p.rule.Sent {
+		if p.rule.Sent {
+			c := must(pinned.Decode(b.Data))
 			steps := must(d.Ask(p.rule.Expr, engine.Grid{Start: b.From, End: b.To, Step: b.Step}, listingAll))
 			c.Series, c.Sent = engine.ToMatrix(steps.Value), nil
 			b.Data = c.Encode()
