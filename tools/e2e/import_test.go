@@ -231,15 +231,17 @@ func TestAnImportThatAnArchiveCannotTakeInIsRefusedOrNamed(t *testing.T) {
 	bring := func(flags ...string) (string, error) {
 		return harness.Run(t, append([]string{harness.Vouch(), "import", blocks, "--server", c.Query[0], "--bookmark", filepath.Join(t.TempDir(), "bookmark")}, flags...)...)
 	}
-	want := func(expr string, texts ...string) {
+	want := func(expr string, texts ...string) (text string) {
 		t.Helper()
 		harness.Eventually(t, func() error {
 			reply, err := c.Ask(1, expr, "time", fmt.Sprint(from.Add(5*time.Minute).Unix()))
 			if err != nil {
 				return err
 			}
-			return lacks(string(reply.JSON), texts...)
+			text = string(reply.JSON)
+			return lacks(text, texts...)
 		})
+		return text
 	}
 	if output, err := bring("--label", "site=north"); err != nil {
 		t.Fatal(err, output)
@@ -264,12 +266,15 @@ func TestAnImportThatAnArchiveCannotTakeInIsRefusedOrNamed(t *testing.T) {
 	if output, err := bring("--label", "site=south", "--until", until); err != nil {
 		t.Fatal(err, output)
 	}
-	want(`sum(hosts)`, `"6"]`, `"absent_count":3`) // The three hosts are down by now.
+	const missed = `"id":"history that came after it was archived"`
+	if reply := want(`sum(hosts)`, `"6"]`); strings.Contains(reply, missed) {
+		t.Errorf("another site's import is named: %s", reply)
+	}
 	if output, err := bring(append(again, "--allow-gaps")...); err != nil {
 		t.Fatal(err, output)
 	}
 	want(`count(queue)`, `"8"]`)
-	want(`sum(hosts)`, `"6"]`, `"id":"history that came after it was archived"`)
+	want(`sum(hosts)`, `"6"]`, missed)
 }
 
 func TestAnImportOfAPairsOtherReplicaIsRefusedWhereItWouldCountTwice(t *testing.T) {
