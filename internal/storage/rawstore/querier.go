@@ -48,6 +48,8 @@ type querier struct {
 	unused     bundle.Slots       // of the read buffer
 	aggregator *aggregator        // nil until it is needed
 	peak       meter.Peak         // pays for the histograms of one series
+	reading    context.Context    // of the set that is being read ahead in,
+	first      int                // and the slot that was asked for
 }
 
 func (q *querier) Close() error {
@@ -131,15 +133,20 @@ func (q *querier) readAhead(ctx context.Context, series []catalog.Series) error 
 		}
 		r.Want(slot, s.Span)
 	}
-	r.Check = func() error {
-		r.Shed(first, readAheadBytes)
-		if r.Points[first].Bytes() > mostSeriesBytes {
-			return errSeriesTooLong
-		}
-		return q.peak.Reach(ctx, 2*int64(r.Points[first].HistogramBytes())) // Its reader still has the series before.
+	q.reading, q.first = ctx, first
+	r.Checker = q
+	defer func() { r.Checker = nil }()
+	return refuseIfDamaged(q.db.read(q.db.closing, r, q.Check))
+}
+
+// Check keeps what readAhead has read so far within its bounds.
+func (q *querier) Check() error {
+	asked := &q.readBuffer.Points[q.first]
+	q.readBuffer.Shed(q.first, readAheadBytes)
+	if asked.Bytes() > mostSeriesBytes {
+		return errSeriesTooLong
 	}
-	defer func() { r.Check = nil }()
-	return refuseIfDamaged(q.db.read(q.db.closing, r, r.Check))
+	return q.peak.Reach(q.reading, 2*int64(asked.HistogramBytes())) // Its reader still has the series before.
 }
 
 // refuseIfDamaged has the query go to another server. Any other error would count as the expression's own, and so as a rule's.

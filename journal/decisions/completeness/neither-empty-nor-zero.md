@@ -34,6 +34,12 @@ A graph that ended 25 minutes before a host died said "1 producer missing". Mere
 The fault suite checks just that. So the host becomes required, and the reported watermark stops at its last sample, which is still no earlier than the time asked for. The cut keeps the present as its ceiling.
 Rules keep the old list, since they go on from the watermark to their next steps.
 
+## What it costs
+
+With 20 of 2,000 hosts down, a cached `sum by (depot)` and `topk(1, …)` take what they did, 13 to 18 µs. A ranking or a filter by host went from 12 to 21 µs to 57 to 70 µs, since it now lists those hosts as withheld, as it does while they are absent.
+
+Only a `k` that is a number is known to be 1. A query with an `offset` names a host that went before the time asked for, since the watermark must reach that time.
+
 ## Tests
 
 `FuzzWhatIsMissingIsNeitherEmptyNorZero` in `ruler` asks 27 forms of random fleets, of saved and recorded series, from both sources. `FuzzAHostThatWentLaterIsNotNamed` is in `query`. Both fail on the code before.

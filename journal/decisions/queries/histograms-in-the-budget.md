@@ -25,6 +25,11 @@ A scan's aggregates, a series that is sent to another server, and what is decode
 
 In `TestHistogramsAreInsideAQuerysBudget`, with a budget of 3 MiB, five of the queries had held 117 to 396 MiB.
 
+The outside test's server now goes from 91 to 147 MiB. On four servers of 512 MiB, of which one had no replica, ranges, subqueries, raw ranges and remote read of 12 hours reached at most 457 MiB, with what a restart had left.
+
+Floats in the stock engine, over 2,000 series in three alternating runs: `count(timestamp(x))` took 46 to 50 ms before and 47 to 51 ms after, and a rate under `@` 12.9 to 16.4 ms and 14.2 to 16.8 ms. The machine was busy.
+A closure for the raw store's check cost an allocation for each bundle, so it is an interface.
+
 ## What is left
 
 The panel is refused, where it could be answered: a sum of floats is streamed, and a sum of histograms holds its whole operand, twice. Declaring the panel avoids that.

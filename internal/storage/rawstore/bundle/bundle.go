@@ -98,16 +98,16 @@ type ReadBuffer struct {
 	Points    [Size]Points
 	LostSpans []LostSpan // what a source should have added, and could not
 	Buffer    []byte     // for a source's own use
-	// Check, if not nil, may shed series, or stop the read. Sources call it after every few histograms, which are large.
-	Check func() error
+	// Checker, if not nil, may shed series, or stop the read. Sources call it after every few histograms, which are large.
+	Checker interface{ Check() error }
 }
 
-// StillWants calls Check, and reports whether a slot is then to be read on.
+// StillWants asks the Checker, and reports whether a slot is then to be read on.
 func (r *ReadBuffer) StillWants(slot int) (bool, error) {
-	if r.Check == nil {
+	if r.Checker == nil {
 		return true, nil
 	}
-	err := r.Check()
+	err := r.Checker.Check()
 	return err == nil && r.Wanted.Has(slot), err
 }
 
