@@ -80,7 +80,7 @@ func (s *status) routes(pushes http.Handler, pages map[string]http.Handler) http
 	for pattern, page := range pages {
 		mux.Handle(pattern, page)
 	}
-	for _, path := range []string{receive.RemoteWritePath, receive.OTLPPath} {
+	for _, path := range access.PushPaths {
 		mux.Handle(path, promhttp.InstrumentHandlerCounter(s.pushes, pushes))
 	}
 	mux.HandleFunc("GET /-/healthy", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "healthy") })

@@ -175,7 +175,7 @@ func (r *Roster) takeResolved(p *Producer, b *batch.Batch, series resolved) batc
 	if named || len(p.verdict) > 0 {
 		r.holdAcks(p)
 	}
-	return batch.Verdict{Outcome: batch.Saved, Refused: in.refused, Detail: in.detail()}
+	return batch.Verdict{Outcome: batch.Saved, Refused: in.refused, RefusedAt: in.refusedAt(), Detail: in.detail()}
 }
 
 // passToLane stores the samples that the limits have let through, and has their sender's lane learn from them.

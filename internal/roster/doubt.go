@@ -57,6 +57,7 @@ func (in *intake) dropReplays() (unsure bool) {
 		repeated := kept > 0 && in.samples[kept-1].Series == s.Series && in.samples[kept-1].T == s.T
 		if s.Found == lane.Conflicts && !(s.Start && in.batch.Stream != 0) || s.Found == lane.Vacant && repeated && !s.SameValue(in.samples[kept-1].Sample) {
 			in.refuse(in.nameForReason(s.Series), s.T, secondValue)
+			in.secondValues = append(in.secondValues, *s)
 			if !old {
 				in.nameSecondValue(s)
 			}

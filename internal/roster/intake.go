@@ -43,6 +43,9 @@ type intake struct {
 	zeros   []startZero // apart from those, until weighMadeUp
 	unsaved []Sample    // those that the store has refused
 
+	secondValues []Sample // those that dropReplays has refused
+	sifted       []int    // the places in the batch of those that sift has
+
 	doubtful                    bool // some sample may have been sent before
 	notedPublished, notedHidden bool // see notePiece
 	crowded                     bool // there is no room for its sender
@@ -151,6 +154,7 @@ func (in *intake) sift() {
 				r.view.NoteRefusal(r.clock, in.batch.Producer, why)
 			}
 			in.refuse(l, s.T, why)
+			in.sifted = append(in.sifted, next)
 			if s.T > newest {
 				s.T = r.clock // It was really taken about now.
 			}

@@ -32,7 +32,7 @@ var errNoRoom = errors.New("this gateway holds too many large requests and repli
 // Serves reports whether a request is for the servers. A backup is too long to hold, and is one server's.
 func Serves(r *http.Request) bool {
 	route, ok := strings.CutPrefix(r.URL.Path, "/api/v1/")
-	return ok && route != "write" && !strings.HasPrefix(route, "backup/")
+	return ok && !slices.Contains(access.PushPaths, r.URL.Path) && !strings.HasPrefix(route, "backup/")
 }
 
 // IsRead reports whether a request is known to change nothing, so that it may be sent twice.

@@ -20,16 +20,14 @@ type counts struct{ floats, histograms, exemplars int }
 type refusals struct {
 	reasons   []string
 	more      int
-	samples   int  // or OTLP points
 	forbidden bool // one of them is that the sender may not write a producer
+
+	unsaved map[pieceKey][]unsavedPart // of what has become a batch
 }
 
 const maxReasons = 20
 
-func (r *refusals) add(format string, args ...any) { r.addMany(1, format, args...) }
-
-func (r *refusals) addMany(samples int, format string, args ...any) {
-	r.samples += max(1, samples)
+func (r *refusals) add(format string, args ...any) {
 	if len(r.reasons) == maxReasons {
 		r.more++
 		return
@@ -56,17 +54,18 @@ func (r *result) err() error {
 	if r.isForbidden() {
 		status = http.StatusForbidden
 	}
-	return statusError{status, fmt.Errorf("these were not taken, and the rest is saved:\n%s", text), r.samples}
+	return statusError{status, fmt.Errorf("these were not taken, and the rest is saved:\n%s", text), r.hasSaved(), r.rejectedPoints}
 }
 
 // forward saves a push. While it waits it holds only the compressed body and the batches: on the
 // rare occasion that a shard has forgotten a series list, the body is decoded again.
 func (r *receiver) forward(ctx context.Context, proto protocol, body []byte, held *reservation) (counts, error) {
-	out, err := r.prepare(ctx, proto, body, nil)
+	out, err := r.prepare(ctx, proto, body, pass{})
 	if err != nil {
 		return counts{}, err
 	}
 	defer out.release()
+	first := out.decoded
 	r.noteServed(ctx, out.batches)
 	r.beginWaiting(ctx, out)
 	defer r.endWaiting(out)
@@ -81,7 +80,7 @@ func (r *receiver) forward(ctx context.Context, proto protocol, body []byte, hel
 		return result.saved, err
 	}
 	if forgotten := result.forgotten; forgotten != nil {
-		if out, err = r.prepare(ctx, proto, body, forgotten); err != nil {
+		if out, err = r.prepare(ctx, proto, body, pass{only: forgotten}); err != nil {
 			return result.saved, err
 		}
 		if err := r.sendAll(ctx, out, held, &result); err != nil {
@@ -89,6 +88,14 @@ func (r *receiver) forward(ctx context.Context, proto protocol, body []byte, hel
 		}
 	}
 	result.decided = true
+	if dropped := first.exemplars - result.saved.exemplars; dropped > 0 && proto.countsExemplars {
+		result.add("%d exemplars: their series are refused, or they are invalid, too long or too many", dropped)
+	}
+	if proto.countsPoints && result.count() > 0 && result.hasSaved() {
+		if result.rejectedPoints, err = r.rejectedPoints(ctx, proto, body, first, &result); err != nil {
+			return result.saved, err
+		}
+	}
 	if !access.GrantOf(ctx).Has(access.Write) && r.forbidden.isStuck(originOf(ctx), body, &result, time.Now()) {
 		result.forbidden = false
 	}
@@ -109,13 +116,20 @@ func (r *receiver) awaitTurn(ctx context.Context, out *outgoing, bytes int) (sen
 	return r.backlogs.await(ctx, first, now, out.newest, bytes)
 }
 
-// prepare turns a push into batches. If only is set, it is for those producers alone, with their series lists.
-func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, only map[string]bool) (*outgoing, error) {
+// A pass is one decoding of a push. The zero value is the first. Any other gives every batch its series list.
+type pass struct {
+	only    map[string]bool // the producers to send again
+	recount *recount        // takes the batches, and nothing is sent
+}
+
+// prepare turns a push into batches.
+func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, this pass) (*outgoing, error) {
+	isFirst := this.only == nil && this.recount == nil
 	label := r.cluster.ProducerLabel()
 	if label == "" || r.cluster.Founded() < 0 { // Both decide a series' labels.
 		return nil, errNotReady
 	}
-	sender, err := r.admitTeam(ctx, only != nil)
+	sender, err := r.admitTeam(ctx, !isFirst)
 	if err != nil {
 		r.heldUp(ctx, 0, false)
 		return nil, err
@@ -132,8 +146,9 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 	p.origin = originOf(ctx)
 	p.lists = r.seriesLists
 	p.room = &r.decoders.room
+	p.recount = this.recount
 	p.shapes = nil
-	if only == nil && sender == nil {
+	if isFirst && sender == nil {
 		p.shapes = &r.shapes
 	}
 	if err := proto.decode(p, body); err != nil {
@@ -142,17 +157,19 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 		}
 		return nil, err
 	}
+	found := decoded{exemplars: p.exemplars, untranslated: p.pointCounter.sent - p.pointCounter.translated, refusals: p.refusals.count()}
 	sent := p.pieces
 	p.team = ""
 	if sender != nil {
 		p.team = sender.Selector
-		p.confineToTeam(sender, only != nil, r.cluster.Clock().Now().UnixMilli())
+		p.confineToTeam(sender, !isFirst, r.cluster.Clock().Now().UnixMilli())
 	} else {
 		p.confine(access.GrantOf(ctx))
 	}
 	out := outgoings.Get().(*outgoing)
 	out.intervals = &r.intervals
 	out.refusals = p.refusals
+	out.decoded = found
 	if len(p.samples.Times) > 0 {
 		out.oldest, out.newest = slices.Min(p.samples.Times), slices.Max(p.samples.Times)
 	}
@@ -160,24 +177,24 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 	if !confined {
 		r.intervals.watch(p, r.cluster.Clock().Now().UnixMilli())
 	}
-	if only == nil {
+	if isFirst {
 		r.seriesLists.recognize(p.pieces)
 	}
 	for i := range p.pieces {
 		g := &p.pieces[i]
-		if only != nil && !only[g.producer] {
+		if this.only != nil && !this.only[g.producer] {
 			continue
 		}
 		if !g.isKnown() {
 			p.firsts = emptied(p.firsts)
-			if g.chainRepeats(p.firsts) && only == nil { // It may be several scrapes of a piece that is known.
+			if g.chainRepeats(p.firsts) && isFirst { // It may be several scrapes of a piece that is known.
 				r.seriesLists.recognize(p.pieces[i : i+1])
 			}
 		}
 		isCut := len(p.pieces) > 1 && (i == 0 || i == len(p.pieces)-1)
 		switch {
 		case g.isKnown() && out.addByDigest(p, g):
-		case !g.isKnown() && only == nil && p.allowsSublists() && out.addBySublists(p, g, &r.library, isCut):
+		case !g.isKnown() && isFirst && p.allowsSublists() && out.addBySublists(p, g, &r.library, isCut):
 		default:
 			out.addWithSeriesList(p, g)
 		}
@@ -185,7 +202,7 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, onl
 	for i := 0; confined && i < len(out.encoded); i++ { // The servers see only the gateway's token.
 		batch.Confine(out.encoded[i])
 	}
-	if sender != nil && only == nil { // These are the gateway's own word.
+	if sender != nil && isFirst { // These are the gateway's own word.
 		out.addForeignTurns(p, sent)
 	}
 	return out, nil
@@ -208,6 +225,8 @@ type result struct {
 	saved     counts
 	decided   bool            // nothing has to be sent again
 	forgotten map[string]bool // producers whose shards asked for their series lists
+
+	rejectedPoints int // of OTLP, once it is decided
 }
 
 // send tries some of a push's batches once. With an error, it returns those whose verdicts say to send them again.
@@ -228,7 +247,7 @@ func (r *receiver) send(ctx context.Context, out *outgoing, these shipment, resu
 	for i, v := range verdicts {
 		switch b := these.batches[i]; {
 		case v.Outcome == batch.Saved:
-			result.countSaved(b, v)
+			result.countSaved(these.encoded[i], b, v)
 			if b.teaches != (batch.Digest{}) {
 				r.seriesLists.remember(b.fingerprint, b.teaches)
 			}
@@ -236,7 +255,8 @@ func (r *receiver) send(ctx context.Context, out *outgoing, these shipment, resu
 				r.library.Add(b.list)
 			}
 		case v.Outcome == batch.Invalid:
-			result.addMany(b.floats+b.histograms, "all %d samples of producer %.200q: %s", b.floats+b.histograms, b.producer, v.Detail)
+			result.noteUnsaved(b, "")
+			result.add("all %d samples of producer %.200q: %s", b.floats+b.histograms, b.producer, v.Detail)
 		case v.Outcome == batch.UnknownSeriesList && b.byDigest:
 			if result.forgotten == nil {
 				result.forgotten = map[string]bool{}
@@ -269,13 +289,37 @@ func (r *receiver) othersWait(ctx context.Context, out *outgoing, verdicts []bat
 	return r.tooBusyFor.Several(now)
 }
 
-func (r *result) countSaved(b pending, v batch.Verdict) {
-	// A verdict does not say which kind of sample it refused. The total is right either way.
-	floats := min(v.Refused, b.floats)
+func (r *result) countSaved(encoded []byte, b pending, v batch.Verdict) {
 	r.saved.exemplars += b.exemplars
-	r.saved.floats += b.floats - floats
-	r.saved.histograms += b.histograms - (v.Refused - floats)
-	if v.Refused > 0 {
-		r.addMany(v.Refused, "%d samples of producer %.200q: %s", v.Refused, b.producer, v.Detail)
+	r.saved.floats += b.floats
+	r.saved.histograms += b.histograms
+	if v.Refused == 0 {
+		return
 	}
+	histograms := refusedHistograms(encoded, b, v)
+	r.saved.floats -= v.Refused - histograms
+	r.saved.histograms -= histograms
+	r.noteUnsaved(b, v.RefusedAt)
+	r.add("%d samples of producer %.200q: %s", v.Refused, b.producer, v.Detail)
+}
+
+// refusedHistograms counts those among the samples that a verdict refuses.
+func refusedHistograms(encoded []byte, b pending, v batch.Verdict) (n int) {
+	var sent batch.Batch
+	if isMixed := b.floats > 0 && b.histograms > 0; !isMixed || sent.Decode(encoded) != nil {
+		return max(0, v.Refused-b.floats)
+	}
+	for place, h := range sent.Samples.Histograms {
+		if h != nil && v.RefusedAt.Has(place) {
+			n++
+		}
+	}
+	return n
+}
+
+func (r *refusals) noteUnsaved(b pending, refused batch.SampleSet) {
+	if r.unsaved == nil {
+		r.unsaved = map[pieceKey][]unsavedPart{}
+	}
+	r.unsaved[b.pieceKey] = append(r.unsaved[b.pieceKey], unsavedPart{b.first, b.floats + b.histograms, refused})
 }

@@ -15,7 +15,7 @@ func TestABackfillDoesNotKeepAnswersWaitingForItsAddress(t *testing.T) {
 	for age, want := range map[time.Duration]bool{time.Minute: true, 12 * time.Hour: false} {
 		at := time.Now().Add(-age).UnixMilli()
 		out := &outgoing{oldest: at, newest: at}
-		out.batches = []pending{{producer: "a"}, {producer: "b"}}
+		out.batches = []pending{{pieceKey: pieceKey{producer: "a"}}, {pieceKey: pieceKey{producer: "b"}}}
 		if r.isHeldBack(t.Context(), out, time.Second) != want {
 			t.Errorf("a push that is %s old is awaited: %t", age, !want)
 		}

@@ -58,7 +58,8 @@ func otlp(header http.Header) (protocol, error) {
 		return protocol{}, errorf(http.StatusUnsupportedMediaType, "OTLP is application/x-protobuf or application/json, not %q", media)
 	}
 	return protocol{
-		decode: func(p *push, body []byte) error { return p.decodeOTLP(body, encoding == "gzip", decode) },
+		decode:       func(p *push, body []byte) error { return p.decodeOTLP(body, encoding == "gzip", decode) },
+		countsPoints: true,
 	}, nil
 }
 
@@ -100,6 +101,7 @@ func (p *push) decodeExport(body []byte, unmarshal func([]byte, func(int)) (pmet
 	if err := p.countPoints(metrics.MetricCount() + metrics.DataPointCount()); err != nil {
 		return err
 	}
+	p.pointCounter.sent += metrics.DataPointCount()
 	for _, resource := range metrics.ResourceMetrics().All() {
 		if !hasMetrics(resource) { // It counts against no limit, and a translation takes kilobytes to begin.
 			continue
@@ -199,7 +201,7 @@ func (p *push) refuseDeltas(resource pmetric.ResourceMetrics) {
 		scope.Metrics().RemoveIf(func(m pmetric.Metric) bool {
 			delta := temporality(m) == pmetric.AggregationTemporalityDelta
 			if delta {
-				p.refusals.addMany(len(slices.Collect(pointsOf(m))), "metric %.200q has delta temporality; send it as cumulative "+
+				p.refusals.add("metric %.200q has delta temporality; send it as cumulative "+
 					"(set OTEL_EXPORTER_OTLP_METRICS_TEMPORALITY_PREFERENCE=cumulative, or use the deltatocumulative processor)", m.Name())
 			}
 			return delta
@@ -260,10 +262,11 @@ func (a *otlpAppender) Append(_ storage.SeriesRef, set labels.Labels, since, t i
 			return 0, err
 		}
 	}
+	isInfo := options.MetricFamilyName == "target_info" && scope == ""
 	switch {
 	case h != nil || fh != nil:
 		err = p.addHistogram(wire, t, h, fh)
-	case a.infoTimes != nil && options.MetricFamilyName == "target_info" && scope == "":
+	case a.infoTimes != nil && isInfo:
 		for ; len(a.infoTimes) > 0 && err == nil; a.infoTimes = a.infoTimes[1:] {
 			err = p.addFloat(a.infoTimes[0], v)
 		}
@@ -273,8 +276,14 @@ func (a *otlpAppender) Append(_ storage.SeriesRef, set labels.Labels, since, t i
 	if err != nil || len(p.samples.Times) == from {
 		return 0, err
 	}
+	meta, point := options.Metadata, noPoint
+	if !isInfo {
+		point = p.pointCounter.number(set, meta.Type, options.MetricFamilyName, h != nil || fh != nil)
+	}
+	if p.recount != nil {
+		p.recount.mark(p.samples.Floats[from:], point)
+	}
 	replica := p.ReplicaLabels.valueIn(set)
-	meta := options.Metadata
 	hash, about := p.otlp.identify(wire, scope, batch.Metadata{Metric: options.MetricFamilyName, Type: string(meta.Type), Unit: meta.Unit, Help: help})
 	if err := p.addSeries(p.pieceOf([]byte(set.Get(p.label)), replica), wire, hash, from, len(p.samples.Times), about, isUp(wire)); err != nil {
 		return 0, err

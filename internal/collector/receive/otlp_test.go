@@ -155,7 +155,7 @@ func TestTheLabelsOfAnExportsBucketsMayOutgrowItsBody(t *testing.T) {
 
 func TestAPushThatIsSavedInPartIsNotForbidden(t *testing.T) {
 	for saved, want := range []int{http.StatusForbidden, http.StatusBadRequest} {
-		r := result{refusals: refusals{reasons: []string{"another host's"}, samples: 1, forbidden: true}, saved: counts{floats: saved}}
+		r := result{refusals: refusals{reasons: []string{"another host's"}, forbidden: true}, saved: counts{floats: saved}}
 		if got, _ := errors.AsType[statusError](r.err()); got.status != want {
 			t.Errorf("with %d samples saved, the status is %d", saved, got.status)
 		}

@@ -68,11 +68,3 @@ func takeThreshold(set labels.Labels, h *histogram.Histogram) labels.Labels {
 	h.ZeroThreshold = threshold
 	return labels.NewBuilder(set).Del(thresholdLabel).Labels()
 }
-
-// countSent counts an entry's samples, but for a start zero.
-func (p *push) countSent(s *series) int {
-	if p.samples.IsStart(int(s.from)) {
-		return int(s.to-s.from) - 1
-	}
-	return int(s.to - s.from)
-}

@@ -18,12 +18,20 @@ type outgoing struct {
 	intervals *jobIntervals
 	refusals
 	shipment
-	bytes  int
-	oldest int64  // the time of its oldest sample,
-	newest int64  // and of its newest
-	room   []byte // has the latest of encoded
+	decoded decoded
+	bytes   int
+	oldest  int64  // the time of its oldest sample,
+	newest  int64  // and of its newest
+	room    []byte // has the latest of encoded
 
 	inLine atomic.Bool // it is part of a backlog, and waits for its turn
+}
+
+// decoded is what a reply needs to know of a push, as it was before any of its series were checked.
+type decoded struct {
+	exemplars    int // fit to be saved or not
+	untranslated int // OTLP points that gave no sample
+	refusals     int
 }
 
 func (o *outgoing) hasSeveralHosts() bool {
@@ -60,7 +68,8 @@ func (o *outgoing) release() {
 
 // pending is what the verdict on a batch has to be matched with.
 type pending struct {
-	producer string
+	pieceKey
+	first int // the place of its first sample among its piece's
 	counts
 	byDigest  bool
 	sublisted *sublisted // or nil
@@ -97,7 +106,7 @@ func (o *outgoing) addWithSeriesList(p *push, g *piece) {
 		labels := p.dialect.labelsOf(s)
 		set, err := p.parser.check(labels, p.dialect.scopeOf(s))
 		if err != nil {
-			o.refusals.addMany(g.lengthOfChain(s), "%s: %v", seriesName{p.dialect, s.wire}, err)
+			o.refusals.add("%s: %v", seriesName{p.dialect, s.wire}, err)
 			s.skipped = true
 			refused = true
 			continue
@@ -118,6 +127,10 @@ func (o *outgoing) addWithSeriesList(p *push, g *piece) {
 	}
 	p.describeOnce(g)
 	b := p.newBatch(g)
+	if p.recount != nil {
+		p.recount.take(b)
+		return
+	}
 	b.Partial = b.Partial || refused // It is no whole export without that series.
 	b.Interval = interval
 	b.Samples.SeriesList = seriesList
@@ -127,7 +140,7 @@ func (o *outgoing) addWithSeriesList(p *push, g *piece) {
 		note = p.lessonOf(g, b.Samples.Digest)
 	}
 	if !o.add(p, b, note) {
-		o.addInHalves(p, b)
+		o.addInHalves(p, b, 0)
 	}
 }
 
@@ -136,8 +149,10 @@ func (o *outgoing) intervalOf(labels []byte) uint32 {
 	return uint32(min(o.intervals.of(string(labelOf(labels, model.JobLabel))), math.MaxUint32))
 }
 
-func (o *outgoing) addInHalves(p *push, b *batch.Batch) {
+// addInHalves takes a batch that is too large, and the place of its first sample among its piece's.
+func (o *outgoing) addInHalves(p *push, b *batch.Batch, place int) {
 	if len(b.Samples.Times) < 2 {
+		o.noteUnsaved(pending{pieceKey: keyOf(b), first: place, counts: counts{floats: 1}}, "")
 		o.refusals.add("a sample of producer %.200q: it is larger than %d bytes", b.Producer, batch.MaxBytes)
 		return
 	}
@@ -147,9 +162,10 @@ func (o *outgoing) addInHalves(p *push, b *batch.Batch) {
 	second.Metadata = nil
 	second.Exemplars = nil
 	for _, half := range []*batch.Batch{&first, &second} {
-		if !o.add(p, half, pending{}) {
-			o.addInHalves(p, half)
+		if !o.add(p, half, pending{first: place}) {
+			o.addInHalves(p, half, place)
 		}
+		place += len(half.Samples.Times)
 	}
 }
 
@@ -164,7 +180,7 @@ func (o *outgoing) add(p *push, b *batch.Batch, note pending) bool {
 			note.histograms++
 		}
 	}
-	note.producer = b.Producer
+	note.pieceKey = keyOf(b)
 	note.floats = len(b.Samples.Times) - note.histograms
 	note.exemplars = len(b.Exemplars)
 	if cap(o.room)-len(o.room) < len(p.encoded) {

@@ -107,13 +107,6 @@ func (g *piece) nextInChain(s *series) *series {
 	return &g.series[s.next]
 }
 
-func (g *piece) lengthOfChain(s *series) (n int) {
-	for ; s != nil; s = g.nextInChain(s) {
-		n++
-	}
-	return n
-}
-
 func (g *piece) endOfChain(first int32) int32 { return max(first, g.series[first].last) }
 
 // emptied returns a map to use again. Clearing takes time by the most that a map has held, so one large piece would slow all after it.

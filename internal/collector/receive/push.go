@@ -43,6 +43,7 @@ type push struct {
 	team     string // the selector of the token's, if it has one
 	lists    *seriesLists
 	shapes   *knownShapes // nil if every series must have its labels
+	recount  *recount     // nil unless the push is decoded only to count its points
 	dialect  dialect
 	inflated []byte // the request, which series may alias
 	arena    []byte // the labels of protocols other than remote write 1.0
@@ -52,14 +53,15 @@ type push struct {
 
 	samples batch.Samples // the columns only
 	amounts
-	pieces     []piece
-	byProducer map[pieceKey]int // index in pieces
-	producers  strings.Builder  // has all their names, which outlive the push
-	current    *piece           // of the latest series; the next is usually the same producer's
-	stream     batch.Stream     // of the series that are being added
-	sender     string           // of the latest series, kept so that the next need not copy or hash it
-	replica    batch.HAReplica  // of that sender
-	ups        []upSeries
+	pointCounter pointCounter
+	pieces       []piece
+	byProducer   map[pieceKey]int // index in pieces
+	producers    strings.Builder  // has all their names, which outlive the push
+	current      *piece           // of the latest series; the next is usually the same producer's
+	stream       batch.Stream     // of the series that are being added
+	sender       string           // of the latest series, kept so that the next need not copy or hash it
+	replica      batch.HAReplica  // of that sender
+	ups          []upSeries
 	// incomplete has the resources of which something was refused. Their batches must not pass for whole exports,
 	// or the series that they lack would end.
 	incomplete map[batch.Stream]bool
@@ -98,6 +100,7 @@ func (p *push) reset(label string, settings Settings) {
 	p.refusals = refusals{}
 	p.samples.Reset()
 	p.amounts = amounts{}
+	p.pointCounter = pointCounter{}
 	p.pieces = p.pieces[:0]
 	p.byProducer = emptied(p.byProducer)
 	namesBefore := p.producers.Len()
@@ -187,8 +190,7 @@ func (p *push) wantsExemplar(wire []byte) bool {
 	return p.exemplars <= maxExemplars && len(wire) <= maxExemplarBytes
 }
 
-// addExemplars takes those of a series that can be stored, as far as there is room. The others are no error,
-// as in Prometheus: the sender would take that to mean that its samples were refused.
+// addExemplars takes those of a series that can be stored, as far as there is room. See protocol.countsExemplars for the others.
 func (p *push) addExemplars(replica, wire []byte, all []exemplar.Exemplar) {
 	if len(all) == 0 || p.exemplarBytes >= maxPushExemplarBytes {
 		return
@@ -249,7 +251,7 @@ func (p *push) confine(sender access.Grant) {
 			g.producer = sender.Producer // Remote write 1.0 sends metadata for no producer in particular.
 		}
 		if err := sender.MayWrite(g.producer); err != nil {
-			p.refusals.addMany(len(g.series), "%d series: %v", len(g.series), err)
+			p.refusals.add("%d series: %v", len(g.series), err)
 			p.refusals.forbidden = true
 			continue
 		}

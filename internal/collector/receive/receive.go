@@ -45,6 +45,10 @@ type protocol struct {
 	decode func(p *push, body []byte) error
 	// report, if set, adds to the headers of a reply.
 	report func(http.Header, counts)
+	// countsExemplars makes one that is left out an error. Only a sender that is told what was written knows then that its samples are saved.
+	countsExemplars bool
+	// countsPoints has a push that is saved in part say how many of its points were not.
+	countsPoints bool
 }
 
 var (
@@ -72,7 +76,7 @@ type receiver struct {
 	started     time.Time
 }
 
-// Handler serves POST /api/v1/write and POST /v1/metrics. Series that differ only in the replica label
+// Handler serves the paths of pushes. Series that differ only in the replica label
 // are saved as one, without it.
 func Handler(cluster Cluster, settings Settings) http.Handler {
 	return newReceiver(cluster, settings, memoryBudget).routes()
@@ -95,6 +99,7 @@ func (r *receiver) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+RemoteWritePath, r.endpoint(remoteWrite))
 	mux.Handle("POST "+OTLPPath, r.endpoint(otlp))
+	mux.Handle("POST "+PrometheusOTLPPath, r.endpoint(otlp))
 	return mux
 }
 
@@ -102,7 +107,7 @@ func (r *receiver) endpoint(negotiate func(http.Header) (protocol, error)) http.
 	return func(w http.ResponseWriter, req *http.Request) {
 		proto, err := negotiate(req.Header)
 		if err != nil {
-			reply(w, req, counts{}, err)
+			reply(w, req, err)
 			return
 		}
 		held := r.reserve(w, req)
@@ -128,7 +133,7 @@ func (r *receiver) endpoint(negotiate func(http.Header) (protocol, error)) http.
 		if proto.report != nil {
 			proto.report(w.Header(), saved)
 		}
-		reply(w, req, saved, err)
+		reply(w, req, err)
 	}
 }
 

@@ -21,7 +21,7 @@ import (
 
 var (
 	remoteWrite1 = protocol{decode: decodeRemoteWrite1}
-	remoteWrite2 = protocol{decode: decodeRemoteWrite2, report: reportWritten}
+	remoteWrite2 = protocol{decode: decodeRemoteWrite2, report: reportWritten, countsExemplars: true}
 )
 
 // remoteWrite picks the version. Senders of 1.0 often leave the headers out.

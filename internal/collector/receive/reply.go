@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"mime"
 	"net/http"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -16,22 +17,26 @@ import (
 
 // The paths of pushes.
 const (
-	RemoteWritePath = "/api/v1/write"
-	OTLPPath        = "/v1/metrics"
+	RemoteWritePath    = access.RemoteWritePath
+	OTLPPath           = access.OTLPPath
+	PrometheusOTLPPath = access.PrometheusOTLPPath
 )
 
 const protobufType, jsonType = "application/x-protobuf", "application/json"
 
 // IsPush reports whether a request is to be refused by Refuse.
 func IsPush(req *http.Request) bool {
-	return req.URL.Path == RemoteWritePath || req.URL.Path == OTLPPath
+	return slices.Contains(access.PushPaths, req.URL.Path)
 }
+
+func isByOTLP(req *http.Request) bool { return IsPush(req) && req.URL.Path != RemoteWritePath }
 
 // A statusError is an error with the HTTP status that it calls for.
 type statusError struct {
 	status int
 	error
-	refused int // samples or OTLP points, if the rest of the push is saved
+	savedInPart    bool
+	rejectedPoints int // of OTLP, if so
 }
 
 func errorf(status int, format string, args ...any) error {
@@ -39,17 +44,16 @@ func errorf(status int, format string, args ...any) error {
 }
 
 // reply answers a push. It tells the sender to try again after any error that does not say otherwise.
-func reply(w http.ResponseWriter, req *http.Request, saved counts, err error) {
-	isOTLP := req.URL.Path == OTLPPath
+func reply(w http.ResponseWriter, req *http.Request, err error) {
+	isOTLP := isByOTLP(req)
 	known, hasStatus := errors.AsType[statusError](err)
-	savedInPart := known.refused > 0 && saved.floats+saved.histograms > 0
 	switch {
 	case err == nil && isOTLP:
 		sendOTLP(w, req, http.StatusOK, nil, struct{}{})
 	case err == nil:
 		w.WriteHeader(http.StatusNoContent)
-	case savedInPart && isOTLP:
-		sendPartialSuccess(w, req, known.refused, err)
+	case known.savedInPart && isOTLP:
+		sendPartialSuccess(w, req, known.rejectedPoints, err)
 	case errors.Is(err, uplink.ErrOverloaded):
 		Refuse(w, req, http.StatusTooManyRequests, err)
 	case hasStatus:
@@ -62,7 +66,7 @@ func reply(w http.ResponseWriter, req *http.Request, saved counts, err error) {
 // Refuse fails a push as its protocol demands. Senders drop their samples at a 4xx, and Prometheus even at a 429.
 // So whatever time or an operator will cure is a 503, at which they keep them.
 func Refuse(w http.ResponseWriter, req *http.Request, status int, why error) {
-	isOTLP := req.URL.Path == OTLPPath
+	isOTLP := isByOTLP(req)
 	busy := status == http.StatusTooManyRequests
 	if busy {
 		w.Header().Set("Retry-After", "1")

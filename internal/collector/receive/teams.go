@@ -140,7 +140,7 @@ func (p *push) refuseOthersSeries(g *piece, t *pushingTeam, now int64) {
 			p.refusals.forbidden = true
 			p.noteForeignUp(g, &s, set, t.Selector, now)
 		}
-		p.refusals.addMany(p.countSent(&s), "%s: %v", seriesName{p.dialect, s.wire}, err)
+		p.refusals.add("%s: %v", seriesName{p.dialect, s.wire}, err)
 		p.incomplete[g.stream] = true
 		return true
 	})

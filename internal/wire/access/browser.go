@@ -42,13 +42,23 @@ func (p Port) RefuseWebPages(next http.Handler) http.Handler {
 	})
 }
 
+// The paths of pushes over HTTP. A sender that has only had its host changed uses Prometheus's path for OTLP.
+const (
+	RemoteWritePath    = "/api/v1/write"
+	OTLPPath           = "/v1/metrics"
+	PrometheusOTLPPath = "/api/v1/otlp/v1/metrics"
+)
+
+// PushPaths has them all.
+var PushPaths = []string{RemoteWritePath, OTLPPath, PrometheusOTLPPath}
+
 // OTLPMethod is the path of a push by gRPC.
 const OTLPMethod = "/opentelemetry.proto.collector.metrics.v1.MetricsService/Export"
 
 // isAgentsPush reports a push that no page has made, since a browser gives every POST an Origin.
 // It is taken under any name: its sender would drop the samples at a refusal.
 func isAgentsPush(r *http.Request) bool {
-	isPush := r.Method == http.MethodPost && (r.URL.Path == "/api/v1/write" || r.URL.Path == "/v1/metrics" || r.URL.Path == OTLPMethod)
+	isPush := r.Method == http.MethodPost && (slices.Contains(PushPaths, r.URL.Path) || r.URL.Path == OTLPMethod)
 	return isPush && r.Header.Get("Origin") == "" && r.Header.Get("Sec-Fetch-Site") == ""
 }
 

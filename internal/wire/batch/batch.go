@@ -198,9 +198,10 @@ const (
 // A Verdict answers one batch.
 type Verdict struct {
 	Outcome    Outcome
-	Epoch, Seq uint64 // the producer's position after the batch
-	Refused    int    // samples that were not taken, and never will be
-	Detail     string // which samples or what was wrong, for a person to read
+	Epoch, Seq uint64    // the producer's position after the batch
+	Refused    int       // samples that were not taken, and never will be
+	RefusedAt  SampleSet // which those are, if the batch is a Push
+	Detail     string    // which samples or what was wrong, for a person to read
 
 	// PlanTag changes whenever the part of the plan that can match the producer may have.
 	PlanTag uint64

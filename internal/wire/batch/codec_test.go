@@ -161,7 +161,7 @@ func TestTheFlagsOfAnOlderBatchAreRead(t *testing.T) {
 func TestAnOlderCollectorGetsVerdictsThatItCanRead(t *testing.T) {
 	verdicts := []Verdict{{Outcome: Saved, Epoch: 2, Seq: 3, PlanTag: 4, FailsElsewhere: true}}
 	const want = "\x02\x01\x01\x02\x03\x00\x04\x39 (another sender finds a target of this producer failing)"
-	if got := AppendOldVerdicts(nil, verdicts); string(got) != want {
+	if got := AppendVerdictsFor(5, nil, verdicts); string(got) != want {
 		t.Errorf("got %q, want %q", got, want)
 	}
 	for _, encoded := range [][]byte{[]byte(want), AppendVerdicts(nil, verdicts)} {
@@ -253,9 +253,16 @@ func TestRequestsAndVerdictsSurvive(t *testing.T) {
 			t.Errorf("a bad request of %d bytes was accepted", len(bad))
 		}
 	}
-	verdicts := []Verdict{{Outcome: Unknown}, {Saved, 1, 2, 3, "too old", math.MaxUint64, true, false, true, 0}, {Outcome: Saved, Ambiguous: true}}
+	verdicts := []Verdict{{Outcome: Unknown}, {Saved, 1, 2, 3, NewSampleSet([]int{9, 0, 2}), "too old", math.MaxUint64, true, false, true, 0}, {Outcome: Saved, Ambiguous: true}}
 	if got, err := DecodeVerdicts(AppendVerdicts(nil, verdicts)); err != nil || !slices.Equal(got, verdicts) {
 		t.Errorf("DecodeVerdicts = %v, %v", got, err)
+	}
+}
+
+func TestACollectorOfFormat7IsNotToldWhichSamplesWereRefused(t *testing.T) {
+	got := AppendVerdictsFor(7, nil, []Verdict{{Outcome: Saved, Refused: 1, RefusedAt: NewSampleSet([]int{3})}})
+	if want := "\x06\x01\x01\x00\x00\x01\x00\x00\x00"; string(got) != want {
+		t.Errorf("got %q, want %q", got, want)
 	}
 }
 

@@ -51,11 +51,24 @@ const (
 	oldFailsElsewhere  = " (another sender finds a target of this producer failing)"
 )
 
-// LastWithOldVerdicts is the last format whose collectors need AppendOldVerdicts.
-const LastWithOldVerdicts = 5
+// The last formats whose collectors know of no flags, and of no Verdict.RefusedAt.
+const lastWithOldVerdicts, lastWithoutRefusedAt = 5, 7
 
-// AppendOldVerdicts is AppendVerdicts for such a collector.
-func AppendOldVerdicts(dst []byte, verdicts []Verdict) []byte {
+// AppendVerdictsFor is AppendVerdicts for a collector that writes a format.
+func AppendVerdictsFor(format int, dst []byte, verdicts []Verdict) []byte {
+	switch {
+	case format <= lastWithOldVerdicts:
+		return appendOldVerdicts(dst, verdicts)
+	case format <= lastWithoutRefusedAt:
+		verdicts = slices.Clone(verdicts)
+		for i := range verdicts {
+			verdicts[i].RefusedAt = ""
+		}
+	}
+	return AppendVerdicts(dst, verdicts)
+}
+
+func appendOldVerdicts(dst []byte, verdicts []Verdict) []byte {
 	dst = appendCount(append(dst, oldVerdictsVersion), len(verdicts))
 	for _, v := range verdicts {
 		if v.FailsElsewhere {

@@ -81,6 +81,7 @@ const (
 	failsElsewhereFlag = 1 << iota
 	ambiguousFlag
 	succeededFlag
+	refusedAtFlag // that follows the flags. Collectors before format 8 are sent none
 )
 
 // AppendVerdicts appends the encoding of a request's verdicts to dst.
@@ -88,7 +89,10 @@ func AppendVerdicts(dst []byte, verdicts []Verdict) []byte {
 	dst = appendCount(append(dst, verdictsVersion), len(verdicts))
 	for _, v := range verdicts {
 		flags := flagIf(v.FailsElsewhere, failsElsewhereFlag) | flagIf(v.Ambiguous, ambiguousFlag) | flagIf(v.Succeeded, succeededFlag)
-		dst = append(v.appendCommon(dst), flags)
+		dst = append(v.appendCommon(dst), flags|flagIf(v.RefusedAt != "", refusedAtFlag))
+		if v.RefusedAt != "" {
+			dst = appendBytes(dst, string(v.RefusedAt))
+		}
 	}
 	return dst
 }
@@ -124,6 +128,9 @@ func DecodeVerdicts(src []byte) ([]Verdict, error) {
 		verdicts[i].FailsElsewhere = flags&failsElsewhereFlag != 0
 		verdicts[i].Ambiguous = flags&ambiguousFlag != 0
 		verdicts[i].Succeeded = flags&succeededFlag != 0
+		if flags&refusedAtFlag != 0 {
+			verdicts[i].RefusedAt = SampleSet(r.Text())
+		}
 	}
 	if err := r.End(); err != nil {
 		return nil, fmt.Errorf("cannot decode verdicts: %w", err)

@@ -54,11 +54,7 @@ func (a *handler) batches(c *call.Call) error {
 	}
 	a.noteSkew(c, encoded, verdicts)
 	a.tellTime(c)
-	appendVerdicts := batch.AppendVerdicts
-	if written <= batch.LastWithOldVerdicts {
-		appendVerdicts = batch.AppendOldVerdicts
-	}
-	c.Send(http.StatusOK, call.BinaryType, appendVerdicts(nil, verdicts))
+	c.Send(http.StatusOK, call.BinaryType, batch.AppendVerdictsFor(written, nil, verdicts))
 	a.submits.Observe(time.Since(began).Seconds())
 	return nil
 }
