@@ -20,7 +20,7 @@ func loadForAlerting(path string, logger *slog.Logger) (*config.Config, error) {
 		return nil, err
 	}
 	if roots, _ := yamlfile.Documents(content); len(roots) > 0 && dropDiscovery(roots[0]) { // Load says what is wrong.
-		if content, err = yaml.Marshal(roots[0]); err != nil {
+		if content, err = yamlfile.Marshal(roots[0]); err != nil {
 			return nil, err
 		}
 	}

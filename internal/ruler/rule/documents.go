@@ -54,7 +54,7 @@ func (d Defaults) read(ctx context.Context, content []byte) (File, error) {
 			}
 			continue
 		}
-		text, err := yaml.Marshal(root)
+		text, err := yamlfile.Marshal(root)
 		if err == nil {
 			err = r.add(ctx, text, root)
 		}

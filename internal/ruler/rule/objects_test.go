@@ -2,6 +2,7 @@ package rule
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 )
@@ -28,4 +29,38 @@ func TestPrometheusRuleObjectsAreRuleFiles(t *testing.T) {
 			t.Errorf("%s\ngives %s, %v", text, &got, err)
 		}
 	}
+}
+
+// The oracle is the same group as a plain file, which Prometheus's loader reads by itself.
+func FuzzAnyDocumentLoadsAsItDoesAlone(f *testing.F) {
+	f.Add(uint64(1))
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		oneOf := func(options ...string) string { return options[rng.IntN(len(options))] }
+		indented := func(text, by string) string { return by + strings.ReplaceAll(text, "\n", "\n"+by) }
+		block := func(words ...string) string {
+			text := oneOf("|2", "|2-", "|2+", ">2", ">2-") + oneOf("", " # why")
+			for _, word := range words {
+				text += oneOf("", "", "\n") + "\n  " + oneOf("", "", "  ", "\t") + word + oneOf("", " ")
+			}
+			return text
+		}
+		for range 100 {
+			plain := "groups:\n- name: g\n  rules:\n  # about it\n  - alert: A\n" + indented("expr: "+block("sum(x)", ">", "1")+"\nannotations:\n"+
+				indented("text: "+block("Look at:", "- this", "# that", `"é"`), "  "), "    ") + "\n    for: 1m\n"
+			want, err := Parse([]byte(plain))
+			if err != nil {
+				t.Fatalf("%s\n%v", plain, err)
+			}
+			for _, wrapped := range []string{"kind: PrometheusRule\nspec:\n" + indented(plain, "  "), "groups: []\n---\n" + plain} {
+				got, err := Parse([]byte(wrapped))
+				if err != nil {
+					t.Fatalf("seed %d:\n%s\n%v", seed, wrapped, err)
+				}
+				if a, b := got.Groups[0].Rules[0], want.Groups[0].Rules[0]; a.Expr != b.Expr || a.Annotations.String() != b.Annotations.String() {
+					t.Fatalf("seed %d:\n%s\ngives %q %s, want %q %s", seed, wrapped, a.Expr, a.Annotations, b.Expr, b.Annotations)
+				}
+			}
+		}
+	})
 }

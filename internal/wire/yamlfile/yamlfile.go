@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"regexp"
+	"strings"
 
 	"go.yaml.in/yaml/v3"
 )
@@ -68,4 +69,21 @@ func TreeBytes(content []byte) int64 {
 		}
 	}
 	return nodes*nodeBytes + textCopies*int64(len(content))
+}
+
+// Marshal writes a tree out again, with the same values. The library writes some blocks of text so that they read
+// back otherwise or not at all, so each text of several lines becomes a quoted one. It changes the tree's styles, and drops its comments.
+func Marshal(root *yaml.Node) ([]byte, error) {
+	quoteBlocks(root)
+	return yaml.Marshal(root)
+}
+
+func quoteBlocks(n *yaml.Node) {
+	n.HeadComment, n.LineComment, n.FootComment = "", "", ""
+	if isBlock := n.Style&(yaml.LiteralStyle|yaml.FoldedStyle) != 0; isBlock || strings.Contains(n.Value, "\n") {
+		n.Style = n.Style&yaml.TaggedStyle | yaml.DoubleQuotedStyle
+	}
+	for _, child := range n.Content {
+		quoteBlocks(child)
+	}
 }

@@ -57,6 +57,7 @@ type Call struct {
 	CloseMeter   func()
 
 	Unconfirmed bool          // the client allows an answer that is
+	AsksStats   bool          // for Prometheus's statistics of a query
 	Warning     func() string // on that, or ""; nil unless it does
 }
 

@@ -3,6 +3,7 @@ package promapi
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -65,6 +66,9 @@ func (a *handler) queries(grid func(*call.Params) engine.Grid) http.HandlerFunc 
 			}
 			return
 		}
+		if c.AsksStats {
+			answer.Warnings = slices.Concat([]string{"The parameter stats is not supported; `vouch queries` lists what queries cost."}, answer.Warnings)
+		}
 		body := call.EndAnswer(answer)
 		c.Send(http.StatusOK, call.JsonType, body)
 		a.answers.WithLabelValues(string(answer.Certificate.Source)).Observe(time.Since(began).Seconds())
@@ -90,6 +94,7 @@ func (a *handler) parseQuery(c *call.Call, grid func(*call.Params) engine.Grid) 
 	p.Now = c.Now.UnixMilli()
 	req := query.Request{Expr: p.Get("query"), Grid: grid(&p), Options: readOptions(&p, a.defaults)}
 	c.Unconfirmed = p.AllowsUnconfirmed() && req.Cut == "" // An answer at a cut is the same for ever.
+	c.AsksStats = p.Get("stats") != ""
 	timeout := call.Param(&p, "timeout", 0, apiv1.ParseDuration)
 	if timeout == 0 || timeout > a.Timeout {
 		timeout = a.Timeout

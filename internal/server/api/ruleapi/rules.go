@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 
 	"vouch/internal/certificate"
@@ -32,23 +33,18 @@ func listRules(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 		return err
 	}
 	p := c.Params()
-	kind := p.Get("type")
-	bare := p.Get("exclude_alerts") == "true"
-	if kind != "" && kind != "alert" && kind != "record" {
-		p.Reject("type", "it must be alert or record")
-	}
+	filter, bare := readRuleFilter(&p), call.Param(&p, "exclude_alerts", false, strconv.ParseBool)
 	if p.Err != nil {
 		return p.Err
 	}
-	wanted := func(param, v string) bool { return p.Values[param] == nil || slices.Contains(p.Values[param], v) }
+	page, next, err := filter.page(ctx, c.Rules(l), c.ShownName)
+	if err != nil {
+		return err
+	}
 	_, servers := l.Live()
 	groups := []apiv1.RuleGroup{}
 	last := (*rule.Group)(nil)
-	for _, r := range c.Rules(l) {
-		isOtherKind := kind != "" && r.Records != (kind == "record")
-		if isOtherKind || !wanted("rule_name[]", r.Name) || !wanted("rule_group[]", r.Group.Name) || !wanted("file[]", c.ShownName(r.File)) {
-			continue
-		}
+	for _, r := range page {
 		var described apiv1.Rule
 		if r.Records {
 			described = describeRecording(r, l.Now, b.Ruler.Health(r))
@@ -66,7 +62,11 @@ func listRules(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 		g.Rules = append(g.Rules, described)
 		g.Seconds += described.Seconds
 	}
-	return c.SendData(map[string]any{"groups": groups})
+	data := map[string]any{"groups": groups}
+	if next != "" {
+		data["groupNextToken"] = next
+	}
+	return c.SendData(data)
 }
 
 func describeRecording(r *rule.Rule, now int64, h ruler.Health) apiv1.Rule {
