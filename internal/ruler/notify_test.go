@@ -48,6 +48,9 @@ func (stoppedServer) OwnAlerts() []alert.Alert                     { return nil 
 func (d *desk) firstPost() (alerts []notifier.Alert) {
 	posted := make(chan []notifier.Alert, 100)
 	endpoint := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPost { // It keeps no list.
+			return
+		}
 		var alerts []notifier.Alert
 		must(0, json.NewDecoder(r.Body).Decode(&alerts))
 		posted <- alerts
