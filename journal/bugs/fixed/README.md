@@ -53,6 +53,7 @@
 - [A template that doubled a text, or YAML's aliases, exhausted a server's memory](alerts/a-doubled-text-and-aliases-swelled.md)
 - [`vouch drop` overlooked alerts on series that are yet to come](alerts/a-drop-overlooked-series-to-come.md)
 - [A gateway that came and went kept a dead host from paging](alerts/a-flapping-gateway-mutes-a-dead-host.md)
+- [A formatted PrometheusRule was refused, and the rules' filters were ignored](alerts/a-formatted-rule-object-was-refused.md)
 - [After a short gap in all hosts, too high a load was held back for a whole window](alerts/a-gap-held-back-a-load-for-a-window.md)
 - [A sum of gauges against a multiple of the live hosts paged for a dead one](alerts/a-gauge-per-live-host-paged-for-a-dead-one.md)
 - [A page that was held back waited a second `for`](alerts/a-held-page-waited-a-second-for.md)
