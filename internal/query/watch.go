@@ -14,6 +14,7 @@ import (
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/scopes"
 	"vouch/internal/roster/rosterview"
+	"vouch/internal/sched/memory"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
@@ -94,6 +95,20 @@ func (e *Engine) Watch(shards []shard.Reader, expr string) (*Watch, error) {
 func (e *Engine) Shards(ctx context.Context) ([]shard.Reader, error) {
 	return e.shardsFor(ctx, shard.Need{All: true})
 }
+
+// CountShards returns how many the cluster has, and how many of them this server is known to hold. While it knows of none, that is one of one.
+func (e *Engine) CountShards(ctx context.Context) (all, held int) {
+	shards, _ := e.ShardsAtHand(ctx) // An estimate must not fail with the shards.
+	for _, s := range shards {
+		if s != shard.Omitted && !elsewhere(s) {
+			held++
+		}
+	}
+	return max(1, len(shards)), max(1, held)
+}
+
+// Memory is the server's, or 0 if it has no bound.
+func (e *Engine) Memory() memory.Size { return e.cfg.Memory }
 
 // ProducerLabel is the cluster's.
 func (e *Engine) ProducerLabel() string { return e.cfg.ProducerLabel }

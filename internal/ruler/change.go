@@ -24,7 +24,7 @@ func (r *Ruler) PutAll(ctx context.Context, contents map[string][]byte, remove .
 	if err := r.checkTeamsRoom(team.Of(ctx), files, remove); err != nil {
 		return Invalid{err}
 	}
-	return r.edit(ctx, func(*rule.Set) alert.Edit { return alert.Edit{Put: files, Remove: remove} })
+	return r.editWithinRoom(ctx, func(*rule.Set) alert.Edit { return alert.Edit{Put: files, Remove: remove} })
 }
 
 // checkTeamsRoom lets edits that race pass the limit a little.

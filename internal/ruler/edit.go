@@ -91,7 +91,7 @@ func (r *Ruler) reloadFiles(ctx context.Context) error {
 	version := fingerprint(r.cfg.Files, r.Defaults())
 	files, err := readFiles(r.cfg.Files, r.Defaults())
 	if err == nil {
-		err = r.edit(ctx, func(old *rule.Set) alert.Edit { return difference(old, files) })
+		err = r.editWithinRoom(ctx, func(old *rule.Set) alert.Edit { return difference(old, files) })
 	}
 	if err == nil {
 		err = r.noteDisk(ctx, version)
@@ -118,8 +118,18 @@ func difference(old *rule.Set, files map[string]rule.File) alert.Edit {
 	return e
 }
 
-// edit tries until its record is the first edit after the rules that it was checked against.
+// edit is for the cluster's own changes, which must not be refused for lack of memory.
 func (r *Ruler) edit(ctx context.Context, change func(*rule.Set) alert.Edit) error {
+	return r.editIf(ctx, change, func(context.Context, *alert.Ledger, *rule.Set) error { return nil })
+}
+
+// editWithinRoom is for those that bring rules.
+func (r *Ruler) editWithinRoom(ctx context.Context, change func(*rule.Set) alert.Edit) error {
+	return r.editIf(ctx, change, r.checkRoom)
+}
+
+// editIf tries until its record is the first edit after the rules that it was checked against.
+func (r *Ruler) editIf(ctx context.Context, change func(*rule.Set) alert.Edit, fits func(context.Context, *alert.Ledger, *rule.Set) error) error {
 	if doubt := r.cfg.Clock.Doubt(); doubt != nil { // A new rule starts from the time of its record.
 		return fmt.Errorf("the rules were not changed, as this server does not know the time; send the change again: %w", doubt)
 	}
@@ -135,6 +145,8 @@ func (r *Ruler) edit(ctx context.Context, change func(*rule.Set) alert.Edit) err
 		e.Basis = before.Edited()
 		after := e.Against(before.Rules())
 		if err := check(after); err != nil {
+			return err
+		} else if err := fits(ctx, before, after); err != nil {
 			return err
 		}
 		e.Terms = r.changeOf(before, after)

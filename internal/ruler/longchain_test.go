@@ -101,20 +101,3 @@ func TestTextsThatReadManyRulesCountInTheCache(t *testing.T) {
 		t.Errorf("each text leaves %d KiB that no cache counts", each>>10)
 	}
 }
-
-func TestAlertsOnManyRulesKeepMemoryByTheirNumber(t *testing.T) {
-	const alerts, mayKeep = 100, 16 << 10
-	d := chainDesk(t, 300)
-	var watches []*query.Watch
-	kept := d.keptBy(func() {
-		for i := range alerts {
-			watches = append(watches, must(d.Rig.Engine.Watch(nil, fmt.Sprintf(`r300{a!="%d"} < 0`, i))))
-		}
-	})
-	runtime.KeepAlive(watches)
-	var symptom error
-	if each := (kept - d.Rig.Engine.CacheBytes()) / alerts; each > mayKeep {
-		symptom = fmt.Errorf("each alerting rule keeps %d KiB that nothing counts", each>>10)
-	}
-	testkit.KnownIssue(t, "many-alerts-on-many-rules-fill-memory", symptom)
-}

@@ -88,6 +88,7 @@ type Ruler struct {
 	defaults  atomic.Pointer[rule.Defaults]
 	global    atomic.Pointer[config.GlobalConfig]
 	lease     rulesLease
+	weigher   weigher
 	confirmed atomic.Int64              // since opened: when the last record of its own that it has applied was sent
 	sightless atomic.Bool               // the shards could not be read at the last try
 	share     atomic.Pointer[[]*slot]   // the rules that it owns

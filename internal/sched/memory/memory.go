@@ -70,6 +70,9 @@ func (s Size) Work() int64 { return s.heap() / 100 * 16 }
 // Windows is the share of what long windows remember from one step to the next, in all shards together.
 func (s Size) Windows() int64 { return s.heap() / 10 }
 
+// Rules is the share of what alerting and recording rules keep while they are loaded.
+func (s Size) Rules() int64 { return s.heap() / 100 * 30 }
+
 // Exemplars is their share, in all shards together. A query may go through all of it.
 func (s Size) Exemplars() int64 { return min(s.heap()/100, 128<<20) }
 
