@@ -15,6 +15,7 @@
 - [A rule with offsets is asked earlier](alerts/offsets.md): Current. A step waits only for the times that its selectors read.
 - [The outbox: every episode reaches Alertmanager](alerts/outbox.md): Current. Every episode of an alert reaches Alertmanager.
 - [Paging on part of a group](alerts/partial-pages.md): Replaced in part by two-readings. Paging on part of a group, and knowing a deploy from an outage.
+- [Rules get a share of memory, by an estimate](alerts/room-for-rules.md): Current. An edit whose rules would not fit `--memory` is refused before it is written.
 - [Rules in batches](alerts/rules-in-batches.md): Current. What a rule's step costs, in calm and with a region dark.
 - [Deciding alerts by two readings](alerts/two-readings.md): Current. Deciding alerts by values, with the missing hosts gone and carried on.
 

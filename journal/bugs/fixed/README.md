@@ -158,6 +158,7 @@
 - [A rule that waited over 15 minutes for its producers fired and was never sent](alerts/late-rule-never-pages.md)
 - [An alert on the load per live host fired, and stayed, while a target's scrapes failed](alerts/load-per-live-host-stuck-while-scrapes-failed.md)
 - [Time that one shard has lost held back the alerts of hosts in the others](alerts/lost-time-holds-the-alerts-of-other-shards.md)
+- [Many alerting rules on many recording rules fill memory](alerts/many-alerts-on-many-rules-fill-memory.md)
 - [Two wrong clocks of five set the time after a reboot, and so muted every page](alerts/minority-of-clocks-set-the-time.md)
 - [Deleting a rule resolved an alert that another rule still fired](alerts/moving-a-rule-resolved-its-alert.md)
 - [The finished move paged for a host without a name](alerts/moving-pages-for-a-nameless-host.md)

@@ -2,7 +2,7 @@
 
 **How it showed.** A team loaded a chain of 2,500 recording rules, and 2,500 alerting rules that each select differently from its last. With `--memory 1GiB`, the server was at 898 MiB after 40 s.
 
-**Found by.** A developer, on real processes, in looking for [the same mistake](../fixed/recording-rules/a-long-chain-of-rules-fills-memory.md) elsewhere.
+**Found by.** A developer, on real processes, in looking for [the same mistake](../recording-rules/a-long-chain-of-rules-fills-memory.md) elsewhere.
 
 **Cause.** An alerting rule's `Watch` keeps a selector for each of those behind it, and nothing counts them.
 

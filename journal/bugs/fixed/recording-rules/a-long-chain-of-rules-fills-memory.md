@@ -14,6 +14,6 @@ On real processes with 1 GiB, the chain of 5,000 is refused in 1 to 2 s, and the
 
 **What it cost.** A server of 512 MiB refuses a chain of 700 that it has no steps of, and has room for about 500. Once the rules' room is full, each request binds a large rule anew. One that is stopped in that cannot tell what was revised, so the rule's steps are evaluated again.
 
-**What is left.** [Alerting rules](../../open/many-alerts-on-many-rules-fill-memory.md).
+**What is left.** [Alerting rules](../alerts/many-alerts-on-many-rules-fill-memory.md).
 
 **Test.** `TestAChainOfRulesKeepsMemoryByItsLength`, `TestTooLongAChainIsRefusedAndFailsNoRule`, `TestAChainIsNotFollowedAfterItsClientHasLeft` and `TestTextsThatReadManyRulesCountInTheCache`.
