@@ -67,14 +67,18 @@ func (l *link) newsWithNamesakes(posted []*message, now int64) map[string][]*mes
 // droppedOf returns those of one name's new episodes that the Alertmanager lacks.
 func (l *link) droppedOf(ctx context.Context, name string, news []*message) ([]*message, error) {
 	last := news[len(news)-1]
-	held, err := l.to.firingKeys(ctx, l.client, last.labels)
-	if err != nil || held[last.key] {
+	held, err := l.to.firingStarts(ctx, l.client, last.labels)
+	isHeld := func(m *message) bool {
+		_, is := held[m.key]
+		return is
+	}
+	if err != nil || isHeld(last) {
 		return nil, err
 	}
-	held, err = l.to.firingKeys(ctx, l.client, labels.FromStrings(labels.AlertName, name))
+	held, err = l.to.firingStarts(ctx, l.client, labels.FromStrings(labels.AlertName, name))
 	for key := range held {
 		if _, told := l.told[key]; told {
-			return slices.DeleteFunc(news, func(m *message) bool { return held[m.key] }), nil
+			return slices.DeleteFunc(news, isHeld), nil
 		}
 	}
 	return nil, err // A receiver that shows none of the link's alerts may keep no list, have restarted, or change their labels.

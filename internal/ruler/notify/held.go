@@ -53,16 +53,16 @@ func (a *alertmanager) heldAlerts(ctx context.Context, client *http.Client, want
 	return alerts, nil
 }
 
-// firingKeys returns the keys of those that fire.
-func (a *alertmanager) firingKeys(ctx context.Context, client *http.Client, wanted labels.Labels) (map[string]bool, error) {
+// firingStarts returns the starts of those that fire, by their keys.
+func (a *alertmanager) firingStarts(ctx context.Context, client *http.Client, wanted labels.Labels) (map[string]time.Time, error) {
 	held, err := a.heldAlerts(ctx, client, wanted)
-	keys := map[string]bool{}
+	starts := map[string]time.Time{}
 	for _, each := range held {
 		if each.EndsAt.After(time.Now()) {
-			keys[keyOf(each.Labels)] = true
+			starts[keyOf(each.Labels)] = each.StartsAt
 		}
 	}
-	return keys, err
+	return starts, err
 }
 
 type heldAlert struct {

@@ -80,12 +80,17 @@ func (l *link) askOfEndings(ctx context.Context, late []*message) {
 	if len(late) == 0 {
 		return
 	}
-	fires, err := l.to.firingKeys(ctx, l.client, l.to.keptLabels())
+	starts, err := l.to.firingStarts(ctx, l.client, l.to.keptLabels())
 	if l.heardOver == nil {
 		l.heardOver = map[string]bool{}
 	}
 	for _, m := range late {
-		l.heardOver[m.key] = err == nil && !fires[m.key]
+		start, fires := starts[m.key]
+		l.heardOver[m.key] = err == nil && !fires
+		// Another server has sent an episode that this one's ledger lacks yet, and the old end would replace that.
+		if isOvertaken := fires && start.UnixMilli() > m.episode.EndedAt; isOvertaken {
+			l.told[m.key] = word{message: m, answeredAt: time.Now(), settled: true, refusals: l.told[m.key].refusals}
+		}
 	}
 }
 

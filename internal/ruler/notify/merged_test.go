@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"vouch/internal/ruler/alert"
 )
 
 // sleepThrough has the notifying server stand still, while another takes over. It wakes with what it had told.
@@ -65,4 +67,26 @@ func TestAnEpisodePagesIfAnOutageEndsJustBeforeIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// On a busy machine the woken server's ledger is current, and yet a moment behind the other's.
+func TestAServerThatWakesBehindDoesNotEndTheEpisodeThatAnotherHasJustSent(t *testing.T) {
+	inWorld(t, func(w *world) {
+		a := w.start("a")
+		w.start("b")
+		w.firing = during(10, 30, 60)
+		w.until(20)
+		a.cutOff()
+		w.until(59)
+		behind := w.ledger.Clone()
+		behind.Apply(behind.Position+1, time.Now().UnixMilli(), &alert.Record{Server: "a", Able: true, Notifies: true})
+		w.until(60)
+		w.change(func() { a.stale = behind })
+		a.Wake()
+		time.Sleep(500 * time.Millisecond)
+		w.change(func() { a.stale = nil })
+		a.Wake()
+		w.expectFiring(70, "60")
+		w.expect("am", "A", "fires 10, ends 30, fires 60")
+	})
 }
