@@ -2,7 +2,6 @@ package receive
 
 import (
 	"hash/maphash"
-	"iter"
 	"slices"
 	"strings"
 
@@ -25,28 +24,6 @@ type otlpPoint interface {
 	Attributes() pcommon.Map
 	Timestamp() pcommon.Timestamp
 	SetStartTimestamp(pcommon.Timestamp)
-}
-
-func pointsOf(m pmetric.Metric) iter.Seq[otlpPoint] {
-	switch m.Type() {
-	case pmetric.MetricTypeGauge:
-		return asPoints(m.Gauge().DataPoints().All())
-	case pmetric.MetricTypeSum:
-		return asPoints(m.Sum().DataPoints().All())
-	case pmetric.MetricTypeHistogram:
-		return asPoints(m.Histogram().DataPoints().All())
-	case pmetric.MetricTypeExponentialHistogram:
-		return asPoints(m.ExponentialHistogram().DataPoints().All())
-	case pmetric.MetricTypeSummary:
-		return asPoints(m.Summary().DataPoints().All())
-	}
-	return func(func(otlpPoint) bool) {}
-}
-
-func asPoints[P otlpPoint](all iter.Seq2[int, P]) iter.Seq[otlpPoint] {
-	return func(yield func(otlpPoint) bool) {
-		all(func(_ int, point P) bool { return yield(point) })
-	}
 }
 
 // hashOf is the same in whatever order the attributes come.

@@ -39,11 +39,12 @@ func FuzzAnyDocumentLoadsAsItDoesAlone(f *testing.F) {
 		oneOf := func(options ...string) string { return options[rng.IntN(len(options))] }
 		indented := func(text, by string) string { return by + strings.ReplaceAll(text, "\n", "\n"+by) }
 		block := func(words ...string) string {
-			text := oneOf("|2", "|2-", "|2+", ">2", ">2-") + oneOf("", " # why")
+			var text strings.Builder
+			text.WriteString(oneOf("|2", "|2-", "|2+", ">2", ">2-") + oneOf("", " # why"))
 			for _, word := range words {
-				text += oneOf("", "", "\n") + "\n  " + oneOf("", "", "  ", "\t") + word + oneOf("", " ")
+				text.WriteString(oneOf("", "", "\n") + "\n  " + oneOf("", "", "  ", "\t") + word + oneOf("", " "))
 			}
-			return text
+			return text.String()
 		}
 		for range 100 {
 			plain := "groups:\n- name: g\n  rules:\n  # about it\n  - alert: A\n" + indented("expr: "+block("sum(x)", ">", "1")+"\nannotations:\n"+
