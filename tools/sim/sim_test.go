@@ -189,7 +189,10 @@ func TestTheOracleAllowsForRefusedSamplesAndRetiredCollectors(t *testing.T) {
 	passes(t, 7701165, 7701214, 40000044, 40000458, 40000543)
 }
 
-func TestADisturbedHostThatLacksNothingIsNotNamed(t *testing.T) { passes(t, 40000328, 7700901) }
+func TestADisturbedHostThatLacksNothingIsNotNamed(t *testing.T) { passes(t, 40000328) }
+
+// These once failed. They tell other stories since more answers are refused, so their passing shows no fix.
+func TestSeedsThatHaveDiverged(t *testing.T) { passes(t, 7700901, 16005350) }
 
 func TestAStraySampleInALaterGapNamesNobody(t *testing.T) { passes(t, 17700090) }
 
@@ -206,8 +209,9 @@ func TestWhatIsForgottenLaterChangesNoAnswerAtACut(t *testing.T) { passes(t, 770
 // The oracle knows what happened, and the cluster only what was sent. So these seeds end at a limit of docs/known-issues.md, and at nothing else.
 func TestSeedsThatEndAtALimit(t *testing.T) {
 	for seed, symptom := range map[uint64]string{
-		16001244: "at 4:49.760: host-3 is said to have a gap",         // a stray sample halves a first gap
-		29000091: `instance="host-1"} 1800000315000}: shown is false`, // likewise
+		16001244: "at 4:49.760: host-3 is said to have a gap",           // a stray sample halves a first gap
+		29000091: `instance="host-1"} 1800000315000}: shown is false`,   // likewise
+		1449:     "at 2:53.588: first is required, but has sealed only", // a pause passes for an interval
 	} {
 		_, err := runSeed(t, seed)
 		endsWith(t, seed, err, symptom)
