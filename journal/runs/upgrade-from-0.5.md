@@ -38,6 +38,6 @@ What 0.5 changes itself after a restart is left out: 4 of 52,910 answers. Of the
 
 **After a kill, 5 of 400 hosts lacked scrapes that they had shown.** That was the upgrade to 0.5, and we did not run it again. We saw the same symptom here in six hosts, and it was the watermark: a late host holds it back for some seconds after a restart, and the samples then showed.
 
-**A restore from a backup of `7b64f192` named healthy hosts long before that backup.** We restored ten backups of that version and of 0.5. It showed once, on a busy machine: one collector's host was `absent` for about a second, in answers about every time.
+**A restore from a backup of `7b64f192` named healthy hosts long before that backup.** We restored eleven backups of that version and of 0.5; one run ended early, since its watermark was still behind the backup. It showed once, on a busy machine: one collector's host was `absent` for about a second, in answers about every time.
 With 80 hosts, the last delivery came 8 to 11 s after the first when shards had to be converted, and 2.6 s after it when not. A collector's retries back off to 6 s while a shard waits for its conversion, and a host is overdue after 10 s. That is the likely cause, and is not proved.
 The same run had 11 pairs with a `gap` one step before the failover at which the old version had named some. That was not traced.
