@@ -282,7 +282,8 @@ func (a *attempt) certify() *refusal.Error {
 // they are complete. The watermark must then be no later, since it vouches for everybody who is not named.
 func (a *attempt) spareLater() int64 {
 	isRule := a.inReading() || a.nested || a.req.rule != nil // Those go on from the watermark to their next steps.
-	if a.evidence.Missing == 0 || isRule {
+	isAboutPresent := a.evidence.Watermark < a.req.Grid.End  // Even a host whose clock has run ahead is missing from that.
+	if a.evidence.Missing == 0 || isRule || isAboutPresent {
 		return batch.Forever
 	}
 	whole := a.completeness.EndAt(max(1, a.req.Grid.End, a.reads(a.req.Grid).To))
