@@ -25,6 +25,13 @@ type arrears struct {
 // listening returns the time from which the lane's timers count at the earliest.
 func (l *Lane) listening() int64 { return max(l.LastHeldUp(), l.arrears.gained) }
 
+// wasPushedOnce is for a series whose only sample has come since the cluster last stood in the way, so that its queue is moving.
+// If that brings no second while the rest of the backlog leaves its next turn behind, the sender's arrears no longer excuse it.
+func (v *review) wasPushedOnce(s *series, due int64) bool {
+	cameSince := s.gaps[0] == 0 && s.remoteWritten() && s.heardAt() >= v.LastHeldUp()
+	return cameSince && v.newest > due+v.overdue && v.now > s.heardAt()+v.overdue/2
+}
+
 // LastHeldUp is when the cluster last stood in the lane's way.
 func (l *Lane) LastHeldUp() int64 { return max(l.Listening, l.arrears.heldUp) }
 

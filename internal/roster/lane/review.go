@@ -58,7 +58,7 @@ func (v *review) timeliness(s *series, due int64, live bool) (timely, late bool)
 		}
 		return timely, !timely
 	}
-	if v.Through < due+v.overdue+v.Wait { // Else the rest of its producer has long got through.
+	if v.Through < due+v.overdue+v.Wait && !v.wasPushedOnce(s, due) { // Else the rest of its producer has long got through.
 		due = max(due, v.listening())
 	}
 	return v.now < due+v.overdue*3/4, v.now > due+v.overdue
