@@ -13,6 +13,30 @@ var Families = []Family{
 	{"single", []string{
 		"{pusher|replica}:[ofdrlgeu][ofdrlgeu][ofdrlge]{|,lag=25|,uplag=4|,uplag=-4} {|count=1}",
 	}},
+	{"calm", []string{
+		"replica:oooo,every=15 replica:oooo,every=15,phase={0|1|3|5|7|9|11|14} counter=1 {|count=1} wide=4 {|spread=5}",
+		"replica:oooo,every=60 replica:oooo,every=60,phase={0|5|20|29|31|45|55} counter=1 {|count=1} wide=4 {|spread=5}",
+	}},
+	{"rollouts", []string{
+		"replica:o{d|dd|ddd}oooooo,every=15 replica:oooooo{d|dd|ddd}o,every=15,phase={0|1|3|5|7|9|11|14} counter=1 count=1 wide=4 spread=5",
+		"replica:o{d|dd}oooo,every=60 replica:oooo{d|dd}o,every=60,phase={0|5|20|29|31|45|55} counter=1 count=1 wide=4 spread=5",
+	}},
+	{"crashes", []string{
+		"replica:o[opq]d,every=15 replica:oooo,every=15,phase={0|1|3|5|7|9|11|14} counter=1 count=1 wide=4 spread=5",
+		"replica:o[opq]d,every=60 replica:oooo,every=60,phase={0|5|20|29|31|45|55} counter=1 count=1 wide=4 spread=5",
+	}},
+	{"blips", []string{
+		"replica:o{f|ff|fff}o,every=15 replica:oooo,every=15,phase={0|1|3|5|7|9|11|14} counter=1 count=1 wide=4 spread=5",
+		"replica:o{f|ff|fff}o,every=60 replica:oooo,every=60,phase={0|5|20|29|31|45|55} counter=1 count=1 wide=4 spread=5",
+	}},
+	{"restarts", []string{
+		"replica:o[of]oo,every=15 replica:o[of]oo,every=15,phase={1|3|5|7|9|11|14} counter=1 count=1 wide=4 spread=5 reset={121|126|134}",
+	}},
+	{"cuts", []string{
+		"replica:oooooooo,every=15,stall={0|20|35|50|65},later={0|15|30} replica:oooooooo,every=15,phase={2|6|8|13},stall={0|20|35|50|65},later={0|15|30} wide=2 {|counter=1}",
+		"replica:oooooo,every=60,stall={0|70|130|190},later={0|60} replica:oooooo,every=60,phase={10|35|50},stall={0|70|130|190},later={0|60}",
+		"replica:oooooooo,every=15,stall={35|50|65} replica:o[of][of][of][of]o,every=15,phase={2|6|13}",
+	}},
 	{"pair", []string{
 		"replica:[ofdrlg][ofdrlg]{|,lag=25} replica:[ofdrlg][ofdrlg],phase=[37]",
 		"replica:[ofdrlg][ofdrlg] replica:[ofdrlg][ofdrlg],phase=[37],lag=25",

@@ -47,7 +47,7 @@ func TestACollectorThatIsCutOffIsNotWaitedForLikeOneThatWasStopped(t *testing.T)
 }
 
 func TestALateReplicaIsWaitedForUntilAllItsQueuesAreBack(t *testing.T) {
-	enumerate(t, Family{Patterns: []string{"{replica|pusher}:do,{lag=45|uplag=-25} {collector|replica}:ee,phase=3 wide=3 spread=5 count=1"}}.Names(), false)
+	enumerate(t, Family{Patterns: []string{"{replica|pusher}:do,{lag=45|uplag=-25} {collector|replica}:ee,phase=3 wide=3 spread=5 count=1"}}.Names(), check.NamedCovered)
 }
 
 func TestASeriesThatOneSenderEndsIsNamedWhileTheOtherBeginsItAnew(t *testing.T) {
@@ -67,11 +67,11 @@ func TestASeriesThatEndsInAnOutageOfABacklogIsNotNamed(t *testing.T) {
 }
 
 func TestAPushgatewayThatReturnsIsNamedAsSoonAsItCannotBeEmpty(t *testing.T) {
-	enumerate(t, Family{Patterns: []string{"pusher:rr[of],uplag={4|-4} wide=2 count=1 via=1"}}.Names(), false)
+	enumerate(t, Family{Patterns: []string{"pusher:rr[of],uplag={4|-4} wide=2 count=1 via=1"}}.Names(), check.NamedCovered)
 }
 
 func TestAFailingPushgatewayThatAPairHasRemovedIsNamedNoMore(t *testing.T) {
-	enumerate(t, Family{Patterns: []string{"replica:{fr|ffr},lag={15|25} replica:{fr|or|ffr},phase=[37] via=1 count=1"}}.Names(), false)
+	enumerate(t, Family{Patterns: []string{"replica:{fr|ffr},lag={15|25} replica:{fr|or|ffr},phase=[37] via=1 count=1"}}.Names(), check.NamedCovered)
 }
 
 func TestAHostIsNotNamedForAReplicaThatIsFarBehind(t *testing.T) {
@@ -83,7 +83,7 @@ func TestAHostIsNotNamedForAReplicaThatIsFarBehind(t *testing.T) {
 }
 
 func TestAnswersWaitForAReplicaWhoseUpIsFarAheadOfItsSeries(t *testing.T) {
-	enumerate(t, Family{Patterns: []string{"{replica|pusher}:oo,uplag=-25 collector:{or|oro},phase=[79] wide=3 spread=5"}}.Names(), false)
+	enumerate(t, Family{Patterns: []string{"{replica|pusher}:oo,uplag=-25 collector:{or|oro},phase=[79] wide=3 spread=5"}}.Names(), check.NamedCovered)
 }
 
 // failsOnlyAs plays a world that shows a known issue.

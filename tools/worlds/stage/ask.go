@@ -66,6 +66,9 @@ func (s *stage) askHistory() {
 			r.Windows = append(r.Windows, world.Window{From: t - 4*longest, To: t, Clean: caveat(a, err) == ""})
 		}
 	}
+	if len(s.Senders) > 1 {
+		s.askLiveAgain()
+	}
 	for i := range s.cuts {
 		s.readAgain(i)
 	}
@@ -78,6 +81,25 @@ func (s *stage) askHistory() {
 	a, err = s.ask(s.selector("", names, `__sender__!=""`)+"[1h]", s.Horizon(), "")
 	s.must(err)
 	r.Lanes = s.samplesBySender(a)
+}
+
+// askLiveAgain asks about each time for which a clean answer was given.
+func (s *stage) askLiveAgain() {
+	type question struct {
+		metric string
+		at     int
+	}
+	answers := map[question][]world.Sample{}
+	for _, a := range s.record.History {
+		answers[question{a.Metric, a.At}] = a.Samples
+	}
+	for i, a := range s.record.Live {
+		q := question{a.Metric, a.At}
+		if _, asked := answers[q]; !asked && a.Caveat == "" {
+			answers[q] = s.instant(a.Metric, a.At).Samples
+		}
+		s.record.Live[i].Finally = answers[q]
+	}
 }
 
 // readAgain repeats one of the record's reads at its cut, unless that may have expired.

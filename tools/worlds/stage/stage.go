@@ -48,10 +48,11 @@ func (s *stage) play() {
 	gateway := s.newGateway()
 	var players []player
 	for i, sender := range s.Senders {
-		switch sender.Kind {
-		case world.Collector:
+		switch {
+		case s.Only != 0 && s.Only != i+1:
+		case sender.Kind == world.Collector:
 			players = append(players, s.collector(i))
-		case world.Import:
+		case sender.Kind == world.Import:
 			players = append(players, s.importer(i))
 		default:
 			players = append(players, s.pusher(i, gateway))

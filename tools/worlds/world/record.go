@@ -29,6 +29,7 @@ type Answer struct {
 	At      int      // the time that it is about, which the watermark may have moved back
 	Samples []Sample // with the time At
 	Caveat  string   // who is named or why it was refused, or "" if it is clean
+	Finally []Sample // of a clean answer about the present: those of the same question at the end
 }
 
 // A Window says whether a query for the samples after From, and up to To, is clean.

@@ -62,9 +62,9 @@ func (w World) Metric() string {
 	return "x"
 }
 
-// page returns what a sender reads from the target at a turn.
+// Page returns what a sender reads from the target at a turn.
 // The values rise with time until the reset, and no two scrapes have the same.
-func (w World) page(sender int, turn Turn) (page []Sample) {
+func (w World) Page(sender int, turn Turn) (page []Sample) {
 	if !turn.Act.Succeeds() || turn.T < w.From || w.Until != 0 && turn.T >= w.Until {
 		return nil
 	}
@@ -86,7 +86,7 @@ func (w World) page(sender int, turn Turn) (page []Sample) {
 
 // Scrape returns the page, followed by the samples that the scraper adds.
 func (w World) Scrape(sender int, turn Turn) []Sample {
-	page := w.page(sender, turn)
+	page := w.Page(sender, turn)
 	up := Sample{Series{Metric: Up, Relabelled: turn.Act.Relabels()}, turn.T, 0}
 	if turn.Act.Succeeds() {
 		up.V = 1

@@ -103,6 +103,7 @@ type World struct {
 	Beside  int // if not 0, the first sender also pushes a healthy target of the same instance, which differs by one of Neighbours
 	Tail    int // how much longer than usual the world goes on
 
+	Only    int // if not 0, only the sender with this number is heard, counting from 1
 	Repeat  int // if not 0, every request is sent again this much later
 	Restart int // if not 0, the servers restart from a checkpoint whenever the time is a multiple of this
 	Backup  int // a backup is made at this time,
@@ -130,7 +131,7 @@ func (s *Sender) settings() map[string]*int {
 func (w *World) settings() map[string]*int {
 	return map[string]*int{
 		"wide": &w.Wide, "from": &w.From, "until": &w.Until, "spread": &w.Spread, "count": &w.Count, "counter": &w.Counter, "reset": &w.Reset, "via": &w.Via, "tail": &w.Tail, "beside": &w.Beside,
-		"repeat": &w.Repeat, "restart": &w.Restart, "backup": &w.Backup, "restore": &w.Restore, "planned": &w.Planned, "again": &w.Again, "delete": &w.Delete, "upto": &w.UpTo,
+		"only": &w.Only, "repeat": &w.Repeat, "restart": &w.Restart, "backup": &w.Backup, "restore": &w.Restore, "planned": &w.Planned, "again": &w.Again, "delete": &w.Delete, "upto": &w.UpTo,
 	}
 }
 
