@@ -65,6 +65,25 @@ var Families = []Family{
 		"{pusher|collector}:[ofdrlge][ofdrlge][ofdr] beside=[123] {|count=1}",
 		"replica:[ofdrl][ofdrl] replica:[ofdrl][ofdrl],phase=[37] beside=[123]",
 	}},
+	{"jobs", []string{
+		"replica:[ofdrle][ofdrl][od]{|,lag=25} replica:[ofdrle][ofdrl]o,phase=[37] beside=[123] both=1 {|count=1}",
+	}},
+	{"minute", []string{
+		"replica:[ofdrl][ofdre][ofd],every=60{|,lag=25|,lag=70|,uplag=4} replica:[ofdrl][ofdre][od],every=60,phase={5|20|31|55}{|,lag=25} wide=2 {|count=1 spread=5}",
+	}},
+	{"rules", []string{
+		"replica:[odeu][odeu][odr]{|,lag=25} replica:[odeu][odeu][ode],phase=[037]{|,lag=25} noup=1 wide=[23] {|spread=5|counter=1}",
+	}},
+	{"dated", []string{
+		"replica:[ofdu][ofdu][ofd][od]{|,lag=25|,uplag=4} replica:[ofdu][ofd][od]o,phase=[37]{|,lag=25} dated=1 wide=3 counter=1 {|count=1} {|spread=5}",
+	}},
+	{"pauses", []string{
+		"replica:[ofd][ofdp][ofd]ddd{|,lag=25|,stall=25} replica:[ofd][of]oooo,phase=[37]{|,lag=25} wide=2 {|count=1 spread=5} {pause=3 cycle=7|pause=3 cycle=15|pause=8 cycle=20|pause=25 cycle=100}",
+		"replica:[ofd][ofd][of]ooo{|,stall=25} replica:[ofd][ofd]oooo,phase=[37] counter=1 {pause=3 cycle=7|pause=3 cycle=15|pause=8 cycle=20|pause=25 cycle=100}",
+	}},
+	{"checkpoints", []string{
+		"replica:[ofdrep][ofdrl]{|,lag=25|,stall=25} replica:[ofdre][ofdrl],phase=[37]{|,lag=25} wide=3 spread=5 {|count=1} {|counter=1 reset=75} restart={2|3}",
+	}},
 	{"intervals", []string{
 		"replica:[od][ofd],then={5|20|30} replica:[od][ofd],phase=[37]{|,then=5|,then=20|,then=30}{|,lag=25}",
 		"replica:[od][od][od],every=30{|,then=5|,then=10|,then=5,keeps=2} replica:o,every=30,phase={3|14|26},then={5|10}{|,keeps=1}{|,lag=25}",
@@ -94,6 +113,7 @@ var Families = []Family{
 	}},
 	{"imports", []string{
 		"import:[ofdrl][ofdrl][ofr],lag={0|30} {replica|pusher|collector}:[ofdr][ofdl][ol],phase=[37]{|,joins=1}{|,every=5}",
+		"import:[ofd][ofd]o,phase=[05] replica:[ofd][ofd]o,phase=3{|,joins=1} replica:[ofd][ofd][od],phase=7{|,joins=1} {|counter=1}",
 	}},
 	{"counters", []string{
 		"replica:[ofdr][ofd]{|,slow=8|,lag=25} replica:[ofd][od],phase=[37]{|,slow=8|,skew=20|,skew=50|,skew=-20} counter=1 {|reset=55|reset=68|reset=75|reset=85}",

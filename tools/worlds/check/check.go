@@ -80,16 +80,23 @@ func Judge(w world.World, r *world.Record, alone func(sender int) *world.Record)
 		return o.failures
 	}
 	o.whole = o.wholeScrapes()
-	for _, a := range slices.Concat(r.History, r.Live) {
-		o.answer(a)
-	}
 	o.caution()
 	o.lanes()
 	o.published()
-	o.windows()
+	o.neighbours()
 	o.reads()
 	if len(w.Senders) > 1 {
 		o.cleanAnswersStay()
+	}
+	if w.Dated == 1 {
+		o.datedAnswers()
+		return o.failures
+	}
+	for _, a := range slices.Concat(r.History, r.Live) {
+		o.answer(a)
+	}
+	o.windows()
+	if len(w.Senders) > 1 {
 		o.eachScrapeIsOneSenders()
 		o.backlogsFill()
 		o.takeoversAreQuick()

@@ -197,13 +197,17 @@ func (o *oracle) caution() {
 		return o.everyAct(sender, world.OK, world.Fails, world.Down, world.Removed, world.Unsent, world.PageUnsent, world.UpUnsent)
 	})
 	inOrder := o.readsInOrder()
+	// A host whose senders have all fallen silent is named in every answer, since a backlog may be for any time.
+	goesOn := slices.ContainsFunc(o.Senders, func(s world.Sender) bool {
+		return s.Kind != world.Import && world.Act(s.Script[len(s.Script)-1]).Scrapes()
+	})
 	gone := o.everySender(o.saidGoodbye)
 	for _, a := range o.History {
 		switch {
 		case a.Caveat == "":
 		case whole && agreed && inOrder:
 			o.fail(NamedWhole, "%s at %d: %s", a.Metric, a.At, a.Caveat)
-		case agreed && inOrder && o.someSender(func(sender int) bool { return o.covers(sender, a.At) }):
+		case goesOn && agreed && inOrder && o.someSender(func(sender int) bool { return o.covers(sender, a.At) }):
 			o.fail(NamedCovered, "%s at %d: %s", a.Metric, a.At, a.Caveat)
 		case gone && a.At > o.Settled()+2*o.longest:
 			o.fail(NamedGone, "%s at %d: %s", a.Metric, a.At, a.Caveat)

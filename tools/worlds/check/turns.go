@@ -18,7 +18,7 @@ func (o *oracle) wholeScrapes() (whole []scrape) {
 		for _, turn := range turns {
 			samples := o.Scrape(sender, turn)
 			lost := slices.ContainsFunc(samples, func(s world.Sample) bool { return !o.saved(sender, s, o.End()) })
-			if !turn.Act.Succeeds() || lost || !samples[0].Series.Exposed() {
+			if lost || len(o.Page(sender, turn)) == 0 {
 				continue
 			}
 			arrived := 0

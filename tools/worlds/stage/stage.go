@@ -58,12 +58,17 @@ func (s *stage) play() {
 			players = append(players, s.pusher(i, gateway))
 		}
 	}
-	if s.Beside != 0 {
-		players = append(players, s.neighbour(gateway))
+	for i := range s.Senders {
+		if s.Beside != 0 && (i == 0 || s.Both == 1) && (s.Only == 0 || s.Only == i+1) {
+			players = append(players, s.neighbour(i, gateway))
+		}
 	}
 	for now, end := 1, s.End(); now <= end; now++ {
 		time.Sleep(time.Second)
 		synctest.Wait()
+		if s.IsPaused(now) {
+			continue
+		}
 		s.cluster.tick(now)
 		for _, play := range players {
 			play(now)

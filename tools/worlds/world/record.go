@@ -11,8 +11,9 @@ type Record struct {
 
 	Crash string // a panic or an unexpected error, after which nothing was recorded
 
-	Published []Sample            // what a plain selector has at the end, by time
-	Lanes     map[string][]Sample // what each value of __sender__ has
+	Published  []Sample            // what a plain selector has at the end, by time
+	Neighbours []Sample            // and of the target beside this one
+	Lanes      map[string][]Sample // what each value of __sender__ has
 }
 
 // A Delivery is a request that has reached the cluster.
