@@ -48,7 +48,7 @@ func (p *Producer) dropSplice() {
 	p.Shared = false
 	p.senders = []*sender{only}
 	only.number = 0
-	only.within = 0
+	p.listLanes()
 	only.spare = false
 	only.hidden = nil
 }
@@ -59,7 +59,7 @@ func (r *Roster) startSplice(p *Producer) {
 		p.splice = publish.New(spliceSource{r, p}, 0, p.columns.size, &r.rivals)
 		return
 	}
-	p.splice = publish.Resume(spliceSource{r, p}, 0, p.columns.size, &r.rivals, p.past.schedule)
+	p.splice = publish.Resume(spliceSource{r, p}, 0, p.columns.size, &r.rivals, p.past.schedule, p.past.through)
 	p.past = nil
 }
 

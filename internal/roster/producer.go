@@ -60,6 +60,7 @@ type Producer struct {
 	// The rest follows from the above, or is not in checkpoints.
 	override     int // where in the roster's overrides its times come from
 	tenants      tenants
+	numbered     []publish.Lane // those of Lanes
 	bytes        int            // see labelBytes
 	charged      hostload.Usage // to its host; see account
 	missingUntil int64          // the end of the last of its absences
@@ -171,10 +172,8 @@ func (r *Roster) tidy(p *Producer) {
 	}
 	p.settleExcuses(r.clock - cutLife.Milliseconds())
 	p.settleAbsences(r.clock - cutLife.Milliseconds())
-	if p.splice != nil {
-		r.nameUnpublished(p, p.splice.CloseEnded(nil))
-	}
 	r.settleUnshown(p, r.clock-cutLife.Milliseconds())
+	r.settleTerms(p)
 	r.forget(p)
 	pauses := p.seriesPauses()
 	for s := range p.lanes {

@@ -58,6 +58,7 @@ type Roster struct {
 	rivals       publish.Rivals
 	log          lane.Log      // see tellLanes
 	held         []batch.Batch // see convert.go
+	converted    bool          // likewise
 
 	store    Store
 	rows     RowStore // the same, if it is one

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 
-	"vouch/internal/roster/absence"
 	"vouch/internal/roster/evidence"
 	"vouch/internal/roster/lane"
 	"vouch/internal/roster/rosterview"
@@ -29,10 +28,6 @@ func (r *Roster) judge(p *Producer) {
 		return
 	}
 	if r.keepsWaiting(p) {
-		if p.splice != nil && p.splice.Due() <= r.clock {
-			r.change.mayWait = true
-			r.conclude(p)
-		}
 		return
 	} else if p.postponed != nil {
 		r.conclude(p)
@@ -109,12 +104,8 @@ func (r *Roster) conclude(p *Producer) {
 	r.rest(p)
 }
 
-func (r *Roster) decideAndNote(p *Producer) {
-	sofar := r.change.published
-	r.decide(p)
-	if r.change.published > sofar && p.Shared { // The verdict goes by who has published, too.
-		p.Changed = true
-	}
+func (r *Roster) decideAndNote(p *Producer, turns bool) {
+	r.decide(p, turns)
 	r.showElsewhere(p)
 	r.record(p)
 }
@@ -139,7 +130,7 @@ func (r *Roster) addUpLanes(p *Producer) {
 			r.review(p, s, false)
 		}
 	}
-	r.decideAndNote(p)
+	r.decideAndNote(p, true)
 	if live && p.state != Live {
 		r.change.revises = true
 		p.Arrived = min(p.Arrived, r.clock-1)
@@ -203,7 +194,8 @@ func (p *Producer) moveSeal() {
 		p.untimed = p.untimed && g.Untimed
 	}
 	if p.splice != nil {
-		complete = min(complete, p.splice.Hold(), p.beforeOpenTurn(), p.beforeStandIn())
+		hold, lateHold := p.splice.Hold()
+		complete, p.lateSeal = min(complete, hold), min(p.lateSeal, lateHold)
 	}
 	if complete != batch.Forever {
 		p.complete = complete
@@ -214,57 +206,9 @@ func (p *Producer) moveSeal() {
 	// No answer has covered the future, so that part of a seal can be taken back when a pusher
 	// turns out to be quicker than its first gap suggested.
 	p.seal = max(min(p.seal, p.Clock), p.complete)
-}
-
-// longestHold bounds how far a silent sender keeps the seal back. Every answer is older by as much.
-const longestHold = 30_000
-
-// beforeOpenTurn is just short of a turn that a silent leader has missed, and that its standby has yet to supply, or else batch.Forever.
-// The leader's backlog would still be published there, so the standby's later turn cannot vouch for it.
-func (p *Producer) beforeOpenTurn() int64 {
-	before := batch.Forever
-	for leader := range p.lanes {
-		own := leader.Progress()
-		if own.State != lane.Absent || own.Open == 0 || own.Interval == 0 || leader.published != own.Newest {
-			continue
-		}
-		missed := absence.ShortOf(own.Newest, own.Interval)
-		standsBy, supplied := false, false
-		for other := range p.lanes {
-			g := other.Progress()
-			if p.splice.AreRivals(leader.number, other.number) {
-				// Once the standby is overdue too, the host is named. Any third sender would otherwise keep all answers waiting.
-				awaited := p.state != Live || g.State == lane.Live && min(g.Complete, g.LateSeal) <= missed+longestHold
-				standsBy = standsBy || awaited && g.Open > 0 && g.Newest > own.Newest && g.Newest+g.Interval <= missed+longestHold
-				supplied = supplied || g.Newest > missed || other.published > leader.published
-			}
-		}
-		if standsBy && !supplied {
-			before = min(before, missed)
-		}
+	if p.splice != nil {
+		p.splice.Sealed(p.complete, p.lateSeal)
 	}
-	return before
-}
-
-// beforeStandIn is just short of a silent replica's turn that would be published if the other missed its next, or else batch.Forever.
-// It would hold the seal there if it were heard, and its backlog may yet come before the other's turn does.
-func (p *Producer) beforeStandIn() int64 {
-	before := batch.Forever
-	for standby := range p.lanes {
-		own := standby.Progress()
-		if !isReplica(standby) || own.State != lane.Absent || own.Open == 0 || own.Interval == 0 || own.Interval/2 > longestHold {
-			continue
-		}
-		for leader := range p.lanes {
-			g := leader.Progress()
-			isDue := g.State == lane.Live && own.Newest < g.Newest && g.Complete < g.Newest+own.Interval
-			if isDue && isReplica(leader) && p.splice.AreRivals(leader.number, standby.number) {
-				supplied := (g.Newest + own.Interval/2 - own.Newest) / own.Interval // of the standby's turns since its last
-				before = min(before, absence.ShortOf(own.Newest+supplied*own.Interval, own.Interval))
-			}
-		}
-	}
-	return before
 }
 
 // sealRetired has the producer retire with the last of its lanes.
@@ -285,24 +229,15 @@ func (p *Producer) sealRetired() {
 	p.seal = max(p.seal, p.Through)
 }
 
-// isSpare reports whether answers need not wait for a sender, since another has all of its series and has lacked nothing that this
-// one has yet to send. That is so for a standby that is much later than the other. To wait for such a
-// one would make every answer older, only to spare a failover its revision.
+// isSpare reports whether answers need not wait for a sender, since it is a standby that is much later than another.
+// To wait for such a one would make every answer older, only to spare its own samples a revision.
 func (p *Producer) isSpare(s *sender) bool {
 	const muchLater = 10_000
-	if s.within == 0 {
-		return false
-	}
 	own := s.Progress()
-	leads := s.published > own.Newest-3*own.Interval || s.published == own.Newest
-	if leads || min(own.Complete, own.LateSeal) < s.reliedOn {
-		return false
-	}
 	for other := range p.lanes {
 		theirs := other.Progress()
-		slow := max(own.Delay, own.LateDelay) > theirs.Delay+muchLater
-		if s.within>>other.number&1 != 0 && slow && !theirs.Young {
-			return true
+		if theirs.State == lane.Live && !theirs.Young && max(own.Delay, own.LateDelay) > max(theirs.Delay, theirs.LateDelay)+muchLater {
+			return p.splice.StandsBy(s.number)
 		}
 	}
 	return false

@@ -437,8 +437,6 @@ func (l *Lane) slowedOf(i int32) absence.Extent {
 // addCount has a series' count speak in its standing.
 func (l *Lane) addCount(standing *publish.Standing, i int32) {
 	if c := l.storedCount(i); c != nil && c.Speaks() {
-		complete, due := l.expectOf(i)
-		standing.Count = publish.Count{Complete: complete, Due: due, LastGap: c.LastGap()}
 		standing.Interval = c.Interval()
 		standing.Slowing = false
 		standing.Dated = true

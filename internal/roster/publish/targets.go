@@ -1,104 +1,336 @@
 package publish
 
-import "slices"
+import (
+	"slices"
 
-// A group may have the series of several targets, as when the pairs of two regions have the same replica names and one instance.
-// Two targets that one lane has had at the same time are not each other under new labels, so neither's series keep out the other's.
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/prometheus/model/labels"
 
-// LongSilence is after how long a lane that is silent on a target is no longer taken to be late with a piece.
-const LongSilence = 60_000
+	"vouch/internal/wire/batch"
+)
 
-// A targetTurn is a lane's scrape of one target.
-type targetTurn struct {
-	laneTurn
-	target int32
+// A target is the series that change hands together: those of one job and member. Other labels do not count, so that a
+// target stays the same while one replica has relabelled it and the other has not.
+type target struct {
+	number      int32 // see column
+	member, key uint64
+	columns     []int32
+	ups         []int32
+	contenders  []contender
+
+	terms   []term // in order; see terms.go
+	waiting []turn // by time, and then by lane
+	deleted Spans  // the times of which samples have been deleted
+
+	solid     int64 // the last term has lacked nothing after this time
+	tolerated int   // the owner's next scrape may lack so many series, since no rival does better
+	sealed    int64 // how far answers may have been clean, as far as that is not in the future
+	hold      int64 // the seal must not pass this; see hold.go
+	muted     bool  // the verdict leaves out an absence of the owner's, since the seal is held before it
+
+	spellings map[int32]int32 // nil until it is needed
 }
 
-// areApart reports whether two series are of different targets, of which a lane that has had both has long been silent on one.
-// Until then it is taken to be late with a piece. A stale marker on either brings back the doubt, since the lanes then disagree.
-func (r *round) areApart(i, j int32) bool {
-	i, j = r.targetOf(i), r.targetOf(j)
-	if i == j {
-		return false
-	}
-	parted := false
-	for _, one := range r.columns[i].tracks {
-		other := r.columns[j].track(one.lane)
-		if other == nil {
-			continue
-		} else if r.source.Standing(one.lane, i).Marker || r.source.Standing(one.lane, j).Marker {
-			return false
+// A contender is a lane that scrapes a target.
+type contender struct {
+	lane     Lane
+	witness  int32 // its newest up or, if it has none, its series with the newest value; or -1
+	newest   int64 // its newest turn
+	interval int64 // the last that a witness has shown, or 0
+}
+
+// contender is nil for a lane that is none.
+func (t *target) contender(lane Lane) *contender {
+	for n := 0; t != nil && n < len(t.contenders); n++ {
+		if t.contenders[n].lane == lane {
+			return &t.contenders[n]
 		}
-		parted = parted || max(one.last-other.last, other.last-one.last) > LongSilence
 	}
-	return parted && r.coexist(i, j)
+	return nil
 }
 
-// orPresumed returns a series' interval, or else its group's. It returns 0 for a new target that has begun beside
-// another of the group, since that one's interval says nothing of its own.
-func (s *Splice) orPresumed(interval int64, i int32) int64 {
-	if interval != 0 {
-		return interval
-	}
-	interval = s.columns[i].group.interval()
-	if interval == 0 {
+// intervalOf is a lane's, or else the shortest of the others', or else 0.
+func (t *target) intervalOf(lane Lane) (interval int64) {
+	if t == nil {
 		return 0
 	}
-	target := s.source.Target(i)
-	up := &s.columns[target]
-	if up.group == nil || s.source.Metric(target) != "up" {
-		return interval
-	}
-	var own int64
-	beside := false
-	for _, t := range up.tracks {
-		own = shorter(own, s.source.Standing(t.lane, target).Interval)
-		beside = beside || slices.ContainsFunc(up.group.columns, func(j int32) bool {
-			return s.surelyHas(t.lane, j, t.first-1) && s.surelyHas(t.lane, j, t.first+1)
-		})
-	}
-	if beside {
-		return own
+	for _, c := range t.contenders {
+		if c.lane == lane && c.interval != 0 {
+			return c.interval
+		}
+		interval = shorter(interval, c.interval)
 	}
 	return interval
 }
 
-// targetOf returns a series' up, or else the series itself.
-func (r *round) targetOf(i int32) int32 {
-	target, known := r.targets[i]
-	if known {
-		return target
+func (s *Splice) witnessOf(c *contender) Standing { return s.source.Standing(c.lane, c.witness) }
+
+// hasTarget reports whether a contender, which may be nil, has not let its target go.
+func (s *Splice) hasTarget(c *contender) bool { return c != nil && s.witnessOf(c).goesOn() }
+
+// hasUp reports whether a contender's turns are those of an up. Then a series that its target dates has no part in them.
+func (s *Splice) hasUp(c *contender) bool { return c.witness >= 0 && s.columns[c.witness].role == up }
+
+// hear takes a contender's sample.
+func (s *Splice) hear(c *contender, i int32, t int64, marker bool) {
+	isBetter := s.columns[i].role == up && !s.hasUp(c)
+	isNewer := t >= c.newest && (s.columns[i].role == up || !s.hasUp(c))
+	if c.witness < 0 || !marker && (isBetter || isNewer) {
+		c.witness = i
 	}
-	target = r.source.Target(i)
-	if r.columns[target].group == nil {
-		target = i
-	}
-	if r.targets == nil {
-		r.targets = map[int32]int32{}
-		r.competitors = map[targetTurn][]int32{}
-	}
-	r.targets[i] = target
-	return target
+	c.newest = max(c.newest, t)
 }
 
-// competing is doubtful, less the series that are apart from a waiting one.
-func (r *round) competing(q queued, lane Lane) func(yield func(int32) bool) {
-	all := r.doubtful(lane, q.t)
-	isApart := func(i int32) bool { return r.areApart(q.column, i) }
-	if len(all) == 0 || r.targetOf(q.column) == q.column {
-		return func(yield func(int32) bool) {
-			for _, i := range all {
-				if !isApart(i) && !yield(i) {
-					return
-				}
+func (s *Splice) learnIntervals(t *target) {
+	for n := range t.contenders {
+		if interval := s.witnessOf(&t.contenders[n]).Interval; interval != 0 {
+			t.contenders[n].interval = interval
+		}
+	}
+}
+
+// scrapes reports whether a lane does. One without a replica label is known to only from its first up, and has published as a pusher until then.
+func (s *Splice) scrapes(lane Lane) bool {
+	if s.scrapers.has(lane) || !s.source.Sender(lane).Scrapes {
+		return s.scrapers.has(lane)
+	}
+	s.scrapers |= 1 << lane
+	for i := range int32(len(s.columns)) {
+		standing := s.source.Standing(lane, i)
+		if standing.Last == batch.Never || standing.Stray {
+			continue
+		}
+		t, c := s.enter(lane, i)
+		if !standing.Dated {
+			s.hear(c, i, standing.Last, standing.Marker)
+		}
+		if s.columns[i].tail == lane && t.isOnlyOf(lane) {
+			t.stretch(lane, min(standing.First, standing.Last))
+			t.stretch(lane, standing.Last)
+		}
+	}
+	return true
+}
+
+// enter gives a series a target, and makes a lane one of its contenders, unless that has been done.
+func (s *Splice) enter(lane Lane, i int32) (*target, *contender) {
+	t := s.targetOf(i)
+	if t == nil {
+		member := s.memberOf(i)
+		key := s.keyOf(member, i)
+		n := slices.IndexFunc(s.byKey[key], func(t *target) bool { return s.isScrapedBy(t, lane) })
+		if n >= 0 {
+			t = s.byKey[key][n]
+		} else {
+			t = s.addTarget(member, key)
+		}
+		s.addColumn(t, i)
+	}
+	if t.contender(lane) == nil {
+		for _, other := range t.contenders {
+			s.rivals.add(pairOf(s.name(lane), s.name(other.lane)))
+		}
+		t.contenders = append(t.contenders, contender{lane: lane, witness: -1, newest: batch.Never})
+		s.changed = true
+	}
+	return t, t.contender(lane)
+}
+
+// isScrapedBy reports whether a lane, or a rival of it, is one of a target's contenders. Other senders may mean another thing by its job and instance.
+func (s *Splice) isScrapedBy(t *target, lane Lane) bool {
+	isRival := func(c contender) bool { return s.rivals.has(s.name(c.lane), s.name(lane)) }
+	return t.contender(lane) != nil || slices.ContainsFunc(t.contenders, isRival)
+}
+
+func (s *Splice) memberOf(i int32) uint64 {
+	if metric := s.source.Metric(i); s.byMetric || isRecorded(metric) {
+		return s.source.Member(i) + xxhash.Sum64String(metric)
+	}
+	return s.source.Member(i)
+}
+
+func (s *Splice) keyOf(member uint64, i int32) uint64 {
+	if s.dividers[member] == nil {
+		return member
+	}
+	hash, _ := s.source.Labels(i).HashForLabels(nil, s.dividers[member]...)
+	return member + hash
+}
+
+func (s *Splice) addTarget(member, key uint64) *target {
+	t := &target{member: member, key: key, sealed: batch.Never, hold: batch.Forever, solid: batch.Never}
+	if past := s.source.Forgotten(); past.From < past.To { // Nobody knows any longer who had it then.
+		t.terms = []term{newTerm(nobody, past.From+1, past.To)}
+	}
+	s.list(t)
+	return t
+}
+
+func (s *Splice) list(t *target) {
+	s.targets = append(s.targets, t)
+	s.byKey[t.key] = append(s.byKey[t.key], t)
+	t.number = int32(len(s.targets))
+}
+
+func (s *Splice) addColumn(t *target, i int32) {
+	s.columns[i].target = t.number
+	s.columns[i].role = roleOf(s.source.Metric(i))
+	t.columns = append(t.columns, i)
+	t.spellings = nil
+	if s.columns[i].role == up {
+		t.ups = append(t.ups, i)
+	}
+}
+
+// relist drops the targets that have no series left, and numbers the rest.
+func (s *Splice) relist() {
+	all := s.targets
+	s.targets, s.byKey = nil, map[uint64][]*target{}
+	for _, t := range all {
+		if len(t.columns) > 0 {
+			s.list(t)
+		}
+		for _, i := range t.columns {
+			s.columns[i].target = t.number
+		}
+	}
+	s.changed = true
+}
+
+// isStranger reports whether a target has published nothing, and has the job and member of another. Their senders may have sent
+// different pieces of their first scrapes, and so have yet to turn out to be rivals.
+func (s *Splice) isStranger(t *target) bool {
+	return len(s.byKey[t.key]) > 1 && !slices.ContainsFunc(t.terms, func(m term) bool { return m.lane != nobody })
+}
+
+// uniteAll makes each such target a part of the other, once they have.
+func (s *Splice) uniteAll() {
+	for _, t := range slices.Clone(s.targets) {
+		isOfRivals := func(other *target) bool {
+			return other != t && slices.ContainsFunc(t.contenders, func(c contender) bool { return s.isScrapedBy(other, c.lane) })
+		}
+		n := slices.IndexFunc(s.byKey[t.key], isOfRivals)
+		if n < 0 || !s.isStranger(t) {
+			continue
+		}
+		other := s.byKey[t.key][n]
+		for _, i := range t.columns {
+			s.addColumn(other, i)
+		}
+		for _, c := range t.contenders {
+			if _, joined := s.enter(c.lane, t.columns[0]); c.witness >= 0 {
+				s.hear(joined, c.witness, c.newest, false)
+			}
+		}
+		for _, w := range t.waiting {
+			other.await(w)
+		}
+		t.columns = nil
+		s.relist()
+	}
+}
+
+// divideAll parts the targets that have turned out to be several, as a kubelet's paths are. That shows once one sender scrapes two ups side by side.
+func (s *Splice) divideAll() {
+	for n := 0; n < len(s.targets) && !s.byMetric; n++ {
+		t := s.targets[n]
+		for k := 0; len(t.ups) > 1 && k < len(t.contenders); k++ {
+			c := t.contenders[k]
+			place := slices.IndexFunc(t.ups, func(up int32) bool { return s.hasUp(&c) && s.areSideBySide(c.lane, c.witness, up) })
+			if place >= 0 && s.addDividers(t.member, s.source.Labels(c.witness), s.source.Labels(t.ups[place])) {
+				s.divide(t.member)
+				n = -1
+				break
 			}
 		}
 	}
-	turn := targetTurn{laneTurn{lane, q.t}, r.targetOf(q.column)} // Every series of its scrape asks the same.
-	columns, known := r.competitors[turn]
-	if !known {
-		columns = slices.DeleteFunc(slices.Clone(all), isApart)
-		r.competitors[turn] = columns
+}
+
+// areSideBySide is false of an up under its old labels and its new ones, since the one stops before the other begins.
+func (s *Splice) areSideBySide(lane Lane, i, j int32) bool {
+	one, two := s.source.Standing(lane, i), s.source.Standing(lane, j)
+	isSteady := func(up Standing) bool { return up.Open && !up.Marker && !up.Slowing }
+	overlap := min(one.Last, two.Last) > max(one.First, two.First)
+	return i != j && isSteady(one) && isSteady(two) && overlap && max(one.Last-two.Last, two.Last-one.Last) <= max(one.Interval, two.Interval)
+}
+
+// addDividers takes the labels in which two ups differ, and reports whether any is new.
+func (s *Splice) addDividers(member uint64, one, two labels.Labels) bool {
+	names := slices.Clone(s.dividers[member])
+	add := func(l labels.Label) {
+		if one.Get(l.Name) != two.Get(l.Name) {
+			names = append(names, l.Name)
+		}
 	}
-	return slices.Values(columns)
+	one.Range(add)
+	two.Range(add)
+	slices.Sort(names)
+	had := len(s.dividers[member])
+	s.dividers[member] = slices.Compact(names)
+	return len(s.dividers[member]) > had
+}
+
+// divide sorts a member's series by its dividers. Each part begins with the terms of the whole.
+func (s *Splice) divide(member uint64) {
+	for _, whole := range slices.Clone(s.targets) {
+		if whole.member != member {
+			continue
+		}
+		parts := map[uint64]*target{}
+		first := len(s.targets)
+		for _, i := range whole.columns {
+			key := s.keyOf(member, i)
+			if parts[key] == nil {
+				parts[key] = &target{member: member, key: key, sealed: whole.sealed, hold: whole.hold, solid: whole.solid, deleted: slices.Clone(whole.deleted)}
+				s.list(parts[key])
+			}
+			s.addColumn(parts[key], i)
+		}
+		for _, part := range s.targets[first:] {
+			s.inherit(part, whole)
+		}
+		whole.columns = nil
+	}
+	s.relist()
+}
+
+func (s *Splice) inherit(part, whole *target) {
+	for _, c := range whole.contenders {
+		if own := s.contenderFor(part, c.lane); own.witness >= 0 {
+			part.contenders = append(part.contenders, own)
+		}
+	}
+	for _, m := range whole.terms {
+		if c := part.contender(m.lane); c != nil {
+			m.last = min(m.last, c.newest)
+		}
+		if m.first <= m.last && (m.lane == nobody || part.contender(m.lane) != nil) {
+			part.terms = append(part.terms, m)
+		}
+	}
+	for _, w := range whole.waiting {
+		if c := part.contender(w.lane); c != nil && w.t <= c.newest {
+			part.waiting = append(part.waiting, w)
+		}
+	}
+}
+
+// contenderFor goes by what a lane has sent of a target's series. It has no witness if that is nothing.
+func (s *Splice) contenderFor(t *target, lane Lane) contender {
+	c := contender{lane: lane, witness: -1, newest: batch.Never}
+	for _, i := range t.columns {
+		if standing := s.source.Standing(lane, i); standing.Last != batch.Never && !standing.Stray {
+			s.hear(&c, i, standing.Last, standing.Marker)
+		}
+	}
+	return c
+}
+
+// DifferByAddedLabels reports whether either of two series has all the other's labels.
+func DifferByAddedLabels(a, b labels.Labels) bool { return includes(a, b) || includes(b, a) }
+
+func includes(whole, part labels.Labels) bool {
+	all := true
+	part.Range(func(l labels.Label) { all = all && whole.Get(l.Name) == l.Value })
+	return all
 }

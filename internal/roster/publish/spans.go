@@ -1,8 +1,7 @@
-package roster
+package publish
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"sort"
@@ -10,11 +9,11 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// spans are in order, and apart. None of its methods but with and withAll changes the list.
-type spans []batch.Span
+// Spans are in order, and apart. None of its methods but With and WithAll changes the list.
+type Spans []batch.Span
 
 // around returns the places of the spans that overlap another.
-func (all spans) around(other batch.Span) (first, end int) {
+func (all Spans) around(other batch.Span) (first, end int) {
 	if len(all) == 1 && all[0].To > other.From && all[0].From < other.To { // A series mostly has one life.
 		return 0, 1
 	}
@@ -23,8 +22,8 @@ func (all spans) around(other batch.Span) (first, end int) {
 	return first, max(first, end)
 }
 
-// within returns the parts that are in another span.
-func (all spans) within(other batch.Span) (parts spans) {
+// Within returns the parts that are in another span.
+func (all Spans) Within(other batch.Span) (parts Spans) {
 	first, end := all.around(other)
 	for _, s := range all[first:end] {
 		parts = append(parts, batch.Span{From: max(s.From, other.From), To: min(s.To, other.To)})
@@ -32,15 +31,16 @@ func (all spans) within(other batch.Span) (parts spans) {
 	return parts
 }
 
-func (all spans) without(cut batch.Span) spans {
+// Without returns the parts that are outside another span.
+func (all Spans) Without(cut batch.Span) Spans {
 	if first, end := all.around(cut); first == end {
 		return all
 	}
-	return all.withoutAll([]batch.Span{cut})
+	return all.WithoutAll([]batch.Span{cut})
 }
 
-// withoutAll sorts the cuts, which may overlap.
-func (all spans) withoutAll(cuts []batch.Span) (rest spans) {
+// WithoutAll sorts the cuts, which may overlap.
+func (all Spans) WithoutAll(cuts []batch.Span) (rest Spans) {
 	if len(cuts) == 0 {
 		return all
 	}
@@ -65,8 +65,8 @@ func (all spans) withoutAll(cuts []batch.Span) (rest spans) {
 	return rest
 }
 
-// with adds a span, which becomes one with those that it touches.
-func (all spans) with(more batch.Span) spans {
+// With adds a span, which becomes one with those that it touches.
+func (all Spans) With(more batch.Span) Spans {
 	if len(all) == 0 {
 		return append(all, more)
 	}
@@ -81,40 +81,16 @@ func (all spans) with(more batch.Span) spans {
 	return slices.Replace(all, first, end, more)
 }
 
-// withAll is with for several.
-func (all spans) withAll(more spans) spans {
+// WithAll is With for several.
+func (all Spans) WithAll(more Spans) Spans {
 	for _, s := range more {
-		all = all.with(s)
+		all = all.With(s)
 	}
 	return all
 }
 
-// withinAll returns the parts that are in any of some other spans.
-func (all spans) withinAll(others spans) (parts spans) {
-	for _, s := range others {
-		parts = append(parts, all.within(s)...)
-	}
-	return parts
-}
-
-// outnumber returns the times that are in more of some spans than of others. The spans may overlap, and be in any order.
-func outnumber(some, others []batch.Span) (times spans) {
-	steps := map[int64]int{}
-	for _, s := range some {
-		steps[s.From]++
-		steps[s.To]--
-	}
-	for _, s := range others {
-		steps[s.From]--
-		steps[s.To]++
-	}
-	lead := 0
-	edges := slices.Sorted(maps.Keys(steps))
-	for n, t := range edges {
-		lead += steps[t]
-		if lead > 0 {
-			times = times.with(batch.Span{From: t, To: edges[n+1]})
-		}
-	}
-	return times
+// Has reports whether one of them has a time.
+func (all Spans) Has(t int64) bool {
+	first, end := all.around(batch.Span{From: t - 1, To: t})
+	return first < end
 }

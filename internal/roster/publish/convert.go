@@ -1,0 +1,155 @@
+package publish
+
+import (
+	"slices"
+
+	"vouch/internal/roster/absence"
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/codec"
+)
+
+// In formats 6 and 7 each metric had a leader of its own. The last records of such a log are applied again after a crash, and must
+// publish what they did before. So until they have been, each metric is a target that its leader owns. Rejoin then ends that.
+
+// Merged returns the Splice of a producer from format 4 or 5, in which all that any lane has sent is published. Rejoin must follow.
+func Merged(source Source, columns int, rivals *Rivals) *Splice {
+	lanes := source.Lanes()
+	s := newSplice(source, rivals, newSchedule(source.Sender(lanes[0]).Name), columns)
+	for _, lane := range lanes {
+		for i := range int32(columns) {
+			if source.Standing(lane, i).Last != batch.Never {
+				s.assign(lane, i, batch.Never, batch.Forever)
+			}
+		}
+	}
+	return s
+}
+
+// DecodeByMetric reads a Splice of format 6 or 7, and leaves any error in d. ByMetric must follow, once source can be asked.
+// It also returns the holes that were open at the ends of the published series.
+func DecodeByMetric(d *codec.Decoder, source Source, columns int, rivals *Rivals) (*Splice, []*absence.Absence) {
+	s := newSplice(source, rivals, DecodeSchedule(d), columns)
+	skip := func(numbers int) {
+		for range numbers {
+			d.Uvarint64()
+		}
+	}
+	skip(1)
+	skip(int(d.UpTo(MaxLanes))) // the rivals of each lane
+	for range d.Count() {       // the metrics, with who has published in them
+		d.Be64()
+		skip(5 * d.Count())
+	}
+	for i := range int32(d.UpTo(uint64(columns))) { // Format 6 left out the last ones if they were unsent.
+		if d.Uvarint() == 0 {
+			continue
+		}
+		if owner := Lane(d.UpTo(uint64(nobody))); d.Byte()&1 == 0 { // A stale marker may have been nobody's.
+			s.columns[i].tail = owner
+		}
+		skip(1)
+		last := d.Varint64()
+		skip(3)
+		skip(6 * d.Count()) // what each lane has sent
+		skip(2 * d.Count()) // the breaks
+		for range d.Count() {
+			p := push{column: i, lane: readLane(d), ends: d.Byte()&1 != 0}
+			skip(1)
+			p.t, p.arrived = last+d.Varint64(), last+d.Varint64()
+			skip(1)
+			if p.ends {
+				s.endings = append(s.endings, p)
+			}
+			p.ends = false // A marker that was sent is in its lane's hidden series.
+			s.push(p)
+		}
+	}
+	var open absence.Builder
+	for range d.Count() {
+		i, span := d.Uvarint(), batch.Span{From: d.Varint64(), To: d.Varint64()}
+		if d.Require(uint(i) < uint(columns)) {
+			open.Add(absence.Extent{Cause: absence.Gap, Span: span, Reason: absence.Unpublished}, int32(i))
+		}
+	}
+	for range d.Count() { // the births
+		d.Be64()
+		skip(2)
+	}
+	s.due = batch.Never
+	return s, open.Done()
+}
+
+// ByMetric makes each metric a target. Answers may have been clean up to sealed.
+func (s *Splice) ByMetric(sealed int64) { s.restart(true, sealed) }
+
+// IsByMetric reports whether Rejoin has yet to follow.
+func (s *Splice) IsByMetric() bool { return s.byMetric }
+
+// Rejoin gives each target to the lane that has published its newest sample. The roster must first keep what the verdict says of the past.
+func (s *Splice) Rejoin(sealed int64) { s.restart(false, sealed) }
+
+// restart sorts the series into targets afresh, whose past is nobody's.
+func (s *Splice) restart(byMetric bool, sealed int64) {
+	waiting := make([][]turn, len(s.columns))
+	for i := range s.columns {
+		if t := s.targetOf(int32(i)); t != nil {
+			waiting[i] = t.waiting
+		}
+		s.columns[i].target = 0
+	}
+	s.targets, s.byMetric, s.scrapers = nil, byMetric, 0
+	s.relist()
+	for _, lane := range s.source.Lanes() {
+		s.scrapes(lane)
+	}
+	for _, t := range s.targets {
+		t.terms = nil
+	}
+	s.uniteAll()
+	s.divideAll()
+	for _, t := range s.targets {
+		s.learnIntervals(t)
+		s.resumeTerm(t)
+		t.sealed = sealed
+		for _, i := range t.columns {
+			for _, w := range waiting[i] {
+				if standing := s.source.Standing(w.lane, i); standing.First <= w.t && w.t <= standing.Last {
+					s.push(push{t: w.t, arrived: w.arrived, column: i, lane: w.lane})
+				}
+			}
+		}
+	}
+	s.due = batch.Never
+}
+
+// resumeTerm settles all that a target has published, and begins a term with its newest scrape.
+func (s *Splice) resumeTerm(t *target) {
+	stored, owner := batch.Span{From: batch.Forever, To: batch.Never}, nobody
+	for _, i := range t.columns {
+		own, tail := s.source.Stored(i), s.columns[i].tail
+		if own.To > stored.To || own.To == stored.To && owner == nobody {
+			owner = tail
+		}
+		stored = batch.Span{From: min(stored.From, own.From), To: max(stored.To, own.To)}
+	}
+	if stored.From >= stored.To {
+		return
+	} else if past := s.source.Forgotten(); past.From < past.To {
+		stored.From = min(stored.From, past.From)
+	}
+	t.terms, t.solid = []term{newTerm(nobody, stored.From+1, stored.To)}, stored.To
+	if t.contender(owner) == nil {
+		return
+	}
+	m := newTerm(owner, stored.To, stored.To)
+	m.unproven = slices.ContainsFunc(t.columns, func(i int32) bool { return s.columns[i].tail != owner && s.columns[i].tail != nobody })
+	if t.terms[0].last--; stored.From+1 == stored.To {
+		t.terms = nil
+	}
+	t.terms = append(t.terms, m)
+	for _, i := range t.columns { // Where another lane has led, the owner's scrape may be the next that is due.
+		if tail := s.columns[i].tail; tail != owner && tail != nobody {
+			s.push(push{t: stored.To, arrived: s.now(), column: i, lane: owner, fills: true})
+		}
+	}
+}

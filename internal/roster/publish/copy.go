@@ -1,0 +1,228 @@
+package publish
+
+import (
+	"cmp"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/roster/absence"
+	"vouch/internal/wire/batch"
+)
+
+// A turn that has waited is published by copying its samples from its sender's hidden series.
+
+// moveTurns is how many intervals a target may take to move from one sender to another, as it may to come back failing.
+const moveTurns = 3
+
+// A run is some turns in a row that have been given to one lane.
+type run struct {
+	lane       Lane
+	span       batch.Span
+	begins     bool // a term
+	prev, next term // around it. prev is set only if it begins one
+}
+
+// copyLater gathers runs, so that a backlog costs one read of each series.
+func (r *round) copyLater(more run) {
+	if r.run.lane == more.lane && r.run.span.To == more.span.From && !more.begins {
+		r.run.span.To, r.run.next = more.span.To, more.next
+		return
+	}
+	r.flush()
+	r.run = more
+}
+
+// fitsAll reports whether each series of a turn has room for its value, and would show no reset that has not happened.
+func (r *round) fitsAll(c turn) bool {
+	r.flush()
+	interval := cmp.Or(shorter(r.intervalOf(r.term(r.placeOf(c.t)).lane), r.intervalOf(c.lane)), guessedInterval)
+	for _, i := range r.target.columns {
+		standing := r.source.Standing(c.lane, i)
+		if r.Splice.columns[i].role != exposed || c.t < standing.First || c.t > standing.Last {
+			continue
+		}
+		series := reader{Splice: r.Splice, column: i, ahead: readAhead}
+		sample, sent := sampleAt(series.read(r.name(c.lane), around(c.t, 0)), c.t)
+		if !sent || sample.IsMarker() || standing.Dated { // A dated series has its target's clock, whoever sends it.
+			continue
+		}
+		if !series.hasRoom(c.lane, c.t, interval) || !series.fits(c.lane, sample, interval) {
+			return false
+		}
+	}
+	return true
+}
+
+// hasRoom reports whether no rival has a value within half an interval of a time, nor any sample at it.
+func (r *reader) hasRoom(lane Lane, t, interval int64) bool {
+	for _, s := range r.published(batch.Span{From: t - leastGapBefore(interval), To: t + leastGapBefore(interval) - 1}) {
+		if (s.T == t || s.isValue()) && r.isRivals(lane, s.T) && r.publisher(s.T) != "" {
+			return false
+		}
+	}
+	return true
+}
+
+// flush copies the run that has been gathered.
+func (r *round) flush() {
+	job := r.run
+	if r.run = (run{}); job.span.From >= job.span.To {
+		return
+	}
+	var points []Point
+	for _, i := range r.target.columns {
+		series := copier{reader: reader{Splice: r.Splice, column: i}, round: r, run: job, standing: r.source.Standing(job.lane, i)}
+		series.interval = cmp.Or(series.standing.Interval, r.intervalOf(job.lane), guessedInterval)
+		series.copy()
+		for _, s := range series.added {
+			points = append(points, Point{i, s})
+		}
+	}
+	r.source.Publish(points)
+}
+
+// A copier takes one series through a run.
+type copier struct {
+	reader
+	run
+	round    *round
+	standing Standing
+	interval int64
+}
+
+func (c *copier) copy() {
+	first, name := c.span.From+1, c.name(c.lane)
+	changesHands := c.begins && c.prev.lane != c.lane && c.prev != noneBefore
+	var samples []Sample
+	if c.standing.First <= c.span.To && c.standing.Last >= first {
+		samples = c.read(name, c.span)
+	}
+	if len(samples) == 0 && !changesHands {
+		return
+	}
+	appends := c.columns[c.column].tail == c.lane && first > c.newest(c.column)
+	if appends && !changesHands { // The usual case reads nothing more.
+		c.added = samples
+	} else {
+		c.published(batch.Span{From: first - engine.Lookback.Milliseconds() - 1, To: c.span.To + 2*c.interval})
+		if changesHands {
+			c.takeOver(len(samples) > 0 && samples[0].T == first)
+		}
+		for _, s := range samples {
+			c.insert(s)
+		}
+	}
+	if n := len(c.added); n > 0 && c.added[n-1].isValue() && c.next.lane != c.lane && c.next.lane != nobody && c.next.first > c.span.To {
+		c.handOver(c.added[n-1].T)
+	}
+}
+
+// insert publishes a sample unless its place is taken.
+func (c *copier) insert(s Sample) {
+	near := c.published(batch.Span{From: s.T - c.interval, To: s.T + widestGap(c.interval)})
+	before, after := neighbours(near, s.T)
+	if there, taken := sampleAt(near, s.T); taken && (s.IsMarker() || !there.IsMarker() || c.publisher(s.T) != "") {
+		return
+	} else if c.columns[c.column].role != exposed && s.isValue() && c.isReported(s.T, before, after) {
+		return
+	}
+	c.put(c.lane, s, min(after.T, s.T+widestGap(c.interval)+1))
+	if s.isValue() && after.T < absence.ShortOf(s.T, c.interval) && after.IsMarker() && c.publisher(after.T) != c.name(c.lane) {
+		// The last owner's failure had been published, and hides this value until the next.
+		c.source.Name(c.column, batch.Span{From: after.T - 1, To: s.T + c.interval - 1}, absence.Plain)
+	}
+}
+
+// isReported reports whether a report's turn has the last owner's, whose scrape had failed. That answer was clean, so it stays.
+func (c *copier) isReported(t int64, before, after Sample) bool {
+	reach := leastGap(c.interval)
+	if t <= c.round.answered() && !(c.begins && c.prev.isNamedAt(t) && before.T <= c.prev.last) {
+		reach = absence.ShortOf(0, c.interval)
+		if before.T <= c.prev.last && c.begins && c.round.viewOf(c.prev.lane).at(t) != failure {
+			reach = leastGap(c.interval)
+		}
+	}
+	isNear := func(s Sample, reach int64) bool {
+		return s.isValue() && max(s.T-t, t-s.T) < reach && c.isRivals(c.lane, s.T)
+	}
+	return isNear(before, reach) || isNear(after, leastGapBefore(c.interval))
+}
+
+// put gives a lane, or nobody, the time from a sample until the next that is published, and adds that sample.
+func (r *reader) put(lane Lane, s Sample, next int64) {
+	newest := r.newest(r.column)
+	if n := len(r.added); n > 0 {
+		newest = max(newest, r.added[n-1].T)
+	}
+	if s.T > newest {
+		next = batch.Forever
+	} else if lane == nobody {
+		next = s.T + 1
+	}
+	r.assign(lane, r.column, s.T, next)
+	r.add(s)
+}
+
+// takeOver comes before a new owner's first scrape, which may have the series. Otherwise that has ended, or has other turns.
+func (c *copier) takeOver(inScrape bool) {
+	first := c.span.From + 1
+	before, _ := neighbours(c.published(batch.Span{From: first - engine.Lookback.Milliseconds() - 1, To: first}), first)
+	lives := c.round.claims.of(c.lane).Lives(c.column)
+	switch {
+	case before.T == batch.Never:
+	case inScrape && before.IsMarker():
+		c.nameMove(before.T, lives)
+	case inScrape || before.IsMarker() || !c.isRivals(c.lane, before.T):
+	case !lives.Has(first):
+		c.end(first)
+	default:
+		c.catchUp(before, first)
+	}
+}
+
+// nameMove names the time from one sender's removal of a target until another has begun to scrape it. It has only moved.
+func (c *copier) nameMove(removed int64, lives Spans) {
+	hole := batch.Span{From: removed - 1, To: c.span.From}
+	soon := moveTurns * max(c.interval, c.round.intervalOf(c.prev.lane))
+	isNew := lives.Within(batch.Span{From: hole.From - soon, To: hole.To}) == nil
+	if isNew && hole.To <= hole.From+soon && c.prev.lane != nobody && c.round.viewOf(c.prev.lane).at(removed) == removal && !c.source.Sender(c.lane).Imports {
+		c.source.Name(c.column, hole, absence.Plain)
+	}
+}
+
+// catchUp is for a series that has turns of its own, as one that its target dates. The new owner's last value before its term stands
+// in for the old owner's next, unless a clean answer lacks it.
+func (c *copier) catchUp(before Sample, first int64) {
+	own := c.read(c.name(c.lane), batch.Span{From: before.T, To: first - 1})
+	if len(own) == 0 || !c.standing.Dated && own[len(own)-1].T < before.T+leastGap(c.interval) {
+		return
+	}
+	s := own[len(own)-1]
+	isFree := c.next == noneAfter && s.T > c.round.answered() || c.prev.isNamedAt(s.T) || c.prev.lane != nobody && c.round.claims.of(c.prev.lane).Lacks(c.column).Has(s.T)
+	if isFree && (s.IsMarker() || c.standing.Dated || c.fits(c.lane, s, c.interval)) {
+		c.insert(s)
+	} else {
+		s.T += c.interval
+	}
+	if s.T-before.T > widestGap(c.interval)+c.standing.slack() {
+		c.source.Name(c.column, batch.Span{From: absence.ShortOf(before.T, c.interval), To: s.T - 1}, absence.Plain)
+	}
+}
+
+// handOver follows a value before another lane's term. It ends the series if that lane lacks it.
+func (c *copier) handOver(last int64) {
+	if c.next.first-last <= engine.Lookback.Milliseconds() && !c.round.claims.of(c.next.lane).Lives(c.column).Has(c.next.first) {
+		c.end(c.next.first)
+	}
+}
+
+// end publishes a stale marker that no sender has sent.
+func (c *copier) end(t int64) {
+	if _, taken := sampleAt(c.published(around(t, 0)), t); taken {
+		return
+	}
+	c.put(nobody, markerAt(t), t+1)
+	if _, respelled := c.respelled(c.round.target, c.column); respelled {
+		// A rate over this moment is in two parts, which can lack an interval between them.
+		c.source.Name(c.column, batch.Span{From: t - 1, To: t}, absence.Guessed)
+	}
+}

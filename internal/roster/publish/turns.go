@@ -1,0 +1,393 @@
+package publish
+
+import (
+	"cmp"
+	"slices"
+
+	"vouch/internal/roster/absence"
+	"vouch/internal/wire/batch"
+)
+
+// This file has the rule by which a waiting turn is published or passed over.
+
+const (
+	// done is returned in place of the time at which to look at a turn again.
+	done = batch.Never
+	// slowerOwner is by how much an owner's usual delay may exceed a rival's before that one takes over.
+	slowerOwner = 15_000
+	// mostWaiting bounds a target's turns. Beyond that, the oldest wait for nobody.
+	mostWaiting = 8192
+)
+
+// A round decides the turns of one target.
+type round struct {
+	*Splice
+	*target
+	claims *claims
+	views  map[Lane]*view
+	run    run // see copy.go
+}
+
+// Settle decides what can be decided by now. Every offered sample must be readable, and its lane have been reviewed since.
+// news says whether any lane has changed what it has or lacks.
+func (s *Splice) Settle(news bool) {
+	s.due = batch.Forever
+	s.settlePushes()
+	if len(s.byKey) < len(s.targets) {
+		s.uniteAll()
+	}
+	s.divideAll()
+	all := claims{source: s.source}
+	for _, t := range s.targets {
+		if news {
+			t.tolerated = 0
+		}
+		s.learnIntervals(t)
+		r := round{Splice: s, target: t, claims: &all}
+		r.decideAll()
+		r.flush()
+		r.holdSeal()
+	}
+	s.SettleEndings()
+}
+
+// decideAll goes through the turns, oldest first, for as long as any is decided.
+func (r *round) decideAll() {
+	for again := true; again; {
+		again = false
+		due := batch.Forever
+		var waits laneSet // A lane's later turns wait behind its earlier one, unless they are for another opening.
+		place := -2
+		for n := 0; n < len(r.waiting); {
+			c := r.waiting[n]
+			if p := r.placeOf(c.t); p != place {
+				place, waits = p, 0
+			}
+			next := batch.Forever
+			if !waits.has(c.lane) {
+				next = r.decide(c, len(r.waiting)-n > mostWaiting)
+			}
+			if next > r.now() {
+				due, waits = min(due, next), waits|1<<c.lane
+				n++
+				continue
+			}
+			r.waiting = slices.Delete(r.waiting, n, n+1)
+			again = again || n > 0
+		}
+		if !again {
+			r.due = min(r.due, due)
+		}
+	}
+	if len(r.waiting) == 0 && cap(r.waiting) > 4 {
+		r.waiting = nil
+	}
+}
+
+// An opening is the time between two terms. It may be a hole in one term, which is then cut in two if a rival fills it.
+type opening struct {
+	prev, next term
+	place      int  // of prev
+	cut        bool // prev and next are the parts of one term
+}
+
+// openingFor reports false if a turn's time is taken.
+func (r *round) openingFor(c turn) (o opening, found bool) {
+	o.place = r.placeOf(c.t)
+	o.prev, o.next = r.term(o.place), r.term(o.place+1)
+	if c.t > o.prev.last {
+		return o, !o.prev.closed || o.next == noneAfter
+	} else if o.prev.lane == nobody || o.next == noneAfter && c.t > r.solid {
+		return o, false
+	}
+	hole, found := r.viewOf(o.prev.lane).holeAt(c.t)
+	o.cut = true
+	o.next = o.prev
+	o.next.first, o.next.failed = min(hole.To+1, o.prev.last), hole.To >= o.prev.last
+	o.prev.last = max(o.prev.first, hole.From-absence.ShortOf(0, r.intervalOf(o.prev.lane)))
+	o.prev.until, o.prev.closed = batch.Forever, false
+	return o, found && o.prev.first < c.t && c.t < o.next.first
+}
+
+// decide publishes a turn, or passes it over, or returns when to look at it again.
+func (r *round) decide(c turn, forced bool) (due int64) {
+	if m := r.term(r.placeOf(c.t)); m.lane == c.lane && c.t <= m.last { // It is a late piece.
+		r.copyLater(run{lane: c.lane, span: batch.Span{From: c.t - 1, To: c.t}})
+		return done
+	}
+	o, found := r.openingFor(c)
+	if !found {
+		return done
+	}
+	own := o.prev.lane == c.lane
+	if !own && !forced && r.awaitsInterval(o) {
+		return batch.Forever
+	} else if r.isSupplied(o, c) {
+		return done
+	}
+	if !own && !forced {
+		if due := r.ownersDue(o, c); due > r.now() {
+			return due
+		}
+	}
+	if due := r.wholeBy(c); due > r.now() && !forced {
+		return due
+	}
+	short := r.shortfallOf(c)
+	if !own && (!r.isFree(o, c) || short >= r.ownersShortfall(o, c)) {
+		return done
+	}
+	if due := r.rivalsDue(o, c, short); due > r.now() && !forced {
+		return due
+	}
+	if r.meetsRival(o, c) && !r.fitsAll(c) {
+		r.withhold(o, c)
+		return done
+	}
+	r.give(o, c, short)
+	return done
+}
+
+// awaitsInterval reports whether nobody can tell yet which of the owner's turns a rival's stands for.
+func (r *round) awaitsInterval(o opening) bool {
+	owner := r.contender(o.prev.lane)
+	if r.intervalOf(o.prev.lane) != 0 || o.next != noneAfter || !r.hasTarget(owner) {
+		return false
+	}
+	from := r.source.Sender(owner.lane)
+	return owner.newest <= o.prev.last && (from.Live || !from.Collects && !from.Imports) && !r.isFailureAt(o.prev)
+}
+
+// isSupplied reports whether another lane's scrape is published within half an interval of a turn. One that has failed does not count.
+func (r *round) isSupplied(o opening, c turn) bool {
+	interval := cmp.Or(r.intervalOf(o.prev.lane), guessedInterval)
+	if o.prev.lane != c.lane && c.t < o.prev.last+leastGap(interval) && (o.cut || !r.isFailureAt(o.prev)) {
+		return true
+	}
+	interval = cmp.Or(shorter(r.intervalOf(o.next.lane), r.intervalOf(c.lane)), guessedInterval)
+	return o.next.lane != c.lane && o.next.first < c.t+leastGapBefore(interval) && !o.next.failed
+}
+
+// isFailureAt reports whether a term's last scrape has none of the target's own series.
+func (r *round) isFailureAt(m term) bool {
+	isSolid := m.last > r.solid && m.last == r.lastTerm().last
+	return m.lane != nobody && !isSolid && r.viewOf(m.lane).at(m.last) >= failure
+}
+
+// ownersTurn returns the owner's waiting turn for the same scrape as a rival's, or for an earlier one.
+func (r *round) ownersTurn(o opening, c turn) (_ turn, found bool) {
+	interval := cmp.Or(r.intervalOf(o.prev.lane), guessedInterval)
+	return r.firstWaiting(o.prev.lane, batch.Span{From: o.prev.last, To: min(max(c.t+interval/2, o.prev.last+widestGap(interval)), o.next.first)})
+}
+
+// ownersDue is until when the owner may yet supply the scrape of a rival's turn. That counts from the arrival of the rival's,
+// and so has a bound however often the log pauses.
+func (r *round) ownersDue(o opening, c turn) int64 {
+	owner := r.contender(o.prev.lane)
+	if owner == nil {
+		return done
+	}
+	interval := cmp.Or(r.intervalOf(owner.lane), guessedInterval)
+	if w, found := r.ownersTurn(o, c); found && r.wholeBy(w) <= r.now() {
+		if r.shortfallOf(w) > 0 && r.wholeBy(c) <= r.now() && r.shortfallOf(c) < r.shortfallOf(w) {
+			return done
+		}
+		return batch.Forever // That one is decided first.
+	} else if !found && (owner.newest > c.t+interval/2 || !r.hasTarget(owner) || r.isFailureAt(o.prev) && r.shortfallOf(c) < failure) {
+		return done
+	}
+	from := r.source.Sender(owner.lane)
+	if !from.Live && (from.Collects || from.Imports) {
+		return done
+	} else if !from.Live { // It may be in the midst of its backlog.
+		return min(from.Heard, c.arrived) + turnWait
+	}
+	delay := min(r.witnessOf(owner).Delay, max(0, c.arrived-c.t)+slowerOwner)
+	return max(c.arrived, o.prev.last+interval+delay) + turnWait
+}
+
+// ownersShortfall is what the owner has for a rival's turn, once it has had its time.
+func (r *round) ownersShortfall(o opening, c turn) shortfall {
+	if o.prev.lane == nobody {
+		return removal
+	} else if w, found := r.ownersTurn(o, c); found {
+		return max(r.shortfallOf(w), 1)
+	} else if short := r.viewOf(o.prev.lane).at(c.t); short == failure && (o.cut || r.contender(o.prev.lane).newest > c.t) {
+		return short
+	} else if short == removal {
+		return short
+	}
+	return silence
+}
+
+// wholeBy is until when more of a turn may come. A live lane has timers for that. Any other has lost count, and gets turnWait.
+func (r *round) wholeBy(c turn) int64 {
+	switch from := r.source.Sender(c.lane); {
+	case from.Imports || !r.viewOf(c.lane).awaits(c.t):
+		return r.firstScrapeDue(c)
+	case from.Live:
+		return batch.Forever
+	}
+	return c.arrived + turnWait
+}
+
+// firstScrapeDue is for a lane that cannot know how many pieces a scrape has, since that is its first.
+func (r *round) firstScrapeDue(c turn) int64 {
+	own, from := r.contender(c.lane), r.source.Sender(c.lane)
+	isFirst := own.newest == c.t && own.interval == 0 && !from.Collects && !from.Imports
+	lacks := func(i int32) bool {
+		return r.source.Standing(c.lane, i).Last == batch.Never && r.isOpenFor(r.lastTerm().lane, i)
+	}
+	if isFirst && (r.isStranger(r.target) || slices.ContainsFunc(r.target.columns, lacks)) {
+		return c.arrived + turnWait
+	}
+	return done
+}
+
+func (r *round) isOpenFor(lane Lane, i int32) bool {
+	return lane != nobody && r.source.Standing(lane, i).goesOn()
+}
+
+func (r *round) shortfallOf(c turn) shortfall {
+	short := r.viewOf(c.lane).at(c.t)
+	if c.failed && len(r.ups) == 1 {
+		return failure
+	} else if c.failed { // Its other ups may be well.
+		return max(short, 1)
+	}
+	return short
+}
+
+// isFree is the one place that keeps clean answers as they were: no answer about a turn's time has been clean.
+func (r *round) isFree(o opening, c turn) bool {
+	if o.prev.lane == nobody || o.cut || o.prev.isNamedAt(c.t) || o.next == noneAfter && c.t > r.answered() {
+		return true
+	}
+	_, isHole := r.viewOf(o.prev.lane).holeAt(c.t)
+	return isHole
+}
+
+// answered is how far answers may have been clean.
+func (r *round) answered() int64 { return min(r.sealed, r.now()) }
+
+// rivalsDue is until when a bad scrape waits for another contender, which has a better one for the same turn or is about to.
+func (r *round) rivalsDue(o opening, c turn, short shortfall) (due int64) {
+	if short == 0 {
+		return done
+	}
+	due = done
+	interval := cmp.Or(r.intervalOf(c.lane), guessedInterval)
+	from := r.source.Sender(c.lane)
+	if from.Claimed && short == removal {
+		due = o.prev.last + widestGap(interval) + turnWait
+	}
+	for n := range r.contenders {
+		rival := &r.contenders[n]
+		if rival.lane == c.lane || rival.lane == o.prev.lane {
+			continue
+		}
+		turns := batch.Span{From: max(o.prev.last+interval/2, c.t-interval), To: max(o.prev.last+r.widestStep(c.lane, rival.lane), c.t+interval/2)}
+		theirs := r.source.Sender(rival.lane)
+		if w, found := r.firstWaiting(rival.lane, turns); found {
+			if whole := r.wholeBy(w); whole > r.now() {
+				due = max(due, whole)
+			} else if r.shortfallOf(w) < short {
+				return batch.Forever // That one is decided first.
+			}
+		} else if next := rival.turnAfter(turns.From); rival.newest <= turns.From && next <= turns.To && r.viewOf(rival.lane).at(rival.newest) < short {
+			due = max(due, r.expectedBy(rival, next))
+			if !from.Live && !theirs.Live { // Both may be sending their backlogs.
+				due = max(due, theirs.Heard+turnWait)
+			}
+		}
+	}
+	return due
+}
+
+// turnAfter is when a contender scrapes next, whether or not it is heard. It is batch.Forever if that is not known.
+func (c *contender) turnAfter(t int64) int64 {
+	if c.interval == 0 {
+		return batch.Forever
+	}
+	return t + c.interval - ((t-c.newest)%c.interval+c.interval)%c.interval
+}
+
+// expectedBy is until when a contender that is on time may take to send a turn.
+func (r *round) expectedBy(c *contender, turn int64) int64 {
+	witness, from := r.witnessOf(c), r.source.Sender(c.lane)
+	switch due := turn + witness.Delay + turnWait; {
+	case !from.Live || !witness.isAwaited():
+		return done
+	case due <= r.now() && from.Complete < turn: // Its lane still waits, as after a pause of the log, and has a timer.
+		return batch.Forever
+	default:
+		return due
+	}
+}
+
+// meetsRival reports whether a turn may be near enough to another lane's for a counter to be out of order.
+func (r *round) meetsRival(o opening, c turn) bool {
+	doubt := r.source.Clock().Ahead + guessedInterval + slowestClock
+	if o.prev.lane == c.lane && o.prev.unproven || o.prev.lane != c.lane && c.t < o.prev.last+doubt {
+		return true
+	}
+	return o.next.lane != c.lane && o.next.first < c.t+doubt
+}
+
+// withhold has the time named of a turn that cannot be published, if that is the owner's.
+func (r *round) withhold(o opening, c turn) {
+	if o.prev.lane == c.lane {
+		m := &r.terms[o.place]
+		m.until, m.closed = min(m.until, c.t-1), false
+		r.changed = true
+	}
+}
+
+// give publishes a turn.
+func (r *round) give(o opening, c turn, short shortfall) {
+	isLast := o.next == noneAfter
+	job := run{lane: c.lane, span: batch.Span{From: c.t - 1, To: c.t}, next: o.next}
+	place, m := o.place, o.prev
+	if r.goesOn(o, c) {
+		job.span.From = m.last
+		r.changed = r.changed || r.muted || short > 0 || !isLast || m.isNamedAt(c.t)
+		if c.t-m.last > widestGap(r.intervalOf(c.lane)) {
+			r.solid = max(r.solid, c.t-1)
+		}
+		m.last, m.until, m.closed = c.t, batch.Forever, m.closed && isLast
+		m.unproven = m.unproven && short > 0 && c.t < m.first+apart
+		r.terms[place] = m
+	} else {
+		job.begins, job.prev = true, o.prev
+		m = newTerm(c.lane, c.t, c.t)
+		m.failed, m.unproven = short >= failure, short > 0 && (o.prev.lane != c.lane || o.prev.unproven)
+		if o.cut {
+			r.terms = slices.Replace(r.terms, place, place+1, o.prev, o.next)
+		}
+		place++
+		r.terms = slices.Insert(r.terms, place, m)
+		r.changed = true
+		r.solid = max(r.solid, c.t-1)
+	}
+	r.link(place)
+	if job.begins {
+		r.link(place - 1)
+	}
+	if isLast && short > 0 {
+		r.solid, r.tolerated = c.t, short
+	}
+	r.copyLater(job)
+}
+
+// goesOn reports whether a turn extends the term before it. After a hole it begins another, so that the hole stays named from where the
+// seal was held, and a rival's backlog can fill it.
+func (r *round) goesOn(o opening, c turn) bool {
+	interval := r.intervalOf(c.lane)
+	switch {
+	case o.prev.lane != c.lane:
+		return false
+	case interval == 0 || c.t-o.prev.last <= widestGap(interval):
+		return true
+	}
+	return !o.prev.unproven && (o.prev.until == batch.Forever || r.viewOf(c.lane).at(o.prev.last+interval) < failure)
+}

@@ -1,0 +1,166 @@
+package publish
+
+import (
+	"cmp"
+	"slices"
+
+	"vouch/internal/roster/absence"
+	"vouch/internal/wire/batch"
+)
+
+// The verdict for a time is that of the lane which has the turn. Besides, whatever some lane has and answers do not show is named.
+
+// A Verdict answers the roster's questions about one state of a Splice and its lanes.
+type Verdict struct {
+	*Splice
+	claims claims
+	views  map[*target]*round
+}
+
+// Verdict takes the lanes' claims, by lane.
+func (s *Splice) Verdict(of []*Claim) *Verdict {
+	return &Verdict{Splice: s, claims: claims{s.source, of}, views: map[*target]*round{}}
+}
+
+// Contends reports whether a lane takes turns with others at a series.
+func (s *Splice) Contends(lane Lane, i int32) bool { return s.targetOf(i).contender(lane) != nil }
+
+// AreAlike reports whether all lanes say the same of two series of one target, so that the verdict on one is that on the other.
+func (v *Verdict) AreAlike(i, j int32) bool {
+	t := v.targetOf(i)
+	differs := func(lane Lane) bool {
+		return t.contender(lane) == nil && v.source.Standing(lane, j).Last != batch.Never || !v.claims.of(lane).areAlike(i, j)
+	}
+	return t != nil && t == v.targetOf(j) && len(t.spellings) == 0 && !slices.ContainsFunc(v.source.Lanes(), differs)
+}
+
+// Counted divides a span in which a lane lacks a series. In own the lane has the turn. In common no lane speaks for the series, so it
+// is missing unless any has it. The rest is a rival's to judge.
+func (v *Verdict) Counted(lane Lane, i int32, span batch.Span) (own, common Spans) {
+	t := v.targetOf(i)
+	if t.contender(lane) == nil {
+		return nil, Spans{span}
+	}
+	for place := t.placeOf(span.From + 1); place < len(t.terms) && t.spanOf(place).From < span.To; place++ {
+		m, part := t.term(place), Spans{span}.Within(t.spanOf(place))
+		switch {
+		case m.lane == nobody:
+			common = common.WithAll(part)
+		case m.lane != lane:
+			common = common.WithAll(v.unspoken(t, m.lane, i, part))
+		case m.closed && span.From >= m.until-absence.Jitter(m.until-m.last): // The turn that it lacks is another's, or the seal waits for it.
+			t.muted = t.muted || place == len(t.terms)-1
+		default:
+			own = own.WithAll(part)
+		}
+	}
+	return own, common
+}
+
+// unspoken returns the parts of an owner's time in which it says nothing of a series: it has never had that, or does not have the target.
+func (v *Verdict) unspoken(t *target, owner Lane, i int32, parts Spans) Spans {
+	first := v.source.Standing(owner, i).First
+	if first == batch.Forever {
+		if other, found := v.respelled(t, i); found {
+			first = v.source.Standing(owner, other).First
+		}
+	}
+	unspoken := parts.Within(batch.Span{From: batch.Never, To: first - 1})
+	return unspoken.WithAll(parts.WithoutAll(v.presence(t, owner)))
+}
+
+// presence returns the times at which a lane has a target.
+func (v *Verdict) presence(t *target, lane Lane) Spans {
+	if v.views[t] == nil {
+		v.views[t] = &round{Splice: v.Splice, target: t, claims: &v.claims}
+	}
+	view := v.views[t].viewOf(lane)
+	if view.presence == nil {
+		for _, k := range view.kinds {
+			view.presence = view.presence.WithAll(k.cover).WithAll(k.lacks)
+		}
+	}
+	return view.presence
+}
+
+// Unshown names two things. One is the tails that have an owner's samples hidden, or that were named so that a rival could fill them.
+// The other is the series that only a rival has, after a time, from its second scrape of them.
+func (v *Verdict) Unshown(after int64) []*absence.Absence {
+	var found absence.Builder
+	for _, t := range v.targets {
+		if len(t.contenders) == 1 && len(t.waiting) == 0 && !slices.ContainsFunc(t.terms, func(m term) bool { return m.isNamedAt(batch.Forever - 1) }) {
+			continue
+		}
+		var tails, holes Spans
+		example := int32(-1)
+		for _, i := range t.columns {
+			differs := func(c contender) bool { return !v.claims.of(c.lane).areAlike(example, i) }
+			if example < 0 || slices.ContainsFunc(t.contenders, differs) {
+				example, tails, holes = i, v.tails(t, i), v.holes(t, i, i, after)
+			}
+			own := holes
+			if own != nil {
+				if other, respelled := v.respelled(t, i); respelled {
+					own = v.holes(t, i, other, after)
+				}
+			}
+			for _, span := range tails {
+				found.Add(absence.Extent{Cause: absence.Gap, Span: span, Reason: absence.Unpublished}, i)
+			}
+			for _, span := range own {
+				found.Add(absence.Extent{Cause: absence.Gap, Span: span}, i)
+			}
+		}
+	}
+	return found.Done()
+}
+
+func (v *Verdict) tails(t *target, i int32) (named Spans) {
+	for place, m := range t.terms {
+		owner := t.contender(m.lane)
+		if owner == nil || !m.isNamedAt(batch.Forever-1) {
+			continue
+		}
+		tail := batch.Span{From: m.until, To: min(t.spanOf(place).To, absence.Unbounded)}
+		if place == len(t.terms)-1 && owner.newest <= m.last && !v.source.Sender(m.lane).Live { // It is absent from its next turn on.
+			tail.To = absence.ShortOf(m.last, t.intervalOf(m.lane))
+		}
+		if tail.From < tail.To {
+			named = append(named, v.claims.of(m.lane).Cover(i).Within(tail)...)
+		}
+	}
+	return named
+}
+
+// holes returns the times at which some contender has a series, and the owner has neither that nor another that stands for it.
+func (v *Verdict) holes(t *target, i, standIn int32, after int64) (named Spans) {
+	var holes Spans
+	var grace int64
+	for _, c := range t.contenders {
+		holes = holes.WithAll(v.claims.of(c.lane).Cover(i))
+		grace = max(grace, c.interval+absence.Jitter(c.interval)+v.source.Standing(c.lane, i).slack())
+	}
+	grace = cmp.Or(grace, guessedInterval) // Two healthy senders see a series begin or end up to that far apart.
+	first := max(t.placeOf(after-grace), 0)
+	if first > 0 {
+		holes = holes.Without(batch.Span{From: batch.Never, To: t.spanOf(first).From})
+	}
+	for place := first; place < len(t.terms) && holes != nil; place++ {
+		m := t.terms[place]
+		if m.lane == nobody {
+			holes = holes.Without(batch.Span{From: m.first - 1, To: m.last})
+			continue
+		}
+		owner := v.claims.of(m.lane)
+		spoken := owner.Lives(i).WithAll(owner.Lacks(i)).WithAll(owner.Lives(standIn))
+		holes = holes.WithoutAll(spoken.Within(t.spanOf(place)))
+	}
+	for _, hole := range holes {
+		if hole.To == batch.Forever {
+			named = append(named, batch.Span{From: hole.From + grace, To: absence.Unbounded})
+		} else if hole.To-hole.From > grace && hole.To > after {
+			named = append(named, hole)
+		}
+	}
+	return named
+}
