@@ -236,7 +236,9 @@ func (p *Producer) isSpare(s *sender) bool {
 	own := s.Progress()
 	for other := range p.lanes {
 		theirs := other.Progress()
-		if theirs.State == lane.Live && !theirs.Young && max(own.Delay, own.LateDelay) > max(theirs.Delay, theirs.LateDelay)+muchLater {
+		isSlower := !theirs.Young && max(own.Delay, own.LateDelay) > max(theirs.Delay, theirs.LateDelay)+muchLater
+		isBehind := own.State == lane.Live && own.Complete < theirs.Newest-muchLater
+		if other != s && theirs.State == lane.Live && (isSlower || isBehind) {
 			return p.splice.StandsBy(s.number)
 		}
 	}

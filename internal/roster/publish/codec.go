@@ -68,7 +68,7 @@ func (s *Splice) Encode(e *encoding.Encbuf) {
 			e.PutUvarint32(uint32(p.column))
 			e.PutByte(byte(p.lane))
 			putTimes(e, p.t, p.arrived)
-			putFlags(e, p.ends, p.fills)
+			putFlags(e, p.ends, p.fills, p.doubted)
 		}
 	}
 }
@@ -95,7 +95,7 @@ func Decode(d *codec.Decoder, source Source, columns int, rivals *Rivals) *Splic
 		for range d.Count() {
 			p := push{column: int32(d.Uvarint32()), lane: readLane(d)}
 			readTimes(d, &p.t, &p.arrived)
-			readFlags(d, &p.ends, &p.fills)
+			readFlags(d, &p.ends, &p.fills, &p.doubted)
 			if d.Require(uint(p.column) < uint(columns)) {
 				*list = append(*list, p)
 			}
@@ -125,7 +125,7 @@ func (t *target) encode(e *encoding.Encbuf) {
 	for _, m := range t.terms {
 		e.PutByte(byte(m.lane))
 		putTimes(e, m.first, m.last, m.until)
-		putFlags(e, m.closed, m.failed, m.unproven)
+		putFlags(e, m.closed, m.failed, m.unproven, m.beside)
 	}
 	e.PutUvarint(len(t.waiting))
 	for _, w := range t.waiting {
@@ -159,7 +159,7 @@ func (s *Splice) decodeTarget(d *codec.Decoder) {
 	for range d.Count() {
 		m := term{lane: Lane(d.UpTo(uint64(nobody)))}
 		readTimes(d, &m.first, &m.last, &m.until)
-		readFlags(d, &m.closed, &m.failed, &m.unproven)
+		readFlags(d, &m.closed, &m.failed, &m.unproven, &m.beside)
 		t.terms = append(t.terms, m)
 	}
 	for range d.Count() {

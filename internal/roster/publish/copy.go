@@ -2,6 +2,7 @@ package publish
 
 import (
 	"cmp"
+	"slices"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/roster/absence"
@@ -18,12 +19,13 @@ type run struct {
 	lane       Lane
 	span       batch.Span
 	begins     bool // a term
-	prev, next term // around it. prev is set only if it begins one
+	beside     bool // see term
+	prev, next term // around it.
 }
 
 // copyLater gathers runs, so that a backlog costs one read of each series.
 func (r *round) copyLater(more run) {
-	if r.run.lane == more.lane && r.run.span.To == more.span.From && !more.begins {
+	if r.run.lane == more.lane && r.run.span.To == more.span.From && !more.begins && more.beside == r.run.beside {
 		r.run.span.To, r.run.next = more.span.To, more.next
 		return
 	}
@@ -62,6 +64,13 @@ func (r *reader) hasRoom(lane Lane, t, interval int64) bool {
 	return true
 }
 
+// hasMarkers reports whether any of the target's own series has a published stale marker in a span.
+func (r *round) hasMarkers(span batch.Span) bool {
+	return slices.ContainsFunc(r.target.columns, func(i int32) bool {
+		return r.Splice.columns[i].role == exposed && slices.ContainsFunc(r.source.Read(i, "", span), Sample.IsMarker)
+	})
+}
+
 // flush copies the run that has been gathered.
 func (r *round) flush() {
 	job := r.run
@@ -91,13 +100,20 @@ type copier struct {
 
 func (c *copier) copy() {
 	first, name := c.span.From+1, c.name(c.lane)
-	changesHands := c.begins && c.prev.lane != c.lane && c.prev != noneBefore
+	isReport := c.columns[c.column].role != exposed
+	if isReport && c.beside {
+		return
+	}
+	changesHands := c.begins && (c.prev.lane != c.lane || isReport && c.prev.beside) && c.prev != noneBefore
 	var samples []Sample
 	if c.standing.First <= c.span.To && c.standing.Last >= first {
 		samples = c.read(name, c.span)
 	}
 	if len(samples) == 0 && !changesHands {
 		return
+	}
+	if !isReport && slices.ContainsFunc(samples, Sample.IsMarker) && c.mayGoOn(c.round.target, c.lane, c.column) {
+		samples = slices.DeleteFunc(slices.Clone(samples), c.withholds)
 	}
 	appends := c.columns[c.column].tail == c.lane && first > c.newest(c.column)
 	if appends && !changesHands { // The usual case reads nothing more.
@@ -116,13 +132,20 @@ func (c *copier) copy() {
 	}
 }
 
+// withholds reports whether a sample is the marker of a failed scrape, and then keeps it for later.
+func (c *copier) withholds(s Sample) bool {
+	failed := s.IsMarker() && c.round.claims.of(c.lane).Lacks(c.column).Has(s.T)
+	if failed {
+		c.doubtEnding(c.lane, c.column, s.T)
+	}
+	return failed
+}
+
 // insert publishes a sample unless its place is taken.
 func (c *copier) insert(s Sample) {
 	near := c.published(batch.Span{From: s.T - c.interval, To: s.T + widestGap(c.interval)})
-	before, after := neighbours(near, s.T)
+	_, after := neighbours(near, s.T)
 	if there, taken := sampleAt(near, s.T); taken && (s.IsMarker() || !there.IsMarker() || c.publisher(s.T) != "") {
-		return
-	} else if c.columns[c.column].role != exposed && s.isValue() && c.isReported(s.T, before, after) {
 		return
 	}
 	c.put(c.lane, s, min(after.T, s.T+widestGap(c.interval)+1))
@@ -132,19 +155,20 @@ func (c *copier) insert(s Sample) {
 	}
 }
 
-// isReported reports whether a report's turn has the last owner's, whose scrape had failed. That answer was clean, so it stays.
-func (c *copier) isReported(t int64, before, after Sample) bool {
-	reach := leastGap(c.interval)
-	if t <= c.round.answered() && !(c.begins && c.prev.isNamedAt(t) && before.T <= c.prev.last) {
-		reach = absence.ShortOf(0, c.interval)
-		if before.T <= c.prev.last && c.begins && c.round.viewOf(c.prev.lane).at(t) != failure {
-			reach = leastGap(c.interval)
-		}
+// isBeside reports whether another lane's up stands for a turn. That is a failed scrape's, if the turn is free.
+func (r *round) isBeside(o opening, c turn) bool {
+	interval := cmp.Or(r.intervalOf(o.prev.lane), guessedInterval)
+	reach := leastGap(interval)
+	if !r.isNamedOrNew(o, c) || o.overFailure && c.t <= r.answered() { // A clean answer has it until it is overdue.
+		reach = absence.ShortOf(0, interval)
 	}
-	isNear := func(s Sample, reach int64) bool {
-		return s.isValue() && max(s.T-t, t-s.T) < reach && c.isRivals(c.lane, s.T)
-	}
-	return isNear(before, reach) || isNear(after, leastGapBefore(c.interval))
+	return slices.ContainsFunc(r.ups, func(up int32) bool {
+		series := reader{Splice: r.Splice, column: up}
+		before, after := neighbours(series.published(batch.Span{From: c.t - reach, To: c.t + leastGapBefore(interval) - 1}), c.t)
+		at, _ := sampleAt(series.published(around(c.t, 0)), c.t)
+		isRivals := func(s Sample) bool { return s.isValue() && s.T != 0 && series.isRivals(c.lane, s.T) }
+		return isRivals(before) || isRivals(at) || isRivals(after)
+	})
 }
 
 // put gives a lane, or nobody, the time from a sample until the next that is published, and adds that sample.
@@ -171,11 +195,14 @@ func (c *copier) takeOver(inScrape bool) {
 	case before.T == batch.Never:
 	case inScrape && before.IsMarker():
 		c.nameMove(before.T, lives)
-	case inScrape || before.IsMarker() || !c.isRivals(c.lane, before.T):
-	case !lives.Has(first):
+	case inScrape || before.IsMarker() || c.isPushed(before.T):
+	case c.standing.Last == batch.Never && !c.isRespelled():
+		c.end(first - 1) // It may be in a piece of this very scrape. Until that is known, the last owner's lane names it.
+	case !lives.Has(first) && !c.round.claims.of(c.lane).Lacks(c.column).Has(first):
 		c.end(first)
 	default:
 		c.catchUp(before, first)
+		c.doubtEnding(c.lane, c.column, first)
 	}
 }
 
@@ -193,7 +220,7 @@ func (c *copier) nameMove(removed int64, lives Spans) {
 // in for the old owner's next, unless a clean answer lacks it.
 func (c *copier) catchUp(before Sample, first int64) {
 	own := c.read(c.name(c.lane), batch.Span{From: before.T, To: first - 1})
-	if len(own) == 0 || !c.standing.Dated && own[len(own)-1].T < before.T+leastGap(c.interval) {
+	if len(own) == 0 || c.round.claims.of(c.lane).Lacks(c.column).Has(first) || !c.standing.Dated && own[len(own)-1].T < before.T+leastGap(c.interval) {
 		return
 	}
 	s := own[len(own)-1]
@@ -210,8 +237,8 @@ func (c *copier) catchUp(before Sample, first int64) {
 
 // handOver follows a value before another lane's term. It ends the series if that lane lacks it.
 func (c *copier) handOver(last int64) {
-	if c.next.first-last <= engine.Lookback.Milliseconds() && !c.round.claims.of(c.next.lane).Lives(c.column).Has(c.next.first) {
-		c.end(c.next.first)
+	if _, after := neighbours(c.published(batch.Span{From: last, To: c.next.first}), last); after.T > c.next.first && c.next.first-last <= engine.Lookback.Milliseconds() {
+		c.doubtEnding(c.next.lane, c.column, c.next.first)
 	}
 }
 
@@ -221,8 +248,13 @@ func (c *copier) end(t int64) {
 		return
 	}
 	c.put(nobody, markerAt(t), t+1)
-	if _, respelled := c.respelled(c.round.target, c.column); respelled {
+	if c.isRespelled() {
 		// A rate over this moment is in two parts, which can lack an interval between them.
 		c.source.Name(c.column, batch.Span{From: t - 1, To: t}, absence.Guessed)
 	}
+}
+
+func (c *copier) isRespelled() bool {
+	_, found := c.respelled(c.round.target, c.column)
+	return found
 }

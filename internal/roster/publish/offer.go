@@ -79,7 +79,7 @@ func (s *Splice) grantScrapes(g grant, owner *contender, columns []int32, sample
 	last := &g.terms[len(g.terms)-1]
 	_, waits := g.firstWaiting(owner.lane, batch.Span{From: last.last, To: batch.Forever})
 	mayHaveFailed := g.fails || g.marks && !g.succeeds
-	if waits || last.unproven || owner.interval == 0 || mayHaveFailed && (g.tolerated == 0 || g.marks) {
+	if waits || last.unproven || last.beside || owner.interval == 0 || mayHaveFailed && (g.tolerated == 0 || g.marks) {
 		return
 	}
 	isOneScrape := g.span.To == g.span.From+1
@@ -177,12 +177,14 @@ func (o *Offering) Offer(i int32, sample Sample) (straight bool) {
 	}
 	m := t.term(t.placeOf(at))
 	isOwn := m.lane == o.lane && (at <= m.last || dated)
+	mayBeFailure := marker && len(t.contenders) > 1 && (at <= t.solid || dated) // See copier.mayGoOn.
 	switch {
-	case isOwn && o.takes(at):
+	case isOwn && m.beside && o.columns[i].role != exposed:
+	case isOwn && !mayBeFailure && o.takes(at):
 		return true
-	case isOwn && dated, m.lane == nobody && at <= m.last, m.lane != o.lane && t.deleted.Has(at):
+	case isOwn && dated && !marker, m.lane == nobody && at <= m.last, m.lane != o.lane && t.deleted.Has(at):
 		o.push(push{t: at, arrived: o.now(), column: i, lane: o.lane})
-	case !dated || m.lane == nobody:
+	case !dated || marker || m.lane == nobody:
 		t.await(turn{t: at, arrived: o.now(), lane: o.lane, failed: o.columns[i].role == up && sample.H == nil && sample.F == 0})
 	}
 	return false

@@ -27,6 +27,7 @@ type push struct {
 	column     int32
 	lane       Lane
 	ends       bool // it is no sample, but an ending without a stale marker
+	doubted    bool // it is an ending that holds only if its lane comes to say so
 	fills      bool // it is published if there is room, whoever has its turn
 }
 
@@ -47,6 +48,7 @@ func (o *Offering) offerPushed(at int64, marker bool) (straight bool) {
 
 // SettleEndings is the part of Settle that cannot be put off, since it concerns samples that no lane's seal stands for.
 func (s *Splice) SettleEndings() {
+	all := claims{source: s.source}
 	s.endings = slices.DeleteFunc(s.endings, func(e push) bool {
 		t := s.targetOf(e.column)
 		if t.contender(e.lane) == nil {
@@ -55,6 +57,10 @@ func (s *Splice) SettleEndings() {
 		}
 		place := t.placeOf(e.t)
 		m := t.term(place)
+		if e.doubted {
+			isTaken := m.lane != e.lane || m.closed && e.t > m.last
+			return isTaken || s.settleDoubted(t, e, all.of(e.lane))
+		}
 		_, waits := t.firstWaiting(e.lane, batch.Span{From: m.last, To: e.t})
 		isOwn := m.lane == e.lane && (e.t <= m.last || !m.closed || place == len(t.terms)-1) && !waits
 		if isOwn || m.lane == nobody && e.t <= m.last {
@@ -65,6 +71,35 @@ func (s *Splice) SettleEndings() {
 		return !mayBeOwn || s.now() > e.arrived+apart
 	})
 	s.settlePushes()
+}
+
+// settleDoubted is for a series whose published value lingers in a term, while the owner lacks it or has yet to speak of it.
+// It ends once no sender is left that may fill that time. It reports whether the doubt is over.
+func (s *Splice) settleDoubted(t *target, e push, owner *Claim) (over bool) {
+	lacks := owner.Lacks(e.column)
+	if !lacks.Has(e.t) && owner.Lives(e.column).Has(e.t) {
+		return s.source.Stored(e.column).To >= e.t || s.now() > e.arrived+apart
+	}
+	own := s.source.Standing(e.lane, e.column)
+	if lacks.Has(e.t) && own.Last > e.t && !own.Marker { // It is back, and the time in between stays named.
+		return true
+	} else if lacks.Has(e.t) && own.Lacking && (!own.Marker || s.mayGoOn(t, e.lane, e.column)) {
+		return s.now() > e.arrived+apart
+	}
+	s.push(e)
+	return true
+}
+
+// mayGoOn reports whether a rival has not let go of a series. The owner's failure then puts no stale marker in the way of its backlog.
+func (s *Splice) mayGoOn(t *target, owner Lane, i int32) bool {
+	return slices.ContainsFunc(t.contenders, func(rival contender) bool {
+		theirs := s.source.Standing(rival.lane, i)
+		return rival.lane != owner && theirs.Open && !theirs.Marker && !s.source.Sender(rival.lane).Imports
+	})
+}
+
+func (s *Splice) doubtEnding(lane Lane, i int32, t int64) {
+	s.endings = append(s.endings, push{t: t, arrived: s.now(), column: i, lane: lane, ends: true, doubted: true})
 }
 
 func (s *Splice) settlePushes() {

@@ -42,15 +42,20 @@ func (r *reader) fits(lane Lane, sample Sample, interval int64) bool {
 	return !matters(after) || r.joins(own, reading{after, r.publisher(after.T)}, doubt, interval)
 }
 
-// isRivals reports whether a published sample is of another sender's scrape. A sender whose lane is gone counts as a scraper.
+// isRivals reports whether a published sample is of another sender's scrape.
 func (r *reader) isRivals(lane Lane, t int64) bool {
+	return r.publisher(t) != r.name(lane) && !r.isPushed(t)
+}
+
+// isPushed reports whether a published sample is of no scrape. A sender whose lane is gone counts as a scraper.
+func (r *reader) isPushed(t int64) bool {
 	sender := r.publisher(t)
 	for other, standing := range r.standings {
 		if from := r.source.Sender(other); from.Name == sender {
-			return other != lane && from.Scrapes && !standing.Stray
+			return !from.Scrapes || standing.Stray
 		}
 	}
-	return sender != r.name(lane)
+	return false
 }
 
 // doubt is by how much two lanes' samples can be dated in the wrong order. A slow clock shows as a delay.

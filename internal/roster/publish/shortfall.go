@@ -18,9 +18,8 @@ const (
 
 // A view is what one lane says of one target.
 type view struct {
-	kinds    []kind
-	leftOut  int   // see isLeftOut
-	presence Spans // nil until a Verdict needs it
+	kinds   []kind
+	leftOut int // see isLeftOut
 }
 
 // A kind is some series that have fared alike.
@@ -138,4 +137,16 @@ func (v *view) holeAt(t int64) (_ batch.Span, found bool) {
 		}
 	}
 	return hole, t <= hole.To
+}
+
+// reached returns the times at which the lane has the target, and does not lack all of its series.
+func (v *view) reached() Spans {
+	var present, shown, lacked Spans
+	for _, k := range v.kinds {
+		present = present.WithAll(k.cover).WithAll(k.lacks)
+		if k.exposed {
+			shown, lacked = shown.WithAll(k.cover), lacked.WithAll(k.lacks)
+		}
+	}
+	return present.WithoutAll(lacked.WithoutAll(shown))
 }

@@ -24,6 +24,9 @@ func (all Spans) around(other batch.Span) (first, end int) {
 
 // Within returns the parts that are in another span.
 func (all Spans) Within(other batch.Span) (parts Spans) {
+	if other.From >= other.To {
+		return nil
+	}
 	first, end := all.around(other)
 	for _, s := range all[first:end] {
 		parts = append(parts, batch.Span{From: max(s.From, other.From), To: min(s.To, other.To)})

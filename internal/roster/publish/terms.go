@@ -24,8 +24,10 @@ type term struct {
 	until int64
 	// closed says that the tail lacks nothing. The next term follows within a step or, if there is none, the seal is held.
 	closed bool
-	// failed says that the first scrape has, and unproven that no whole scrape has yet been held against the last owner's counters.
+	// failed says that the first scrape has, or follows the markers of one that has, and unproven that no whole scrape has yet been held against the last owner's counters.
 	failed, unproven bool
+	// beside says that its turns are those of another lane's failed scrapes. Their ups were clean answers, so it has no reports.
+	beside bool
 }
 
 func newTerm(lane Lane, first, last int64) term {
@@ -131,7 +133,7 @@ func (t *target) link(place int) {
 	prev, next := &t.terms[place], t.terms[place+1]
 	interval := cmp.Or(t.intervalOf(prev.lane), guessedInterval)
 	isStep := next.first-prev.last <= t.widestStep(prev.lane, next.lane)
-	if isStep && prev.lane == next.lane {
+	if isStep && prev.lane == next.lane && prev.beside == next.beside && !next.failed {
 		next.first, next.failed = prev.first, prev.failed
 		t.terms = slices.Replace(t.terms, place, place+2, next)
 		return

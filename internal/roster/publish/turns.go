@@ -49,6 +49,7 @@ func (s *Splice) Settle(news bool) {
 		r.holdSeal()
 	}
 	s.SettleEndings()
+	s.trace()
 }
 
 // decideAll goes through the turns, oldest first, for as long as any is decided.
@@ -84,35 +85,50 @@ func (r *round) decideAll() {
 	}
 }
 
-// An opening is the time between two terms. It may be a hole in one term, which is then cut in two if a rival fills it.
+// An opening is the time between two terms. A hole in a term is one too, and cuts that in two if a rival fills it.
 type opening struct {
-	prev, next term
-	place      int  // of prev
-	cut        bool // prev and next are the parts of one term
+	prev, next  term
+	from, to    int  // the places of the terms that those replace, if a turn is given
+	cut         bool // it is a hole
+	overFailure bool // prev ends before some failed scrapes, which do not count
 }
 
 // openingFor reports false if a turn's time is taken.
 func (r *round) openingFor(c turn) (o opening, found bool) {
-	o.place = r.placeOf(c.t)
-	o.prev, o.next = r.term(o.place), r.term(o.place+1)
-	if c.t > o.prev.last {
-		return o, !o.prev.closed || o.next == noneAfter
-	} else if o.prev.lane == nobody || o.next == noneAfter && c.t > r.solid {
-		return o, false
+	place := r.placeOf(c.t)
+	m := r.term(place)
+	o = opening{prev: m, next: r.term(place + 1), from: max(place, 0), to: min(place+2, len(r.terms))}
+	isSolid := o.next == noneAfter && min(c.t, m.last) > r.solid
+	inTail := c.t > m.last && (!m.closed || o.next == noneAfter)
+	if m.lane == nobody || m.lane == c.lane || isSolid {
+		return o, inTail
 	}
-	hole, found := r.viewOf(o.prev.lane).holeAt(c.t)
+	owner := r.viewOf(m.lane)
+	o.overFailure = owner.at(min(c.t, m.last)) == failure && r.shortfallOf(c) < failure
+	hole, found := owner.holeAt(min(c.t, m.last))
+	if !found || c.t > m.last && !o.overFailure {
+		o.overFailure = false
+		return o, inTail
+	}
 	o.cut = true
-	o.next = o.prev
-	o.next.first, o.next.failed = min(hole.To+1, o.prev.last), hole.To >= o.prev.last
-	o.prev.last = max(o.prev.first, hole.From-absence.ShortOf(0, r.intervalOf(o.prev.lane)))
+	if c.t < m.last {
+		o.next, o.to = m, place+1
+		o.next.first, o.next.failed = min(hole.To+1, m.last), hole.To >= m.last
+	}
+	o.prev.last = hole.From - absence.ShortOf(0, r.intervalOf(m.lane))
 	o.prev.until, o.prev.closed = batch.Forever, false
-	return o, found && o.prev.first < c.t && c.t < o.next.first
+	if hole.From < m.first {
+		o.prev, o.from = r.term(place-1), max(place-1, 0)
+	} else {
+		o.prev.last = max(o.prev.last, m.first)
+	}
+	return o, o.prev.last < c.t && c.t < o.next.first
 }
 
 // decide publishes a turn, or passes it over, or returns when to look at it again.
 func (r *round) decide(c turn, forced bool) (due int64) {
 	if m := r.term(r.placeOf(c.t)); m.lane == c.lane && c.t <= m.last { // It is a late piece.
-		r.copyLater(run{lane: c.lane, span: batch.Span{From: c.t - 1, To: c.t}})
+		r.copyLater(run{lane: c.lane, span: batch.Span{From: c.t - 1, To: c.t}, beside: m.beside})
 		return done
 	}
 	o, found := r.openingFor(c)
@@ -140,11 +156,14 @@ func (r *round) decide(c turn, forced bool) (due int64) {
 	if due := r.rivalsDue(o, c, short); due > r.now() && !forced {
 		return due
 	}
-	if r.meetsRival(o, c) && !r.fitsAll(c) {
+	meets := r.meetsRival(o, c)
+	if meets && !r.fitsAll(c) {
 		r.withhold(o, c)
 		return done
 	}
-	r.give(o, c, short)
+	if beside := meets && short != removal && r.isBeside(o, c); !beside || short < failure {
+		r.give(o, c, short, beside)
+	}
 	return done
 }
 
@@ -155,23 +174,23 @@ func (r *round) awaitsInterval(o opening) bool {
 		return false
 	}
 	from := r.source.Sender(owner.lane)
-	return owner.newest <= o.prev.last && (from.Live || !from.Collects && !from.Imports) && !r.isFailureAt(o.prev)
+	return owner.newest <= o.prev.last && (from.Live || !from.Collects && !from.Imports) && !o.overFailure
 }
 
 // isSupplied reports whether another lane's scrape is published within half an interval of a turn. One that has failed does not count.
 func (r *round) isSupplied(o opening, c turn) bool {
 	interval := cmp.Or(r.intervalOf(o.prev.lane), guessedInterval)
-	if o.prev.lane != c.lane && c.t < o.prev.last+leastGap(interval) && (o.cut || !r.isFailureAt(o.prev)) {
+	if o.prev.lane != c.lane && c.t < o.prev.last+leastGap(interval) && !r.isRemovalAt(o.prev) {
 		return true
 	}
 	interval = cmp.Or(shorter(r.intervalOf(o.next.lane), r.intervalOf(c.lane)), guessedInterval)
 	return o.next.lane != c.lane && o.next.first < c.t+leastGapBefore(interval) && !o.next.failed
 }
 
-// isFailureAt reports whether a term's last scrape has none of the target's own series.
-func (r *round) isFailureAt(m term) bool {
+// isRemovalAt reports whether a term's last turn has only the stale markers of a target that its lane has let go.
+func (r *round) isRemovalAt(m term) bool {
 	isSolid := m.last > r.solid && m.last == r.lastTerm().last
-	return m.lane != nobody && !isSolid && r.viewOf(m.lane).at(m.last) >= failure
+	return m.lane != nobody && !isSolid && r.viewOf(m.lane).at(m.last) == removal
 }
 
 // ownersTurn returns the owner's waiting turn for the same scrape as a rival's, or for an earlier one.
@@ -184,7 +203,7 @@ func (r *round) ownersTurn(o opening, c turn) (_ turn, found bool) {
 // and so has a bound however often the log pauses.
 func (r *round) ownersDue(o opening, c turn) int64 {
 	owner := r.contender(o.prev.lane)
-	if owner == nil {
+	if owner == nil || o.cut {
 		return done
 	}
 	interval := cmp.Or(r.intervalOf(owner.lane), guessedInterval)
@@ -193,7 +212,7 @@ func (r *round) ownersDue(o opening, c turn) int64 {
 			return done
 		}
 		return batch.Forever // That one is decided first.
-	} else if !found && (owner.newest > c.t+interval/2 || !r.hasTarget(owner) || r.isFailureAt(o.prev) && r.shortfallOf(c) < failure) {
+	} else if !found && (owner.newest > c.t+interval/2 || !r.hasTarget(owner)) {
 		return done
 	}
 	from := r.source.Sender(owner.lane)
@@ -208,11 +227,13 @@ func (r *round) ownersDue(o opening, c turn) int64 {
 
 // ownersShortfall is what the owner has for a rival's turn, once it has had its time.
 func (r *round) ownersShortfall(o opening, c turn) shortfall {
-	if o.prev.lane == nobody {
+	if o.cut {
+		return r.viewOf(r.term(r.placeOf(c.t)).lane).at(min(c.t, r.term(r.placeOf(c.t)).last))
+	} else if o.prev.lane == nobody {
 		return removal
 	} else if w, found := r.ownersTurn(o, c); found {
 		return max(r.shortfallOf(w), 1)
-	} else if short := r.viewOf(o.prev.lane).at(c.t); short == failure && (o.cut || r.contender(o.prev.lane).newest > c.t) {
+	} else if short := r.viewOf(o.prev.lane).at(c.t); short == failure && r.contender(o.prev.lane).newest > c.t {
 		return short
 	} else if short == removal {
 		return short
@@ -260,11 +281,15 @@ func (r *round) shortfallOf(c turn) shortfall {
 
 // isFree is the one place that keeps clean answers as they were: no answer about a turn's time has been clean.
 func (r *round) isFree(o opening, c turn) bool {
-	if o.prev.lane == nobody || o.cut || o.prev.isNamedAt(c.t) || o.next == noneAfter && c.t > r.answered() {
+	if o.prev.lane == nobody || o.cut || r.isNamedOrNew(o, c) {
 		return true
 	}
 	_, isHole := r.viewOf(o.prev.lane).holeAt(c.t)
 	return isHole
+}
+
+func (r *round) isNamedOrNew(o opening, c turn) bool {
+	return o.prev.isNamedAt(c.t) || o.next == noneAfter && c.t > r.answered()
 }
 
 // answered is how far answers may have been clean.
@@ -328,7 +353,7 @@ func (r *round) expectedBy(c *contender, turn int64) int64 {
 // meetsRival reports whether a turn may be near enough to another lane's for a counter to be out of order.
 func (r *round) meetsRival(o opening, c turn) bool {
 	doubt := r.source.Clock().Ahead + guessedInterval + slowestClock
-	if o.prev.lane == c.lane && o.prev.unproven || o.prev.lane != c.lane && c.t < o.prev.last+doubt {
+	if o.cut || o.prev.beside || o.prev.lane == c.lane && o.prev.unproven || o.prev.lane != c.lane && c.t < o.prev.last+doubt {
 		return true
 	}
 	return o.next.lane != c.lane && o.next.first < c.t+doubt
@@ -336,41 +361,39 @@ func (r *round) meetsRival(o opening, c turn) bool {
 
 // withhold has the time named of a turn that cannot be published, if that is the owner's.
 func (r *round) withhold(o opening, c turn) {
-	if o.prev.lane == c.lane {
-		m := &r.terms[o.place]
+	if o.prev.lane == c.lane && !o.cut {
+		m := &r.terms[o.from]
 		m.until, m.closed = min(m.until, c.t-1), false
 		r.changed = true
 	}
 }
 
 // give publishes a turn.
-func (r *round) give(o opening, c turn, short shortfall) {
+func (r *round) give(o opening, c turn, short shortfall, beside bool) {
 	isLast := o.next == noneAfter
-	job := run{lane: c.lane, span: batch.Span{From: c.t - 1, To: c.t}, next: o.next}
-	place, m := o.place, o.prev
-	if r.goesOn(o, c) {
+	job := run{lane: c.lane, span: batch.Span{From: c.t - 1, To: c.t}, beside: beside, prev: o.prev, next: o.next}
+	m := o.prev
+	terms := []term{o.prev, m, o.next}
+	isCutOff := o.overFailure && r.hasMarkers(batch.Span{From: o.prev.last, To: c.t - 1}) // The step to it is then no step.
+	if (beside == m.beside || short == removal) && !isCutOff && r.goesOn(o, c, short) {
 		job.span.From = m.last
-		r.changed = r.changed || r.muted || short > 0 || !isLast || m.isNamedAt(c.t)
-		if c.t-m.last > widestGap(r.intervalOf(c.lane)) {
+		r.changed = r.changed || r.muted || short > 0 || !isLast || o.cut || m.isNamedAt(c.t)
+		if o.cut || c.t-m.last > widestGap(r.intervalOf(c.lane)) {
 			r.solid = max(r.solid, c.t-1)
 		}
 		m.last, m.until, m.closed = c.t, batch.Forever, m.closed && isLast
 		m.unproven = m.unproven && short > 0 && c.t < m.first+apart
-		r.terms[place] = m
+		terms[0] = noneBefore
 	} else {
-		job.begins, job.prev = true, o.prev
+		job.begins, r.changed = true, true
 		m = newTerm(c.lane, c.t, c.t)
-		m.failed, m.unproven = short >= failure, short > 0 && (o.prev.lane != c.lane || o.prev.unproven)
-		if o.cut {
-			r.terms = slices.Replace(r.terms, place, place+1, o.prev, o.next)
-		}
-		place++
-		r.terms = slices.Insert(r.terms, place, m)
-		r.changed = true
+		m.failed, m.beside, m.unproven = short >= failure || isCutOff, beside, short > 0 && (o.prev.lane != c.lane || o.prev.unproven)
 		r.solid = max(r.solid, c.t-1)
 	}
-	r.link(place)
-	if job.begins {
+	terms[1] = m
+	r.terms = slices.Replace(r.terms, o.from, o.to, slices.DeleteFunc(terms, func(m term) bool { return m == noneBefore || m == noneAfter })...)
+	place := r.placeOf(c.t)
+	if r.link(place); job.begins {
 		r.link(place - 1)
 	}
 	if isLast && short > 0 {
@@ -381,13 +404,22 @@ func (r *round) give(o opening, c turn, short shortfall) {
 
 // goesOn reports whether a turn extends the term before it. After a hole it begins another, so that the hole stays named from where the
 // seal was held, and a rival's backlog can fill it.
-func (r *round) goesOn(o opening, c turn) bool {
+func (r *round) goesOn(o opening, c turn, short shortfall) bool {
 	interval := r.intervalOf(c.lane)
 	switch {
-	case o.prev.lane != c.lane:
+	case o.prev.lane != c.lane, short >= failure && r.mayBeFilledBefore(o, c):
 		return false
 	case interval == 0 || c.t-o.prev.last <= widestGap(interval):
 		return true
 	}
 	return !o.prev.unproven && (o.prev.until == batch.Forever || r.viewOf(c.lane).at(o.prev.last+interval) < failure)
+}
+
+// mayBeFilledBefore reports whether a rival's backlog may have a turn just before the owner's, for which no answer has been clean.
+func (r *round) mayBeFilledBefore(o opening, c turn) bool {
+	interval := r.intervalOf(c.lane)
+	isUnheard := func(rival contender) bool {
+		return rival.lane != c.lane && rival.newest <= o.prev.last+interval/2 && rival.turnAfter(o.prev.last+interval/2) < c.t && r.witnessOf(&rival).Open && r.hasTarget(&rival)
+	}
+	return o.prev.until < c.t-1 && slices.ContainsFunc(r.contenders, isUnheard)
 }

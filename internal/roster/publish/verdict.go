@@ -13,13 +13,13 @@ import (
 // A Verdict answers the roster's questions about one state of a Splice and its lanes.
 type Verdict struct {
 	*Splice
-	claims claims
-	views  map[*target]*round
+	claims    claims
+	presences map[presenceKey]Spans
 }
 
 // Verdict takes the lanes' claims, by lane.
 func (s *Splice) Verdict(of []*Claim) *Verdict {
-	return &Verdict{Splice: s, claims: claims{s.source, of}, views: map[*target]*round{}}
+	return &Verdict{Splice: s, claims: claims{s.source, of}, presences: map[presenceKey]Spans{}}
 }
 
 // Contends reports whether a lane takes turns with others at a series.
@@ -47,14 +47,26 @@ func (v *Verdict) Counted(lane Lane, i int32, span batch.Span) (own, common Span
 		case m.lane == nobody:
 			common = common.WithAll(part)
 		case m.lane != lane:
-			common = common.WithAll(v.unspoken(t, m.lane, i, part))
+			own = own.WithAll(v.unspoken(t, m.lane, i, part))
 		case m.closed && span.From >= m.until-absence.Jitter(m.until-m.last): // The turn that it lacks is another's, or the seal waits for it.
 			t.muted = t.muted || place == len(t.terms)-1
 		default:
-			own = own.WithAll(part)
+			own = own.WithAll(part).WithAll(t.stepsAround(place, span))
 		}
 	}
 	return own, common
+}
+
+// stepsAround returns the steps into and out of a term at whose first or last turn a series is lacking. For that one they are holes.
+func (t *target) stepsAround(place int, lacked batch.Span) (steps Spans) {
+	prev, m, has := t.term(place-1), t.terms[place], Spans{lacked}.Has
+	if prev.closed && has(m.first) && prev.until < m.first {
+		steps = steps.With(batch.Span{From: prev.until, To: m.first})
+	}
+	if m.closed && has(m.last) && place < len(t.terms)-1 {
+		steps = steps.With(batch.Span{From: m.last, To: t.spanOf(place).To})
+	}
+	return steps
 }
 
 // unspoken returns the parts of an owner's time in which it says nothing of a series: it has never had that, or does not have the target.
@@ -65,22 +77,25 @@ func (v *Verdict) unspoken(t *target, owner Lane, i int32, parts Spans) Spans {
 			first = v.source.Standing(owner, other).First
 		}
 	}
-	unspoken := parts.Within(batch.Span{From: batch.Never, To: first - 1})
-	return unspoken.WithAll(parts.WithoutAll(v.presence(t, owner)))
+	claim := v.claims.of(owner)
+	unspoken := parts.Within(batch.Span{From: batch.Never, To: first - 1}).WithAll(parts.WithoutAll(v.reached(t, owner)))
+	return unspoken.WithoutAll(claim.Lives(i)).WithoutAll(claim.Lacks(i))
 }
 
-// presence returns the times at which a lane has a target.
-func (v *Verdict) presence(t *target, lane Lane) Spans {
-	if v.views[t] == nil {
-		v.views[t] = &round{Splice: v.Splice, target: t, claims: &v.claims}
+type presenceKey struct {
+	target *target
+	lane   Lane
+}
+
+// reached is that of a lane's view.
+func (v *Verdict) reached(t *target, lane Lane) Spans {
+	reached, known := v.presences[presenceKey{t, lane}]
+	if !known {
+		r := round{Splice: v.Splice, target: t, claims: &v.claims}
+		reached = r.viewOf(lane).reached()
+		v.presences[presenceKey{t, lane}] = reached
 	}
-	view := v.views[t].viewOf(lane)
-	if view.presence == nil {
-		for _, k := range view.kinds {
-			view.presence = view.presence.WithAll(k.cover).WithAll(k.lacks)
-		}
-	}
-	return view.presence
+	return reached
 }
 
 // Unshown names two things. One is the tails that have an owner's samples hidden, or that were named so that a rival could fill them.
@@ -122,12 +137,17 @@ func (v *Verdict) tails(t *target, i int32) (named Spans) {
 			continue
 		}
 		tail := batch.Span{From: m.until, To: min(t.spanOf(place).To, absence.Unbounded)}
-		if place == len(t.terms)-1 && owner.newest <= m.last && !v.source.Sender(m.lane).Live { // It is absent from its next turn on.
-			tail.To = absence.ShortOf(m.last, t.intervalOf(m.lane))
+		claim := v.claims.of(m.lane)
+		parts := claim.Cover(i).Within(tail)
+		if place == len(t.terms)-1 && !v.source.Sender(m.lane).Live {
+			isLive := func(c contender) bool { return v.source.Sender(c.lane).Live }
+			if slices.ContainsFunc(t.contenders, isLive) { // Its backlog may bring back a series that has ended.
+				parts = Spans{tail}.WithoutAll(claim.Lacks(i))
+			} else if owner.newest <= m.last { // It is absent from its next turn on.
+				parts = parts.Within(batch.Span{From: m.until, To: absence.ShortOf(m.last, t.intervalOf(m.lane))})
+			}
 		}
-		if tail.From < tail.To {
-			named = append(named, v.claims.of(m.lane).Cover(i).Within(tail)...)
-		}
+		named = append(named, parts...)
 	}
 	return named
 }
@@ -155,11 +175,21 @@ func (v *Verdict) holes(t *target, i, standIn int32, after int64) (named Spans) 
 		spoken := owner.Lives(i).WithAll(owner.Lacks(i)).WithAll(owner.Lives(standIn))
 		holes = holes.WithoutAll(spoken.Within(t.spanOf(place)))
 	}
+	for place := first; place < len(t.terms) && holes != nil; place++ { // Only a scrape that has succeeded shows a series to be gone.
+		if m := t.terms[place]; m.lane != nobody {
+			reached := v.reached(t, m.lane)
+			for _, hole := range holes.Within(t.spanOf(place)).WithoutAll(reached) {
+				if hole.To > after {
+					named = named.With(batch.Span{From: hole.From, To: min(hole.To, absence.Unbounded)})
+				}
+			}
+		}
+	}
 	for _, hole := range holes {
 		if hole.To == batch.Forever {
-			named = append(named, batch.Span{From: hole.From + grace, To: absence.Unbounded})
+			named = named.With(batch.Span{From: hole.From + grace, To: absence.Unbounded})
 		} else if hole.To-hole.From > grace && hole.To > after {
-			named = append(named, hole)
+			named = named.With(hole)
 		}
 	}
 	return named
