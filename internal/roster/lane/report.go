@@ -46,7 +46,6 @@ func (l *Lane) Standing(column int32) (standing publish.Standing) {
 	standing.First = s.first
 	standing.Last = s.last
 	standing.Interval = s.scrapeInterval()
-	standing.Slowing = int64(s.gaps[0]) > standing.Interval*5/4
 	standing.Delay = l.delayOf(s).millis()
 	standing.Marker = s.has(stale)
 	standing.Dated = s.has(stamped)

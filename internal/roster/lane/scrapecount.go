@@ -438,7 +438,6 @@ func (l *Lane) slowedOf(i int32) absence.Extent {
 func (l *Lane) addCount(standing *publish.Standing, i int32) {
 	if c := l.storedCount(i); c != nil && c.Speaks() {
 		standing.Interval = c.Interval()
-		standing.Slowing = false
 		standing.Dated = true
 	}
 }

@@ -58,8 +58,9 @@ func (c *Claim) areAlike(i, j int32) bool {
 
 // claims are those of a producer's lanes, each worked out when it is first needed.
 type claims struct {
-	source Source
-	known  []*Claim
+	source  Source
+	known   []*Claim
+	reaches map[reachKey]Spans
 }
 
 func (all *claims) of(lane Lane) *Claim {
@@ -70,4 +71,23 @@ func (all *claims) of(lane Lane) *Claim {
 		all.known[lane] = all.source.Claim(lane)
 	}
 	return all.known[lane]
+}
+
+type reachKey struct {
+	target *target
+	lane   Lane
+}
+
+// reached is that of a lane's view of a target.
+func (all *claims) reached(s *Splice, t *target, lane Lane) Spans {
+	reached, known := all.reaches[reachKey{t, lane}]
+	if !known {
+		r := round{Splice: s, target: t, claims: all}
+		reached = r.viewOf(lane).reached()
+		if all.reaches == nil {
+			all.reaches = map[reachKey]Spans{}
+		}
+		all.reaches[reachKey{t, lane}] = reached
+	}
+	return reached
 }

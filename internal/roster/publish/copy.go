@@ -57,18 +57,26 @@ func (r *round) fitsAll(c turn) bool {
 // hasRoom reports whether no rival has a value within half an interval of a time, nor any sample at it.
 func (r *reader) hasRoom(lane Lane, t, interval int64) bool {
 	for _, s := range r.published(batch.Span{From: t - leastGapBefore(interval), To: t + leastGapBefore(interval) - 1}) {
-		if (s.T == t || s.isValue()) && r.isRivals(lane, s.T) && r.publisher(s.T) != "" {
+		if (s.T == t || s.isValue()) && r.isRivals(lane, s.T) {
 			return false
 		}
 	}
 	return true
 }
 
-// hasMarkers reports whether any of the target's own series has a published stale marker in a span.
-func (r *round) hasMarkers(span batch.Span) bool {
-	return slices.ContainsFunc(r.target.columns, func(i int32) bool {
-		return r.Splice.columns[i].role == exposed && slices.ContainsFunc(r.source.Read(i, "", span), Sample.IsMarker)
-	})
+// firstMarker returns the time of the first published stale marker in a span among the target's own series, or batch.Forever.
+func (r *round) firstMarker(span batch.Span) int64 {
+	first := batch.Forever
+	for _, i := range r.target.columns {
+		if r.Splice.columns[i].role != exposed {
+			continue
+		}
+		published := r.source.Read(i, "", span)
+		if n := slices.IndexFunc(published, Sample.IsMarker); n >= 0 {
+			first = min(first, published[n].T)
+		}
+	}
+	return first
 }
 
 // flush copies the run that has been gathered.
@@ -102,6 +110,7 @@ func (c *copier) copy() {
 	first, name := c.span.From+1, c.name(c.lane)
 	isReport := c.columns[c.column].role != exposed
 	if isReport && c.beside {
+		c.endIfOverdue(first)
 		return
 	}
 	changesHands := c.begins && (c.prev.lane != c.lane || isReport && c.prev.beside) && c.prev != noneBefore
@@ -112,7 +121,7 @@ func (c *copier) copy() {
 	if len(samples) == 0 && !changesHands {
 		return
 	}
-	if !isReport && slices.ContainsFunc(samples, Sample.IsMarker) && c.mayGoOn(c.round.target, c.lane, c.column) {
+	if !isReport && slices.ContainsFunc(samples, Sample.IsMarker) && c.mayGoOn(c.round.target, c.lane, c.column, first) {
 		samples = slices.DeleteFunc(slices.Clone(samples), c.withholds)
 	}
 	appends := c.columns[c.column].tail == c.lane && first > c.newest(c.column)
@@ -132,6 +141,17 @@ func (c *copier) copy() {
 	}
 }
 
+// endIfOverdue ends a report that is no longer of the scrapes beside which a term begins, as after a change of labels.
+func (c *copier) endIfOverdue(first int64) {
+	if !c.begins {
+		return
+	}
+	last, _ := neighbours(c.published(batch.Span{From: first - engine.Lookback.Milliseconds(), To: first + c.interval}), first+c.interval+1)
+	if last.isValue() && last.T+c.interval <= first {
+		c.end(first)
+	}
+}
+
 // withholds reports whether a sample is the marker of a failed scrape, and then keeps it for later.
 func (c *copier) withholds(s Sample) bool {
 	failed := s.IsMarker() && c.round.claims.of(c.lane).Lacks(c.column).Has(s.T)
@@ -144,9 +164,11 @@ func (c *copier) withholds(s Sample) bool {
 // insert publishes a sample unless its place is taken.
 func (c *copier) insert(s Sample) {
 	near := c.published(batch.Span{From: s.T - c.interval, To: s.T + widestGap(c.interval)})
-	_, after := neighbours(near, s.T)
+	before, after := neighbours(near, s.T)
 	if there, taken := sampleAt(near, s.T); taken && (s.IsMarker() || !there.IsMarker() || c.publisher(s.T) != "") {
 		return
+	} else if s.IsMarker() && c.columns[c.column].role != exposed && before.isValue() && before.T > c.prev.last && c.isRivals(c.lane, before.T) {
+		return // That is of another lane's failed scrape, and in clean answers.
 	}
 	c.put(c.lane, s, min(after.T, s.T+widestGap(c.interval)+1))
 	if s.isValue() && after.T < absence.ShortOf(s.T, c.interval) && after.IsMarker() && c.publisher(after.T) != c.name(c.lane) {
@@ -203,6 +225,9 @@ func (c *copier) takeOver(inScrape bool) {
 	default:
 		c.catchUp(before, first)
 		c.doubtEnding(c.lane, c.column, first)
+		if len(c.round.ups) > 1 && !c.standing.Dated { // Its up may have got other labels, and then this is not the new owner's answer.
+			c.source.Name(c.column, batch.Span{From: first - 1, To: first + c.interval}, absence.Plain)
+		}
 	}
 }
 

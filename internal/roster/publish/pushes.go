@@ -59,7 +59,7 @@ func (s *Splice) SettleEndings() {
 		m := t.term(place)
 		if e.doubted {
 			isTaken := m.lane != e.lane || m.closed && e.t > m.last
-			return isTaken || s.settleDoubted(t, e, all.of(e.lane))
+			return isTaken || s.settleDoubted(t, e, &all)
 		}
 		_, waits := t.firstWaiting(e.lane, batch.Span{From: m.last, To: e.t})
 		isOwn := m.lane == e.lane && (e.t <= m.last || !m.closed || place == len(t.terms)-1) && !waits
@@ -75,26 +75,33 @@ func (s *Splice) SettleEndings() {
 
 // settleDoubted is for a series whose published value lingers in a term, while the owner lacks it or has yet to speak of it.
 // It ends once no sender is left that may fill that time. It reports whether the doubt is over.
-func (s *Splice) settleDoubted(t *target, e push, owner *Claim) (over bool) {
-	lacks := owner.Lacks(e.column)
-	if !lacks.Has(e.t) && owner.Lives(e.column).Has(e.t) {
-		return s.source.Stored(e.column).To >= e.t || s.now() > e.arrived+apart
-	}
-	own := s.source.Standing(e.lane, e.column)
-	if lacks.Has(e.t) && own.Last > e.t && !own.Marker { // It is back, and the time in between stays named.
+func (s *Splice) settleDoubted(t *target, e push, all *claims) (over bool) {
+	owner, own := all.of(e.lane), s.source.Standing(e.lane, e.column)
+	expired := s.now() > e.arrived+apart
+	switch lacks := owner.Lacks(e.column).Has(e.t); {
+	case !lacks && owner.Lives(e.column).Has(e.t):
+		return s.source.Stored(e.column).To >= e.t || expired
+	case lacks && own.Last > e.t && !own.Marker: // It is back, and the time in between stays named.
 		return true
-	} else if lacks.Has(e.t) && own.Lacking && (!own.Marker || s.mayGoOn(t, e.lane, e.column)) {
-		return s.now() > e.arrived+apart
+	case lacks && own.Lacking && !own.Marker:
+		return expired
+	case s.mayGoOn(t, e.lane, e.column, e.t): // It ends only by a scrape that has succeeded.
+		reached := all.reached(s, t, e.lane).Within(batch.Span{From: e.t - 1, To: t.spanOf(t.placeOf(e.t)).To})
+		if reached == nil {
+			return expired
+		}
+		e.t = reached[0].From + 1
 	}
 	s.push(e)
 	return true
 }
 
-// mayGoOn reports whether a rival has not let go of a series. The owner's failure then puts no stale marker in the way of its backlog.
-func (s *Splice) mayGoOn(t *target, owner Lane, i int32) bool {
+// mayGoOn reports whether a rival has not let go of a series by a turn. The owner's failure then puts no stale marker in the way of its backlog.
+func (s *Splice) mayGoOn(t *target, owner Lane, i int32, at int64) bool {
 	return slices.ContainsFunc(t.contenders, func(rival contender) bool {
 		theirs := s.source.Standing(rival.lane, i)
-		return rival.lane != owner && theirs.Open && !theirs.Marker && !s.source.Sender(rival.lane).Imports
+		isBehind := theirs.goesOn() && rival.newest < at-rival.interval/2
+		return rival.lane != owner && (theirs.Open && !theirs.Marker || isBehind) && !s.source.Sender(rival.lane).Imports
 	})
 }
 

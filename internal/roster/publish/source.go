@@ -53,7 +53,6 @@ type Sender struct {
 type Standing struct {
 	First, Last int64 // the times of its oldest and newest samples. Last is batch.Never if it has none
 	Interval    int64 // 0 if it is not known
-	Slowing     bool  // its newest gap is longer than Interval, which may have been raised
 	Delay       int64 // from a sample's time to its arrival, as a rule
 	Marker      bool  // the newest sample is a stale marker
 	Dated       bool  // its target is known to date its samples

@@ -246,12 +246,20 @@ func (s *Splice) divideAll() {
 	}
 }
 
-// areSideBySide is false of an up under its old labels and its new ones, since the one stops before the other begins.
+// areSideBySide reports whether the last two scrapes of each of two ups alternate. An up under its old labels stops before that under its new ones begins.
 func (s *Splice) areSideBySide(lane Lane, i, j int32) bool {
 	one, two := s.source.Standing(lane, i), s.source.Standing(lane, j)
-	isSteady := func(up Standing) bool { return up.Open && !up.Marker && !up.Slowing }
-	overlap := min(one.Last, two.Last) > max(one.First, two.First)
-	return i != j && isSteady(one) && isSteady(two) && overlap && max(one.Last-two.Last, two.Last-one.Last) <= max(one.Interval, two.Interval)
+	isSteady := func(up, other Standing) bool {
+		return up.Open && !up.Marker && up.Interval != 0 && up.Last-widestGap(up.Interval) < other.Last
+	}
+	if i == j || !isSteady(one, two) || !isSteady(two, one) {
+		return false
+	}
+	hadTurnBefore := func(i int32, up, other Standing) bool {
+		sent := s.Sent(lane, i, batch.Span{From: up.Last - widestGap(up.Interval), To: min(up.Last-1, other.Last)})
+		return len(sent) > 0 && !slices.ContainsFunc(sent, Sample.IsMarker)
+	}
+	return hadTurnBefore(i, one, two) && hadTurnBefore(j, two, one)
 }
 
 // addDividers takes the labels in which two ups differ, and reports whether any is new.

@@ -135,10 +135,11 @@ func (r *round) decide(c turn, forced bool) (due int64) {
 	if !found {
 		return done
 	}
-	own := o.prev.lane == c.lane
+	own := o.prev.lane == c.lane && !o.cut
 	if !own && !forced && r.awaitsInterval(o) {
 		return batch.Forever
 	} else if r.isSupplied(o, c) {
+		r.bridge(o)
 		return done
 	}
 	if !own && !forced {
@@ -185,6 +186,16 @@ func (r *round) isSupplied(o opening, c turn) bool {
 	}
 	interval = cmp.Or(shorter(r.intervalOf(o.next.lane), r.intervalOf(c.lane)), guessedInterval)
 	return o.next.lane != c.lane && o.next.first < c.t+leastGapBefore(interval) && !o.next.failed
+}
+
+// bridge takes out the failed scrapes between two good ones that are only a step apart.
+func (r *round) bridge(o opening) {
+	isStep := o.next.first-o.prev.last <= r.widestStep(o.prev.lane, o.next.lane) && o.prev.lane != o.next.lane
+	if o.overFailure && isStep && !o.next.failed && r.firstMarker(batch.Span{From: o.prev.last, To: o.next.first}) == batch.Forever {
+		r.terms = slices.Replace(r.terms, o.from, o.to, o.prev, o.next)
+		r.link(o.from)
+		r.changed = true
+	}
 }
 
 // isRemovalAt reports whether a term's last turn has only the stale markers of a target that its lane has let go.
@@ -374,7 +385,14 @@ func (r *round) give(o opening, c turn, short shortfall, beside bool) {
 	job := run{lane: c.lane, span: batch.Span{From: c.t - 1, To: c.t}, beside: beside, prev: o.prev, next: o.next}
 	m := o.prev
 	terms := []term{o.prev, m, o.next}
-	isCutOff := o.overFailure && r.hasMarkers(batch.Span{From: o.prev.last, To: c.t - 1}) // The step to it is then no step.
+	isCutOff := false // by stale markers, so that the step to it is a hole
+	if o.cut {
+		marker := r.firstMarker(batch.Span{From: o.prev.last, To: c.t - 1})
+		isCutOff, terms[0].until = marker < c.t, min(o.prev.until, marker-1)
+		if o.prev == noneBefore || !isCutOff {
+			terms[0] = o.prev
+		}
+	}
 	if (beside == m.beside || short == removal) && !isCutOff && r.goesOn(o, c, short) {
 		job.span.From = m.last
 		r.changed = r.changed || r.muted || short > 0 || !isLast || o.cut || m.isNamedAt(c.t)

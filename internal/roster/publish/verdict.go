@@ -13,13 +13,12 @@ import (
 // A Verdict answers the roster's questions about one state of a Splice and its lanes.
 type Verdict struct {
 	*Splice
-	claims    claims
-	presences map[presenceKey]Spans
+	claims claims
 }
 
 // Verdict takes the lanes' claims, by lane.
 func (s *Splice) Verdict(of []*Claim) *Verdict {
-	return &Verdict{Splice: s, claims: claims{s.source, of}, presences: map[presenceKey]Spans{}}
+	return &Verdict{Splice: s, claims: claims{source: s.source, known: of}}
 }
 
 // Contends reports whether a lane takes turns with others at a series.
@@ -78,24 +77,8 @@ func (v *Verdict) unspoken(t *target, owner Lane, i int32, parts Spans) Spans {
 		}
 	}
 	claim := v.claims.of(owner)
-	unspoken := parts.Within(batch.Span{From: batch.Never, To: first - 1}).WithAll(parts.WithoutAll(v.reached(t, owner)))
+	unspoken := parts.Within(batch.Span{From: batch.Never, To: first - 1}).WithAll(parts.WithoutAll(v.claims.reached(v.Splice, t, owner)))
 	return unspoken.WithoutAll(claim.Lives(i)).WithoutAll(claim.Lacks(i))
-}
-
-type presenceKey struct {
-	target *target
-	lane   Lane
-}
-
-// reached is that of a lane's view.
-func (v *Verdict) reached(t *target, lane Lane) Spans {
-	reached, known := v.presences[presenceKey{t, lane}]
-	if !known {
-		r := round{Splice: v.Splice, target: t, claims: &v.claims}
-		reached = r.viewOf(lane).reached()
-		v.presences[presenceKey{t, lane}] = reached
-	}
-	return reached
 }
 
 // Unshown names two things. One is the tails that have an owner's samples hidden, or that were named so that a rival could fill them.
@@ -177,7 +160,7 @@ func (v *Verdict) holes(t *target, i, standIn int32, after int64) (named Spans) 
 	}
 	for place := first; place < len(t.terms) && holes != nil; place++ { // Only a scrape that has succeeded shows a series to be gone.
 		if m := t.terms[place]; m.lane != nobody {
-			reached := v.reached(t, m.lane)
+			reached := v.claims.reached(v.Splice, t, m.lane)
 			for _, hole := range holes.Within(t.spanOf(place)).WithoutAll(reached) {
 				if hole.To > after {
 					named = named.With(batch.Span{From: hole.From, To: min(hole.To, absence.Unbounded)})
