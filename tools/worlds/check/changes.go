@@ -13,6 +13,7 @@ import (
 type change struct {
 	series world.Series
 	value  int
+	before int // the value that a lost series had
 }
 
 // cleanAnswersStay checks that no choice between senders changes an answer that was clean.
@@ -42,7 +43,11 @@ func (o *oracle) changesIn(r *world.Record) map[change]string {
 		for _, s := range slices.Concat(a.Samples, a.Finally) {
 			first, last := valueIn(a.Samples, s.Series), valueIn(a.Finally, s.Series)
 			if first != last && !o.isDeleted(s.Series, a.At-o.longest*3/2, o.End()) {
-				note(change{s.Series, last}, "asked at %d: %s at %d was %v, and in the end is %v", a.Now, a.Metric, a.At, a.Samples, a.Finally)
+				c := change{series: s.Series, value: last}
+				if last == world.Marker {
+					c.before = first
+				}
+				note(c, "asked at %d: %s at %d was %v, and in the end is %v", a.Now, a.Metric, a.At, a.Samples, a.Finally)
 			}
 		}
 	}
@@ -52,7 +57,7 @@ func (o *oracle) changesIn(r *world.Record) map[change]string {
 		}
 		for _, s := range r.Published {
 			if s.Series.Exposed() && s.T <= read.Watermark && !slices.Contains(read.Samples, s) {
-				note(change{s.Series, s.V}, "at %d the watermark was %d, and %v came later", read.Now, read.Watermark, s)
+				note(change{series: s.Series, value: s.V}, "at %d the watermark was %d, and %v came later", read.Now, read.Watermark, s)
 			}
 		}
 	}

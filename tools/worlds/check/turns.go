@@ -74,7 +74,7 @@ func (o *oracle) isGivenAlone(sender int, a world.Answer) bool {
 func (o *oracle) isEndedByTheTurnsSender(rival int, series world.Series, a world.Answer) bool {
 	return o.someSender(func(sender int) bool {
 		last, _ := lastTurn(o.turns[sender], a.At, world.Act.Succeeds)
-		hasTurn := o.isShown(last.T) && a.At <= last.T+o.longest*3/2
+		hasTurn := o.isShown(sender, last.T) && a.At <= last.T+o.longest*3/2
 		if sender == rival || !last.Act.Lacks(series) || !hasTurn {
 			return false
 		}
@@ -91,9 +91,15 @@ func (o *oracle) isEndedByTheTurnsSender(rival int, series world.Series, a world
 	})
 }
 
-// isShown reports whether a good scrape is published for a time.
-func (o *oracle) isShown(t int) bool {
-	return slices.ContainsFunc(o.Published, func(s world.Sample) bool { return s.T == t && (s.Series.Exposed() || s.V == 1) })
+// isShown reports whether a sender's good scrape of a time is published. All senders' ups are alike, so it is unless another's values are.
+func (o *oracle) isShown(sender, t int) (shown bool) {
+	for _, s := range o.Published {
+		if s.T == t && !o.knows(sender, s, o.End()) {
+			return false
+		}
+		shown = shown || s.T == t
+	}
+	return shown
 }
 
 // goodTimesIn returns the times of the good scrapes that some samples show. One that exposes nothing shows only by its up, so its time is always among them.
@@ -105,7 +111,7 @@ func (o *oracle) goodTimesIn(samples []world.Sample) (times []int) {
 	}
 	for sender, turns := range o.turns {
 		for _, turn := range turns {
-			if turn.Act.Succeeds() && len(o.Page(sender, turn)) == 0 && o.isShown(turn.T) {
+			if turn.Act.Succeeds() && len(o.Page(sender, turn)) == 0 && o.isShown(sender, turn.T) {
 				times = append(times, turn.T)
 			}
 		}
