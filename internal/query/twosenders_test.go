@@ -398,8 +398,8 @@ func TestAMoveLeavesTheLateSamplesOfOtherJobsAlone(t *testing.T) {
 	}
 }
 
-// The followed replica has values at 70, 90 and 110, which look like those of a longer interval but for the markers between them.
-func TestAStandbyThatIsBehindFillsInForAReplicaThatFlaps(t *testing.T) {
+// The good scrapes of the replica that has the turn end a series at 80 and 100, and have it at 90 and 110. The other always has it, but is 30 s behind.
+func TestASeriesThatFlapsIsShownAsByTheReplicaThatHasTheTurn(t *testing.T) {
 	s := newScene(t, `sum(x)`)
 	push := func(replica batch.HAReplica, at int, value string) {
 		b := &batch.Batch{Producer: "a", HAReplica: replica}
@@ -420,8 +420,8 @@ func TestAStandbyThatIsBehindFillsInForAReplicaThatFlaps(t *testing.T) {
 		}
 	}
 	for at := 70; at < 115; at++ {
-		if v, clean := s.valueAt(`sum(x)`, at); clean && v != 1 {
-			t.Errorf("at %d, the sum is a clean %v", at, v)
+		if v, clean := s.valueAt(`sum(x)`, at); !clean || (v == 1) == (at/10 == 8 || at/10 == 10) {
+			t.Errorf("at %d, the sum is %v; clean: %v", at, v, clean)
 		}
 	}
 }
