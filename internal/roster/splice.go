@@ -305,7 +305,7 @@ func (r *Roster) decide(p *Producer, turns bool) {
 	var markers []Sample
 	for s := range p.lanes {
 		for _, e := range s.TakeEndings() {
-			if e.Hearsay && p.splice != nil && p.splice.Contends(s.number, e.Column) {
+			if e.Hearsay && p.splice != nil && p.splice.HasRival(s.number, e.Column) {
 				continue // That sender ends it once it has the turn.
 			} else if p.splice != nil {
 				p.splice.End(s.number, e.Column, e.T)

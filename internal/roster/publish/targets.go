@@ -83,8 +83,12 @@ func (s *Splice) hear(c *contender, i int32, t int64, marker bool) {
 
 func (s *Splice) learnIntervals(t *target) {
 	for n := range t.contenders {
-		if interval := s.witnessOf(&t.contenders[n]).Interval; interval != 0 {
-			t.contenders[n].interval = interval
+		c := &t.contenders[n]
+		witness, known := s.witnessOf(c), t.intervalOf(c.lane)
+		// A marker comes whenever its sender stops, and a first gap that is longer than a rival's interval may be a loss.
+		isDoubtful := witness.Marker || witness.Last-witness.First == witness.Interval && witness.Interval > known
+		if witness.Interval != 0 && (known == 0 || !isDoubtful) {
+			c.interval = witness.Interval
 		}
 	}
 }

@@ -24,6 +24,11 @@ func (s *Splice) Verdict(of []*Claim) *Verdict {
 // Contends reports whether a lane takes turns with others at a series.
 func (s *Splice) Contends(lane Lane, i int32) bool { return s.targetOf(i).contender(lane) != nil }
 
+// HasRival reports whether another lane does too.
+func (s *Splice) HasRival(lane Lane, i int32) bool {
+	return s.Contends(lane, i) && len(s.targetOf(i).contenders) > 1
+}
+
 // AreAlike reports whether all lanes say the same of two series of one target, so that the verdict on one is that on the other.
 func (v *Verdict) AreAlike(i, j int32) bool {
 	t := v.targetOf(i)
