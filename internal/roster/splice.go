@@ -60,6 +60,10 @@ func (s spliceSource) Sender(number publish.Lane) publish.Sender {
 		Imports: l.Sender.Kind == evidence.Import, Claimed: l.IsClaimed(), Live: g.State == lane.Live, Heard: g.Heard, Complete: min(g.Complete, g.LateSeal)}
 }
 
+func (s spliceSource) IsTooSeldom(number, other publish.Lane, column int32) bool {
+	return s.lane(number).IsTooSeldomFor(s.lane(other), column)
+}
+
 func (s spliceSource) Lanes() []publish.Lane { return s.producer.numbered }
 
 // lane is nil if it has been forgotten.

@@ -234,7 +234,7 @@ func (r *pushReader) decidePushed(p push, sample Sample, own Standing) (due int6
 		return done
 	}
 	// It is acknowledged, so it may wait only while it keeps answers from covering its time.
-	if due := min(p.arrived, p.t) + upWait; due > r.now() && r.meetsScraper() && r.awaitsUp(p, sample, own, interval) {
+	if due := min(p.arrived, p.t) + upWait; due > r.now() && sample.isValue() && r.meetsScraper() && r.awaitsUp(p, sample, own, interval) {
 		return due
 	}
 	_, after := neighbours(near, p.t)

@@ -81,6 +81,9 @@ type Source interface {
 	Metric(column int32) string
 	Type(column int32) model.MetricType
 
+	// IsTooSeldom reports whether a lane pushes a series at no steady interval, and more seldom than another has it.
+	IsTooSeldom(lane, other Lane, column int32) bool
+
 	// Lanes lists those that the producer has.
 	Lanes() []Lane
 	Sender(Lane) Sender

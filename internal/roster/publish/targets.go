@@ -87,6 +87,10 @@ func (s *Splice) learnIntervals(t *target) {
 		witness, known := s.witnessOf(c), t.intervalOf(c.lane)
 		// A marker comes whenever its sender stops, and a first gap that is longer than a rival's interval may be a loss.
 		isDoubtful := witness.Marker || witness.Last-witness.First == witness.Interval && witness.Interval > known
+		isSeldomFor := func(rival contender) bool { return s.source.IsTooSeldom(c.lane, rival.lane, c.witness) }
+		if witness.Interval > known && known != 0 && slices.ContainsFunc(t.contenders, isSeldomFor) { // Its gaps are pauses.
+			continue
+		}
 		if witness.Interval != 0 && (known == 0 || !isDoubtful) {
 			c.interval = witness.Interval
 		}
@@ -109,7 +113,7 @@ func (s *Splice) scrapes(lane Lane) bool {
 			s.hear(c, i, standing.Last, standing.Marker)
 		}
 		if s.columns[i].tail == lane && t.isOnlyOf(lane) {
-			t.stretch(lane, min(standing.First, standing.Last))
+			t.stretch(lane, min(max(standing.First, s.source.Forgotten().To+1), standing.Last)) // The time before is nobody's.
 			t.stretch(lane, standing.Last)
 		}
 	}

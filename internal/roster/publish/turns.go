@@ -181,11 +181,16 @@ func (r *round) awaitsInterval(o opening) bool {
 // isSupplied reports whether another lane's scrape is published within half an interval of a turn. One that has failed does not count.
 func (r *round) isSupplied(o opening, c turn) bool {
 	interval := cmp.Or(r.intervalOf(o.prev.lane), guessedInterval)
-	if o.prev.lane != c.lane && c.t < o.prev.last+leastGap(interval) && !r.isRemovalAt(o.prev) {
+	if o.prev.lane != c.lane && c.t < o.prev.last+leastGap(interval) && !r.isRemovalAt(o.prev) && !r.hasScrapeOf(c.lane, o.prev.last) {
 		return true
 	}
 	interval = cmp.Or(shorter(r.intervalOf(o.next.lane), r.intervalOf(c.lane)), guessedInterval)
-	return o.next.lane != c.lane && o.next.first < c.t+leastGapBefore(interval) && !o.next.failed
+	return o.next.lane != c.lane && o.next.first < c.t+leastGapBefore(interval) && !o.next.failed && !r.hasScrapeOf(c.lane, o.next.first)
+}
+
+// hasScrapeOf reports whether an import has the very scrape that is published for a time. It is that sender's own history, so its other scrapes are others, however near.
+func (r *round) hasScrapeOf(lane Lane, t int64) bool {
+	return r.source.Sender(lane).Imports && len(r.Sent(lane, r.contender(lane).witness, around(t, 0))) > 0
 }
 
 // bridge takes out the failed scrapes between two good ones that are only a step apart.
@@ -363,6 +368,9 @@ func (r *round) expectedBy(c *contender, turn int64) int64 {
 
 // meetsRival reports whether a turn may be near enough to another lane's for a counter to be out of order.
 func (r *round) meetsRival(o opening, c turn) bool {
+	if r.hasScrapeOf(c.lane, o.next.first) && (o.prev.lane == c.lane || o.prev.lane == nobody) {
+		return false
+	}
 	doubt := r.source.Clock().Ahead + guessedInterval + slowestClock
 	if o.cut || o.prev.beside || o.prev.lane == c.lane && o.prev.unproven || o.prev.lane != c.lane && c.t < o.prev.last+doubt {
 		return true

@@ -161,6 +161,9 @@ func (v *Verdict) holes(t *target, i, standIn int32, after int64) (named Spans) 
 		}
 		owner := v.claims.of(m.lane)
 		spoken := owner.Lives(i).WithAll(owner.Lacks(i)).WithAll(owner.Lives(standIn))
+		if m.closed && spoken.Has(m.last) { // Whatever the owner has said since is not published, and its last scrape stands.
+			spoken = Spans{t.spanOf(place)}.Within(batch.Span{From: m.last - 1, To: batch.Forever}).WithAll(spoken)
+		}
 		holes = holes.WithoutAll(spoken.Within(t.spanOf(place)))
 	}
 	for place := first; place < len(t.terms) && holes != nil; place++ { // Only a scrape that has succeeded shows a series to be gone.
