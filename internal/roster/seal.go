@@ -3,6 +3,7 @@ package roster
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"vouch/internal/roster/evidence"
 	"vouch/internal/roster/lane"
@@ -186,7 +187,7 @@ func (p *Producer) moveSeal() {
 		if !awaited || s.spare {
 			continue
 		}
-		complete = min(complete, g.Complete)
+		complete = min(complete, p.awaitedOf(s))
 		interval = min(interval, cmp.Or(g.Interval, batch.Forever))
 		p.delay = max(p.delay, centisOf(g.Delay))
 		p.lateDelay = max(p.lateDelay, centisOf(g.LateDelay))
@@ -229,16 +230,35 @@ func (p *Producer) sealRetired() {
 	p.seal = max(p.seal, p.Through)
 }
 
+// muchLater is by how much a standby may be later than another sender, and yet be waited for.
+const muchLater = 10_000
+
+// awaitedOf is how far a lane is complete, but for the targets at which it stands by, if it has fallen behind another.
+func (p *Producer) awaitedOf(s *sender) int64 {
+	complete := s.Progress().Complete
+	isAhead := func(other *lane.Lane) bool {
+		return other != s.Lane && other.State() == lane.Live && other.Progress().Newest > complete+muchLater
+	}
+	if s.State() != lane.Live || !slices.ContainsFunc(p.Lanes, isAhead) {
+		return complete
+	}
+	own := batch.Forever
+	for i := range int32(p.columns.size) {
+		if standing := s.Standing(i); standing.Open && !standing.Lacking && !p.splice.IsRivals(s.number, i) {
+			own = min(own, s.CompleteOf(i))
+		}
+	}
+	return max(complete, own)
+}
+
 // isSpare reports whether answers need not wait for a sender, since it is a standby that is much later than another.
 // To wait for such a one would make every answer older, only to spare its own samples a revision.
 func (p *Producer) isSpare(s *sender) bool {
-	const muchLater = 10_000
 	own := s.Progress()
 	for other := range p.lanes {
 		theirs := other.Progress()
 		isSlower := !theirs.Young && max(own.Delay, own.LateDelay) > max(theirs.Delay, theirs.LateDelay)+muchLater
-		isBehind := own.State == lane.Live && own.Complete < theirs.Newest-muchLater
-		if other != s && theirs.State == lane.Live && (isSlower || isBehind) {
+		if other != s && theirs.State == lane.Live && isSlower {
 			return p.splice.StandsBy(s.number)
 		}
 	}

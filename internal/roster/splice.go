@@ -92,6 +92,7 @@ func (s spliceSource) Forgotten() batch.Span {
 }
 
 func (s spliceSource) Publish(points []publish.Point) {
+	publish.TraceMarkers(s.roster.clock, points)
 	samples := make([]Sample, len(points))
 	for i, point := range points {
 		samples[i] = Sample{Series: point.Column, Sample: point.Sample}

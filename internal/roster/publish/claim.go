@@ -58,9 +58,9 @@ func (c *Claim) areAlike(i, j int32) bool {
 
 // claims are those of a producer's lanes, each worked out when it is first needed.
 type claims struct {
-	source  Source
-	known   []*Claim
-	reaches map[reachKey]Spans
+	source Source
+	known  []*Claim
+	views  map[viewKey]*view
 }
 
 func (all *claims) of(lane Lane) *Claim {
@@ -73,21 +73,7 @@ func (all *claims) of(lane Lane) *Claim {
 	return all.known[lane]
 }
 
-type reachKey struct {
+type viewKey struct {
 	target *target
 	lane   Lane
-}
-
-// reached is that of a lane's view of a target.
-func (all *claims) reached(s *Splice, t *target, lane Lane) Spans {
-	reached, known := all.reaches[reachKey{t, lane}]
-	if !known {
-		r := round{Splice: s, target: t, claims: all}
-		reached = r.viewOf(lane).reached()
-		if all.reaches == nil {
-			all.reaches = map[reachKey]Spans{}
-		}
-		all.reaches[reachKey{t, lane}] = reached
-	}
-	return reached
 }

@@ -49,6 +49,7 @@ func (s *Splice) Encode(e *encoding.Encbuf) {
 	e.PutUvarint64(uint64(s.scrapers))
 	for _, c := range s.columns {
 		e.PutByte(byte(c.tail))
+		putFlags(e, c.dated)
 	}
 	e.PutUvarint(len(s.dividers))
 	for _, member := range slices.Sorted(maps.Keys(s.dividers)) {
@@ -81,6 +82,7 @@ func Decode(d *codec.Decoder, source Source, columns int, rivals *Rivals) *Splic
 	s.scrapers = laneSet(d.Uvarint64())
 	for i := range s.columns {
 		s.columns[i].tail = Lane(d.UpTo(uint64(nobody)))
+		readFlags(d, &s.columns[i].dated)
 	}
 	for range d.Count() {
 		member := d.Be64()
@@ -119,7 +121,7 @@ func (t *target) encode(e *encoding.Encbuf) {
 	for _, c := range t.contenders {
 		e.PutByte(byte(c.lane))
 		e.PutUvarint32(uint32(c.witness + 1))
-		putTimes(e, c.newest, c.interval)
+		putTimes(e, c.newest, c.phase, c.interval)
 	}
 	e.PutUvarint(len(t.terms))
 	for _, m := range t.terms {
@@ -153,7 +155,7 @@ func (s *Splice) decodeTarget(d *codec.Decoder) {
 	}
 	for range d.Count() {
 		c := contender{lane: readLane(d), witness: int32(d.UpTo(uint64(len(s.columns)))) - 1}
-		readTimes(d, &c.newest, &c.interval)
+		readTimes(d, &c.newest, &c.phase, &c.interval)
 		t.contenders = append(t.contenders, c)
 	}
 	for range d.Count() {

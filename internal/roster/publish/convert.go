@@ -113,7 +113,7 @@ func (s *Splice) restart(byMetric bool, sealed int64) {
 		t.sealed = sealed
 		for _, i := range t.columns {
 			for _, w := range waiting[i] {
-				if standing := s.source.Standing(w.lane, i); standing.First <= w.t && w.t <= standing.Last {
+				if standing := s.standingOf(w.lane, i); standing.First <= w.t && w.t <= standing.Last {
 					s.push(push{t: w.t, arrived: w.arrived, column: i, lane: w.lane})
 				}
 			}

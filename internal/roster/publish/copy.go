@@ -18,9 +18,11 @@ const moveTurns = 3
 type run struct {
 	lane       Lane
 	span       batch.Span
-	begins     bool // a term
-	beside     bool // see term
-	prev, next term // around it.
+	begins     bool  // a term
+	beside     bool  // see term
+	cut        bool  // see opening
+	besideUp   int64 // the time of the up that its first turn is beside
+	prev, next term  // around it.
 }
 
 // copyLater gathers runs, so that a backlog costs one read of each series.
@@ -38,7 +40,7 @@ func (r *round) fitsAll(c turn) bool {
 	r.flush()
 	interval := cmp.Or(shorter(r.intervalOf(r.term(r.placeOf(c.t)).lane), r.intervalOf(c.lane)), guessedInterval)
 	for _, i := range r.target.columns {
-		standing := r.source.Standing(c.lane, i)
+		standing := r.standingOf(c.lane, i)
 		if r.Splice.columns[i].role != exposed || c.t < standing.First || c.t > standing.Last {
 			continue
 		}
@@ -87,8 +89,11 @@ func (r *round) flush() {
 	}
 	var points []Point
 	for _, i := range r.target.columns {
-		series := copier{reader: reader{Splice: r.Splice, column: i}, round: r, run: job, standing: r.source.Standing(job.lane, i)}
+		series := copier{reader: reader{Splice: r.Splice, column: i}, round: r, run: job, standing: r.standingOf(job.lane, i)}
 		series.interval = cmp.Or(series.standing.Interval, r.intervalOf(job.lane), guessedInterval)
+		if series.standing.Dated {
+			series.interval = max(series.interval, r.intervalOf(job.lane))
+		}
 		series.copy()
 		for _, s := range series.added {
 			points = append(points, Point{i, s})
@@ -110,10 +115,10 @@ func (c *copier) copy() {
 	first, name := c.span.From+1, c.name(c.lane)
 	isReport := c.columns[c.column].role != exposed
 	if isReport && c.beside {
-		c.endIfOverdue(first)
+		c.endIfOverdue()
 		return
 	}
-	changesHands := c.begins && (c.prev.lane != c.lane || isReport && c.prev.beside) && c.prev != noneBefore
+	changesHands := c.begins && (c.cut || c.prev.lane != c.lane || isReport && c.prev.beside) && c.prev != noneBefore
 	var samples []Sample
 	if c.standing.First <= c.span.To && c.standing.Last >= first {
 		samples = c.read(name, c.span)
@@ -130,7 +135,7 @@ func (c *copier) copy() {
 	} else {
 		c.published(batch.Span{From: first - engine.Lookback.Milliseconds() - 1, To: c.span.To + 2*c.interval})
 		if changesHands {
-			c.takeOver(len(samples) > 0 && samples[0].T == first)
+			c.takeOver(len(samples) > 0 && samples[0].T == first && !c.standing.Dated)
 		}
 		for _, s := range samples {
 			c.insert(s)
@@ -141,14 +146,14 @@ func (c *copier) copy() {
 	}
 }
 
-// endIfOverdue ends a report that is no longer of the scrapes beside which a term begins, as after a change of labels.
-func (c *copier) endIfOverdue(first int64) {
+// endIfOverdue ends a report that is not of the failed scrape beside which a term begins, as after a change of labels.
+func (c *copier) endIfOverdue() {
 	if !c.begins {
 		return
 	}
-	last, _ := neighbours(c.published(batch.Span{From: first - engine.Lookback.Milliseconds(), To: first + c.interval}), first+c.interval+1)
-	if last.isValue() && last.T+c.interval <= first {
-		c.end(first)
+	last, _ := neighbours(c.published(batch.Span{From: c.besideUp - engine.Lookback.Milliseconds(), To: c.besideUp}), c.besideUp+1)
+	if last.isValue() && last.T < c.besideUp && len(c.round.ups) > 1 {
+		c.end(c.besideUp)
 	}
 }
 
@@ -177,20 +182,23 @@ func (c *copier) insert(s Sample) {
 	}
 }
 
-// isBeside reports whether another lane's up stands for a turn. That is a failed scrape's, if the turn is free.
-func (r *round) isBeside(o opening, c turn) bool {
+// upBeside returns the time of another lane's up that stands for a turn, or batch.Never. That is a failed scrape's, if the turn is free.
+func (r *round) upBeside(o opening, c turn) int64 {
 	interval := cmp.Or(r.intervalOf(o.prev.lane), guessedInterval)
 	reach := leastGap(interval)
 	if !r.isNamedOrNew(o, c) || o.overFailure && c.t <= r.answered() { // A clean answer has it until it is overdue.
 		reach = absence.ShortOf(0, interval)
 	}
-	return slices.ContainsFunc(r.ups, func(up int32) bool {
+	found := batch.Never
+	for _, up := range r.ups {
 		series := reader{Splice: r.Splice, column: up}
-		before, after := neighbours(series.published(batch.Span{From: c.t - reach, To: c.t + leastGapBefore(interval) - 1}), c.t)
-		at, _ := sampleAt(series.published(around(c.t, 0)), c.t)
-		isRivals := func(s Sample) bool { return s.isValue() && s.T != 0 && series.isRivals(c.lane, s.T) }
-		return isRivals(before) || isRivals(at) || isRivals(after)
-	})
+		for _, s := range series.published(batch.Span{From: c.t - reach, To: c.t + leastGapBefore(interval) - 1}) {
+			if s.isValue() && series.isRivals(c.lane, s.T) {
+				found = max(found, s.T)
+			}
+		}
+	}
+	return found
 }
 
 // put gives a lane, or nobody, the time from a sample until the next that is published, and adds that sample.
@@ -241,22 +249,28 @@ func (c *copier) nameMove(removed int64, lives Spans) {
 	}
 }
 
-// catchUp is for a series that has turns of its own, as one that its target dates. The new owner's last value before its term stands
-// in for the old owner's next, unless a clean answer lacks it.
+// catchUp is for a series that has turns of its own, as one that its target dates. The new owner's values from before its term stand
+// in for the old owner's next, unless a clean answer lacks them.
 func (c *copier) catchUp(before Sample, first int64) {
-	own := c.read(c.name(c.lane), batch.Span{From: before.T, To: first - 1})
-	if len(own) == 0 || c.round.claims.of(c.lane).Lacks(c.column).Has(first) || !c.standing.Dated && own[len(own)-1].T < before.T+leastGap(c.interval) {
-		return
+	last, next := before.T, before.T
+	for _, s := range c.read(c.name(c.lane), batch.Span{From: before.T, To: first - 1}) {
+		if !c.standing.Dated && (s.T < last+leastGap(c.interval) || s.T < first-c.interval || c.round.claims.of(c.lane).Lacks(c.column).Has(first)) {
+			continue
+		}
+		isFree := c.next == noneAfter && s.T > c.round.answered() || c.prev.isNamedAt(s.T) || c.prev.lane != nobody && c.round.claims.of(c.prev.lane).Lacks(c.column).Has(s.T)
+		if next = s.T + c.interval; isFree && (s.IsMarker() || c.standing.Dated || c.fits(c.lane, s, c.interval)) {
+			c.nameHole(last, s.T)
+			c.insert(s)
+			last, next = s.T, s.T
+		}
 	}
-	s := own[len(own)-1]
-	isFree := c.next == noneAfter && s.T > c.round.answered() || c.prev.isNamedAt(s.T) || c.prev.lane != nobody && c.round.claims.of(c.prev.lane).Lacks(c.column).Has(s.T)
-	if isFree && (s.IsMarker() || c.standing.Dated || c.fits(c.lane, s, c.interval)) {
-		c.insert(s)
-	} else {
-		s.T += c.interval
-	}
-	if s.T-before.T > widestGap(c.interval)+c.standing.slack() {
-		c.source.Name(c.column, batch.Span{From: absence.ShortOf(before.T, c.interval), To: s.T - 1}, absence.Plain)
+	c.nameHole(last, next)
+}
+
+// nameHole names the time between two values, if a scrape is missing there.
+func (c *copier) nameHole(last, next int64) {
+	if next-last > widestGap(c.interval)+c.standing.slack() {
+		c.source.Name(c.column, batch.Span{From: absence.ShortOf(last, c.interval), To: next - 1}, absence.Plain)
 	}
 }
 

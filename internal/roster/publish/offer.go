@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/value"
 
+	"vouch/internal/promql/engine"
 	"vouch/internal/roster/absence"
 	"vouch/internal/wire/batch"
 )
@@ -101,7 +102,7 @@ func (s *Splice) grantScrapes(g grant, owner *contender, columns []int32, sample
 		case sent.Has(i):
 		case !s.keepsUp(owner, i, nil, g.span.To):
 			return
-		case s.source.Standing(owner.lane, i).Lacking || s.isLeftOut(g.target, owner, i):
+		case s.standingOf(owner.lane, i).Lacking || s.isLeftOut(g.target, owner, i):
 			lacked++
 		}
 	}
@@ -109,6 +110,9 @@ func (s *Splice) grantScrapes(g grant, owner *contender, columns []int32, sample
 		return
 	}
 	s.changed = s.changed || g.muted || last.isNamedAt(batch.Forever-1)
+	if g.solid >= last.last {
+		g.solid = g.span.From
+	}
 	last.last, last.until = g.span.To, batch.Forever
 	if lacked > 0 || g.fails {
 		g.solid = last.last
@@ -117,7 +121,7 @@ func (s *Splice) grantScrapes(g grant, owner *contender, columns []int32, sample
 
 // keepsUp reports whether some further samples leave a series with none that is due by a time, and with no gap.
 func (s *Splice) keepsUp(owner *contender, i int32, times []int64, through int64) bool {
-	standing := s.source.Standing(owner.lane, i)
+	standing := s.standingOf(owner.lane, i)
 	if s.isOutOfTurn(owner, standing) || !standing.goesOn() || standing.Lacking && times == nil {
 		return true
 	}
@@ -160,13 +164,14 @@ func (s *Splice) Offering(lane Lane) Offering {
 // series, and otherwise to its sender's hidden one.
 func (o *Offering) Offer(i int32, sample Sample) (straight bool) {
 	if i != o.column {
-		o.column, o.standing, o.owners, o.unstored = i, o.source.Standing(o.lane, i), nil, batch.Never
+		o.column, o.standing, o.owners, o.unstored = i, o.standingOf(o.lane, i), nil, batch.Never
 	}
 	at, marker := sample.T, sample.IsMarker()
 	if !o.scrapers.has(o.lane) || o.standing.Stray {
 		return o.offerPushed(at, marker)
 	}
 	t, c := o.enter(o.lane, i)
+	o.learnDating(c, at)
 	dated := o.standing.Dated && o.hasUp(c)
 	if !dated {
 		o.hear(c, i, at, marker)
@@ -176,11 +181,15 @@ func (o *Offering) Offer(i int32, sample Sample) (straight bool) {
 		t.stretch(o.lane, at)
 	}
 	m := t.term(t.placeOf(at))
+	if dated && at > o.newest(i) && t.lastTerm().lane == o.lane { // It is of a scrape in the lane's term, and dated back.
+		m = t.lastTerm()
+	}
 	isOwn := m.lane == o.lane && (at <= m.last || dated)
-	mayBeFailure := marker && len(t.contenders) > 1 && (at <= t.solid || dated) // See copier.mayGoOn.
+	mayBeFailure := marker && len(t.contenders) > 1 && (at <= t.solid || dated)                                                 // See copier.mayGoOn.
+	mayLinger := t.term(t.placeOf(max(at, m.first))+1).first-at <= engine.Lookback.Milliseconds() && at > o.source.Stored(i).To // See copier.handOver.
 	switch {
 	case isOwn && m.beside && o.columns[i].role != exposed:
-	case isOwn && !mayBeFailure && o.takes(at):
+	case isOwn && !mayBeFailure && !mayLinger && o.takes(at):
 		return true
 	case isOwn && dated && !marker, m.lane == nobody && at <= m.last, m.lane != o.lane && t.deleted.Has(at):
 		o.push(push{t: at, arrived: o.now(), column: i, lane: o.lane})
@@ -188,6 +197,20 @@ func (o *Offering) Offer(i int32, sample Sample) (straight bool) {
 		t.await(turn{t: at, arrived: o.now(), lane: o.lane, failed: o.columns[i].role == up && sample.H == nil && sample.F == 0})
 	}
 	return false
+}
+
+// learnDating finds a series that has had two samples in a row off the turns of its up, or two on them. A lane takes longer to be sure.
+func (o *Offering) learnDating(c *contender, at int64) {
+	column := &o.columns[o.column]
+	if at == c.phase && !column.dated || column.role != exposed || o.standing.Last == batch.Never || c.interval == 0 || !o.hasUp(c) {
+		return
+	}
+	upLast, tolerance := o.witnessOf(c).Last, absence.Jitter(c.interval)/4
+	isOff := func(t int64) bool { return t != upLast && c.turnAfter(t-tolerance-1) > t+tolerance }
+	if off := isOff(at); off == isOff(o.standing.Last) && off != column.dated && (off || o.standing.Last == upLast && at > upLast) {
+		column.dated = off
+		o.standing = o.standingOf(o.lane, o.column)
+	}
 }
 
 // isUncontested reports whether the lane is a target's only contender, and no other is about to be one.

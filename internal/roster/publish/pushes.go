@@ -36,7 +36,7 @@ func (s *Splice) push(p push) { s.pushes = append(s.pushes, p) }
 // offerPushed lets a sample go straight if it only carries on what its sender has published.
 func (o *Offering) offerPushed(at int64, marker bool) (straight bool) {
 	isSentByOther := func(other Lane) bool {
-		return other != o.lane && o.source.Standing(other, o.column).Last != batch.Never
+		return other != o.lane && o.standingOf(other, o.column).Last != batch.Never
 	}
 	carriesOn := !marker && o.columns[o.column].tail == o.lane && at > o.newest(o.column) && o.targetOf(o.column) == nil
 	if (carriesOn || !slices.ContainsFunc(o.source.Lanes(), isSentByOther)) && o.takes(at) {
@@ -76,7 +76,7 @@ func (s *Splice) SettleEndings() {
 // settleDoubted is for a series whose published value lingers in a term, while the owner lacks it or has yet to speak of it.
 // It ends once no sender is left that may fill that time. It reports whether the doubt is over.
 func (s *Splice) settleDoubted(t *target, e push, all *claims) (over bool) {
-	owner, own := all.of(e.lane), s.source.Standing(e.lane, e.column)
+	owner, own := all.of(e.lane), s.standingOf(e.lane, e.column)
 	expired := s.now() > e.arrived+apart
 	switch lacks := owner.Lacks(e.column).Has(e.t); {
 	case !lacks && owner.Lives(e.column).Has(e.t):
@@ -85,12 +85,16 @@ func (s *Splice) settleDoubted(t *target, e push, all *claims) (over bool) {
 		return true
 	case lacks && own.Lacking && !own.Marker:
 		return expired
-	case s.mayGoOn(t, e.lane, e.column, e.t): // It ends only by a scrape that has succeeded.
-		reached := all.reached(s, t, e.lane).Within(batch.Span{From: e.t - 1, To: t.spanOf(t.placeOf(e.t)).To})
+	case s.columns[e.column].role == exposed && s.mayGoOn(t, e.lane, e.column, e.t): // It ends only by a scrape that has succeeded.
+		view := all.viewOf(s, t, e.lane)
+		if view.at(e.t) == removal {
+			break
+		}
+		reached := view.reached.Within(batch.Span{From: e.t - 1, To: t.spanOf(t.placeOf(e.t)).To})
 		if reached == nil {
 			return expired
 		}
-		e.t = reached[0].From + 1
+		e.t = max(e.t, reached[0].From)
 	}
 	s.push(e)
 	return true
@@ -99,7 +103,7 @@ func (s *Splice) settleDoubted(t *target, e push, all *claims) (over bool) {
 // mayGoOn reports whether a rival has not let go of a series by a turn. The owner's failure then puts no stale marker in the way of its backlog.
 func (s *Splice) mayGoOn(t *target, owner Lane, i int32, at int64) bool {
 	return slices.ContainsFunc(t.contenders, func(rival contender) bool {
-		theirs := s.source.Standing(rival.lane, i)
+		theirs := s.standingOf(rival.lane, i)
 		isBehind := theirs.goesOn() && rival.newest < at-rival.interval/2
 		return rival.lane != owner && (theirs.Open && !theirs.Marker || isBehind) && !s.source.Sender(rival.lane).Imports
 	})
@@ -144,7 +148,7 @@ func (r *pushReader) decide(p push) (due int64) {
 		return done
 	}
 	sample, sent := sampleAt(r.read(r.name(p.lane), around(p.t, 0)), p.t)
-	own := r.source.Standing(p.lane, p.column)
+	own := r.standingOf(p.lane, p.column)
 	scraped := r.scrapes(p.lane) && (!own.Stray || r.isOfFirstScrape(p))
 	if scraped && sent && !own.Dated && !p.fills {
 		t, c := r.enter(p.lane, p.column)
@@ -256,8 +260,8 @@ func (r *pushReader) awaitsUp(p push, sample Sample, own Standing, interval int6
 // isOfFirstScrape reports whether a sample has the time of its lane's first up, or has closely followed one that has.
 // Then it is no stray, though it may have come before that.
 func (r *pushReader) isOfFirstScrape(p push) bool {
-	up := r.source.Standing(p.lane, r.source.Target(p.column))
-	return !up.Stray && (up.First == p.t || up.First == r.source.Standing(p.lane, p.column).First && p.t < up.First+upWait)
+	up := r.standingOf(p.lane, r.source.Target(p.column))
+	return !up.Stray && (up.First == p.t || up.First == r.standingOf(p.lane, p.column).First && p.t < up.First+upWait)
 }
 
 // repeatsScrape reports whether a stray has the time of an up of its sender, and another scraper has published that turn.
@@ -338,7 +342,7 @@ func (r *pushReader) changesOfHands(p push, other Lane, reach int64) (times []in
 func (s *Splice) NameDoubles(lane Lane) {
 	name := s.name(lane)
 	for i := range int32(len(s.columns)) {
-		own := s.source.Standing(lane, i)
+		own := s.standingOf(lane, i)
 		r := reader{Splice: s, column: i}
 		for other, theirs := range r.standings {
 			from := s.source.Sender(other)

@@ -134,7 +134,7 @@ func (r *reader) sentBy(sender string, span batch.Span) []Sample {
 // standings yields the lanes that have sent the series.
 func (r *reader) standings(yield func(Lane, Standing) bool) {
 	for _, lane := range r.source.Lanes() {
-		if standing := r.source.Standing(lane, r.column); standing.Last != batch.Never && !yield(lane, standing) {
+		if standing := r.standingOf(lane, r.column); standing.Last != batch.Never && !yield(lane, standing) {
 			return
 		}
 	}

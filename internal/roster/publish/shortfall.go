@@ -19,7 +19,10 @@ const (
 // A view is what one lane says of one target.
 type view struct {
 	kinds   []kind
-	leftOut int // see isLeftOut
+	leftOut int   // see isLeftOut
+	delay   int64 // the longest usual one of the series that are awaited
+	shown   Spans // when it has some of the target's own series
+	reached Spans // when it has the target, and does not lack all of those
 }
 
 // A kind is some series that have fared alike.
@@ -31,25 +34,27 @@ type kind struct {
 	outOfTurn    bool
 }
 
-func (r *round) viewOf(lane Lane) *view {
-	if r.views[lane] != nil {
-		return r.views[lane]
-	} else if r.views == nil {
-		r.views = map[Lane]*view{}
+func (r *round) viewOf(lane Lane) *view { return r.claims.viewOf(r.Splice, r.target, lane) }
+
+func (all *claims) viewOf(s *Splice, t *target, lane Lane) *view {
+	if v := all.views[viewKey{t, lane}]; v != nil {
+		return v
+	} else if all.views == nil {
+		all.views = map[viewKey]*view{}
 	}
-	v, c := &view{}, r.contender(lane)
-	r.views[lane] = v
+	v, c := &view{}, t.contender(lane)
+	all.views[viewKey{t, lane}] = v
 	if c == nil {
 		return v
 	}
-	claim, example := r.claims.of(lane), int32(-1)
-	for _, i := range r.target.columns {
-		standing := r.source.Standing(lane, i)
-		k := kind{complete: batch.Forever, count: 1, exposed: r.Splice.columns[i].role == exposed, outOfTurn: r.isOutOfTurn(c, standing)}
+	claim, example := all.of(lane), int32(-1)
+	for _, i := range t.columns {
+		standing := s.standingOf(lane, i)
+		k := kind{complete: batch.Forever, count: 1, exposed: s.columns[i].role == exposed, outOfTurn: s.isOutOfTurn(c, standing)}
 		if standing.isAwaited() && !k.outOfTurn {
-			k.complete = r.source.Complete(lane, i)
+			k.complete, v.delay = s.source.Complete(lane, i), max(v.delay, standing.Delay)
 		}
-		if (!standing.goesOn() || standing.Lacking && k.outOfTurn) && r.isLeftOut(r.target, c, i) {
+		if (!standing.goesOn() || standing.Lacking && k.outOfTurn) && s.isLeftOut(t, c, i) {
 			v.leftOut++
 		}
 		if n := len(v.kinds) - 1; n >= 0 && v.kinds[n].isLike(k) && claim.areAlike(example, i) {
@@ -59,6 +64,14 @@ func (r *round) viewOf(lane Lane) *view {
 		k.cover, k.lacks, example = claim.Cover(i), claim.Lacks(i), i
 		v.kinds = append(v.kinds, k)
 	}
+	var present, lacked Spans
+	for _, k := range v.kinds {
+		present = present.WithAll(k.cover).WithAll(k.lacks)
+		if k.exposed {
+			v.shown, lacked = v.shown.WithAll(k.cover), lacked.WithAll(k.lacks)
+		}
+	}
+	v.reached = present.WithoutAll(lacked.WithoutAll(v.shown))
 	return v
 }
 
@@ -68,9 +81,9 @@ func (k *kind) isLike(other kind) bool {
 
 // isLeftOut reports whether a contender goes on without a series, which a rival has had for two intervals since.
 func (s *Splice) isLeftOut(t *target, c *contender, i int32) bool {
-	own := s.source.Standing(c.lane, i)
+	own := s.standingOf(c.lane, i)
 	return slices.ContainsFunc(t.contenders, func(rival contender) bool {
-		theirs := s.source.Standing(rival.lane, i)
+		theirs := s.standingOf(rival.lane, i)
 		since := max(theirs.First, own.Last) + 2*max(c.interval, rival.interval) + theirs.slack()
 		return rival.lane != c.lane && theirs.isAwaited() && !theirs.Marker && min(theirs.Last, c.newest) >= since
 	})
@@ -137,16 +150,4 @@ func (v *view) holeAt(t int64) (_ batch.Span, found bool) {
 		}
 	}
 	return hole, t <= hole.To
-}
-
-// reached returns the times at which the lane has the target, and does not lack all of its series.
-func (v *view) reached() Spans {
-	var present, shown, lacked Spans
-	for _, k := range v.kinds {
-		present = present.WithAll(k.cover).WithAll(k.lacks)
-		if k.exposed {
-			shown, lacked = shown.WithAll(k.cover), lacked.WithAll(k.lacks)
-		}
-	}
-	return present.WithoutAll(lacked.WithoutAll(shown))
 }

@@ -45,7 +45,7 @@ func (s *Splice) respelled(t *target, column int32) (other int32, found bool) {
 	}
 	other, found = t.spellings[column]
 	for n := 0; found && n < len(t.contenders); n++ { // One that is upgraded or rolled back has one after the other.
-		one, two := s.source.Standing(t.contenders[n].lane, column), s.source.Standing(t.contenders[n].lane, other)
+		one, two := s.standingOf(t.contenders[n].lane, column), s.standingOf(t.contenders[n].lane, other)
 		found = one.First > one.Last || two.First > two.Last || one.Last != two.Last
 	}
 	return other, found

@@ -42,6 +42,7 @@ type column struct {
 	target int32 // its place among the targets, from 1. It is 0 until a scraper has sent the series
 	tail   Lane  // to which the schedule gives the time after its newest sample, if that is known
 	role   role
+	dated  bool // its samples do not have the times of its up
 }
 
 // A role is what a series is to its target.
@@ -102,7 +103,7 @@ func newSplice(source Source, rivals *Rivals, schedule *Schedule, columns int) *
 
 func (s *Splice) start(first Lane) {
 	for i := range s.columns {
-		if s.source.Standing(first, int32(i)).Last != batch.Never {
+		if s.standingOf(first, int32(i)).Last != batch.Never {
 			s.columns[i].tail = first
 		}
 	}
@@ -128,6 +129,12 @@ func (s *Splice) TakeChanged() (changed bool) {
 }
 
 func (s *Splice) name(lane Lane) string { return s.source.Sender(lane).Name }
+
+func (s *Splice) standingOf(lane Lane, i int32) Standing {
+	standing := s.source.Standing(lane, i)
+	standing.Dated = standing.Dated || i >= 0 && s.columns[i].dated
+	return standing
+}
 
 // targetOf is nil for a series that no scraper has sent.
 func (s *Splice) targetOf(i int32) *target {

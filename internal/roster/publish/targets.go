@@ -36,6 +36,7 @@ type contender struct {
 	lane     Lane
 	witness  int32 // its newest up or, if it has none, its series with the newest value; or -1
 	newest   int64 // its newest turn
+	phase    int64 // that of its witness
 	interval int64 // the last that a witness has shown, or 0
 }
 
@@ -63,7 +64,7 @@ func (t *target) intervalOf(lane Lane) (interval int64) {
 	return interval
 }
 
-func (s *Splice) witnessOf(c *contender) Standing { return s.source.Standing(c.lane, c.witness) }
+func (s *Splice) witnessOf(c *contender) Standing { return s.standingOf(c.lane, c.witness) }
 
 // hasTarget reports whether a contender, which may be nil, has not let its target go.
 func (s *Splice) hasTarget(c *contender) bool { return c != nil && s.witnessOf(c).goesOn() }
@@ -74,9 +75,9 @@ func (s *Splice) hasUp(c *contender) bool { return c.witness >= 0 && s.columns[c
 // hear takes a contender's sample.
 func (s *Splice) hear(c *contender, i int32, t int64, marker bool) {
 	isBetter := s.columns[i].role == up && !s.hasUp(c)
-	isNewer := t >= c.newest && (s.columns[i].role == up || !s.hasUp(c))
+	isNewer := t >= c.phase && (s.columns[i].role == up || !s.hasUp(c))
 	if c.witness < 0 || !marker && (isBetter || isNewer) {
-		c.witness = i
+		c.witness, c.phase = i, t
 	}
 	c.newest = max(c.newest, t)
 }
@@ -96,7 +97,7 @@ func (s *Splice) scrapes(lane Lane) bool {
 	}
 	s.scrapers |= 1 << lane
 	for i := range int32(len(s.columns)) {
-		standing := s.source.Standing(lane, i)
+		standing := s.standingOf(lane, i)
 		if standing.Last == batch.Never || standing.Stray {
 			continue
 		}
@@ -248,7 +249,7 @@ func (s *Splice) divideAll() {
 
 // areSideBySide reports whether the last two scrapes of each of two ups alternate. An up under its old labels stops before that under its new ones begins.
 func (s *Splice) areSideBySide(lane Lane, i, j int32) bool {
-	one, two := s.source.Standing(lane, i), s.source.Standing(lane, j)
+	one, two := s.standingOf(lane, i), s.standingOf(lane, j)
 	isSteady := func(up, other Standing) bool {
 		return up.Open && !up.Marker && up.Interval != 0 && up.Last-widestGap(up.Interval) < other.Last
 	}
@@ -327,7 +328,7 @@ func (s *Splice) inherit(part, whole *target) {
 func (s *Splice) contenderFor(t *target, lane Lane) contender {
 	c := contender{lane: lane, witness: -1, newest: batch.Never}
 	for _, i := range t.columns {
-		if standing := s.source.Standing(lane, i); standing.Last != batch.Never && !standing.Stray {
+		if standing := s.standingOf(lane, i); standing.Last != batch.Never && !standing.Stray {
 			s.hear(&c, i, standing.Last, standing.Marker)
 		}
 	}

@@ -49,7 +49,7 @@ func (s *Splice) Renumber(places []int32, old func(int) labels.Labels, newest fu
 // Waits reports whether a column may have samples that are not decided. It must not be forgotten until they are.
 func (s *Splice) Waits(i int32) bool {
 	isOfColumn := func(p push) bool { return p.column == i }
-	mayHave := func(w turn) bool { return w.t <= s.source.Standing(w.lane, i).Last }
+	mayHave := func(w turn) bool { return w.t <= s.standingOf(w.lane, i).Last }
 	t := s.targetOf(i)
 	return t != nil && slices.ContainsFunc(t.waiting, mayHave) || slices.ContainsFunc(s.pushes, isOfColumn)
 }

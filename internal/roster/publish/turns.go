@@ -24,7 +24,6 @@ type round struct {
 	*Splice
 	*target
 	claims *claims
-	views  map[Lane]*view
 	run    run // see copy.go
 }
 
@@ -106,7 +105,9 @@ func (r *round) openingFor(c turn) (o opening, found bool) {
 	owner := r.viewOf(m.lane)
 	o.overFailure = owner.at(min(c.t, m.last)) == failure && r.shortfallOf(c) < failure
 	hole, found := owner.holeAt(min(c.t, m.last))
-	if !found || c.t > m.last && !o.overFailure {
+	// Answers were clean while a lane did not have the target. Only an import may change those that it has come back after.
+	wasGone := owner.at(min(c.t, m.last)) == removal && !r.source.Sender(c.lane).Imports
+	if !found || wasGone || c.t > m.last && !o.overFailure {
 		o.overFailure = false
 		return o, inTail
 	}
@@ -128,7 +129,7 @@ func (r *round) openingFor(c turn) (o opening, found bool) {
 // decide publishes a turn, or passes it over, or returns when to look at it again.
 func (r *round) decide(c turn, forced bool) (due int64) {
 	if m := r.term(r.placeOf(c.t)); m.lane == c.lane && c.t <= m.last { // It is a late piece.
-		r.copyLater(run{lane: c.lane, span: batch.Span{From: c.t - 1, To: c.t}, beside: m.beside})
+		r.copyLater(run{lane: c.lane, span: batch.Span{From: c.t - 1, To: c.t}, beside: m.beside, next: r.term(r.placeOf(c.t) + 1)})
 		return done
 	}
 	o, found := r.openingFor(c)
@@ -162,7 +163,11 @@ func (r *round) decide(c turn, forced bool) (due int64) {
 		r.withhold(o, c)
 		return done
 	}
-	if beside := meets && short != removal && r.isBeside(o, c); !beside || short < failure {
+	beside := batch.Never
+	if meets && short != removal {
+		beside = r.upBeside(o, c)
+	}
+	if beside == batch.Never || short < failure {
 		r.give(o, c, short, beside)
 	}
 	return done
@@ -252,32 +257,38 @@ func (r *round) ownersShortfall(o opening, c turn) shortfall {
 	return silence
 }
 
-// wholeBy is until when more of a turn may come. A live lane has timers for that. Any other has lost count, and gets turnWait.
+// wholeBy is until when more of a turn may come.
 func (r *round) wholeBy(c turn) int64 {
-	switch from := r.source.Sender(c.lane); {
-	case from.Imports || !r.viewOf(c.lane).awaits(c.t):
-		return r.firstScrapeDue(c)
-	case from.Live:
+	switch from, view := r.source.Sender(c.lane), r.viewOf(c.lane); {
+	case from.Imports || !view.awaits(c.t):
+		return r.unannouncedDue(c)
+	case from.Live && (from.Collects || r.witnessOf(r.contender(c.lane)).Dated): // Only its lane's seal can tell, and that has a timer.
 		return batch.Forever
+	default:
+		return max(c.arrived, c.t+view.delay) + turnWait
 	}
-	return c.arrived + turnWait
 }
 
-// firstScrapeDue is for a lane that cannot know how many pieces a scrape has, since that is its first.
-func (r *round) firstScrapeDue(c turn) int64 {
-	own, from := r.contender(c.lane), r.source.Sender(c.lane)
-	isFirst := own.newest == c.t && own.interval == 0 && !from.Collects && !from.Imports
-	lacks := func(i int32) bool {
-		return r.source.Standing(c.lane, i).Last == batch.Never && r.isOpenFor(r.lastTerm().lane, i)
+// unannouncedDue is for the pieces of a rival's scrape that its lane cannot know of: those with a series that it has never had,
+// or that has ended or been lacking. It is until when those may come.
+func (r *round) unannouncedDue(c turn) int64 {
+	from, owner := r.source.Sender(c.lane), r.term(r.placeOf(c.t)).lane
+	due := c.arrived + turnWait
+	if from.Collects || from.Imports || owner == c.lane && from.Live || due <= r.now() {
+		return done
 	}
-	if isFirst && (r.isStranger(r.target) || slices.ContainsFunc(r.target.columns, lacks)) {
-		return c.arrived + turnWait
+	if short := r.shortfallOf(c); short >= failure {
+		return done
+	} else if short > 0 || r.isStranger(r.target) {
+		return due
+	}
+	mayCome := func(i int32) bool {
+		return r.standingOf(c.lane, i).Last < c.t && !r.standingOf(c.lane, i).goesOn() && r.standingOf(owner, i).goesOn()
+	}
+	if owner != nobody && r.contender(c.lane).newest == c.t && slices.ContainsFunc(r.target.columns, mayCome) {
+		return due
 	}
 	return done
-}
-
-func (r *round) isOpenFor(lane Lane, i int32) bool {
-	return lane != nobody && r.source.Standing(lane, i).goesOn()
 }
 
 func (r *round) shortfallOf(c turn) shortfall {
@@ -345,7 +356,7 @@ func (c *contender) turnAfter(t int64) int64 {
 	if c.interval == 0 {
 		return batch.Forever
 	}
-	return t + c.interval - ((t-c.newest)%c.interval+c.interval)%c.interval
+	return t + c.interval - ((t-c.phase)%c.interval+c.interval)%c.interval
 }
 
 // expectedBy is until when a contender that is on time may take to send a turn.
@@ -380,9 +391,9 @@ func (r *round) withhold(o opening, c turn) {
 }
 
 // give publishes a turn.
-func (r *round) give(o opening, c turn, short shortfall, beside bool) {
-	isLast := o.next == noneAfter
-	job := run{lane: c.lane, span: batch.Span{From: c.t - 1, To: c.t}, beside: beside, prev: o.prev, next: o.next}
+func (r *round) give(o opening, c turn, short shortfall, besideUp int64) {
+	isLast, beside := o.next == noneAfter, besideUp != batch.Never
+	job := run{lane: c.lane, span: batch.Span{From: c.t - 1, To: c.t}, beside: beside, besideUp: besideUp, cut: o.cut, prev: o.prev, next: o.next}
 	m := o.prev
 	terms := []term{o.prev, m, o.next}
 	isCutOff := false // by stale markers, so that the step to it is a hole
@@ -392,11 +403,13 @@ func (r *round) give(o opening, c turn, short shortfall, beside bool) {
 		if o.prev == noneBefore || !isCutOff {
 			terms[0] = o.prev
 		}
+	} else if o.prev.lane != c.lane {
+		isCutOff = r.isRemovalAt(o.prev)
 	}
 	if (beside == m.beside || short == removal) && !isCutOff && r.goesOn(o, c, short) {
 		job.span.From = m.last
 		r.changed = r.changed || r.muted || short > 0 || !isLast || o.cut || m.isNamedAt(c.t)
-		if o.cut || c.t-m.last > widestGap(r.intervalOf(c.lane)) {
+		if o.cut || r.solid >= m.last || c.t-m.last > widestGap(r.intervalOf(c.lane)) {
 			r.solid = max(r.solid, c.t-1)
 		}
 		m.last, m.until, m.closed = c.t, batch.Forever, m.closed && isLast
@@ -411,7 +424,10 @@ func (r *round) give(o opening, c turn, short shortfall, beside bool) {
 	terms[1] = m
 	r.terms = slices.Replace(r.terms, o.from, o.to, slices.DeleteFunc(terms, func(m term) bool { return m == noneBefore || m == noneAfter })...)
 	place := r.placeOf(c.t)
-	if r.link(place); job.begins {
+	if r.link(place); short == removal {
+		r.terms[place].closed = false
+	}
+	if job.begins {
 		r.link(place - 1)
 	}
 	if isLast && short > 0 {
@@ -439,5 +455,5 @@ func (r *round) mayBeFilledBefore(o opening, c turn) bool {
 	isUnheard := func(rival contender) bool {
 		return rival.lane != c.lane && rival.newest <= o.prev.last+interval/2 && rival.turnAfter(o.prev.last+interval/2) < c.t && r.witnessOf(&rival).Open && r.hasTarget(&rival)
 	}
-	return o.prev.until < c.t-1 && slices.ContainsFunc(r.contenders, isUnheard)
+	return o.prev.until < c.t-1 && r.viewOf(c.lane).at(o.prev.last) < failure && slices.ContainsFunc(r.contenders, isUnheard)
 }

@@ -28,7 +28,7 @@ func (s *Splice) Contends(lane Lane, i int32) bool { return s.targetOf(i).conten
 func (v *Verdict) AreAlike(i, j int32) bool {
 	t := v.targetOf(i)
 	differs := func(lane Lane) bool {
-		return t.contender(lane) == nil && v.source.Standing(lane, j).Last != batch.Never || !v.claims.of(lane).areAlike(i, j)
+		return t.contender(lane) == nil && v.standingOf(lane, j).Last != batch.Never || !v.claims.of(lane).areAlike(i, j)
 	}
 	return t != nil && t == v.targetOf(j) && len(t.spellings) == 0 && !slices.ContainsFunc(v.source.Lanes(), differs)
 }
@@ -45,8 +45,10 @@ func (v *Verdict) Counted(lane Lane, i int32, span batch.Span) (own, common Span
 		switch {
 		case m.lane == nobody:
 			common = common.WithAll(part)
+		case m.lane != lane && m.beside && v.columns[i].role != exposed: // The reports there are of the failed scrapes.
+			own = own.WithAll(part)
 		case m.lane != lane:
-			own = own.WithAll(v.unspoken(t, m.lane, i, part))
+			own = own.WithAll(v.unspoken(t, m.lane, i, part.Within(v.judgedOf(t, place))))
 		case m.closed && span.From >= m.until-absence.Jitter(m.until-m.last): // The turn that it lacks is another's, or the seal waits for it.
 			t.muted = t.muted || place == len(t.terms)-1
 		default:
@@ -54,6 +56,15 @@ func (v *Verdict) Counted(lane Lane, i int32, span batch.Span) (own, common Span
 		}
 	}
 	return own, common
+}
+
+// judgedOf returns a term's body and tail, less a closed tail after a scrape that has succeeded. In that the scrape stands.
+func (v *Verdict) judgedOf(t *target, place int) batch.Span {
+	span := t.spanOf(place)
+	if m := t.term(place); m.closed && place < len(t.terms)-1 && v.claims.viewOf(v.Splice, t, m.lane).reached.Has(m.last) {
+		span.To = m.last
+	}
+	return span
 }
 
 // stepsAround returns the steps into and out of a term at whose first or last turn a series is lacking. For that one they are holes.
@@ -70,14 +81,14 @@ func (t *target) stepsAround(place int, lacked batch.Span) (steps Spans) {
 
 // unspoken returns the parts of an owner's time in which it says nothing of a series: it has never had that, or does not have the target.
 func (v *Verdict) unspoken(t *target, owner Lane, i int32, parts Spans) Spans {
-	first := v.source.Standing(owner, i).First
+	first := v.standingOf(owner, i).First
 	if first == batch.Forever {
 		if other, found := v.respelled(t, i); found {
-			first = v.source.Standing(owner, other).First
+			first = v.standingOf(owner, other).First
 		}
 	}
 	claim := v.claims.of(owner)
-	unspoken := parts.Within(batch.Span{From: batch.Never, To: first - 1}).WithAll(parts.WithoutAll(v.claims.reached(v.Splice, t, owner)))
+	unspoken := parts.Within(batch.Span{From: batch.Never, To: first - 1}).WithAll(parts.WithoutAll(v.claims.viewOf(v.Splice, t, owner).shown))
 	return unspoken.WithoutAll(claim.Lives(i)).WithoutAll(claim.Lacks(i))
 }
 
@@ -86,6 +97,7 @@ func (v *Verdict) unspoken(t *target, owner Lane, i int32, parts Spans) Spans {
 func (v *Verdict) Unshown(after int64) []*absence.Absence {
 	var found absence.Builder
 	for _, t := range v.targets {
+		v.nameTwins(t, after, &found)
 		if len(t.contenders) == 1 && len(t.waiting) == 0 && !slices.ContainsFunc(t.terms, func(m term) bool { return m.isNamedAt(batch.Forever - 1) }) {
 			continue
 		}
@@ -111,6 +123,33 @@ func (v *Verdict) Unshown(after int64) []*absence.Absence {
 		}
 	}
 	return found.Done()
+}
+
+// nameTwins names a target for the times at which an older one has had its up, but for some labels more or less. Their senders
+// have no series in common, so both are published. But they may well scrape one thing, which a sum would then count twice.
+func (v *Verdict) nameTwins(t *target, after int64, found *absence.Builder) {
+	cover := func(t *target, i int32) (all Spans) {
+		for _, c := range t.contenders {
+			all = all.WithAll(v.claims.of(c.lane).Lives(i))
+		}
+		return all
+	}
+	var both Spans
+	for _, older := range v.byKey[t.key][:slices.Index(v.byKey[t.key], t)] {
+		for _, up := range older.ups {
+			isTwin := func(own int32) bool { return DifferByAddedLabels(v.source.Labels(own), v.source.Labels(up)) }
+			if slices.ContainsFunc(t.ups, isTwin) {
+				both = both.WithAll(cover(older, up))
+			}
+		}
+	}
+	for n := 0; both != nil && n < len(t.columns); n++ {
+		for _, life := range cover(t, t.columns[n]) {
+			for _, span := range both.Within(batch.Span{From: max(life.From, after), To: min(life.To, absence.Unbounded)}) {
+				found.Add(absence.Extent{Cause: absence.Gap, Span: span}, t.columns[n])
+			}
+		}
+	}
 }
 
 func (v *Verdict) tails(t *target, i int32) (named Spans) {
@@ -141,7 +180,7 @@ func (v *Verdict) holes(t *target, i, standIn int32, after int64) (named Spans) 
 	var grace int64
 	for _, c := range t.contenders {
 		holes = holes.WithAll(v.claims.of(c.lane).Cover(i))
-		grace = max(grace, c.interval+absence.Jitter(c.interval)+v.source.Standing(c.lane, i).slack())
+		grace = max(grace, c.interval+absence.Jitter(c.interval)+v.standingOf(c.lane, i).slack())
 	}
 	grace = cmp.Or(grace, guessedInterval) // Two healthy senders see a series begin or end up to that far apart.
 	first := max(t.placeOf(after-grace), 0)
@@ -156,12 +195,15 @@ func (v *Verdict) holes(t *target, i, standIn int32, after int64) (named Spans) 
 		}
 		owner := v.claims.of(m.lane)
 		spoken := owner.Lives(i).WithAll(owner.Lacks(i)).WithAll(owner.Lives(standIn))
+		if m.closed && spoken.Has(m.last) {
+			spoken = spoken.With(batch.Span{From: m.last, To: batch.Forever})
+		}
 		holes = holes.WithoutAll(spoken.Within(t.spanOf(place)))
 	}
 	for place := first; place < len(t.terms) && holes != nil; place++ { // Only a scrape that has succeeded shows a series to be gone.
 		if m := t.terms[place]; m.lane != nobody {
-			reached := v.claims.reached(v.Splice, t, m.lane)
-			for _, hole := range holes.Within(t.spanOf(place)).WithoutAll(reached) {
+			reached := v.claims.viewOf(v.Splice, t, m.lane).reached
+			for _, hole := range holes.Within(v.judgedOf(t, place)).WithoutAll(reached) {
 				if hole.To > after {
 					named = named.With(batch.Span{From: hole.From, To: min(hole.To, absence.Unbounded)})
 				}
