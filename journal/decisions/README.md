@@ -11,6 +11,7 @@
 ## alerts
 
 - [Alerts: decisions in a log](alerts/alerts.md): Current. Alerts as decisions in a log.
+- [A rule with offsets is asked earlier](alerts/offsets.md): Current. A step waits only for the times that its selectors read.
 - [The outbox: every episode reaches Alertmanager](alerts/outbox.md): Current. Every episode of an alert reaches Alertmanager.
 - [Paging on part of a group](alerts/partial-pages.md): Replaced in part by two-readings. Paging on part of a group, and knowing a deploy from an outage.
 - [Rules in batches](alerts/rules-in-batches.md): Current. What a rule's step costs, in calm and with a region dark.
@@ -97,6 +98,7 @@
 - [Recording rules are views](recording-rules/recording-rules.md): Replaced by tiles. Recording rules as views.
 - [A recording rule can outlive its samples](recording-rules/rule-archives.md): Replaced by tiles. Recording rules that outlive their samples.
 - [Recording rules as tiles](recording-rules/tiles.md): Current. Recording rules as a cache of their steps, in the place of views and archives.
+- [A step exists from its offset until its samples expire](recording-rules/when-a-step-exists.md): Current. What a group's `query_offset` and the retention do to the steps of a recording rule.
 
 ## replication
 

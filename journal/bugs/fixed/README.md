@@ -45,6 +45,7 @@
 - [A server that was cut off paged that rules are unknown, if no alert showed that the others decide](alerts/a-cut-off-server-pages-for-the-others.md)
 - [A rule that reads itself had no readings](alerts/a-cycle-had-no-readings.md)
 - [A dark depot paged for the others' share of a total](alerts/a-dark-depot-raised-the-share-of-the-others.md)
+- [A dark host's alert resolved after 15 minutes](alerts/a-dark-hosts-alert-resolved.md)
 - [A dead gateway could go unnoticed, and page its healthy hosts](alerts/a-dead-gateway-goes-unnoticed.md)
 - [A dead host's page had an error for a label](alerts/a-dead-hosts-page-had-an-error-for-a-label.md)
 - [On an overloaded server, a dead host's page waited for every rule that needs raw samples](alerts/a-dead-hosts-page-waited-for-all-rules.md)
@@ -108,6 +109,7 @@
 - [A template's regular expression exhausted the memory](alerts/a-templates-pattern-exhausted-memory.md)
 - [A host that was over 330 s late, or late and in bursts, never paged](alerts/a-very-late-host-does-not-page.md)
 - [Widening a team's selector resolved its alerts](alerts/a-widened-team-resolved-its-alerts.md)
+- [A server that woke from a pause paged the next episode twice](alerts/a-woken-server-paged-twice.md)
 - [A rule on the absence of `up` never fired](alerts/absent-up-never-pages.md)
 - [An alert that began and ended while rules caught up paged nobody](alerts/alert-within-a-catch-up.md)
 - [A CA file that was missing at the start silenced a server for good](alerts/alertmanager-ca-late.md)
@@ -124,6 +126,7 @@
 - [After an upgrade, a rule with `@ end()` inside a subquery froze its alerts and held up every edit](alerts/an-old-rule-froze-alerts-and-edits.md)
 - [An old step of a missing host's gauge passed for a trend, and confirmed a false page](alerts/an-old-step-of-a-gauge-passed-for-a-trend.md)
 - [`up == 0 or pg_up == 0` did not page for a host that died with its collector](alerts/an-or-muted-up-equals-zero.md)
+- [An outage of Vouch resolved an alert on presence](alerts/an-outage-resolved-an-alert-on-presence.md)
 - [A renamed job paged for good if its sender's upgrade overlapped it](alerts/an-overlapped-upgrade-paged-for-good.md)
 - [A `helm upgrade` from 0.3 paged its first node's targets](alerts/an-upgrade-from-0.3-pages-its-first-node.md)
 - [Any 400 counted as a delivery, so one server with a wrong scheme muted every page](alerts/any-400-counted-as-a-delivery.md)
@@ -166,6 +169,7 @@
 - [Some ordinary files were refused](alerts/ordinary-files-are-refused.md)
 - [The cluster's own outage counted as a host's downtime](alerts/own-outage-pages-host-down.md)
 - [Vouch's own trouble paged for healthy hosts](alerts/own-trouble-pages-healthy-hosts.md)
+- [Pages went to the wrong URL, or were dropped behind a 200](alerts/pages-went-to-the-wrong-url.md)
 - [The advice for a pair of Prometheus servers doubled every page](alerts/pair-pages-twice.md)
 - [`DepotDark` went by labels that had ended](alerts/presence-kept-ended-labels.md)
 - [Samples that were sent under one of Vouch's own names got into its answers](alerts/pushed-samples-under-own-names.md)
@@ -262,6 +266,7 @@
 - [A lost sample went unnamed beside one that was off its schedule](completeness/a-loss-beside-a-late-sample-was-clean.md)
 - [A pushed series' losses just after its target had recovered were clean](completeness/a-loss-just-after-a-failure-was-clean.md)
 - [A failing target's series ended once its collector had lost its folder, if its up was another producer's](completeness/a-lost-folder-ended-a-failing-target.md)
+- [A remote write that a restore has lost leaves its lookback clean](completeness/a-lost-remote-write-leaves-a-clean-lookback.md)
 - [A stale marker was an ending if its target's `up` began as 0 just after it](completeness/a-marker-before-a-first-zero-was-an-ending.md)
 - [A stalled series was ended by a scrape that only seemed whole](completeness/a-miscounted-scrape-ended-a-stalled-series.md)
 - [The guard against false counter resets dropped acknowledged samples that nobody else had sent](completeness/a-misfit-cost-acknowledged-samples.md)
@@ -272,6 +277,7 @@
 - [A target that moved to a slower Prometheus was absent until that one's next scrape](completeness/a-move-to-a-slower-prometheus.md)
 - [A target that moved to a slower sender whose scrapes had failed so far was clean for up to an interval](completeness/a-move-to-a-slower-sender-that-has-failed.md)
 - [A target that moved from a Prometheus to a collector kept a gap that lacked nothing](completeness/a-moved-target-learned-half-its-interval.md)
+- [A team's new target takes over the failure of a namesake whose sender is paused](completeness/a-namesake-takes-over-a-paused-failure.md)
 - [A target that moves can be clean and absent for a moment if its next sender fails just then](completeness/a-next-sender-that-fails-leaves-a-short-hole.md)
 - [Targets that a reload removed never ended if a pattern of their job matched no file](completeness/a-pattern-with-no-file-kept-removed-targets.md)
 - [A pod that leaves discovery for over an interval and comes back failing is clean and absent](completeness/a-pod-that-comes-back-failing.md)
@@ -297,6 +303,7 @@
 - [A collector's restart erased the outage of a target whose timestamps are tracked](completeness/a-restart-erased-a-tracked-outage.md)
 - [A restart with new labels counted dated series twice](completeness/a-restart-with-new-labels-counted-dated-series-twice.md)
 - [A pushed series whose stale marker a restore has lost withheld its groups for five minutes](completeness/a-restore-loses-a-pushed-marker.md)
+- [After a restore, a pushed series got a stale marker that nobody had sent](completeness/a-restore-made-up-a-marker.md)
 - [A retired host made good an outage in a group that it had left before](completeness/a-retired-host-made-good-a-group-that-it-had-left.md)
 - [A collector's series ended just as it came back, if another had kept its producer live](completeness/a-returning-collectors-series-ended-early.md)
 - [A pusher that jitters was absent, or had a clean loss, just after a late sample](completeness/a-rhythm-left-a-late-sample-without-an-interval.md)
@@ -358,6 +365,7 @@
 - [Hosts that had only one operand of a join made its group look complete](completeness/hosts-with-one-operand-made-a-group-complete.md)
 - [A collector that was killed at its first scrape forgot the run before](completeness/killed-at-first-scrape-forgot-the-run-before.md)
 - [A dated series is clean and absent if its labels change and change back before its timestamp moves](completeness/labels-that-change-back-hide-a-dated-sample.md)
+- [Kubelets whose Prometheus was steadily late made everybody's answers stale](completeness/late-kubelets-made-answers-stale.md)
 - [A late stale marker was dropped though no collector had its series at that time](completeness/late-marker-beneath-a-collector.md)
 - [Late samples in the time that a restore had lost were taken for more than they showed](completeness/late-samples-in-lost-time-proved-too-much.md)
 - [A host was complete at steps before it had started](completeness/later-hosts-make-good-an-outage.md)
