@@ -22,6 +22,7 @@ import (
 	"vouch/internal/query/recording/tile"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/exact"
+	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
 
@@ -87,6 +88,15 @@ func (a *attempt) awaitRules(ctx context.Context, demand rosterview.Demand) erro
 	return nil
 }
 
+// windows is that of the question, which has no cut, and so must allow for the whole delay of each rule.
+func (a *attempt) windows(rule *coverage.Rule, g engine.Grid) (_ batch.Span, first int64) {
+	if !a.query.rules.IsDelayed() {
+		return a.question.windows(rule, g)
+	}
+	own, first := rule.Windows(g)
+	return a.query.rules.RecordedWindows(own, first, a.cut.Taken, a.evidence.Watermark)
+}
+
 // manyRules are too many for a request to evaluate a step of, if the server is about to.
 const manyRules = 16
 
@@ -104,7 +114,7 @@ func (a *attempt) keptUpTo(watermark int64) int64 {
 	held := watermark
 	for r := range a.query.rules.Rules {
 		r.ReadAt.Store(a.now)
-		if step := partial.Floor(min(watermark, a.req.Grid.End), r.Interval); r.Kept.Load() == step-r.Interval {
+		if step := partial.Floor(min(watermark, a.req.Grid.End), r.Interval); r.Kept.Load() == step-r.Interval && r.Delay() == 0 {
 			behind++
 			held = min(held, step-1)
 		}
@@ -231,8 +241,10 @@ func (a *attempt) certifyPinned(refused *refusal.Error) {
 	if a.viewed == nil {
 		return
 	}
-	if lost := a.lostSteps(); a.evidence.Blank && refused != nil && lost != nil {
-		refused.Message = lost[0]
+	if a.evidence.Blank && refused != nil {
+		if lost := a.lostSteps(); lost != nil {
+			refused.Message = lost[0]
+		}
 	}
 	c := &a.answer.Certificate
 	named := map[string]certificate.Absent{}
@@ -263,18 +275,23 @@ func (a *attempt) certifyPinned(refused *refusal.Error) {
 
 // lostSteps describes those that the query reads, for each name.
 func (a *attempt) lostSteps() (all []string) {
-	lost := map[string]tile.Note{}
+	texts := map[tile.Kind]string{
+		tile.Lacking: "the archive of %s lacks steps between %s and %s, so points that need those are withheld, or at min_coverage=0 may be missing or wrong",
+		tile.Short:   "samples behind the steps of %s between %s and %s have expired, so those steps are withheld, or at min_coverage=0 may be missing or wrong; vouch_retention would keep them",
+	}
+	lost := map[tile.Note]tile.Span{} // by kind and name
 	for _, n := range a.viewed.Notes {
-		if was, twice := lost[n.Text]; n.Kind == tile.Lacking && twice {
-			lost[n.Text] = tile.Note{Since: min(was.Since, n.Since), Until: max(was.Until, n.Until)}
-		} else if n.Kind == tile.Lacking {
-			lost[n.Text] = n.Note
+		key := tile.Note{Kind: n.Kind, Text: n.Text}
+		if was, twice := lost[key]; twice {
+			lost[key] = tile.Span{From: min(was.From, n.Since), To: max(was.To, n.Until)}
+		} else if texts[n.Kind] != "" {
+			lost[key] = tile.Span{From: n.Since, To: n.Until}
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(lost)) {
-		all = append(all, fmt.Sprintf("the archive of %s lacks steps between %s and %s, so points that need those are withheld, or at min_coverage=0 may be missing or wrong",
-			name, timeText(lost[name].Since), timeText(lost[name].Until)))
+	for n, steps := range lost {
+		all = append(all, fmt.Sprintf(texts[n.Kind], n.Text, timeText(steps.From), timeText(steps.To)))
 	}
+	slices.Sort(all)
 	return all
 }
 
@@ -282,6 +299,9 @@ func (a *attempt) lostSteps() (all []string) {
 func (a *attempt) warnOfRules() {
 	if a.view == nil {
 		return
+	}
+	if first := a.view.Unrecorded(); first != 0 {
+		a.answer.Infos = append(a.answer.Infos, fmt.Sprintf("Vouch: by its query_offset, a recording rule has yet to record its steps from %s on. Until then its last one stands.", timeText(first)))
 	}
 	all := a.lostSteps()
 	for _, n := range slices.Concat(a.viewed.Notes, a.view.Notes()) {

@@ -58,7 +58,7 @@ func (a *attempt) newRuleSource(ctx context.Context) *ruleSource {
 	}
 	s.session = &recording.Session{
 		State: a.rules, Cache: cache, Source: s,
-		Cut: a.cut.Positions, Watermark: a.evidence.Watermark, Horizon: a.gaps().Horizon(), Recent: a.now - (RuleHistory - time.Minute).Milliseconds(),
+		Cut: a.cut.Positions, Taken: a.cut.Taken, Watermark: a.evidence.Watermark, Horizon: a.gaps().Horizon(), Recent: a.now - (RuleHistory - time.Minute).Milliseconds(),
 		Private:  !shared || a.req.Source == certificate.Exact,
 		Urgent:   a.req.Class == exact.Alert,
 		Deadline: time.Now().Add(longest),
@@ -109,6 +109,7 @@ func (s *ruleSource) nest(q *prepared, text string, g engine.Grid, lens recordin
 	outer := s.outer
 	req := Request{Expr: text, Grid: g, Options: outer.req.Options, Quiet: true, Reading: lens.Reading, lens: &lens}
 	req.Cut = s.cutText()
+	req.AwaitsSince = outer.req.AwaitsSince // Coverage cannot see through every rule, and then goes by the rule's own.
 	req.MinCoverage = lens.MinCoverage
 	req.MaxError = 0
 	req.Limit = 0
