@@ -29,11 +29,6 @@ func (s *Splice) HasRival(lane Lane, i int32) bool {
 	return s.Contends(lane, i) && len(s.targetOf(i).contenders) > 1
 }
 
-// HasRival reports whether another lane does too.
-func (s *Splice) HasRival(lane Lane, i int32) bool {
-	return s.Contends(lane, i) && len(s.targetOf(i).contenders) > 1
-}
-
 // AreAlike reports whether all lanes say the same of two series of one target, so that the verdict on one is that on the other.
 func (v *Verdict) AreAlike(i, j int32) bool {
 	t := v.targetOf(i)
