@@ -226,12 +226,7 @@ func (r *Roster) convertSplice(p *Producer) {
 func (r *Roster) Converted() {
 	for i := 0; !r.converted && i < len(r.producers); i++ {
 		if p := r.producers[i]; p.splice != nil && p.splice.IsByMetric() {
-			r.admitGathered(p)
-			r.conclude(p)
-			r.keepUnshown(p, p.Through, nil)
-			p.settleAbsences(p.Through)
-			p.splice.Rejoin(p.seal)
-			r.conclude(p)
+			r.rejoin(p)
 		}
 	}
 	r.converted = true

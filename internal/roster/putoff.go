@@ -57,7 +57,7 @@ func (p *Producer) isDraining() bool {
 
 // keepsWaiting is isWaiting for the timers, which also end a wait once the seal could move.
 func (r *Roster) keepsWaiting(p *Producer) bool {
-	if !r.isWaiting(p) || p.splice != nil && p.splice.Due() <= r.clock {
+	if !r.isWaiting(p) || p.splice != nil && p.splice.Due() <= r.clock && !p.isDraining() {
 		return false
 	}
 	return !slices.ContainsFunc(p.Lanes, func(l *lane.Lane) bool { return l.MayBeWhole() || p.isDraining() && l.ReviewIsDue() })

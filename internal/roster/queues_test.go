@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/roster/publish"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
 	"vouch/tools/testkit"
@@ -27,6 +28,7 @@ const queuedInterval, queuedTurns = 15_000, 22
 
 // A queuedSample is one that every replica sends.
 type queuedSample struct {
+	hadAt  int64 // when some replica last owed it
 	series labels.Labels
 	promql.FPoint
 	owed     int           // by so many replicas
@@ -169,7 +171,10 @@ func (s *queuedShard) checkUnshown(p rosterview.Member, isLive bool, sample *que
 	describe := func() string {
 		return fmt.Sprintf("%v %v of %d, at %d with a seal of %d, %v", sample.series, sample.F, sample.T-start, s.clock-start, p.Seal-start, p.State)
 	}
-	if sample.owed == 0 && (sample.T <= p.Seal || !isLive) {
+	// A scrape that both have torn waits until one has it whole, or for two turns' waits, and its host is named meanwhile.
+	if sample.owed > 0 {
+		sample.hadAt = s.clock
+	} else if s.clock > sample.hadAt+2*publish.TurnWait && (sample.T <= p.Seal || !isLive) {
 		return fmt.Errorf("%w: %s", errStillWaits, describe())
 	}
 	// A series that only one replica has begun is not yet in the other's view. And a second sample may come at any time.
@@ -262,7 +267,7 @@ func playQueues(t *testing.T, seed uint64) (waits error) {
 			twin.open(restored)
 		}
 	}
-	for range 3 {
+	for range 2 * publish.TurnWait / 1000 {
 		record(s.clock+1000, nil)
 	}
 	if len(unshown) > 0 {

@@ -3,10 +3,10 @@ package roster
 import (
 	"cmp"
 	"math"
-	"slices"
 
 	"vouch/internal/roster/evidence"
 	"vouch/internal/roster/lane"
+	"vouch/internal/roster/publish"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
@@ -131,7 +131,9 @@ func (r *Roster) addUpLanes(p *Producer) {
 			r.review(p, s, false)
 		}
 	}
-	r.decideAndNote(p, true)
+	// A splice goes by the clock too. So it must not decide after a piece that steady.go would have spared all this.
+	moves := p.splice == nil || r.change.reviewed || p.Changed || p.splice.IsUrgent() || p.hasEndings()
+	r.decideAndNote(p, moves)
 	if live && p.state != Live {
 		r.change.revises = true
 		p.Arrived = min(p.Arrived, r.clock-1)
@@ -139,7 +141,9 @@ func (r *Roster) addUpLanes(p *Producer) {
 	}
 	r.setState(p, p.stateOfLanes())
 	r.addUp(p)
-	p.moveSeal()
+	if moves {
+		p.moveSeal()
+	}
 	r.touch(p)
 }
 
@@ -233,14 +237,11 @@ func (p *Producer) sealRetired() {
 // muchLater is by how much a standby may be later than another sender, and yet be waited for.
 const muchLater = 10_000
 
-// awaitedOf is how far a lane is complete, but for the targets at which it stands by, if it has fallen behind another.
+// awaitedOf is how far a lane is complete. Once that is overdue, the targets at which it stands by do not count.
 func (p *Producer) awaitedOf(s *sender) int64 {
-	complete := s.Progress().Complete
-	isAhead := func(other *lane.Lane) bool {
-		return other != s.Lane && other.State() == lane.Live && other.Progress().Newest > complete+muchLater
-	}
-	if s.State() != lane.Live || !slices.ContainsFunc(p.Lanes, isAhead) {
-		return complete
+	g := s.Progress()
+	if p.splice == nil || g.State != lane.Live || p.Clock < g.Complete+min(g.Delay, muchLater)+publish.TurnWait {
+		return g.Complete
 	}
 	own := batch.Forever
 	for i := range int32(p.columns.size) {
@@ -248,7 +249,7 @@ func (p *Producer) awaitedOf(s *sender) int64 {
 			own = min(own, s.CompleteOf(i))
 		}
 	}
-	return max(complete, own)
+	return max(g.Complete, own)
 }
 
 // isSpare reports whether answers need not wait for a sender, since it is a standby that is much later than another.

@@ -126,7 +126,7 @@ func hasMarker(floats []float64) bool {
 // isUnmoved reports whether a piece that was all steady has left nothing to conclude, and nothing for readers to hear of.
 func (r *Roster) isUnmoved(p *Producer) bool {
 	quiet := r.change.steady && !r.change.reviewed && !p.Changed && !p.recatalog && p.postponed == nil
-	return quiet && (p.splice == nil || p.splice.Due() > r.clock)
+	return quiet && (p.splice == nil || !p.splice.IsUrgent())
 }
 
 // A steadyRow is the steady samples that go to one place: the published series, or their sender's own.

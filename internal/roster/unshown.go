@@ -46,12 +46,24 @@ func (r *Roster) settleTerms(p *Producer) {
 	if p.splice == nil {
 		return
 	}
-	if through := p.splice.Surplus(r.clock - r.limits.Late.Milliseconds()); through != batch.Never {
+	if p.splice.MustRejoin() {
+		r.rejoin(p)
+	} else if through := p.splice.Surplus(r.clock - r.limits.Late.Milliseconds()); through != batch.Never {
 		r.keepUnshown(p, through, nil)
 		p.settleAbsences(through + 1)
 		p.splice.SettleTerms(through)
 		p.Changed = true
 	}
+}
+
+// rejoin has the splice sort a producer's series into targets afresh.
+func (r *Roster) rejoin(p *Producer) {
+	r.admitGathered(p)
+	r.conclude(p)
+	r.keepUnshown(p, p.Through, nil)
+	p.settleAbsences(p.Through)
+	p.splice.Rejoin(p.seal)
+	r.conclude(p)
 }
 
 // keepUnshown keeps for good what is unshown up to a time: of some series, or of all if those are nil.

@@ -46,6 +46,7 @@ func (l *Lane) Standing(column int32) (standing publish.Standing) {
 	standing.First = s.first
 	standing.Last = s.last
 	standing.Interval = s.scrapeInterval()
+	standing.Gaps = [2]int64{int64(s.gaps[0]), int64(s.gaps[1])}
 	standing.Delay = l.delayOf(s).millis()
 	standing.Marker = s.has(stale)
 	standing.Dated = s.has(stamped)

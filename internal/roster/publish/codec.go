@@ -45,7 +45,7 @@ func readLane(d *codec.Decoder) Lane { return Lane(d.UpTo(MaxLanes - 1)) }
 func (s *Splice) Encode(e *encoding.Encbuf) {
 	s.schedule.Encode(e)
 	putTimes(e, s.due)
-	putFlags(e, s.byMetric, s.changed)
+	putFlags(e, s.byMetric, s.rejoins, s.changed)
 	e.PutUvarint64(uint64(s.scrapers))
 	for _, c := range s.columns {
 		e.PutByte(byte(c.tail))
@@ -63,13 +63,13 @@ func (s *Splice) Encode(e *encoding.Encbuf) {
 	for _, t := range s.targets {
 		t.encode(e)
 	}
-	for _, list := range [][]push{s.pushes, s.endings} {
+	for _, list := range [][]push{s.pushes, s.endings, s.doubted} {
 		e.PutUvarint(len(list))
 		for _, p := range list {
 			e.PutUvarint32(uint32(p.column))
 			e.PutByte(byte(p.lane))
 			putTimes(e, p.t, p.arrived)
-			putFlags(e, p.ends, p.fills, p.doubted)
+			putFlags(e, p.ends, p.fills)
 		}
 	}
 }
@@ -78,7 +78,7 @@ func (s *Splice) Encode(e *encoding.Encbuf) {
 func Decode(d *codec.Decoder, source Source, columns int, rivals *Rivals) *Splice {
 	s := newSplice(source, rivals, DecodeSchedule(d), columns)
 	readTimes(d, &s.due)
-	readFlags(d, &s.byMetric, &s.changed)
+	readFlags(d, &s.byMetric, &s.rejoins, &s.changed)
 	s.scrapers = laneSet(d.Uvarint64())
 	for i := range s.columns {
 		s.columns[i].tail = Lane(d.UpTo(uint64(nobody)))
@@ -93,11 +93,11 @@ func Decode(d *codec.Decoder, source Source, columns int, rivals *Rivals) *Splic
 	for range d.Count() {
 		s.decodeTarget(d)
 	}
-	for _, list := range []*[]push{&s.pushes, &s.endings} {
+	for _, list := range []*[]push{&s.pushes, &s.endings, &s.doubted} {
 		for range d.Count() {
 			p := push{column: int32(d.Uvarint32()), lane: readLane(d)}
 			readTimes(d, &p.t, &p.arrived)
-			readFlags(d, &p.ends, &p.fills, &p.doubted)
+			readFlags(d, &p.ends, &p.fills)
 			if d.Require(uint(p.column) < uint(columns)) {
 				*list = append(*list, p)
 			}

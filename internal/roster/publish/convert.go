@@ -85,6 +85,9 @@ func (s *Splice) ByMetric(sealed int64) { s.restart(true, sealed) }
 // IsByMetric reports whether Rejoin has yet to follow.
 func (s *Splice) IsByMetric() bool { return s.byMetric }
 
+// MustRejoin reports whether series have been divided by their metrics for want of an up, which has since come.
+func (s *Splice) MustRejoin() bool { return s.rejoins }
+
 // Rejoin gives each target to the lane that has published its newest sample. The roster must first keep what the verdict says of the past.
 func (s *Splice) Rejoin(sealed int64) { s.restart(false, sealed) }
 
@@ -98,6 +101,7 @@ func (s *Splice) restart(byMetric bool, sealed int64) {
 		s.columns[i].target = 0
 	}
 	s.targets, s.byMetric, s.scrapers = nil, byMetric, 0
+	s.dividers, s.rejoins = map[uint64][]string{}, false
 	s.relist()
 	for _, lane := range s.source.Lanes() {
 		s.scrapes(lane)

@@ -38,7 +38,7 @@ func (r *round) copyLater(more run) {
 // fitsAll reports whether each series of a turn has room for its value, and would show no reset that has not happened.
 func (r *round) fitsAll(c turn) bool {
 	r.flush()
-	interval := cmp.Or(shorter(r.intervalOf(r.term(r.placeOf(c.t)).lane), r.intervalOf(c.lane)), guessedInterval)
+	interval := r.paceOf(r.term(r.placeOf(c.t)).lane, c.lane)
 	for _, i := range r.target.columns {
 		standing := r.standingOf(c.lane, i)
 		if r.Splice.columns[i].role != exposed || c.t < standing.First || c.t > standing.Last {
@@ -184,7 +184,7 @@ func (c *copier) insert(s Sample) {
 
 // upBeside returns the time of another lane's up that stands for a turn, or batch.Never. That is a failed scrape's, if the turn is free.
 func (r *round) upBeside(o opening, c turn) int64 {
-	interval := cmp.Or(r.intervalOf(o.prev.lane), guessedInterval)
+	interval := r.paceOf(o.prev.lane, c.lane)
 	reach := leastGap(interval)
 	if !r.isNamedOrNew(o, c) || o.overFailure && c.t <= r.answered() { // A clean answer has it until it is overdue.
 		reach = absence.ShortOf(0, interval)

@@ -72,16 +72,16 @@ func (r *round) openTurn(m term, owner *contender) (until, due int64) {
 		return batch.Forever, done
 	}
 	next := m.last + interval
-	until, due = absence.ShortOf(m.last, interval), next+r.witnessOf(owner).Delay+turnWait
+	until, due = absence.ShortOf(m.last, interval), next+r.witnessOf(owner).Delay+TurnWait
 	if from := r.source.Sender(m.lane); from.Live && from.Complete < next && due <= r.now() { // Its lane still waits, and has a timer.
 		due = batch.Forever
 	}
-	turns := batch.Span{From: m.last + interval/2, To: batch.Forever}
 	for n := 0; n < len(r.contenders) && interval <= holdingInterval; n++ {
 		standby := &r.contenders[n]
 		if !hasRival(*standby) {
 			continue
 		}
+		turns := batch.Span{From: m.last + r.paceOf(m.lane, standby.lane)/2, To: batch.Forever}
 		turn, expected := standby.turnAfter(turns.From), done
 		if w, found := r.firstWaiting(standby.lane, turns); found {
 			turn, expected = w.t, max(w.t, next)+holdingDelay

@@ -194,7 +194,9 @@ func (o *Offering) Offer(i int32, sample Sample) (straight bool) {
 	case isOwn && dated && !marker, m.lane == nobody && at <= m.last, m.lane != o.lane && t.deleted.Has(at):
 		o.push(push{t: at, arrived: o.now(), column: i, lane: o.lane})
 	case !dated || marker || m.lane == nobody:
-		t.await(turn{t: at, arrived: o.now(), lane: o.lane, failed: o.columns[i].role == up && sample.H == nil && sample.F == 0})
+		if t.await(turn{t: at, arrived: o.now(), lane: o.lane, failed: o.columns[i].role == up && sample.H == nil && sample.F == 0}) {
+			o.due = batch.Never
+		}
 	}
 	return false
 }
@@ -205,8 +207,8 @@ func (o *Offering) learnDating(c *contender, at int64) {
 	if at == c.phase && !column.dated || column.role != exposed || o.standing.Last == batch.Never || c.interval == 0 || !o.hasUp(c) {
 		return
 	}
-	upLast, tolerance := o.witnessOf(c).Last, absence.Jitter(c.interval)/4
-	isOff := func(t int64) bool { return t != upLast && c.turnAfter(t-tolerance-1) > t+tolerance }
+	upLast := o.witnessOf(c).Last
+	isOff := func(t int64) bool { return t != upLast && c.isOffTurn(t) }
 	if off := isOff(at); off == isOff(o.standing.Last) && off != column.dated && (off || o.standing.Last == upLast && at > upLast) {
 		column.dated = off
 		o.standing = o.standingOf(o.lane, o.column)
@@ -247,13 +249,13 @@ func (o *Offering) takes(at int64) bool {
 // OfferSteady is Offer for values of one time, each of which is the next of a regular series.
 func (o *Offering) OfferSteady(i int32, at int64) (straight bool) {
 	t := o.targetOf(i)
-	if t == o.carriesOn && t != nil && (!o.straight || o.columns[i].tail == o.lane) { // It fares like the one before.
+	if t == o.carriesOn && t != nil && !o.columns[i].dated && (!o.straight || o.columns[i].tail == o.lane) { // It fares like the one before.
 		return o.straight
 	}
 	pushes := len(o.pushes)
 	o.straight = o.Offer(i, Sample{T: at, F: 1})
 	o.carriesOn = nil
-	if t = o.targetOf(i); t != nil && len(o.pushes) == pushes && o.scrapers.has(o.lane) {
+	if t = o.targetOf(i); t != nil && len(o.pushes) == pushes && o.scrapers.has(o.lane) && !o.standing.Dated && o.hasUp(t.contender(o.lane)) {
 		if m := t.term(t.placeOf(at)); o.straight || m.lane != o.lane || at > m.last {
 			o.carriesOn = t
 		}
@@ -264,4 +266,5 @@ func (o *Offering) OfferSteady(i int32, at int64) (straight bool) {
 // End says that a lane has not had a series since a time, though it has sent no stale marker. If that time is the lane's, one is published.
 func (s *Splice) End(lane Lane, i int32, t int64) {
 	s.endings = append(s.endings, push{t: t, arrived: s.now(), column: i, lane: lane, ends: true})
+	s.due = batch.Never
 }

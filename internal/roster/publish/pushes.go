@@ -27,11 +27,13 @@ type push struct {
 	column     int32
 	lane       Lane
 	ends       bool // it is no sample, but an ending without a stale marker
-	doubted    bool // it is an ending that holds only if its lane comes to say so
 	fills      bool // it is published if there is room, whoever has its turn
 }
 
 func (s *Splice) push(p push) { s.pushes = append(s.pushes, p) }
+
+// IsUrgent reports whether Settle has something to do, though no lane has been reviewed.
+func (s *Splice) IsUrgent() bool { return s.due <= s.now() || s.changed || len(s.pushes) > 0 }
 
 // offerPushed lets a sample go straight if it only carries on what its sender has published.
 func (o *Offering) offerPushed(at int64, marker bool) (straight bool) {
@@ -46,9 +48,18 @@ func (o *Offering) offerPushed(at int64, marker bool) (straight bool) {
 	return false
 }
 
+func (s *Splice) settleDoubts() {
+	all := claims{source: s.source}
+	s.doubted = slices.DeleteFunc(s.doubted, func(e push) bool {
+		t := s.targetOf(e.column)
+		m := t.term(t.placeOf(e.t))
+		isTaken := m.lane != e.lane || m.closed && e.t > m.last
+		return isTaken || s.settleDoubted(t, e, &all)
+	})
+}
+
 // SettleEndings is the part of Settle that cannot be put off, since it concerns samples that no lane's seal stands for.
 func (s *Splice) SettleEndings() {
-	all := claims{source: s.source}
 	s.endings = slices.DeleteFunc(s.endings, func(e push) bool {
 		t := s.targetOf(e.column)
 		if t.contender(e.lane) == nil {
@@ -57,10 +68,6 @@ func (s *Splice) SettleEndings() {
 		}
 		place := t.placeOf(e.t)
 		m := t.term(place)
-		if e.doubted {
-			isTaken := m.lane != e.lane || m.closed && e.t > m.last
-			return isTaken || s.settleDoubted(t, e, &all)
-		}
 		_, waits := t.firstWaiting(e.lane, batch.Span{From: m.last, To: e.t})
 		isOwn := m.lane == e.lane && (e.t <= m.last || !m.closed || place == len(t.terms)-1) && !waits
 		if isOwn || m.lane == nobody && e.t <= m.last {
@@ -110,7 +117,8 @@ func (s *Splice) mayGoOn(t *target, owner Lane, i int32, at int64) bool {
 }
 
 func (s *Splice) doubtEnding(lane Lane, i int32, t int64) {
-	s.endings = append(s.endings, push{t: t, arrived: s.now(), column: i, lane: lane, ends: true, doubted: true})
+	s.doubted = append(s.doubted, push{t: t, arrived: s.now(), column: i, lane: lane, ends: true})
+	s.changed = true
 }
 
 func (s *Splice) settlePushes() {

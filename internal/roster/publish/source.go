@@ -51,16 +51,17 @@ type Sender struct {
 
 // A Standing is what one lane has said of one series so far.
 type Standing struct {
-	First, Last int64 // the times of its oldest and newest samples. Last is batch.Never if it has none
-	Interval    int64 // 0 if it is not known
-	Delay       int64 // from a sample's time to its arrival, as a rule
-	Marker      bool  // the newest sample is a stale marker
-	Dated       bool  // its target is known to date its samples
-	Stray       bool  // its samples were only pushed into another sender's series, and promise nothing
-	AwaitsUp    bool  // its one sample may be of a scrape whose up is another producer's, and has yet to be relayed
-	Open        bool  // more values are owed: it has not ended or lapsed, and its target is not failing
-	Delayed     bool  // it is on time, but comes so late that only some requests wait for it
-	Lacking     bool  // it is overdue, or its target is failing
+	First, Last int64    // the times of its oldest and newest samples. Last is batch.Never if it has none
+	Interval    int64    // 0 if it is not known
+	Gaps        [2]int64 // the last two between its samples, the newer first. They show a longer interval before Interval does
+	Delay       int64    // from a sample's time to its arrival, as a rule
+	Marker      bool     // the newest sample is a stale marker
+	Dated       bool     // its target is known to date its samples
+	Stray       bool     // its samples were only pushed into another sender's series, and promise nothing
+	AwaitsUp    bool     // its one sample may be of a scrape whose up is another producer's, and has yet to be relayed
+	Open        bool     // more values are owed: it has not ended or lapsed, and its target is not failing
+	Delayed     bool     // it is on time, but comes so late that only some requests wait for it
+	Lacking     bool     // it is overdue, or its target is failing
 }
 
 // goesOn reports whether the lane has not let go of the series.

@@ -1,10 +1,12 @@
 package publish
 
 const (
-	// turnWait is how long a turn may be overdue before another lane supplies it. That is before its series counts as overdue.
-	turnWait = 7500
+	// TurnWait is how long a turn may be overdue before another lane supplies it. That is before its series counts as overdue.
+	TurnWait = 7500
 	// guessedInterval stands for one that no lane has shown. It is Prometheus's default.
 	guessedInterval = 60_000
+	// longestFirstGap is how long a turn waits for any lane to show an interval.
+	longestFirstGap = 2 * 3600_000
 	// apart is a distance at which the samples of two lanes have no bearing on each other.
 	apart = 15 * 60_000
 )

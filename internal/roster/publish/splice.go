@@ -18,9 +18,11 @@ type Splice struct {
 	byKey    map[uint64][]*target
 	dividers map[uint64][]string // by Source.Member, the labels that tell its targets apart; see divide
 	byMetric bool                // see convert.go
+	rejoins  bool                // see MustRejoin
 	scrapers laneSet             // the lanes whose series have all been given targets
 
 	pushes  []push // see pushes.go
+	doubted []push // endings that hold only if their lanes come to say so
 	endings []push // those that lanes have found without a stale marker
 
 	due     int64 // no wait runs out before this

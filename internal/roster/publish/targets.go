@@ -2,8 +2,10 @@ package publish
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/wire/batch"
@@ -82,21 +84,55 @@ func (s *Splice) hear(c *contender, i int32, t int64, marker bool) {
 	c.newest = max(c.newest, t)
 }
 
+// learnIntervals believes a longer interval sooner than a lane does, if two contenders show it. Each would otherwise seem to miss turns that the other supplies.
 func (s *Splice) learnIntervals(t *target) {
+	isAlike := func(a, b int64) bool { return !isLonger(a, b) && !isLonger(b, a) && min(a, b) != 0 }
 	for n := range t.contenders {
-		c := &t.contenders[n]
-		witness, known := s.witnessOf(c), t.intervalOf(c.lane)
-		// A marker comes whenever its sender stops, and a first gap that is longer than a rival's interval may be a loss.
-		isDoubtful := witness.Marker || witness.Last-witness.First == witness.Interval && witness.Interval > known
-		isSeldomFor := func(rival contender) bool { return s.source.IsTooSeldom(c.lane, rival.lane, c.witness) }
-		if witness.Interval > known && known != 0 && slices.ContainsFunc(t.contenders, isSeldomFor) { // Its gaps are pauses.
-			continue
+		c, own := &t.contenders[n], s.witnessOf(&t.contenders[n])
+		if own.Interval != 0 && !s.isPause(t, c, own) {
+			c.interval = own.Interval
 		}
-		if witness.Interval != 0 && (known == 0 || !isDoubtful) {
-			c.interval = witness.Interval
+		for k := 0; isLonger(own.Gaps[0], c.interval) && k < len(t.contenders); k++ {
+			theirs := s.witnessOf(&t.contenders[k])
+			isShownTwice := isAlike(own.Gaps[0], own.Gaps[1]) || isAlike(theirs.Gaps[0], theirs.Gaps[1])
+			if k != n && isAlike(own.Gaps[0], theirs.Gaps[0]) && isShownTwice && theirs.Last > own.Last-2*own.Gaps[0] {
+				c.interval = min(own.Gaps[0], theirs.Gaps[0])
+			}
 		}
 	}
 }
+
+// isPause reports whether a witness's interval is no more than a long gap. A marker comes whenever its sender stops, a first gap that is
+// longer than a rival's interval may be a loss, and some senders keep no interval at all.
+func (s *Splice) isPause(t *target, c *contender, witness Standing) bool {
+	known := t.intervalOf(c.lane)
+	isSeldomFor := func(rival contender) bool { return s.source.IsTooSeldom(c.lane, rival.lane, c.witness) }
+	isLonger := witness.Interval > known && (witness.Last-witness.First == witness.Interval || slices.ContainsFunc(t.contenders, isSeldomFor))
+	return known != 0 && (witness.Marker || isLonger)
+}
+
+// commonGap returns the shortest of the contenders' newest gaps if each is longer than its interval, and otherwise 0.
+func (s *Splice) commonGap(t *target) (gap int64) {
+	newest, count := batch.Never, 0
+	for _, c := range t.contenders {
+		newest = max(newest, c.phase)
+	}
+	for n := range t.contenders {
+		switch witness := s.witnessOf(&t.contenders[n]); {
+		case witness.Last < newest-longestTurn || witness.Marker:
+		case !isLonger(witness.Gaps[0], witness.Interval) || witness.Gaps[0] > longestTurn:
+			return 0
+		default:
+			gap, count = shorter(gap, witness.Gaps[0]), count+1
+		}
+	}
+	if count < 2 {
+		return 0
+	}
+	return gap
+}
+
+func isLonger(gap, interval int64) bool { return interval != 0 && gap > interval*5/4 }
 
 // scrapes reports whether a lane does. One without a replica label is known to only from its first up, and has published as a pusher until then.
 func (s *Splice) scrapes(lane Lane) bool {
@@ -161,6 +197,9 @@ func (s *Splice) memberOf(i int32) uint64 {
 func (s *Splice) keyOf(member uint64, i int32) uint64 {
 	if s.dividers[member] == nil {
 		return member
+	} else if s.dividers[member][0] == model.MetricNameLabel {
+		s.rejoins = s.rejoins || roleOf(s.source.Metric(i)) == up // It has one after all.
+		return member + xxhash.Sum64String(stem(s.source.Metric(i)))
 	}
 	hash, _ := s.source.Labels(i).HashForLabels(nil, s.dividers[member]...)
 	return member + hash
@@ -243,6 +282,12 @@ func (s *Splice) uniteAll() {
 func (s *Splice) divideAll() {
 	for n := 0; n < len(s.targets) && !s.byMetric; n++ {
 		t := s.targets[n]
+		if !slices.Contains(s.dividers[t.member], model.MetricNameLabel) && !isRecorded(s.source.Metric(t.columns[0])) && s.hasSchedules(t) {
+			s.dividers[t.member] = []string{model.MetricNameLabel}
+			s.divide(t.member)
+			n = -1
+			continue
+		}
 		for k := 0; len(t.ups) > 1 && k < len(t.contenders); k++ {
 			c := t.contenders[k]
 			place := slices.IndexFunc(t.ups, func(up int32) bool { return s.hasUp(&c) && s.areSideBySide(c.lane, c.witness, up) })
@@ -255,20 +300,42 @@ func (s *Splice) divideAll() {
 	}
 }
 
-// areSideBySide reports whether the last two scrapes of each of two ups alternate. An up under its old labels stops before that under its new ones begins.
+// areSideBySide reports whether an up has had two scrapes in a row around one of another. One under its old labels stops before that under its new ones begins.
 func (s *Splice) areSideBySide(lane Lane, i, j int32) bool {
-	one, two := s.standingOf(lane, i), s.standingOf(lane, j)
-	isSteady := func(up, other Standing) bool {
-		return up.Open && !up.Marker && up.Interval != 0 && up.Last-widestGap(up.Interval) < other.Last
-	}
-	if i == j || !isSteady(one, two) || !isSteady(two, one) {
+	one, other := s.standingOf(lane, i), s.standingOf(lane, j)
+	isSteady := one.Open && !one.Marker && one.Interval != 0 && one.Gaps[0] <= widestGap(one.Interval)
+	if i == j || !isSteady || other.Marker || other.Last > one.Last || other.Last <= one.Last-one.Gaps[0] {
 		return false
 	}
-	hadTurnBefore := func(i int32, up, other Standing) bool {
-		sent := s.Sent(lane, i, batch.Span{From: up.Last - widestGap(up.Interval), To: min(up.Last-1, other.Last)})
-		return len(sent) > 0 && !slices.ContainsFunc(sent, Sample.IsMarker)
+	sent := s.Sent(lane, i, batch.Span{From: one.Last - widestGap(one.Interval), To: other.Last - 1})
+	return len(sent) > 0 && !slices.ContainsFunc(sent, Sample.IsMarker)
+}
+
+// hasSchedules reports whether a target without an up has series that are not sent together, as the results of two rules are.
+func (s *Splice) hasSchedules(t *target) bool {
+	m := t.lastTerm()
+	owner := t.contender(m.lane)
+	if _, waits := t.firstWaiting(m.lane, batch.Span{From: m.last, To: batch.Forever}); len(t.ups) > 0 || !waits {
+		return false
 	}
-	return hadTurnBefore(i, one, two) && hadTurnBefore(j, two, one)
+	witness := s.witnessOf(owner)
+	return witness.Interval != 0 && slices.ContainsFunc(t.columns, func(i int32) bool {
+		own := s.standingOf(m.lane, i)
+		if !own.goesOn() || own.Last == witness.Last {
+			return false
+		}
+		return own.Interval == 0 || isLonger(own.Interval, witness.Interval) || isLonger(witness.Interval, own.Interval) || owner.isOffTurn(own.Last)
+	})
+}
+
+// stem is the same for the metrics of one histogram or summary.
+func stem(metric string) string {
+	for _, suffix := range [...]string{"_bucket", "_count", "_sum"} {
+		if rest, found := strings.CutSuffix(metric, suffix); found {
+			return rest
+		}
+	}
+	return metric
 }
 
 // addDividers takes the labels in which two ups differ, and reports whether any is new.

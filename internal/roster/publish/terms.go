@@ -53,13 +53,15 @@ type turn struct {
 
 func compareTurns(a, b turn) int { return cmp.Or(cmp.Compare(a.t, b.t), cmp.Compare(a.lane, b.lane)) }
 
-func (t *target) await(w turn) {
+// await reports whether a turn is new.
+func (t *target) await(w turn) bool {
 	place, found := slices.BinarySearchFunc(t.waiting, w, compareTurns)
 	if found {
 		t.waiting[place].failed = t.waiting[place].failed || w.failed
 	} else {
 		t.waiting = slices.Insert(t.waiting, place, w)
 	}
+	return !found
 }
 
 // firstWaiting returns a lane's oldest turn in a span.
@@ -145,8 +147,11 @@ func (t *target) link(place int) {
 // widestStep is the longest time from one lane's last turn to another's first in which none is missing. The second lane's turn
 // before it can have been just too near to be published.
 func (t *target) widestStep(from, to Lane) int64 {
-	interval := cmp.Or(t.intervalOf(from), guessedInterval)
-	longer := max(interval, t.intervalOf(to))
+	interval := min(cmp.Or(t.intervalOf(from), guessedInterval), guessedInterval)
+	if c := t.contender(from); c != nil {
+		interval = cmp.Or(c.interval, interval)
+	}
+	longer := max(interval, min(t.intervalOf(to), guessedInterval))
 	return interval/2 + widestGap(longer) - longer/2
 }
 

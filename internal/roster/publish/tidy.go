@@ -37,7 +37,7 @@ func (s *Splice) Renumber(places []int32, old func(int) labels.Labels, newest fu
 			}
 		}
 	}
-	for _, list := range []*[]push{&s.pushes, &s.endings} {
+	for _, list := range []*[]push{&s.pushes, &s.endings, &s.doubted} {
 		for n := range *list {
 			(*list)[n].column = places[(*list)[n].column]
 		}
@@ -109,6 +109,7 @@ func (s *Splice) Release(lane Lane) {
 	}
 	isOwn := func(p push) bool { return p.lane == lane }
 	s.pushes, s.endings = slices.DeleteFunc(s.pushes, isOwn), slices.DeleteFunc(s.endings, isOwn)
+	s.doubted = slices.DeleteFunc(s.doubted, isOwn)
 	s.scrapers &^= 1 << lane
 	s.changed = true
 }

@@ -38,8 +38,8 @@ func (s *Splice) trace() {
 			line += fmt.Sprintf(" %c%s", 'a'+w.lane, f(w.t))
 		}
 	}
-	if len(s.endings)+len(s.pushes) > 0 {
-		line += fmt.Sprint(" endings ", len(s.endings), " pushes ", len(s.pushes))
+	if len(s.doubted)+len(s.pushes) > 0 {
+		line += fmt.Sprint(" endings ", len(s.doubted), " pushes ", len(s.pushes))
 	}
 	if line != lastTrace {
 		fmt.Println("T", f(s.now()), line)

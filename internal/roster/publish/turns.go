@@ -47,6 +47,9 @@ func (s *Splice) Settle(news bool) {
 		r.flush()
 		r.holdSeal()
 	}
+	if news || s.changed {
+		s.settleDoubts()
+	}
 	s.SettleEndings()
 	s.trace()
 }
@@ -105,9 +108,7 @@ func (r *round) openingFor(c turn) (o opening, found bool) {
 	owner := r.viewOf(m.lane)
 	o.overFailure = owner.at(min(c.t, m.last)) == failure && r.shortfallOf(c) < failure
 	hole, found := owner.holeAt(min(c.t, m.last))
-	// Answers were clean while a lane did not have the target. Only an import may change those that it has come back after.
-	wasGone := owner.at(min(c.t, m.last)) == removal && !r.source.Sender(c.lane).Imports
-	if !found || wasGone || c.t > m.last && !o.overFailure {
+	if !found || c.t > m.last && !o.overFailure {
 		o.overFailure = false
 		return o, inTail
 	}
@@ -137,8 +138,8 @@ func (r *round) decide(c turn, forced bool) (due int64) {
 		return done
 	}
 	own := o.prev.lane == c.lane && !o.cut
-	if !own && !forced && r.awaitsInterval(o) {
-		return batch.Forever
+	if due := r.intervalDue(o, c); !own && !forced && due > r.now() {
+		return due
 	} else if r.isSupplied(o, c) {
 		r.bridge(o)
 		return done
@@ -173,24 +174,30 @@ func (r *round) decide(c turn, forced bool) (due int64) {
 	return done
 }
 
-// awaitsInterval reports whether nobody can tell yet which of the owner's turns a rival's stands for.
-func (r *round) awaitsInterval(o opening) bool {
+// intervalDue is until when a rival's turn waits, if nobody can tell yet which of the owner's it stands for. One long gap may be a pause.
+func (r *round) intervalDue(o opening, c turn) int64 {
 	owner := r.contender(o.prev.lane)
-	if r.intervalOf(o.prev.lane) != 0 || o.next != noneAfter || !r.hasTarget(owner) {
-		return false
+	isSure := r.contender(c.lane).interval != 0 || 0 < r.intervalOf(c.lane) && r.intervalOf(c.lane) <= 2*guessedInterval
+	if isSure || owner == nil || o.next != noneAfter || o.overFailure || r.witnessOf(owner).Marker || owner.newest > o.prev.last {
+		return done
+	} else if from := r.source.Sender(owner.lane); !from.Live && (from.Collects || from.Imports) {
+		return done
 	}
-	from := r.source.Sender(owner.lane)
-	return owner.newest <= o.prev.last && (from.Live || !from.Collects && !from.Imports) && !o.overFailure
+	return c.arrived + cmp.Or(2*r.intervalOf(c.lane), longestFirstGap)
 }
 
 // isSupplied reports whether another lane's scrape is published within half an interval of a turn. One that has failed does not count.
 func (r *round) isSupplied(o opening, c turn) bool {
-	interval := cmp.Or(r.intervalOf(o.prev.lane), guessedInterval)
+	interval := r.paceOf(o.prev.lane, c.lane)
 	if o.prev.lane != c.lane && c.t < o.prev.last+leastGap(interval) && !r.isRemovalAt(o.prev) && !r.hasScrapeOf(c.lane, o.prev.last) {
 		return true
 	}
-	interval = cmp.Or(shorter(r.intervalOf(o.next.lane), r.intervalOf(c.lane)), guessedInterval)
-	return o.next.lane != c.lane && o.next.first < c.t+leastGapBefore(interval) && !o.next.failed && !r.hasScrapeOf(c.lane, o.next.first)
+	interval = r.paceOf(o.next.lane, c.lane)
+	least := leastGap(interval)
+	if c.t <= o.prev.last+widestGap(interval) {
+		least = leastGapBefore(interval)
+	}
+	return o.next.lane != c.lane && o.next.first < c.t+least && !o.next.failed && !r.hasScrapeOf(c.lane, o.next.first)
 }
 
 // hasScrapeOf reports whether an import has the very scrape that is published for a time. It is that sender's own history, so its other scrapes are others, however near.
@@ -216,7 +223,7 @@ func (r *round) isRemovalAt(m term) bool {
 
 // ownersTurn returns the owner's waiting turn for the same scrape as a rival's, or for an earlier one.
 func (r *round) ownersTurn(o opening, c turn) (_ turn, found bool) {
-	interval := cmp.Or(r.intervalOf(o.prev.lane), guessedInterval)
+	interval := max(r.paceOf(o.prev.lane, c.lane), r.commonGap(r.target))
 	return r.firstWaiting(o.prev.lane, batch.Span{From: o.prev.last, To: min(max(c.t+interval/2, o.prev.last+widestGap(interval)), o.next.first)})
 }
 
@@ -227,7 +234,7 @@ func (r *round) ownersDue(o opening, c turn) int64 {
 	if owner == nil || o.cut {
 		return done
 	}
-	interval := cmp.Or(r.intervalOf(owner.lane), guessedInterval)
+	interval := max(r.paceOf(owner.lane, c.lane), r.commonGap(r.target))
 	if w, found := r.ownersTurn(o, c); found && r.wholeBy(w) <= r.now() {
 		if r.shortfallOf(w) > 0 && r.wholeBy(c) <= r.now() && r.shortfallOf(c) < r.shortfallOf(w) {
 			return done
@@ -239,11 +246,11 @@ func (r *round) ownersDue(o opening, c turn) int64 {
 	from := r.source.Sender(owner.lane)
 	if !from.Live && (from.Collects || from.Imports) {
 		return done
-	} else if !from.Live { // It may be in the midst of its backlog.
-		return min(from.Heard, c.arrived) + turnWait
+	} else if !from.Live && r.commonGap(r.target) == 0 { // It may be in the midst of its backlog.
+		return min(from.Heard, c.arrived) + TurnWait
 	}
 	delay := min(r.witnessOf(owner).Delay, max(0, c.arrived-c.t)+slowerOwner)
-	return max(c.arrived, o.prev.last+interval+delay) + turnWait
+	return max(c.arrived, o.prev.last+interval+delay) + TurnWait
 }
 
 // ownersShortfall is what the owner has for a rival's turn, once it has had its time.
@@ -270,7 +277,7 @@ func (r *round) wholeBy(c turn) int64 {
 	case from.Live && (from.Collects || r.witnessOf(r.contender(c.lane)).Dated): // Only its lane's seal can tell, and that has a timer.
 		return batch.Forever
 	default:
-		return max(c.arrived, c.t+view.delay) + turnWait
+		return max(c.arrived, c.t+view.delay) + TurnWait
 	}
 }
 
@@ -278,7 +285,7 @@ func (r *round) wholeBy(c turn) int64 {
 // or that has ended or been lacking. It is until when those may come.
 func (r *round) unannouncedDue(c turn) int64 {
 	from, owner := r.source.Sender(c.lane), r.term(r.placeOf(c.t)).lane
-	due := c.arrived + turnWait
+	due := c.arrived + TurnWait
 	if from.Collects || from.Imports || owner == c.lane && from.Live || due <= r.now() {
 		return done
 	}
@@ -331,7 +338,7 @@ func (r *round) rivalsDue(o opening, c turn, short shortfall) (due int64) {
 	interval := cmp.Or(r.intervalOf(c.lane), guessedInterval)
 	from := r.source.Sender(c.lane)
 	if from.Claimed && short == removal {
-		due = o.prev.last + widestGap(interval) + turnWait
+		due = o.prev.last + widestGap(interval) + TurnWait
 	}
 	for n := range r.contenders {
 		rival := &r.contenders[n]
@@ -349,7 +356,7 @@ func (r *round) rivalsDue(o opening, c turn, short shortfall) (due int64) {
 		} else if next := rival.turnAfter(turns.From); rival.newest <= turns.From && next <= turns.To && r.viewOf(rival.lane).at(rival.newest) < short {
 			due = max(due, r.expectedBy(rival, next))
 			if !from.Live && !theirs.Live { // Both may be sending their backlogs.
-				due = max(due, theirs.Heard+turnWait)
+				due = max(due, theirs.Heard+TurnWait)
 			}
 		}
 	}
@@ -364,10 +371,20 @@ func (c *contender) turnAfter(t int64) int64 {
 	return t + c.interval - ((t-c.phase)%c.interval+c.interval)%c.interval
 }
 
+func (c *contender) isOffTurn(t int64) bool {
+	tolerance := absence.Jitter(c.interval) / 4
+	return c.turnAfter(t-tolerance-1) > t+tolerance
+}
+
+// paceOf is the interval by which a turn is held against another lane's. It is the shorter of the two, so the quicker lane ends up owning the target.
+func (t *target) paceOf(a, b Lane) int64 {
+	return cmp.Or(shorter(t.intervalOf(a), t.intervalOf(b)), guessedInterval)
+}
+
 // expectedBy is until when a contender that is on time may take to send a turn.
 func (r *round) expectedBy(c *contender, turn int64) int64 {
 	witness, from := r.witnessOf(c), r.source.Sender(c.lane)
-	switch due := turn + witness.Delay + turnWait; {
+	switch due := turn + witness.Delay + TurnWait; {
 	case !from.Live || !witness.isAwaited():
 		return done
 	case due <= r.now() && from.Complete < turn: // Its lane still waits, as after a pause of the log, and has a timer.

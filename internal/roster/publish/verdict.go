@@ -33,9 +33,10 @@ func (s *Splice) HasRival(lane Lane, i int32) bool {
 func (v *Verdict) AreAlike(i, j int32) bool {
 	t := v.targetOf(i)
 	differs := func(lane Lane) bool {
-		return t.contender(lane) == nil && v.standingOf(lane, j).Last != batch.Never || !v.claims.of(lane).areAlike(i, j)
+		isUsual := (t.contender(lane) != nil) == (v.standingOf(lane, j).Last != batch.Never) // Any other may be a stray, or be spelled otherwise.
+		return !isUsual || !v.claims.of(lane).areAlike(i, j)
 	}
-	return t != nil && t == v.targetOf(j) && len(t.spellings) == 0 && !slices.ContainsFunc(v.source.Lanes(), differs)
+	return t != nil && t == v.targetOf(j) && v.columns[i].role == v.columns[j].role && !slices.ContainsFunc(v.source.Lanes(), differs)
 }
 
 // Counted divides a span in which a lane lacks a series. In own the lane has the turn. In common no lane speaks for the series, so it
