@@ -207,7 +207,9 @@ func TestQueuesThatStall(t *testing.T) {
 }
 
 func TestAPairsNewSeriesIsShownOnceBothReplicasHaveSentIt(t *testing.T) {
-	testkit.KnownIssue(t, "a-pairs-new-series-waits", playQueues(t, 743))
+	if err := playQueues(t, 743); err != nil {
+		t.Error(err)
+	}
 }
 
 // playQueues returns the first value for which its producer is named though all have sent it. Anything else fails the test.

@@ -167,6 +167,9 @@ func (v *Verdict) tails(t *target, i int32) (named Spans) {
 		tail := batch.Span{From: m.until, To: min(t.spanOf(place).To, absence.Unbounded)}
 		claim := v.claims.of(m.lane)
 		parts := claim.Cover(i).Within(tail)
+		if claim.Lives(i).Has(m.last) { // Its stale marker may be among the hidden samples.
+			parts = Spans{tail}.WithoutAll(claim.Lacks(i))
+		}
 		if place == len(t.terms)-1 && !v.source.Sender(m.lane).Live {
 			isLive := func(c contender) bool { return v.source.Sender(c.lane).Live }
 			if slices.ContainsFunc(t.contenders, isLive) { // Its backlog may bring back a series that has ended.
@@ -209,6 +212,12 @@ func (v *Verdict) holes(t *target, i, standIn int32, after int64) (named Spans) 
 	for place := first; place < len(t.terms) && holes != nil; place++ { // Only a scrape that has succeeded shows a series to be gone.
 		if m := t.terms[place]; m.lane != nobody {
 			reached := v.claims.viewOf(v.Splice, t, m.lane).reached
+			if life := v.claims.of(m.lane).Life(i); place > 0 && holes.Has(m.first) && !holes.Has(m.first-1) { // Nor does one of a lane that never had it.
+				reached = reached.Within(batch.Span{From: life.From, To: batch.Forever})
+				if life.From >= life.To {
+					reached = nil
+				}
+			}
 			for _, hole := range holes.Within(v.judgedOf(t, place)).WithoutAll(reached) {
 				if hole.To > after {
 					named = named.With(batch.Span{From: hole.From, To: min(hole.To, absence.Unbounded)})
