@@ -98,7 +98,8 @@ func (r *round) openingFor(c turn) (o opening, found bool) {
 	m := r.term(place)
 	o = opening{prev: m, next: r.term(place + 1), from: max(place, 0), to: min(place+2, len(r.terms))}
 	isSolid := o.next == noneAfter && min(c.t, m.last) > r.solid
-	inTail := c.t > m.last && (!m.closed || o.next == noneAfter)
+	addsHistory := m.lane == c.lane && r.source.Sender(c.lane).Imports
+	inTail := c.t > m.last && (!m.closed || o.next == noneAfter || addsHistory)
 	if m.lane == nobody || m.lane == c.lane || isSolid {
 		return o, inTail
 	}
