@@ -230,6 +230,11 @@ func (in *intake) offer(refuse func(*Sample, error)) {
 	from := in.sender
 	straight := r.straight[:0]
 	kept := r.kept[:0]
+	for _, note := range in.batch.Samples.Notes {
+		if column := in.columns[note.Series]; note.Kind == batch.Stamped && column >= 0 {
+			p.splice.Date(column)
+		}
+	}
 	offering := p.splice.Offering(from.number)
 	for i := range in.samples {
 		s := &in.samples[i]

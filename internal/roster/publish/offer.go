@@ -167,16 +167,17 @@ func (o *Offering) Offer(i int32, sample Sample) (straight bool) {
 		o.column, o.standing, o.owners, o.unstored = i, o.standingOf(o.lane, i), nil, batch.Never
 	}
 	at, marker := sample.T, sample.IsMarker()
-	if !o.scrapers.has(o.lane) || o.standing.Stray {
+	if !o.scrapers.has(o.lane) || o.standing.Stray || o.standing.Dated && o.hasNoTurns(i) {
 		return o.offerPushed(at, marker)
 	}
 	t, c := o.enter(o.lane, i)
 	o.learnDating(c, at)
-	dated := o.standing.Dated && o.hasUp(c)
+	dated := o.standing.Dated
 	if !dated {
 		o.hear(c, i, at, marker)
 	}
-	if o.isUncontested(t, marker) && !o.sender.Imports || o.sender.Imports && len(t.contenders) == 1 && !o.isStranger(t) {
+	isAlone := o.isUncontested(t, marker) && !o.sender.Imports || o.sender.Imports && len(t.contenders) == 1 && !o.isStranger(t)
+	if isAlone && !dated {
 		o.changed = o.changed || t.term(t.placeOf(at)).isNamedAt(at)
 		t.stretch(o.lane, at)
 	}

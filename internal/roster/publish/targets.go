@@ -106,17 +106,37 @@ func (s *Splice) scrapes(lane Lane) bool {
 	s.scrapers |= 1 << lane
 	for i := range int32(len(s.columns)) {
 		standing := s.standingOf(lane, i)
-		if standing.Last == batch.Never || standing.Stray {
+		s.columns[i].dated = standing.Dated
+		if standing.Last == batch.Never || standing.Stray || standing.Dated && s.hasNoTurns(i) {
 			continue
 		}
 		t, c := s.enter(lane, i)
-		if !standing.Dated {
-			s.hear(c, i, standing.Last, standing.Marker)
+		if standing.Dated {
+			continue
 		}
+		s.hear(c, i, standing.Last, standing.Marker)
 		if s.columns[i].tail == lane && t.isOnlyOf(lane) {
 			t.stretch(lane, min(max(standing.First, s.source.Forgotten().To+1), standing.Last)) // The time before is nobody's.
 			t.stretch(lane, standing.Last)
 		}
+	}
+	return true
+}
+
+// Date says that a collector's scrape has had a series with its target's own timestamp.
+func (s *Splice) Date(i int32) { s.columns[i].dated = true }
+
+// hasNoTurns reports whether a dated series has no up beside it, and then takes it out of its target. No time shows which scrape a sample
+// is of. But all senders read the same samples, so each of those is simply published once.
+func (s *Splice) hasNoTurns(i int32) bool {
+	t := s.targetOf(i)
+	if t != nil && len(t.ups) > 0 || s.source.Target(i) != i {
+		return false
+	}
+	if t != nil {
+		t.columns = slices.DeleteFunc(t.columns, func(other int32) bool { return other == i })
+		s.columns[i].target, t.spellings = 0, nil
+		s.relist()
 	}
 	return true
 }
