@@ -19,7 +19,6 @@ import (
 	"vouch/internal/roster/publish"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 var queueSeeds = flag.Int("queue-seeds", 60, "how many targets TestQueuesThatStall plays")
