@@ -178,7 +178,8 @@ func (c *copier) insert(s Sample) {
 	c.put(c.lane, s, min(after.T, s.T+widestGap(c.interval)+1))
 	if s.isValue() && after.T < absence.ShortOf(s.T, c.interval) && after.IsMarker() && c.publisher(after.T) != c.name(c.lane) {
 		// The last owner's failure had been published, and hides this value until the next.
-		c.source.Name(c.column, batch.Span{From: after.T - 1, To: s.T + c.interval - 1}, absence.Plain)
+		_, next := neighbours(valuesOf(near), after.T)
+		c.source.Name(c.column, batch.Span{From: after.T - 1, To: min(next.T, s.T+c.interval) - 1}, absence.Plain)
 	}
 }
 
@@ -226,7 +227,7 @@ func (c *copier) takeOver(inScrape bool) {
 	case inScrape && before.IsMarker():
 		c.nameMove(before.T, lives)
 	case inScrape || before.IsMarker() || c.isPushed(before.T):
-	case c.standing.Last == batch.Never && !c.isRespelled():
+	case c.standing.First > first && !c.isRespelled():
 		c.end(first - 1) // It may be in a piece of this very scrape. Until that is known, the last owner's lane names it.
 	case !lives.Has(first) && !c.round.claims.of(c.lane).Lacks(c.column).Has(first):
 		c.end(first)
@@ -252,26 +253,26 @@ func (c *copier) nameMove(removed int64, lives Spans) {
 // catchUp is for a series that has turns of its own, as one that its target dates. The new owner's values from before its term stand
 // in for the old owner's next, unless a clean answer lacks them.
 func (c *copier) catchUp(before Sample, first int64) {
-	last, next := before.T, before.T
+	last, passedOver := before.T, batch.Never
+	nameHole := func(next int64) {
+		if passedOver > last && next-last > widestGap(c.interval) {
+			c.source.Name(c.column, batch.Span{From: absence.ShortOf(last, c.interval), To: next - 1}, absence.Plain)
+		}
+	}
 	for _, s := range c.read(c.name(c.lane), batch.Span{From: before.T, To: first - 1}) {
 		if !c.standing.Dated && (s.T < last+leastGap(c.interval) || s.T < first-c.interval || c.round.claims.of(c.lane).Lacks(c.column).Has(first)) {
 			continue
 		}
 		isFree := c.next == noneAfter && s.T > c.round.answered() || c.prev.isNamedAt(s.T) || c.prev.lane != nobody && c.round.claims.of(c.prev.lane).Lacks(c.column).Has(s.T)
-		if next = s.T + c.interval; isFree && (s.IsMarker() || c.standing.Dated || c.fits(c.lane, s, c.interval)) {
-			c.nameHole(last, s.T)
-			c.insert(s)
-			last, next = s.T, s.T
+		if !isFree || s.isValue() && !c.standing.Dated && !c.fits(c.lane, s, c.interval) {
+			passedOver = s.T
+			continue
 		}
+		nameHole(s.T)
+		c.insert(s)
+		last = s.T
 	}
-	c.nameHole(last, next)
-}
-
-// nameHole names the time between two values, if a scrape is missing there.
-func (c *copier) nameHole(last, next int64) {
-	if next-last > widestGap(c.interval)+c.standing.slack() {
-		c.source.Name(c.column, batch.Span{From: absence.ShortOf(last, c.interval), To: next - 1}, absence.Plain)
-	}
+	nameHole(passedOver + c.interval + c.standing.slack())
 }
 
 // handOver follows a value before another lane's term. It ends the series if that lane lacks it.

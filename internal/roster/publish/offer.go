@@ -205,7 +205,7 @@ func (o *Offering) Offer(i int32, sample Sample) (straight bool) {
 // learnDating finds a series that has had two samples in a row off the turns of its up, or two on them. A lane takes longer to be sure.
 func (o *Offering) learnDating(c *contender, at int64) {
 	column := &o.columns[o.column]
-	if at == c.phase && !column.dated || column.role != exposed || o.standing.Last == batch.Never || c.interval == 0 || !o.hasUp(c) {
+	if at == c.phase && !column.dated || column.role != exposed || o.standing.Last == batch.Never || c.interval == 0 || !o.hasUp(c) || len(o.targetOf(o.column).ups) > 1 {
 		return
 	}
 	upLast := o.witnessOf(c).Last

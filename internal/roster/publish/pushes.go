@@ -98,7 +98,7 @@ func (s *Splice) settleDoubted(t *target, e push, all *claims) (over bool) {
 			break
 		}
 		reached := view.reached.Within(batch.Span{From: e.t - 1, To: t.spanOf(t.placeOf(e.t)).To})
-		if reached == nil {
+		if reached == nil || reached[0].From > t.contender(e.lane).newest {
 			return expired
 		}
 		e.t = max(e.t, reached[0].From)

@@ -21,6 +21,7 @@ type view struct {
 	kinds   []kind
 	leftOut int   // see isLeftOut
 	delay   int64 // the longest usual one of the series that are awaited
+	present Spans // when it has the target
 	shown   Spans // when it has some of the target's own series
 	reached Spans // when it has the target, and does not lack all of those
 }
@@ -64,14 +65,14 @@ func (all *claims) viewOf(s *Splice, t *target, lane Lane) *view {
 		k.cover, k.lacks, example = claim.Cover(i), claim.Lacks(i), i
 		v.kinds = append(v.kinds, k)
 	}
-	var present, lacked Spans
+	var lacked Spans
 	for _, k := range v.kinds {
-		present = present.WithAll(k.cover).WithAll(k.lacks)
+		v.present = v.present.WithAll(k.cover).WithAll(k.lacks)
 		if k.exposed {
 			v.shown, lacked = v.shown.WithAll(k.cover), lacked.WithAll(k.lacks)
 		}
 	}
-	v.reached = present.WithoutAll(lacked.WithoutAll(v.shown))
+	v.reached = v.present.WithoutAll(lacked.WithoutAll(v.shown))
 	return v
 }
 

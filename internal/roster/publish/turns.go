@@ -295,10 +295,11 @@ func (r *round) unannouncedDue(c turn) int64 {
 	} else if short > 0 || r.isStranger(r.target) {
 		return due
 	}
+	own := r.claims.of(c.lane)
 	mayCome := func(i int32) bool {
-		return r.standingOf(c.lane, i).Last < c.t && !r.standingOf(c.lane, i).goesOn() && r.standingOf(owner, i).goesOn()
+		return r.standingOf(owner, i).goesOn() && !own.Lives(i).Has(c.t) && r.standingOf(c.lane, i).Last != c.t
 	}
-	if owner != nobody && r.contender(c.lane).newest == c.t && slices.ContainsFunc(r.target.columns, mayCome) {
+	if owner != nobody && owner != c.lane && slices.ContainsFunc(r.target.columns, mayCome) {
 		return due
 	}
 	return done
@@ -432,7 +433,7 @@ func (r *round) give(o opening, c turn, short shortfall, besideUp int64) {
 	} else if o.prev.lane != c.lane {
 		isCutOff = r.isRemovalAt(o.prev)
 	}
-	if (beside == m.beside || short == removal) && !isCutOff && r.goesOn(o, c, short) {
+	if (beside == m.beside || short == removal && !isLast) && !isCutOff && r.goesOn(o, c, short) {
 		job.span.From = m.last
 		r.changed = r.changed || r.muted || short > 0 || !isLast || o.cut || m.isNamedAt(c.t)
 		if o.cut || r.solid >= m.last || c.t-m.last > widestGap(r.intervalOf(c.lane)) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"vouch/internal/promql/engine"
 	"vouch/internal/roster/absence"
 	"vouch/internal/wire/batch"
 )
@@ -158,6 +159,7 @@ func (v *Verdict) nameTwins(t *target, after int64, found *absence.Builder) {
 	}
 }
 
+// tails names a series for as long as the owner has the target, whether or not it has had that series: a backlog may bring any.
 func (v *Verdict) tails(t *target, i int32) (named Spans) {
 	for place, m := range t.terms {
 		owner := t.contender(m.lane)
@@ -165,17 +167,19 @@ func (v *Verdict) tails(t *target, i int32) (named Spans) {
 			continue
 		}
 		tail := batch.Span{From: m.until, To: min(t.spanOf(place).To, absence.Unbounded)}
-		claim := v.claims.of(m.lane)
-		parts := claim.Cover(i).Within(tail)
-		if claim.Lives(i).Has(m.last) { // Its stale marker may be among the hidden samples.
-			parts = Spans{tail}.WithoutAll(claim.Lacks(i))
+		isLive := func(c contender) bool { return v.source.Sender(c.lane).Live }
+		if place == len(t.terms)-1 && owner.newest <= m.last && !slices.ContainsFunc(t.contenders, isLive) { // It is absent from its next turn on.
+			tail.To = absence.ShortOf(m.last, t.intervalOf(m.lane))
 		}
-		if place == len(t.terms)-1 && !v.source.Sender(m.lane).Live {
-			isLive := func(c contender) bool { return v.source.Sender(c.lane).Live }
-			if slices.ContainsFunc(t.contenders, isLive) { // Its backlog may bring back a series that has ended.
-				parts = Spans{tail}.WithoutAll(claim.Lacks(i))
-			} else if owner.newest <= m.last { // It is absent from its next turn on.
-				parts = parts.Within(batch.Span{From: m.until, To: absence.ShortOf(m.last, t.intervalOf(m.lane))})
+		claim := v.claims.of(m.lane)
+		parts := v.claims.viewOf(v.Splice, t, m.lane).present.Within(tail)
+		if claim.Lives(i).Has(m.last) { // Its stale marker may be among the hidden samples.
+			parts = parts.WithAll(Spans{tail}.Within(batch.Span{From: m.last, To: m.last + engine.Lookback.Milliseconds()}))
+		}
+		for _, a := range claim.Absences {
+			hasEnded := a.Cause == absence.Overdue && !a.Open() // That concerns no later step's window.
+			if a.Cause != absence.Delayed && !hasEnded && a.Series.Has(i) {
+				parts = parts.Without(a.Span)
 			}
 		}
 		named = append(named, parts...)
