@@ -226,6 +226,7 @@ func (c *copier) takeOver(inScrape bool) {
 	case inScrape && before.IsMarker():
 		c.nameMove(before.T, lives)
 	case inScrape || before.IsMarker() || c.isPushed(before.T):
+	case c.standing.First > first && c.isLackedByPrev(first) && !c.round.hasUpAt(c.lane, first): // A piece of a scrape ends nothing.
 	case c.standing.Last == batch.Never && !c.isRespelled():
 		c.end(first - 1) // It may be in a piece of this very scrape. Until that is known, the last owner's lane names it.
 	case !lives.Has(first) && !c.round.claims.of(c.lane).Lacks(c.column).Has(first):
@@ -237,6 +238,15 @@ func (c *copier) takeOver(inScrape bool) {
 			c.source.Name(c.column, batch.Span{From: first - 1, To: first + c.interval}, absence.Plain)
 		}
 	}
+}
+
+func (c *copier) isLackedByPrev(t int64) bool {
+	return c.prev.lane != nobody && c.round.claims.of(c.prev.lane).Lacks(c.column).Has(t)
+}
+
+// hasUpAt is also true of a target that has no up.
+func (r *round) hasUpAt(lane Lane, t int64) bool {
+	return len(r.ups) == 0 || slices.ContainsFunc(r.ups, func(up int32) bool { return len(r.Sent(lane, up, around(t, 0))) > 0 })
 }
 
 // nameMove names the time from one sender's removal of a target until another has begun to scrape it. It has only moved.
@@ -257,7 +267,7 @@ func (c *copier) catchUp(before Sample, first int64) {
 		if !c.standing.Dated && (s.T < last+leastGap(c.interval) || s.T < first-c.interval || c.round.claims.of(c.lane).Lacks(c.column).Has(first)) {
 			continue
 		}
-		isFree := c.next == noneAfter && s.T > c.round.answered() || c.prev.isNamedAt(s.T) || c.prev.lane != nobody && c.round.claims.of(c.prev.lane).Lacks(c.column).Has(s.T)
+		isFree := c.next == noneAfter && s.T > c.round.answered() || c.prev.isNamedAt(s.T) || c.isLackedByPrev(s.T)
 		if next = s.T + c.interval; isFree && (s.IsMarker() || c.standing.Dated || c.fits(c.lane, s, c.interval)) {
 			c.nameHole(last, s.T)
 			c.insert(s)

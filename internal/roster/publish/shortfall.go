@@ -105,8 +105,9 @@ func (v *view) awaits(t int64) bool {
 // at takes the series that are still awaited for lacking.
 func (v *view) at(t int64) shortfall {
 	var lacked, shown, reported int
-	anyLacked, anyExposed := false, false
+	anyLacked, anyExposed, anyInTurn := false, false, false
 	for _, k := range v.kinds {
+		anyInTurn = anyInTurn || !k.outOfTurn && (k.cover.Has(t) || k.lacks.Has(t))
 		switch covered := k.cover.Has(t); {
 		case covered && t <= k.complete && k.exposed:
 			shown++
@@ -120,7 +121,7 @@ func (v *view) at(t int64) shortfall {
 		}
 	}
 	switch {
-	case shown+reported == 0 && !anyLacked:
+	case shown+reported == 0 && !anyLacked, !anyInTurn: // A dated series outlasts the up that its sender has let go.
 		return removal
 	case shown+reported == 0:
 		return silence
