@@ -173,8 +173,8 @@ func (w *weighing) uncoveredParts(a *Absence, column int32, own claim, others []
 	for _, span := range inTurn.WithAll(common) {
 		part := a.Extent
 		part.Span = span
-		if part.Cause == Overdue && part.To < goesOn { // The series has not ended there, so later steps' windows lack that time too.
-			part.Cause = Gap
+		if part.Cause == Overdue && (part.To < goesOn || goesOn == batch.Forever) { // The series goes on, so its host is not dead, and later steps' windows lack that time too.
+			part.Cause, part.To = Gap, min(part.To, unbounded)
 			part.OnlyImported = false
 		}
 		parts = append(parts, part)

@@ -226,7 +226,7 @@ func (c *copier) takeOver(inScrape bool) {
 	case inScrape && before.IsMarker():
 		c.nameMove(before.T, lives)
 	case inScrape || before.IsMarker() || c.isPushed(before.T):
-	case c.standing.First > first && c.isLackedByPrev(first) && !c.round.hasUpAt(c.lane, first): // A piece of a scrape ends nothing.
+	case c.isLeftByPiece(c.prev.lane, c.lane, first):
 	case c.standing.Last == batch.Never && !c.isRespelled():
 		c.end(first - 1) // It may be in a piece of this very scrape. Until that is known, the last owner's lane names it.
 	case !lives.Has(first) && !c.round.claims.of(c.lane).Lacks(c.column).Has(first):
@@ -240,13 +240,14 @@ func (c *copier) takeOver(inScrape bool) {
 	}
 }
 
-func (c *copier) isLackedByPrev(t int64) bool {
-	return c.prev.lane != nobody && c.round.claims.of(c.prev.lane).Lacks(c.column).Has(t)
+func (c *copier) isLackedBy(lane Lane, t int64) bool {
+	return lane != nobody && c.round.claims.of(lane).Lacks(c.column).Has(t)
 }
 
-// hasUpAt is also true of a target that has no up.
-func (r *round) hasUpAt(lane Lane, t int64) bool {
-	return len(r.ups) == 0 || slices.ContainsFunc(r.ups, func(up int32) bool { return len(r.Sent(lane, up, around(t, 0))) > 0 })
+// isLeftByPiece reports whether a term begins with only a piece of a scrape, which has no up, and the last owner's lane still names the series. A piece ends nothing.
+func (c *copier) isLeftByPiece(from, to Lane, first int64) bool {
+	hasUp := func(up int32) bool { return len(c.Sent(to, up, around(first, 0))) > 0 }
+	return len(c.round.ups) > 0 && c.standingOf(to, c.column).First > first && c.isLackedBy(from, first) && !slices.ContainsFunc(c.round.ups, hasUp)
 }
 
 // nameMove names the time from one sender's removal of a target until another has begun to scrape it. It has only moved.
@@ -267,7 +268,7 @@ func (c *copier) catchUp(before Sample, first int64) {
 		if !c.standing.Dated && (s.T < last+leastGap(c.interval) || s.T < first-c.interval || c.round.claims.of(c.lane).Lacks(c.column).Has(first)) {
 			continue
 		}
-		isFree := c.next == noneAfter && s.T > c.round.answered() || c.prev.isNamedAt(s.T) || c.isLackedByPrev(s.T)
+		isFree := c.next == noneAfter && s.T > c.round.answered() || c.prev.isNamedAt(s.T) || c.isLackedBy(c.prev.lane, s.T)
 		if next = s.T + c.interval; isFree && (s.IsMarker() || c.standing.Dated || c.fits(c.lane, s, c.interval)) {
 			c.nameHole(last, s.T)
 			c.insert(s)
@@ -286,6 +287,9 @@ func (c *copier) nameHole(last, next int64) {
 
 // handOver follows a value before another lane's term. It ends the series if that lane lacks it.
 func (c *copier) handOver(last int64) {
+	if c.isLeftByPiece(c.lane, c.next.lane, c.next.first) {
+		return
+	}
 	if _, after := neighbours(c.published(batch.Span{From: last, To: c.next.first}), last); after.T > c.next.first && c.next.first-last <= engine.Lookback.Milliseconds() {
 		c.doubtEnding(c.next.lane, c.column, c.next.first)
 	}

@@ -186,7 +186,7 @@ func (o *Offering) Offer(i int32, sample Sample) (straight bool) {
 		m = t.lastTerm()
 	}
 	isOwn := m.lane == o.lane && (at <= m.last || dated)
-	mayBeFailure := marker && len(t.contenders) > 1 && (at <= t.solid || dated)                                                 // See copier.mayGoOn.
+	mayBeFailure := marker && (len(t.contenders) > 1 || o.sender.Claimed) && (at <= t.solid || dated)                                                 // See copier.mayGoOn.
 	mayLinger := t.term(t.placeOf(max(at, m.first))+1).first-at <= engine.Lookback.Milliseconds() && at > o.source.Stored(i).To // See copier.handOver.
 	switch {
 	case isOwn && m.beside && o.columns[i].role != exposed:
