@@ -244,10 +244,20 @@ func (c *copier) isLackedBy(lane Lane, t int64) bool {
 	return lane != nobody && c.round.claims.of(lane).Lacks(c.column).Has(t)
 }
 
-// isLeftByPiece reports whether a term begins with only a piece of a scrape, which has no up, and the last owner's lane still names the series. A piece ends nothing.
+// isLeftByPiece reports whether a term begins with only a piece of a scrape, which has no up, while the last owner has not ended the series.
+// A piece ends nothing, so the series is named instead.
 func (c *copier) isLeftByPiece(from, to Lane, first int64) bool {
 	hasUp := func(up int32) bool { return len(c.Sent(to, up, around(first, 0))) > 0 }
-	return len(c.round.ups) > 0 && c.standingOf(to, c.column).First > first && c.isLackedBy(from, first) && !slices.ContainsFunc(c.round.ups, hasUp)
+	if from == nobody || len(c.round.ups) == 0 || c.standingOf(to, c.column).First <= first {
+		return false
+	}
+	lacked := c.isLackedBy(from, first)
+	if !lacked && !c.round.claims.of(from).Lives(c.column).Has(first) || slices.ContainsFunc(c.round.ups, hasUp) {
+		return false
+	} else if !lacked {
+		c.source.Name(c.column, batch.Span{From: first - 1, To: first + widestGap(c.interval)}, absence.Plain)
+	}
+	return true
 }
 
 // nameMove names the time from one sender's removal of a target until another has begun to scrape it. It has only moved.

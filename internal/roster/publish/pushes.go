@@ -90,8 +90,8 @@ func (s *Splice) settleDoubted(t *target, e push, all *claims) (over bool) {
 		return s.source.Stored(e.column).To >= e.t || expired
 	case lacks && own.Last > e.t && !own.Marker: // It is back, and the time in between stays named.
 		return true
-	case lacks && own.Lacking && !own.Marker:
-		return expired
+	case lacks && own.Last != batch.Never && !own.Marker: // Its lane says when it ends.
+		return expired || !own.Lacking
 	case s.columns[e.column].role == exposed && s.mayGoOn(t, e.lane, e.column, e.t): // It ends only by a scrape that has succeeded.
 		view := all.viewOf(s, t, e.lane)
 		if view.at(e.t) == removal {
@@ -322,8 +322,9 @@ func (r *pushReader) nameConflict(p push, own Standing, interval int64) {
 				least = 1
 			}
 		}
-		if changes := r.changesOfHands(p, other, 2*longer); len(changes) >= least {
-			r.source.Name(p.column, batch.Span{From: changes[0] - 1, To: changes[len(changes)-1] + widestGap(longer)}, absence.Conflict)
+		behind := min(max(p.t-theirs.Last, 0), theirs.Delay+longer) // The other's samples for that time are on their way, and name nothing when they come.
+		if changes := r.changesOfHands(p, other, 2*longer+behind); len(changes) >= least {
+			r.source.Name(p.column, batch.Span{From: changes[0] - 1, To: changes[len(changes)-1] + widestGap(longer) + behind}, absence.Conflict)
 		}
 	}
 }

@@ -55,7 +55,7 @@ func (v *Verdict) Counted(lane Lane, i int32, span batch.Span) (own, common Span
 			own = own.WithAll(part)
 		case m.lane != lane:
 			own = own.WithAll(v.unspoken(t, m.lane, i, part.Within(v.judgedOf(t, place))))
-		case m.closed && span.From >= m.until-absence.Jitter(m.until-m.last): // The turn that it lacks is another's, or the seal waits for it.
+		case m.closed && (span.From == m.last || span.From >= m.until-absence.Jitter(m.until-m.last)): // The turn that it lacks is another's, or the seal waits for it.
 			t.muted = t.muted || place == len(t.terms)-1
 		default:
 			own = own.WithAll(part).WithAll(t.stepsAround(place, span))
