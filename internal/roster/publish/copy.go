@@ -248,7 +248,7 @@ func (c *copier) isLackedBy(lane Lane, t int64) bool {
 // A piece ends nothing, so the series is named instead.
 func (c *copier) isLeftByPiece(from, to Lane, first int64) bool {
 	hasUp := func(up int32) bool { return len(c.Sent(to, up, around(first, 0))) > 0 }
-	if from == nobody || len(c.round.ups) == 0 || c.standingOf(to, c.column).First <= first {
+	if from == nobody || len(c.round.ups) == 0 || c.round.claims.of(to).Lives(c.column).Has(first) {
 		return false
 	}
 	lacked := c.isLackedBy(from, first)

@@ -94,6 +94,9 @@ func (v *Verdict) unspoken(t *target, owner Lane, i int32, parts Spans) Spans {
 		}
 	}
 	claim := v.claims.of(owner)
+	if first == batch.Forever { // An absence that is open must stay so.
+		return parts
+	}
 	unspoken := parts.Within(batch.Span{From: batch.Never, To: first - 1}).WithAll(parts.WithoutAll(v.claims.viewOf(v.Splice, t, owner).shown))
 	return unspoken.WithoutAll(claim.Lives(i)).WithoutAll(claim.Lacks(i))
 }
