@@ -91,9 +91,6 @@ func (r *round) flush() {
 	for _, i := range r.target.columns {
 		series := copier{reader: reader{Splice: r.Splice, column: i}, round: r, run: job, standing: r.standingOf(job.lane, i)}
 		series.interval = cmp.Or(series.standing.Interval, r.intervalOf(job.lane), guessedInterval)
-		if series.standing.Dated {
-			series.interval = max(series.interval, r.intervalOf(job.lane))
-		}
 		series.copy()
 		for _, s := range series.added {
 			points = append(points, Point{i, s})
@@ -227,6 +224,7 @@ func (c *copier) takeOver(inScrape bool) {
 	case inScrape && before.IsMarker():
 		c.nameMove(before.T, lives)
 	case inScrape || before.IsMarker() || c.isPushed(before.T):
+	case c.isLeftByPiece(c.prev.lane, c.lane, first):
 	case c.standing.First > first && !c.isRespelled():
 		c.end(first - 1) // It may be in a piece of this very scrape. Until that is known, the last owner's lane names it.
 	case !lives.Has(first) && !c.round.claims.of(c.lane).Lacks(c.column).Has(first):
@@ -240,6 +238,26 @@ func (c *copier) takeOver(inScrape bool) {
 	}
 }
 
+func (c *copier) isLackedBy(lane Lane, t int64) bool {
+	return lane != nobody && c.round.claims.of(lane).Lacks(c.column).Has(t)
+}
+
+// isLeftByPiece reports whether a term begins with only a piece of a scrape, which has no up, while the last owner has not ended the series.
+// A piece ends nothing, so the series is named instead.
+func (c *copier) isLeftByPiece(from, to Lane, first int64) bool {
+	hasUp := func(up int32) bool { return len(c.Sent(to, up, around(first, 0))) > 0 }
+	if from == nobody || len(c.round.ups) == 0 || c.round.claims.of(to).Lives(c.column).Has(first) {
+		return false
+	}
+	lacked := c.isLackedBy(from, first)
+	if !lacked && !c.round.claims.of(from).Lives(c.column).Has(first) || slices.ContainsFunc(c.round.ups, hasUp) {
+		return false
+	} else if !lacked {
+		c.source.Name(c.column, batch.Span{From: first - 1, To: first + widestGap(c.interval)}, absence.Plain)
+	}
+	return true
+}
+
 // nameMove names the time from one sender's removal of a target until another has begun to scrape it. It has only moved.
 func (c *copier) nameMove(removed int64, lives Spans) {
 	hole := batch.Span{From: removed - 1, To: c.span.From}
@@ -250,33 +268,39 @@ func (c *copier) nameMove(removed int64, lives Spans) {
 	}
 }
 
-// catchUp is for a series that has turns of its own, as one that its target dates. The new owner's values from before its term stand
-// in for the old owner's next, unless a clean answer lacks them.
+// catchUp is for a series that has turns of its own. The new owner's last value before its term stands in for the old owner's next, unless a
+// clean answer lacks it. That of a dated series is of the term's first scrape, which the old owner's would have had too.
 func (c *copier) catchUp(before Sample, first int64) {
-	last, passedOver := before.T, batch.Never
-	nameHole := func(next int64) {
-		if passedOver > last && next-last > widestGap(c.interval) {
-			c.source.Name(c.column, batch.Span{From: absence.ShortOf(last, c.interval), To: next - 1}, absence.Plain)
+	own := c.read(c.name(c.lane), batch.Span{From: before.T, To: first - 1})
+	for n, s := range own {
+		isFree := c.next == noneAfter && s.T > c.round.answered() || c.prev.isNamedAt(s.T) || c.isLackedBy(c.prev.lane, s.T)
+		switch isLast := n == len(own)-1; {
+		case c.standing.Dated:
+			if isFree || isLast {
+				c.insert(s)
+			}
+		case !isLast || s.T < before.T+leastGap(c.interval) || c.isLackedBy(c.lane, first):
+		case isFree && (s.IsMarker() || c.fits(c.lane, s, c.interval)):
+			c.insert(s)
+			c.nameHole(before.T, s.T)
+		default:
+			c.nameHole(before.T, s.T+c.interval)
 		}
 	}
-	for _, s := range c.read(c.name(c.lane), batch.Span{From: before.T, To: first - 1}) {
-		if !c.standing.Dated && (s.T < last+leastGap(c.interval) || s.T < first-c.interval || c.round.claims.of(c.lane).Lacks(c.column).Has(first)) {
-			continue
-		}
-		isFree := c.next == noneAfter && s.T > c.round.answered() || c.prev.isNamedAt(s.T) || c.prev.lane != nobody && c.round.claims.of(c.prev.lane).Lacks(c.column).Has(s.T)
-		if !isFree || s.isValue() && !c.standing.Dated && !c.fits(c.lane, s, c.interval) {
-			passedOver = s.T
-			continue
-		}
-		nameHole(s.T)
-		c.insert(s)
-		last = s.T
+}
+
+// nameHole names the time between two values, if a scrape is missing there.
+func (c *copier) nameHole(last, next int64) {
+	if next-last > widestGap(c.interval) {
+		c.source.Name(c.column, batch.Span{From: absence.ShortOf(last, c.interval), To: next - 1}, absence.Plain)
 	}
-	nameHole(passedOver + c.interval + c.standing.slack())
 }
 
 // handOver follows a value before another lane's term. It ends the series if that lane lacks it.
 func (c *copier) handOver(last int64) {
+	if c.isLeftByPiece(c.lane, c.next.lane, c.next.first) {
+		return
+	}
 	if _, after := neighbours(c.published(batch.Span{From: last, To: c.next.first}), last); after.T > c.next.first && c.next.first-last <= engine.Lookback.Milliseconds() {
 		c.doubtEnding(c.next.lane, c.column, c.next.first)
 	}

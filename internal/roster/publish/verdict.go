@@ -56,7 +56,7 @@ func (v *Verdict) Counted(lane Lane, i int32, span batch.Span) (own, common Span
 			own = own.WithAll(part)
 		case m.lane != lane:
 			own = own.WithAll(v.unspoken(t, m.lane, i, part.Within(v.judgedOf(t, place))))
-		case m.closed && span.From >= m.until-absence.Jitter(m.until-m.last): // The turn that it lacks is another's, or the seal waits for it.
+		case m.closed && (span.From == m.last || span.From >= m.until-absence.Jitter(m.until-m.last)): // The turn that it lacks is another's, or the seal waits for it.
 			t.muted = t.muted || place == len(t.terms)-1
 		default:
 			own = own.WithAll(part).WithAll(t.stepsAround(place, span))
@@ -95,6 +95,9 @@ func (v *Verdict) unspoken(t *target, owner Lane, i int32, parts Spans) Spans {
 		}
 	}
 	claim := v.claims.of(owner)
+	if first == batch.Forever { // An absence that is open must stay so.
+		return parts
+	}
 	unspoken := parts.Within(batch.Span{From: batch.Never, To: first - 1}).WithAll(parts.WithoutAll(v.claims.viewOf(v.Splice, t, owner).shown))
 	return unspoken.WithoutAll(claim.Lives(i)).WithoutAll(claim.Lacks(i))
 }
