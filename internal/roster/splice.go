@@ -109,6 +109,7 @@ func (s spliceSource) Name(column int32, span batch.Span, reason absence.Reason)
 	if reason == absence.Guessed { // It warns, and counts against no group.
 		gap = absence.Extent{Cause: Gap, Span: span, Untimed: true}
 	}
+	publish.TraceName(s.roster.clock, column, span)
 	s.roster.noted.Add(gap, column)
 	s.roster.holdAcks(s.producer)
 }

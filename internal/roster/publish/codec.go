@@ -133,7 +133,7 @@ func (t *target) encode(e *encoding.Encbuf) {
 	for _, w := range t.waiting {
 		e.PutByte(byte(w.lane))
 		putTimes(e, w.t, w.arrived)
-		putFlags(e, w.failed)
+		putFlags(e, w.failed, w.reported)
 	}
 	e.PutUvarint(len(t.deleted))
 	for _, span := range t.deleted {
@@ -167,7 +167,7 @@ func (s *Splice) decodeTarget(d *codec.Decoder) {
 	for range d.Count() {
 		w := turn{lane: readLane(d)}
 		readTimes(d, &w.t, &w.arrived)
-		readFlags(d, &w.failed)
+		readFlags(d, &w.failed, &w.reported)
 		t.waiting = append(t.waiting, w)
 	}
 	for range d.Count() {

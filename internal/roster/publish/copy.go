@@ -91,6 +91,9 @@ func (r *round) flush() {
 	for _, i := range r.target.columns {
 		series := copier{reader: reader{Splice: r.Splice, column: i}, round: r, run: job, standing: r.standingOf(job.lane, i)}
 		series.interval = cmp.Or(series.standing.Interval, r.intervalOf(job.lane), guessedInterval)
+		if series.standing.Dated {
+			series.interval = cmp.Or(r.intervalOf(job.lane), series.interval)
+		}
 		series.copy()
 		for _, s := range series.added {
 			points = append(points, Point{i, s})
@@ -156,7 +159,8 @@ func (c *copier) endIfOverdue() {
 
 // withholds reports whether a sample is the marker of a failed scrape, and then keeps it for later.
 func (c *copier) withholds(s Sample) bool {
-	failed := s.IsMarker() && c.round.claims.of(c.lane).Lacks(c.column).Has(s.T)
+	awaitsUp := c.standing.Last == s.T && c.standing.isAwaited()
+	failed := s.IsMarker() && (awaitsUp || c.isLackedBy(c.lane, s.T))
 	if failed {
 		c.doubtEnding(c.lane, c.column, s.T)
 	}
@@ -269,15 +273,17 @@ func (c *copier) nameMove(removed int64, lives Spans) {
 }
 
 // catchUp is for a series that has turns of its own. The new owner's last value before its term stands in for the old owner's next, unless a
-// clean answer lacks it. That of a dated series is of the term's first scrape, which the old owner's would have had too.
+// clean answer lacks it. A dated series keeps no interval, so any of its values may.
 func (c *copier) catchUp(before Sample, first int64) {
 	own := c.read(c.name(c.lane), batch.Span{From: before.T, To: first - 1})
 	for n, s := range own {
 		isFree := c.next == noneAfter && s.T > c.round.answered() || c.prev.isNamedAt(s.T) || c.isLackedBy(c.prev.lane, s.T)
 		switch isLast := n == len(own)-1; {
 		case c.standing.Dated:
-			if isFree || isLast {
+			if isFree {
 				c.insert(s)
+			} else if isLast && s.T-before.T > widestGap(c.interval) { // The value that stays is then over a scrape behind.
+				c.source.Name(c.column, batch.Span{From: s.T - 1, To: s.T + c.interval + c.standing.slack()}, absence.Plain)
 			}
 		case !isLast || s.T < before.T+leastGap(c.interval) || c.isLackedBy(c.lane, first):
 		case isFree && (s.IsMarker() || c.fits(c.lane, s, c.interval)):

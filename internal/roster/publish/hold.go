@@ -83,7 +83,7 @@ func (r *round) openTurn(m term, owner *contender) (until, due int64) {
 		}
 		turns := batch.Span{From: m.last + r.paceOf(m.lane, standby.lane)/2, To: batch.Forever}
 		turn, expected := standby.turnAfter(turns.From), done
-		if w, found := r.firstWaiting(standby.lane, turns); found {
+		if w, found := r.firstReported(r.target, standby.lane, turns); found {
 			turn, expected = w.t, max(w.t, next)+holdingDelay
 			until = min(until, w.t-1)
 		} else if turn != batch.Forever {

@@ -44,6 +44,9 @@ func (s *Splice) Grant(lane Lane, columns []int32, samples *batch.Samples) {
 		}
 		from, to := samples.Bounds(place)
 		g.series++
+		if s.columns[i].dated && len(t.ups) > 0 && !imports {
+			continue
+		}
 		for n := from; n < to; n++ {
 			g.span = batch.Span{From: min(g.span.From, samples.Times[n]-1), To: max(g.span.To, samples.Times[n])}
 			marker := math.Float64bits(samples.Floats[n]) == value.StaleNaN
@@ -195,7 +198,8 @@ func (o *Offering) Offer(i int32, sample Sample) (straight bool) {
 	case isOwn && dated && !marker, m.lane == nobody && at <= m.last, m.lane != o.lane && t.deleted.Has(at):
 		o.push(push{t: at, arrived: o.now(), column: i, lane: o.lane})
 	case !dated || marker || m.lane == nobody:
-		if t.await(turn{t: at, arrived: o.now(), lane: o.lane, failed: o.columns[i].role == up && sample.H == nil && sample.F == 0}) {
+		role := o.columns[i].role
+		if t.await(turn{t: at, arrived: o.now(), lane: o.lane, failed: role == up && sample.H == nil && sample.F == 0, reported: role != exposed || marker || at == c.phase}) {
 			o.due = batch.Never
 		}
 	}
@@ -205,12 +209,13 @@ func (o *Offering) Offer(i int32, sample Sample) (straight bool) {
 // learnDating finds a series that has had two samples in a row off the turns of its up, or two on them. A lane takes longer to be sure.
 func (o *Offering) learnDating(c *contender, at int64) {
 	column := &o.columns[o.column]
-	if at == c.phase && !column.dated || column.role != exposed || o.standing.Last == batch.Never || c.interval == 0 || !o.hasUp(c) || len(o.targetOf(o.column).ups) > 1 {
+	column.dated = o.standing.Dated
+	if at == c.phase && !column.dated || column.role != exposed || o.standing.Last == batch.Never || c.interval == 0 || !o.hasUp(c) {
 		return
 	}
-	upLast := o.witnessOf(c).Last
+	upLast, isOnlyUp := o.witnessOf(c).Last, len(o.targetOf(o.column).ups) == 1
 	isOff := func(t int64) bool { return t != upLast && c.isOffTurn(t) }
-	if off := isOff(at); off == isOff(o.standing.Last) && off != column.dated && (off || o.standing.Last == upLast && at > upLast) {
+	if off := isOff(at); off == isOff(o.standing.Last) && off != column.dated && (off && isOnlyUp || !off && o.standing.Last == upLast && at > upLast) {
 		column.dated = off
 		o.standing = o.standingOf(o.lane, o.column)
 	}

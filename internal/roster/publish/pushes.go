@@ -86,6 +86,8 @@ func (s *Splice) settleDoubted(t *target, e push, all *claims) (over bool) {
 	owner, own := all.of(e.lane), s.standingOf(e.lane, e.column)
 	expired := s.now() > e.arrived+apart
 	switch lacks := owner.Lacks(e.column).Has(e.t); {
+	case own.Marker && own.isAwaited(): // Its up has yet to say what it means.
+		return expired
 	case !lacks && owner.Lives(e.column).Has(e.t):
 		return s.source.Stored(e.column).To >= e.t || expired
 	case lacks && own.Last > e.t && !own.Marker: // It is back, and the time in between stays named.

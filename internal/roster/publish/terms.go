@@ -45,10 +45,11 @@ func (m term) isNamedAt(t int64) bool { return !m.closed && t > m.until }
 
 // A turn is the time of some samples that a contender has sent, and that are neither published nor passed over yet.
 type turn struct {
-	t       int64
-	arrived int64 // in the log's time
-	lane    Lane
-	failed  bool // it has an up of 0
+	t        int64
+	arrived  int64 // in the log's time
+	lane     Lane
+	failed   bool // it has an up of 0
+	reported bool // it has any report
 }
 
 func compareTurns(a, b turn) int { return cmp.Or(cmp.Compare(a.t, b.t), cmp.Compare(a.lane, b.lane)) }
@@ -58,10 +59,24 @@ func (t *target) await(w turn) bool {
 	place, found := slices.BinarySearchFunc(t.waiting, w, compareTurns)
 	if found {
 		t.waiting[place].failed = t.waiting[place].failed || w.failed
+		t.waiting[place].reported = t.waiting[place].reported || w.reported
 	} else {
 		t.waiting = slices.Insert(t.waiting, place, w)
 	}
 	return !found
+}
+
+// firstReported is firstWaiting, without the times that may be those of dated samples.
+func (s *Splice) firstReported(t *target, lane Lane, span batch.Span) (w turn, found bool) {
+	for w, found = t.firstWaiting(lane, span); found && s.mayBeDated(t, w); w, found = t.firstWaiting(lane, span) {
+		span.From = w.t
+	}
+	return w, found
+}
+
+func (s *Splice) mayBeDated(t *target, w turn) bool {
+	c := t.contender(w.lane)
+	return !w.reported && s.hasUp(c) && (c.interval == 0 || c.isOffTurn(w.t))
 }
 
 // firstWaiting returns a lane's oldest turn in a span.

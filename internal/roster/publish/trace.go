@@ -3,6 +3,7 @@ package publish
 import (
 	"fmt"
 	"os"
+	"vouch/internal/wire/batch"
 )
 
 var tracing = os.Getenv("TRACE") != ""
@@ -18,9 +19,10 @@ func (s *Splice) trace() {
 		}
 		return fmt.Sprint(float64(t%100_000_000-traceBase) / 1000)
 	}
-	if traceBase == 0 && os.Getenv("TRACE") == "w" {
+	if (traceBase == -1 || s.now() < lastNow) && os.Getenv("TRACE") == "w" {
 		traceBase = s.now() % 100_000_000 / 100000 * 100000
 	}
+	lastNow = s.now()
 	line := ""
 	for _, t := range s.targets {
 		line += " |"
@@ -47,12 +49,18 @@ func (s *Splice) trace() {
 	lastTrace = line
 }
 
-var traceBase int64
+var traceBase, lastNow int64 = -1, 0
 
 func TraceMarkers(now int64, points []Point) {
 	for _, p := range points {
 		if tracing && p.IsMarker() {
 			fmt.Println("T", float64(now%100_000_000-traceBase)/1000, "marker col", p.Column, float64(p.T%100_000_000-traceBase)/1000)
 		}
+	}
+}
+
+func TraceName(now int64, column int32, span batch.Span) {
+	if tracing {
+		fmt.Println("T", float64(now%100_000_000-traceBase)/1000, "name col", column, float64(span.From%100_000_000-traceBase)/1000, float64(span.To%100_000_000-traceBase)/1000)
 	}
 }

@@ -71,7 +71,9 @@ func (r *round) decideAll() {
 				next = r.decide(c, len(r.waiting)-n > mostWaiting)
 			}
 			if next > r.now() {
-				due, waits = min(due, next), waits|1<<c.lane
+				if due = min(due, next); !r.mayBeDated(r.target, c) {
+					waits |= 1 << c.lane
+				}
 				n++
 				continue
 			}
@@ -134,6 +136,14 @@ func (r *round) decide(c turn, forced bool) (due int64) {
 		r.copyLater(run{lane: c.lane, span: batch.Span{From: c.t - 1, To: c.t}, beside: m.beside, next: r.term(r.placeOf(c.t) + 1)})
 		return done
 	}
+	hasTime := func(up int32) bool { return len(r.Sent(c.lane, up, around(c.t, 0))) > 0 }
+	if r.mayBeDated(r.target, c) && !slices.ContainsFunc(r.ups, hasTime) {
+		if due := c.arrived + TurnWait; due > r.now() && !forced {
+			return due
+		}
+		r.takeForDated(c)
+		return done
+	}
 	o, found := r.openingFor(c)
 	if !found {
 		return done
@@ -173,6 +183,19 @@ func (r *round) decide(c turn, forced bool) (due int64) {
 		r.give(o, c, short, beside)
 	}
 	return done
+}
+
+// takeForDated is for a time that no up has come for, and that is off its sender's turns.
+func (r *round) takeForDated(c turn) {
+	for _, i := range r.target.columns {
+		if own := r.standingOf(c.lane, i); c.t < own.First || c.t > own.Last || r.source.Read(i, r.name(c.lane), around(c.t, 0)) == nil {
+			continue
+		}
+		r.Splice.columns[i].dated = true
+		if r.term(r.placeOf(c.t)).lane == c.lane {
+			r.push(push{t: c.t, arrived: c.arrived, column: i, lane: c.lane})
+		}
+	}
 }
 
 // intervalDue is until when a rival's turn waits, if nobody can tell yet which of the owner's it stands for. One long gap may be a pause.
@@ -225,7 +248,7 @@ func (r *round) isRemovalAt(m term) bool {
 // ownersTurn returns the owner's waiting turn for the same scrape as a rival's, or for an earlier one.
 func (r *round) ownersTurn(o opening, c turn) (_ turn, found bool) {
 	interval := max(r.paceOf(o.prev.lane, c.lane), r.commonGap(r.target))
-	return r.firstWaiting(o.prev.lane, batch.Span{From: o.prev.last, To: min(max(c.t+interval/2, o.prev.last+widestGap(interval)), o.next.first)})
+	return r.firstReported(r.target, o.prev.lane, batch.Span{From: o.prev.last, To: min(max(c.t+interval/2, o.prev.last+widestGap(interval)), o.next.first)})
 }
 
 // ownersDue is until when the owner may yet supply the scrape of a rival's turn. That counts from the arrival of the rival's,
@@ -349,7 +372,7 @@ func (r *round) rivalsDue(o opening, c turn, short shortfall) (due int64) {
 		}
 		turns := batch.Span{From: max(o.prev.last+interval/2, c.t-interval), To: max(o.prev.last+r.widestStep(c.lane, rival.lane), c.t+interval/2)}
 		theirs := r.source.Sender(rival.lane)
-		if w, found := r.firstWaiting(rival.lane, turns); found {
+		if w, found := r.firstReported(r.target, rival.lane, turns); found {
 			if whole := r.wholeBy(w); whole > r.now() {
 				due = max(due, whole)
 			} else if r.shortfallOf(w) < short {
