@@ -192,7 +192,7 @@ func (o *Offering) Offer(i int32, sample Sample) (straight bool) {
 	case isOwn && m.beside && o.columns[i].role != exposed:
 	case isOwn && !mayBeFailure && !mayLinger && o.takes(at):
 		return true
-	case isOwn && dated && !marker, m.lane == nobody && at <= m.last, m.lane != o.lane && t.deleted.Has(at):
+	case dated && !marker && (isOwn || m == noneBefore), m.lane == nobody && at <= m.last, m.lane != o.lane && t.deleted.Has(at):
 		o.push(push{t: at, arrived: o.now(), column: i, lane: o.lane})
 	case !dated || marker || m.lane == nobody:
 		if t.await(turn{t: at, arrived: o.now(), lane: o.lane, failed: o.columns[i].role == up && sample.H == nil && sample.F == 0}) {

@@ -60,7 +60,8 @@ func (s *Splice) Delete(i int32, span batch.Span) {
 	if t == nil || span.From >= t.lastTerm().last {
 		return
 	}
-	t.deleted = t.deleted.With(batch.Span{From: span.From, To: min(span.To, t.lastTerm().last)})
+	last := t.lastTerm()
+	t.deleted = t.deleted.With(batch.Span{From: span.From, To: min(span.To, last.last+t.intervalOf(last.lane)/2)}) // A rival's scrape of the last turn may be that much later.
 	if len(t.deleted) > mostDeleted {
 		t.deleted = t.deleted.With(batch.Span{From: t.deleted[0].To, To: t.deleted[1].From})
 	}
