@@ -91,9 +91,6 @@ func (r *round) flush() {
 	for _, i := range r.target.columns {
 		series := copier{reader: reader{Splice: r.Splice, column: i}, round: r, run: job, standing: r.standingOf(job.lane, i)}
 		series.interval = cmp.Or(series.standing.Interval, r.intervalOf(job.lane), guessedInterval)
-		if series.standing.Dated {
-			series.interval = max(series.interval, r.intervalOf(job.lane))
-		}
 		series.copy()
 		for _, s := range series.added {
 			points = append(points, Point{i, s})
@@ -178,7 +175,8 @@ func (c *copier) insert(s Sample) {
 	c.put(c.lane, s, min(after.T, s.T+widestGap(c.interval)+1))
 	if s.isValue() && after.T < absence.ShortOf(s.T, c.interval) && after.IsMarker() && c.publisher(after.T) != c.name(c.lane) {
 		// The last owner's failure had been published, and hides this value until the next.
-		c.source.Name(c.column, batch.Span{From: after.T - 1, To: s.T + c.interval - 1}, absence.Plain)
+		_, next := neighbours(valuesOf(near), after.T)
+		c.source.Name(c.column, batch.Span{From: after.T - 1, To: min(next.T, s.T+c.interval) - 1}, absence.Plain)
 	}
 }
 
@@ -227,7 +225,7 @@ func (c *copier) takeOver(inScrape bool) {
 		c.nameMove(before.T, lives)
 	case inScrape || before.IsMarker() || c.isPushed(before.T):
 	case c.isLeftByPiece(c.prev.lane, c.lane, first):
-	case c.standing.Last == batch.Never && !c.isRespelled():
+	case c.standing.First > first && !c.isRespelled():
 		c.end(first - 1) // It may be in a piece of this very scrape. Until that is known, the last owner's lane names it.
 	case !lives.Has(first) && !c.round.claims.of(c.lane).Lacks(c.column).Has(first):
 		c.end(first)
@@ -270,27 +268,30 @@ func (c *copier) nameMove(removed int64, lives Spans) {
 	}
 }
 
-// catchUp is for a series that has turns of its own, as one that its target dates. The new owner's values from before its term stand
-// in for the old owner's next, unless a clean answer lacks them.
+// catchUp is for a series that has turns of its own. The new owner's last value before its term stands in for the old owner's next, unless a
+// clean answer lacks it. That of a dated series is of the term's first scrape, which the old owner's would have had too.
 func (c *copier) catchUp(before Sample, first int64) {
-	last, next := before.T, before.T
-	for _, s := range c.read(c.name(c.lane), batch.Span{From: before.T, To: first - 1}) {
-		if !c.standing.Dated && (s.T < last+leastGap(c.interval) || s.T < first-c.interval || c.round.claims.of(c.lane).Lacks(c.column).Has(first)) {
-			continue
-		}
+	own := c.read(c.name(c.lane), batch.Span{From: before.T, To: first - 1})
+	for n, s := range own {
 		isFree := c.next == noneAfter && s.T > c.round.answered() || c.prev.isNamedAt(s.T) || c.isLackedBy(c.prev.lane, s.T)
-		if next = s.T + c.interval; isFree && (s.IsMarker() || c.standing.Dated || c.fits(c.lane, s, c.interval)) {
-			c.nameHole(last, s.T)
+		switch isLast := n == len(own)-1; {
+		case c.standing.Dated:
+			if isFree || isLast {
+				c.insert(s)
+			}
+		case !isLast || s.T < before.T+leastGap(c.interval) || c.isLackedBy(c.lane, first):
+		case isFree && (s.IsMarker() || c.fits(c.lane, s, c.interval)):
 			c.insert(s)
-			last, next = s.T, s.T
+			c.nameHole(before.T, s.T)
+		default:
+			c.nameHole(before.T, s.T+c.interval)
 		}
 	}
-	c.nameHole(last, next)
 }
 
 // nameHole names the time between two values, if a scrape is missing there.
 func (c *copier) nameHole(last, next int64) {
-	if next-last > widestGap(c.interval)+c.standing.slack() {
+	if next-last > widestGap(c.interval) {
 		c.source.Name(c.column, batch.Span{From: absence.ShortOf(last, c.interval), To: next - 1}, absence.Plain)
 	}
 }
