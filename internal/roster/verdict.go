@@ -168,7 +168,8 @@ func (w *weighing) uncoveredParts(a *Absence, column int32, own claim, others []
 		part := a.Extent
 		part.Span = span
 		isStep := span != a.Span && isSeam(part, own.Times) && !own.outlasts(others, column, span) && !own.mayHaveSpooled(others, column, part)
-		return isStep || !w.final && isNamedByOther(span, column, a, own, others)
+		goesOnInTurn := inTurn.Has(span.To + 1) // It is one outage, and counts against coverage once.
+		return isStep || !w.final && !goesOnInTurn && isNamedByOther(span, column, a, own, others)
 	})
 	for _, span := range inTurn.WithAll(common) {
 		part := a.Extent

@@ -99,6 +99,13 @@ func (v *Verdict) unspoken(t *target, owner Lane, i int32, parts Spans) Spans {
 		return parts
 	}
 	unspoken := parts.Within(batch.Span{From: batch.Never, To: first - 1}).WithAll(parts.WithoutAll(v.claims.viewOf(v.Splice, t, owner).shown))
+	if c := t.contender(owner); c != nil && v.hasUp(c) { // What it sends once its up has ended is no scrape.
+		unscraped := parts
+		for _, up := range t.ups {
+			unscraped = unscraped.WithoutAll(claim.Lives(up))
+		}
+		unspoken = unspoken.WithAll(unscraped)
+	}
 	return unspoken.WithoutAll(claim.Lives(i)).WithoutAll(claim.Lacks(i))
 }
 
