@@ -168,12 +168,14 @@ func (w *weighing) uncoveredParts(a *Absence, column int32, own claim, others []
 		part := a.Extent
 		part.Span = span
 		isStep := span != a.Span && isSeam(part, own.Times) && !own.outlasts(others, column, span) && !own.mayHaveSpooled(others, column, part)
-		goesOnInTurn := inTurn.Has(span.To + 1) // It is one outage, and counts against coverage once.
-		return isStep || !w.final && !goesOnInTurn && isNamedByOther(span, column, a, own, others)
+		return isStep || !w.final && isNamedByOther(span, column, a, own, others)
 	})
 	for _, span := range inTurn.WithAll(common) {
 		part := a.Extent
 		part.Span = span
+		if a.Cause == Failing {
+			part.From = max(a.From, failingSince(column, span.From, others))
+		}
 		if part.Cause == Overdue && (part.To < goesOn || goesOn == batch.Forever) { // The series goes on, so its host is not dead, and later steps' windows lack that time too.
 			part.Cause, part.To = Gap, min(part.To, unbounded)
 			part.OnlyImported = false
@@ -181,6 +183,20 @@ func (w *weighing) uncoveredParts(a *Absence, column int32, own claim, others []
 		parts = append(parts, part)
 	}
 	return parts
+}
+
+// failingSince returns when another lane's failure began that lasts until a time, or else that time. A target that changes
+// hands while it fails has one outage, which counts against coverage once.
+func failingSince(column int32, t int64, others []claim) int64 {
+	since := t
+	for _, other := range others {
+		for _, b := range other.beside {
+			if b.Cause == Failing && b.To >= t && b.Series.Has(column) {
+				since = min(since, b.From)
+			}
+		}
+	}
+	return since
 }
 
 // liveFrom returns when a series' first live sample came, or batch.Never. History that just stops has not ended if the series is
