@@ -185,10 +185,11 @@ func (o *Offering) Offer(i int32, sample Sample) (straight bool) {
 		t.stretch(o.lane, at)
 	}
 	m := t.term(t.placeOf(at))
-	if dated && at > o.newest(i) && t.lastTerm().lane == o.lane { // It is of a scrape in the lane's term, and dated back.
+	if dated && at > o.newest(i) && t.lastTerm().lane == o.lane && (at > min(t.sealed, o.now()) || m.isNamedAt(at)) { // It is of a scrape in the lane's term, and dated back.
 		m = t.lastTerm()
 	}
-	isOwn := m.lane == o.lane && (at <= m.last || dated)
+	isHandedOver := dated && m.closed && m != t.lastTerm() && at > m.last-o.standing.slack() // See isOfNextTurn.
+	isOwn := m.lane == o.lane && (at <= m.last || dated) && !isHandedOver
 	mayBeFailure := marker && (len(t.contenders) > 1 || o.sender.Claimed) && (at <= t.solid || dated)                           // See copier.mayGoOn.
 	mayLinger := t.term(t.placeOf(max(at, m.first))+1).first-at <= engine.Lookback.Milliseconds() && at > o.source.Stored(i).To // See copier.handOver.
 	switch {

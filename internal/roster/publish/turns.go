@@ -474,7 +474,7 @@ func (r *round) give(o opening, c turn, short shortfall, besideUp int64) {
 	terms[1] = m
 	r.terms = slices.Replace(r.terms, o.from, o.to, slices.DeleteFunc(terms, func(m term) bool { return m == noneBefore || m == noneAfter })...)
 	place := r.placeOf(c.t)
-	if r.link(place); short == removal {
+	if r.link(place); short == removal || short >= failure && !isLast {
 		r.terms[place].closed = false
 	}
 	if job.begins {
