@@ -189,7 +189,9 @@ func (r *round) upBeside(o opening, c turn) int64 {
 	interval := r.paceOf(o.prev.lane, c.lane)
 	reach := leastGap(interval)
 	if !r.isNamedOrNew(o, c) || o.overFailure && c.t <= r.answered() { // A clean answer has it until it is overdue.
-		reach = absence.ShortOf(0, interval)
+		for _, rival := range r.contenders {
+			reach = max(reach, absence.ShortOf(0, min(cmp.Or(rival.interval, interval), 2*interval)))
+		}
 	}
 	found := batch.Never
 	for _, up := range r.ups {

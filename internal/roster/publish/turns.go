@@ -132,8 +132,8 @@ func (r *round) openingFor(c turn) (o opening, found bool) {
 
 // decide publishes a turn, or passes it over, or returns when to look at it again.
 func (r *round) decide(c turn, forced bool) (due int64) {
-	if m := r.term(r.placeOf(c.t)); m.lane == c.lane && c.t <= m.last { // It is a late piece.
-		r.copyLater(run{lane: c.lane, span: batch.Span{From: c.t - 1, To: c.t}, beside: m.beside, next: r.term(r.placeOf(c.t) + 1)})
+	if place := r.placeOf(c.t); r.term(place).lane == c.lane && c.t <= r.term(place).last { // It is a late piece.
+		r.copyLater(run{lane: c.lane, span: batch.Span{From: c.t - 1, To: c.t}, beside: r.term(place).beside, prev: r.term(place - 1), next: r.term(place + 1)})
 		return done
 	}
 	hasTime := func(up int32) bool { return len(r.Sent(c.lane, up, around(c.t, 0))) > 0 }
@@ -425,7 +425,7 @@ func (r *round) meetsRival(o opening, c turn) bool {
 		return false
 	}
 	doubt := r.source.Clock().Ahead + guessedInterval + slowestClock
-	if o.cut || o.prev.beside || o.prev.lane == c.lane && o.prev.unproven || o.prev.lane != c.lane && c.t < o.prev.last+doubt {
+	if o.cut || o.prev.beside || o.next.beside || o.prev.lane == c.lane && o.prev.unproven || o.prev.lane != c.lane && c.t < o.prev.last+doubt {
 		return true
 	}
 	return o.next.lane != c.lane && o.next.first < c.t+doubt
@@ -458,8 +458,8 @@ func (r *round) give(o opening, c turn, short shortfall, besideUp int64) {
 	}
 	if (beside == m.beside || short == removal && !isLast) && !isCutOff && r.goesOn(o, c, short) {
 		job.span.From = m.last
-		r.changed = r.changed || r.muted || short > 0 || !isLast || o.cut || m.isNamedAt(c.t)
-		if o.cut || r.solid >= m.last || c.t-m.last > widestGap(r.intervalOf(c.lane)) {
+		r.changed = r.changed || r.muted || short > 0 || !isLast || m.isNamedAt(c.t)
+		if r.solid >= m.last || c.t-m.last > widestGap(r.intervalOf(c.lane)) {
 			r.solid = max(r.solid, c.t-1)
 		}
 		m.last, m.until, m.closed = c.t, batch.Forever, m.closed && isLast
@@ -491,7 +491,7 @@ func (r *round) give(o opening, c turn, short shortfall, besideUp int64) {
 func (r *round) goesOn(o opening, c turn, short shortfall) bool {
 	interval := r.intervalOf(c.lane)
 	switch {
-	case o.prev.lane != c.lane, short >= failure && r.mayBeFilledBefore(o, c):
+	case o.prev.lane != c.lane, o.cut, short >= failure && r.mayBeFilledBefore(o, c):
 		return false
 	case interval == 0 || c.t-o.prev.last <= widestGap(interval):
 		return true
