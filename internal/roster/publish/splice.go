@@ -84,7 +84,7 @@ func Resume(source Source, only Lane, columns int, rivals *Rivals, schedule *Sch
 	s := newSplice(source, rivals, schedule, columns)
 	s.start(only)
 	for _, t := range s.targets {
-		t.settle(through)
+		t.settle(min(through, t.lastTerm().last-1)) // It stays the owner.
 	}
 	return s
 }

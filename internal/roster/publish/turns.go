@@ -109,7 +109,9 @@ func (r *round) openingFor(c turn) (o opening, found bool) {
 		return o, inTail
 	}
 	owner := r.viewOf(m.lane)
-	o.overFailure = owner.at(min(c.t, m.last)) == failure && r.shortfallOf(c) < failure
+	short := owner.at(min(c.t, m.last))
+	hasFailed := short == failure || short == silence && len(r.ups) == 0 && c.t > m.last // Its up is another producer's.
+	o.overFailure = hasFailed && r.shortfallOf(c) < failure
 	hole, found := owner.holeAt(min(c.t, m.last))
 	if !found || c.t > m.last && !o.overFailure {
 		o.overFailure = false
