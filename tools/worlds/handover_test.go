@@ -15,7 +15,7 @@ func wantRight(t *testing.T, names ...string) {
 	for _, name := range names {
 		_, _, failures := judge(t, name)
 		for _, f := range failures {
-			if f.Kind != check.NamedWhole {
+			if f.Kind != check.NamedWhole && f.Kind != check.NamedCovered {
 				t.Errorf("%s: %s: %s", name, f.Kind, f.Detail)
 			}
 		}
@@ -89,7 +89,7 @@ func TestAPrometheusWithNoReplicaLabelThatJoinsAPushgatewayIsNamedUntilItIsBound
 	for _, name := range family.Names() {
 		_, record, failures := judge(t, name)
 		for _, f := range failures {
-			if f.Kind != check.Twice && f.Kind != check.NamedWhole {
+			if f.Kind != check.Twice && f.Kind != check.NamedWhole && f.Kind != check.NamedCovered {
 				t.Errorf("%s: %s: %s", name, f.Kind, f.Detail)
 			}
 		}

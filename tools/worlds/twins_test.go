@@ -110,7 +110,7 @@ func TestAReplicasLateQueueRevisesNoAnswerBesideACollector(t *testing.T) {
 	if slices.ContainsFunc(goesOn.Live, func(a world.Answer) bool { return a.Caveat != "" }) {
 		t.Error("a host is named though its collector has every scrape")
 	}
-	failsOnlyAs(t, "a-late-queue-revises-an-answer", check.Revised, removes)
+	wantRight(t, removes)
 }
 
 // wantTwinsBefore plays two worlds, which must send the same at the same times until then.
