@@ -115,7 +115,7 @@ func TestASeriesThatOnlyTheStandbyHasMayBeMissingUntilItsSecondScrape(t *testing
 	if err != nil {
 		t.Fatal(err)
 	}
-	for at, excused := range map[int]bool{69: false, 70: true, 82: true, 83: false} {
+	for at, excused := range map[int]bool{69: false, 70: true, 83: true, 84: false} {
 		r := rightRecord(w)
 		r.History = []world.Answer{{Now: w.End(), Metric: "x", At: at}}
 		if caught := slices.ContainsFunc(Judge(w, r, faultless), func(f Failure) bool { return f.Kind == Absent }); caught == excused {

@@ -71,6 +71,7 @@ func (o *oracle) isGivenAlone(sender int, a world.Answer) bool {
 
 // isEndedByTheTurnsSender reports whether a series may be missing though a rival has it: the sender that has the turn has
 // ended it with a good scrape. Once two later scrapes of the rival are known to have the series, the answer must name the host.
+// That is from a tenth of an interval after the second, by which a healthy sender's turn may jitter.
 func (o *oracle) isEndedByTheTurnsSender(rival int, series world.Series, a world.Answer) bool {
 	return o.someSender(func(sender int) bool {
 		last, _ := lastTurn(o.turns[sender], a.At, world.Act.Succeeds)
@@ -83,7 +84,7 @@ func (o *oracle) isEndedByTheTurnsSender(rival int, series world.Series, a world
 		disputes := 0
 		for _, s := range o.whole {
 			turn, _ := lastTurn(o.turns[rival], s.t, world.Act.Succeeds)
-			if s.sender == rival && o.turns[sender][ended].T < s.t && s.t <= a.At && s.arrived <= a.Now && !turn.Act.Lacks(series) {
+			if s.sender == rival && o.turns[sender][ended].T < s.t && s.t+o.longest/10 <= a.At && s.arrived <= a.Now && !turn.Act.Lacks(series) {
 				disputes++
 			}
 		}
