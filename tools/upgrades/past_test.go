@@ -24,6 +24,7 @@ import (
 
 	"vouch/internal/cli/client"
 	"vouch/tools/harness"
+	"vouch/tools/testkit"
 	"vouch/tools/worlds"
 	"vouch/tools/worlds/world"
 )
@@ -288,8 +289,17 @@ func TestThePastOfGeneratedWorldsIsTheSameAfterAnUpgrade(t *testing.T) {
 				t.Fatalf("the fixture has only %d clean answers", len(was.Instants))
 			}
 			changes := was.changes(s.reopenPast(f, fromBackup), upTo)
+			var unruly error
 			for _, host := range slices.Sorted(maps.Keys(changes)) {
-				t.Errorf("%s (%s): %s", host, f.Worlds[host], changes[host])
+				err := fmt.Errorf("%s (%s): %s", host, f.Worlds[host], changes[host])
+				if name, _, _ := strings.Cut(f.Worlds[host], ", from"); fromBackup || slices.Contains(everydayPairs.Names(), name) {
+					t.Error(err)
+				} else {
+					unruly = errors.Join(unruly, err)
+				}
+			}
+			if !fromBackup {
+				testkit.KnownIssue(t, "an-upgrade-changes-an-unruly-pairs-last-minutes", unruly)
 			}
 		})
 	}

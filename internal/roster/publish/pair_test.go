@@ -68,7 +68,7 @@ func TestAFailoverBetweenPunctualSendersRevisesNothing(t *testing.T) {
 
 func TestAHealthyPairReadsNothing(t *testing.T) {
 	for phase := range int64(10) {
-		p := newTarget()
+		p := newProducer(named("x"), named("y"), named("up")) // The roster reads a counter now and then, to tell its sources apart.
 		p.play(append(scrapes(0, 0, 100, 10), scrapes(1, 20+phase, 100, 10)...))
 		p.reads = 0
 		p.play(append(scrapes(0, 100, 610, 10), scrapes(1, 100+phase, 600, 10)...))

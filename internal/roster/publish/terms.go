@@ -155,6 +155,10 @@ func (t *target) link(place int) {
 		t.terms = slices.Replace(t.terms, place, place+2, next)
 		return
 	}
+	if isStep && t.intervalOf(prev.lane) == 0 { // Nobody knows yet how many turns lie between, and its lane may still bring those.
+		prev.closed = false
+		return
+	}
 	prev.closed = isStep && !next.failed
 	prev.until = min(prev.until, absence.ShortOf(prev.last, interval))
 }

@@ -1,6 +1,6 @@
 # Checking that answers are one sender's view
 
-> Current. Checking what answers show against each sender's view, in place of more rules for publishing.
+> Replaced by [turns](turns.md). Checking what answers show against each sender's view, in place of more rules for publishing.
 
 ## The problem
 
