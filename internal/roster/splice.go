@@ -96,7 +96,6 @@ func (s spliceSource) Forgotten() batch.Span {
 }
 
 func (s spliceSource) Publish(points []publish.Point) {
-	publish.TraceMarkers(s.roster.clock, points)
 	samples := make([]Sample, len(points))
 	for i, point := range points {
 		samples[i] = Sample{Series: point.Column, Sample: point.Sample}
@@ -109,7 +108,6 @@ func (s spliceSource) Name(column int32, span batch.Span, reason absence.Reason)
 	if reason == absence.Guessed { // It warns, and counts against no group.
 		gap = absence.Extent{Cause: Gap, Span: span, Untimed: true}
 	}
-	publish.TraceName(s.roster.clock, column, span)
 	s.roster.noted.Add(gap, column)
 	s.roster.holdAcks(s.producer)
 }

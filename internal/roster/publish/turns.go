@@ -51,7 +51,6 @@ func (s *Splice) Settle(news bool) {
 		s.settleDoubts()
 	}
 	s.SettleEndings()
-	s.trace()
 }
 
 // decideAll goes through the turns, oldest first, for as long as any is decided.
