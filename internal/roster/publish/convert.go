@@ -44,7 +44,8 @@ func DecodeByMetric(d *codec.Decoder, source Source, columns int, rivals *Rivals
 		if d.Uvarint() == 0 {
 			continue
 		}
-		if owner := Lane(d.UpTo(uint64(nobody))); d.Byte()&1 == 0 { // A stale marker may have been nobody's.
+		owner := Lane(d.UpTo(uint64(nobody)))
+		if d.Byte()&1 == 0 { // A stale marker may have been nobody's.
 			s.columns[i].tail = owner
 		}
 		skip(1)
@@ -147,7 +148,8 @@ func (s *Splice) resumeTerm(t *target) {
 	}
 	m := newTerm(owner, stored.To, stored.To)
 	m.unproven = slices.ContainsFunc(t.columns, func(i int32) bool { return s.columns[i].tail != owner && s.columns[i].tail != nobody })
-	if t.terms[0].last--; stored.From+1 == stored.To {
+	t.terms[0].last--
+	if stored.From+1 == stored.To {
 		t.terms = nil
 	}
 	t.terms = append(t.terms, m)

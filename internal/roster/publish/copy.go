@@ -84,7 +84,8 @@ func (r *round) firstMarker(span batch.Span) int64 {
 // flush copies the run that has been gathered.
 func (r *round) flush() {
 	job := r.run
-	if r.run = (run{}); job.span.From >= job.span.To {
+	r.run = (run{})
+	if job.span.From >= job.span.To {
 		return
 	}
 	var points []Point

@@ -33,7 +33,8 @@ func (s *Splice) uniteAll() {
 			s.addColumn(other, i)
 		}
 		for _, c := range t.contenders {
-			if _, joined := s.enter(c.lane, t.columns[0]); c.witness >= 0 {
+			_, joined := s.enter(c.lane, t.columns[0])
+			if c.witness >= 0 {
 				s.hear(joined, c.witness, c.newest, false)
 			}
 		}

@@ -78,9 +78,9 @@ func (r *round) openTurn(m term, owner *contender) (until, due int64) {
 	if from := r.source.Sender(m.lane); from.Live && from.Complete < next && due <= r.now() { // Its lane still waits, and has a timer.
 		due = batch.Forever
 	}
-	for n := 0; n < len(r.contenders) && interval <= holdingInterval; n++ {
+	for n := 0; n < len(r.contenders); n++ {
 		standby := &r.contenders[n]
-		if !hasRival(*standby) {
+		if !hasRival(*standby) || r.paceOf(m.lane, standby.lane) > holdingInterval {
 			continue
 		}
 		turns := batch.Span{From: m.last + r.paceOf(m.lane, standby.lane)/2, To: batch.Forever}

@@ -189,7 +189,8 @@ func (p *producer) restore() {
 	saved := p.roster.Checkpoint()
 	restored, err := roster.Restore("instance", saved)
 	must(err)
-	if p.open(restored); !bytes.Equal(saved, restored.Checkpoint()) {
+	p.open(restored)
+	if !bytes.Equal(saved, restored.Checkpoint()) {
 		panic("a checkpoint does not come back as it was")
 	}
 }

@@ -92,8 +92,12 @@ func (s *Splice) settleDoubted(t *target, e push, all *claims) (over bool) {
 		return s.source.Stored(e.column).To >= e.t || expired
 	case lacks && own.Last > e.t && !own.Marker: // It is back, and the time in between stays named.
 		return true
-	case lacks && own.Last != batch.Never && !own.Marker: // Its lane says when it ends.
-		return expired || !own.Lacking
+	case lacks && own.Last != batch.Never && !own.Marker: // It is named until its lane gives it up.
+		until := owner.Lacks(e.column).Within(batch.Span{From: e.t - 1, To: batch.Forever})[0].To
+		if own.Lacking || until >= absence.Unbounded {
+			return expired
+		}
+		e.t = until + 1
 	case s.columns[e.column].role == exposed && s.mayGoOn(t, e.lane, e.column, e.t): // It ends only by a scrape that has succeeded.
 		view := all.viewOf(s, t, e.lane)
 		if view.at(e.t) == removal {

@@ -88,7 +88,8 @@ func (s *Splice) learnIntervals(t *target) {
 	isAlike := func(a, b int64) bool { return !isLonger(a, b) && !isLonger(b, a) && min(a, b) != 0 }
 	for n := range t.contenders {
 		c, own := &t.contenders[n], s.witnessOf(&t.contenders[n])
-		if own.Interval != 0 && !s.isPause(t, c, own) {
+		goesOnSlower := isLonger(c.interval, own.Interval) && isAlike(own.Gaps[0], c.interval)
+		if own.Interval != 0 && !goesOnSlower && !s.isPause(t, c, own) {
 			c.interval = own.Interval
 		}
 		for k := 0; isLonger(own.Gaps[0], c.interval) && k < len(t.contenders); k++ {

@@ -70,7 +70,8 @@ func (r *round) decideAll() {
 				next = r.decide(c, len(r.waiting)-n > mostWaiting)
 			}
 			if next > r.now() {
-				if due = min(due, next); !r.mayBeDated(r.target, c) {
+				due = min(due, next)
+				if !r.mayBeDated(r.target, c) {
 					waits |= 1 << c.lane
 				}
 				n++
@@ -141,9 +142,10 @@ func (r *round) decide(c turn, forced bool) (due int64) {
 	if r.mayBeDated(r.target, c) && !slices.ContainsFunc(r.ups, hasTime) {
 		if due := c.arrived + TurnWait; due > r.now() && !forced {
 			return due
+		} else if from := r.contender(c.lane); from.interval != 0 && from.isOffTurn(c.t) || from.phase > c.t { // Otherwise its up may only be late.
+			r.takeForDated(c)
+			return done
 		}
-		r.takeForDated(c)
-		return done
 	}
 	o, found := r.openingFor(c)
 	if !found {
@@ -349,7 +351,8 @@ func (r *round) give(o opening, c turn, short shortfall, besideUp int64) {
 	terms[1] = m
 	r.terms = slices.Replace(r.terms, o.from, o.to, slices.DeleteFunc(terms, func(m term) bool { return m == noneBefore || m == noneAfter })...)
 	place := r.placeOf(c.t)
-	if r.link(place); short == removal || short >= failure && !isLast {
+	r.link(place)
+	if short == removal || short >= failure && !isLast {
 		r.terms[place].closed = false
 	}
 	if job.begins {

@@ -96,10 +96,8 @@ func (t *target) stepsAround(place int, lacked batch.Span) (steps Spans) {
 // unspoken returns the parts of an owner's time in which it says nothing of a series: it has never had that, or does not have the target.
 func (v *Verdict) unspoken(t *target, owner Lane, i int32, parts Spans) Spans {
 	first := v.standingOf(owner, i).First
-	if first == batch.Forever {
-		if other, found := v.respelled(t, i); found {
-			first = v.standingOf(owner, other).First
-		}
+	if other, found := v.respelled(t, i); found {
+		first = min(first, v.standingOf(owner, other).First)
 	}
 	claim := v.claims.of(owner)
 	if first == batch.Forever { // An absence that is open must stay so.
@@ -212,6 +210,7 @@ func (v *Verdict) holes(t *target, i, standIn int32, after int64) (named Spans) 
 		holes = holes.WithAll(v.claims.of(c.lane).Cover(i))
 		grace = max(grace, c.interval+absence.Jitter(c.interval)+v.standingOf(c.lane, i).slack())
 	}
+	covered := holes
 	grace = cmp.Or(grace, guessedInterval) // Two healthy senders see a series begin or end up to that far apart.
 	first := max(t.placeOf(after-grace), 0)
 	if first > 0 {
@@ -232,15 +231,18 @@ func (v *Verdict) holes(t *target, i, standIn int32, after int64) (named Spans) 
 	}
 	for place := first; place < len(t.terms) && holes != nil; place++ { // Only a scrape that has succeeded shows a series to be gone.
 		if m := t.terms[place]; m.lane != nobody {
-			reached := v.claims.viewOf(v.Splice, t, m.lane).reached
-			if life := v.claims.of(m.lane).Life(i); place > 0 && holes.Has(m.first) && !holes.Has(m.first-1) { // Nor does one of a lane that never had it.
+			owner := v.claims.viewOf(v.Splice, t, m.lane)
+			reached := owner.reached
+			life := v.claims.of(m.lane).Life(i)
+			if place > 0 && holes.Has(m.first) && !holes.Has(m.first-1) { // Nor does one of a lane that never had it.
 				reached = reached.Within(batch.Span{From: life.From, To: batch.Forever})
 				if life.From >= life.To {
 					reached = nil
 				}
 			}
 			for _, hole := range holes.Within(v.judgedOf(t, place)).WithoutAll(reached) {
-				if hole.To > after {
+				allLetGo := hole.To <= hole.From+grace && !covered.Has(hole.To+1) && !owner.present.Has(hole.To) // Each has removed the target at its own turn.
+				if hole.To > after && !allLetGo {
 					named = named.With(batch.Span{From: hole.From, To: min(hole.To, absence.Unbounded)})
 				}
 			}
