@@ -73,8 +73,8 @@
 ## pairs
 
 - [A lane for each sender](pairs/lanes.md): Current. Why each sender has a state of its own, how those add up, and what a piece of a scrape costs.
-- [Checking that answers are one sender's view](pairs/one-view.md): Current. Checking what answers show against each sender's view, in place of more rules for publishing.
-- [Publishing one series out of several senders](pairs/publishing.md): Current. One series out of several senders, with no faked reset, and each sender readable alone.
+- [Checking that answers are one sender's view](pairs/one-view.md): Replaced by turns. Checking what answers show against each sender's view, in place of more rules for publishing.
+- [Publishing one series out of several senders](pairs/publishing.md): Replaced in part by turns. One series out of several senders, with no faked reset, and each sender readable alone.
 - [Counting a pair of Prometheus servers once](pairs/replicas.md): Replaced by publishing. Counting a pair of Prometheus servers once.
 
 ## queries

@@ -196,8 +196,11 @@ func TestSeriesThatTheLeaderLacksAreNotLost(t *testing.T) {
 			g.scrapes("other_pairs", 4, 2*time.Second, end, interval, 0))
 		g.expectOnce("up", interval, end)
 		g.expectOnce("other_pairs", interval, end)
-		if x := g.cluster.Saved()[`{__name__="x", instance="h"}`].Floats; len(x) != 13 || x[6].F != 2 || x[12].F != 2 {
-			t.Errorf("x is saved as %v", x)
+		// Replica 1 has the turn, and ends x at 25 s. The other's second scrape after that is at 33 s.
+		for at := int64(34_000); at < 55_000; at += 1000 {
+			if !g.cluster.NamedAt("h", g.now+at) {
+				t.Errorf("the host is not named at %d", at)
+			}
 		}
 	})
 }
@@ -233,8 +236,18 @@ func TestEveryHoleIsFilledHoweverLateTheOtherReplicaSends(t *testing.T) {
 					g.play(2*end+time.Minute, func(time.Duration) {}, followed, g.scrapes("x", 2, phase, end, interval, end))
 					saved := g.cluster.Saved()[`{__name__="x", instance="h"}`].Floats
 					values := slices.DeleteFunc(saved, func(p promql.FPoint) bool { return value.IsStaleNaN(p.F) })
-					if got, want := len(values), int(end/interval); got < want || got > want+1 || len(saved) > got+1 {
-						t.Errorf("%d values and %d markers are saved for %d scrapes", got, len(saved)-got, want)
+					// A scrape in the second half of an interval comes before the hole, at a time of which answers were clean. Its turn stays named.
+					got, want := len(values), int(end/interval)
+					for i := 1; i < len(values) && phase >= interval/2; i++ {
+						if gap := values[i].T - values[i-1].T; 2*gap >= 3*interval.Milliseconds() && gap < 2*interval.Milliseconds() {
+							got++
+						}
+						if due := values[i-1].T + interval.Milliseconds(); values[i].T > due+interval.Milliseconds()/2 && !g.cluster.NamedAt("h", due) {
+							t.Errorf("the hole after %d is not named", values[i-1].T-g.now)
+						}
+					}
+					if got < want || len(values) > want+1 || len(saved) > len(values)+1 {
+						t.Errorf("%d values and %d markers are saved for %d scrapes", len(values), len(saved)-len(values), want)
 					}
 				})
 			})

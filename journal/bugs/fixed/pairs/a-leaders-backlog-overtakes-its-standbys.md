@@ -1,4 +1,4 @@
-# A leader's backlog that comes just after its standby's changes a clean answer (open)
+# A leader's backlog that comes just after its standby's changes a clean answer
 
 **How it showed.** Both replicas were cut off, and the standby was back 12 s before the leader. In between, an answer for a time just after the leader's first missed turn was clean. The leader's backlog changed it.
 
@@ -8,4 +8,6 @@
 
 **Fix.** None has been tried. `Splice.Unsealed` could name the series from that turn.
 
-**Test.** `TestALeadersBacklogRevisesNoAnswerJustAfterItsStandbys` is expected to fail.
+**Fix, later.** [Each turn went to one sender](../../../../docs/pairs.md). A turn that has been given to one sender is never given to another, whichever backlog comes first.
+
+**Test.** `TestALeadersBacklogRevisesNoAnswerJustAfterItsStandbys`.

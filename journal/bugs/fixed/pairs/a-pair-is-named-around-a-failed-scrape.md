@@ -1,6 +1,6 @@
-# A pair is named around one replica's failed scrape (open)
+# A pair is named around one replica's failed scrape
 
-**How it showed.** Twice in recorded runs, answers named a pair's host though they had every scrape. Once, [a leader's marker had outlasted a backlog](a-leaders-marker-outlasts-a-backlog.md). This is the other case.
+**How it showed.** Twice in recorded runs, answers named a pair's host though they had every scrape. Once, [a leader's marker had outlasted a backlog](../../open/a-leaders-marker-outlasts-a-backlog.md). This is the other case.
 
 **Found by.** An independent test of recorded histories.
 
@@ -9,4 +9,6 @@ Both replicas then seem to have ended the series. The standby's value can still 
 
 **Not fixed.** As in the first case, an ending would have to be taken back. That was not tried.
 
-**Test.** `TestAPairIsNotNamedIfOneReplicaFailsJustAsTheOtherRecovers`, which is expected to fail. The same scrapes must be clean if they arrive in order.
+**Fix, later.** [Each turn went to one sender](../../../../docs/pairs.md). A failed scrape waits for the other replica's, and its markers are not published if that one takes the turn.
+
+**Test.** `TestAPairIsNotNamedIfOneReplicaFailsJustAsTheOtherRecovers`.
