@@ -26,7 +26,9 @@ func (r *round) holdSeal() {
 	}
 	until, due := m.until, done
 	ownTurn, waits := r.firstWaiting(m.lane, batch.Span{From: m.last, To: batch.Forever})
-	if !m.isNamedAt(batch.Forever - 1) {
+	if m.isBehind() {
+		until, due = r.openTurn(m, owner)
+	} else if !m.isNamedAt(batch.Forever - 1) {
 		until, due = r.openTurn(m, owner)
 		if owner.interval != 0 || len(r.waiting) == 0 { // No answer has waited for a second scrape, so that is named once a rival shows it.
 			until = max(until, r.answered())

@@ -116,7 +116,7 @@ func (s *Splice) grantScrapes(g grant, owner *contender, columns []int32, sample
 	if g.solid >= last.last {
 		g.solid = g.span.From
 	}
-	last.last, last.until = g.span.To, batch.Forever
+	last.reach(g.span.To, last.isNamedAt(g.span.To))
 	if lacked > 0 || g.fails {
 		g.solid = last.last
 	}

@@ -117,6 +117,29 @@ func TestWhicheverBacklogComesFirstFillsOnlyWhatWasNamed(t *testing.T) {
 	}
 }
 
+func TestAHoleInOneBacklogIsFilledByTheOther(t *testing.T) {
+	for phase := range int64(10) {
+		p := newTarget()
+		owner := heldUp(append(scrapes(0, 0, 220, 10), scrapes(0, 240, 400, 10)...), 190, 260)
+		p.play(append(owner, heldUp(scrapes(1, 20+phase, 400, 10), 190, 290)...))
+		checkWhole(t, p, phase, 10)
+	}
+}
+
+func TestATargetThatBothReplicasRemoveIsNotNamed(t *testing.T) {
+	removal := func(lane publish.Lane, t int64) []message {
+		return []message{punctual(lane, 0, t, stale), punctual(lane, 1, t, stale), punctual(lane, 2, t, stale)}
+	}
+	for phase := range int64(10) {
+		p := newTarget()
+		p.play(slices.Concat(scrapes(0, 0, 200, 10), removal(0, 200), scrapes(1, 20+phase, 200, 10), removal(1, 200+phase)))
+		for p.now < 240*second {
+			p.record(p.now+second, nil)
+		}
+		checkWhole(t, p, phase, 10)
+	}
+}
+
 func TestASeriesThatOnlyTheStandbyHasIsNamedFromItsSecondScrape(t *testing.T) {
 	ends := func(m message) bool { return m.column == 1 && m.T >= 200*second }
 	owner := append(slices.DeleteFunc(scrapes(0, 0, 400, 10), ends), punctual(0, 1, 200, stale))

@@ -20,7 +20,7 @@ type term struct {
 	lane        Lane
 	first, last int64
 	// until is how far the last scrape stands for the target, or batch.Forever if that is left to the owner's lane.
-	// Unless the tail is closed, the rest of it is named.
+	// Unless the tail is closed, the rest of it is named. It is last itself if that turn has just filled named time; see isBehind.
 	until int64
 	// closed says that the tail lacks nothing. The next term follows within a step or, if there is none, the seal is held.
 	closed bool
@@ -42,6 +42,17 @@ var (
 
 // isNamedAt reports whether the term itself has the whole target named at a time of its tail.
 func (m term) isNamedAt(t int64) bool { return !m.closed && t > m.until }
+
+// isBehind reports whether a term's last turn is of a backlog, so that no answer for the time after it has been clean.
+func (m term) isBehind() bool { return !m.closed && m.until == m.last }
+
+// reach makes a time a term's last turn.
+func (m *term) reach(t int64, wasNamed bool) {
+	m.last, m.until = t, batch.Forever
+	if wasNamed {
+		m.until, m.closed = t, false
+	}
+}
 
 // A turn is the time of some samples that a contender has sent, and that are neither published nor passed over yet.
 type turn struct {
@@ -158,6 +169,9 @@ func (t *target) link(place int) {
 	if isStep && t.intervalOf(prev.lane) == 0 { // Nobody knows yet how many turns lie between, and its lane may still bring those.
 		prev.closed = false
 		return
+	}
+	if prev.isBehind() { // A rival's backlog may have a turn in the second half of the interval.
+		prev.until += leastGap(interval) - 1
 	}
 	prev.closed = isStep && !next.failed
 	prev.until = min(prev.until, absence.ShortOf(prev.last, interval))

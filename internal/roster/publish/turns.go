@@ -339,7 +339,7 @@ func (r *round) give(o opening, c turn, short shortfall, besideUp int64) {
 		if r.solid >= m.last || c.t-m.last > widestGap(r.intervalOf(c.lane)) {
 			r.solid = max(r.solid, c.t-1)
 		}
-		m.last, m.until, m.closed = c.t, batch.Forever, m.closed && isLast
+		m.closed = m.closed && isLast
 		m.unproven = m.unproven && short > 0 && c.t < m.first+apart
 		terms[0] = noneBefore
 	} else {
@@ -348,6 +348,7 @@ func (r *round) give(o opening, c turn, short shortfall, besideUp int64) {
 		m.failed, m.beside, m.unproven = short >= failure || isCutOff, beside, short > 0 && (o.prev.lane != c.lane || o.prev.unproven)
 		r.solid = max(r.solid, c.t-1)
 	}
+	m.reach(c.t, isLast && short == 0 && o.prev.isNamedAt(c.t))
 	terms[1] = m
 	r.terms = slices.Replace(r.terms, o.from, o.to, slices.DeleteFunc(terms, func(m term) bool { return m == noneBefore || m == noneAfter })...)
 	place := r.placeOf(c.t)

@@ -210,7 +210,6 @@ func (v *Verdict) holes(t *target, i, standIn int32, after int64) (named Spans) 
 		holes = holes.WithAll(v.claims.of(c.lane).Cover(i))
 		grace = max(grace, c.interval+absence.Jitter(c.interval)+v.standingOf(c.lane, i).slack())
 	}
-	covered := holes
 	grace = cmp.Or(grace, guessedInterval) // Two healthy senders see a series begin or end up to that far apart.
 	first := max(t.placeOf(after-grace), 0)
 	if first > 0 {
@@ -231,8 +230,7 @@ func (v *Verdict) holes(t *target, i, standIn int32, after int64) (named Spans) 
 	}
 	for place := first; place < len(t.terms) && holes != nil; place++ { // Only a scrape that has succeeded shows a series to be gone.
 		if m := t.terms[place]; m.lane != nobody {
-			owner := v.claims.viewOf(v.Splice, t, m.lane)
-			reached := owner.reached
+			reached := v.claims.viewOf(v.Splice, t, m.lane).reached
 			life := v.claims.of(m.lane).Life(i)
 			if place > 0 && holes.Has(m.first) && !holes.Has(m.first-1) { // Nor does one of a lane that never had it.
 				reached = reached.Within(batch.Span{From: life.From, To: batch.Forever})
@@ -241,8 +239,7 @@ func (v *Verdict) holes(t *target, i, standIn int32, after int64) (named Spans) 
 				}
 			}
 			for _, hole := range holes.Within(v.judgedOf(t, place)).WithoutAll(reached) {
-				allLetGo := hole.To <= hole.From+grace && !covered.Has(hole.To+1) && !owner.present.Has(hole.To) // Each has removed the target at its own turn.
-				if hole.To > after && !allLetGo {
+				if hole.To > after && !v.isRemovedByAll(t, m.lane, hole) {
 					named = named.With(batch.Span{From: hole.From, To: min(hole.To, absence.Unbounded)})
 				}
 			}
@@ -256,4 +253,16 @@ func (v *Verdict) holes(t *target, i, standIn int32, after int64) (named Spans) 
 		}
 	}
 	return named
+}
+
+// isRemovedByAll reports whether a hole only lasts from the owner's removal of a target to the others', each at its own next turn.
+func (v *Verdict) isRemovedByAll(t *target, owner Lane, hole batch.Span) bool {
+	goesOn := func(c contender) bool {
+		view := v.claims.viewOf(v.Splice, t, c.lane)
+		if c.lane == owner {
+			return view.at(hole.From) >= silence || view.at(hole.From+1) != removal
+		}
+		return view.at(hole.To+1) != removal
+	}
+	return hole.To < hole.From+t.intervalOf(owner) && !slices.ContainsFunc(t.contenders, goesOn)
 }
