@@ -128,7 +128,7 @@ func (r *round) expectedBy(c *contender, turn int64) int64 {
 	switch due := turn + witness.Delay + TurnWait; {
 	case !from.Live || !witness.isAwaited():
 		return done
-	case due <= r.now() && from.Complete < turn: // Its lane still waits, as after a pause of the log, and has a timer.
+	case due <= r.now() && from.Complete < turn && turn <= c.newest+widestGap(c.interval): // Its lane still waits, as after a pause of the log, and has a timer.
 		return batch.Forever
 	default:
 		return due
