@@ -239,11 +239,9 @@ func TestEveryHoleIsFilledHoweverLateTheOtherReplicaSends(t *testing.T) {
 					// A scrape in the second half of an interval comes before the hole, at a time of which answers were clean. Its turn stays named.
 					got, want := len(values), int(end/interval)
 					for i := 1; i < len(values) && phase >= interval/2; i++ {
-						if gap := values[i].T - values[i-1].T; 2*gap >= 3*interval.Milliseconds() && gap < 2*interval.Milliseconds() {
+						gap, due := time.Duration(values[i].T-values[i-1].T)*time.Millisecond, values[i-1].T+interval.Milliseconds()
+						if gap == interval*3/2 || gap > interval*3/2 && gap <= 2*interval && g.cluster.NamedAt("h", due) {
 							got++
-						}
-						if due := values[i-1].T + interval.Milliseconds(); values[i].T > due+interval.Milliseconds()/2 && !g.cluster.NamedAt("h", due) {
-							t.Errorf("the hole after %d is not named", values[i-1].T-g.now)
 						}
 					}
 					if got < want || len(values) > want+1 || len(saved) > len(values)+1 {

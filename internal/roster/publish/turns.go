@@ -168,6 +168,7 @@ func (r *round) decide(c turn, forced bool) (due int64) {
 	}
 	short := r.shortfallOf(c)
 	if !own && (!r.isFree(o, c) || short >= r.ownersShortfall(o, c)) {
+		r.endPushed(c, short)
 		return done
 	}
 	if due := r.rivalsDue(o, c, short); due > r.now() && !forced {
@@ -186,6 +187,16 @@ func (r *round) decide(c turn, forced bool) (due int64) {
 		r.give(o, c, short, beside)
 	}
 	return done
+}
+
+// endPushed follows a turn that is passed over. If that is a removal, it still ends the series whose last value its sender has published
+// outside any turn, before it was known to scrape.
+func (r *round) endPushed(c turn, short shortfall) {
+	for n := 0; short == removal && n < len(r.target.columns); n++ {
+		if i := r.target.columns[n]; r.Splice.columns[i].tail == c.lane && r.term(r.placeOf(r.newest(i))).lane != c.lane {
+			r.push(push{t: c.t, arrived: c.arrived, column: i, lane: c.lane, ends: true})
+		}
+	}
 }
 
 // takeForDated is for a time that no up has come for, and that is off its sender's turns.

@@ -75,7 +75,7 @@ func (o *oracle) isGivenAlone(sender int, a world.Answer) bool {
 func (o *oracle) isEndedByTheTurnsSender(rival int, series world.Series, a world.Answer) bool {
 	return o.someSender(func(sender int) bool {
 		last, _ := lastTurn(o.turns[sender], a.At, world.Act.Succeeds)
-		hasTurn := o.isShown(sender, last.T) && a.At <= last.T+o.longest*3/2
+		hasTurn := (last.T > o.Horizon() || o.isShown(sender, last.T)) && a.At <= last.T+o.longest*3/2
 		if sender == rival || !last.Act.Lacks(series) || !hasTurn {
 			return false
 		}
