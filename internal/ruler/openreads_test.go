@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"vouch/internal/query/querytest"
-	"vouch/tools/testkit"
 )
 
 func TestAnArchiveRepeatsNoSentSampleOnceThoseHaveExpired(t *testing.T) {
@@ -16,7 +15,7 @@ func TestAnArchiveRepeatsNoSentSampleOnceThoseHaveExpired(t *testing.T) {
 	const expr, at = `count_over_time(r{depot="slow"}[6m])`, epoch + 10*archiveMinute
 	d.wantValues(expr, at, "archive", 2)
 	d.expire()
-	testkit.KnownIssue(t, "an-archive-keeps-sent-series-at-its-own-interval", differs(values(must(d.Ask(expr, querytest.At(at)))), 2))
+	d.wantValues(expr, at, "archive", 2)
 }
 
 // pagesAsIdle has a host finish a job every so many seconds, and be cut off just before the next.
@@ -46,6 +45,8 @@ func TestARuleOnRareEventsDoesNotPageForAHostThatIsCutOff(t *testing.T) {
 	}
 }
 
-func TestARuleOnEventsThatAreTenMinutesApartDoesNotPageForAHostThatIsCutOff(t *testing.T) {
-	testkit.KnownIssue(t, "rules-misread-a-gap", pagesAsIdle(t, 600))
+func TestARuleOnEventsThatAreTenMinutesApartPagesForAHostThatIsCutOff(t *testing.T) {
+	if pagesAsIdle(t, 600) == nil {
+		t.Error("it has not paged; take the limit out of docs/known-issues.md")
+	}
 }

@@ -222,3 +222,74 @@ func TestAnImportLeavesOutWhatIsBeyondTheRetentionAndNeedsTheWriteToken(t *testi
 	succeeds(t, c, append(command, filepath.Join(c.Credentials, "write")), "beyond the cluster's --retention", "Imported")
 	awaitValue(t, c, 0, 3, `count(queue{site="north",job="sorter"})`, "time", fmt.Sprint(time.Now().Add(-46*time.Hour).Unix()))
 }
+
+func TestAnImportThatAnArchiveCannotTakeInIsRefusedOrNamed(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--shards", "1")
+	from := time.Now().Add(-70 * time.Hour).Truncate(time.Hour)
+	blocks := oldBlocks(t, from)
+	bring := func(flags ...string) (string, error) {
+		return harness.Run(t, append([]string{harness.Vouch(), "import", blocks, "--server", c.Query[0], "--bookmark", filepath.Join(t.TempDir(), "bookmark")}, flags...)...)
+	}
+	want := func(expr string, texts ...string) (text string) {
+		t.Helper()
+		harness.Eventually(t, func() error {
+			reply, err := c.Ask(1, expr, "time", fmt.Sprint(from.Add(5*time.Minute).Unix()))
+			if err != nil {
+				return err
+			}
+			text = string(reply.JSON)
+			return lacks(text, texts...)
+		})
+		return text
+	}
+	if output, err := bring("--label", "site=north"); err != nil {
+		t.Fatal(err, output)
+	}
+	harness.Must(t, c.Server(0).PutRules(t.Context(), "sites.yml",
+		[]byte(`groups: [{name: g, interval: 5m, rules: [{record: hosts, expr: count by (site) (queue), labels: {vouch_retention: 400d}}]}]`)))
+	harness.Eventually(t, func() error {
+		if reply, err := c.Ask(0, "hosts", "time", fmt.Sprint(from.Add(5*time.Minute).Unix())); err != nil || reply.Certificate.Verifiable == nil {
+			return fmt.Errorf("the step is not archived (%v)", err)
+		}
+		return nil
+	})
+	until := fmt.Sprint(from.Add(10 * time.Minute).Unix())
+	_, err := harness.Do(t.Context(), "POST", c.Query[0]+"/api/v1/admin/tsdb/delete_series?"+url.Values{"match[]": {`queue{instance="old-0"}`}, "end": {until}}.Encode(), nil)
+	harness.Must(t, err)
+
+	again := []string{"--label", "site=north", "--label", "copy=2", "--until", until}
+	if output, err := bring(again...); err == nil || lacks(output, `"hosts"`, "have been deleted", "--allow-gaps") != nil {
+		t.Fatalf("an import into the site that has lost samples gives %v: %s", err, output)
+	}
+	want(`count(queue)`, `"2"]`)
+	if output, err := bring("--label", "site=south", "--until", until); err != nil {
+		t.Fatal(err, output)
+	}
+	const missed = `"id":"history that came after it was archived"`
+	if reply := want(`sum(hosts)`, `"6"]`); strings.Contains(reply, missed) {
+		t.Errorf("another site's import is named: %s", reply)
+	}
+	if output, err := bring(append(again, "--allow-gaps")...); err != nil {
+		t.Fatal(err, output)
+	}
+	want(`count(queue)`, `"8"]`)
+	want(`sum(hosts)`, `"6"]`, missed)
+}
+
+func TestAnImportOfAPairsOtherReplicaIsRefusedWhereItWouldCountTwice(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--shards", "1", "--nodes", "1")
+	from := time.Now().Add(-30 * time.Hour)
+	first, second := oldBlocks(t, from), oldBlocks(t, from.Add(5*time.Hour+11*time.Second))
+	command := func(dir string, flags ...string) []string {
+		return append([]string{"import", dir, "--bookmark", filepath.Join(t.TempDir(), "bookmark")}, flags...)
+	}
+	succeeds(t, c, command(first), "Imported")
+	succeeds(t, c, command(first), "Imported")
+	fails(t, c, command(second), "nothing is imported", "would count")
+	succeeds(t, c, command(second, "--from", fmt.Sprint(from.Add(6*time.Hour).Unix())), "Imported")
+	succeeds(t, c, command(second, "--label", "site=south"), "Imported")
+	reply, err := c.Ask(0, `count_over_time(queue{instance="old-0",site=""}[2h])`, "time", fmt.Sprint(from.Add(7*time.Hour+20*time.Second).Unix()))
+	harness.Must(t, errors.Join(err, lacks(string(reply.JSON), `"240"]`)))
+}
