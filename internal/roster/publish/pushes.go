@@ -96,8 +96,9 @@ func (s *Splice) settleDoubted(t *target, e push, all *claims) (over bool) {
 		until := owner.Lacks(e.column).Within(batch.Span{From: e.t - 1, To: batch.Forever})[0].To
 		if own.Lacking || until >= absence.Unbounded {
 			return expired
+		} else if e.t = until + 1; owner.Lives(e.column).Has(e.t) {
+			return true
 		}
-		e.t = until + 1
 	case s.columns[e.column].role == exposed && s.mayGoOn(t, e.lane, e.column, e.t): // It ends only by a scrape that has succeeded.
 		view := all.viewOf(s, t, e.lane)
 		if view.at(e.t) == removal {

@@ -90,7 +90,7 @@ func (r *round) unannouncedDue(c turn) int64 {
 
 // rivalsDue is until when a bad scrape waits for another contender, which has a better one for the same turn or is about to.
 func (r *round) rivalsDue(o opening, c turn, short shortfall) (due int64) {
-	if short == 0 {
+	if short == 0 || short == removal && o.next.lane == c.lane { // Its series would linger into that term meanwhile.
 		return done
 	}
 	due = done
