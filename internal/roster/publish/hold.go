@@ -71,7 +71,10 @@ func (r *round) holdVacancy(m term) {
 // openTurn returns the time just before the first turn that may follow a term, and until when that is waited for.
 func (r *round) openTurn(m term, owner *contender) (until, due int64) {
 	interval := r.intervalOf(m.lane)
-	hasRival := func(c contender) bool { return c.lane != m.lane && r.hasTarget(&c) }
+	hasRival := func(c contender) bool {
+		_, waits := r.firstWaiting(c.lane, batch.Span{From: m.last, To: batch.Forever})
+		return c.lane != m.lane && (waits || r.hasTarget(&c))
+	}
 	if interval == 0 || !slices.ContainsFunc(r.contenders, hasRival) && owner.newest <= m.last {
 		return batch.Forever, done
 	}

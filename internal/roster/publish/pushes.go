@@ -235,7 +235,11 @@ func (r *pushReader) isOfOtherView(p push, interval int64) bool {
 	return t != nil && slices.ContainsFunc(t.contenders, func(rival contender) bool {
 		claim := r.claims.of(rival.lane)
 		has := func(i int32) bool { return claim.Cover(i).Has(p.t) && claim.Cover(i).Has(p.t+interval) }
-		return rival.lane != p.lane && claim.Lives(p.column).Within(around(p.t, interval)) == nil && slices.ContainsFunc(t.ups, has)
+		reach := interval
+		if t.term(t.placeOf(p.t)).lane == rival.lane {
+			reach = 0
+		}
+		return rival.lane != p.lane && claim.Lives(p.column).Within(around(p.t, reach)) == nil && slices.ContainsFunc(t.ups, has)
 	})
 }
 
