@@ -244,6 +244,9 @@ func TestEveryHoleIsFilledHoweverLateTheOtherReplicaSends(t *testing.T) {
 							got++
 						}
 					}
+					if lacks[0] == 0 && phase > interval/2 { // Its last scrape before the other's first stands for that turn too.
+						want--
+					}
 					if got < want || len(values) > want+1 || len(saved) > len(values)+1 {
 						t.Errorf("%d values and %d markers are saved for %d scrapes", len(values), len(saved)-len(values), want)
 					}
