@@ -53,6 +53,7 @@
 - [A template that doubled a text, or YAML's aliases, exhausted a server's memory](alerts/a-doubled-text-and-aliases-swelled.md)
 - [`vouch drop` overlooked alerts on series that are yet to come](alerts/a-drop-overlooked-series-to-come.md)
 - [A gateway that came and went kept a dead host from paging](alerts/a-flapping-gateway-mutes-a-dead-host.md)
+- [A formatted PrometheusRule was refused, and the rules' filters were ignored](alerts/a-formatted-rule-object-was-refused.md)
 - [After a short gap in all hosts, too high a load was held back for a whole window](alerts/a-gap-held-back-a-load-for-a-window.md)
 - [A sum of gauges against a multiple of the live hosts paged for a dead one](alerts/a-gauge-per-live-host-paged-for-a-dead-one.md)
 - [A page that was held back waited a second `for`](alerts/a-held-page-waited-a-second-for.md)
@@ -157,6 +158,7 @@
 - [A rule that waited over 15 minutes for its producers fired and was never sent](alerts/late-rule-never-pages.md)
 - [An alert on the load per live host fired, and stayed, while a target's scrapes failed](alerts/load-per-live-host-stuck-while-scrapes-failed.md)
 - [Time that one shard has lost held back the alerts of hosts in the others](alerts/lost-time-holds-the-alerts-of-other-shards.md)
+- [Many alerting rules on many recording rules fill memory](alerts/many-alerts-on-many-rules-fill-memory.md)
 - [Two wrong clocks of five set the time after a reboot, and so muted every page](alerts/minority-of-clocks-set-the-time.md)
 - [Deleting a rule resolved an alert that another rule still fired](alerts/moving-a-rule-resolved-its-alert.md)
 - [The finished move paged for a host without a name](alerts/moving-pages-for-a-nameless-host.md)
@@ -467,6 +469,7 @@
 - [Scrapes of one replica got a 2xx, though the cluster had them from neither](ingest/pair-drops-scrapes.md)
 - [Many replicas, resources or attributes in one push cost by their square](ingest/pushes-that-cost-by-the-square.md)
 - [When a shard lost its majority, pushes for the others could wait long enough to be named](ingest/pushes-wait-when-another-shard-is-lost.md)
+- [Replies to remote write 2.0 and OTLP miscounted](ingest/replies-miscounted.md)
 - [A collector whose servers were of two clusters sent to either](ingest/seeds-of-two-clusters.md)
 - [Signing off left no stale markers, so a clean sum counted hosts twice](ingest/signing-off-left-no-stale-markers.md)
 - [Two sources could become one series](ingest/two-sources-become-one.md)
