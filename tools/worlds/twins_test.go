@@ -49,9 +49,7 @@ func TestALateReplicaIsWaitedForUntilAllItsQueuesAreBack(t *testing.T) {
 }
 
 func TestASeriesThatOneSenderEndsIsNamedWhileTheOtherBeginsItAnew(t *testing.T) {
-	for _, name := range []string{"replica:eo,lag=45 collector:ef,phase=7 wide=3 spread=5 count=1", "replica:oe,uplag=25 replica:ol,phase=3,every=30 wide=3 spread=5"} {
-		failsOnlyAs(t, "a-late-sender-of-an-ended-series", check.Absent, name)
-	}
+	wantRight(t, "replica:eo,lag=45 collector:ef,phase=7 wide=3 spread=5 count=1", "replica:oe,uplag=25 replica:ol,phase=3,every=30 wide=3 spread=5")
 }
 
 func TestAFailureBeforeARemovalIsNamedThoughBothComeInOneBacklog(t *testing.T) {
@@ -73,13 +71,12 @@ func TestAFailingPushgatewayThatAPairHasRemovedIsNamedNoMore(t *testing.T) {
 }
 
 func TestAHostIsNotNamedForAReplicaThatIsFarBehind(t *testing.T) {
-	const entry = "a-far-late-replica-names-its-host"
-	failsOnlyAs(t, entry, check.NamedWhole, "replica:fr,lag=1000 replica:oo,phase=3")
-	if _, _, failures := judge(t, "replica:do,lag=2000 replica:oo,phase=3,lag=1100"); failures != nil {
-		t.Error(failures)
-	}
-	failsOnlyAs(t, entry, check.NamedGone, "replica:rr,lag=1000 replica:er,phase=7")
-	failsOnlyAs(t, entry, check.NamedWhole, "collector:of,lag=25 replica:oo,phase=7 delete=85 upto=200 counter=1")
+	enumerate(t, []string{
+		"replica:fr,lag=1000 replica:oo,phase=3",
+		"replica:do,lag=2000 replica:oo,phase=3,lag=1100",
+		"collector:of,lag=25 replica:oo,phase=7 delete=85 upto=200 counter=1",
+	})
+	failsOnlyAs(t, "a-far-late-replica-names-its-host", check.NamedGone, "replica:rr,lag=1000 replica:er,phase=7")
 }
 
 func TestAnswersWaitForAReplicaWhoseUpIsFarAheadOfItsSeries(t *testing.T) {

@@ -94,7 +94,16 @@ func sampleOf(names []string, size int) []string {
 	return names[:min(cmp.Or(size, len(names)), len(names))]
 }
 
+// judge leaves out the failures of [knownWorlds], unless worlds were asked for by a flag.
 func judge(t *testing.T, name string) (world.World, *world.Record, []check.Failure) {
+	w, record, failures := judgeStrictly(t, name)
+	if *chosen == "" && *oneWorld == "" {
+		failures = slices.DeleteFunc(failures, func(f check.Failure) bool { return isKnown(name, f) })
+	}
+	return w, record, failures
+}
+
+func judgeStrictly(t *testing.T, name string) (world.World, *world.Record, []check.Failure) {
 	w, err := world.Parse(name)
 	if err != nil {
 		t.Fatal(err)
