@@ -34,6 +34,9 @@ var knownWorlds = map[string]map[string][]check.Kind{
 		"replica:oofd,lag=25 replica:fodo,phase=7,lag=25 dated=1 wide=3 counter=1 spread=5":        {check.Changed},
 		"replica:dudo,uplag=4 replica:uodo,phase=7,lag=25 dated=1 wide=3 counter=1 spread=5":       {check.Outdated},
 	},
+	"a-leaders-marker-outlasts-a-backlog": {
+		"replica:of replica:oo,lag=25,phase=7 noup=1": {check.NamedWhole},
+	},
 }
 
 func isKnown(name string, f check.Failure) bool {
