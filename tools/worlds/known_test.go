@@ -15,7 +15,6 @@ var knownWorlds = map[string]map[string][]check.Kind{
 	"two-senders-in-several-troubles": {
 		"collector:lo,lag=25 collector:lg,phase=3,joins=1":                                         {check.Absent},
 		"collector:oo,lag=25 collector:ff,phase=3,joins=1":                                         {check.Unfilled, check.NamedWhole},
-		"collector:of,lag=25 replica:oo,phase=7 delete=85 upto=200 counter=1":                      {check.Changed},
 		"collector:rf,lag=25 replica:ll,phase=7 delete=85 upto=200 restart=7":                      {check.Changed, check.Surplus},
 		"import:ffo,phase=5 replica:ffo,phase=3,joins=1 replica:doo,phase=7,joins=1":               {check.Unfilled},
 		"import:flr,lag=30 replica:rfo,phase=7":                                                    {check.Surplus},
@@ -24,7 +23,6 @@ var knownWorlds = map[string]map[string][]check.Kind{
 		"replica:dl pusher:ro,phase=3 tail=400":                                                    {check.SlowTakeover},
 		"replica:ooo,lag=25 replica:ddl,phase=3":                                                   {check.SlowTakeover},
 		"replica:oe,uplag=25 replica:ol,phase=3,every=30 wide=3 spread=5":                          {check.Absent},
-		"replica:or,lag=25 replica:le,phase=7 delete=85 upto=200 restart=7":                        {check.Changed},
 		"replica:po replica:el,phase=7 wide=3 spread=5 counter=1 reset=75 restart=3":               {check.Absent},
 		"replica:ro,lag=25 replica:rl,phase=7 planned=1":                                           {check.Changed},
 		"replica:dpfddd,stall=25 replica:oooooo,phase=7,lag=25 wide=2 pause=3 cycle=15":            {check.NamedWhole},

@@ -56,6 +56,11 @@ func (s *Splice) divideAll() {
 			n = -1
 			continue
 		}
+		if one, two, found := s.crossed(t); found && s.addDividers(t.member, s.source.Labels(one), s.source.Labels(two)) {
+			s.divide(t.member)
+			n = -1
+			continue
+		}
 		for k := 0; len(t.ups) > 1 && k < len(t.contenders); k++ {
 			c := t.contenders[k]
 			place := slices.IndexFunc(t.ups, func(up int32) bool { return s.hasUp(&c) && s.areSideBySide(c.lane, c.witness, up) })
@@ -66,6 +71,20 @@ func (s *Splice) divideAll() {
 			}
 		}
 	}
+}
+
+// crossed returns two series without an up, of which each of two senders goes on with one and is silent on the other.
+// Those are of two pairs whose replicas have the same names.
+func (s *Splice) crossed(t *target) (one, two int32, found bool) {
+	if len(t.ups) > 0 || len(t.contenders) != 2 {
+		return 0, 0, false
+	}
+	a, b := &t.contenders[0], &t.contenders[1]
+	goesOnAlone := func(c, rival *contender) bool {
+		own, theirs := s.witnessOf(c), s.standingOf(rival.lane, c.witness)
+		return own.isAwaited() && theirs.Lacking && !theirs.Marker && theirs.Last < rival.newest
+	}
+	return a.witness, b.witness, goesOnAlone(a, b) && goesOnAlone(b, a)
 }
 
 // areSideBySide reports whether an up has had two scrapes in a row around one of another. One under its old labels stops before that under its new ones begins.

@@ -222,7 +222,8 @@ func (s *Splice) keyOf(member uint64, i int32) uint64 {
 		return member
 	} else if s.dividers[member][0] == model.MetricNameLabel {
 		s.rejoins = s.rejoins || roleOf(s.source.Metric(i)) == up // It has one after all.
-		return member + xxhash.Sum64String(stem(s.source.Metric(i)))
+		others, _ := s.source.Labels(i).HashForLabels(nil, s.dividers[member][1:]...)
+		return member + others + xxhash.Sum64String(stem(s.source.Metric(i)))
 	}
 	hash, _ := s.source.Labels(i).HashForLabels(nil, s.dividers[member]...)
 	return member + hash

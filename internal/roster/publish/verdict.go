@@ -108,6 +108,9 @@ func (v *Verdict) unspoken(t *target, owner Lane, i int32, parts Spans) Spans {
 		unscraped := parts
 		for _, up := range t.ups {
 			unscraped = unscraped.WithoutAll(claim.Lives(up))
+			for _, away := range claim.Away[i] { // It has ended the series by a scrape, though that left it none.
+				unspoken = unspoken.WithoutAll(claim.Cover(up).Within(away))
+			}
 		}
 		unspoken = unspoken.WithAll(unscraped)
 	}

@@ -56,7 +56,7 @@ func (o *oracle) changesIn(r *world.Record) map[change]string {
 			continue
 		}
 		for _, s := range r.Published {
-			if s.Series.Exposed() && s.T <= read.Watermark && !slices.Contains(read.Samples, s) {
+			if s.Series.Exposed() && s.T <= read.Watermark && !slices.Contains(read.Samples, s) && !o.isDeleted(s.Series, s.T, o.End()) {
 				note(change{series: s.Series, value: s.V}, "at %d the watermark was %d, and %v came later", read.Now, read.Watermark, s)
 			}
 		}
