@@ -92,13 +92,16 @@ func (o *oracle) isEndedByTheTurnsSender(rival int, series world.Series, a world
 	})
 }
 
-// isRemovedByBoth reports whether another sender has removed the target at its last turn, and a rival does so at its next.
+// isRemovedByBoth reports whether the sender that has the turn has removed the target, and a rival does so at its next.
 func (o *oracle) isRemovedByBoth(rival, at int) bool {
 	next := slices.IndexFunc(o.turns[rival], func(turn world.Turn) bool { return turn.T > at })
 	return next >= 0 && o.turns[rival][next].Act == world.Removed && o.someSender(func(sender int) bool {
 		last, _ := lastTurn(o.turns[sender], at, func(world.Act) bool { return true })
 		before, _ := lastTurn(o.turns[sender], last.T-1, func(world.Act) bool { return true })
-		return sender != rival && last.Act == world.Removed && before.Act.Scrapes()
+		rivalHasTurn := slices.ContainsFunc(o.turns[rival], func(turn world.Turn) bool {
+			return before.T < turn.T && turn.T <= at && turn.Act.Scrapes() && o.isShown(rival, turn.T)
+		})
+		return sender != rival && last.Act == world.Removed && before.Act.Scrapes() && !rivalHasTurn
 	})
 }
 
