@@ -82,7 +82,7 @@ func (s *Splice) crossed(t *target) (one, two int32, found bool) {
 	a, b := &t.contenders[0], &t.contenders[1]
 	goesOnAlone := func(c, rival *contender) bool {
 		own, theirs := s.witnessOf(c), s.standingOf(rival.lane, c.witness)
-		return own.isAwaited() && theirs.Lacking && !theirs.Marker && theirs.Last < rival.newest
+		return own.isAwaited() && theirs.Lacking && !theirs.Marker && theirs.Last+widestGap(rival.interval) < rival.newest // A late piece is less behind.
 	}
 	return a.witness, b.witness, goesOnAlone(a, b) && goesOnAlone(b, a)
 }
