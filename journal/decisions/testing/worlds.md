@@ -100,7 +100,7 @@ It has no OTLP, native histograms, samples that the target dates, limits, deleti
 
 ## One sender a turn
 
-The oracle got four checks for several senders, and ten families for what the first ones lacked: plain days at 15 s and 60 s, cuts, two jobs on a host, series without an `up`, dated series, pauses of the log and checkpoints.
+The oracle got four checks for several senders, and families for what the first ones lacked: plain days at 15 s and 60 s, cuts, two jobs on a host, series without an `up`, dated series, pauses of the log and checkpoints.
 
 | check | what it demands | what it excuses |
 | --- | --- | --- |
@@ -129,6 +129,10 @@ These are the same 23,434 worlds under the same oracle (`-family all -several -s
 
 So the aim, that all pass, was missed. The rule before passes 186 of the 222, which are [a known issue](../../bugs/open/two-senders-in-several-troubles.md).
 All 1,104 worlds of calm, rolling restarts, crashes, failed scrapes, restarts of the target and cuts pass, and name nobody. Of 300 random pairs in `tools/pairs`, 15 changed a clean answer before; of 300 others, none does now.
+
+Three older tests now accept a named turn where they had a clean one, which is the price of never changing an answer.
+A standby's scrape in the second half of an interval does not fill the hole after it (`TestEveryHoleIsFilledHoweverLateTheOtherReplicaSends`).
+A series that only the standby has is named, and not shown (`TestSeriesThatTheLeaderLacksAreNotLost`). Two pairs with the same names and no `up` lose one turn as they are told apart (`TestTwoPairsWithTheSameNamesAreNotWithheld`).
 
 Wrong guesses:
 
