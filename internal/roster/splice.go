@@ -314,10 +314,8 @@ func (r *Roster) decide(p *Producer, turns bool) {
 	var markers []Sample
 	for s := range p.lanes {
 		for _, e := range s.TakeEndings() {
-			if e.Hearsay && p.splice != nil && p.splice.HasRival(s.number, e.Column) {
-				continue // That sender ends it once it has the turn.
-			} else if p.splice != nil {
-				p.splice.End(s.number, e.Column, e.T)
+			if p.splice != nil {
+				p.splice.End(s.number, e.Column, e.T, e.Hearsay)
 			} else {
 				markers = append(markers, Sample{Series: e.Column, Sample: publish.Sample{T: e.T, F: math.Float64frombits(value.StaleNaN)}})
 			}

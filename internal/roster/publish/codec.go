@@ -69,7 +69,7 @@ func (s *Splice) Encode(e *encoding.Encbuf) {
 			e.PutUvarint32(uint32(p.column))
 			e.PutByte(byte(p.lane))
 			putTimes(e, p.t, p.arrived)
-			putFlags(e, p.ends, p.fills)
+			putFlags(e, p.ends, p.fills, p.hearsay)
 		}
 	}
 }
@@ -97,7 +97,7 @@ func Decode(d *codec.Decoder, source Source, columns int, rivals *Rivals) *Splic
 		for range d.Count() {
 			p := push{column: int32(d.Uvarint32()), lane: readLane(d)}
 			readTimes(d, &p.t, &p.arrived)
-			readFlags(d, &p.ends, &p.fills)
+			readFlags(d, &p.ends, &p.fills, &p.hearsay)
 			if d.Require(uint(p.column) < uint(columns)) {
 				*list = append(*list, p)
 			}

@@ -51,6 +51,23 @@ func (r *round) holdSeal() {
 	r.setTail(until, holds)
 }
 
+// holdForPieces waits for the rest of a former owner's scrapes, until its lane has them or names them. Nothing else waits for a standby.
+func (r *round) holdForPieces() {
+	for place := len(r.terms) - 2; place >= 0 && r.terms[place].last > r.now()-longestTurn; place-- {
+		m := r.terms[place]
+		if r.contender(m.lane) == nil {
+			continue
+		} else if from := r.source.Sender(m.lane); !from.Live || from.Complete >= m.last {
+			continue
+		}
+		for _, k := range r.viewOf(m.lane).kinds {
+			if k.complete < m.last && k.cover.Has(m.last) {
+				r.hold = min(r.hold, k.complete)
+			}
+		}
+	}
+}
+
 func (r *round) setTail(until int64, closed bool) {
 	m := &r.terms[len(r.terms)-1]
 	r.changed = r.changed || closed != m.closed || !closed && until != m.until
@@ -120,9 +137,14 @@ func (s *Splice) Hold() (hold, lateHold int64) {
 	return hold, lateHold
 }
 
+// isDelayed reports whether all that a target's owner sends of it is delayed.
 func (s *Splice) isDelayed(t *target) bool {
 	owner := t.contender(t.lastTerm().lane)
-	return owner != nil && s.witnessOf(owner).Delayed
+	isPrompt := func(i int32) bool {
+		standing := s.standingOf(owner.lane, i)
+		return standing.goesOn() && !standing.Delayed
+	}
+	return owner != nil && s.witnessOf(owner).Delayed && !slices.ContainsFunc(t.columns, isPrompt)
 }
 
 // Sealed follows each move of those two seals.
@@ -137,11 +159,13 @@ func (s *Splice) Sealed(seal, lateSeal int64) {
 	}
 }
 
-// StandsBy reports whether a lane scrapes, and each of its targets has another owner.
+// StandsBy reports whether a lane scrapes, each of its targets has another owner, and it has sent all of the turns that it has had.
 func (s *Splice) StandsBy(lane Lane) bool {
+	complete := s.source.Sender(lane).Complete
+	isUnfinished := func(m term) bool { return m.lane == lane && m.last > complete }
 	return s.scrapers.has(lane) && !slices.ContainsFunc(s.targets, func(t *target) bool {
 		owner := t.lastTerm().lane
-		return (owner == lane || owner == nobody) && s.hasTarget(t.contender(lane))
+		return (owner == lane || owner == nobody || slices.ContainsFunc(t.terms, isUnfinished)) && s.hasTarget(t.contender(lane))
 	})
 }
 

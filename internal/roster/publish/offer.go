@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -155,6 +156,7 @@ type Offering struct {
 	unstored  int64   // the newest of its samples that have gone straight
 	carriesOn *target // see OfferSteady
 	straight  bool    // likewise
+	appends   bool    // likewise: the caller can only add after a series' newest sample
 }
 
 // Offering comes before the lane's Standing shows any of the batch.
@@ -211,15 +213,24 @@ func (o *Offering) Offer(i int32, sample Sample) (straight bool) {
 func (o *Offering) learnDating(c *contender, at int64) {
 	column := &o.columns[o.column]
 	column.dated = o.standing.Dated
+	if !column.dated && o.source.Standing(o.lane, o.column).Dated && (!o.hasUp(c) || o.lacksUp(c, o.standing.Last)) {
+		column.dated, o.standing.Dated = true, true
+	}
 	if at == c.phase && !column.dated || column.role != exposed || o.standing.Last == batch.Never || c.interval == 0 || !o.hasUp(c) {
 		return
 	}
 	upLast, isOnlyUp := o.witnessOf(c).Last, len(o.targetOf(o.column).ups) == 1
 	isOff := func(t int64) bool { return t != upLast && c.isOffTurn(t) }
-	if off := isOff(at); off == isOff(o.standing.Last) && off != column.dated && (off && isOnlyUp || !off && o.standing.Last == upLast && at > upLast) {
+	if off := isOff(at); off == isOff(o.standing.Last) && off != column.dated && (off && isOnlyUp && o.lacksUp(c, o.standing.Last) || !off && o.standing.Last == upLast && at > upLast) {
 		column.dated = off
 		o.standing = o.standingOf(o.lane, o.column)
 	}
+}
+
+// lacksUp reports whether a contender has no up for a time, though that is not far behind. A sender that was held up scrapes out of turn.
+func (o *Offering) lacksUp(c *contender, t int64) bool {
+	upLast := o.witnessOf(c).Last
+	return t != upLast && t < upLast+cmp.Or(c.interval, guessedInterval)/2 && len(o.Sent(o.lane, c.witness, around(t, 0))) == 0
 }
 
 // isUncontested reports whether the lane is a target's only contender, and no other is about to be one.
@@ -235,6 +246,8 @@ func (o *Offering) takes(at int64) bool {
 		o.assign(o.lane, o.column, at, batch.Forever)
 		o.unstored = at
 		return true
+	case o.appends:
+		return false
 	case o.owners == nil:
 		o.owners = new(o.Owners(o.column))
 	}
@@ -260,6 +273,7 @@ func (o *Offering) OfferSteady(i int32, at int64) (straight bool) {
 		return o.straight
 	}
 	pushes := len(o.pushes)
+	o.appends = true
 	o.straight = o.Offer(i, Sample{T: at, F: 1})
 	o.carriesOn = nil
 	if t = o.targetOf(i); t != nil && len(o.pushes) == pushes && o.scrapers.has(o.lane) && !o.standing.Dated && o.hasUp(t.contender(o.lane)) {
@@ -271,7 +285,11 @@ func (o *Offering) OfferSteady(i int32, at int64) (straight bool) {
 }
 
 // End says that a lane has not had a series since a time, though it has sent no stale marker. If that time is the lane's, one is published.
-func (s *Splice) End(lane Lane, i int32, t int64) {
-	s.endings = append(s.endings, push{t: t, arrived: s.now(), column: i, lane: lane, ends: true})
+// hearsay means that only another sender has shown that.
+func (s *Splice) End(lane Lane, i int32, t int64, hearsay bool) {
+	if own := s.standingOf(lane, i); hearsay && own.Interval != 0 { // That may be the other's failure, and this lane's last value stands for an interval.
+		t = max(t, absence.ShortOf(own.Last, own.Interval)+1)
+	}
+	s.endings = append(s.endings, push{t: t, arrived: s.now(), column: i, lane: lane, ends: true, hearsay: hearsay})
 	s.due = batch.Never
 }

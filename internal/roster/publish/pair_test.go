@@ -126,6 +126,18 @@ func TestAHoleInOneBacklogIsFilledByTheOther(t *testing.T) {
 	}
 }
 
+func TestAFormerOwnersTornScrapeIsWaitedForOrNamed(t *testing.T) {
+	for phase := range int64(10) {
+		p := newTarget()
+		owner := scrapes(0, 0, 210, 10)
+		owner[len(owner)-3].arrives = 300 * second
+		standby := slices.Concat(scrapes(1, 20+phase, 195, 10), scrapes(1, 210+phase%5, 400, 10))
+		if p.play(append(owner, standby...)); p.changes > 0 {
+			t.Errorf("%d s apart: %d clean answers change", phase, p.changes)
+		}
+	}
+}
+
 func TestATargetThatBothReplicasRemoveIsNotNamed(t *testing.T) {
 	removal := func(lane publish.Lane, t int64) []message {
 		return []message{punctual(lane, 0, t, stale), punctual(lane, 1, t, stale), punctual(lane, 2, t, stale)}

@@ -40,16 +40,17 @@ type message struct {
 
 // A producer is a roster with one host, whose senders are replicas. Only real lanes can say what is whole, late or failing.
 type producer struct {
-	names   []labels.Labels
-	kind    model.MetricType
-	restart bool // from a checkpoint, before each batch
+	names       []labels.Labels
+	kind        model.MetricType
+	restart     bool // from a checkpoint, before each batch
+	afterRecord func()
 
 	roster   *roster.Roster
 	mirror   *rosterview.Mirror
 	position uint64
 	now      int64
 	stored   map[labels.Labels][]publish.Sample
-	sent     [2][4][]publish.Sample // by lane and column
+	sent     [2][32][]publish.Sample // by lane and column
 	reads    int
 	changes  int // the values that were published for a time of which an answer had been clean
 }
@@ -88,7 +89,7 @@ func insert(samples []publish.Sample, s publish.Sample) []publish.Sample {
 func (p *producer) Put(_ storage.SeriesRef, l labels.Labels, s *roster.Sample) (storage.SeriesRef, error) {
 	sample := s.Sample
 	sample.T -= start
-	if i := slices.Index(p.names, l); i >= 0 && !sample.IsMarker() && p.isClean(int32(i), sample.T) {
+	if i := slices.Index(p.names, l); i >= 0 && !sample.IsMarker() && len(p.stored[l]) > 1 && p.isClean(int32(i), sample.T) {
 		p.changes++
 	}
 	p.stored[l] = insert(p.stored[l], sample)
@@ -159,6 +160,9 @@ func (p *producer) record(now int64, messages []message) {
 	for _, d := range deltas {
 		must(p.mirror.Apply(d))
 	}
+	if p.afterRecord != nil {
+		p.afterRecord()
+	}
 }
 
 func (p *producer) admit(messages []message) {
@@ -207,10 +211,19 @@ func (p *producer) named() (spans publish.Spans) {
 	return spans
 }
 
-// isClean reports whether a series has had answers for a time that name nobody.
+// isClean reports whether an answer about a series at a time names nobody.
 func (p *producer) isClean(i int32, t int64) bool {
-	hosts := p.mirror.Roster().Members(nil)
-	return len(p.published(i)) > 1 && p.mirror.Roster().IsLive(hosts[0].ID) && t <= min(hosts[0].Seal-start, p.now-1) && !p.named().Has(t)
+	for _, host := range p.mirror.Roster().Members(nil) {
+		names := func(a *absence.Absence) bool {
+			hasSeries := false
+			for column := range a.Series.All {
+				hasSeries = hasSeries || labels.Equal(host.Catalog.Names().At(int(column)), p.names[i])
+			}
+			return hasSeries && a.From < start+t && start+t <= a.To
+		}
+		return p.mirror.Roster().IsLive(host.ID) && t <= min(host.Seal-start, p.now-1) && !slices.ContainsFunc(host.Catalog.Absences(), names)
+	}
+	return false
 }
 
 // faults checks what must hold in any world.

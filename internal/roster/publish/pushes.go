@@ -27,6 +27,7 @@ type push struct {
 	column     int32
 	lane       Lane
 	ends       bool // it is no sample, but an ending without a stale marker
+	hearsay    bool // that ending rests on another sender's marker
 	fills      bool // it is published if there is room, whoever has its turn
 }
 
@@ -70,6 +71,12 @@ func (s *Splice) SettleEndings() {
 		m := t.term(place)
 		_, waits := t.firstWaiting(e.lane, batch.Span{From: m.last, To: e.t})
 		isOwn := m.lane == e.lane && (e.t <= m.last || !m.closed || place == len(t.terms)-1) && !waits
+		if e.hearsay && e.t > m.last { // That sender may yet get the time, and then ends it.
+			isOwn = t.term(place+1).lane == e.lane
+			if isOwn {
+				e.t = t.term(place + 1).first
+			}
+		}
 		if isOwn || m.lane == nobody && e.t <= m.last {
 			s.push(e)
 			return true
@@ -107,10 +114,11 @@ func (s *Splice) settleDoubted(t *target, e push, all *claims) (over bool) {
 			break
 		}
 		reached := view.reached.Within(batch.Span{From: e.t - 1, To: t.spanOf(t.placeOf(e.t)).To})
-		if reached == nil || reached[0].From > t.contender(e.lane).newest {
+		if reached == nil || reached[0].From >= t.term(t.placeOf(e.t)).last || owner.Lacks(e.column).Has(reached[0].From+1) {
 			return expired
+		} else if e.t = reached[0].From + 1; owner.Lives(e.column).Has(e.t) {
+			return true
 		}
-		e.t = max(e.t, reached[0].From)
 	}
 	s.push(e)
 	return true

@@ -134,7 +134,9 @@ func (s *Splice) name(lane Lane) string { return s.source.Sender(lane).Name }
 
 func (s *Splice) standingOf(lane Lane, i int32) Standing {
 	standing := s.source.Standing(lane, i)
-	standing.Dated = standing.Dated || i >= 0 && s.columns[i].dated
+	if i >= 0 { // A lane goes by one sample, and may be wrong. Within a target that would cost turns; see learnDating.
+		standing.Dated = s.columns[i].dated || standing.Dated && s.columns[i].target == 0
+	}
 	return standing
 }
 

@@ -46,6 +46,7 @@ func (s *Splice) Settle(news bool) {
 		r.decideAll()
 		r.flush()
 		r.holdSeal()
+		r.holdForPieces()
 	}
 	if news || s.changed {
 		s.settleDoubts()
