@@ -197,7 +197,9 @@ func (in *intake) passToLane() {
 	if p.Shared && in.sender.Sender.Kind == evidence.Anonymous {
 		learner.Samples = in.samples
 		learner.FindStrays()
-		if learner.BeginsToScrape() {
+		if begins := learner.BeginsToScrape(); begins && p.former != nil {
+			r.nameUnpublished(p, p.former.Doubles(in.sender.number))
+		} else if begins {
 			p.splice.NameDoubles(in.sender.number)
 		}
 	}

@@ -33,7 +33,7 @@ func (r *Roster) releaseDeparted(p *Producer) {
 
 // dropSplice follows a conclusion. It leaves the splice unless one lane is left, which has had the last word on every series.
 func (p *Producer) dropSplice() {
-	if p.splice == nil || len(p.Lanes) != 1 || p.postponed != nil || len(p.unshownGaps) > 0 {
+	if p.splice == nil || p.former != nil || len(p.Lanes) != 1 || p.postponed != nil || len(p.unshownGaps) > 0 {
 		return
 	}
 	only := p.senderOf(p.Lanes[0].Sender)
@@ -55,7 +55,10 @@ func (p *Producer) dropSplice() {
 
 // startSplice comes before a producer with one lane gets another.
 func (r *Roster) startSplice(p *Producer) {
-	if p.past == nil {
+	if r.inTail {
+		r.startFormer(p)
+		return
+	} else if p.past == nil {
 		p.splice = publish.New(spliceSource{r, p}, 0, p.columns.size, &r.rivals)
 		return
 	}

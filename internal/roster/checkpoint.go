@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
 	"vouch/internal/roster/absence"
+	"vouch/internal/roster/format7"
 	"vouch/internal/roster/lane"
 	"vouch/internal/roster/member"
 	"vouch/internal/roster/publish"
@@ -45,6 +46,7 @@ func (r *Roster) Checkpoint() []byte { return r.DraftCheckpoint().Finish() }
 
 // DraftCheckpoint is the part of Checkpoint during which the roster must not change.
 func (r *Roster) DraftCheckpoint() *CheckpointDraft {
+	r.endTail()
 	draft := &CheckpointDraft{lists: make([]placedList, 0, len(r.producers))}
 	e := rosterview.LabelEncoder{Encbuf: encoding.Encbuf{B: make([]byte, 0, r.checkpointSize())}}
 	e.PutByte(checkpointFormat)
@@ -171,7 +173,7 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 		r.classify(p, p.Labels.List)
 		r.account(p)
 		p.Changed = p.postponed != nil
-		if format <= checkpointOfFormat7 {
+		if format <= checkpointOfFormat7 && p.former == nil {
 			r.convertSplice(p)
 		}
 	}
@@ -362,9 +364,7 @@ func (r *Roster) decodeSplice(p *Producer, d *codec.Decoder, format byte) {
 		p.splice = publish.Decode(d, spliceSource{r, p}, p.columns.size, &r.rivals)
 		return
 	}
-	var open []*Absence
-	p.splice, open = publish.DecodeByMetric(d, spliceSource{r, p}, p.columns.size, &r.rivals)
-	r.keepGaps(p, open, p.Through, nil)
+	r.setFormer(p, format7.Decode(d, formerSource{spliceSource{r, p}}, p.columns.size, &r.rivals))
 }
 
 func (r *Roster) decodeHead(p *Producer, d *codec.Decoder) {

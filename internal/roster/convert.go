@@ -218,7 +218,7 @@ func (r *Roster) convertSplice(p *Producer) {
 	if p.splice != nil {
 		r.keepGaps(p, p.unshownGaps, p.Through, nil)
 		p.shownUntil = max(p.shownUntil, min(p.Through, p.complete))
-		p.splice.ByMetric(p.seal)
+		p.splice.ByMetric(max(p.seal, min(p.Through, p.Clock)))
 	}
 }
 
@@ -227,6 +227,8 @@ func (r *Roster) Converted() {
 	for i := 0; !r.converted && i < len(r.producers); i++ {
 		if p := r.producers[i]; p.splice != nil && p.splice.IsByMetric() {
 			r.rejoin(p)
+			r.keepPast(p, onlyIn(p.formerVerdict, slices.Concat(p.absences, p.verdict)))
+			p.formerVerdict = nil
 		}
 	}
 	r.converted = true

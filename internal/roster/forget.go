@@ -115,6 +115,9 @@ func (r *Roster) dropColumns(p *Producer, old absence.Set) {
 	if p.splice != nil {
 		p.splice.Renumber(places, names.At, had.last)
 	}
+	if p.former != nil {
+		p.former.Renumber(places)
+	}
 	r.setAbsences(p, absence.Renumbered(p.absences, places, names))
 	r.reclassify(p)
 	p.generation++

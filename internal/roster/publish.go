@@ -125,6 +125,9 @@ func (r *Roster) Vacate(matchers []*labels.Matcher, span batch.Span) {
 		}
 		for i := range p.matching(matchers).All {
 			p.splice.Delete(i, span)
+			if p.former != nil {
+				p.former.Delete(i, span)
+			}
 		}
 	}
 }

@@ -202,6 +202,9 @@ func (p *Producer) moveSeal() {
 		hold, lateHold := p.splice.Hold()
 		complete, p.lateSeal = min(complete, hold), min(p.lateSeal, lateHold)
 	}
+	if p.former != nil {
+		complete = min(complete, p.former.Hold())
+	}
 	if complete != batch.Forever {
 		p.complete = complete
 	}

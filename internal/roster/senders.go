@@ -162,6 +162,9 @@ func (r *Roster) release(p *Producer, s *sender) {
 	r.setAbsences(p, absence.Bounded(slices.Concat(p.absences, s.Absences()), r.clock))
 	s.Release()
 	p.splice.Release(s.number)
+	if p.former != nil {
+		p.former.Release(s.number)
+	}
 	p.senders[s.number] = nil
 	p.listLanes()
 	p.Changed = true

@@ -237,7 +237,13 @@ func (in *intake) offer(refuse func(*Sample, error)) {
 	offering := p.splice.Offering(from.number)
 	for i := range in.samples {
 		s := &in.samples[i]
-		if offering.Offer(s.Series, s.Sample) {
+		var goesStraight bool
+		if p.former == nil {
+			goesStraight = offering.Offer(s.Series, s.Sample)
+		} else {
+			goesStraight = r.offerToFormer(p, from, s)
+		}
+		if goesStraight {
 			straight = append(straight, *s)
 		} else {
 			kept = append(kept, *s)
@@ -259,7 +265,7 @@ func (in *intake) offer(refuse func(*Sample, error)) {
 // grant lets the splice take a whole scrape at once.
 func (in *intake) grant() {
 	r, p, samples := in.roster, in.producer, &in.batch.Samples
-	if p.splice == nil || in.sender == nil || len(samples.Times) == 0 {
+	if p.splice == nil || p.former != nil || in.sender == nil || len(samples.Times) == 0 {
 		return
 	}
 	first, last := in.at, in.at
@@ -311,6 +317,10 @@ func (r *Roster) tellKept(p *Producer, columns []int32, span batch.Span) {
 // decide publishes what has waited and is now due, and the stale markers of the series that lanes have ended without one.
 // The turns of targets are decided only with turns, for which the lanes must have been reviewed.
 func (r *Roster) decide(p *Producer, turns bool) {
+	if p.former != nil {
+		r.decideAsFormerly(p)
+		return
+	}
 	var markers []Sample
 	for s := range p.lanes {
 		for _, e := range s.TakeEndings() {

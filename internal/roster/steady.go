@@ -55,7 +55,7 @@ func (in *intake) steadyTurns() (at lane.Turns, ok bool) {
 	p := in.producer
 	b := in.batch
 	isNewToSplice := in.list == nil && p.splice != nil
-	if isNewToSplice || in.sender == nil || !in.sender.HasSteadyScrapes() {
+	if isNewToSplice || p.former != nil || in.sender == nil || !in.sender.HasSteadyScrapes() {
 		return at, false
 	}
 	at, ok = lane.Turns{First: in.at, Last: in.at, Count: 1}, in.at != batch.Never

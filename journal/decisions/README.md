@@ -67,6 +67,7 @@
 - [What somebody sees who is paged for a dark zone](operating/at-night.md): Current. What refusals, the status and a page's links tell somebody who is paged.
 - [Format 6: one set of rules, entered by one restart](operating/format-6.md): Current. One set of rules, entered by one restart.
 - [Format 7](operating/format-7.md): Current. Why 0.5 takes one restart of all servers.
+- [A killed server's tail is applied by its own rules](operating/frozen-rules.md): Current. Why `roster/format7` keeps the old merging of senders, and when it goes.
 - [A guide that a test follows](operating/moving-over.md): Current. The order of the guide's steps, and a test that follows them.
 - [Upgrading a fleet one process at a time](operating/upgrades.md): Replaced by format-6. One format for the cluster, so that two builds can run side by side.
 - [Saying what a metric costs and feeds, and dropping it](operating/usage.md): Current. What a metric costs and feeds, where a drop acts, and the log of queries.

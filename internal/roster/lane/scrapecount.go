@@ -447,6 +447,19 @@ func (l *Lane) addCount(standing *publish.Standing, i int32) {
 	}
 }
 
+// Counted says what counting a series against its scrapes has shown, if it does speak for the series. It is for package format7.
+func (l *Lane) Counted(i int32) (complete, due int64, lastGap batch.Span, speaks bool) {
+	if l == nil || l.counts == nil || !l.Has(i) {
+		return 0, 0, lastGap, false
+	}
+	c := l.storedCount(i)
+	if c == nil || !c.Speaks() {
+		return 0, 0, lastGap, false
+	}
+	complete, due = l.expectOf(i)
+	return complete, due, c.LastGap(), true
+}
+
 func (l *Lane) encodeCounts(e *encoding.Encbuf) {
 	e.PutUvarint(len(l.counts))
 	for i := range l.counts {

@@ -3,13 +3,12 @@ package publish
 import (
 	"slices"
 
-	"vouch/internal/roster/absence"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
 
-// In formats 6 and 7 each metric had a leader of its own. The last records of such a log are applied again after a crash, and must
-// publish what they did before. So until they have been, each metric is a target that its leader owns. Rejoin then ends that.
+// In formats 6 and 7 each metric had a leader of its own. So a Splice that takes over from one of theirs begins with each metric
+// as a target that its leader owns. Rejoin ends that, once samples can be read.
 
 // Merged returns the Splice of a producer from format 4 or 5, in which all that any lane has sent is published. Rejoin must follow.
 func Merged(source Source, columns int, rivals *Rivals) *Splice {
@@ -25,9 +24,8 @@ func Merged(source Source, columns int, rivals *Rivals) *Splice {
 	return s
 }
 
-// DecodeByMetric reads a Splice of format 6 or 7, and leaves any error in d. ByMetric must follow, once source can be asked.
-// It also returns the holes that were open at the ends of the published series.
-func DecodeByMetric(d *codec.Decoder, source Source, columns int, rivals *Rivals) (*Splice, []*absence.Absence) {
+// DecodeByMetric reads what it needs of a format7.Splice. ByMetric must follow, once source can be asked.
+func DecodeByMetric(d *codec.Decoder, source Source, columns int, rivals *Rivals) *Splice {
 	s := newSplice(source, rivals, DecodeSchedule(d), columns)
 	skip := func(numbers int) {
 		for range numbers {
@@ -65,23 +63,31 @@ func DecodeByMetric(d *codec.Decoder, source Source, columns int, rivals *Rivals
 			s.push(p)
 		}
 	}
-	var open absence.Builder
-	for range d.Count() {
-		i, span := d.Uvarint(), batch.Span{From: d.Varint64(), To: d.Varint64()}
-		if d.Require(uint(i) < uint(columns)) {
-			open.Add(absence.Extent{Cause: absence.Gap, Span: span, Reason: absence.Unpublished}, int32(i))
-		}
-	}
-	for range d.Count() { // the births
-		d.Be64()
-		skip(2)
-	}
 	s.due = batch.Never
-	return s, open.Done()
+	return s
 }
 
 // ByMetric makes each metric a target. Answers may have been clean up to sealed.
-func (s *Splice) ByMetric(sealed int64) { s.restart(true, sealed) }
+func (s *Splice) ByMetric(sealed int64) {
+	s.postponeEndings(sealed)
+	s.restart(true, sealed)
+}
+
+// postponeEndings keeps the stale markers that were waiting out of the time for which answers have shown their series.
+func (s *Splice) postponeEndings(sealed int64) {
+	var endings []push
+	for _, e := range s.endings {
+		if e.t <= sealed {
+			s.pushes = slices.DeleteFunc(s.pushes, func(p push) bool { return p.column == e.column && p.lane == e.lane && p.t == e.t })
+			if s.source.Stored(e.column).To >= e.t { // The series has gone on.
+				continue
+			}
+			e.t = sealed + 1
+		}
+		endings = append(endings, e)
+	}
+	s.endings = endings
+}
 
 // IsByMetric reports whether Rejoin has yet to follow.
 func (s *Splice) IsByMetric() bool { return s.byMetric }
@@ -114,8 +120,8 @@ func (s *Splice) restart(byMetric bool, sealed int64) {
 	s.divideAll()
 	for _, t := range s.targets {
 		s.learnIntervals(t)
-		s.resumeTerm(t)
 		t.sealed = sealed
+		s.resumeTerm(t)
 		for _, i := range t.columns {
 			for _, w := range waiting[i] {
 				if standing := s.standingOf(w.lane, i); standing.First <= w.t && w.t <= standing.Last {
@@ -154,7 +160,7 @@ func (s *Splice) resumeTerm(t *target) {
 	}
 	t.terms = append(t.terms, m)
 	for _, i := range t.columns { // Where another lane has led, the owner's scrape may be the next that is due.
-		if tail := s.columns[i].tail; tail != owner && tail != nobody {
+		if tail := s.columns[i].tail; tail != owner && tail != nobody && stored.To > t.sealed {
 			s.push(push{t: stored.To, arrived: s.now(), column: i, lane: owner, fills: true})
 		}
 	}

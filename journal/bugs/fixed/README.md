@@ -489,6 +489,7 @@
 - [In an upgrade, an emptied server of the old version kept the new ones from starting](operating/an-emptied-old-server-stopped-the-new-ones.md)
 - [An eviction lost a collector's spool](operating/an-eviction-lost-the-spool.md)
 - [An import into a cluster in format 4 was misjudged for good](operating/an-import-during-the-upgrade-lost-its-notes.md)
+- [An upgrade changed the last minutes of an unruly pair](operating/an-upgrade-changes-an-unruly-pairs-last-minutes.md)
 - [An upgrade of the chart that left out its rules removed them all](operating/an-upgrade-of-the-chart-removed-every-rule.md)
 - [An upgrade that went on after an unreleased build had written to the log left it useless to both](operating/an-upgrade-went-on-over-a-draft.md)
 - [`vouch rules apply` guessed wrong at two kinds of file whose rules were mostly new](operating/apply-guessed-the-names-of-rewritten-files.md)
