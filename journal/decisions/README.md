@@ -79,6 +79,7 @@
 - [Checking that answers are one sender's view](pairs/one-view.md): Replaced by turns. Checking what answers show against each sender's view, in place of more rules for publishing.
 - [Publishing one series out of several senders](pairs/publishing.md): Replaced in part by turns. One series out of several senders, with no faked reset, and each sender readable alone.
 - [Counting a pair of Prometheus servers once](pairs/replicas.md): Replaced by publishing. Counting a pair of Prometheus servers once.
+- [Each turn of a target goes to one sender](pairs/turns.md): Current. Which sender's scrape is shown, what that has cost, and what is still wrong.
 
 ## queries
 
