@@ -95,8 +95,6 @@ func (s *Splice) settleDoubted(t *target, e push, all *claims) (over bool) {
 	switch lacks := owner.Lacks(e.column).Has(e.t); {
 	case own.Marker && own.isAwaited(): // Its up has yet to say what it means.
 		return expired
-	case own.Dated && s.mayGoOn(t, e.lane, e.column, e.t): // A marker would hide the values that a rival's next scrapes date before it.
-		return true
 	case !lacks && owner.Lives(e.column).Has(e.t):
 		return s.source.Stored(e.column).To >= e.t || expired
 	case lacks && own.Last > e.t && !own.Marker: // It is back, and the time in between stays named.
