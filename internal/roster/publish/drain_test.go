@@ -42,7 +42,8 @@ func (d drain) messages(lane publish.Lane) (all []message) {
 	queue := d.rng.Perm(len(d.names))
 	send := func(column int, t int64, v float64) {
 		m, q := punctual(lane, int32(column), t, v), queue[column]%3
-		if m.arrives += int64(q) * 300; t >= cut {
+		m.arrives += int64(q) * 300
+		if t >= cut {
 			m.arrives = max(m.arrives, (back+lag[q])*second+(t-cut)*second/speed[q])
 		}
 		all = append(all, m)

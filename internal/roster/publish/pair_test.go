@@ -132,7 +132,8 @@ func TestAFormerOwnersTornScrapeIsWaitedForOrNamed(t *testing.T) {
 		owner := scrapes(0, 0, 210, 10)
 		owner[len(owner)-3].arrives = 300 * second
 		standby := slices.Concat(scrapes(1, 20+phase, 195, 10), scrapes(1, 210+phase%5, 400, 10))
-		if p.play(append(owner, standby...)); p.changes > 0 {
+		p.play(append(owner, standby...))
+		if p.changes > 0 {
 			t.Errorf("%d s apart: %d clean answers change", phase, p.changes)
 		}
 	}

@@ -52,7 +52,7 @@ type producer struct {
 	stored   map[labels.Labels][]publish.Sample
 	sent     [2][32][]publish.Sample // by lane and column
 	reads    int
-	changes  int // the values that were published for a time of which an answer had been clean
+	changes  int // the values that were published for a time of which an answer had been clean, but for a series' first two, which nobody awaits
 }
 
 func newProducer(series ...labels.Labels) *producer {
@@ -89,7 +89,7 @@ func insert(samples []publish.Sample, s publish.Sample) []publish.Sample {
 func (p *producer) Put(_ storage.SeriesRef, l labels.Labels, s *roster.Sample) (storage.SeriesRef, error) {
 	sample := s.Sample
 	sample.T -= start
-	if i := slices.Index(p.names, l); i >= 0 && !sample.IsMarker() && len(p.stored[l]) > 1 && p.isClean(int32(i), sample.T) {
+	if i := slices.Index(p.names, l); i >= 0 && !sample.IsMarker() && place(p.stored[l], sample.T) > 1 && p.isClean(int32(i), sample.T) {
 		p.changes++
 	}
 	p.stored[l] = insert(p.stored[l], sample)

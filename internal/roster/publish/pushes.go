@@ -99,11 +99,9 @@ func (s *Splice) settleDoubted(t *target, e push, all *claims) (over bool) {
 		return true
 	case !lacks && owner.Lives(e.column).Has(e.t):
 		return s.source.Stored(e.column).To >= e.t || expired
-	case lacks && own.Last > e.t && !own.Marker: // It is back, and the time in between stays named.
-		return true
-	case lacks && own.Last != batch.Never && !own.Marker: // It is named until its lane gives it up.
+	case lacks && own.Last != batch.Never && !own.Marker: // It is named until it is back, or its lane gives it up.
 		until := owner.Lacks(e.column).Within(batch.Span{From: e.t - 1, To: batch.Forever})[0].To
-		if own.Lacking || until >= absence.Unbounded {
+		if own.Lacking && own.Last <= e.t || until >= absence.Unbounded {
 			return expired
 		} else if e.t = until + 1; owner.Lives(e.column).Has(e.t) {
 			return true

@@ -44,7 +44,7 @@ One sender's ranges overlap in both rows. A pair's series costs 3.7 times a sing
 - A sender that thaws scrapes out of turn, and no lane awaits the pieces of the early scrape that follows. An answer is then torn for about a second, as it is with that sender alone.
 
 `publish` has two random tests of pairs with three queues each. Their default seeds pass. Of 1,500 with `-fault-seeds`, 3 were wrong though neither replica is alone, all by such an early scrape. In 201 more, one replica is wrong alone too, which that test does not judge.
-Of 200 with `-drain-seeds`, one counted a replaced series twice, and one added a series' first sample to a clean answer. In 18, an interval stayed named though a replica had it.
+Of 200 with `-drain-seeds`, one counted a replaced series twice. In 18, an interval stayed named though a replica had it.
 
 ## Wrong guesses
 
