@@ -71,7 +71,7 @@ func (s *Splice) SettleEndings() {
 		m := t.term(place)
 		_, waits := t.firstWaiting(e.lane, batch.Span{From: m.last, To: e.t})
 		isOwn := m.lane == e.lane && (e.t <= m.last || !m.closed || place == len(t.terms)-1) && !waits
-		if e.hearsay && e.t > m.last { // That sender may yet get the time, and then ends it.
+		if e.hearsay && e.t > m.last && len(t.contenders) > 1 { // That sender may yet get the time, and then ends it.
 			isOwn = t.term(place+1).lane == e.lane
 			if isOwn {
 				e.t = t.term(place + 1).first

@@ -99,7 +99,8 @@ func (s *Splice) learnIntervals(t *target) {
 				c.interval = min(own.Gaps[0], theirs.Gaps[0])
 			}
 		}
-		for k := 0; c.interval != 0 && own.Last-own.First == c.interval && k < len(t.contenders); k++ { // Its only gap may be a pause, as a rival can show later.
+		isOneGap := c.interval != 0 && own.Last-own.First == c.interval && !s.source.Sender(c.lane).Collects // A collector states its interval.
+		for k := 0; isOneGap && k < len(t.contenders); k++ { // Its only gap may be a pause, as a rival can show later.
 			c.interval = shorter(c.interval, t.contenders[k].interval)
 		}
 	}
