@@ -1,6 +1,6 @@
 # Two senders that are in several troubles at once can still give a wrong answer (open)
 
-**How it showed.** Once each turn went to one sender, 222 of 23,434 [enumerated worlds](../../decisions/testing/worlds.md#one-sender-a-turn) still had a wrong answer, where 1,708 had before. The rule before passes 186 of those 222. None is a calm pair, a rolling restart, a crash or one replica's failed scrape.
+**How it showed.** Once each turn went to one sender, 235 of 23,434 [enumerated worlds](../../decisions/testing/worlds.md#one-sender-a-turn) still had a wrong answer, where 1,763 had before. The rule before passes 203 of those 235. None is a calm pair, a rolling restart, a crash or one replica's failed scrape.
 
 **Found by.** The enumeration of worlds.
 

@@ -111,23 +111,23 @@ The oracle got four checks for several senders, and families for what the first 
 
 One check became weaker, as the rule has it. A series may be missing once the sender that has the turn has ended it, until a rival's second scrape of it after that. A target may be missing once that sender has removed it, if the rival does so at its next turn.
 
-These are the same 23,434 worlds under the same oracle (`-family all -several -sample 770 -seed 5901`), on a seed that nothing was tuned for. The rule before had its stopgap.
+These are the same 23,434 worlds under the same oracle (`-family all -several -sample 770 -seed 5902`), on a seed that nothing was tuned for. The rule before had its stopgap.
 
 | worlds in which | the rule before | one sender a turn |
 | --- | --- | --- |
-| some answer is wrong | 1,708 | 222 |
-| a clean answer changes | 866 | 62 |
-| a scrape is no one sender's | 950 | 14 |
-| a clean answer lacks a series | 9 | 81 |
-| a value is shown past its turn | 4 | 71 |
+| some answer is wrong | 1,763 | 235 |
+| a clean answer changes | 921 | 57 |
+| a scrape is no one sender's | 939 | 10 |
+| a clean answer lacks a series | 7 | 101 |
+| a value is shown past its turn | 6 | 67 |
 | a series is there twice, or after its end | 0 | 21 |
-| a sample is not under its sender | 25 | 0 |
-| a named hole stays unfilled | 150 | 74 |
-| a takeover is slow | 2,268 | 71 |
-| a host is named needlessly | 420 | 289 |
-| of those, though one sender had everything | 27 | 83 |
+| a sample is not under its sender | 36 | 0 |
+| a named hole stays unfilled | 174 | 103 |
+| a takeover is slow | 2,306 | 82 |
+| a host is named needlessly | 464 | 282 |
+| of those, though one sender had everything | 39 | 76 |
 
-So the aim, that all pass, was missed. The rule before passes 186 of the 222, which are [a known issue](../../bugs/open/two-senders-in-several-troubles.md).
+So the aim, that all pass, was missed. The rule before passes 203 of the 235, which are [a known issue](../../bugs/open/two-senders-in-several-troubles.md).
 All 1,104 worlds of calm, rolling restarts, crashes, failed scrapes, restarts of the target and cuts pass, and name nobody. Of 300 random pairs in `tools/pairs`, 15 changed a clean answer before; of 300 others, none does now.
 
 Three older tests now accept a named turn where they had a clean one, which is the price of never changing an answer.
