@@ -128,7 +128,8 @@ These are the same 23,434 worlds under the same oracle (`-family all -several -s
 | of those, though one sender had everything | 39 | 76 |
 
 So the aim, that all pass, was missed. The rule before passes 203 of the 235, which are [a known issue](../../bugs/open/two-senders-in-several-troubles.md).
-All 1,104 worlds of calm, rolling restarts, crashes, failed scrapes, restarts of the target and cuts pass, and name nobody. Of 300 random pairs in `tools/pairs`, 15 changed a clean answer before; of 300 others, none does now.
+All 1,104 worlds of calm, rolling restarts, crashes, failed scrapes, restarts of the target and cuts pass, and name nobody. Of 300 random pairs in `tools/pairs`, 15 changed a clean answer before, and none does now.
+Of 600 new seeds of the simulation, 13 fail where 12 did. Each of the 13 names a host needlessly or by the wrong state, and none was traced to its end. Three of the 12 had a wrong or hidden sample.
 
 Three older tests now accept a named turn where they had a clean one, which is the price of never changing an answer.
 A standby's scrape in the second half of an interval does not fill the hole after it (`TestEveryHoleIsFilledHoweverLateTheOtherReplicaSends`).
