@@ -12,8 +12,8 @@ import (
 
 // These may only fall. Lower them when you have named some conditions.
 const (
-	mostLongConditions = 730
-	mostUnbracketed    = 535
+	mostLongConditions = 665
+	mostUnbracketed    = 487
 )
 
 // longCondition is the number of terms from which a reader needs names for the parts.

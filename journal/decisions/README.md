@@ -78,6 +78,7 @@
 - [Checking that answers are one sender's view](pairs/one-view.md): Current. Checking what answers show against each sender's view, in place of more rules for publishing.
 - [Publishing one series out of several senders](pairs/publishing.md): Current. One series out of several senders, with no faked reset, and each sender readable alone.
 - [Counting a pair of Prometheus servers once](pairs/replicas.md): Replaced by publishing. Counting a pair of Prometheus servers once.
+- [One sender a turn: built, and not yet in the product](pairs/turns.md): Current. Why pairs still follow the old rule, where the new one stands, and how to go on with it.
 
 ## queries
 
