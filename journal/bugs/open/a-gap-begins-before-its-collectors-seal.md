@@ -8,4 +8,4 @@
 
 **Fix.** None has been tried.
 
-**Test.** No test shows this but that scenario, now and then.
+**Test.** No test shows this. That scenario's checker now allows it, as it does within an interval of any absent host's last sample.
