@@ -18,7 +18,8 @@ A host's collector is paused, and a second begins. The first has some scrapes in
 The checker allowed that only after the host's newest sample, which is by then the second's. It broke `withheld` in 2 of 8 further runs, each with the pause about 4 s after a step, and the second's first scrape just after the next.
 Version 0.5 passed 20 of 20. We suppose that its start put the pause earlier between two steps, and did not show that.
 
-The checker now allows it from one batch before the pause until the second collector's first scrape, in answers that are asked while the first is paused or within 10 s of its return. Twelve runs then passed.
+The checker now allows it up to the second collector's first scrape, in answers that name a gap, and only where it already allowed that gap for scrapes in hand. The three failed records then passed.
+A second reader found a first form too wide, since it did not ask whether anything was unsent. This one follows that reader's advice, and has not been read again.
 The first failure was [slightly different](../bugs/open/a-gap-begins-before-its-collectors-seal.md).
 
 ## Pages while servers fail

@@ -75,19 +75,11 @@ func (c *checker) mayLack(a *answer, p *history, t int64) bool {
 	return isAfterLast || soonAtRisk || atRisk || p.lacks(t, t) || c.recoveredAround(t, t)
 }
 
-// isBeforeHandover is for a host whose collector is paused while a second scrapes it. Its newest sample is then the second's, and hides
-// what the first has in hand. That is missing until the first has resumed and sent it, and the step may be anywhere up to the second's first scrape.
+// isBeforeHandover is for a host whose newest sample is a second collector's, and hides that the first still has scrapes in hand.
+// The gap that the answer names for those may withhold a step, up to the second's first scrape.
 func (c *checker) isBeforeHandover(a *answer, p *history, t int64) bool {
-	paused, isPaused := c.since(record.Paused, record.Resumed, p.ID, a.asked)
-	if !isPaused {
-		paused, isPaused = c.since(record.Paused, record.Resumed, p.ID, a.asked.Add(-overdue))
-	}
-	next := slices.IndexFunc(c.Scrapes, func(s record.Scrape) bool { return s.Producer == p.ID && s.At.After(paused) })
-	if !isPaused || next < 0 || c.Scrapes[next].Collector == p.ID {
-		return false
-	}
-	step := time.UnixMilli(t)
-	return step.After(paused.Add(-inHand)) && step.Before(c.Scrapes[next].At)
+	second := slices.IndexFunc(p.writes, func(w *write) bool { return w.collector != "" && w.collector != p.ID })
+	return a.hasGap(p.ID) && second >= 0 && t < p.writes[second].t && c.twinHolds(p, a, t, t)
 }
 
 // underCovered applies the rule of min_coverage to a group, given which of the absent are incomplete.

@@ -8,21 +8,24 @@ import (
 )
 
 func TestOnlyTheTimeBeforeASecondCollectorsFirstScrapeMayLack(t *testing.T) {
-	f := func(next string, asked, step float64, want bool) {
+	f := func(state string, paused, asked, step float64, want bool) {
 		t.Helper()
-		c := checkerOf(record.Record{
-			Events:  []record.Event{{At: second(28.8), Kind: record.Paused, Subject: "h"}, {At: second(41), Kind: record.Resumed, Subject: "h"}},
-			Scrapes: []record.Scrape{{At: second(27.9), Producer: "h", Collector: "h"}, {At: second(30.3), Producer: "h", Collector: next}},
-		})
-		a := &answer{asked: second(asked), through: map[string]int64{"h": 60_000}}
-		if got := c.mayLack(a, &history{Producer: workload.Producer{ID: "h"}}, second(step).UnixMilli()); got != want {
-			t.Errorf("with a next scrape by %s, asked at %v, whether the step at %v may lack is %t", next, asked, step, got)
+		c := checkerOf(record.Record{Events: []record.Event{
+			{At: second(20), Kind: record.Contested, Subject: "h"}, {At: second(paused), Kind: record.Paused, Subject: "h"}, {At: second(41), Kind: record.Resumed, Subject: "h"},
+		}})
+		p := &history{Producer: workload.Producer{ID: "h"}, writes: []*write{
+			{t: 27_900, sent: second(27.9), collector: "h"}, {t: 30_300, sent: second(30.3), collector: "twin"}, {t: 35_300, sent: second(35.3), collector: "twin"},
+		}}
+		a := &answer{Certificate: new(record.Certificate), asked: second(asked), returned: second(asked), through: map[string]int64{"h": 60_000}}
+		a.Producers.Absent = []record.Absent{{ID: "h", State: state}}
+		if got := c.mayLack(a, p, second(step).UnixMilli()); got != want {
+			t.Errorf("%s, paused at %v and asked at %v, whether the step at %v may lack is %t", state, paused, asked, step, got)
 		}
 	}
-	f("twin", 36, 30, true)
-	f("twin", 36, 25, true)
-	f("twin", 36, 35, false)
-	f("twin", 36, 15, false)
-	f("twin", 70, 30, false)
-	f("h", 36, 30, false)
+	f(record.Gap, 28.8, 36, 30, true)
+	f(record.Gap, 28.8, 36, 35, false)
+	f(record.Gap, 28.8, 36, 20, false)
+	f(record.Gap, 28.8, 70, 30, false)
+	f(record.Gap, 34, 36, 30, false) // It had sent everything.
+	f("absent", 28.8, 36, 30, false)
 }
