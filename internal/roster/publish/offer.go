@@ -287,7 +287,7 @@ func (o *Offering) OfferSteady(i int32, at int64) (straight bool) {
 // End says that a lane has not had a series since a time, though it has sent no stale marker. If that time is the lane's, one is published.
 // hearsay means that only another sender has shown that.
 func (s *Splice) End(lane Lane, i int32, t int64, hearsay bool) {
-	if own := s.standingOf(lane, i); hearsay && own.Interval != 0 { // That may be the other's failure, and this lane's last value stands for an interval.
+	if own := s.standingOf(lane, i); hearsay && own.Interval != 0 && s.HasRival(lane, i) { // That may be the other's failure, and this lane's last value stands for an interval.
 		t = max(t, absence.ShortOf(own.Last, own.Interval)+1)
 	}
 	s.endings = append(s.endings, push{t: t, arrived: s.now(), column: i, lane: lane, ends: true, hearsay: hearsay})

@@ -71,7 +71,7 @@ func (s *Splice) SettleEndings() {
 		m := t.term(place)
 		_, waits := t.firstWaiting(e.lane, batch.Span{From: m.last, To: e.t})
 		isOwn := m.lane == e.lane && (e.t <= m.last || !m.closed || place == len(t.terms)-1) && !waits
-		if e.hearsay && e.t > m.last { // That sender may yet get the time, and then ends it.
+		if e.hearsay && e.t > m.last && len(t.contenders) > 1 { // That sender may yet get the time, and then ends it.
 			isOwn = t.term(place+1).lane == e.lane
 			if isOwn {
 				e.t = t.term(place + 1).first
@@ -95,7 +95,7 @@ func (s *Splice) settleDoubted(t *target, e push, all *claims) (over bool) {
 	switch lacks := owner.Lacks(e.column).Has(e.t); {
 	case own.Marker && own.isAwaited(): // Its up has yet to say what it means.
 		return expired
-	case own.Dated && s.mayGoOn(t, e.lane, e.column, e.t): // A marker would hide the values that a rival's next scrapes date before it.
+	case own.Dated && !own.Marker && s.mayGoOn(t, e.lane, e.column, e.t): // A marker would hide the values that a rival's next scrapes date before it.
 		return true
 	case !lacks && owner.Lives(e.column).Has(e.t):
 		return s.source.Stored(e.column).To >= e.t || expired
@@ -112,9 +112,9 @@ func (s *Splice) settleDoubted(t *target, e push, all *claims) (over bool) {
 			break
 		}
 		reached := view.reached.Within(batch.Span{From: e.t - 1, To: t.spanOf(t.placeOf(e.t)).To})
-		if reached == nil || reached[0].From >= t.term(t.placeOf(e.t)).last || owner.Lacks(e.column).Has(reached[0].From+1) {
+		if reached == nil || reached[0].From >= t.term(t.placeOf(e.t)).last {
 			return expired
-		} else if e.t = reached[0].From + 1; owner.Lives(e.column).Has(e.t) {
+		} else if e.t = reached[0].From + 1; owner.Cover(e.column).Has(e.t) { // Otherwise a late piece replaces the marker.
 			return true
 		}
 	}

@@ -111,7 +111,7 @@ func (s *Splice) isPause(t *target, c *contender, witness Standing) bool {
 	known := t.intervalOf(c.lane)
 	isSeldomFor := func(rival contender) bool { return s.source.IsTooSeldom(c.lane, rival.lane, c.witness) }
 	isLonger := witness.Interval > known && (witness.Last-witness.First == witness.Interval || slices.ContainsFunc(t.contenders, isSeldomFor))
-	return known != 0 && (witness.Marker || isLonger)
+	return known != 0 && (witness.Marker || isLonger && !s.source.Sender(c.lane).Collects) // A collector says what its interval is.
 }
 
 // commonGap returns the shortest of the contenders' newest gaps if each is longer than its interval, and otherwise 0.
