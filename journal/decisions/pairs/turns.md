@@ -19,7 +19,7 @@ Collectors did not change: the shard holds its seal before a turn that a collect
 
 ## What it has bought
 
-[The enumerated worlds](../testing/worlds.md#one-sender-a-turn) have about an eighth of the wrong answers that they had. Calm, rolling restarts, crashes and failed scrapes are right, and name nobody.
+[The enumerated worlds](../testing/worlds.md#one-sender-a-turn) have 235 wrong answers of 23,434, where they had 1,763. But the old rule passes 203 of those 235. Calm, rolling restarts, crashes and failed scrapes are right, and name nobody.
 
 `BenchmarkAdmit*` on an idle machine, in ns for each sample. These are medians of three runs, from before the last repairs.
 
@@ -45,6 +45,17 @@ One sender's ranges overlap in both rows. A pair's series costs 3.7 times a sing
 
 `publish` has two random tests of pairs with three queues each. Their default seeds pass. Of 1,500 with `-fault-seeds`, 3 were wrong though neither replica is alone, all by such an early scrape. In 201 more, one replica is wrong alone too, which that test does not judge.
 Of 200 with `-drain-seeds`, one counted a replaced series twice. In 18, an interval stayed named though a replica had it.
+
+## Why it is not in 0.6
+
+Real processes showed these, and none is traced or has a test:
+
+- **Hidden scrapes,** in 4 of 9 recorded runs. One was a plain failover, to a standby that had just restarted. In another, a backlog filled only the first half of a hole.
+- **A healthy pair that scrapes a Pushgateway is named** after its owner is stopped. Three of the standby's `up`s stay hidden, and a quarter of later answers about `up` name the host. That was 2 of 3 runs, and the old rule never did so.
+- A series that had ended came back while one replica failed and the other was cut off. A clean answer then changed.
+- An alert on a replaced series pages falsely if both replicas are away across the replacement. The last change to `settleDoubted` is meant for that, and has not run on real processes.
+
+No run tore an answer after the last repairs, and a killed server's upgrade gave the same past.
 
 ## Wrong guesses
 
