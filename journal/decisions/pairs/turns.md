@@ -4,7 +4,7 @@
 
 ## The decision
 
-The design is built, in commit `74975651`, which is in this history but whose changes are not in the tree. `git diff 092e55a0 74975651 | git apply -3` brings them back. All that follows this section describes that commit.
+The design is built, in commit `f818b404`, which is in this history but whose changes are not in the tree. `git diff 092e55a0 f818b404 | git apply -3` brings them back. All that follows this section describes that commit. The figures are from just before it: it adds an unverified repair of point 5.
 
 It gives about an eighth of the old rule's wrong answers, and tears no scrape on real processes. It stayed out, because it trades those for wrong answers of its own, and names a healthy fleet that the old rule leaves clean:
 
@@ -14,7 +14,7 @@ It gives about an eighth of the old rule's wrong answers, and tears no scrape on
 4. One clean answer changed, for an ended series that came back while one replica failed and the other was cut off.
 5. A count of a replaced series paged falsely for 5 of 180 fuzzed pairs, and for 4 under the old rule.
 
-[The tester's runs](../../checks/promise-check-15.md) have those. Mend them in that order. The commit has never run under the race detector or the judge, and a few changes to its oracles have had no second reader.
+[The tester's runs](../../checks/promise-check-15.md) have those. Mend them in that order. The commit has never run under the race detector or the judge, and a few changes to its oracles have had no second reader. Several of its tests allow more than those in the tree, and the tests of `publish` for conflicts, history and endings are gone from it, so compare them.
 
 A killed server of format 7 leaves a tail, and the new rule changed the past of 43 of 400 hosts when it applied that. So the commit also has the old rule frozen in `roster/format7`, about 4,450 lines, with which none differs.
 If format 8 is released with the old rule, its tails will need the same.
