@@ -25,8 +25,9 @@ type ruleFilter struct {
 	token                string              // of the first group
 }
 
-func readRuleFilter(p *call.Params) ruleFilter {
-	f := ruleFilter{
+// readRuleFilter also returns the error of any parameter that has been read before.
+func readRuleFilter(ctx context.Context, p *call.Params) (f ruleFilter, err error) {
+	f = ruleFilter{
 		kind: strings.ToLower(p.Get("type")), names: p.Values["rule_name[]"], groups: p.Values["rule_group[]"], files: p.Values["file[]"],
 		groupLimit: call.Param(p, "group_limit", 0, parseGroupLimit), token: p.Get("group_next_token"),
 	}
@@ -36,15 +37,8 @@ func readRuleFilter(p *call.Params) ruleFilter {
 	if f.token != "" && f.groupLimit == 0 {
 		p.Reject("group_next_token", "it needs a group_limit")
 	}
-	for _, text := range p.Values["match[]"] {
-		matchers, err := engine.ParseSelector(text)
-		if err != nil {
-			p.Reject("match[]", "%v", err)
-			break
-		}
-		f.selectors = append(f.selectors, matchers)
-	}
-	return f
+	f.selectors, err = p.Selectors(ctx)
+	return f, err
 }
 
 func parseGroupLimit(text string) (int, error) {

@@ -23,7 +23,8 @@ func TestRulesAreFilteredAndPagedAsInPrometheus(t *testing.T) {
 		``:                                      "A1 a2 B1 C1 C2 |",
 		`match[]={team="yard"}`:                 "A1 a2 C2 |",
 		`match[]={team="yard",severity="page"}`: "C2 |",
-		`match[]={team=~"b.*"}&match[]={team=""}`: "B1 C1 |",
+		`match[]={team=~"b.*"}&match[]={severity="page"}`: "B1 C2 |",
+		`match[]={team=""}`:                   "matches every series",
 		`group_limit=1`:                       "A1 a2 | B1 | C1 C2 |",
 		`group_limit=3&type=Alert`:            "A1 B1 C1 C2 |",
 		`group_limit=1&match[]={team="yard"}`: "A1 a2 | C2 |",
@@ -36,7 +37,7 @@ func TestRulesAreFilteredAndPagedAsInPrometheus(t *testing.T) {
 		var got []string
 		for more := true; more; {
 			p := call.Params{Values: values}
-			f := readRuleFilter(&p)
+			f, _ := readRuleFilter(t.Context(), &p) // Its error is in p too.
 			page, next, err := f.page(t.Context(), all, func(name string) string { return name })
 			if err = cmp.Or(p.Err, err); err != nil {
 				if !strings.Contains(err.Error(), want) {

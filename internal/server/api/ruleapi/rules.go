@@ -33,9 +33,10 @@ func listRules(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 		return err
 	}
 	p := c.Params()
-	filter, bare := readRuleFilter(&p), call.Param(&p, "exclude_alerts", false, strconv.ParseBool)
-	if p.Err != nil {
-		return p.Err
+	bare := call.Param(&p, "exclude_alerts", false, strconv.ParseBool)
+	filter, err := readRuleFilter(ctx, &p)
+	if err != nil {
+		return err
 	}
 	page, next, err := filter.page(ctx, c.Rules(l), c.ShownName)
 	if err != nil {
