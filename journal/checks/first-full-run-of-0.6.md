@@ -26,3 +26,8 @@ The first failure was [slightly different](../bugs/open/a-gap-begins-before-its-
 
 `TestTheWebhookHearsEveryBeatOnceWhileServersFail` failed three times of five while four ran on three cores, beside the run above: an emptied server was still backfilling after two minutes. Its load changes the plan every second.
 It passed three times of three on eleven cores. Starvation is the likely cause, and is not proved.
+
+## The next run
+
+On `359dfd24`, on a quiet machine, the new `match[]` of `/api/v1/rules` took 397 MiB outside a request's budget. It had a parser of its own, and now shares that of the other routes.
+It also found [two processes with a clean sum](../bugs/fixed/completeness/two-resources-in-one-millisecond.md).

@@ -23,7 +23,12 @@ func (r *round) decidePushed(q queued, sample Sample) (due int64) {
 	stray := r.source.Standing(q.lane, q.column).Stray
 	if there, taken := sampleAt(published, q.t); taken {
 		if (!there.SameValue(sample) || r.isOfTwoResources(q)) && !stray {
-			r.decideOn(q, Conflict, batch.Span{From: q.t - 1, To: q.t + widestGap(min(interval, r.interval()))})
+			shortest := min(interval, r.interval())
+			until := q.t + widestGap(shortest)
+			if r.isOfTwoResources(q) { // If their next times differ, it takes a further turn to see them alternate.
+				until += shortest
+			}
+			r.decideOn(q, Conflict, batch.Span{From: q.t - 1, To: until})
 		}
 		return decided
 	}

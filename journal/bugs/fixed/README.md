@@ -424,6 +424,7 @@
 - [Two jobs on one URL had wrong sums when their labels changed](completeness/two-jobs-on-one-url-were-relabelled-as-one.md)
 - [Two pauses of over a day in a row passed for an interval of a day](completeness/two-long-pauses-passed-for-a-daily-interval.md)
 - [One Prometheus whose samples came through two relays was a conflict](completeness/two-relays-made-a-conflict.md)
+- [Two OTLP processes that sometimes exported in the same millisecond had a clean answer](completeness/two-resources-in-one-millisecond.md)
 - [Two collectors that signed off left no stale markers, and a clean sum counted hosts twice](completeness/two-sign-offs-left-hosts-counted-twice.md)
 - [Steps stayed withheld for minutes of a backlog that had filled them](completeness/withheld-behind-a-backlog.md)
 - [What many operands withheld took memory outside the request's budget](completeness/withholding-was-outside-the-budget.md)
