@@ -29,7 +29,7 @@ func TestNoTabIsGreenWhileAnswersAreTooOld(t *testing.T) {
 	}
 
 	b.click("nav a", "Fleet")
-	b.expect(".headline.warn")
+	b.expect(".headline.warn", "of 3 producers") // The Alerts tab may still be showing a warning of its own.
 	c.Kill("server-0")
 	b.expect(".trouble", "Not updated since")
 	b.expectCount(".trouble .notice", 1)
