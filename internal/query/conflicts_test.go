@@ -311,7 +311,7 @@ func TestTwoWritersWithOneAddressAndNoUpAreCleanLikeOneScript(t *testing.T) {
 	script.late = func(turn int64) int64 { return turn % 2 * (apart - every/2) }
 	script.exporter = func(at int64) (_, _ float64) { return float64(10 + 10*(at%every/apart)), 0 }
 	s := alikeWorlds(t, pushesOf("app", writer(10, 0), writer(20, apart)), pushesOf("app", script))
-	s.knownToBeClean("senders-that-cannot-be-told-apart", `sum(load)`, 61)
+	s.want(`sum(load)`, 61, "20")
 }
 
 // To name both would name every target whose turn moves at a reload.
@@ -325,7 +325,6 @@ func TestASecondHostsFirstScrapeIsCleanLikeATurnThatHasMoved(t *testing.T) {
 			agent{exporter: idle, from: 103_000, to: 105_000, every: 10_000, addresses: byWayOf("nat")}),
 		pushesOf(localhost, reloaded))
 	s.want(`sum(load)`, 103, "10")
-	s.knownToBeClean("senders-that-cannot-be-told-apart", `sum(load)`, 103)
 }
 
 func TestOneAgentThatAlternatesBetweenTwoAddressesIsAConflictLikeTwo(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // A cutReplica keeps its scrapes between two times, and then sends them in order. All times are milliseconds.
@@ -105,9 +104,7 @@ func TestNoCleanHistogramHasBucketsOfTwoReplicas(t *testing.T) {
 						t.Errorf("at %d, equal buckets differ by a clean %v", at, spread)
 					}
 				}
-				s.wantNamed(`sum(rate(h_bucket{path="a"}[2m]))`, 150, sent == 1)
-				s.wantNamed(`sum(rate(h_bucket{path="b"}[2m]))`, 150, sent == 3)
-				s.wantNamed(`sum(rate(h_bucket[45s]))`, 150, false)
+				s.wantNamed(`sum(rate(h_bucket[2m]))`, 150, false) // The other replica has the whole scrape.
 			})
 		}
 	}
@@ -149,7 +146,9 @@ func TestABacklogBeginsNoSeriesBeforeACleanAnswer(t *testing.T) {
 		return podOfA("stays", 1) + podOfA("new", 1)
 	}
 	all := scrapesOfPair(t, cutReplica{15_000, 50_000, 115_000, series}, cutReplica{first: 24_000, series: series})
-	testkit.KnownIssue(t, "a-backlog-begins-a-series-sooner", newScene(t).revisionOf(all, "sum(x)", 80, 110))
+	if err := newScene(t).revisionOf(all, "sum(x)", 80, 110); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestASeriesThatOnlyTheStandbyEndsIsShownOrNamedAfterTheLeadersBacklog(t *testing.T) {
@@ -202,7 +201,9 @@ func TestAPodThatIsReplacedWhileTheLeaderIsCutOffIsNotNamed(t *testing.T) {
 
 func TestALeadersBacklogRevisesNoAnswerJustAfterItsStandbys(t *testing.T) {
 	all := scrapesOfPair(t, cutReplica{15_000, 78_000, 145_000, xOfTime}, cutReplica{18_000, 70_000, 135_000, xOfTime})
-	testkit.KnownIssue(t, "a-leaders-backlog-overtakes-its-standbys", newScene(t).revisionOf(all, "sum(x)", 91, 137))
+	if err := newScene(t).revisionOf(all, "sum(x)", 91, 137); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAStandbysBacklogRevisesNoAnswerAtALongIntervalOrWithTwoJobs(t *testing.T) {
@@ -221,7 +222,9 @@ func TestAStandbysBacklogRevisesNoAnswerAtALongIntervalOrWithTwoJobs(t *testing.
 			scrapesOfPair(t, cutReplica{15_000, 78_000, 125_000, xOfTime}, cutReplica{8000, 46_000, 99_000, xOfTime}),
 			cutReplica{1000, 78_000, 125_000, y}.scrapes(t, 1, otherUp, 15_000, 180_000),
 			cutReplica{14_000, 46_000, 99_000, y}.scrapes(t, 2, otherUp, 15_000, 180_000))
-		testkit.KnownIssue(t, "the-seal-misses-some-stand-ins", newScene(t).revisionOf(all, "sum(x)", 86, 97))
+		if err := newScene(t).revisionOf(all, "sum(x)", 86, 97); err != nil {
+			t.Error(err)
+		}
 	})
 }
 

@@ -46,7 +46,7 @@ func TestAMetricThatAReplicaDropsKeepsNoOtherNamed(t *testing.T) {
 		{series: m, from: 7000, to: 57_000, every: 5000, as: second},
 		{series: scrapeOfA, from: 122_000, to: 200_000, every: 5000, as: second},
 	}))
-	s.knownToBeNamed("dropped-series-pass-for-missing-ones", `sum(y)`, 180)
+	s.want(`sum(y)`, 180, "0 series")
 }
 
 // The exporter sends the duration only of a slow scrape.

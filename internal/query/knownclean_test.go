@@ -1,24 +1,11 @@
 package query_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
-	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
-
-// knownToBeClean is for an answer that should name somebody, and because of an open bug does not.
-func (s *scene) knownToBeClean(entry, expr string, at int) {
-	s.t.Helper()
-	var symptom error
-	if a, err := s.Ask(expr, querytest.At(fromStart(at)), querytest.MinCoverage(0)); err == nil && a.Certificate.Producers.AbsentCount == 0 {
-		symptom = fmt.Errorf("%s is a clean %v", expr, a.Value)
-	}
-	testkit.KnownIssue(s.t, entry, symptom)
-}
 
 func TestATargetThatMovesIsCleanLikeOneThatIsGoneUntilItsNextScrape(t *testing.T) {
 	const scrape = "up{instance='a',job='j'} 1\nx{instance='a',job='j'} 1"
@@ -29,7 +16,7 @@ func TestATargetThatMovesIsCleanLikeOneThatIsGoneUntilItsNextScrape(t *testing.T
 	moved := arrivals(t, append(gone, stint{series: scrape, from: 127_000, to: 200_000, every: 10_000, as: batch.Batch{HAReplica: 2}}))
 	s := alikeWorlds(t, arrivals(t, gone), slices.DeleteFunc(moved, func(a arrival) bool { return a.at >= 127_000 }))
 	s.until(126)
-	s.knownToBeClean("a-target-between-two-senders", `sum(x)`, 120)
+	s.want(`sum(x)`, 120, "0 series")
 }
 
 func TestAnExportThatAShutdownCancelsIsCleanLikeALateTimer(t *testing.T) {

@@ -76,7 +76,8 @@ func TestAPrometheusOnACollectorsScheduleIsAScraper(t *testing.T) {
 					}
 					s.wantScrapes("up", 215, 21)
 					s.wantScrapes("x", 215, 21)
-					s.wantScrapes("y", 215, 6)
+					shown, _ := s.valueAt(`x`, 165) // The series begins when the sender that has the turn sees it.
+					s.wantScrapes("y", 215, map[float64]float64{1: 5, 2: 6}[shown])
 				})
 			}
 		}
@@ -169,5 +170,5 @@ func TestThePresentIsCleanWhileAStandbyDrainsItsBacklog(t *testing.T) {
 		{series: after, from: 110_000, to: 700_000, every: 10_000, as: leader},
 	}), backlog...))
 	s.until(703)
-	s.knownToBeNamed("a-draining-standby-names-the-present", `sum(x)`, 695)
+	s.want(`sum(x)`, 695, "1")
 }

@@ -3,13 +3,11 @@ package query_test
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"testing"
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // A churn is a target whose series of one metric keep beginning and ending, and a pair that scrapes it. Its times are seconds.
@@ -56,7 +54,6 @@ func (c *churn) scrape(t *testing.T, replica batch.HAReplica, turns int) {
 
 // The two see each change at another moment, so hardly two of their scrapes are alike. That is no disagreement.
 func TestAHealthyPairIsNotNamedWhileSeriesComeAndGo(t *testing.T) {
-	stillNamed := []uint64{6, 11, 14, 21, 22, 23, 24, 25}
 	for seed := range uint64(30) {
 		every := []int{10, 30, 60}[seed%3]
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -83,14 +80,8 @@ func TestAHealthyPairIsNotNamedWhileSeriesComeAndGo(t *testing.T) {
 					namedLater = append(namedLater, at)
 				}
 			}
-			var err error
 			if named != nil || namedLater != nil {
-				err = fmt.Errorf("every %d s: named at %v, and afterwards for %v", every, named, namedLater)
-			}
-			if slices.Contains(stillNamed, seed) {
-				testkit.KnownIssue(t, "a-healthy-pair-is-named", err)
-			} else if err != nil {
-				t.Error(err)
+				t.Errorf("every %d s: named at %v, and afterwards for %v", every, named, namedLater)
 			}
 		})
 	}

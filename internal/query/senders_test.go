@@ -165,7 +165,11 @@ func TestTwoPairsWithTheSameNamesAreNotWithheld(t *testing.T) {
 				}
 			}
 			for at := 30; at <= 880; at += 7 {
-				s.want(`sum(x)`, at, "2")
+				if !scraped && 110 <= at && at < 120 { // Without an up, only this turn shows that the regions are two targets, and it has gone to one replica.
+					s.want(`sum(x)`, at, `incomplete; a gap {region="eu"}`)
+				} else {
+					s.want(`sum(x)`, at, "2")
+				}
 			}
 		})
 	}

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 func TestAHistogramsBucketsAndCountAreOfOneReplica(t *testing.T) {
@@ -32,7 +31,9 @@ func TestAHistogramsBucketsAndCountAreOfOneReplica(t *testing.T) {
 		}
 	})
 	t.Run("before the count", func(t *testing.T) {
-		testkit.KnownIssue(t, "a-failover-parts-buckets-from-their-count", failover(t, bucket))
+		if err := failover(t, bucket); err != nil {
+			t.Error(err)
+		}
 	})
 }
 
@@ -61,7 +62,5 @@ func pairOfTwoQueues(t *testing.T, apart int64, delays [2][2]int64) *scene {
 func TestAHealthyPairsHistogramIsCleanLongAfterAFailedScrape(t *testing.T) {
 	delays := [2][2]int64{{1500, 1500}, {100, 4400}}
 	t.Run("5 s apart", func(t *testing.T) { pairOfTwoQueues(t, 5000, delays).wantNamed(`sum(h_bucket)`, 275, false) })
-	t.Run("0.3 s apart", func(t *testing.T) {
-		pairOfTwoQueues(t, 300, delays).knownToBeNamed("a-close-pair-splits-its-histograms", `sum(h_bucket)`, 275)
-	})
+	t.Run("0.3 s apart", func(t *testing.T) { pairOfTwoQueues(t, 300, delays).wantNamed(`sum(h_bucket)`, 275, false) })
 }

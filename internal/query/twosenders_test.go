@@ -276,7 +276,11 @@ func TestASeriesThatOneOfAPairEndsIsNoCleanZero(t *testing.T) {
 				for at := 95; at < 150; at++ {
 					for _, expr := range []string{`sum(x_total)`, `sum(up)`} {
 						v, clean := s.valueAt(expr, at)
-						if ended := until == 100_000 && at >= 100+int(turn/1000); !clean || math.IsNaN(v) != ended {
+						ends := 100 // The other has the turn before that only if it scrapes in the second half of the interval.
+						if turn > 5000 {
+							ends += int(turn / 1000)
+						}
+						if ended := until == 100_000 && at >= ends; !clean || math.IsNaN(v) != ended {
 							t.Errorf("at %d, %s is %v; clean: %v", at, expr, v, clean)
 						}
 					}
@@ -294,10 +298,10 @@ func TestASeriesThatOneOfAPairEndsIsNoCleanZeroIfTheOtherIsBehind(t *testing.T) 
 		hidden, ended [2]int         // the seconds for which it is named, and those for which both have ended it
 	}{
 		"the first is back before the other's scrape arrives": {back: 80, late: 5},
-		"the other is three scrapes behind":                   {back: 100, late: 30},
+		"the other is three scrapes behind":                   {back: 100, late: 30, hidden: [2]int{70, 77}},
 		"the other restarts":                                  {back: 999, other: map[int]string{77: "", 87: ""}, hidden: [2]int{77, 97}},
 		"both end it, and the other just before":              {back: 80, late: 5, other: map[int]string{67: "stale"}, ended: [2]int{70, 77}, hidden: [2]int{77, 80}},
-		"both end it, and the other just after":               {back: 100, late: 30, other: map[int]string{77: "stale", 87: ""}, ended: [2]int{77, 97}, hidden: [2]int{97, 100}},
+		"both end it, and the other just after":               {back: 100, late: 30, other: map[int]string{77: "stale", 87: ""}, ended: [2]int{70, 97}, hidden: [2]int{97, 100}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScene(t, `sum(x)`)
@@ -398,8 +402,8 @@ func TestAMoveLeavesTheLateSamplesOfOtherJobsAlone(t *testing.T) {
 	}
 }
 
-// The followed replica has values at 70, 90 and 110, which look like those of a longer interval but for the markers between them.
-func TestAStandbyThatIsBehindFillsInForAReplicaThatFlaps(t *testing.T) {
+// The good scrapes of the replica that has the turn end a series at 80 and 100, and have it at 90 and 110. The other always has it, but is 30 s behind.
+func TestASeriesThatFlapsIsShownAsByTheReplicaThatHasTheTurn(t *testing.T) {
 	s := newScene(t, `sum(x)`)
 	push := func(replica batch.HAReplica, at int, value string) {
 		b := &batch.Batch{Producer: "a", HAReplica: replica}
@@ -420,8 +424,8 @@ func TestAStandbyThatIsBehindFillsInForAReplicaThatFlaps(t *testing.T) {
 		}
 	}
 	for at := 70; at < 115; at++ {
-		if v, clean := s.valueAt(`sum(x)`, at); clean && v != 1 {
-			t.Errorf("at %d, the sum is a clean %v", at, v)
+		if v, clean := s.valueAt(`sum(x)`, at); !clean || (v == 1) == (at/10 == 8 || at/10 == 10) {
+			t.Errorf("at %d, the sum is %v; clean: %v", at, v, clean)
 		}
 	}
 }

@@ -144,6 +144,7 @@ func (r *Roster) takeResolved(p *Producer, b *batch.Batch, series resolved) batc
 	in := &r.intake
 	*in = intake{roster: r, producer: p, sender: p.senderOf(evidence.SenderOf(b)), batch: b, resolved: series, samples: in.samples[:0], steady: in.steady[:0]}
 	in.at = timeOfPiece(&b.Samples)
+	in.grant()
 	in.takeSteady()
 	in.sift()
 	if mostlyNew := 2*len(r.change.born) > p.columns.size; mostlyNew {
@@ -196,8 +197,10 @@ func (in *intake) passToLane() {
 	if p.Shared && in.sender.Sender.Kind == evidence.Anonymous {
 		learner.Samples = in.samples
 		learner.FindStrays()
-		if learner.BeginsToScrape() {
-			r.nameUnpublished(p, p.splice.Doubles(in.sender.number))
+		if begins := learner.BeginsToScrape(); begins && p.former != nil {
+			r.nameUnpublished(p, p.former.Doubles(in.sender.number))
+		} else if begins {
+			p.splice.NameDoubles(in.sender.number)
 		}
 	}
 	in.save()
@@ -226,7 +229,6 @@ func (in *intake) passToLane() {
 	r.change.drains = outcome.Drains
 	if outcome.MayWait {
 		r.noteUnjudged(p, in.sender, learner.Events)
-		r.change.settlesLater = p.maySettleLater(in)
 	}
 	if outcome.Review && outcome.MayWait {
 		p.Changed = true

@@ -33,7 +33,7 @@ func (r *Roster) releaseDeparted(p *Producer) {
 
 // dropSplice follows a conclusion. It leaves the splice unless one lane is left, which has had the last word on every series.
 func (p *Producer) dropSplice() {
-	if p.splice == nil || len(p.Lanes) != 1 || p.postponed != nil || len(p.unshownGaps) > 0 {
+	if p.splice == nil || p.former != nil || len(p.Lanes) != 1 || p.postponed != nil || len(p.unshownGaps) > 0 {
 		return
 	}
 	only := p.senderOf(p.Lanes[0].Sender)
@@ -48,18 +48,21 @@ func (p *Producer) dropSplice() {
 	p.Shared = false
 	p.senders = []*sender{only}
 	only.number = 0
-	only.within = 0
+	p.listLanes()
 	only.spare = false
 	only.hidden = nil
 }
 
 // startSplice comes before a producer with one lane gets another.
 func (r *Roster) startSplice(p *Producer) {
-	if p.past == nil {
+	if r.inTail {
+		r.startFormer(p)
+		return
+	} else if p.past == nil {
 		p.splice = publish.New(spliceSource{r, p}, 0, p.columns.size, &r.rivals)
 		return
 	}
-	p.splice = publish.Resume(spliceSource{r, p}, 0, p.columns.size, &r.rivals, p.past.schedule)
+	p.splice = publish.Resume(spliceSource{r, p}, 0, p.columns.size, &r.rivals, p.past.schedule, p.past.through)
 	p.past = nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
 	"vouch/internal/roster/absence"
+	"vouch/internal/roster/format7"
 	"vouch/internal/roster/lane"
 	"vouch/internal/roster/member"
 	"vouch/internal/roster/publish"
@@ -22,7 +23,8 @@ import (
 
 // The first byte of a checkpoint. The older ones are converted as they are read; see convert.go.
 const (
-	checkpointFormat    = 14
+	checkpointFormat    = 15
+	checkpointOfFormat7 = 14
 	checkpointOfFormat6 = 13
 	checkpointOfFormat5 = 12
 	checkpointOfFormat4 = 8
@@ -44,6 +46,7 @@ func (r *Roster) Checkpoint() []byte { return r.DraftCheckpoint().Finish() }
 
 // DraftCheckpoint is the part of Checkpoint during which the roster must not change.
 func (r *Roster) DraftCheckpoint() *CheckpointDraft {
+	r.endTail()
 	draft := &CheckpointDraft{lists: make([]placedList, 0, len(r.producers))}
 	e := rosterview.LabelEncoder{Encbuf: encoding.Encbuf{B: make([]byte, 0, r.checkpointSize())}}
 	e.PutByte(checkpointFormat)
@@ -108,7 +111,7 @@ var errDamaged = errors.New("the checkpoint is damaged")
 // decodeStart reads a checkpoint as far as its losses.
 func (r *Roster) decodeStart(label string, d *rosterview.LabelDecoder) (format byte, limits Limits, _ error) {
 	format = d.Byte()
-	if !slices.Contains([]byte{checkpointFormat, checkpointOfFormat6, checkpointOfFormat5, checkpointOfFormat4, oldCheckpointFormat}, format) {
+	if !slices.Contains([]byte{checkpointFormat, checkpointOfFormat7, checkpointOfFormat6, checkpointOfFormat5, checkpointOfFormat4, oldCheckpointFormat}, format) {
 		return 0, limits, fmt.Errorf("the checkpoint has format %d, and this version of Vouch reads %d", format, checkpointFormat)
 	}
 	if had := d.Text(); had != label {
@@ -154,7 +157,7 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 	r.setLimits(limits)
 	r.descriptions.decode(&d.Decoder, format)
 	if sinceFormat6 {
-		r.decodeProducers(&d)
+		r.decodeProducers(&d, format)
 	} else {
 		r.convertProducers(&d, format)
 	}
@@ -170,6 +173,9 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 		r.classify(p, p.Labels.List)
 		r.account(p)
 		p.Changed = p.postponed != nil
+		if format <= checkpointOfFormat7 && p.former == nil {
+			r.convertSplice(p)
+		}
 	}
 	r.findImportCut()
 	r.decodeLate(&d, sinceFormat6)
@@ -196,9 +202,9 @@ func (r *Roster) AppendSilences(checkpoint []byte, spans []batch.Span) []byte {
 // SavedSilences returns those of the checkpoint that the roster was restored from.
 func (r *Roster) SavedSilences() []batch.Span { return r.savedSilences }
 
-func (r *Roster) decodeProducers(d *rosterview.LabelDecoder) {
+func (r *Roster) decodeProducers(d *rosterview.LabelDecoder, format byte) {
 	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
-		r.decodeProducer(r.add(d.Text(), len(r.producers)), d.Names(), &d.Decoder)
+		r.decodeProducer(r.add(d.Text(), len(r.producers)), d.Names(), &d.Decoder, format)
 	}
 	r.decodePostponed(d)
 	r.decodeHosts(&d.Decoder)
@@ -273,10 +279,7 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 		e.PutByte(bit(s != nil))
 		if s != nil {
 			s.Encode(e)
-			e.PutVarint64(s.published)
-			e.PutVarint64(s.reliedOn)
 			e.PutVarint64(s.mixedUntil)
-			e.PutUvarint64(s.within)
 			e.PutByte(bit(s.spare))
 			e.PutUvarint64(uint64(s.machine))
 			s.witnesses.Encode(e)
@@ -297,7 +300,7 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 	e.PutUvarint(len(p.unshownGaps))
 }
 
-func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Decoder) {
+func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Decoder, format byte) {
 	r.decodeHead(p, d)
 	for _, t := range p.numbers() {
 		*t = d.Varint64()
@@ -319,16 +322,14 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 	p.senders = make([]*sender, d.UpTo(publish.MaxLanes))
 	for n := range p.senders {
 		if d.Byte() != 0 {
-			p.senders[n] = &sender{Lane: lane.Decode(d, &p.Common), number: publish.Lane(n), published: d.Varint64(), reliedOn: d.Varint64(), mixedUntil: d.Varint64(),
-				earlier: batch.Never, within: d.Uvarint64(), spare: d.Byte() != 0, machine: batch.Machine(d.Uvarint64()), witnesses: sources.DecodeWitnesses(d, len(names))}
-			p.senders[n].contested = p.senders[n].witnesses.AnyHeld()
+			p.senders[n] = p.decodeSender(d, publish.Lane(n), format)
 		}
 	}
 	p.scopes = sources.DecodeScopes(d, len(names))
 	p.origins = decodeOrigins(d, len(names))
 	p.Shared = len(p.senders) > 1
 	if p.Shared {
-		p.splice = publish.Decode(d, spliceSource{r, p}, p.columns.size, &r.rivals)
+		r.decodeSplice(p, d, format)
 		p.late.kept = []keptMark{{through: d.Varint64()}}
 	}
 	p.decodePast(d)
@@ -340,6 +341,30 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 	d.Require(p.Shared || !slices.Contains(p.senders, nil))
 	p.listLanes()
 	r.showElsewhere(p)
+}
+
+func (p *Producer) decodeSender(d *codec.Decoder, number publish.Lane, format byte) *sender {
+	s := &sender{Lane: lane.Decode(d, &p.Common), number: number, earlier: batch.Never}
+	if format <= checkpointOfFormat7 { // How far it had published, and made good what others lacked.
+		d.Varint64()
+		d.Varint64()
+	}
+	s.mixedUntil = d.Varint64()
+	if format <= checkpointOfFormat7 { // The lanes that had all of its series.
+		d.Uvarint64()
+	}
+	s.spare, s.machine = d.Byte() != 0, batch.Machine(d.Uvarint64())
+	s.witnesses = sources.DecodeWitnesses(d, p.columns.size)
+	s.contested = s.witnesses.AnyHeld()
+	return s
+}
+
+func (r *Roster) decodeSplice(p *Producer, d *codec.Decoder, format byte) {
+	if format > checkpointOfFormat7 {
+		p.splice = publish.Decode(d, spliceSource{r, p}, p.columns.size, &r.rivals)
+		return
+	}
+	r.setFormer(p, format7.Decode(d, formerSource{spliceSource{r, p}}, p.columns.size, &r.rivals))
 }
 
 func (r *Roster) decodeHead(p *Producer, d *codec.Decoder) {

@@ -190,10 +190,7 @@ func (r *Roster) divide(p *Producer, merged *lane.Merged) {
 		}
 		return p.addLane(lane.New(&p.Common, who, sendername.Stored(who), p.interval)).Lane
 	}))
-	var numbers []publish.Lane
 	for s := range p.lanes {
-		s.published = s.Progress().Newest
-		numbers = append(numbers, s.number)
 		for i := range p.columns.size {
 			if s.Has(int32(i)) {
 				p.columns.bounds.Set(int32(i), bounds{s.Standing(int32(i)).First, s.Standing(int32(i)).Last})
@@ -202,7 +199,7 @@ func (r *Roster) divide(p *Producer, merged *lane.Merged) {
 	}
 	p.shownUntil = p.Through
 	if p.Shared {
-		p.splice = publish.Merged(spliceSource{r, p}, numbers, p.columns.size, &r.rivals)
+		p.splice = publish.Merged(spliceSource{r, p}, p.columns.size, &r.rivals)
 	}
 	p.verdict = p.judgeLanes()
 }
@@ -214,4 +211,25 @@ func (r *Roster) admitHeld() {
 		r.admit(&r.held[i], true)
 	}
 	r.held = nil
+}
+
+// convertSplice follows the reading of a checkpoint from before format 8.
+func (r *Roster) convertSplice(p *Producer) {
+	if p.splice != nil {
+		r.keepGaps(p, p.unshownGaps, p.Through, nil)
+		p.shownUntil = max(p.shownUntil, min(p.Through, p.complete))
+		p.splice.ByMetric(max(p.seal, min(p.Through, p.Clock)))
+	}
+}
+
+// Converted comes after Begin of each record that is not of an older format. From the first on, each target has one owner.
+func (r *Roster) Converted() {
+	for i := 0; !r.converted && i < len(r.producers); i++ {
+		if p := r.producers[i]; p.splice != nil && p.splice.IsByMetric() {
+			r.rejoin(p)
+			r.keepPast(p, onlyIn(p.formerVerdict, slices.Concat(p.absences, p.verdict)))
+			p.formerVerdict = nil
+		}
+	}
+	r.converted = true
 }

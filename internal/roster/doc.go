@@ -24,7 +24,7 @@
 //	seal.go       and to how far queries need not wait
 //	putoff.go     spares a piece those two passes over its producer, and a backlog most of them
 //
-// A producer is live while any of its lanes is, and its seal is the least of theirs. What a record has done is told as evidence.Effects.
+// A producer is live while any of its lanes is, and its seal is the least of those whose samples may yet be shown. What a record has done is told as evidence.Effects.
 //
 // # Whatever is missing is an Absence
 //

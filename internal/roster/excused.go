@@ -8,6 +8,7 @@ import (
 	"vouch/internal/roster/absence"
 	"vouch/internal/roster/evidence"
 	"vouch/internal/roster/lane"
+	"vouch/internal/roster/publish"
 	"vouch/internal/wire/batch"
 )
 
@@ -33,7 +34,7 @@ type metricKey struct {
 type excuser struct {
 	claim
 	metrics map[metricKey][]int32
-	covers  map[int32]spans
+	covers  map[int32]publish.Spans
 }
 
 // excuse returns some of a lane's absences, each divided by the reasons of its series.
@@ -102,7 +103,7 @@ func (e *excuser) divide(a *Absence) (excused, rest absence.Set) {
 
 // lostIn returns the series of which a restore may have lost a sample in some time.
 func (e *excuser) lostIn(span batch.Span) (series absence.Set) {
-	for _, a := range e.absences {
+	for _, a := range e.says.Absences {
 		if a.Reason == absence.Lost && a.Overlaps(span) {
 			series = series.Union(a.Series)
 		}
@@ -129,7 +130,7 @@ func (e *excuser) keyOf(column int32) metricKey {
 func (e *excuser) look(key metricKey, a *Absence) (carriesOn, tookTurn bool) {
 	if e.metrics == nil {
 		e.metrics = map[metricKey][]int32{}
-		e.covers = map[int32]spans{}
+		e.covers = map[int32]publish.Spans{}
 		for i := range int32(e.Labels.Len()) {
 			if e.Has(i) {
 				e.metrics[e.keyOf(i)] = append(e.metrics[e.keyOf(i)], i)
@@ -157,16 +158,16 @@ func (e *excuser) look(key metricKey, a *Absence) (carriesOn, tookTurn bool) {
 }
 
 // runs returns the times for which a series has had all its turns.
-func (e *excuser) runs(column int32) spans {
+func (e *excuser) runs(column int32) publish.Spans {
 	if _, known := e.covers[column]; !known {
-		e.covers[column] = e.lives(column)
-		for _, a := range e.absences {
+		e.covers[column] = e.says.Lives(column)
+		for _, a := range e.says.Absences {
 			if a.Cause != Delayed && a.Series.Has(column) {
 				lacked := a.Span
 				if a.Untimed { // It begins right after a series' only sample, which has been a turn all the same.
 					lacked.From += absence.Jitter(lane.FirstInterval)
 				}
-				e.covers[column] = e.covers[column].without(lacked)
+				e.covers[column] = e.covers[column].Without(lacked)
 			}
 		}
 	}

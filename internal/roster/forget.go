@@ -81,8 +81,9 @@ func (r *Roster) dropColumns(p *Producer, old absence.Set) {
 	for s := range p.lanes {
 		s.BeforeForgetting(old)
 	}
+	r.keepUnshown(p, r.clock, old)
 	p.settleAbsencesOf(old)
-	names := p.Labels.List
+	names, had := p.Labels.List, p.columns
 	places := make([]int32, p.columns.size)
 	var columns columnTable
 	for i, c := range p.columns.all {
@@ -112,7 +113,10 @@ func (r *Roster) dropColumns(p *Producer, old absence.Set) {
 		s.contested = s.witnesses.AnyHeld()
 	}
 	if p.splice != nil {
-		p.splice.Renumber(places, names.At)
+		p.splice.Renumber(places, names.At, had.last)
+	}
+	if p.former != nil {
+		p.former.Renumber(places)
 	}
 	r.setAbsences(p, absence.Renumbered(p.absences, places, names))
 	r.reclassify(p)

@@ -11,7 +11,6 @@ import (
 
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 func TestAPairsBacklogReadsNoMoreSamplesThanItsPunctualScrapes(t *testing.T) {
@@ -21,7 +20,9 @@ func TestAPairsBacklogReadsNoMoreSamplesThanItsPunctualScrapes(t *testing.T) {
 }
 
 func TestAPairThatIsBehindByItselfReadsNoMoreSamples(t *testing.T) {
-	testkit.KnownIssue(t, "a-pair-that-is-behind-by-itself-is-dear", excessReadsOfBacklog(false))
+	if err := excessReadsOfBacklog(false); err != nil {
+		t.Error(err)
+	}
 }
 
 // excessReadsOfBacklog compares a pair that is up to a minute behind with a punctual one. heldUp says that the cluster is the cause.
@@ -94,10 +95,11 @@ func TestAFailoverIsAsQuickAfterAHoldUp(t *testing.T) {
 		}
 		return nil
 	}
-	if err := slowFailover(0); err != nil {
-		t.Error(err)
+	for _, heldUpFor := range []int64{0, 5000} {
+		if err := slowFailover(heldUpFor); err != nil {
+			t.Error(err)
+		}
 	}
-	testkit.KnownIssue(t, "a-failover-after-a-hold-up-is-slow", slowFailover(5000))
 }
 
 func TestAPairsBacklogLeavesFewCatalogsThoughSeriesEndInIt(t *testing.T) {

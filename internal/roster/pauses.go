@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
+	"vouch/internal/roster/publish"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/codec"
 )
@@ -25,7 +26,7 @@ func (p *Producer) interludes(yield func(int32, rosterview.Interlude) bool) {
 			if claims == nil && p.Shared {
 				claims = p.claims()
 			}
-			for _, pause := range (spans{between}).withoutCover(i, s, claims) {
+			for _, pause := range withoutCover(publish.Spans{between}, i, s, claims) {
 				if pause.To-pause.From > rosterview.ShortestPause && !yield(i, rosterview.Interlude{Left: uint32((pause.From + 999) / 1000), Back: uint32((pause.To + 999) / 1000)}) {
 					return
 				}
@@ -34,13 +35,13 @@ func (p *Producer) interludes(yield func(int32, rosterview.Interlude) bool) {
 	}
 }
 
-func (all spans) withoutCover(column int32, except *sender, claims []claim) spans {
+func withoutCover(all publish.Spans, column int32, except *sender, claims []claim) publish.Spans {
 	for _, other := range claims {
 		if other.sender == except {
 			continue
 		}
-		for _, covered := range other.cover(column) {
-			all = all.without(covered)
+		for _, covered := range other.says.Cover(column) {
+			all = all.Without(covered)
 		}
 	}
 	return all

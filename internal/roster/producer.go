@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/shape"
+	"vouch/internal/roster/format7"
 	"vouch/internal/roster/hostload"
 	"vouch/internal/roster/lane"
 	"vouch/internal/roster/publish"
@@ -60,6 +61,7 @@ type Producer struct {
 	// The rest follows from the above, or is not in checkpoints.
 	override     int // where in the roster's overrides its times come from
 	tenants      tenants
+	numbered     []publish.Lane // those of Lanes
 	bytes        int            // see labelBytes
 	charged      hostload.Usage // to its host; see account
 	missingUntil int64          // the end of the last of its absences
@@ -77,10 +79,12 @@ type Producer struct {
 
 // A pieceState is all that a piece needs of its producer if it is gathered, in few cache lines.
 type pieceState struct {
-	revisedAt  uint64          // the position of its last revision
-	splice     *publish.Splice // nil while it has one sender
-	lists      seriesLists
-	gatherings [2]gathering // as many as a pair needs
+	revisedAt     uint64          // the position of its last revision
+	splice        *publish.Splice // nil while it has one sender
+	former        *format7.Splice // see tail.go
+	formerVerdict []*Absence      // the last of that, until Converted
+	lists         seriesLists
+	gatherings    [2]gathering // as many as a pair needs
 }
 
 func newProducer(id string, index int, shapes *shape.Pool) *Producer {
@@ -93,6 +97,9 @@ func (p *Producer) addColumn(l labels.Labels, c column) int32 {
 	p.columns.add(c)
 	if p.splice != nil {
 		p.splice.AddColumn()
+	}
+	if p.former != nil {
+		p.former.AddColumn()
 	}
 	p.bytes += labelBytes(l)
 	p.generation++
@@ -171,10 +178,11 @@ func (r *Roster) tidy(p *Producer) {
 	}
 	p.settleExcuses(r.clock - cutLife.Milliseconds())
 	p.settleAbsences(r.clock - cutLife.Milliseconds())
-	if p.splice != nil {
-		r.nameUnpublished(p, p.splice.CloseEnded(nil))
+	if p.former != nil {
+		r.tidyFormer(p)
 	}
 	r.settleUnshown(p, r.clock-cutLife.Milliseconds())
+	r.settleTerms(p)
 	r.forget(p)
 	pauses := p.seriesPauses()
 	for s := range p.lanes {

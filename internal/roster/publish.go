@@ -68,7 +68,7 @@ func (p *Producer) catalog(old *rosterview.Catalog, arrays *shape.Arrays[rosterv
 		p.postponed.restored = nil
 	}
 	d := p.draft()
-	d.Absences = slices.Concat(p.absences, p.verdict, p.openUnpublished(), p.unjudgedAbsences(), p.openRefusals())
+	d.Absences = slices.Concat(p.absences, p.verdict, p.unjudgedAbsences(), p.openRefusals())
 	d.Absences = append(d.Absences, p.refusedMeanwhile(d.Absences)...)
 	d.Traits = rosterview.Traits{Times: p.Times, Members: p.Members + p.tenants.dividedBy, Origins: p.origins.pack()}
 	if p.postponed != nil && !p.addedUp && d.Continues(old) {
@@ -125,6 +125,9 @@ func (r *Roster) Vacate(matchers []*labels.Matcher, span batch.Span) {
 		}
 		for i := range p.matching(matchers).All {
 			p.splice.Delete(i, span)
+			if p.former != nil {
+				p.former.Delete(i, span)
+			}
 		}
 	}
 }

@@ -57,7 +57,7 @@ func (p *Producer) isDraining() bool {
 
 // keepsWaiting is isWaiting for the timers, which also end a wait once the seal could move.
 func (r *Roster) keepsWaiting(p *Producer) bool {
-	if !r.isWaiting(p) {
+	if !r.isWaiting(p) || p.splice != nil && p.splice.Due() <= r.clock && !p.isDraining() {
 		return false
 	}
 	return !slices.ContainsFunc(p.Lanes, func(l *lane.Lane) bool { return l.MayBeWhole() || p.isDraining() && l.ReviewIsDue() })
@@ -65,10 +65,8 @@ func (r *Roster) keepsWaiting(p *Producer) bool {
 
 // putOff only publishes what is due, and reports whether that will do for now.
 func (r *Roster) putOff(p *Producer) bool {
-	r.decideAndNote(p)
-	p.Changed = p.Changed || r.change.settlesLater
-	r.change.settlesLater = false
-	if !p.Changed || p.postponed != nil && (!r.isWaiting(p) || p.Through > p.postponed.through) {
+	r.decideAndNote(p, false)
+	if !p.Changed || p.postponed != nil && (!r.isWaiting(p) || p.newestStored() > p.postponed.through) {
 		return false
 	}
 	exposed := slices.DeleteFunc(r.change.unjudged, p.isBeyondSeal)
@@ -77,7 +75,7 @@ func (r *Roster) putOff(p *Producer) bool {
 	}
 	if p.postponed == nil {
 		p.postponed = &postponement{latest: r.clock + longestDrain - int64(p.Index)*397%(longestDrain/2)} // They must not all end together.
-		p.postponed.through = p.Through + furthestDrain - int64(p.Index)*397%(furthestDrain/3)
+		p.postponed.through = p.newestStored() + furthestDrain - int64(p.Index)*397%(furthestDrain/3)
 	}
 	if !r.change.drains {
 		p.postponed.latest = min(p.postponed.latest, r.clock+longestWait)
@@ -89,32 +87,24 @@ func (r *Roster) putOff(p *Producer) bool {
 		r.coverUnjudged(p, exposed)
 	}
 	if p.splice != nil {
-		p.complete = min(p.complete, p.splice.Hold())
+		hold, _ := p.splice.Hold()
+		p.complete = min(p.complete, hold)
 	}
 	return true
 }
 
-// maySettleLater reports whether what a piece has given the splice to decide can wait for the next sweep of the timers, since
-// no answer covers it yet. Deciding on a new series or a marker takes a pass over the others of its metric.
-func (p *Producer) maySettleLater(in *intake) bool {
-	undecided := p.splice != nil && p.splice.Due() <= p.Clock
-	awaited := p.state == Live && !p.slow() && p.lateDelay == 0
-	return undecided && awaited && p.columns.size > modestSeries && lane.SpanOf(in.samples).From >= p.complete &&
-		(len(in.steady) == 0 || in.at > p.complete)
-}
+// newestStored is the time of the producer's newest sample, be that published or hidden.
+func (p *Producer) newestStored() int64 { return max(p.Through, p.late.keptAt(p.Position)) }
 
 // isBeyondSeal reports whether every answer that covers an event names its producer.
 func (p *Producer) isBeyondSeal(e lane.Event) bool { return e.T > p.complete }
 
-// noteUnjudged takes the events of a sender's piece. One means nothing for answers if another sender has published its series since.
+// noteUnjudged takes the events of a sender's piece. A standby's mean nothing for answers.
 func (r *Roster) noteUnjudged(p *Producer, from *sender, events []lane.Event) {
 	for _, e := range events {
-		if p.splice != nil {
-			if newest, owner, _ := p.splice.Newest(e.Column); newest >= e.T && owner != from.number {
-				continue
-			}
+		if p.splice == nil || !p.splice.IsRivals(from.number, e.Column) {
+			r.change.unjudged = append(r.change.unjudged, e)
 		}
-		r.change.unjudged = append(r.change.unjudged, e)
 	}
 }
 

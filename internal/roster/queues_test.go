@@ -16,9 +16,9 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/roster/publish"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 var queueSeeds = flag.Int("queue-seeds", 60, "how many targets TestQueuesThatStall plays")
@@ -27,6 +27,7 @@ const queuedInterval, queuedTurns = 15_000, 22
 
 // A queuedSample is one that every replica sends.
 type queuedSample struct {
+	hadAt  int64 // when some replica last owed it
 	series labels.Labels
 	promql.FPoint
 	owed     int           // by so many replicas
@@ -169,7 +170,10 @@ func (s *queuedShard) checkUnshown(p rosterview.Member, isLive bool, sample *que
 	describe := func() string {
 		return fmt.Sprintf("%v %v of %d, at %d with a seal of %d, %v", sample.series, sample.F, sample.T-start, s.clock-start, p.Seal-start, p.State)
 	}
-	if sample.owed == 0 && (sample.T <= p.Seal || !isLive) {
+	// A scrape that both have torn waits until one has it whole, or for two turns' waits, and its host is named meanwhile.
+	if sample.owed > 0 {
+		sample.hadAt = s.clock
+	} else if s.clock > sample.hadAt+2*publish.TurnWait && (sample.T <= p.Seal || !isLive) {
 		return fmt.Errorf("%w: %s", errStillWaits, describe())
 	}
 	// A series that only one replica has begun is not yet in the other's view. And a second sample may come at any time.
@@ -202,7 +206,9 @@ func TestQueuesThatStall(t *testing.T) {
 }
 
 func TestAPairsNewSeriesIsShownOnceBothReplicasHaveSentIt(t *testing.T) {
-	testkit.KnownIssue(t, "a-pairs-new-series-waits", playQueues(t, 743))
+	if err := playQueues(t, 743); err != nil {
+		t.Error(err)
+	}
 }
 
 // playQueues returns the first value for which its producer is named though all have sent it. Anything else fails the test.
@@ -262,7 +268,7 @@ func playQueues(t *testing.T, seed uint64) (waits error) {
 			twin.open(restored)
 		}
 	}
-	for range 3 {
+	for range 2 * publish.TurnWait / 1000 {
 		record(s.clock+1000, nil)
 	}
 	if len(unshown) > 0 {

@@ -58,6 +58,9 @@ type Roster struct {
 	rivals       publish.Rivals
 	log          lane.Log      // see tellLanes
 	held         []batch.Batch // see convert.go
+	converted    bool          // likewise
+	inTail       bool          // the record is of an older format; see tail.go
+	hasFormer    bool          // some producer has a former Splice
 
 	store    Store
 	rows     RowStore // the same, if it is one
@@ -114,6 +117,9 @@ func New(label string) *Roster {
 func (r *Roster) Begin(position uint64, logTime int64) {
 	before := r.clock
 	r.position = position
+	if !r.inTail {
+		r.endTail()
+	}
 	r.admitHeld()
 	if logTime > before+outageGap { // By the new clock, their senders would seem to be that late.
 		r.tellLanes()

@@ -63,17 +63,14 @@ func (r *Roster) readSaved(names shape.List, refs []storage.SeriesRef, after []i
 
 // A change is what has happened to the producer in hand since it was last concluded.
 type change struct {
-	born         []int32
-	unjudged     []lane.Event // see putoff.go
-	from         int64        // the oldest sample that has been published, or unrevised
-	published    int          // series that have gained samples
-	revises      bool         // an answer that has been given may change
-	mayWait      bool         // see lane.Outcome
-	drains       bool         // likewise
-	settlesLater bool         // see maySettleLater
-	steady       bool         // all of the batch was
-	hold         int64        // that of the splice before such a batch
-	reviewed     bool
+	born     []int32
+	unjudged []lane.Event // see putoff.go
+	from     int64        // the oldest sample that has been published, or unrevised
+	revises  bool         // an answer that has been given may change
+	mayWait  bool         // see lane.Outcome
+	drains   bool         // likewise
+	steady   bool         // all of the batch was
+	reviewed bool
 }
 
 // save stores a batch's new samples: in the published series if they go straight there, and otherwise in their sender's own.
@@ -137,14 +134,10 @@ func (r *Roster) notePublished(p *Producer, from *sender, columns []int32, span 
 	}
 	p.earliest = min(p.earliest, span.From+1)
 	p.Through = max(p.Through, span.To)
-	if from != nil {
-		from.published = max(from.published, span.To)
-	}
 	if from == nil || r.intake.batch.Kind != batch.Sequenced { // No collector's partials have them.
 		p.Foreign = max(p.Foreign, span.To)
 	}
 	late := span.From < p.seal || p.state != Live
-	r.change.published += len(columns)
 	r.change.from = min(r.change.from, span.From+1)
 	r.change.revises = r.change.revises || late
 	r.tell(p, evidence.Effect{Kind: evidence.Published, Columns: columns, Span: span, Late: late})

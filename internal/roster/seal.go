@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"math"
 
-	"vouch/internal/roster/absence"
 	"vouch/internal/roster/evidence"
 	"vouch/internal/roster/lane"
+	"vouch/internal/roster/publish"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
@@ -29,10 +29,6 @@ func (r *Roster) judge(p *Producer) {
 		return
 	}
 	if r.keepsWaiting(p) {
-		if p.splice != nil && p.splice.Due() <= r.clock {
-			r.change.mayWait = true
-			r.conclude(p)
-		}
 		return
 	} else if p.postponed != nil {
 		r.conclude(p)
@@ -109,12 +105,8 @@ func (r *Roster) conclude(p *Producer) {
 	r.rest(p)
 }
 
-func (r *Roster) decideAndNote(p *Producer) {
-	sofar := r.change.published
-	r.decide(p)
-	if r.change.published > sofar && p.Shared { // The verdict goes by who has published, too.
-		p.Changed = true
-	}
+func (r *Roster) decideAndNote(p *Producer, turns bool) {
+	r.decide(p, turns)
 	r.showElsewhere(p)
 	r.record(p)
 }
@@ -139,7 +131,9 @@ func (r *Roster) addUpLanes(p *Producer) {
 			r.review(p, s, false)
 		}
 	}
-	r.decideAndNote(p)
+	// A splice goes by the clock too. So it must not decide after a piece that steady.go would have spared all this.
+	moves := p.splice == nil || r.change.reviewed || p.Changed || p.splice.IsUrgent() || p.hasEndings()
+	r.decideAndNote(p, moves)
 	if live && p.state != Live {
 		r.change.revises = true
 		p.Arrived = min(p.Arrived, r.clock-1)
@@ -147,7 +141,9 @@ func (r *Roster) addUpLanes(p *Producer) {
 	}
 	r.setState(p, p.stateOfLanes())
 	r.addUp(p)
-	p.moveSeal()
+	if moves {
+		p.moveSeal()
+	}
 	r.touch(p)
 }
 
@@ -195,7 +191,7 @@ func (p *Producer) moveSeal() {
 		if !awaited || s.spare {
 			continue
 		}
-		complete = min(complete, g.Complete)
+		complete = min(complete, p.awaitedOf(s))
 		interval = min(interval, cmp.Or(g.Interval, batch.Forever))
 		p.delay = max(p.delay, centisOf(g.Delay))
 		p.lateDelay = max(p.lateDelay, centisOf(g.LateDelay))
@@ -203,7 +199,11 @@ func (p *Producer) moveSeal() {
 		p.untimed = p.untimed && g.Untimed
 	}
 	if p.splice != nil {
-		complete = min(complete, p.splice.Hold(), p.beforeOpenTurn(), p.beforeStandIn())
+		hold, lateHold := p.splice.Hold()
+		complete, p.lateSeal = min(complete, hold), min(p.lateSeal, lateHold)
+	}
+	if p.former != nil {
+		complete = min(complete, p.former.Hold())
 	}
 	if complete != batch.Forever {
 		p.complete = complete
@@ -214,57 +214,9 @@ func (p *Producer) moveSeal() {
 	// No answer has covered the future, so that part of a seal can be taken back when a pusher
 	// turns out to be quicker than its first gap suggested.
 	p.seal = max(min(p.seal, p.Clock), p.complete)
-}
-
-// longestHold bounds how far a silent sender keeps the seal back. Every answer is older by as much.
-const longestHold = 30_000
-
-// beforeOpenTurn is just short of a turn that a silent leader has missed, and that its standby has yet to supply, or else batch.Forever.
-// The leader's backlog would still be published there, so the standby's later turn cannot vouch for it.
-func (p *Producer) beforeOpenTurn() int64 {
-	before := batch.Forever
-	for leader := range p.lanes {
-		own := leader.Progress()
-		if own.State != lane.Absent || own.Open == 0 || own.Interval == 0 || leader.published != own.Newest {
-			continue
-		}
-		missed := absence.ShortOf(own.Newest, own.Interval)
-		standsBy, supplied := false, false
-		for other := range p.lanes {
-			g := other.Progress()
-			if p.splice.AreRivals(leader.number, other.number) {
-				// Once the standby is overdue too, the host is named. Any third sender would otherwise keep all answers waiting.
-				awaited := p.state != Live || g.State == lane.Live && min(g.Complete, g.LateSeal) <= missed+longestHold
-				standsBy = standsBy || awaited && g.Open > 0 && g.Newest > own.Newest && g.Newest+g.Interval <= missed+longestHold
-				supplied = supplied || g.Newest > missed || other.published > leader.published
-			}
-		}
-		if standsBy && !supplied {
-			before = min(before, missed)
-		}
+	if p.splice != nil {
+		p.splice.Sealed(p.complete, p.lateSeal)
 	}
-	return before
-}
-
-// beforeStandIn is just short of a silent replica's turn that would be published if the other missed its next, or else batch.Forever.
-// It would hold the seal there if it were heard, and its backlog may yet come before the other's turn does.
-func (p *Producer) beforeStandIn() int64 {
-	before := batch.Forever
-	for standby := range p.lanes {
-		own := standby.Progress()
-		if !isReplica(standby) || own.State != lane.Absent || own.Open == 0 || own.Interval == 0 || own.Interval/2 > longestHold {
-			continue
-		}
-		for leader := range p.lanes {
-			g := leader.Progress()
-			isDue := g.State == lane.Live && own.Newest < g.Newest && g.Complete < g.Newest+own.Interval
-			if isDue && isReplica(leader) && p.splice.AreRivals(leader.number, standby.number) {
-				supplied := (g.Newest + own.Interval/2 - own.Newest) / own.Interval // of the standby's turns since its last
-				before = min(before, absence.ShortOf(own.Newest+supplied*own.Interval, own.Interval))
-			}
-		}
-	}
-	return before
 }
 
 // sealRetired has the producer retire with the last of its lanes.
@@ -285,24 +237,33 @@ func (p *Producer) sealRetired() {
 	p.seal = max(p.seal, p.Through)
 }
 
-// isSpare reports whether answers need not wait for a sender, since another has all of its series and has lacked nothing that this
-// one has yet to send. That is so for a standby that is much later than the other. To wait for such a
-// one would make every answer older, only to spare a failover its revision.
+// muchLater is by how much a standby may be later than another sender, and yet be waited for.
+const muchLater = 10_000
+
+// awaitedOf is how far a lane is complete. Once that is overdue, the targets at which it stands by do not count.
+func (p *Producer) awaitedOf(s *sender) int64 {
+	g := s.Progress()
+	if p.splice == nil || g.State != lane.Live || p.Clock < g.Complete+min(g.Delay, muchLater)+publish.TurnWait {
+		return g.Complete
+	}
+	own := batch.Forever
+	for i := range int32(p.columns.size) {
+		if standing := s.Standing(i); standing.Open && !standing.Lacking && !p.splice.IsRivals(s.number, i) {
+			own = min(own, s.CompleteOf(i))
+		}
+	}
+	return max(g.Complete, own)
+}
+
+// isSpare reports whether answers need not wait for a sender, since it is a standby that is much later than another.
+// To wait for such a one would make every answer older, only to spare its own samples a revision.
 func (p *Producer) isSpare(s *sender) bool {
-	const muchLater = 10_000
-	if s.within == 0 {
-		return false
-	}
 	own := s.Progress()
-	leads := s.published > own.Newest-3*own.Interval || s.published == own.Newest
-	if leads || min(own.Complete, own.LateSeal) < s.reliedOn {
-		return false
-	}
 	for other := range p.lanes {
 		theirs := other.Progress()
-		slow := max(own.Delay, own.LateDelay) > theirs.Delay+muchLater
-		if s.within>>other.number&1 != 0 && slow && !theirs.Young {
-			return true
+		isSlower := !theirs.Young && max(own.Delay, own.LateDelay) > max(theirs.Delay, theirs.LateDelay)+muchLater
+		if other != s && theirs.State == lane.Live && isSlower {
+			return p.splice.StandsBy(s.number)
 		}
 	}
 	return false

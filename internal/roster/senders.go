@@ -18,12 +18,9 @@ type sender struct {
 	*lane.Lane
 	number publish.Lane
 
-	earlier    int64  // up to when it may have sent samples by a lane that has been released
-	published  int64  // its newest sample that has been published
-	reliedOn   int64  // up to when it makes good what another lane lacks
-	mixedUntil int64  // up to when its ups have shown two schedules, or 0
-	within     uint64 // the live lanes that are on time with all the series for which it is waited
-	spare      bool   // it is a slow standby, and answers do not wait for it; see isSpare
+	earlier    int64 // up to when it may have sent samples by a lane that has been released
+	mixedUntil int64 // up to when its ups have shown two schedules, or 0
+	spare      bool  // it is a slow standby, and answers do not wait for it; see isSpare
 
 	witnesses sources.Witnesses // see unlabelled.go
 	contested bool              // some of those hold a conflict
@@ -105,16 +102,17 @@ func (p *Producer) addLane(l *lane.Lane) *sender {
 		number = len(p.senders)
 		p.senders = append(p.senders, nil)
 	}
-	p.senders[number] = &sender{Lane: l, number: publish.Lane(number), earlier: p.released, published: batch.Never, reliedOn: batch.Never}
+	p.senders[number] = &sender{Lane: l, number: publish.Lane(number), earlier: p.released}
 	p.Shared = len(p.senders) > 1
 	p.listLanes()
 	return p.senders[number]
 }
 
 func (p *Producer) listLanes() {
-	p.Lanes = nil
+	p.Lanes, p.numbered = nil, nil
 	for s := range p.lanes {
 		p.Lanes = append(p.Lanes, s.Lane)
+		p.numbered = append(p.numbered, s.number)
 	}
 }
 
@@ -159,10 +157,14 @@ func (r *Roster) release(p *Producer, s *sender) {
 	for column := range int32(p.columns.size) {
 		p.released = max(p.released, s.Last(column))
 	}
+	r.keepUnshown(p, p.released, nil)
 	p.settleAbsences(batch.Forever)
 	r.setAbsences(p, absence.Bounded(slices.Concat(p.absences, s.Absences()), r.clock))
 	s.Release()
 	p.splice.Release(s.number)
+	if p.former != nil {
+		p.former.Release(s.number)
+	}
 	p.senders[s.number] = nil
 	p.listLanes()
 	p.Changed = true

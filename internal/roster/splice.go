@@ -26,11 +26,15 @@ type spliceSource struct {
 	producer *Producer
 }
 
+func (s spliceSource) Clock() publish.Clock {
+	return publish.Clock{Now: s.roster.clock, Ahead: s.roster.limits.Ahead.Milliseconds()}
+}
+
 func (s spliceSource) Labels(column int32) labels.Labels { return s.producer.name(column) }
 
-func (s spliceSource) Group(column int32) uint64 {
+func (s spliceSource) Member(column int32) uint64 {
 	l := s.producer.name(column)
-	hash, _ := l.HashForLabels(nil, model.MetricNameLabel, model.JobLabel, batch.SenderShardLabel)
+	hash, _ := l.HashForLabels(nil, model.JobLabel, batch.SenderShardLabel)
 	return hash + s.producer.Members.Key(l)
 }
 
@@ -51,10 +55,16 @@ func (s spliceSource) Type(column int32) model.MetricType {
 func (s spliceSource) Sender(number publish.Lane) publish.Sender {
 	l := s.producer.senders[number]
 	pushes := l.Sender.Kind == evidence.Export || l.Sender.Kind == evidence.Anonymous && !l.Scrapes()
-	collects := l.Sender.Kind == evidence.Collector
-	return publish.Sender{Name: l.Name, Scrapes: !pushes, Replica: isReplica(l), Collects: collects, Exports: l.Sender.Kind == evidence.Export,
-		Imports: l.Sender.Kind == evidence.Import, Gone: collects && l.State() != lane.Live, Claimed: l.IsClaimed(), HeldUp: l.LastHeldUp()}
+	g := l.Progress()
+	return publish.Sender{Name: l.Name, Scrapes: !pushes, Collects: l.Sender.Kind == evidence.Collector, Exports: l.Sender.Kind == evidence.Export,
+		Imports: l.Sender.Kind == evidence.Import, Claimed: l.IsClaimed(), Live: g.State == lane.Live, Heard: g.Heard, Complete: min(g.Complete, g.LateSeal)}
 }
+
+func (s spliceSource) IsTooSeldom(number, other publish.Lane, column int32) bool {
+	return s.lane(number).IsTooSeldomFor(s.lane(other), column)
+}
+
+func (s spliceSource) Lanes() []publish.Lane { return s.producer.numbered }
 
 // lane is nil if it has been forgotten.
 func (s spliceSource) lane(number publish.Lane) *lane.Lane {
@@ -68,9 +78,38 @@ func (s spliceSource) Standing(number publish.Lane, column int32) publish.Standi
 	return s.lane(number).Standing(column)
 }
 
-func (s spliceSource) EndedBy(number publish.Lane, column int32, marker int64) bool {
-	l := s.lane(number)
-	return l != nil && l.EndedBy(column, marker)
+func (s spliceSource) Complete(number publish.Lane, column int32) int64 {
+	return s.lane(number).CompleteOf(column)
+}
+
+func (s spliceSource) Claim(number publish.Lane) *publish.Claim {
+	return s.producer.senders[number].claim().says
+}
+
+func (s spliceSource) Stored(column int32) batch.Span {
+	stored := s.producer.columns.bounds.At(column)
+	return batch.Span{From: stored.first - 1, To: stored.last}
+}
+
+func (s spliceSource) Forgotten() batch.Span {
+	return batch.Span{From: s.producer.earliest - 1, To: s.producer.Forgotten}
+}
+
+func (s spliceSource) Publish(points []publish.Point) {
+	samples := make([]Sample, len(points))
+	for i, point := range points {
+		samples[i] = Sample{Series: point.Column, Sample: point.Sample}
+	}
+	s.roster.publishOwn(s.producer, samples)
+}
+
+func (s spliceSource) Name(column int32, span batch.Span, reason absence.Reason) {
+	gap := absence.Extent{Cause: Gap, Span: span, Reason: reason}
+	if reason == absence.Guessed { // It warns, and counts against no group.
+		gap = absence.Extent{Cause: Gap, Span: span, Untimed: true}
+	}
+	s.roster.noted.Add(gap, column)
+	s.roster.holdAcks(s.producer)
 }
 
 func (s spliceSource) Read(column int32, sender string, span batch.Span) (samples []publish.Sample) {
@@ -190,12 +229,21 @@ func (in *intake) offer(refuse func(*Sample, error)) {
 	from := in.sender
 	straight := r.straight[:0]
 	kept := r.kept[:0]
+	for _, note := range in.batch.Samples.Notes {
+		if column := in.columns[note.Series]; note.Kind == batch.Stamped && column >= 0 {
+			p.splice.Date(column)
+		}
+	}
+	offering := p.splice.Offering(from.number)
 	for i := range in.samples {
 		s := &in.samples[i]
-		if s.T <= p.Forgotten {
-			p.splice.Recall(s.Series, s.T, p.Forgotten)
+		var goesStraight bool
+		if p.former == nil {
+			goesStraight = offering.Offer(s.Series, s.Sample)
+		} else {
+			goesStraight = r.offerToFormer(p, from, s)
 		}
-		if p.splice.Offer(from.number, s.Series, s.T, s.IsMarker(), r.clock) {
+		if goesStraight {
 			straight = append(straight, *s)
 		} else {
 			kept = append(kept, *s)
@@ -212,25 +260,21 @@ func (in *intake) offer(refuse func(*Sample, error)) {
 	r.straight = straight
 	in.keep(kept, refuse)
 	r.kept = kept
-	p.Changed = p.Changed || p.namesUnsealed()
-	for i := 0; i < len(kept) && !p.Changed; i++ {
-		p.Changed = p.splice.MayBeUnsealed(kept[i].Series)
-	}
 }
 
-// unsealed names the series that have a value waiting which the seal does not wait for.
-func (p *Producer) unsealed() []*Absence {
-	var named absence.Builder
-	for i := range int32(p.columns.size) {
-		named.Add(unpublished(batch.Span{From: p.splice.Unsealed(i) - 1, To: unbounded}), i)
+// grant lets the splice take a whole scrape at once.
+func (in *intake) grant() {
+	r, p, samples := in.roster, in.producer, &in.batch.Samples
+	if p.splice == nil || p.former != nil || in.sender == nil || len(samples.Times) == 0 {
+		return
 	}
-	return named.Done()
-}
-
-// namesUnsealed reports whether the verdict has any such series, and so changes with whatever ends a wait.
-func (p *Producer) namesUnsealed() bool {
-	n := len(p.unshownGaps)
-	return n > 0 && p.unshownGaps[n-1].Reason == absence.Unpublished
+	first, last := in.at, in.at
+	if in.at == batch.Never {
+		first, last = slices.Min(samples.Times), slices.Max(samples.Times)
+	}
+	if r.isTimely(in.batch, first, last) {
+		p.splice.Grant(in.sender.number, in.columns, samples)
+	}
 }
 
 // keep stores some of a batch's samples in their sender's own series.
@@ -271,32 +315,29 @@ func (r *Roster) tellKept(p *Producer, columns []int32, span batch.Span) {
 }
 
 // decide publishes what has waited and is now due, and the stale markers of the series that lanes have ended without one.
-func (r *Roster) decide(p *Producer) {
-	var decided []Sample
+// The turns of targets are decided only with turns, for which the lanes must have been reviewed.
+func (r *Roster) decide(p *Producer, turns bool) {
+	if p.former != nil {
+		r.decideAsFormerly(p)
+		return
+	}
+	var markers []Sample
 	for s := range p.lanes {
 		for _, e := range s.TakeEndings() {
 			if p.splice != nil {
-				p.splice.End(s.number, e.Column, e.T, r.clock)
+				p.splice.End(s.number, e.Column, e.T, e.Hearsay)
 			} else {
-				decided = append(decided, Sample{Series: e.Column, Sample: publish.Sample{T: e.T, F: math.Float64frombits(value.StaleNaN)}})
+				markers = append(markers, Sample{Series: e.Column, Sample: publish.Sample{T: e.T, F: math.Float64frombits(value.StaleNaN)}})
 			}
 		}
 	}
-	if p.splice != nil && p.splice.Due() <= r.clock && !r.change.settlesLater {
-		decisions := p.splice.Settle(r.clock, r.limits.Ahead.Milliseconds(), nil)
-		r.nameUnpublished(p, decisions)
-		p.Changed = p.Changed || p.namesUnsealed()
-		for _, d := range decisions {
-			if d.Action != publish.Publish {
-				continue
-			}
-			decided = append(decided, Sample{Series: d.Column, Sample: d.Sample})
-			if from := p.senders[d.Lane]; from != nil && !d.IsMarker() {
-				from.published = max(from.published, d.T)
-			}
-		}
-	}
-	if decided != nil {
-		r.publishOwn(p, decided)
+	switch {
+	case markers != nil:
+		r.publishOwn(p, markers)
+	case p.splice != nil && turns:
+		p.splice.Settle(p.Changed)
+		p.Changed = p.splice.TakeChanged() || p.Changed
+	case p.splice != nil:
+		p.splice.SettleEndings()
 	}
 }

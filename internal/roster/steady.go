@@ -55,7 +55,7 @@ func (in *intake) steadyTurns() (at lane.Turns, ok bool) {
 	p := in.producer
 	b := in.batch
 	isNewToSplice := in.list == nil && p.splice != nil
-	if isNewToSplice || in.sender == nil || !in.sender.HasSteadyScrapes() {
+	if isNewToSplice || p.former != nil || in.sender == nil || !in.sender.HasSteadyScrapes() {
 		return at, false
 	}
 	at, ok = lane.Turns{First: in.at, Last: in.at, Count: 1}, in.at != batch.Never
@@ -92,11 +92,10 @@ func (in *intake) takeSteady() {
 	straight := in.steady
 	kept := r.keptPlaces[:0]
 	if p.splice != nil {
-		r.change.hold = p.splice.Hold()
 		straight = r.straightPlaces[:0]
-		p.splice.Prefetch(in.columns)
+		offering := p.splice.Offering(in.sender.number)
 		for _, place := range in.steady {
-			if p.splice.Offer(in.sender.number, in.columns[place], in.at, false, r.clock) {
+			if offering.OfferSteady(in.columns[place], in.at) {
 				straight = append(straight, place)
 			} else {
 				kept = append(kept, place)
@@ -127,7 +126,7 @@ func hasMarker(floats []float64) bool {
 // isUnmoved reports whether a piece that was all steady has left nothing to conclude, and nothing for readers to hear of.
 func (r *Roster) isUnmoved(p *Producer) bool {
 	quiet := r.change.steady && !r.change.reviewed && !p.Changed && !p.recatalog && p.postponed == nil
-	return quiet && (p.splice == nil || p.splice.Due() > r.clock && p.splice.Hold() == r.change.hold)
+	return quiet && (p.splice == nil || !p.splice.IsUrgent())
 }
 
 // A steadyRow is the steady samples that go to one place: the published series, or their sender's own.
@@ -180,9 +179,6 @@ func (in *intake) keepSteady(places []int32) {
 	in.noteSteady(from, row)
 	r.noteKept(p, row.at.Last)
 	r.putSteady(p, row, &from.hidden, from.Name)
-	for _, column := range row.columns {
-		p.Changed = p.Changed || p.splice.Unsealed(column) != batch.Forever
-	}
 	r.tellKept(p, row.columns, row.span())
 	from.CarryOn(row.columns, row.at)
 }

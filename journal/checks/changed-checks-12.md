@@ -32,7 +32,7 @@ Four seeds left `TestADisturbedHostIsNamedOnlyForWhatItLacks`, and must now pass
 | the worlds' oracle | Its excuses need a deletion or a second reset, which only new worlds have. A series may be absent for an interval and a half after deleted time. A cut is repeated for the 15 minutes that are promised, and not across a deletion. |
 | a failure in the first minute; a window over the start of lost time; a replaced gateway | Their fixes were undone, so they are expected to fail, as they were. |
 | another ruler that says what it is | The test went with the fix, which was [undone](../limits/other-rulers-resolve-withheld-alerts.md). |
-| a pair's backlog | The bound on reads is the same, but the cluster now holds the pair up. A pair that is behind for its own reasons was no longer played. It is again, as [a known issue](../bugs/open/a-pair-that-is-behind-by-itself-is-dear.md). |
+| a pair's backlog | The bound on reads is the same, but the cluster now holds the pair up. A pair that is behind for its own reasons was no longer played. It is again, as [a known issue](../bugs/fixed/pairs/a-pair-that-is-behind-by-itself-is-dear.md). |
 | a sender's first piece; a target between two senders; a dark host's alert | Each passes for a part of its bug. The rest is still a known issue. |
 | the routes' memory | Pushes have a bound of their own, of 160 MiB. The other routes keep theirs. |
 

@@ -50,7 +50,7 @@ No other failed. That includes 130 runs of `TestSummariesAreComputedOnceAndOutli
 | --- | --- |
 | [a federation](../bugs/open/a-federation-at-another-interval-is-a-conflict.md); [a first sample beside dropped series](../limits/a-dated-loss-among-other-faults.md) | They stand. The twins send equal bytes at equal times throughout. The first leaves out the federating target's own series, which might tell. |
 | [a first piece](../limits/first-piece-before-its-up.md); [a raised interval](../limits/a-raised-interval-leaves-a-hole.md) | They stand for the time that they claim: until the `up`, and for 29 s after the markers. Bytes and times are equal until then. |
-| [a late queue](../bugs/open/a-late-queue-revises-an-answer.md); [a collector that is cut off](../limits/a-late-sender-of-an-ended-series.md) | Samples and their times of arrival are equal until the answer. Seals are not compared. The safe answer is possible, and would name healthy hosts. |
+| [a late queue](../bugs/fixed/pairs/a-late-queue-revises-an-answer.md); [a collector that is cut off](../limits/a-late-sender-of-an-ended-series.md) | Samples and their times of arrival are equal until the answer. Seals are not compared. The safe answer is possible, and would name healthy hosts. |
 | [a label that siblings have](../limits/relabelled-dated-series-before-their-up.md) | It stands, narrowly. One request is compared, and is equal only if a clock is set right just as the label changes. |
 | [a clock that is slow in two boots](../limits/the-only-witness-is-gone.md) | **It is an argument.** Both records are written by hand, and are equal by arithmetic. It shows that no one correction is right for both, and is not about the scrapes that are dropped. |
 

@@ -7,7 +7,7 @@ These ran on one busy machine, on the builds that are named. None is a check of 
 | check | build | result |
 | --- | --- | --- |
 | The recorder, ten finished seeds of its various shapes | `fb9150c5` | All failed, on presence after a restart. Some also hid a pair's scrapes, or [lost an `instance`](../bugs/fixed/ingest/a-starting-server-changed-otlp-labels.md). |
-| The recorder, four of those seeds | after `8f36f6f9` | Two passed. Two [named a pair](../bugs/open/a-pair-is-named-around-a-failed-scrape.md) though every scrape was shown. |
+| The recorder, four of those seeds | after `8f36f6f9` | Two passed. Two [named a pair](../bugs/fixed/pairs/a-pair-is-named-around-a-failed-scrape.md) though every scrape was shown. |
 | Rank, quantile and HyperLogLog bounds under faults; scrubbing | `fb9150c5` | 8,080 points were within their bounds, and 56 damaged segments were mended. |
 | 66 fault scenarios beyond those that continuous integration had, without floods and storms | `48e98022` | All passed. |
 | Upgrades from 0.3 and 0.4 with a pair, a collector and an import | `fb9150c5` | Raw values were the same. |

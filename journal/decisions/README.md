@@ -67,6 +67,7 @@
 - [What somebody sees who is paged for a dark zone](operating/at-night.md): Current. What refusals, the status and a page's links tell somebody who is paged.
 - [Format 6: one set of rules, entered by one restart](operating/format-6.md): Current. One set of rules, entered by one restart.
 - [Format 7](operating/format-7.md): Current. Why 0.5 takes one restart of all servers.
+- [A killed server's tail is applied by its own rules](operating/frozen-rules.md): Current. Why `roster/format7` keeps the old merging of senders, and when it goes.
 - [A guide that a test follows](operating/moving-over.md): Current. The order of the guide's steps, and a test that follows them.
 - [Upgrading a fleet one process at a time](operating/upgrades.md): Replaced by format-6. One format for the cluster, so that two builds can run side by side.
 - [Saying what a metric costs and feeds, and dropping it](operating/usage.md): Current. What a metric costs and feeds, where a drop acts, and the log of queries.
@@ -75,10 +76,11 @@
 ## pairs
 
 - [A lane for each sender](pairs/lanes.md): Current. Why each sender has a state of its own, how those add up, and what a piece of a scrape costs.
-- [Checking that answers are one sender's view](pairs/one-view.md): Current. Checking what answers show against each sender's view, in place of more rules for publishing.
-- [Publishing one series out of several senders](pairs/publishing.md): Current. One series out of several senders, with no faked reset, and each sender readable alone.
+- [Checking that answers are one sender's view](pairs/one-view.md): Replaced by turns. Checking what answers show against each sender's view, in place of more rules for publishing.
+- [Publishing one series out of several senders](pairs/publishing.md): Replaced in part by turns. One series out of several senders, with no faked reset, and each sender readable alone.
 - [Counting a pair of Prometheus servers once](pairs/replicas.md): Replaced by publishing. Counting a pair of Prometheus servers once.
 - [One sender a turn: built, and not yet in the product](pairs/turns.md): Current. Why pairs still follow the old rule, where the new one stands, and how to go on with it.
+- [Each turn of a target goes to one sender](pairs/turns.md): Current. Which sender's scrape is shown, what that has cost, and what is still wrong.
 
 ## queries
 

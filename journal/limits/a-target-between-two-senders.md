@@ -16,6 +16,6 @@ At first the marker's own time counted too. That named each target that a real v
 
 **Cost.** Sums can be withheld for the seconds in which many targets were between two Prometheus servers. They were too low.
 
-**Test.** `TestATargetIsNamedBetweenItsTwoSenders` and `TestARemovalIsNamedIfAnotherUnlabelledScraperHasJustBegun`. `TestATargetThatMovesIsCleanLikeOneThatIsGoneUntilItsNextScrape` has the twins, and is expected to fail.
+**Test.** `TestATargetIsNamedBetweenItsTwoSenders` and `TestARemovalIsNamedIfAnotherUnlabelledScraperHasJustBegun`. `TestATargetThatMovesIsCleanLikeOneThatIsGoneUntilItsNextScrape` has the twins.
 
 **Why it is a limit.** A review of every open loss and wrong answer found that this breaks no promise, or cannot be helped. Nobody scraped in the hole, and the sender said that the target was gone. Its twin holds until the next scrape. Naming it would name every scale-down.

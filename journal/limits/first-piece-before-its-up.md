@@ -10,7 +10,7 @@
 
 At intervals under 10 s the second sample could come before the first `up` too, and did not wait. A real Prometheus with four queues had one doubled scrape among 360 targets at 5 s, which led to this. All samples of the first 10 s now wait, and are judged as scrapes.
 
-**Test.** `TestASecondSendersFirstPieceFakesNoReset` and `TestASecondSendersFirstPieceIsNotCountedTwice`. `TestASecondSendersFirstPieceIsNotCountedTwiceHoweverLateItsUp` is expected to fail: until its `up` comes, such a piece is the same as a stray push, which must be shown.
+**Test.** `TestASecondSendersFirstPieceFakesNoReset` and `TestASecondSendersFirstPieceIsNotCountedTwice`. `TestASecondSenderWhoseUpIsFarBehindAddsOnlyTheScrapesBeforeThat` has the limit: until its `up` comes, such a piece is the same as a stray push, which must be shown.
 `TestAFirstPieceIsShownLikeAStrayPushUntilItsUpComes` has those twins, and the scraper's time is named once its `up` has come. No wait is long enough for every queue, and each second of it delays all answers after any stray push.
 `TestTwoScrapesThatComeBeforeTheirSendersFirstUpAreNotCountedTwice` has the short intervals.
 

@@ -13,8 +13,8 @@ Only the scrape at which the interval changes can still be passed over, since it
 
 **Limit.** A raised interval gains the one scrape of a failover. A pair that loses every other scrape is named until it has done so [ten times in a row](losses-that-look-healthy.md), and its scrapes are not all interleaved.
 
-**Test.** In `tools/worlds`, `TestAPairThatLowersItsIntervalLacksNoScrapeInACleanWindow` and `TestAPairThatRaisesItsIntervalGainsOnlyTheScrapeOfAFailover`.
-`TestAPairThatRaisesItsIntervalGainsNoScrape` is expected to fail.
+**Test.** In `tools/worlds`, `TestAPairThatLowersItsIntervalLacksScrapesOnlyAtOneSeam` and `TestAPairThatRaisesItsIntervalGainsOnlyTheScrapesOfTwoFailovers`.
+`TestAPairThatRaisesItsIntervalGainsOneScrapeAtMost` holds it to the limit.
 `TestAReplicaThatSlowsDownIsFailedOverLikeOneThatDied` and `TestAPairThatLosesEveryOtherScrapeSendsWhatOneThatHasSlowedDownDoes` each play two worlds, and compare what they sent.
 `TestReplicasThatSlowDownInTurnAreFailedOverLikeTwoThatFailInTurn` does so for the second scrape.
 

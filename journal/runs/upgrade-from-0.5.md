@@ -32,7 +32,7 @@ The first two oracles were wrong. A certificate gives a host one state, and `abs
 | Clean is to be absent only after the step | That hid gaps on both sides. It took named answers for clean, and could not see a clean one become named. |
 | **Ask at once, while hosts are live, and again once they are silent** | Kept. A clean answer keeps its values and gains no gap. A named one does not become clean with the same values. |
 
-What 0.5 changes itself after a restart is left out: 4 of 52,910 answers. Of the rest, no value differs, and [two hosts' warnings](../bugs/open/an-upgrade-names-a-troubled-pair-otherwise.md) do.
+What 0.5 changes itself after a restart is left out: 4 of 52,910 answers. Of the rest, no value differs, and [a few hosts' warnings](../bugs/open/an-upgrade-names-a-troubled-pair-otherwise.md) do.
 
 ## Two leads of the stress test
 

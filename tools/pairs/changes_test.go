@@ -1,7 +1,6 @@
 package pairs
 
 import (
-	"slices"
 	"testing"
 
 	"vouch/internal/query/querytest"
@@ -34,10 +33,8 @@ func wantNoChange(t *testing.T, phase, asked int64, paused func(now int64) bool,
 			first = look(rig)
 		}
 	}
-	for _, at := range look(rig).times {
-		if first.clean && at <= first.watermark && !slices.Contains(first.times, at) {
-			t.Errorf("the clean answer %+v has gained %d", first, at)
-		}
+	if gained := look(rig).gainedSince(first); first.clean && gained != 0 {
+		t.Errorf("the clean answer %+v has gained %d", first, gained)
 	}
 }
 

@@ -51,6 +51,9 @@ func push(rig *querytest.Rig, scrapes ...scrape) {
 	rig.Send(&b)
 }
 
+// window is that of a view, in milliseconds.
+const window = 60_000
+
 // A view is the answer to g[60s] now.
 type view struct {
 	now, watermark int64

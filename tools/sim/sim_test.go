@@ -172,8 +172,7 @@ func TestADisturbedHostIsNamedOnlyForWhatItLacks(t *testing.T) {
 	t.Parallel()
 	const needless = "is said to have a gap, but lacks nothing"
 	for seed, symptom := range map[uint64]string{
-		40000036: needless, 40000096: needless, 40000310: needless, 40000339: needless, 40000688: needless,
-		7700841: "at 4:48.745: the watermark",
+		40000036: needless, 40000096: needless, 40000339: needless, 40000688: needless,
 	} {
 		_, err := runSeed(t, seed)
 		if err != nil {
@@ -189,7 +188,9 @@ func TestTheOracleAllowsForRefusedSamplesAndRetiredCollectors(t *testing.T) {
 	passes(t, 7701165, 7701214, 40000044, 40000458, 40000543)
 }
 
-func TestADisturbedHostThatLacksNothingIsNotNamed(t *testing.T) { passes(t, 40000328) }
+func TestADisturbedHostThatLacksNothingIsNotNamed(t *testing.T) {
+	passes(t, 40000310, 40000328, 7700841)
+}
 
 // These once failed. They tell other stories since more answers are refused, so their passing shows no fix.
 func TestSeedsThatHaveDiverged(t *testing.T) { passes(t, 7700901, 16005350) }

@@ -309,7 +309,7 @@ func (was past) changes(asked [2]past, upTo int, allows func(was, is instant) bo
 }
 
 // namedOtherwise has the hosts that gain or lose a warning at some step, with the same values.
-var namedOtherwise = map[string][]string{"stopped": {"w046"}, "killed": {"w310"}}
+var namedOtherwise = map[string][]string{"stopped": {"w046"}, "killed": {"w281", "w310"}}
 
 func TestThePastOfGeneratedWorldsIsTheSameAfterAnUpgrade(t *testing.T) {
 	t.Parallel()

@@ -6,6 +6,7 @@
 //	go test ./tools/worlds                                        # a sample of every family
 //	go test ./tools/worlds -family pair                           # all of one, or of "all", with failures by kind
 //	go test ./tools/worlds -family pair,trio -sample 2000 -seed 2 # so many of each
+//	go test ./tools/worlds -family all -several -sample 900       # about 20,000 with several senders, and how many name a host needlessly
 //	go test ./tools/worlds -family 'replica:{o|f}{o|d} pusher:of' # a family of your own
 //	go test ./tools/worlds -world 'replica:of replica:od,phase=3' -v # one world, as a story
 //

@@ -13,6 +13,30 @@ var Families = []Family{
 	{"single", []string{
 		"{pusher|replica}:[ofdrlgeu][ofdrlgeu][ofdrlge]{|,lag=25|,uplag=4|,uplag=-4} {|count=1}",
 	}},
+	{"calm", []string{
+		"replica:oooo,every=15 replica:oooo,every=15,phase={0|1|3|5|7|9|11|14} counter=1 {|count=1} wide=4 {|spread=5}",
+		"replica:oooo,every=60 replica:oooo,every=60,phase={0|5|20|29|31|45|55} counter=1 {|count=1} wide=4 {|spread=5}",
+	}},
+	{"rollouts", []string{
+		"replica:o{d|dd|ddd}oooooo,every=15 replica:oooooo{d|dd|ddd}o,every=15,phase={0|1|3|5|7|9|11|14} counter=1 count=1 wide=4 spread=5",
+		"replica:o{d|dd}oooo,every=60 replica:oooo{d|dd}o,every=60,phase={0|5|20|29|31|45|55} counter=1 count=1 wide=4 spread=5",
+	}},
+	{"crashes", []string{
+		"replica:o[opq]d,every=15 replica:oooo,every=15,phase={0|1|3|5|7|9|11|14} counter=1 count=1 wide=4 spread=5",
+		"replica:o[opq]d,every=60 replica:oooo,every=60,phase={0|5|20|29|31|45|55} counter=1 count=1 wide=4 spread=5",
+	}},
+	{"blips", []string{
+		"replica:o{f|ff|fff}o,every=15 replica:oooo,every=15,phase={0|1|3|5|7|9|11|14} counter=1 count=1 wide=4 spread=5",
+		"replica:o{f|ff|fff}o,every=60 replica:oooo,every=60,phase={0|5|20|29|31|45|55} counter=1 count=1 wide=4 spread=5",
+	}},
+	{"restarts", []string{
+		"replica:o[of]oo,every=15 replica:o[of]oo,every=15,phase={1|3|5|7|9|11|14} counter=1 count=1 wide=4 spread=5 reset={121|126|134}",
+	}},
+	{"cuts", []string{
+		"replica:oooooooo,every=15,stall={0|20|35|50|65},later={0|15|30} replica:oooooooo,every=15,phase={2|6|8|13},stall={0|20|35|50|65},later={0|15|30} wide=2 {|counter=1}",
+		"replica:oooooo,every=60,stall={0|70|130|190},later={0|60} replica:oooooo,every=60,phase={10|35|50},stall={0|70|130|190},later={0|60}",
+		"replica:oooooooo,every=15,stall={35|50|65} replica:o[of][of][of][of]o,every=15,phase={2|6|13}",
+	}},
 	{"pair", []string{
 		"replica:[ofdrlg][ofdrlg]{|,lag=25} replica:[ofdrlg][ofdrlg],phase=[37]",
 		"replica:[ofdrlg][ofdrlg] replica:[ofdrlg][ofdrlg],phase=[37],lag=25",
@@ -40,6 +64,25 @@ var Families = []Family{
 	{"neighbours", []string{
 		"{pusher|collector}:[ofdrlge][ofdrlge][ofdr] beside=[123] {|count=1}",
 		"replica:[ofdrl][ofdrl] replica:[ofdrl][ofdrl],phase=[37] beside=[123]",
+	}},
+	{"jobs", []string{
+		"replica:[ofdrle][ofdrl][od]{|,lag=25} replica:[ofdrle][ofdrl]o,phase=[37] beside=[123] both=1 {|count=1}",
+	}},
+	{"minute", []string{
+		"replica:[ofdrl][ofdre][ofd],every=60{|,lag=25|,lag=70|,uplag=4} replica:[ofdrl][ofdre][od],every=60,phase={5|20|31|55}{|,lag=25} wide=2 {|count=1 spread=5}",
+	}},
+	{"rules", []string{
+		"replica:[odeu][odeu][odr]{|,lag=25} replica:[odeu][odeu][ode],phase=[037]{|,lag=25} noup=1 wide=[23] {|spread=5|counter=1}",
+	}},
+	{"dated", []string{
+		"replica:[ofdu][ofdu][ofd][od]{|,lag=25|,uplag=4} replica:[ofdu][ofd][od]o,phase=[37]{|,lag=25} dated=1 wide=3 counter=1 {|count=1} {|spread=5}",
+	}},
+	{"pauses", []string{
+		"replica:[ofd][ofdp][ofd]ddd{|,lag=25|,stall=25} replica:[ofd][of]oooo,phase=[37]{|,lag=25} wide=2 {|count=1 spread=5} {pause=3 cycle=7|pause=3 cycle=15|pause=8 cycle=20|pause=25 cycle=100}",
+		"replica:[ofd][ofd][of]ooo{|,stall=25} replica:[ofd][ofd]oooo,phase=[37] counter=1 {pause=3 cycle=7|pause=3 cycle=15|pause=8 cycle=20|pause=25 cycle=100}",
+	}},
+	{"checkpoints", []string{
+		"replica:[ofdrep][ofdrl]{|,lag=25|,stall=25} replica:[ofdre][ofdrl],phase=[37]{|,lag=25} wide=3 spread=5 {|count=1} {|counter=1 reset=75} restart={2|3}",
 	}},
 	{"intervals", []string{
 		"replica:[od][ofd],then={5|20|30} replica:[od][ofd],phase=[37]{|,then=5|,then=20|,then=30}{|,lag=25}",
@@ -70,6 +113,7 @@ var Families = []Family{
 	}},
 	{"imports", []string{
 		"import:[ofdrl][ofdrl][ofr],lag={0|30} {replica|pusher|collector}:[ofdr][ofdl][ol],phase=[37]{|,joins=1}{|,every=5}",
+		"import:[ofd][ofd]o,phase=[05] replica:[ofd][ofd]o,phase=3{|,joins=1} replica:[ofd][ofd][od],phase=7{|,joins=1} {|counter=1}",
 	}},
 	{"counters", []string{
 		"replica:[ofdr][ofd]{|,slow=8|,lag=25} replica:[ofd][od],phase=[37]{|,slow=8|,skew=20|,skew=50|,skew=-20} counter=1 {|reset=55|reset=68|reset=75|reset=85}",

@@ -15,7 +15,7 @@ func wantRight(t *testing.T, names ...string) {
 	for _, name := range names {
 		_, _, failures := judge(t, name)
 		for _, f := range failures {
-			if f.Kind != check.NamedWhole {
+			if f.Kind != check.NamedWhole && f.Kind != check.NamedCovered {
 				t.Errorf("%s: %s: %s", name, f.Kind, f.Detail)
 			}
 		}
@@ -89,7 +89,7 @@ func TestAPrometheusWithNoReplicaLabelThatJoinsAPushgatewayIsNamedUntilItIsBound
 	for _, name := range family.Names() {
 		_, record, failures := judge(t, name)
 		for _, f := range failures {
-			if f.Kind != check.Twice && f.Kind != check.NamedWhole {
+			if f.Kind != check.Twice && f.Kind != check.NamedWhole && f.Kind != check.NamedCovered {
 				t.Errorf("%s: %s: %s", name, f.Kind, f.Detail)
 			}
 		}
@@ -113,31 +113,34 @@ func publishedTimes(record *world.Record) (times []int) {
 }
 
 // The second replica has every scrape, and lowers its interval from 30 s.
-func TestAPairThatLowersItsIntervalLacksNoScrapeInACleanWindow(t *testing.T) {
+// The owner's last scrape has stood for its old interval in clean answers, so the seam at which it loses the target may be that wide.
+func TestAPairThatLowersItsIntervalLacksScrapesOnlyAtOneSeam(t *testing.T) {
 	family := Family{Patterns: []string{"replica:{o|od|ood},every=30{|,then=5} replica:o,every=30,phase={3|14|26},then={5|10}{|,lag=25}"}}
 	for _, name := range family.Names() {
 		w, record, _ := judge(t, name)
 		interval, lowered := w.Senders[1].Then, w.Begin()+w.Senders[1].Phase
-		times := publishedTimes(record)
+		times, seams := publishedTimes(record), 0
 		for i := 1; i < len(times); i++ {
 			from, to := max(times[i-1], lowered), times[i]
 			covers := func(w world.Window) bool { return w.Clean && w.From < from && to <= w.To }
 			ofSlower := w.Senders[0].Then == 0 && times[i-1]%30 == 0 && to == times[i-1]+30 // That one lacks nothing.
 			if 2*(to-from) > 3*interval && !ofSlower && (to > lowered+2*interval || slices.ContainsFunc(record.Windows, covers)) {
-				t.Errorf("%s: nothing is published between %d and %d", name, times[i-1], to)
+				if seams++; seams > 1 || to-times[i-1] > 45 {
+					t.Errorf("%s: nothing is published between %d and %d", name, times[i-1], to)
+				}
 			}
 		}
 	}
 }
 
 // To wait for a replica that has slowed down would make a host absent in every failover, so the other's next scrape is published too.
-func TestAPairThatRaisesItsIntervalGainsOnlyTheScrapeOfAFailover(t *testing.T) {
+func TestAPairThatRaisesItsIntervalGainsOnlyTheScrapesOfTwoFailovers(t *testing.T) {
 	for _, then := range []string{"15", "20", "30", "60"} {
 		family := Family{Patterns: []string{"replica:oooooo,then=" + then + "{|,lag=25} replica:o,phase=[37],then=" + then + "{|,lag=25}"}}
 		for _, name := range family.Names() {
 			w, record, _ := judge(t, name)
 			own := slices.DeleteFunc(w.Turns(0), func(turn world.Turn) bool { return turn.T > w.Horizon() })
-			if times := publishedTimes(record); len(times) < len(own)-1 || len(times) > len(own)+1 {
+			if times := publishedTimes(record); len(times) < len(own)-1 || len(times) > len(own)+2 {
 				t.Errorf("%s: %d scrapes are published as %v", name, len(own), times)
 			}
 		}

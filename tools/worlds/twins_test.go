@@ -39,21 +39,17 @@ func TestACollectorThatIsCutOffIsNotWaitedForLikeOneThatWasStopped(t *testing.T)
 	if slices.ContainsFunc(cutOff.History, isCleanAndEmpty) {
 		t.Error("an answer is clean and empty after the collector is back")
 	}
-	var symptom error
-	if slices.ContainsFunc(cutOff.Live, isCleanAndEmpty) {
-		symptom = errors.New("an answer is clean and empty while the collector is cut off")
+	if !slices.ContainsFunc(cutOff.Live, isCleanAndEmpty) {
+		t.Error("while the collector is cut off, no answer is the live one's own")
 	}
-	testkit.KnownIssue(t, "a-late-sender-of-an-ended-series", symptom)
 }
 
 func TestALateReplicaIsWaitedForUntilAllItsQueuesAreBack(t *testing.T) {
-	enumerate(t, Family{Patterns: []string{"{replica|pusher}:do,{lag=45|uplag=-25} {collector|replica}:ee,phase=3 wide=3 spread=5 count=1"}}.Names(), false)
+	enumerate(t, Family{Patterns: []string{"{replica|pusher}:do,{lag=45|uplag=-25} {collector|replica}:ee,phase=3 wide=3 spread=5 count=1"}}.Names(), check.NamedCovered)
 }
 
 func TestASeriesThatOneSenderEndsIsNamedWhileTheOtherBeginsItAnew(t *testing.T) {
-	for _, name := range []string{"replica:eo,lag=45 collector:ef,phase=7 wide=3 spread=5 count=1", "replica:oe,uplag=25 replica:ol,phase=3,every=30 wide=3 spread=5"} {
-		failsOnlyAs(t, "a-late-sender-of-an-ended-series", check.Absent, name)
-	}
+	wantRight(t, "replica:eo,lag=45 collector:ef,phase=7 wide=3 spread=5 count=1", "replica:oe,uplag=25 replica:ol,phase=3,every=30 wide=3 spread=5")
 }
 
 func TestAFailureBeforeARemovalIsNamedThoughBothComeInOneBacklog(t *testing.T) {
@@ -67,25 +63,24 @@ func TestASeriesThatEndsInAnOutageOfABacklogIsNotNamed(t *testing.T) {
 }
 
 func TestAPushgatewayThatReturnsIsNamedAsSoonAsItCannotBeEmpty(t *testing.T) {
-	enumerate(t, Family{Patterns: []string{"pusher:rr[of],uplag={4|-4} wide=2 count=1 via=1"}}.Names(), false)
+	enumerate(t, Family{Patterns: []string{"pusher:rr[of],uplag={4|-4} wide=2 count=1 via=1"}}.Names(), check.NamedCovered)
 }
 
 func TestAFailingPushgatewayThatAPairHasRemovedIsNamedNoMore(t *testing.T) {
-	enumerate(t, Family{Patterns: []string{"replica:{fr|ffr},lag={15|25} replica:{fr|or|ffr},phase=[37] via=1 count=1"}}.Names(), false)
+	enumerate(t, Family{Patterns: []string{"replica:{fr|ffr},lag={15|25} replica:{fr|or|ffr},phase=[37] via=1 count=1"}}.Names(), check.NamedCovered)
 }
 
 func TestAHostIsNotNamedForAReplicaThatIsFarBehind(t *testing.T) {
-	const entry = "a-far-late-replica-names-its-host"
-	failsOnlyAs(t, entry, check.NamedWhole, "replica:fr,lag=1000 replica:oo,phase=3")
-	if _, _, failures := judge(t, "replica:do,lag=2000 replica:oo,phase=3,lag=1100"); failures != nil {
-		t.Error(failures)
-	}
-	failsOnlyAs(t, entry, check.NamedGone, "replica:rr,lag=1000 replica:er,phase=7")
-	failsOnlyAs(t, entry, check.NamedWhole, "collector:of,lag=25 replica:oo,phase=7 delete=85 upto=200 counter=1")
+	enumerate(t, []string{
+		"replica:fr,lag=1000 replica:oo,phase=3",
+		"replica:do,lag=2000 replica:oo,phase=3,lag=1100",
+		"collector:of,lag=25 replica:oo,phase=7 delete=85 upto=200 counter=1",
+	})
+	failsOnlyAs(t, "a-far-late-replica-names-its-host", check.NamedGone, "replica:rr,lag=1000 replica:er,phase=7")
 }
 
 func TestAnswersWaitForAReplicaWhoseUpIsFarAheadOfItsSeries(t *testing.T) {
-	enumerate(t, Family{Patterns: []string{"{replica|pusher}:oo,uplag=-25 collector:{or|oro},phase=[79] wide=3 spread=5"}}.Names(), false)
+	enumerate(t, Family{Patterns: []string{"{replica|pusher}:oo,uplag=-25 collector:{or|oro},phase=[79] wide=3 spread=5"}}.Names(), check.NamedCovered)
 }
 
 // failsOnlyAs plays a world that shows a known issue.
@@ -110,7 +105,7 @@ func TestAReplicasLateQueueRevisesNoAnswerBesideACollector(t *testing.T) {
 	if slices.ContainsFunc(goesOn.Live, func(a world.Answer) bool { return a.Caveat != "" }) {
 		t.Error("a host is named though its collector has every scrape")
 	}
-	failsOnlyAs(t, "a-late-queue-revises-an-answer", check.Revised, removes)
+	wantRight(t, removes)
 }
 
 // wantTwinsBefore plays two worlds, which must send the same at the same times until then.

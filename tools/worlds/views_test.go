@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"vouch/tools/worlds/check"
 	"vouch/tools/worlds/world"
 )
 
@@ -94,17 +95,17 @@ func TestAPairThatRelabelsTogetherLeavesNoGap(t *testing.T) {
 }
 
 func TestAnOldBacklogIsHeldToOneViewToo(t *testing.T) {
-	enumerate(t, Family{Patterns: []string{"replica:{el|fo|gl},lag={1000|2000} replica:{el|eo},phase=3"}}.Names(), false)
+	enumerate(t, Family{Patterns: []string{"replica:{el|fo|gl},lag={1000|2000} replica:{el|eo},phase=3"}}.Names(), check.NamedCovered)
 }
 
 func TestAnothersEndingHidesNoValueOfAReplicaInACleanAnswer(t *testing.T) {
-	enumerate(t, Family{Patterns: []string{"replica:el replica:ld,phase=[37] {|counter=1}"}}.Names(), false)
+	enumerate(t, Family{Patterns: []string{"replica:el replica:ld,phase=[37] {|counter=1}"}}.Names(), check.NamedCovered)
 }
 
 func TestASeriesEndsForAPairThoughItsValuesWereDeleted(t *testing.T) {
-	enumerate(t, Family{Patterns: []string{"{collector|replica}:do,lag=25 replica:eo,phase=3 delete=65 upto=200 {|counter=1}"}}.Names(), false)
+	enumerate(t, Family{Patterns: []string{"{collector|replica}:do,lag=25 replica:eo,phase=3 delete=65 upto=200 {|counter=1}"}}.Names(), check.NamedCovered)
 }
 
 func TestAResetFromBeforeAReplicasStartExplainsNoLaterFall(t *testing.T) {
-	enumerate(t, []string{"replica:roo,slow=8 replica:odo,phase=3,skew=-20 counter=1 reset=25"}, false)
+	enumerate(t, []string{"replica:roo,slow=8 replica:odo,phase=3,skew=-20 counter=1 reset=25"}, check.NamedCovered)
 }

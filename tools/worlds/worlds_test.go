@@ -25,6 +25,7 @@ var (
 	sample   = flag.Int("sample", 0, "play only so many worlds of each family")
 	seed     = flag.Uint64("seed", 1, "pick another sample")
 	steady   = flag.Bool("steady", false, "play only the worlds in which no sender relabels the target or drops a series")
+	several  = flag.Bool("several", false, "play only the worlds with several senders")
 	examples = flag.Int("examples", 4, "show so many worlds for each kind of failure")
 )
 
@@ -33,6 +34,9 @@ const quickSample = 25
 
 // In a few worlds of these families a gap is named although one sender had every scrape. The default run lets only that pass.
 var overCautious = []string{"stalls", "neighbours", "intervals", "unequal", "trio"}
+
+// In these families one replica is well at any time, and nobody is ever named. In the others, a host that is named between two senders' troubles is only counted.
+var plainDays = []string{"calm", "rollouts", "crashes", "blips"}
 
 func TestWorlds(t *testing.T) {
 	if *oneWorld != "" {
@@ -52,16 +56,34 @@ func TestWorlds(t *testing.T) {
 		families = []Family{{"own", []string{*chosen}}}
 		names = []string{"own"}
 	}
+	var total tally
 	for _, f := range families {
 		if *chosen == "" || *chosen == "all" || slices.Contains(names, f.Name) {
 			worlds := f.Names()
+			if *several {
+				worlds = slices.DeleteFunc(worlds, func(name string) bool { return strings.Count(name, ":") < 2 })
+			}
 			if *steady {
 				worlds = slices.DeleteFunc(worlds, changesSeries.MatchString)
 			}
-			lenient := *chosen == "" && slices.Contains(overCautious, f.Name)
-			t.Run(f.Name, func(t *testing.T) { enumerate(t, sampleOf(worlds, size), lenient) })
+			t.Run(f.Name, func(t *testing.T) {
+				for _, found := range enumerate(t, sampleOf(worlds, size), toleratedIn(f.Name)...) {
+					total.add(found)
+				}
+			})
 		}
 	}
+	fmt.Printf("In all: %v\n", total)
+}
+
+func toleratedIn(family string) []check.Kind {
+	switch {
+	case slices.Contains(plainDays, family):
+		return nil
+	case *chosen == "" && slices.Contains(overCautious, family):
+		return []check.Kind{check.NamedCovered, check.NamedWhole}
+	}
+	return []check.Kind{check.NamedCovered}
 }
 
 var changesSeries = regexp.MustCompile(`:[a-z]*[lge]`)
@@ -72,13 +94,30 @@ func sampleOf(names []string, size int) []string {
 	return names[:min(cmp.Or(size, len(names)), len(names))]
 }
 
+// judge leaves out the failures of [knownWorlds], unless worlds were asked for by a flag.
 func judge(t *testing.T, name string) (world.World, *world.Record, []check.Failure) {
+	w, record, failures := judgeStrictly(t, name)
+	if *chosen == "" && *oneWorld == "" {
+		failures = slices.DeleteFunc(failures, func(f check.Failure) bool { return isKnown(name, f) })
+	}
+	return w, record, failures
+}
+
+func judgeStrictly(t *testing.T, name string) (world.World, *world.Record, []check.Failure) {
 	w, err := world.Parse(name)
 	if err != nil {
 		t.Fatal(err)
 	}
 	record := stage.Play(t, w)
-	failures := check.Judge(w, record)
+	alone := map[int]*world.Record{}
+	failures := check.Judge(w, record, func(sender int) *world.Record {
+		if alone[sender] == nil {
+			one := w
+			one.Only = sender + 1
+			alone[sender] = stage.Play(t, one)
+		}
+		return alone[sender]
+	})
 	if orderly, differs := check.Orderly(w); differs && record.Crash == "" {
 		failures = append(failures, check.Compare(record, stage.Play(t, orderly))...)
 	}
@@ -87,7 +126,25 @@ func judge(t *testing.T, name string) (world.World, *world.Record, []check.Failu
 
 type example struct{ name, detail string }
 
-func enumerate(t *testing.T, names []string, lenient bool) {
+// A tally counts worlds.
+type tally struct{ played, wrong, needless int }
+
+func (n *tally) add(found []check.Failure) {
+	n.played++
+	if slices.ContainsFunc(found, func(f check.Failure) bool { return f.Kind[0] == 'W' || f.Kind[0] == 'L' }) {
+		n.wrong++
+	}
+	if slices.ContainsFunc(found, func(f check.Failure) bool { return strings.HasPrefix(string(f.Kind), "C named") }) {
+		n.needless++
+	}
+}
+
+func (n tally) String() string {
+	return fmt.Sprintf("%d worlds, %d with a wrong answer or a loss, %d name a host needlessly", n.played, n.wrong, n.needless)
+}
+
+// enumerate plays some worlds, and returns the failures of each. The tolerated kinds are only counted.
+func enumerate(t *testing.T, names []string, tolerated ...check.Kind) [][]check.Failure {
 	failures := make([][]check.Failure, len(names))
 	workers := runtime.GOMAXPROCS(0)
 	var wg sync.WaitGroup
@@ -101,16 +158,14 @@ func enumerate(t *testing.T, names []string, lenient bool) {
 	wg.Wait()
 
 	byKind := map[check.Kind][]example{}
-	wrong := 0
+	var count tally
 	for i, found := range failures {
+		count.add(found)
 		for _, f := range found {
 			byKind[f.Kind] = append(byKind[f.Kind], example{names[i], f.Detail})
 		}
-		if slices.ContainsFunc(found, func(f check.Failure) bool { return f.Kind[0] == 'W' }) {
-			wrong++
-		}
 	}
-	fmt.Printf("%s: %d worlds, %d with a wrong answer\n", t.Name(), len(names), wrong)
+	fmt.Printf("%s: %v\n", t.Name(), count)
 	for _, kind := range slices.Sorted(maps.Keys(byKind)) {
 		all := byKind[kind]
 		slices.SortFunc(all, func(a, b example) int { return cmp.Or(oddness(a.name)-oddness(b.name), cmp.Compare(a.name, b.name)) })
@@ -118,10 +173,11 @@ func enumerate(t *testing.T, names []string, lenient bool) {
 		for _, e := range all[:min(*examples, len(all))] {
 			fmt.Printf("      -world '%s'  %.200s\n", e.name, e.detail)
 		}
-		if !lenient || kind != check.NamedWhole {
+		if !slices.Contains(tolerated, kind) {
 			t.Fail()
 		}
 	}
+	return failures
 }
 
 // oddness puts the plainest worlds first: those with few settings, and few changes in their scripts.

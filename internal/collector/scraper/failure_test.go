@@ -239,7 +239,7 @@ func TestAFailingTargetThatItsCollectorHasForgottenIsNotEndedByAnother(t *testin
 						b.run(10, "b@pod")
 					})
 					s.expectNamed("pod", "")
-					s.expectMarkers("b@pod", 0)
+					s.expectGone("b@pod", false)
 				})
 			})
 		}

@@ -195,7 +195,7 @@ func TestATargetThatGoesWhileAPairAndACollectorHaveItIsNotCounted(t *testing.T) 
 	})
 }
 
-// A Prometheus that is stopped leaves no markers, and the collector's are dropped if the last value is that one's.
+// A Prometheus that is stopped leaves no markers, so the collector's do not show that the target has gone for both.
 func TestATargetThatGoesJustAsItsPrometheusIsStoppedIsNotCounted(t *testing.T) {
 	for _, pushes := range []int{10, 13} {
 		atEachPhase(t, func(s *site) {
@@ -207,12 +207,7 @@ func TestATargetThatGoesJustAsItsPrometheusIsStoppedIsNotCounted(t *testing.T) {
 			s.pushEvery5s("1111111111111"[:pushes])
 			wg.Wait()
 			time.Sleep(2 * time.Minute)
-			if saved := s.cluster.Saved()[named("x").String()].Floats; !value.IsStaleNaN(saved[len(saved)-1].F) {
-				s.expectNamed("h", "absent")
-				return
-			}
-			time.Sleep(4 * time.Minute)
-			s.expectNamed("h", "")
+			s.expectNamed("h", "absent")
 		})
 	}
 }

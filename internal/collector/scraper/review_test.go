@@ -305,9 +305,10 @@ func TestASeriesThatGoesWhileItsCollectorLosesItsFolderEnds(t *testing.T) {
 						}
 						l.run(6, "stays", "stays@pod")
 						s.expectNamed(producer, "")
-						s.expectMarkers(goes.name, 1)
+						s.expectGone(goes.name, true)
 						s.expectMarkers("stays@pod", 0)
 						if failures == 0 {
+							s.expectMarkers(goes.name, 1)
 							s.expectEverNamed(producer, "")
 						}
 					})
@@ -446,8 +447,13 @@ func TestATargetsScrapeDoesNotEndTheSeriesOfAnother(t *testing.T) {
 		s.stop()
 		s.dir = t.TempDir()
 		s.start()
+		began := ago(0)
 		s.discover("1s", "/").run(60, "stays")
-		s.expectMarkers("x", 0)
+		for at := began + 5000; at < ago(5*time.Second); at += 1000 {
+			if !s.cluster.NamedFor(labels.MustNewMatcher(labels.MatchEqual, "__name__", "x"), "h", at) {
+				t.Fatalf("x is not named %d ms after the restart", at-began)
+			}
+		}
 		s.expectNamed("h", "absent")
 	})
 }
@@ -461,7 +467,7 @@ func TestACollectorDoesNotEndTheSeriesOfAnotherThatHasTheSameTarget(t *testing.T
 		time.Sleep(12 * time.Second)
 		other.run(20, "both")
 		wg.Wait()
-		s.expectMarkers("one", 0)
+		s.expectNamedThroughout("h", ago(55*time.Second), ago(10*time.Second)) // The other has taken the turn, and so answers lack it.
 	})
 }
 

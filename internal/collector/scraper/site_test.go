@@ -220,6 +220,16 @@ func (s *site) expectEverNamed(producer, want string) {
 	}
 }
 
+// expectGone checks whether an instant query now lacks a series.
+func (s *site) expectGone(name string, want bool) {
+	s.Helper()
+	synctest.Wait()
+	all := s.cluster.Saved()[named(name).String()].Floats
+	if last := all[len(all)-1]; (value.IsStaleNaN(last.F) || last.T <= ago(5*time.Minute)) != want {
+		s.Errorf("%s ends with %v", name, last)
+	}
+}
+
 func (s *site) expectMarkers(name string, want int) {
 	s.Helper()
 	synctest.Wait()

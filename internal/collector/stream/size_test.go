@@ -98,11 +98,13 @@ func TestASeriesInTheLostHalfOfAScrapeIsNotTakenToHaveGone(t *testing.T) {
 			run(5)
 
 			x := h.cluster.Saved()[h.sample("x", 0, 0).Labels.String()].Floats
-			if marker := x[len(x)-1]; len(x) != 4 || !value.IsStaleNaN(marker.F) || marker.T > divided != c.lost {
+			if marker := x[len(x)-1]; len(x) != 4 || !value.IsStaleNaN(marker.F) || marker.T < divided-1 || marker.T > divided {
 				t.Errorf("%+v: x has %v, and the divided scrape was at %d", c, x, divided)
 			}
-			if got := h.cluster.NamedIn(h.name, batch.Span{From: divided - 1, To: divided}); got != "" != c.lost {
-				t.Errorf("%+v: the host is named as %q for the divided scrape", c, got)
+			for at := divided; at < divided+interval.Milliseconds(); at += 1000 { // That scrape has the turn, and so ends x. If it is torn, its time is named.
+				if named := h.cluster.NamedAt(h.name, at); named != c.lost {
+					t.Errorf("%+v: %d ms after the divided scrape, named is %v", c, at-divided, named)
+				}
 			}
 			if got := h.cluster.NamedIn(h.name, batch.Span{From: time.Now().Add(-interval).UnixMilli(), To: time.Now().UnixMilli()}); got != "" {
 				t.Errorf("%+v: the host is still named as %q", c, got)

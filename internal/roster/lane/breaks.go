@@ -305,7 +305,7 @@ func (l *Lane) derive() (changed bool) {
 			l.noteBare(i, b)
 		}
 		if v.Replaced != 0 && l.collector() == nil {
-			replaced = append(replaced, Ending{i, v.Replaced})
+			replaced = append(replaced, Ending{Column: i, T: v.Replaced})
 		}
 		if v.State == scrapes.Ended || !l.Has(i) || l.at(i).status != ended || l.at(i).has(stamped) {
 			return
@@ -349,7 +349,7 @@ func (l *Lane) endReplaced(replaced []Ending) {
 		for _, up := range j.Ups(nil, e.Column) {
 			if !ups.Has(up) && l.scrapes.PartingOf(up, b.At).Removed == b.At {
 				ups.Add(up)
-				l.endings = append(l.endings, Ending{up, e.T})
+				l.endings = append(l.endings, Ending{Column: up, T: e.T})
 			}
 		}
 	}

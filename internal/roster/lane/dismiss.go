@@ -16,7 +16,7 @@ func (l *Lane) Dismiss(series absence.Set, marked bool) {
 		}
 		l.end(i, l.Clock)
 		if marked && !s.has(stale) {
-			l.endings = append(l.endings, Ending{i, max(l.Clock, s.last+1)})
+			l.endings = append(l.endings, Ending{Column: i, T: max(l.Clock, s.last+1)})
 		}
 	}
 	l.derive()

@@ -259,14 +259,15 @@ func (l *Lane) setStatus(s *series, to status) {
 
 // An Ending says that a sender has not had a series since a time, though it has sent no stale marker.
 type Ending struct {
-	Column int32
-	T      int64
+	Column  int32
+	T       int64
+	Hearsay bool // it goes by another sender's scrape
 }
 
 // endAt ends a series, and asks the roster for a stale marker, which it writes unless another sender has the series.
 func (l *Lane) endAt(column int32, t int64) {
 	l.setStatus(l.at(column), ended)
-	l.endings = append(l.endings, Ending{column, t})
+	l.endings = append(l.endings, Ending{Column: column, T: t})
 }
 
 // HasEndings reports whether TakeEndings would return any.

@@ -391,6 +391,7 @@ func (v *review) endBy(i int32, at int64, hearsay bool) {
 	}
 	v.scrapes.GiveUpTarget(i, at)
 	v.endAt(i, at)
+	v.endings[len(v.endings)-1].Hearsay = hearsay
 	v.stopped = append(v.stopped, stop{i, scrapes.Break{Follows: v.at(i).last, At: at, Next: batch.Forever, Proven: true, Inherited: hearsay}})
 }
 

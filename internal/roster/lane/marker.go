@@ -141,7 +141,7 @@ func (in *Intake) wasLacked(sample *Sample) bool {
 		return false
 	}
 	in.noteMissedBefore(i, lack.At)
-	in.endings = append(in.endings, Ending{i, lack.At})
+	in.endings = append(in.endings, Ending{Column: i, T: lack.At})
 	in.noteAway(i, lack.At, sample.T, 0)
 	in.scrapes.Lacked(i, lack.At, sample.T)
 	return true

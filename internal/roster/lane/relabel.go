@@ -141,7 +141,7 @@ func (l *Lane) addSuccessions(open *absence.Builder) {
 func (l *Lane) endReplacedUps() {
 	for _, old := range l.stoppedReplacements() {
 		if s := l.at(old.up); s.has(stale) && old.began != 0 && old.began < s.last && l.hasNewSuccessor(old) {
-			l.endings = append(l.endings, Ending{old.up, old.began})
+			l.endings = append(l.endings, Ending{Column: old.up, T: old.began})
 		}
 	}
 }

@@ -46,12 +46,14 @@ func (l *Lane) Standing(column int32) (standing publish.Standing) {
 	standing.First = s.first
 	standing.Last = s.last
 	standing.Interval = s.scrapeInterval()
-	standing.Slowing = int64(s.gaps[0]) > standing.Interval*5/4
+	standing.Gaps = [2]int64{int64(s.gaps[0]), int64(s.gaps[1])}
 	standing.Delay = l.delayOf(s).millis()
 	standing.Marker = s.has(stale)
 	standing.Dated = s.has(stamped)
 	standing.Stray = l.promisesNothing(s)
 	standing.Open = s.status < failing
+	standing.Delayed = s.status == delayed
+	standing.Lacking = s.status == overdue || s.status == failing
 	standing.AwaitsUp = s.gaps[0] == 0 && s.sender == evidence.Anonymous && !standing.Stray && !l.Scrapes()
 	if l.counts != nil {
 		l.addCount(&standing, column)
@@ -67,16 +69,14 @@ func (l *Lane) Last(column int32) int64 {
 	return l.peek(column).last
 }
 
-// EndsInMarker is the Marker of Standing.
-func (l *Lane) EndsInMarker(column int32) bool { return l.Has(column) && l.peek(column).has(stale) }
-
-// Pace returns the Interval and the count's Slack of Standing, for a series that the lane has.
-func (l *Lane) Pace(column int32) (interval, slack int64) {
+// CompleteOf is just short of the next sample of a series that the lane has.
+func (l *Lane) CompleteOf(column int32) int64 {
 	if l.counts == nil {
-		return l.peek(column).scrapeInterval(), 0
+		mark, _ := l.expect(l.peek(column))
+		return mark
 	}
-	standing := l.Standing(column)
-	return standing.Interval, standing.Count.Slack()
+	mark, _ := l.expectOf(column)
+	return mark
 }
 
 // scrapeInterval is the former one while the pace is in doubt. A sender that loses every other scrape looks
@@ -143,16 +143,6 @@ func (l *Lane) Away(yield func(column int32, between batch.Span) bool) {
 			return
 		}
 	}
-}
-
-// IsWithin reports whether another lane is on time with every series that this one is waited for.
-func (l *Lane) IsWithin(other *Lane) bool {
-	for i, s := range l.all {
-		if s.status <= delayed && (!other.Has(i) || other.at(i).status != expected) {
-			return false
-		}
-	}
-	return true
 }
 
 // MayHave reports whether a series has gone past a time, and nothing shows that it went past without a sample.

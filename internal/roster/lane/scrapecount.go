@@ -442,12 +442,22 @@ func (l *Lane) slowedOf(i int32) absence.Extent {
 // addCount has a series' count speak in its standing.
 func (l *Lane) addCount(standing *publish.Standing, i int32) {
 	if c := l.storedCount(i); c != nil && c.Speaks() {
-		complete, due := l.expectOf(i)
-		standing.Count = publish.Count{Complete: complete, Due: due, LastGap: c.LastGap()}
 		standing.Interval = c.Interval()
-		standing.Slowing = false
 		standing.Dated = true
 	}
+}
+
+// Counted says what counting a series against its scrapes has shown, if it does speak for the series. It is for package format7.
+func (l *Lane) Counted(i int32) (complete, due int64, lastGap batch.Span, speaks bool) {
+	if l == nil || l.counts == nil || !l.Has(i) {
+		return 0, 0, lastGap, false
+	}
+	c := l.storedCount(i)
+	if c == nil || !c.Speaks() {
+		return 0, 0, lastGap, false
+	}
+	complete, due = l.expectOf(i)
+	return complete, due, c.LastGap(), true
 }
 
 func (l *Lane) encodeCounts(e *encoding.Encbuf) {

@@ -38,7 +38,7 @@ func (l *Lane) SignOff() {
 			l.setStatus(s, ended)
 		}
 		if c.seq == 0 && s.last < l.Restored && s.status != ended && !s.has(stale|stamped) { // A restore has lost its marker.
-			l.endings = append(l.endings, Ending{i, max(at, s.last+1)})
+			l.endings = append(l.endings, Ending{Column: i, T: max(at, s.last+1)})
 		}
 		since, interval := at-s.lastScrape(), s.interval()
 		missed := s.has(unsealed) && interval > 0 && since > interval+jitter(interval)+s.slack()
@@ -140,7 +140,7 @@ func (l *Lane) Renumber(places []int32, old shape.List) {
 	}
 	for _, e := range l.TakeEndings() {
 		if places[e.Column] >= 0 {
-			l.endings = append(l.endings, Ending{places[e.Column], e.T})
+			l.endings = append(l.endings, Ending{Column: places[e.Column], T: e.T})
 		}
 	}
 	l.renumberAway(places)

@@ -10,22 +10,32 @@ import (
 	"vouch/internal/wire/codec"
 )
 
-func bit(b bool) byte {
-	if b {
-		return 1
+func putFlags(e *encoding.Encbuf, flags ...bool) {
+	var bits byte
+	for n, set := range flags {
+		if set {
+			bits |= 1 << n
+		}
 	}
-	return 0
+	e.PutByte(bits)
 }
 
-func putTimes(e *encoding.Encbuf, base int64, times ...int64) {
-	for _, t := range times {
-		e.PutVarint64(t - base)
+func readFlags(d *codec.Decoder, flags ...*bool) {
+	bits := d.Byte()
+	for n, flag := range flags {
+		*flag = bits>>n&1 != 0
 	}
 }
 
-func readTimes(d *codec.Decoder, base int64, times ...*int64) {
+func putTimes(e *encoding.Encbuf, times ...int64) {
 	for _, t := range times {
-		*t = base + d.Varint64()
+		e.PutVarint64(t)
+	}
+}
+
+func readTimes(d *codec.Decoder, times ...*int64) {
+	for _, t := range times {
+		*t = d.Varint64()
 	}
 }
 
@@ -34,147 +44,134 @@ func readLane(d *codec.Decoder) Lane { return Lane(d.UpTo(MaxLanes - 1)) }
 // Encode writes what Decode needs. Equal splices give equal bytes.
 func (s *Splice) Encode(e *encoding.Encbuf) {
 	s.schedule.Encode(e)
-	e.PutVarint64(s.due)
-	e.PutUvarint(len(s.rivals))
-	for _, set := range s.rivals {
-		e.PutUvarint64(uint64(set))
+	putTimes(e, s.due)
+	putFlags(e, s.byMetric, s.rejoins, s.changed)
+	e.PutUvarint64(uint64(s.scrapers))
+	for _, c := range s.columns {
+		e.PutByte(byte(c.tail))
+		putFlags(e, c.dated)
 	}
-	keys := slices.Sorted(maps.Keys(s.groups))
-	e.PutUvarint(len(keys))
-	for _, key := range keys {
-		s.groups[key].encode(e)
-	}
-	e.PutUvarint(len(s.columns))
-	for i := range s.columns {
-		c := &s.columns[i]
-		if c.group == nil {
-			e.PutUvarint(0)
-			continue
+	e.PutUvarint(len(s.dividers))
+	for _, member := range slices.Sorted(maps.Keys(s.dividers)) {
+		e.PutBE64(member)
+		e.PutUvarint(len(s.dividers[member]))
+		for _, name := range s.dividers[member] {
+			e.PutUvarintStr(name)
 		}
-		place, _ := slices.BinarySearch(keys, c.group.key)
-		e.PutUvarint(place + 1)
-		c.encode(e)
 	}
-	e.PutUvarint(len(s.open))
-	for _, i := range slices.Sorted(maps.Keys(s.open)) {
-		e.PutUvarint32(uint32(i))
-		putTimes(e, 0, s.open[i].From, s.open[i].To)
+	e.PutUvarint(len(s.targets))
+	for _, t := range s.targets {
+		t.encode(e)
 	}
-	e.PutUvarint(len(s.births))
-	for _, b := range s.births {
-		e.PutBE64(b.group.key)
-		e.PutByte(byte(b.lane))
-		e.PutVarint64(b.t)
+	for _, list := range [][]push{s.pushes, s.endings, s.doubted} {
+		e.PutUvarint(len(list))
+		for _, p := range list {
+			e.PutUvarint32(uint32(p.column))
+			e.PutByte(byte(p.lane))
+			putTimes(e, p.t, p.arrived)
+			putFlags(e, p.ends, p.fills, p.hearsay)
+		}
 	}
 }
 
-// Decode reads a Splice, and leaves any error in d. It asks nothing of source.
-func Decode(d *codec.Decoder, source Source, columns int, shared *Rivals) *Splice {
-	s := newSplice(source, shared, DecodeSchedule(d), columns)
-	due := d.Varint64()
-	for range d.UpTo(MaxLanes) {
-		s.rivals = append(s.rivals, laneSet(d.Uvarint64()))
+// Decode reads a Splice, and leaves any error in d. It asks source only for the names of metrics.
+func Decode(d *codec.Decoder, source Source, columns int, rivals *Rivals) *Splice {
+	s := newSplice(source, rivals, DecodeSchedule(d), columns)
+	readTimes(d, &s.due)
+	readFlags(d, &s.byMetric, &s.rejoins, &s.changed)
+	s.scrapers = laneSet(d.Uvarint64())
+	for i := range s.columns {
+		s.columns[i].tail = Lane(d.UpTo(uint64(nobody)))
+		readFlags(d, &s.columns[i].dated)
 	}
-	var groups []*group
 	for range d.Count() {
-		g := decodeGroup(d)
-		groups = append(groups, g)
-		s.groups[g.key] = g
-	}
-	for i := range int32(d.UpTo(uint64(columns))) { // Format 6 left out the last ones if they were unsent.
-		if place := d.UpTo(uint64(len(groups))); place > 0 {
-			s.enter(i, groups[place-1].key)
-			s.decodeColumn(d, i)
+		member := d.Be64()
+		for range d.Count() {
+			s.dividers[member] = append(s.dividers[member], d.Text())
 		}
 	}
 	for range d.Count() {
-		if i := d.Uvarint(); d.Require(uint(i) < uint(len(s.columns))) {
-			s.open[int32(i)] = batch.Span{From: d.Varint64(), To: d.Varint64()}
+		s.decodeTarget(d)
+	}
+	for _, list := range []*[]push{&s.pushes, &s.endings, &s.doubted} {
+		for range d.Count() {
+			p := push{column: int32(d.Uvarint32()), lane: readLane(d)}
+			readTimes(d, &p.t, &p.arrived)
+			readFlags(d, &p.ends, &p.fills, &p.hearsay)
+			if d.Require(uint(p.column) < uint(columns)) {
+				*list = append(*list, p)
+			}
 		}
 	}
-	for range d.Count() {
-		if b := (birth{s.groups[d.Be64()], readLane(d), d.Varint64()}); d.Require(b.group != nil) {
-			s.births = append(s.births, b)
-		}
-	}
-	s.due = due
 	return s
 }
 
-func (g *group) encode(e *encoding.Encbuf) {
-	e.PutBE64(g.key)
-	e.PutUvarint(len(g.writers))
-	for _, w := range g.writers {
+func (t *target) encode(e *encoding.Encbuf) {
+	e.PutBE64(t.member)
+	e.PutBE64(t.key)
+	putTimes(e, t.solid, t.sealed, t.hold, int64(t.tolerated))
+	putFlags(e, t.muted)
+	e.PutUvarint(len(t.columns))
+	var before int32
+	for _, i := range t.columns {
+		putTimes(e, int64(i-before))
+		before = i
+	}
+	e.PutUvarint(len(t.contenders))
+	for _, c := range t.contenders {
+		e.PutByte(byte(c.lane))
+		e.PutUvarint32(uint32(c.witness + 1))
+		putTimes(e, c.newest, c.phase, c.interval)
+	}
+	e.PutUvarint(len(t.terms))
+	for _, m := range t.terms {
+		e.PutByte(byte(m.lane))
+		putTimes(e, m.first, m.last, m.until)
+		putFlags(e, m.closed, m.failed, m.unproven, m.beside)
+	}
+	e.PutUvarint(len(t.waiting))
+	for _, w := range t.waiting {
 		e.PutByte(byte(w.lane))
-		e.PutByte(bit(w.leads))
-		putTimes(e, 0, w.first, w.last, w.interval)
+		putTimes(e, w.t, w.arrived)
+		putFlags(e, w.failed, w.reported)
+	}
+	e.PutUvarint(len(t.deleted))
+	for _, span := range t.deleted {
+		putTimes(e, span.From, span.To)
 	}
 }
 
-func decodeGroup(d *codec.Decoder) *group {
-	g := &group{key: d.Be64()}
+func (s *Splice) decodeTarget(d *codec.Decoder) {
+	t := &target{member: d.Be64(), key: d.Be64()}
+	s.list(t)
+	readTimes(d, &t.solid, &t.sealed, &t.hold)
+	t.tolerated = int(d.Varint64())
+	readFlags(d, &t.muted)
+	var i int64
 	for range d.Count() {
-		w := writer{lane: readLane(d), leads: d.Byte() != 0}
-		readTimes(d, 0, &w.first, &w.last, &w.interval)
-		g.writers = append(g.writers, w)
-	}
-	return g
-}
-
-func (c *column) encode(e *encoding.Encbuf) {
-	e.PutByte(byte(c.owner))
-	e.PutByte(bit(c.ended) | bit(c.urgent)<<1)
-	e.PutUvarint32(uint32(c.widest))
-	putTimes(e, 0, c.last)
-	putTimes(e, c.last, c.first, c.since, c.former)
-	e.PutUvarint(len(c.tracks))
-	for _, t := range c.tracks {
-		e.PutByte(byte(t.lane))
-		putTimes(e, c.last, t.first, t.last, t.since, t.closed, t.claimed)
-	}
-	e.PutUvarint(len(c.breaks))
-	for _, b := range c.breaks {
-		putTimes(e, c.last, b.From, b.To)
-	}
-	e.PutUvarint(len(c.waiting))
-	for _, w := range c.waiting {
-		e.PutByte(byte(w.lane))
-		e.PutByte(bit(w.marker) | bit(w.holds)<<1)
-		e.PutUvarint32(uint32(w.short))
-		putTimes(e, c.last, w.t, w.arrived, w.due)
-	}
-}
-
-func (s *Splice) decodeColumn(d *codec.Decoder, i int32) {
-	c := &s.columns[i]
-	c.owner = Lane(d.UpTo(uint64(nobody)))
-	flags := d.Byte()
-	c.ended = flags&1 != 0
-	if flags&2 != 0 {
-		s.hurry(i)
-	}
-	c.widest = int32(d.Uvarint32())
-	readTimes(d, 0, &c.last)
-	readTimes(d, c.last, &c.first, &c.since, &c.former)
-	c.tracks = make([]track, d.Count())
-	for j := range c.tracks {
-		t := &c.tracks[j]
-		t.lane = readLane(d)
-		readTimes(d, c.last, &t.first, &t.last, &t.since, &t.closed, &t.claimed)
+		if i += d.Varint64(); d.Require(uint64(i) < uint64(len(s.columns))) {
+			s.addColumn(t, int32(i))
+		}
 	}
 	for range d.Count() {
-		var b batch.Span
-		readTimes(d, c.last, &b.From, &b.To)
-		c.breaks = append(c.breaks, b)
+		c := contender{lane: readLane(d), witness: int32(d.UpTo(uint64(len(s.columns)))) - 1}
+		readTimes(d, &c.newest, &c.phase, &c.interval)
+		t.contenders = append(t.contenders, c)
 	}
 	for range d.Count() {
-		w := wait{lane: readLane(d)}
-		flags := d.Byte()
-		w.marker = flags&1 != 0
-		w.holds = flags&2 != 0
-		w.short = int32(d.Uvarint32())
-		readTimes(d, c.last, &w.t, &w.arrived, &w.due)
-		s.insert(i, w)
+		m := term{lane: Lane(d.UpTo(uint64(nobody)))}
+		readTimes(d, &m.first, &m.last, &m.until)
+		readFlags(d, &m.closed, &m.failed, &m.unproven, &m.beside)
+		t.terms = append(t.terms, m)
+	}
+	for range d.Count() {
+		w := turn{lane: readLane(d)}
+		readTimes(d, &w.t, &w.arrived)
+		readFlags(d, &w.failed, &w.reported)
+		t.waiting = append(t.waiting, w)
+	}
+	for range d.Count() {
+		t.deleted = append(t.deleted, batch.Span{From: d.Varint64(), To: d.Varint64()})
 	}
 }
 

@@ -6,33 +6,47 @@
 // their samples would double every count, and make counters fall that were never reset. Dropping one sender's would
 // lose what was acknowledged, and leave a hole when the other dies.
 //
-// So each sender has a lane, and queries read a published series that is spliced from the lanes. For each metric of a
-// target, one lane leads, and writes straight into the published series. Any other lane's sample is stored in a hidden
-// series, which has the label __sender__, and waits. If the leader supplies that scrape, the wait is over. If not, the sample is
-// copied into the published series.
+// # The rule
+//
+// Each turn of a target goes to one sender, whole and for good. A target is the series of one job and member, and a turn is one
+// scrape of it. Each sender has a lane, which alone says what of its own is whole, late or failing.
+//
+//  1. The owner's scrape is published once it is whole. A rival's is stored in hidden series, with the label __sender__, and waits.
+//  2. If the owner's has failed, is torn or is overdue, a rival's better one takes the turn, and that rival is the owner from then on.
+//  3. No rival gets a time of which an answer may have been clean. So a backlog fills only what was named.
+//  4. The seal waits at each turn that may yet be published. If that takes too long, the target is named from there.
+//  5. A change of hands fakes no reset. A turn that would is withheld, and named.
+//  6. The verdict for a time is that of the lane which has the turn. A series that only a rival has is named from its second scrape.
 //
 // # An example
 //
-// Both replicas scrape a counter every 10 s, and a leads:
+// Both replicas scrape a counter every 10 s, and a owns its target:
 //
 //	100    a sends 1008    straight into the published series
-//	106    b sends 1006    hidden, and waits for a's turn at 110
+//	106    b sends 1006    hidden, and waits for a's turn at 110. The seal stays before 106
+//	116    b sends 1016    hidden, and waits
 //	117.5  a is silent     1006 would pass for a reset, which neither saw. It is withheld, and the hole is named
-//	       b sent 1016     at 116, which waits for a's turn at 120
-//	127.5  a is silent     1016 is published, and b leads
+//	123.5  a is silent     1016 is published, and b is the owner
 //
-// values.go decides on values, seam.go on where two lanes may meet in a counter, markers.go on stale markers, and holes.go on what is named.
-// Senders that do not scrape are nobody's rivals: all their samples are published, and conflict.go names what they write by turns.
+// # The files
+//
+//	targets.go    which series change hands together, and who contends for them; divide.go parts those that turn out to be several
+//	terms.go      who has had which turns
+//	offer.go      rule 1, for each batch
+//	turns.go      rules 2 and 3. shortfall.go says how bad a scrape is, and waits.go how long another is waited for
+//	hold.go       rule 4
+//	seam.go       rule 5, with resets.go
+//	verdict.go    rule 6
+//	copy.go       publishes a turn that has waited, and ends the series that a new owner lacks
+//	pushes.go     samples that are of no turn; conflict.go names two sources that write one series
+//	schedule.go   whose each published sample is, for readers
 //
 // # What must hold
 //
 //  1. Every sample is in its sender's hidden series, or in the published one at a time that the Schedule gives to its sender.
-//  2. A published series has each scrape from one sender, and only grows, but that a value replaces a marker which the splice has made up.
-//  3. The published series of one metric and target are all series that some one sender has. Where that fails, the
-//     roster finds it from the Breaks and Comparisons, and names the time.
-//  4. A published counter falls no more often than it was reset.
-//  5. Between two successive values of a lane, the published series has a value too, or that time is named.
-//  6. While the leader is punctual, a sample costs no read and no pass over other series.
+//  2. A published series only grows, but that a value replaces a stale marker which no sender has sent.
+//  3. Every turn that some lane has is published once, or its time is named.
+//  4. While the owner is punctual, a scrape costs one decision and no read.
 //
 // All times are Unix milliseconds. A Splice is for one goroutine, and its Schedule for any.
 package publish

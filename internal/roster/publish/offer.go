@@ -2,264 +2,294 @@ package publish
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
-	"vouch/internal/prefetch"
+	"github.com/prometheus/prometheus/model/value"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
-const (
-	// A waiting sample holds the seal, so that a failover revises no answer. That makes every answer older by up to half
-	// an interval, so it is done only for intervals up to holdingInterval, and for samples that arrive within holdingDelay.
-	holdingInterval, holdingDelay = 60_000, 20_000
-	// mostWaits bounds a column's waits. Beyond that, the oldest are decided at once.
-	mostWaits = 32
-)
+// A sample in the body of its lane's term goes straight into the published series. Any other is hidden, and its turn waits.
+// So the usual scrape, which comes whole from the owner, costs one decision: Grant extends the term before the samples are offered.
 
-// A wait is a lane's sample that is not decided yet. Its value is in the lane's hidden series.
-type wait struct {
-	t       int64
-	arrived int64 // in the log's time
-	due     int64 // when to look at it again, unless news of its column comes first
-	short   int32 // by how much the seal is held before t, where the published series has missed a turn
-	lane    Lane
-	marker  bool // it is an ending, whether or not the lane has sent a marker for it
-	holds   bool // the seal
+// A grant is what one batch has of one target.
+type grant struct {
+	*target
+	span            batch.Span // of its samples that are beyond the owner's last turn
+	series          int
+	marks           bool // it has a stale marker
+	succeeds, fails bool // it has an up of 1, or one of 0 or a marker
 }
 
-func (w wait) held() int64 { return w.t - int64(w.short) }
-
-// A birth is a published value of a series that was not in answers just before.
-type birth struct {
-	group *group
-	lane  Lane
-	t     int64
-}
-
-// Offer takes a sample that its lane has not sent before, and must come before the lane's Standing shows it. If it
-// reports true, the caller adds the sample to the published series, and otherwise to its sender's hidden one.
-func (s *Splice) Offer(lane Lane, i int32, t int64, marker bool, now int64) (straight bool) {
-	c := s.column(i)
-	own := c.join(lane)
-	s.meet(lane, c)
-	interval := s.source.Standing(lane, i).Interval
-	gap := t - own.last
-	own.extend(t, marker, interval)
-	_, open := s.open[i]
-	claimed := marker && s.source.Sender(lane).Claimed
-	lateEnding := marker && c.last-apart < t && t < c.last // Only Settle can find out how long its break is.
-	if claimed || lateEnding || (open || !s.continues(lane, c, t, marker)) && !s.claimAlone(own, i, t) {
-		s.await(i, wait{t: t, arrived: now, lane: lane, marker: marker}, interval)
-		if hasty := 0 < gap && widestGap(gap) < interval; hasty && !marker {
-			// Its lane's next sample will show whether the interval has been lowered, so that there is room for this one.
-			s.insert(i, wait{t: t, arrived: now, due: now + gap + turnWait, lane: lane})
-		}
-		return false
-	}
-	if c.last == batch.Never {
-		s.claim(lane, i, t, batch.Forever)
-	}
-	if !marker {
-		s.noteTurn(c.group, lane, t, interval)
-		if t > c.last && (c.ended || c.last == batch.Never) {
-			s.noteBirth(birth{c.group, lane, t})
-		}
-	}
-	c.extend(lane, t, marker, interval)
-	if endsHistory := marker && t < c.last && gap > 0; endsHistory {
-		c.beginBreak(t, c.firstOfOthers(lane))
-	}
-	if len(c.waiting) > 0 {
-		s.dropCovered(i, interval)
-	}
-	return true
-}
-
-// continues reports whether a sample just carries on a series that its lane leads.
-func (s *Splice) continues(lane Lane, c *column, t int64, marker bool) bool {
-	owned := c.owner == lane || c.last == batch.Never
-	if t <= c.last || !owned || (marker || c.ended) && len(c.tracks) > 1 { // Another lane's marker may have made a hole.
-		return false
-	}
-	for _, w := range c.group.writers {
-		if s.areRivals(lane, w.lane) && t < w.last+leastGap(cmp.Or(c.group.interval(), guessedInterval)) {
-			return false
-		}
-	}
-	return s.leaderOver(c.group, lane) == nil
-}
-
-// claimAlone gives a lane the time of a sample that is long before anything of another lane, as history that is imported.
-func (s *Splice) claimAlone(own *track, i int32, t int64) bool {
-	c := &s.columns[i]
-	others := min(c.firstOfOthers(own.lane), s.rivalTurns(c.group, own.lane).From)
-	if t > others-apart {
-		return false
-	}
-	if t < own.claimed {
-		own.claimed = t
-		s.claim(own.lane, i, t, others)
-	}
-	return true
-}
-
-// firstOfOthers is the time of the oldest sample that is not one lane's, or batch.Forever.
-func (c *column) firstOfOthers(lane Lane) int64 {
-	first := c.former
-	for _, other := range c.tracks {
-		if other.lane != lane {
-			first = min(first, other.first)
-		}
-	}
-	return first
-}
-
-// interval is the shortest that a writer has shown, or 0.
-func (g *group) interval() (interval int64) {
-	for _, w := range g.writers {
-		interval = shorter(interval, w.interval)
-	}
-	return interval
-}
-
-func (s *Splice) noteBirth(b birth) {
-	if n := len(s.births); s.hasRivals(b.lane) && (n == 0 || s.births[n-1] != b) {
-		s.births = append(s.births, b)
-	}
-}
-
-// End says that a lane has not had a series since t, though it may have sent no marker. If no other lane has it, a marker is published.
-func (s *Splice) End(lane Lane, i int32, t, now int64) {
-	if own := s.columns[i].track(lane); own != nil {
-		own.closed = max(own.closed, t)
-		s.await(i, wait{t: t, arrived: now, lane: lane, marker: true}, 0)
-	}
-}
-
-// await begins a wait, unless the published series plainly has that scrape. interval is that of the waiting lane.
-func (s *Splice) await(i int32, w wait, interval int64) {
-	c := &s.columns[i]
-	if !w.marker && s.areRivals(w.lane, c.owner) {
-		owners := s.source.Standing(c.owner, i).Interval
-		if c.covers(w.t, interval, owners) {
-			return
-		}
-		interval = shorter(interval, owners)
-	}
-	if !w.marker {
-		interval = cmp.Or(interval, c.group.interval())
-		brief := interval != 0 && interval <= holdingInterval || !s.source.Sender(w.lane).Scrapes
-		// From the published series' next turn on, a leader that was on time would hold the seal anyway.
-		w.holds = (brief || c.isTurn(w.t, interval)) && w.arrived <= w.t+holdingDelay
-		missed := c.last
-		if !c.ended {
-			missed += interval
-		}
-		if w.t-interval < missed && missed < w.t {
-			w.short = int32(w.t - missed)
-		}
-		w.due = s.leaderDue(w, i, interval)
-	} else {
-		w.holds = s.source.Sender(w.lane).Claimed || w.arrived <= w.t+holdingDelay && s.endsForAllReplicas(w.lane, i)
-	}
-	s.insert(i, w)
-	if w.due <= w.arrived || len(c.waiting) > 1 {
-		s.hurry(i)
-	}
-}
-
-// covers reports whether the owner's newest values leave no room for another lane's at t, given the intervals of both.
-func (c *column) covers(t, own, owners int64) bool {
-	interval := shorter(own, owners)
-	return isSure(interval, own) && !c.ended && c.since <= t && t < c.last+leastGap(interval) && int64(c.widest) <= widestGap(interval)
-}
-
-// dropCovered ends the waits whose scrapes a column's owner has just supplied. interval is the owner's.
-func (s *Splice) dropCovered(i int32, interval int64) {
-	c := &s.columns[i]
-	for len(c.waiting) > 0 {
-		w := c.waiting[0]
-		if w.marker || !s.areRivals(w.lane, c.owner) || !c.covers(w.t, s.source.Standing(w.lane, i).Interval, interval) {
-			s.hurry(i)
-			return
-		}
-		s.remove(c, 0)
-	}
-}
-
-func (s *Splice) insert(i int32, w wait) {
-	c := &s.columns[i]
-	place, found := slices.BinarySearchFunc(c.waiting, w, compareWaits)
-	if found {
+// Grant comes before a batch's samples are offered, none of which may be too old or too far ahead. columns are negative for new series.
+func (s *Splice) Grant(lane Lane, columns []int32, samples *batch.Samples) {
+	if !s.scrapers.has(lane) {
 		return
 	}
-	c.waiting = slices.Insert(c.waiting, place, w)
-	if w.holds {
-		s.holds[w.held()]++
-	}
-	if w.due > w.arrived {
-		s.due = min(s.due, w.due)
-	}
-}
-
-func (s *Splice) remove(c *column, place int) {
-	if w := c.waiting[place]; w.holds {
-		s.holds[w.held()]--
-		if s.holds[w.held()] == 0 {
-			delete(s.holds, w.held())
+	imports := s.source.Sender(lane).Imports
+	grants := make([]grant, 0, 4)
+	var g *grant
+	for place, i := range columns {
+		t := s.targetOf(i)
+		if t == nil {
+			continue
+		} else if g == nil || g.target != t {
+			n := slices.IndexFunc(grants, func(g grant) bool { return g.target == t })
+			if n < 0 {
+				n, grants = len(grants), append(grants, grant{target: t, span: batch.Span{From: batch.Forever, To: batch.Never}})
+			}
+			g = &grants[n]
+		}
+		from, to := samples.Bounds(place)
+		g.series++
+		if s.columns[i].dated && len(t.ups) > 0 && !imports {
+			continue
+		}
+		for n := from; n < to; n++ {
+			g.span = batch.Span{From: min(g.span.From, samples.Times[n]-1), To: max(g.span.To, samples.Times[n])}
+			marker := math.Float64bits(samples.Floats[n]) == value.StaleNaN
+			g.marks = g.marks || marker
+			if s.columns[i].role == up {
+				g.fails = g.fails || marker || samples.Floats[n] == 0
+				g.succeeds = !g.fails
+			}
 		}
 	}
-	c.waiting = slices.Delete(c.waiting, place, place+1)
-	if len(c.waiting) == 0 && cap(c.waiting) > 2 {
-		c.waiting = nil
+	for _, g := range grants {
+		if c := g.contender(lane); c != nil && imports {
+			s.grantHistory(g, lane)
+		} else if c != nil && g.lastTerm().lane == lane && g.span.To > g.lastTerm().last {
+			s.grantScrapes(g, c, columns, samples)
+		}
 	}
 }
 
-// compareWaits orders by time. At one time values come first, so that no marker takes their place.
-func compareWaits(a, b wait) int {
-	return cmp.Or(cmp.Compare(a.t, b.t), cmp.Compare(bit(a.marker), bit(b.marker)), cmp.Compare(a.lane, b.lane))
+// grantHistory gives an import the time that is far from any other sender's, so that history is stored once.
+func (s *Splice) grantHistory(g grant, lane Lane) {
+	near := batch.Span{From: g.span.From - apart, To: g.span.To + apart}
+	isRivals := func(m term) bool { return m.lane != lane && m.last > near.From && m.first <= near.To }
+	if g.span.From >= g.span.To || slices.ContainsFunc(g.terms, isRivals) || len(g.waiting) > 0 && g.waiting[0].t <= near.To {
+		return
+	}
+	g.stretch(lane, g.span.From+1)
+	g.stretch(lane, g.span.To)
+	s.changed = true
 }
 
-// hurry has the next Settle look at a column's waits.
-func (s *Splice) hurry(i int32) {
-	if c := &s.columns[i]; !c.urgent {
-		c.urgent = true
-		s.urgent = append(s.urgent, i)
+// grantScrapes extends the owner's term if a batch has its next scrapes, and no rival's can be better.
+func (s *Splice) grantScrapes(g grant, owner *contender, columns []int32, samples *batch.Samples) {
+	last := &g.terms[len(g.terms)-1]
+	_, waits := g.firstWaiting(owner.lane, batch.Span{From: last.last, To: batch.Forever})
+	mayHaveFailed := g.fails || g.marks && !g.succeeds
+	if waits || last.unproven || last.beside || owner.interval == 0 || mayHaveFailed && (g.tolerated == 0 || g.marks) {
+		return
+	}
+	isOneScrape := g.span.To == g.span.From+1
+	var sent absence.Set
+	if !isOneScrape || g.series < len(g.columns) {
+		for place, i := range columns {
+			if s.targetOf(i) != g.target {
+				continue
+			}
+			sent.Add(i)
+			if from, to := samples.Bounds(place); !isOneScrape && !s.keepsUp(owner, i, samples.Times[from:to], g.span.To) {
+				return
+			}
+		}
+	}
+	lacked := 0
+	for n := 0; sent != nil && n < len(g.columns); n++ {
+		switch i := g.columns[n]; {
+		case sent.Has(i):
+		case !s.keepsUp(owner, i, nil, g.span.To):
+			return
+		case s.standingOf(owner.lane, i).Lacking || s.isLeftOut(g.target, owner, i):
+			lacked++
+		}
+	}
+	if lacked > g.tolerated || isOneScrape && g.span.To-last.last > widestGap(owner.interval) {
+		return
+	}
+	s.changed = s.changed || g.muted || last.isNamedAt(batch.Forever-1)
+	if g.solid >= last.last {
+		g.solid = g.span.From
+	}
+	last.reach(g.span.To, last.isNamedAt(g.span.To))
+	if lacked > 0 || g.fails {
+		g.solid = last.last
 	}
 }
 
-// Due is the log time from which Settle may have something to do.
-func (s *Splice) Due() int64 {
-	if len(s.urgent)+len(s.births) > 0 {
-		return batch.Never
+// keepsUp reports whether some further samples leave a series with none that is due by a time, and with no gap.
+func (s *Splice) keepsUp(owner *contender, i int32, times []int64, through int64) bool {
+	standing := s.standingOf(owner.lane, i)
+	if s.isOutOfTurn(owner, standing) || !standing.goesOn() || standing.Lacking && times == nil {
+		return true
 	}
-	return s.due
+	last, interval := standing.Last, max(standing.Interval, owner.interval)
+	for _, t := range times {
+		if t-last > widestGap(interval) {
+			return false
+		}
+		last = max(last, t)
+	}
+	return absence.ShortOf(last, interval) >= through
 }
 
-// Hold is the time beyond which the producer must not be sealed, as a sample after it may yet be published.
-func (s *Splice) Hold() int64 {
-	hold := batch.Forever
-	for t := range s.holds {
-		hold = min(hold, t-1)
-	}
-	return hold
+// isOutOfTurn reports whether a series has no part in a contender's turns: its target dates it, or it usually comes long after the rest.
+func (s *Splice) isOutOfTurn(c *contender, standing Standing) bool {
+	return standing.Dated && s.hasUp(c) || standing.Delayed && !s.witnessOf(c).Delayed
 }
 
-// Waits reports whether a column has samples that are not decided. It must not be forgotten until they are.
-func (s *Splice) Waits(i int32) bool {
-	_, open := s.open[i]
-	return open || len(s.columns[i].waiting) > 0
+// An Offering takes the samples of one batch that their lane has not sent before.
+type Offering struct {
+	*Splice
+	lane   Lane
+	sender Sender
+
+	column    int32 // of the last sample, with
+	standing  Standing
+	owners    *Owners // nil until they are needed
+	unstored  int64   // the newest of its samples that have gone straight
+	carriesOn *target // see OfferSteady
+	straight  bool    // likewise
+	appends   bool    // likewise: the caller can only add after a series' newest sample
 }
 
-// Prefetch asks for the memory that offers of the first few hundred of some columns will need.
-func (s *Splice) Prefetch(columns []int32) {
-	columns = columns[:min(len(columns), 256)]
-	for _, i := range columns {
-		prefetch.Of(&s.columns[i])
+// Offering comes before the lane's Standing shows any of the batch.
+func (s *Splice) Offering(lane Lane) Offering {
+	s.scrapes(lane)
+	return Offering{Splice: s, lane: lane, sender: s.source.Sender(lane), column: -1}
+}
+
+// Offer takes a sample. Those of one series come in order. If it reports true, the caller adds the sample to the published
+// series, and otherwise to its sender's hidden one.
+func (o *Offering) Offer(i int32, sample Sample) (straight bool) {
+	if i != o.column {
+		o.column, o.standing, o.owners, o.unstored = i, o.standingOf(o.lane, i), nil, batch.Never
 	}
-	for _, i := range columns {
-		prefetch.Slice(s.columns[i].tracks)
-		prefetch.Tail(s.columns[i].waiting, 1)
-		prefetch.Of(s.columns[i].group)
+	at, marker := sample.T, sample.IsMarker()
+	if !o.scrapers.has(o.lane) || o.standing.Stray || o.standing.Dated && o.hasNoTurns(i) {
+		return o.offerPushed(at, marker)
 	}
+	t, c := o.enter(o.lane, i)
+	o.learnDating(c, at)
+	dated := o.standing.Dated
+	if !dated {
+		o.hear(c, i, at, marker)
+	}
+	isAlone := o.isUncontested(t, marker) && !o.sender.Imports || o.sender.Imports && len(t.contenders) == 1 && !o.isStranger(t)
+	if isAlone && !dated {
+		o.changed = o.changed || t.term(t.placeOf(at)).isNamedAt(at)
+		t.stretch(o.lane, at)
+	}
+	m := t.term(t.placeOf(at))
+	if dated && at > o.newest(i) && t.lastTerm().lane == o.lane && (at > min(t.sealed, o.now()) || m.isNamedAt(at)) { // It is of a scrape in the lane's term, and dated back.
+		m = t.lastTerm()
+	}
+	isHandedOver := dated && m.closed && m != t.lastTerm() && at > m.last-o.standing.slack() // See isOfNextTurn.
+	isOwn := m.lane == o.lane && (at <= m.last || dated) && !isHandedOver
+	mayBeFailure := marker && (len(t.contenders) > 1 || o.sender.Claimed) && (at <= t.solid || dated)                           // See copier.mayGoOn.
+	mayLinger := t.term(t.placeOf(max(at, m.first))+1).first-at <= engine.Lookback.Milliseconds() && at > o.source.Stored(i).To // See copier.handOver.
+	switch {
+	case isOwn && m.beside && o.columns[i].role != exposed:
+	case isOwn && !mayBeFailure && !mayLinger && o.takes(at):
+		return true
+	case dated && !marker && (isOwn || m == noneBefore), m.lane == nobody && at <= m.last, m.lane != o.lane && t.deleted.Has(at):
+		o.push(push{t: at, arrived: o.now(), column: i, lane: o.lane})
+	case !dated || marker || m.lane == nobody:
+		role := o.columns[i].role
+		if t.await(turn{t: at, arrived: o.now(), lane: o.lane, failed: role == up && sample.H == nil && sample.F == 0, reported: role != exposed || marker || at == c.phase}) {
+			o.due = batch.Never
+		}
+	}
+	return false
+}
+
+// learnDating finds a series that has had two samples in a row off the turns of its up, or two on them. A lane takes longer to be sure.
+func (o *Offering) learnDating(c *contender, at int64) {
+	column := &o.columns[o.column]
+	column.dated = o.standing.Dated
+	if !column.dated && o.source.Standing(o.lane, o.column).Dated && (!o.hasUp(c) || o.lacksUp(c, o.standing.Last)) {
+		column.dated, o.standing.Dated = true, true
+	}
+	if at == c.phase && !column.dated || column.role != exposed || o.standing.Last == batch.Never || c.interval == 0 || !o.hasUp(c) {
+		return
+	}
+	upLast, isOnlyUp := o.witnessOf(c).Last, len(o.targetOf(o.column).ups) == 1
+	isOff := func(t int64) bool { return t != upLast && c.isOffTurn(t) }
+	if off := isOff(at); off == isOff(o.standing.Last) && off != column.dated && (off && isOnlyUp && o.lacksUp(c, o.standing.Last) || !off && o.standing.Last == upLast && at > upLast) {
+		column.dated = off
+		o.standing = o.standingOf(o.lane, o.column)
+	}
+}
+
+// lacksUp reports whether a contender has no up for a time, though that is not far behind. A sender that was held up scrapes out of turn.
+func (o *Offering) lacksUp(c *contender, t int64) bool {
+	upLast := o.witnessOf(c).Last
+	return t != upLast && t < upLast+cmp.Or(c.interval, guessedInterval)/2 && len(o.Sent(o.lane, c.witness, around(t, 0))) == 0
+}
+
+// isUncontested reports whether the lane is a target's only contender, and no other is about to be one.
+func (o *Offering) isUncontested(t *target, marker bool) bool {
+	return len(t.contenders) == 1 && len(t.waiting) == 0 && !(marker && o.sender.Claimed) && !o.isStranger(t)
+}
+
+// takes reports whether the schedule gives the lane a time of the column, or can do so without a read.
+func (o *Offering) takes(at int64) bool {
+	stored := o.source.Stored(o.column)
+	switch {
+	case at > max(o.newest(o.column), o.unstored):
+		o.assign(o.lane, o.column, at, batch.Forever)
+		o.unstored = at
+		return true
+	case o.appends:
+		return false
+	case o.owners == nil:
+		o.owners = new(o.Owners(o.column))
+	}
+	if o.owners.At(at) == o.sender.Name {
+		return true
+	}
+	if past := o.source.Forgotten(); at <= stored.From && stored.From < stored.To && (past.From >= past.To || at > past.To || at <= past.From) {
+		until := stored.From + 1
+		if at <= past.From {
+			until = min(until, past.From+1)
+		}
+		o.assign(o.lane, o.column, at, until)
+		o.owners = nil
+		return true
+	}
+	return false
+}
+
+// OfferSteady is Offer for values of one time, each of which is the next of a regular series.
+func (o *Offering) OfferSteady(i int32, at int64) (straight bool) {
+	t := o.targetOf(i)
+	if t == o.carriesOn && t != nil && !o.columns[i].dated && (!o.straight || o.columns[i].tail == o.lane) { // It fares like the one before.
+		return o.straight
+	}
+	pushes := len(o.pushes)
+	o.appends = true
+	o.straight = o.Offer(i, Sample{T: at, F: 1})
+	o.carriesOn = nil
+	if t = o.targetOf(i); t != nil && len(o.pushes) == pushes && o.scrapers.has(o.lane) && !o.standing.Dated && o.hasUp(t.contender(o.lane)) {
+		if m := t.term(t.placeOf(at)); o.straight || m.lane != o.lane || at > m.last {
+			o.carriesOn = t
+		}
+	}
+	return o.straight
+}
+
+// End says that a lane has not had a series since a time, though it has sent no stale marker. If that time is the lane's, one is published.
+// hearsay means that only another sender has shown that.
+func (s *Splice) End(lane Lane, i int32, t int64, hearsay bool) {
+	if own := s.standingOf(lane, i); hearsay && own.Interval != 0 && s.HasRival(lane, i) { // That may be the other's failure, and this lane's last value stands for an interval.
+		t = max(t, absence.ShortOf(own.Last, own.Interval)+1)
+	}
+	s.endings = append(s.endings, push{t: t, arrived: s.now(), column: i, lane: lane, ends: true, hearsay: hearsay})
+	s.due = batch.Never
 }

@@ -7,27 +7,28 @@ import (
 	"math"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
-	"github.com/prometheus/prometheus/tsdb/encoding"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/promql/shape"
+	"vouch/internal/roster"
+	"vouch/internal/roster/absence"
 	"vouch/internal/roster/publish"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
-	"vouch/internal/wire/codec"
 )
 
+// The times of these tests count from start.
 const (
+	start    = 1_800_000_000_000
 	second   = 1000
 	interval = 10 * second
-	ahead    = 60 * second
 )
 
-var (
-	stale  = math.Float64frombits(value.StaleNaN)
-	always = batch.Span{From: batch.Never, To: batch.Forever}
-)
+var stale = math.Float64frombits(value.StaleNaN)
 
 // A message is a sample on its way.
 type message struct {
@@ -37,74 +38,40 @@ type message struct {
 	publish.Sample
 }
 
-type storedKey struct {
-	column int32
-	sender string
-}
-
-// A producer is the least that a Splice needs around it: a store, and each lane's interval and delay.
+// A producer is a roster with one host, whose senders are replicas. Only real lanes can say what is whole, late or failing.
 type producer struct {
-	keepsDelays bool // as a lane does through a backlog
+	names       []labels.Labels
+	kind        model.MetricType
+	restart     bool // from a checkpoint, before each batch
+	afterRecord func()
 
-	names   []labels.Labels
-	senders []publish.Sender
-	kind    model.MetricType
-	restart bool // from a checkpoint, before each message
-
-	splice    *publish.Splice
-	rivals    publish.Rivals
-	stored    map[storedKey][]publish.Sample
-	sent      [3][4][]publish.Sample // by lane and column
-	delays    [3][4]int64
-	named     [4][]batch.Span
-	conflicts []batch.Span
-	reads     int
-	sealed    int64 // the furthest that the seal has been
-	revisions int   // samples that were published at or before that
+	roster   *roster.Roster
+	mirror   *rosterview.Mirror
+	position uint64
+	now      int64
+	stored   map[labels.Labels][]publish.Sample
+	sent     [2][32][]publish.Sample // by lane and column
+	reads    int
+	changes  int // the values that were published for a time of which an answer had been clean, but for a series' first two, which nobody awaits
 }
 
 func newProducer(series ...labels.Labels) *producer {
-	p := &producer{names: series, stored: map[storedKey][]publish.Sample{}, sealed: batch.Never,
-		senders: []publish.Sender{{Name: "a", Scrapes: true}, {Name: "b", Scrapes: true}, {Name: "c", Scrapes: true}}}
-	p.splice = publish.New(p, 0, len(series), &p.rivals)
+	p := &producer{names: series, stored: map[labels.Labels][]publish.Sample{}, mirror: rosterview.NewMirror("instance")}
+	p.open(roster.New("instance"))
 	return p
 }
 
+func (p *producer) open(r *roster.Roster) {
+	p.roster = r
+	r.Attach(p, nil)
+	r.Publish()
+}
+
 func named(metric string, more ...string) labels.Labels {
-	return labels.FromStrings(append(more, model.MetricNameLabel, metric)...)
+	return labels.FromStrings(append(more, model.MetricNameLabel, metric, "instance", "h")...)
 }
 
-func (p *producer) Labels(i int32) labels.Labels { return p.names[i] }
-func (p *producer) Target(i int32) int32         { return i }
-
-func (p *producer) Group(i int32) uint64 {
-	return xxhash.Sum64String(p.names[i].Get(model.MetricNameLabel))
-}
-func (p *producer) Metric(i int32) string { return p.Labels(i).Get(model.MetricNameLabel) }
-
-func (p *producer) Type(int32) model.MetricType             { return p.kind }
-func (p *producer) Sender(lane publish.Lane) publish.Sender { return p.senders[lane] }
-
-func (p *producer) Standing(lane publish.Lane, i int32) publish.Standing {
-	sent := p.sent[lane][i]
-	if len(sent) == 0 {
-		return publish.Standing{Last: batch.Never}
-	}
-	last := sent[len(sent)-1]
-	s := publish.Standing{First: sent[0].T, Last: last.T, Delay: p.delays[lane][i], Marker: last.IsMarker(), Open: !last.IsMarker()}
-	for j := max(1, len(sent)-2); j < len(sent); j++ {
-		s.Interval = min(sent[j].T-sent[j-1].T, cmp.Or(s.Interval, batch.Forever))
-	}
-	return s
-}
-
-func (p *producer) EndedBy(publish.Lane, int32, int64) bool { return false }
-
-func (p *producer) Read(i int32, sender string, span batch.Span) []publish.Sample {
-	p.reads++
-	all := p.stored[storedKey{i, sender}]
-	return slices.Clone(all[place(all, span.From+1):place(all, span.To+1)])
-}
+func senderOf(lane publish.Lane) string { return fmt.Sprintf("replica-%08x", lane+1) }
 
 func place(samples []publish.Sample, t int64) int {
 	i, _ := slices.BinarySearchFunc(samples, t, func(s publish.Sample, t int64) int { return cmp.Compare(s.T, t) })
@@ -119,139 +86,170 @@ func insert(samples []publish.Sample, s publish.Sample) []publish.Sample {
 	return slices.Insert(samples, i, s)
 }
 
-func (p *producer) store(i int32, sender string, s publish.Sample) {
-	p.stored[storedKey{i, sender}] = insert(p.stored[storedKey{i, sender}], s)
-	if sender == "" && s.T <= p.sealed {
-		p.revisions++
+func (p *producer) Put(_ storage.SeriesRef, l labels.Labels, s *roster.Sample) (storage.SeriesRef, error) {
+	sample := s.Sample
+	sample.T -= start
+	if i := slices.Index(p.names, l); i >= 0 && !sample.IsMarker() && place(p.stored[l], sample.T) > 1 && p.isClean(int32(i), sample.T) {
+		p.changes++
 	}
+	p.stored[l] = insert(p.stored[l], sample)
+	return 0, nil
 }
 
-// makeWay removes a marker from a value's place, if no lane has sent that marker.
-func (p *producer) makeWay(d publish.Decision) {
-	isThere := func(s publish.Sample) bool { return s.T == d.T && s.IsMarker() }
-	for _, sent := range p.sent {
-		if d.IsMarker() || slices.ContainsFunc(sent[d.Column], isThere) {
-			return
+func (p *producer) Read(names shape.List, _ []storage.SeriesRef, after []int64, through int64) ([]promql.Series, error) {
+	p.reads++
+	found := make([]promql.Series, names.Len())
+	for i := range found {
+		for _, s := range p.stored[names.At(i)] {
+			if t := start + s.T; t <= after[i] || t > through {
+				continue
+			} else if s.H != nil {
+				found[i].Histograms = append(found[i].Histograms, promql.HPoint{T: t, H: s.H})
+			} else {
+				found[i].Floats = append(found[i].Floats, promql.FPoint{T: t, F: s.F})
+			}
 		}
 	}
-	p.stored[storedKey{d.Column, ""}] = slices.DeleteFunc(slices.Clone(p.published(d.Column)), isThere)
+	return found, nil
 }
 
-func (p *producer) published(i int32) []publish.Sample { return p.stored[storedKey{i, ""}] }
+func (p *producer) DeleteSamples(series []labels.Labels, times []int64) error {
+	for i, l := range series {
+		p.stored[l] = slices.DeleteFunc(p.stored[l], func(s publish.Sample) bool { return start+s.T == times[i] })
+	}
+	return nil
+}
 
-// play delivers each message as a batch of its own, and runs the timers until nothing waits.
+func (p *producer) published(i int32) []publish.Sample { return p.stored[p.names[i]] }
+
+func (p *producer) values(i int32) []publish.Sample {
+	return slices.DeleteFunc(slices.Clone(p.published(i)), publish.Sample.IsMarker)
+}
+
+// play delivers messages. Those of one lane and time that arrive together are one batch.
 func (p *producer) play(messages []message) {
-	slices.SortStableFunc(messages, func(a, b message) int { return cmp.Compare(a.arrives, b.arrives) })
-	for _, m := range messages {
-		p.deliver(m)
+	compare := func(a, b message) int {
+		return cmp.Or(cmp.Compare(a.arrives, b.arrives), cmp.Compare(a.lane, b.lane), cmp.Compare(a.T, b.T))
 	}
-	p.runUntil(batch.Forever - 1)
-	for i, span := range p.splice.Unpublished {
-		p.named[i] = append(p.named[i], span)
+	slices.SortStableFunc(messages, compare)
+	for len(messages) > 0 {
+		n := 1
+		for n < len(messages) && compare(messages[0], messages[n]) == 0 {
+			n++
+		}
+		for p.now+2*second < messages[0].arrives {
+			p.record(p.now+2*second, nil)
+		}
+		p.record(messages[0].arrives, messages[:n])
+		messages = messages[n:]
 	}
-	p.named[0] = append(p.named[0], p.conflicts...)
 }
 
-func (p *producer) deliver(m message) {
-	p.runUntil(m.arrives)
-	if p.restart {
+func (p *producer) record(now int64, messages []message) {
+	if p.restart && messages != nil {
 		p.restore()
 	}
-	sender := p.senders[m.lane].Name
-	if p.splice.Offer(m.lane, m.column, m.T, m.IsMarker(), m.arrives) {
-		sender = ""
+	p.now, p.position = now, p.position+1
+	p.roster.Begin(p.position, start+now)
+	p.roster.Tick(roster.DefaultLimits(), false)
+	if messages != nil {
+		p.admit(messages)
 	}
-	p.store(m.column, sender, m.Sample)
-	p.sent[m.lane][m.column] = insert(p.sent[m.lane][m.column], m.Sample)
-	if !p.keepsDelays {
-		p.delays[m.lane][m.column] = max(0, m.arrives-m.T)
+	p.roster.Publish()
+	deltas, _ := p.roster.View().Deltas(nil, p.mirror.Position())
+	for _, d := range deltas {
+		must(p.mirror.Apply(d))
 	}
-	p.settle(m.arrives)
-}
-
-func (p *producer) runUntil(now int64) {
-	for p.splice.Due() <= now {
-		p.settle(p.splice.Due())
+	if p.afterRecord != nil {
+		p.afterRecord()
 	}
 }
 
-func (p *producer) settle(now int64) {
-	for _, d := range p.splice.Settle(now, ahead, nil) {
-		switch d.Action {
-		case publish.Publish:
-			p.makeWay(d)
-			p.store(d.Column, "", d.Sample)
-		case publish.Withhold:
-			p.named[d.Column] = append(p.named[d.Column], d.Span)
-		case publish.Conflict:
-			p.conflicts = append(p.conflicts, d.Span)
-		case publish.Fill:
-			var rest []batch.Span
-			for _, s := range p.named[d.Column] {
-				rest = append(rest, batch.Span{From: s.From, To: min(s.To, d.Span.From)}, batch.Span{From: max(s.From, d.Span.To), To: s.To})
-			}
-			p.named[d.Column] = slices.DeleteFunc(rest, func(s batch.Span) bool { return s.From >= s.To })
+func (p *producer) admit(messages []message) {
+	b := batch.Batch{Producer: "h", HAReplica: batch.HAReplica(messages[0].lane + 1)}
+	if p.kind != "" {
+		b.Metadata = []batch.Metadata{{Metric: p.names[0].Get(model.MetricNameLabel), Type: string(p.kind)}}
+	}
+	for _, m := range messages {
+		if m.H != nil {
+			b.Samples.Add(p.names[m.column], nil, []promql.HPoint{{T: start + m.T, H: m.H}})
+		} else {
+			b.Samples.Add(p.names[m.column], []promql.FPoint{{T: start + m.T, F: m.F}}, nil)
 		}
+		p.sent[m.lane][m.column] = insert(p.sent[m.lane][m.column], m.Sample)
 	}
-	p.sealed = max(p.sealed, min(p.splice.Hold(), now-1))
+	if _, v, _ := p.roster.Admit(&b); v.Outcome != batch.Saved || v.Refused > 0 {
+		panic(fmt.Sprint("a batch is not saved: ", v))
+	}
 }
 
-func (p *producer) checkpoint() []byte {
-	var e encoding.Encbuf
-	p.rivals.Encode(&e)
-	p.splice.Encode(&e)
-	return e.Get()
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
 }
 
 func (p *producer) restore() {
-	saved := p.checkpoint()
-	d := codec.NewDecoder(saved)
-	p.rivals = publish.Rivals{}
-	p.rivals.Decode(&d)
-	p.splice = publish.Decode(&d, p, len(p.names), &p.rivals)
-	if err := d.End(); err != nil || !bytes.Equal(saved, p.checkpoint()) {
-		panic(fmt.Sprint("a checkpoint does not come back as it was: ", err))
+	saved := p.roster.Checkpoint()
+	restored, err := roster.Restore("instance", saved)
+	must(err)
+	p.open(restored)
+	if !bytes.Equal(saved, restored.Checkpoint()) {
+		panic("a checkpoint does not come back as it was")
 	}
 }
 
-func (p *producer) isNamed(i int32, t int64) bool {
-	return slices.ContainsFunc(p.named[i], func(s batch.Span) bool { return s.From < t && t <= s.To })
+// named returns the times for which answers name the host, for any series.
+func (p *producer) named() (spans publish.Spans) {
+	for _, host := range p.mirror.Roster().Members(nil) {
+		for _, a := range host.Catalog.Absences() {
+			if a.Cause != absence.Delayed {
+				spans = spans.With(batch.Span{From: a.From - start, To: a.To - start})
+			}
+		}
+	}
+	return spans
 }
 
-// shows reports whether an instant query at t would find a series.
-func shows(samples []publish.Sample, t int64) bool {
-	i := place(samples, t+1)
-	return i > 0 && !samples[i-1].IsMarker()
-}
-
-// covers reports whether a series has a value for the turn at t, and one for the next.
-func covers(samples []publish.Sample, t int64) bool {
-	i := place(samples, t+1)
-	return shows(samples, t) && i < len(samples) && !samples[i].IsMarker() && samples[i].T-samples[i-1].T <= interval*3/2
+// isClean reports whether an answer about a series at a time names nobody.
+func (p *producer) isClean(i int32, t int64) bool {
+	for _, host := range p.mirror.Roster().Members(nil) {
+		names := func(a *absence.Absence) bool {
+			hasSeries := false
+			for column := range a.Series.All {
+				hasSeries = hasSeries || labels.Equal(host.Catalog.Names().At(int(column)), p.names[i])
+			}
+			return hasSeries && a.From < start+t && start+t <= a.To
+		}
+		return p.mirror.Roster().IsLive(host.ID) && t <= min(host.Seal-start, p.now-1) && !slices.ContainsFunc(host.Catalog.Absences(), names)
+	}
+	return false
 }
 
 // faults checks what must hold in any world.
 func (p *producer) faults() (faults []string) {
+	named := p.named()
 	for i := range int32(len(p.names)) {
-		published, owners := p.published(i), p.splice.Schedule().Of(p.names[i])
-		values := slices.DeleteFunc(slices.Clone(published), publish.Sample.IsMarker)
+		values, owners := p.values(i), p.roster.Owners(p.names[i])
 		for j := 1; j < len(values); j++ {
-			if a, b := values[j-1].T, values[j].T; b-a < interval*45/100 && owners.At(a) != owners.At(b) && p.senders[1].Scrapes {
+			a, b := values[j-1].T, values[j].T
+			if b-a < interval*4/10 && owners.At(start+a) != owners.At(start+b) {
 				faults = append(faults, "a scrape is published twice")
+			} else if b-a > 2*interval && !named.Has((a+b)/2) {
+				faults = append(faults, "a hole is not named")
 			}
 		}
 		for lane := range publish.Lane(len(p.sent)) {
-			sent := p.sent[lane][i]
-			if !slices.EqualFunc(sent, p.splice.Sent(lane, i, always), func(a, b publish.Sample) bool { return a.T == b.T && a.SameValue(b) }) {
-				faults = append(faults, "a lane's samples are not what it sent")
-			}
-			for _, s := range sent {
-				for t := s.T; t < s.T+interval && covers(sent, t); t += second {
-					recent := shows(published, t) && t < published[place(published, t+1)-1].T+2*interval
-					if !recent && !p.isNamed(i, t) && covers(sent, s.T-1) { // A lane's first value of a series is let pass.
-						faults = append(faults, "a lane has a series that is neither shown nor named")
-					}
+			kept := slices.Clone(p.stored[publish.Hidden(p.names[i], senderOf(lane))])
+			for _, s := range p.published(i) {
+				if owners.At(start+s.T) == senderOf(lane) {
+					kept = append(kept, s)
 				}
+			}
+			slices.SortFunc(kept, func(a, b publish.Sample) int { return cmp.Compare(a.T, b.T) })
+			isSame := func(a, b publish.Sample) bool { return a.T == b.T && a.SameValue(b) }
+			if !slices.EqualFunc(p.sent[lane][i], slices.CompactFunc(kept, isSame), isSame) {
+				faults = append(faults, "a lane's samples are not what it sent")
 			}
 		}
 	}

@@ -8,8 +8,8 @@ import (
 
 // hasResetSince reports whether the new lane has seen a reset that the old one's reading may be from before.
 // A reading that is dated after a fall, and is below the value that fell, has that reset behind it: its lane has only begun too late to see it.
-func (r *round) hasResetSince(i int32, old, next reading, doubt int64) bool {
-	values := valuesOf(r.sentBy(next.sender, i, batch.Span{From: old.T - 2*doubt, To: next.T}, r.stored))
+func (r *reader) hasResetSince(old, next reading, doubt int64) bool {
+	values := valuesOf(r.sentBy(next.sender, batch.Span{From: old.T - 2*doubt, To: next.T}))
 	return slices.ContainsFunc(Falls(values), func(fall batch.Span) bool {
 		fallen, _ := sampleAt(values, fall.From)
 		return fall.To > old.T || fall.To > old.T-doubt && !isFall(fallen, old.Sample)
@@ -17,16 +17,16 @@ func (r *round) hasResetSince(i int32, old, next reading, doubt int64) bool {
 }
 
 // joinsAfterReset is joins for an old lane that has lately fallen. The new lane must have all of those resets behind it, or one would show twice.
-func (r *round) joinsAfterReset(i int32, old, next reading, doubt, interval int64) bool {
+func (r *reader) joinsAfterReset(old, next reading, doubt, interval int64) bool {
 	from := old.T - 6*doubt
-	olds := valuesOf(r.sentBy(old.sender, i, batch.Span{From: from, To: old.T}, r.stored))
-	nexts := valuesOf(r.sentBy(next.sender, i, batch.Span{From: from, To: next.T}, r.stored))
+	olds := valuesOf(r.sentBy(old.sender, batch.Span{From: from, To: old.T}))
+	nexts := valuesOf(r.sentBy(next.sender, batch.Span{From: from, To: next.T}))
 	oldFalls, nextFalls := Falls(olds), Falls(nexts)
 	if len(oldFalls) == 0 || len(nexts) == 0 {
 		return false
 	}
 	last := oldFalls[len(oldFalls)-1]
-	if met, ok := lastInStep(olds, nexts, last); ok && r.mayHaveMissed(i, olds[0].T, within(nexts, batch.Span{From: from, To: met}), interval) {
+	if met, ok := lastInStep(olds, nexts, last); ok && r.mayHaveMissed(olds[0].T, within(nexts, batch.Span{From: from, To: met}), interval) {
 		fellSince := slices.ContainsFunc(nextFalls, func(fall batch.Span) bool { return fall.To > max(met, old.T) })
 		if fellSince || !isFall(old.Sample, next.Sample) {
 			return true
@@ -62,9 +62,11 @@ func lastInStep(olds, nexts []Sample, fall batch.Span) (t int64, found bool) {
 
 // mayHaveMissed reports whether a lane that has seen too few resets was more likely away for them than has them ahead.
 // Its values since a time lack a scrape, and no lane's clock is seen to be fast.
-func (r *round) mayHaveMissed(i int32, since int64, values []Sample, interval int64) bool {
-	if r.columns[i].sentAfter(r.now + interval) {
-		return false
+func (r *reader) mayHaveMissed(since int64, values []Sample, interval int64) bool {
+	for _, standing := range r.standings {
+		if standing.Last > r.now()+interval {
+			return false
+		}
 	}
 	for _, s := range values {
 		if s.T-since > widestGap(interval) {

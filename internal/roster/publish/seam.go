@@ -26,47 +26,63 @@ type reading struct {
 	sender string
 }
 
-// fits reports whether a value can stand between its published neighbours without faking a reset.
-func (r *round) fits(q queued, sample Sample, interval int64) bool {
-	doubt := r.doubt(q.column, interval)
-	own := reading{sample, r.name(q.lane)}
-	before, after := neighbours(valuesOf(r.published(q.column, around(q.t, doubt-1))), q.t)
-	// A scraper loses no sample for what somebody else has pushed into its series.
-	matters := func(s Sample) bool {
-		return s.isValue() && (!r.source.Sender(q.lane).Scrapes || r.isRivals(q.lane, q.column, s.T))
+// fits reports whether a lane's value can stand between its published neighbours without faking a reset.
+func (r *reader) fits(lane Lane, sample Sample, interval int64) bool {
+	if KindOf(r.source, r.column, sample) == model.MetricTypeGauge {
+		return true
 	}
-	if matters(before) && !r.joins(q.column, reading{before, r.publisher(q.column, before.T)}, own, doubt, interval) {
+	doubt := r.doubt(interval)
+	own := reading{sample, r.name(lane)}
+	before, after := neighbours(valuesOf(r.published(around(sample.T, doubt-1))), sample.T)
+	// A scraper loses no sample for what somebody else has pushed into its series.
+	matters := func(s Sample) bool { return s.isValue() && (!r.source.Sender(lane).Scrapes || r.isRivals(lane, s.T)) }
+	if matters(before) && !r.joins(reading{before, r.publisher(before.T)}, own, doubt, interval) {
 		return false
 	}
-	return !matters(after) || r.joins(q.column, own, reading{after, r.publisher(q.column, after.T)}, doubt, interval)
+	return !matters(after) || r.joins(own, reading{after, r.publisher(after.T)}, doubt, interval)
 }
 
-// doubt is by how much two lanes' samples of a column can be dated in the wrong order. A slow clock shows as a delay.
-func (r *round) doubt(i int32, interval int64) int64 {
+// isRivals reports whether a published sample is of another sender's scrape.
+func (r *reader) isRivals(lane Lane, t int64) bool {
+	return r.publisher(t) != r.name(lane) && !r.isPushed(t)
+}
+
+// isPushed reports whether a published sample is of no scrape. A sender whose lane is gone counts as a scraper.
+func (r *reader) isPushed(t int64) bool {
+	sender := r.publisher(t)
+	for other, standing := range r.standings {
+		if from := r.source.Sender(other); from.Name == sender {
+			return !from.Scrapes || standing.Stray
+		}
+	}
+	return false
+}
+
+// doubt is by how much two lanes' samples can be dated in the wrong order. A slow clock shows as a delay.
+func (r *reader) doubt(interval int64) int64 {
 	var delay int64
-	for _, t := range r.columns[i].tracks {
-		standing := r.source.Standing(t.lane, i)
+	for _, standing := range r.standings {
 		delay = max(delay, standing.Delay)
 		interval = max(interval, min(standing.Interval, guessedInterval))
 	}
-	return r.ahead + interval + min(delay, slowestClock)
+	return r.source.Clock().Ahead + interval + min(delay, slowestClock)
 }
 
 // joins reports whether one reading may follow another that is within doubt of it.
-func (r *round) joins(i int32, old, next reading, doubt, interval int64) bool {
-	kind := KindOf(r.source, i, next.Sample)
-	if old.sender == next.sender || kind == model.MetricTypeGauge || r.areBothImported(i, old, next) {
+func (r *reader) joins(old, next reading, doubt, interval int64) bool {
+	kind := KindOf(r.source, r.column, next.Sample)
+	if old.sender == next.sender || kind == model.MetricTypeGauge || r.areBothImported(old, next) {
 		return true
 	}
 	fell := func(of reading, after int64) bool {
-		falls, _ := r.countSteps(of.sender, i, batch.Span{From: after, To: of.T}, doubt)
+		falls, _ := r.countSteps(of.sender, batch.Span{From: after, To: of.T}, doubt)
 		return falls > 0
 	}
 	if kind == model.MetricTypeUnknown {
-		if r.isSuccession(i, old, next) {
+		if r.isSuccession(old, next) {
 			return true
 		}
-		switch r.conductOf(i, old, next, max(gaugeSamples*interval, doubt)) {
+		switch r.conductOf(old, next, max(gaugeSamples*interval, doubt)) {
 		case wanders:
 			return true
 		case mostlyRises: // If it is a gauge, the lanes need not have the same falls.
@@ -75,17 +91,17 @@ func (r *round) joins(i int32, old, next reading, doubt, interval int64) bool {
 	}
 	// A fall of the new lane within doubt may be one that the old lane saw up to doubt before that, and an interval.
 	if fell(old, old.T-3*doubt) {
-		return r.joinsAfterReset(i, old, next, doubt, interval)
+		return r.joinsAfterReset(old, next, doubt, interval)
 	}
-	return !isFall(old.Sample, next.Sample) || r.hasResetSince(i, old, next, doubt)
+	return !isFall(old.Sample, next.Sample) || r.hasResetSince(old, next, doubt)
 }
 
 // areBothImported reports whether an import has both readings. They are then one scraper's, and are dated in the right order.
-func (r *round) areBothImported(i int32, old, next reading) bool {
-	for _, t := range r.columns[i].tracks {
-		from := r.source.Sender(t.lane)
+func (r *reader) areBothImported(old, next reading) bool {
+	for lane := range r.standings {
+		from := r.source.Sender(lane)
 		has := func(of reading) bool {
-			copied, found := sampleAt(r.sent(t.lane, i, around(of.T, 1)), of.T)
+			copied, found := sampleAt(r.sentBy(from.Name, around(of.T, 1)), of.T)
 			return found && copied.SameValue(of.Sample)
 		}
 		if from.Imports && has(old) && has(next) {
@@ -96,11 +112,11 @@ func (r *round) areBothImported(i int32, old, next reading) bool {
 }
 
 // isSuccession reports whether one reading is a collector's last and the other a collector's first, as when one comes back with a new folder.
-func (r *round) isSuccession(i int32, old, next reading) bool {
-	for _, t := range r.columns[i].tracks {
-		from := r.source.Sender(t.lane)
-		oldGoesOn := from.Name == old.sender && (t.last > old.T || !from.Collects)
-		nextBeganEarlier := from.Name == next.sender && (t.first < next.T || !from.Collects)
+func (r *reader) isSuccession(old, next reading) bool {
+	for lane, standing := range r.standings {
+		from := r.source.Sender(lane)
+		oldGoesOn := from.Name == old.sender && (standing.Last > old.T || !from.Collects)
+		nextBeganEarlier := from.Name == next.sender && (standing.First < next.T || !from.Collects)
 		if oldGoesOn || nextBeganEarlier {
 			return false
 		}
@@ -118,9 +134,9 @@ const (
 )
 
 // conductOf goes by what both lanes have within reach of a seam.
-func (r *round) conductOf(i int32, old, next reading, reach int64) conduct {
-	oldFalls, oldRises := r.countSteps(old.sender, i, around(old.T, reach), 0)
-	nextFalls, nextRises := r.countSteps(next.sender, i, around(next.T, reach), 0)
+func (r *reader) conductOf(old, next reading, reach int64) conduct {
+	oldFalls, oldRises := r.countSteps(old.sender, around(old.T, reach), 0)
+	nextFalls, nextRises := r.countSteps(next.sender, around(next.T, reach), 0)
 	switch rises := oldRises + nextRises; {
 	case rises > 0 && max(oldFalls, nextFalls) <= 1:
 		return counts
@@ -149,8 +165,8 @@ func KindOf(source Source, i int32, s Sample) model.MetricType {
 }
 
 // countSteps counts a sender's values in a span that are lower and higher than its one before, which may be up to reach before the span.
-func (r *round) countSteps(sender string, i int32, span batch.Span, reach int64) (falls, rises int) {
-	values := valuesOf(r.sentBy(sender, i, batch.Span{From: span.From - reach, To: span.To}, r.stored))
+func (r *reader) countSteps(sender string, span batch.Span, reach int64) (falls, rises int) {
+	values := valuesOf(r.sentBy(sender, batch.Span{From: span.From - reach, To: span.To}))
 	for j := 1; j < len(values); j++ {
 		switch {
 		case values[j].T <= span.From:

@@ -106,16 +106,16 @@ func TestNoFailoverFakesAReset(t *testing.T) {
 			faults = append(faults, "a reset is faked")
 		}
 		calm := w.reset == 0 && w.skew == 0 && w.slow == [2]int64{}
-		if calm && len(p.named[0]) > 0 {
+		if calm && len(p.named()) > 0 {
 			faults = append(faults, "a calm failover is named")
 		}
 		worlds++
-		if len(p.named[0]) > 0 {
+		if len(p.named()) > 0 {
 			gaps++
 		}
 		if len(faults) > 0 {
 			if failed++; failed <= 5 {
-				t.Errorf("%+v: %v, named for %v", w, faults, p.named[0])
+				t.Errorf("%+v: %v, named for %v", w, faults, p.named())
 			}
 		}
 	}
@@ -133,8 +133,8 @@ func TestAFailoverAfterResetsFakesNoneAndHidesNothingThatIsInOrder(t *testing.T)
 		if faults := p.faults(); faults != nil || countFalls(p.published(0)) > 1+min(c[3], 1) {
 			t.Errorf("%+v: %d falls, and the faults %v", w, countFalls(p.published(0)), faults)
 		}
-		if w.skew == 0 && len(p.named[0]) > 0 {
-			t.Errorf("%+v is named for %v", w, p.named[0])
+		if w.skew == 0 && len(p.named()) > 0 {
+			t.Errorf("%+v is named for %v", w, p.named())
 		}
 	}
 }
@@ -152,8 +152,8 @@ func TestAReplicaThatJoinsAfterAResetCanTakeOver(t *testing.T) {
 	all := failover{reset: 250, step: 1}.messages()
 	p := newProducer(named("x_total"))
 	p.play(slices.DeleteFunc(all, func(m message) bool { return m.lane == 1 && m.T < 300*second }))
-	if len(p.published(0)) != 60 || len(p.named[0]) > 0 {
-		t.Errorf("%d of 60 scrapes are published, and %v is named", len(p.published(0)), p.named[0])
+	if len(p.published(0)) != 60 || len(p.named()) > 0 {
+		t.Errorf("%d of 60 scrapes are published, and %v is named", len(p.published(0)), p.named())
 	}
 }
 
@@ -174,8 +174,8 @@ func TestOnlyWhatMayBeACounterIsHeldToItsSeam(t *testing.T) {
 		p := newProducer(named(metric))
 		p.kind = kind
 		p.play(all)
-		if len(p.named[0]) > 0 != wantNamed {
-			t.Errorf("%s of type %q is named for %v", metric, kind, p.named[0])
+		if len(p.named()) > 0 != wantNamed {
+			t.Errorf("%s of type %q is named for %v", metric, kind, p.named())
 		}
 	}
 	f("x", "", false, true)
@@ -202,8 +202,8 @@ func TestAStandbyThatMissedAResetCanTakeOver(t *testing.T) {
 		if faults := p.faults(); faults != nil || countFalls(p.published(0)) > 2 {
 			t.Errorf("%+v: %d falls, and the faults %v", w, countFalls(p.published(0)), faults)
 		}
-		if w.skew == 0 && len(p.named[0]) > 0 {
-			t.Errorf("%+v is named for %v", w, p.named[0])
+		if w.skew == 0 && len(p.named()) > 0 {
+			t.Errorf("%+v is named for %v", w, p.named())
 		}
 	}
 }
@@ -213,7 +213,7 @@ func TestAStandbyThatHasNoSignOfAResetCanTakeOver(t *testing.T) {
 	p := newProducer(named("x_total"))
 	p.play(slices.DeleteFunc(all, func(m message) bool { return m.lane == 1 && m.T < 300*second }))
 	var symptom error
-	if len(p.named[0]) > 0 {
+	if len(p.named()) > 0 {
 		symptom = fmt.Errorf("%d of 60 scrapes are published", len(p.published(0)))
 	}
 	testkit.KnownIssue(t, "a-standby-with-no-sign-of-a-reset", symptom)

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -32,8 +33,6 @@ type Sender struct {
 	Name string
 	// Scrapes says that its samples are readings of a target, which another sender may read too.
 	Scrapes bool
-	// Replica says that it is one of several Prometheus servers with a replica label.
-	Replica bool
 	// Exports says that it is one OTLP resource, whose points are of no other.
 	Exports bool
 	// Collects says that it is a collector.
@@ -42,42 +41,75 @@ type Sender struct {
 	Imports bool
 	// Claimed says that it has let its targets go, and another collector is about to scrape them. Its markers wait for that.
 	Claimed bool
-	// Gone says that it is a collector that has fallen silent. None of its scrapes is worth waiting for.
-	Gone bool
-	// HeldUp is the log time at which the cluster last kept its samples waiting.
-	HeldUp int64
+	// Live says that some of its series are on time.
+	Live bool
+	// Heard is the log time of its last news.
+	Heard int64
+	// Complete is just short of the first sample for which its lane waits.
+	Complete int64
 }
 
 // A Standing is what one lane has said of one series so far.
 type Standing struct {
-	First, Last int64 // the times of its oldest and newest samples. Last is batch.Never if it has none
-	Interval    int64 // 0 if it is not known
-	Slowing     bool  // its newest gap is longer than Interval, which may have been raised
-	Delay       int64 // from a sample's time to its arrival, as a rule
-	Marker      bool  // the newest sample is a stale marker
-	Dated       bool  // its target is known to date its samples
-	Stray       bool  // its samples were only pushed into another sender's series, and promise nothing
-	AwaitsUp    bool  // its one sample may be of a scrape whose up is another producer's, and has yet to be relayed
-	Open        bool  // more values are owed: it has not ended or lapsed, and its target is not failing
-	Count       Count
+	First, Last int64    // the times of its oldest and newest samples. Last is batch.Never if it has none
+	Interval    int64    // 0 if it is not known
+	Gaps        [2]int64 // the last two between its samples, the newer first. They show a longer interval before Interval does
+	Delay       int64    // from a sample's time to its arrival, as a rule
+	Marker      bool     // the newest sample is a stale marker
+	Dated       bool     // its target is known to date its samples
+	Stray       bool     // its samples were only pushed into another sender's series, and promise nothing
+	AwaitsUp    bool     // its one sample may be of a scrape whose up is another producer's, and has yet to be relayed
+	Open        bool     // more values are owed: it has not ended or lapsed, and its target is not failing
+	Delayed     bool     // it is on time, but comes so late that only some requests wait for it
+	Lacking     bool     // it is overdue, or its target is failing
 }
+
+// goesOn reports whether the lane has not let go of the series.
+func (s Standing) goesOn() bool { return s.Lacking || s.Open && !s.Marker }
+
+// isAwaited reports whether the series is on time.
+func (s Standing) isAwaited() bool { return s.Open && !s.Lacking }
 
 // A Source is a producer, as its Splice sees it.
 type Source interface {
+	Clock() Clock
+
 	Labels(column int32) labels.Labels
-	// Group is the same for the series of one metric and target, and for no others.
-	Group(column int32) uint64
+	// Member is the same for the series of one job, member and shard of senders, and for no others.
+	Member(column int32) uint64
 	// Target returns the up that a series surely belongs to, or else the series itself.
 	Target(column int32) int32
 	Metric(column int32) string
 	Type(column int32) model.MetricType
+
+	// IsTooSeldom reports whether a lane pushes a series at no steady interval, and more seldom than another has it.
+	IsTooSeldom(lane, other Lane, column int32) bool
+
+	// Lanes lists those that the producer has.
+	Lanes() []Lane
 	Sender(Lane) Sender
 	Standing(lane Lane, column int32) Standing
-	// EndedBy reports whether a lane's scrape of a series' target succeeded at just the time of a stale marker.
-	EndedBy(lane Lane, column int32, marker int64) bool
+	// Complete is just short of the next sample that a lane awaits of a series.
+	Complete(lane Lane, column int32) int64
+	Claim(Lane) *Claim
+
+	// Stored bounds the times of a published series' samples.
+	Stored(column int32) batch.Span
+	// Forgotten bounds the times of the samples of the series that the producer has forgotten.
+	Forgotten() batch.Span
 	// Read returns the stored samples of a sender's hidden series in a span, in order, or those of the published
 	// series if sender is empty. The caller keeps them.
 	Read(column int32, sender string, span batch.Span) []Sample
+	// Publish adds to the published series. A value takes the place of a stale marker.
+	Publish([]Point)
+	// Name has answers name a series for a span, for good.
+	Name(column int32, span batch.Span, reason absence.Reason)
+}
+
+// A Point is a sample of one of a producer's series.
+type Point struct {
+	Column int32
+	Sample
 }
 
 // A Sample is a value or a stale marker.
@@ -106,24 +138,4 @@ func (s Sample) SameValue(o Sample) bool {
 	return s.H == o.H && math.Float64bits(s.F) == math.Float64bits(o.F)
 }
 
-// An Action is what a Decision asks of the roster.
-type Action uint8
-
-// The actions. They are to be taken in order.
-const (
-	Publish   Action = iota // add the sample to the published series
-	Withhold                // name the span: a lane has the series then, and the published series does not show that
-	Fill                    // take the span out of what was withheld
-	LeaveOpen               // look at Splice.Unpublished again
-	Conflict                // name the span, in which two sources have written the series by turns
-	Split                   // name the span, in which the series' histogram has buckets of two senders. No Fill takes that back
-)
-
-// A Decision is about one published series.
-type Decision struct {
-	Action Action
-	Column int32
-	Lane   Lane
-	Sample
-	Span batch.Span
-}
+func markerAt(t int64) Sample { return Sample{T: t, F: math.Float64frombits(value.StaleNaN)} }

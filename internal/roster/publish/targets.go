@@ -1,104 +1,291 @@
 package publish
 
-import "slices"
+import (
+	"slices"
 
-// A group may have the series of several targets, as when the pairs of two regions have the same replica names and one instance.
-// Two targets that one lane has had at the same time are not each other under new labels, so neither's series keep out the other's.
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
 
-// LongSilence is after how long a lane that is silent on a target is no longer taken to be late with a piece.
-const LongSilence = 60_000
+	"vouch/internal/wire/batch"
+)
 
-// A targetTurn is a lane's scrape of one target.
-type targetTurn struct {
-	laneTurn
-	target int32
+// A target is the series that change hands together: those of one job and member. Other labels do not count, so that a
+// target stays the same while one replica has relabelled it and the other has not.
+type target struct {
+	number      int32 // see column
+	member, key uint64
+	columns     []int32
+	ups         []int32
+	contenders  []contender
+
+	terms   []term // in order; see terms.go
+	waiting []turn // by time, and then by lane
+	deleted Spans  // the times of which samples have been deleted
+
+	solid     int64 // the last term has lacked nothing after this time
+	tolerated int   // the owner's next scrape may lack so many series, since no rival does better
+	sealed    int64 // how far answers may have been clean, as far as that is not in the future
+	hold      int64 // the seal must not pass this; see hold.go
+	muted     bool  // the verdict leaves out an absence of the owner's, since the seal is held before it
+
+	spellings map[int32]int32 // nil until it is needed
 }
 
-// areApart reports whether two series are of different targets, of which a lane that has had both has long been silent on one.
-// Until then it is taken to be late with a piece. A stale marker on either brings back the doubt, since the lanes then disagree.
-func (r *round) areApart(i, j int32) bool {
-	i, j = r.targetOf(i), r.targetOf(j)
-	if i == j {
-		return false
-	}
-	parted := false
-	for _, one := range r.columns[i].tracks {
-		other := r.columns[j].track(one.lane)
-		if other == nil {
-			continue
-		} else if r.source.Standing(one.lane, i).Marker || r.source.Standing(one.lane, j).Marker {
-			return false
+// A contender is a lane that scrapes a target.
+type contender struct {
+	lane     Lane
+	witness  int32 // its newest up or, if it has none, its series with the newest value; or -1
+	newest   int64 // its newest turn
+	phase    int64 // that of its witness
+	interval int64 // the last that a witness has shown, or 0
+}
+
+// contender is nil for a lane that is none.
+func (t *target) contender(lane Lane) *contender {
+	for n := 0; t != nil && n < len(t.contenders); n++ {
+		if t.contenders[n].lane == lane {
+			return &t.contenders[n]
 		}
-		parted = parted || max(one.last-other.last, other.last-one.last) > LongSilence
 	}
-	return parted && r.coexist(i, j)
+	return nil
 }
 
-// orPresumed returns a series' interval, or else its group's. It returns 0 for a new target that has begun beside
-// another of the group, since that one's interval says nothing of its own.
-func (s *Splice) orPresumed(interval int64, i int32) int64 {
-	if interval != 0 {
-		return interval
-	}
-	interval = s.columns[i].group.interval()
-	if interval == 0 {
+// intervalOf is a lane's, or else the shortest of the others', or else 0.
+func (t *target) intervalOf(lane Lane) (interval int64) {
+	if t == nil {
 		return 0
 	}
-	target := s.source.Target(i)
-	up := &s.columns[target]
-	if up.group == nil || s.source.Metric(target) != "up" {
-		return interval
-	}
-	var own int64
-	beside := false
-	for _, t := range up.tracks {
-		own = shorter(own, s.source.Standing(t.lane, target).Interval)
-		beside = beside || slices.ContainsFunc(up.group.columns, func(j int32) bool {
-			return s.surelyHas(t.lane, j, t.first-1) && s.surelyHas(t.lane, j, t.first+1)
-		})
-	}
-	if beside {
-		return own
+	for _, c := range t.contenders {
+		if c.lane == lane && c.interval != 0 {
+			return c.interval
+		}
+		interval = shorter(interval, c.interval)
 	}
 	return interval
 }
 
-// targetOf returns a series' up, or else the series itself.
-func (r *round) targetOf(i int32) int32 {
-	target, known := r.targets[i]
-	if known {
-		return target
+func (s *Splice) witnessOf(c *contender) Standing { return s.standingOf(c.lane, c.witness) }
+
+// hasTarget reports whether a contender, which may be nil, has not let its target go.
+func (s *Splice) hasTarget(c *contender) bool { return c != nil && s.witnessOf(c).goesOn() }
+
+// hasUp reports whether a contender's turns are those of an up. Then a series that its target dates has no part in them.
+func (s *Splice) hasUp(c *contender) bool { return c.witness >= 0 && s.columns[c.witness].role == up }
+
+// hear takes a contender's sample.
+func (s *Splice) hear(c *contender, i int32, t int64, marker bool) {
+	isBetter := s.columns[i].role == up && !s.hasUp(c)
+	isNewer := t >= c.phase && (s.columns[i].role == up || !s.hasUp(c))
+	if c.witness < 0 || !marker && (isBetter || isNewer) {
+		c.witness, c.phase = i, t
 	}
-	target = r.source.Target(i)
-	if r.columns[target].group == nil {
-		target = i
-	}
-	if r.targets == nil {
-		r.targets = map[int32]int32{}
-		r.competitors = map[targetTurn][]int32{}
-	}
-	r.targets[i] = target
-	return target
+	c.newest = max(c.newest, t)
 }
 
-// competing is doubtful, less the series that are apart from a waiting one.
-func (r *round) competing(q queued, lane Lane) func(yield func(int32) bool) {
-	all := r.doubtful(lane, q.t)
-	isApart := func(i int32) bool { return r.areApart(q.column, i) }
-	if len(all) == 0 || r.targetOf(q.column) == q.column {
-		return func(yield func(int32) bool) {
-			for _, i := range all {
-				if !isApart(i) && !yield(i) {
-					return
-				}
+// learnIntervals believes a longer interval sooner than a lane does, if two contenders show it. Each would otherwise seem to miss turns that the other supplies.
+func (s *Splice) learnIntervals(t *target) {
+	isAlike := func(a, b int64) bool { return !isLonger(a, b) && !isLonger(b, a) && min(a, b) != 0 }
+	for n := range t.contenders {
+		c, own := &t.contenders[n], s.witnessOf(&t.contenders[n])
+		goesOnSlower := isLonger(c.interval, own.Interval) && isAlike(own.Gaps[0], c.interval)
+		if own.Interval != 0 && !goesOnSlower && !s.isPause(t, c, own) {
+			c.interval = own.Interval
+		}
+		for k := 0; isLonger(own.Gaps[0], c.interval) && k < len(t.contenders); k++ {
+			theirs := s.witnessOf(&t.contenders[k])
+			isShownTwice := isAlike(own.Gaps[0], own.Gaps[1]) || isAlike(theirs.Gaps[0], theirs.Gaps[1])
+			if k != n && isAlike(own.Gaps[0], theirs.Gaps[0]) && isShownTwice && theirs.Last > own.Last-2*own.Gaps[0] {
+				c.interval = min(own.Gaps[0], theirs.Gaps[0])
 			}
 		}
+		isOneGap := c.interval != 0 && own.Last-own.First == c.interval && !s.source.Sender(c.lane).Collects // A collector states its interval.
+		for k := 0; isOneGap && k < len(t.contenders); k++ {                                                 // Its only gap may be a pause, as a rival can show later.
+			c.interval = shorter(c.interval, t.contenders[k].interval)
+		}
 	}
-	turn := targetTurn{laneTurn{lane, q.t}, r.targetOf(q.column)} // Every series of its scrape asks the same.
-	columns, known := r.competitors[turn]
-	if !known {
-		columns = slices.DeleteFunc(slices.Clone(all), isApart)
-		r.competitors[turn] = columns
+}
+
+// isPause reports whether a witness's interval is no more than a long gap. A marker comes whenever its sender stops, a first gap that is
+// longer than a rival's interval may be a loss, and some senders keep no interval at all.
+func (s *Splice) isPause(t *target, c *contender, witness Standing) bool {
+	known := t.intervalOf(c.lane)
+	isSeldomFor := func(rival contender) bool { return s.source.IsTooSeldom(c.lane, rival.lane, c.witness) }
+	isLonger := witness.Interval > known && (witness.Last-witness.First == witness.Interval || slices.ContainsFunc(t.contenders, isSeldomFor))
+	return known != 0 && (witness.Marker || isLonger && !s.source.Sender(c.lane).Collects) // A collector says what its interval is.
+}
+
+// commonGap returns the shortest of the contenders' newest gaps if each is longer than its interval, and otherwise 0.
+func (s *Splice) commonGap(t *target) (gap int64) {
+	newest, count := batch.Never, 0
+	for _, c := range t.contenders {
+		newest = max(newest, c.phase)
 	}
-	return slices.Values(columns)
+	for n := range t.contenders {
+		switch witness := s.witnessOf(&t.contenders[n]); {
+		case witness.Last < newest-longestTurn || witness.Marker:
+		case !isLonger(witness.Gaps[0], witness.Interval) || witness.Gaps[0] > longestTurn:
+			return 0
+		default:
+			gap, count = shorter(gap, witness.Gaps[0]), count+1
+		}
+	}
+	if count < 2 {
+		return 0
+	}
+	return gap
+}
+
+func isLonger(gap, interval int64) bool { return interval != 0 && gap > interval*5/4 }
+
+// scrapes reports whether a lane does. One without a replica label is known to only from its first up, and has published as a pusher until then.
+func (s *Splice) scrapes(lane Lane) bool {
+	if s.scrapers.has(lane) || !s.source.Sender(lane).Scrapes {
+		return s.scrapers.has(lane)
+	}
+	s.scrapers |= 1 << lane
+	for i := range int32(len(s.columns)) {
+		standing := s.standingOf(lane, i)
+		s.columns[i].dated = standing.Dated
+		if standing.Last == batch.Never || standing.Stray || standing.Dated && s.hasNoTurns(i) {
+			continue
+		}
+		t, c := s.enter(lane, i)
+		if standing.Dated {
+			continue
+		}
+		s.hear(c, i, standing.Last, standing.Marker)
+		if s.columns[i].tail == lane && t.isOnlyOf(lane) {
+			t.stretch(lane, min(max(standing.First, s.source.Forgotten().To+1), standing.Last)) // The time before is nobody's.
+			t.stretch(lane, standing.Last)
+		}
+	}
+	return true
+}
+
+// Date says that a collector's scrape has had a series with its target's own timestamp.
+func (s *Splice) Date(i int32) { s.columns[i].dated = true }
+
+// hasNoTurns reports whether a dated series has no up beside it, and then takes it out of its target. No time shows which scrape a sample
+// is of. But all senders read the same samples, so each of those is simply published once.
+func (s *Splice) hasNoTurns(i int32) bool {
+	t := s.targetOf(i)
+	if t != nil && len(t.ups) > 0 || s.source.Target(i) != i {
+		return false
+	}
+	if t != nil {
+		t.columns = slices.DeleteFunc(t.columns, func(other int32) bool { return other == i })
+		s.columns[i].target, t.spellings = 0, nil
+		s.relist()
+	}
+	return true
+}
+
+// enter gives a series a target, and makes a lane one of its contenders, unless that has been done.
+func (s *Splice) enter(lane Lane, i int32) (*target, *contender) {
+	t := s.targetOf(i)
+	if t == nil {
+		member := s.memberOf(i)
+		key := s.keyOf(member, i)
+		n := slices.IndexFunc(s.byKey[key], func(t *target) bool { return s.isScrapedBy(t, lane) })
+		if n >= 0 {
+			t = s.byKey[key][n]
+		} else {
+			t = s.addTarget(member, key)
+		}
+		s.addColumn(t, i)
+	}
+	if t.contender(lane) == nil {
+		for _, other := range t.contenders {
+			s.rivals.add(pairOf(s.name(lane), s.name(other.lane)))
+		}
+		t.contenders = append(t.contenders, contender{lane: lane, witness: -1, newest: batch.Never})
+		s.changed = true
+	}
+	return t, t.contender(lane)
+}
+
+// isScrapedBy reports whether a lane, or a rival of it, is one of a target's contenders. Other senders may mean another thing by its job and instance.
+func (s *Splice) isScrapedBy(t *target, lane Lane) bool {
+	isRival := func(c contender) bool { return s.rivals.has(s.name(c.lane), s.name(lane)) }
+	return t.contender(lane) != nil || slices.ContainsFunc(t.contenders, isRival)
+}
+
+func (s *Splice) memberOf(i int32) uint64 {
+	if metric := s.source.Metric(i); s.byMetric || isRecorded(metric) {
+		return s.source.Member(i) + xxhash.Sum64String(metric)
+	}
+	return s.source.Member(i)
+}
+
+func (s *Splice) keyOf(member uint64, i int32) uint64 {
+	if s.dividers[member] == nil {
+		return member
+	} else if s.dividers[member][0] == model.MetricNameLabel {
+		s.rejoins = s.rejoins || roleOf(s.source.Metric(i)) == up // It has one after all.
+		others, _ := s.source.Labels(i).HashForLabels(nil, s.dividers[member][1:]...)
+		return member + others + xxhash.Sum64String(stem(s.source.Metric(i)))
+	}
+	hash, _ := s.source.Labels(i).HashForLabels(nil, s.dividers[member]...)
+	return member + hash
+}
+
+func (s *Splice) addTarget(member, key uint64) *target {
+	t := &target{member: member, key: key, sealed: batch.Never, hold: batch.Forever, solid: batch.Never}
+	if past := s.source.Forgotten(); past.From < past.To { // Nobody knows any longer who had it then.
+		t.terms = []term{newTerm(nobody, past.From+1, past.To)}
+	}
+	s.list(t)
+	return t
+}
+
+func (s *Splice) list(t *target) {
+	s.targets = append(s.targets, t)
+	s.byKey[t.key] = append(s.byKey[t.key], t)
+	t.number = int32(len(s.targets))
+}
+
+func (s *Splice) addColumn(t *target, i int32) {
+	s.columns[i].target = t.number
+	s.columns[i].role = roleOf(s.source.Metric(i))
+	t.columns = append(t.columns, i)
+	t.spellings = nil
+	if s.columns[i].role == up {
+		t.ups = append(t.ups, i)
+	}
+}
+
+// relist drops the targets that have no series left, and numbers the rest.
+func (s *Splice) relist() {
+	all := s.targets
+	s.targets, s.byKey = nil, map[uint64][]*target{}
+	for _, t := range all {
+		if len(t.columns) > 0 {
+			s.list(t)
+		}
+		for _, i := range t.columns {
+			s.columns[i].target = t.number
+		}
+	}
+	s.changed = true
+}
+
+// contenderFor goes by what a lane has sent of a target's series. It has no witness if that is nothing.
+func (s *Splice) contenderFor(t *target, lane Lane) contender {
+	c := contender{lane: lane, witness: -1, newest: batch.Never}
+	for _, i := range t.columns {
+		if standing := s.standingOf(lane, i); standing.Last != batch.Never && !standing.Stray {
+			s.hear(&c, i, standing.Last, standing.Marker)
+		}
+	}
+	return c
+}
+
+// DifferByAddedLabels reports whether either of two series has all the other's labels.
+func DifferByAddedLabels(a, b labels.Labels) bool { return includes(a, b) || includes(b, a) }
+
+func includes(whole, part labels.Labels) bool {
+	all := true
+	part.Range(func(l labels.Label) { all = all && whole.Get(l.Name) == l.Value })
+	return all
 }

@@ -8,83 +8,109 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// Renumber moves each column i to places[i], or forgets it if that is negative. old gives the labels by the former numbers.
-func (s *Splice) Renumber(places []int32, old func(int) labels.Labels) {
-	columns := s.columns
-	s.columns = slices.Repeat([]column{unsent}, int(slices.Max(append(slices.Clip(places), -1)))+1)
-	for _, g := range s.groups {
-		g.columns = g.columns[:0]
-	}
-	for i, c := range columns {
-		switch {
-		case c.group == nil:
-		case places[i] >= 0:
-			s.columns[places[i]] = c
-			s.enter(places[i], c.group.key)
-		default:
-			for len(c.waiting) > 0 {
-				s.remove(&c, 0)
-			}
-			if c.last != batch.Never { // This lets the series leave the schedule once its samples have expired.
-				s.schedule.assign(old(i), s.schedule.senderOf(s.schedule.usual), c.last+1, batch.Forever)
-			}
-		}
-	}
-	for key, g := range s.groups {
-		if len(g.columns) == 0 {
-			delete(s.groups, key)
-		}
-	}
-	open := s.open
-	s.open = map[int32]batch.Span{}
-	for i, span := range open {
+// mostTerms bounds a target's terms, and mostDeleted its deletions.
+const mostTerms, mostDeleted = 64, 8
+
+// Renumber moves each column i to places[i], or forgets it if that is negative. old gives the labels by the former numbers, and
+// newest the time of each one's last published sample.
+func (s *Splice) Renumber(places []int32, old func(int) labels.Labels, newest func(int32) int64) {
+	var columns []column
+	for i, c := range s.columns {
 		if places[i] >= 0 {
-			s.open[places[i]] = span
+			columns = append(columns, c)
+		} else if last := newest(int32(i)); last != batch.Never { // This lets the series leave the schedule once its samples have expired.
+			s.schedule.assign(old(i), s.schedule.senderOf(s.schedule.usual), last+1, batch.Forever)
 		}
 	}
-	s.urgent = nil
-	for i := range s.columns {
-		if s.columns[i].urgent {
-			s.urgent = append(s.urgent, int32(i))
+	s.columns = columns
+	move := func(list []int32) []int32 {
+		for n, i := range list {
+			list[n] = places[i]
 		}
+		return slices.DeleteFunc(list, func(i int32) bool { return i < 0 })
+	}
+	for _, t := range s.targets {
+		t.columns, t.ups, t.spellings = move(t.columns), move(t.ups), nil
+		for n, c := range t.contenders {
+			if c.witness >= 0 {
+				t.contenders[n].witness = places[c.witness]
+			}
+		}
+	}
+	for _, list := range []*[]push{&s.pushes, &s.endings, &s.doubted} {
+		for n := range *list {
+			(*list)[n].column = places[(*list)[n].column]
+		}
+		*list = slices.DeleteFunc(*list, func(p push) bool { return p.column < 0 })
+	}
+	s.relist()
+}
+
+// Waits reports whether a column may have samples that are not decided. It must not be forgotten until they are.
+func (s *Splice) Waits(i int32) bool {
+	isOfColumn := func(p push) bool { return p.column == i }
+	mayHave := func(w turn) bool { return w.t <= s.standingOf(w.lane, i).Last }
+	t := s.targetOf(i)
+	return t != nil && slices.ContainsFunc(t.waiting, mayHave) || slices.ContainsFunc(s.pushes, isOfColumn)
+}
+
+// Delete says that a column's samples in a span are gone, so that any lane can fill that time again.
+func (s *Splice) Delete(i int32, span batch.Span) {
+	t := s.targetOf(i)
+	if t == nil || span.From >= t.lastTerm().last {
+		return
+	}
+	last := t.lastTerm()
+	t.deleted = t.deleted.With(batch.Span{From: span.From, To: min(span.To, last.last+t.intervalOf(last.lane)/2)}) // A rival's scrape of the last turn may be that much later.
+	if len(t.deleted) > mostDeleted {
+		t.deleted = t.deleted.With(batch.Span{From: t.deleted[0].To, To: t.deleted[1].From})
 	}
 }
 
-// Delete says that a column's samples in a span are gone, so that they no longer stand for any other lane's.
-func (s *Splice) Delete(i int32, span batch.Span) {
-	switch c := &s.columns[i]; {
-	case span.From >= c.last:
-	case span.To >= c.last:
-		c.since = batch.Forever
-	default:
-		c.since = max(c.since, span.To+1)
+// Surplus returns a time through which some target's terms must be settled, since they are too many or from before a time. It is batch.Never if none need be.
+func (s *Splice) Surplus(before int64) (through int64) {
+	through = batch.Never
+	for _, t := range s.targets {
+		place := max(t.placeOf(before), len(t.terms)-mostTerms)
+		if place > 1 || place == 1 && t.terms[0].lane != nobody {
+			through = max(through, t.terms[place].first-1)
+		}
+	}
+	return through
+}
+
+// SettleTerms gives to nobody the terms that end by a time. The roster must first keep what the verdict says of them.
+func (s *Splice) SettleTerms(through int64) {
+	for _, t := range s.targets {
+		if place := t.placeOf(through + 1); place > 0 {
+			t.settle(t.terms[place].first - 1)
+			s.changed = true
+		}
 	}
 }
 
 // Release forgets a lane, whose number may then be given to another. What it has sent can still be read.
+// The roster must first keep what the verdict says of its terms.
 func (s *Splice) Release(lane Lane) {
 	for i := range s.columns {
-		c := &s.columns[i]
-		for place, w := range slices.Backward(c.waiting) {
-			if w.lane == lane {
-				s.remove(c, place)
+		if s.columns[i].tail == lane {
+			s.columns[i].tail = nobody
+		}
+	}
+	for _, t := range s.targets {
+		t.contenders = slices.DeleteFunc(t.contenders, func(c contender) bool { return c.lane == lane })
+		t.waiting = slices.DeleteFunc(t.waiting, func(w turn) bool { return w.lane == lane })
+		for place, m := range t.terms {
+			if m.lane == lane && place+1 < len(t.terms) {
+				t.terms[place] = newTerm(nobody, m.first, t.spanOf(place).To)
+			} else if m.lane == lane {
+				t.terms[place] = newTerm(nobody, m.first, m.last)
 			}
 		}
-		if own := c.track(lane); own != nil {
-			c.former = min(c.former, own.first)
-		}
-		c.tracks = slices.DeleteFunc(c.tracks, func(t track) bool { return t.lane == lane })
-		if c.owner == lane {
-			c.owner = nobody
-		}
 	}
-	for _, g := range s.groups {
-		g.writers = slices.DeleteFunc(g.writers, func(w writer) bool { return w.lane == lane })
-	}
-	for other := range s.rivals {
-		s.rivals[other] &^= 1 << lane
-		if Lane(other) == lane {
-			s.rivals[other] = 0
-		}
-	}
+	isOwn := func(p push) bool { return p.lane == lane }
+	s.pushes, s.endings = slices.DeleteFunc(s.pushes, isOwn), slices.DeleteFunc(s.endings, isOwn)
+	s.doubted = slices.DeleteFunc(s.doubted, isOwn)
+	s.scrapers &^= 1 << lane
+	s.changed = true
 }

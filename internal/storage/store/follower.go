@@ -178,7 +178,13 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 	if err != nil || r.Has(logrecord.FromMirror) {
 		listened = 0 // It does not show that anyone was there to hear producers, so their timers stand still.
 	}
+	if err == nil {
+		f.core.WorkingRoster().ExpectOlder(r.OlderFormat != 0)
+	}
 	f.core.Begin(e.Position, listened)
+	if err == nil && r.OlderFormat == 0 {
+		f.core.WorkingRoster().Converted()
+	}
 	f.afterEmpty = len(e.Data) == 0 && !f.followsBlanks()
 	if err != nil {
 		if len(e.Data) > 0 {

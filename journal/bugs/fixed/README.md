@@ -491,6 +491,7 @@
 - [In an upgrade, an emptied server of the old version kept the new ones from starting](operating/an-emptied-old-server-stopped-the-new-ones.md)
 - [An eviction lost a collector's spool](operating/an-eviction-lost-the-spool.md)
 - [An import into a cluster in format 4 was misjudged for good](operating/an-import-during-the-upgrade-lost-its-notes.md)
+- [An upgrade changed the last minutes of an unruly pair](operating/an-upgrade-changes-an-unruly-pairs-last-minutes.md)
 - [An upgrade of the chart that left out its rules removed them all](operating/an-upgrade-of-the-chart-removed-every-rule.md)
 - [An upgrade that went on after an unreleased build had written to the log left it useless to both](operating/an-upgrade-went-on-over-a-draft.md)
 - [`vouch rules apply` guessed wrong at two kinds of file whose rules were mostly new](operating/apply-guessed-the-names-of-rewritten-files.md)
@@ -529,19 +530,29 @@
 
 ## pairs
 
+- [A replica's backlog begins a series before a clean answer that lacked it](pairs/a-backlog-begins-a-series-sooner.md)
 - [A cluster that was short of cores never made up the backlog of pairs](pairs/a-backlog-of-pairs-sustains-itself.md)
+- [A healthy pair whose scrapes are close together splits its histograms](pairs/a-close-pair-splits-its-histograms.md)
 - [A target that a collector and only one of a pair let go is clean and absent for up to an interval](pairs/a-collector-and-one-of-a-pair-let-a-target-go.md)
 - [A collector that took over from one of a pair saved its replica label](pairs/a-collector-saved-the-replica-label.md)
 - [A pair that died beside a third sender held every answer back](pairs/a-dead-pair-held-every-answer-back.md)
+- [A failover just after Vouch has held a pair up takes 20 s](pairs/a-failover-after-a-hold-up-is-slow.md)
+- [A failover takes a histogram's buckets and its count from two replicas](pairs/a-failover-parts-buckets-from-their-count.md)
 - [A failover in mid-scrape gave a clean quantile from two replicas' buckets](pairs/a-failover-splits-a-histogram.md)
 - [A Pushgateway's last failure was clean if it came in one backlog with its removal](pairs/a-failure-before-a-removal-was-clean.md)
 - [Quantiles were refused once a pair's standby was upgraded to Prometheus 3](pairs/a-half-upgraded-pair-lost-its-quantiles.md)
+- [A healthy pair can be named while series come and go](pairs/a-healthy-pair-is-named.md)
+- [A replica's late queue can revise a clean answer beside a collector](pairs/a-late-queue-revises-an-answer.md)
 - [A pair's late value was missing from clean answers while it waited for the leader](pairs/a-late-value-waited-unnamed.md)
+- [A leader's backlog that comes just after its standby's changes a clean answer](pairs/a-leaders-backlog-overtakes-its-standbys.md)
 - [A failover in a pair's first moments was named](pairs/a-new-pairs-failover-was-named.md)
+- [A pair is named around one replica's failed scrape](pairs/a-pair-is-named-around-a-failed-scrape.md)
 - [A pair that differed in its labels, and also faltered, could be miscounted for an interval](pairs/a-pair-that-differs-and-falters.md)
 - [A pair that federated from a pair was a lasting conflict](pairs/a-pair-that-federates-a-pair.md)
+- [A pair that is behind by itself keeps changing its leader](pairs/a-pair-that-is-behind-by-itself-is-dear.md)
 - [A pair is counted twice while a change of labels has reached only one of the two](pairs/a-pair-whose-labels-differ.md)
 - [A pair's dropped series left a gap](pairs/a-pairs-dropped-series-leaves-a-gap.md)
+- [A new series of a pair's second scrape can wait, though both replicas have sent it](pairs/a-pairs-new-series-waits.md)
 - [A second value from one of a pair gets a 2xx, and not a 400](pairs/a-pairs-second-value.md)
 - [A pod that returned to a pair, and failed its first scrape, was named for all the time it had been gone](pairs/a-pod-that-returned-to-a-pair-was-named.md)
 - [One Prometheus of a pair read nothing by remote read](pairs/a-replica-read-nothing-back.md)
@@ -576,6 +587,7 @@
 - [A pair was clean without a late scrape](pairs/pair-was-clean-without-a-late-scrape.md)
 - [Two pairs with the same replica names are taken for one pair that disagrees](pairs/pairs-that-share-their-names.md)
 - [A pair's slow target began twice](pairs/slow-target-of-a-pair-began-twice.md)
+- [A standby's backlog changes a clean answer at a long interval, or if its host has two jobs](pairs/the-seal-misses-some-stand-ins.md)
 - [Where two senders met, a counter seemed to be reset, and a clean rate was thousands of times too high](pairs/two-senders-faked-a-counter-reset.md)
 - [Two senders could keep a dead host from being named](pairs/two-senders-pause-absence.md)
 - [Two worlds with a second sender are clean and empty](pairs/two-worlds-are-clean-and-empty.md)

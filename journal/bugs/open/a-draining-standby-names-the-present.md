@@ -8,4 +8,4 @@
 
 **Fix.** None yet.
 
-**Test.** `TestThePresentIsCleanWhileAStandbyDrainsItsBacklog` and `TestATargetThatALatePairRemovesIsNotNamed` are expected to fail.
+**Test.** `TestThePresentIsCleanWhileAStandbyDrainsItsBacklog` has passed since each turn went to one sender. `TestATargetThatALatePairRemovesIsNotNamed` is expected to fail.

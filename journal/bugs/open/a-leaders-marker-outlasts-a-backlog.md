@@ -8,4 +8,4 @@
 
 **Not fixed.** The marker would have to be taken back, and a published series only grows. That was not tried.
 
-**Test.** `TestABacklogTakesBackItsLeadersMarker`, which is expected to fail.
+**Test.** `TestTheWorldsOfKnownIssues`, which is expected to fail. Since each turn went to one sender, this is left only where the series have no `up` at all, as a recording rule's.

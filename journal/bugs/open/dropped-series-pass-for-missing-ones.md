@@ -10,4 +10,4 @@ A replica that lacks a series which the other goes on with is taken to have a qu
 
 **Fix.** None. A lost request and a stalled queue send the same. Both rules were kept, since without them those leave clean answers wrong.
 
-**Test.** `TestAContainerThatItsSenderDropsIsNoLossOfTheNext` and `TestAMetricThatAReplicaDropsKeepsNoOtherNamed` are expected to fail.
+**Test.** `TestAContainerThatItsSenderDropsIsNoLossOfTheNext` is expected to fail. `TestAMetricThatAReplicaDropsKeepsNoOtherNamed` has passed since each turn went to one sender.

@@ -1,6 +1,6 @@
 # Checking that answers are one sender's view
 
-> Current. Checking what answers show against each sender's view, in place of more rules for publishing.
+> Replaced by [turns](turns.md). Checking what answers show against each sender's view, in place of more rules for publishing.
 
 ## The problem
 
@@ -58,4 +58,4 @@ Without the second condition every new container of a kubelet would name its hos
 - The comparison is sure of [the last two hours](../../bugs/fixed/pairs/an-old-backlog-was-not-compared.md). Older backfill has only the splice's own naming and `unshown.go`.
 - Two scrapers that never shared a series, and give one label different values, are two targets.
 - If the first scrape under new labels failed, both `up`s were shown until the old one's marker. That has [been fixed](../../bugs/fixed/completeness/a-relabelled-target-that-fails-had-two-ups.md).
-- [A healthy pair is sometimes named](../../bugs/open/a-healthy-pair-is-named.md), as it was before.
+- [A healthy pair is sometimes named](../../bugs/fixed/pairs/a-healthy-pair-is-named.md), as it was before.

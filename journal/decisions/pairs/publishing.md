@@ -1,6 +1,6 @@
 # Publishing one series out of several senders
 
-> Current. One series out of several senders, with no faked reset, and each sender readable alone.
+> Replaced in part by [turns](turns.md). One series out of several senders, with no faked reset, and each sender readable alone.
 
 Two senders of one target must count once, lose nothing, and never make a counter fall that nobody saw fall.
 Each sender now keeps all its samples, and `roster/publish` splices the series that queries read when samples are written.

@@ -97,3 +97,46 @@ It has no OTLP, native histograms, samples that the target dates, limits, deleti
   It allows more names than it did: a conflict, a series that only one of two collectors has ended, and a value that is held back at a seam. A push into a collector's series no longer counts as a sign of life.
 - **`tools/faults`** used to excuse any lost scrape of a host with two collectors. Each must now be under its own sender on every server, and so must every sample of a pair's standby.
 - **The recorder's** changes are in [the ninth check](../../checks/promise-check-9.md).
+
+## One sender a turn
+
+The oracle got four checks for several senders, and families for what the first ones lacked: plain days at 15 s and 60 s, cuts, two jobs on a host, series without an `up`, dated series, pauses of the log and checkpoints.
+
+| check | what it demands | what it excuses |
+| --- | --- | --- |
+| `changed` | Each clean answer is asked again at the end, and has the same values. | An import, a deletion or a restore. Also the very change that one sender makes when the same world is played with it alone. |
+| `mixed` | No two senders share a scrape, and a clean answer is one sender's page. | An answer that one sender alone gets too. |
+| `unfilled` | A whole scrape is shown if it fits a named hole. | A clean answer for that time before it came, or a counter that may be out of order. |
+| `slow-takeover` | 10 s after a punctual whole scrape has come, it or its turn's other is shown. | A watermark that the sender alone would hold too. |
+
+One check became weaker, as the rule has it. A series may be missing once the sender that has the turn has ended it, until a rival's second scrape of it after that. A target may be missing once that sender has removed it, if the rival does so at its next turn.
+
+These are the same 23,434 worlds under the same oracle (`-family all -several -sample 770 -seed 5902`), on a seed that nothing was tuned for. The rule before had its stopgap.
+
+| worlds in which | the rule before | one sender a turn |
+| --- | --- | --- |
+| some answer is wrong | 1,763 | 235 |
+| a clean answer changes | 921 | 57 |
+| a scrape is no one sender's | 939 | 10 |
+| a clean answer lacks a series | 7 | 101 |
+| a value is shown past its turn | 6 | 67 |
+| a series is there twice, or after its end | 0 | 21 |
+| a sample is not under its sender | 36 | 0 |
+| a named hole stays unfilled | 174 | 103 |
+| a takeover is slow | 2,306 | 82 |
+| a host is named needlessly | 464 | 282 |
+| of those, though one sender had everything | 39 | 76 |
+
+So the aim, that all pass, was missed. The rule before passes 203 of the 235, which are [a known issue](../../bugs/open/two-senders-in-several-troubles.md).
+All 1,104 worlds of calm, rolling restarts, crashes, failed scrapes, restarts of the target and cuts pass, and name nobody. Of 300 random pairs in `tools/pairs`, 15 changed a clean answer before, and none does now.
+Of 600 new seeds of the simulation, 13 fail where 12 did. Each of the 13 names a host needlessly or by the wrong state, and none was traced to its end. Three of the 12 had a wrong or hidden sample.
+
+Three older tests now accept a named turn where they had a clean one, which is the price of never changing an answer.
+A standby's scrape in the second half of an interval does not fill the hole after it (`TestEveryHoleIsFilledHoweverLateTheOtherReplicaSends`).
+A series that only the standby has is named, and not shown (`TestSeriesThatTheLeaderLacksAreNotLost`). Two pairs with the same names and no `up` lose one turn as they are told apart (`TestTwoPairsWithTheSameNamesAreNotWithheld`).
+
+Wrong guesses:
+
+- A world was at first excused if any of its senders alone had a failure of the same kind. That hides a real change beside a harmless one, so the change itself must be the same.
+- Needless naming was at first counted where all senders fall silent later. Such a host is named in every answer, since a backlog may be for any time.
+- The worlds did not find what broke most often while the rule was built: imports of dated series, collectors that lose their folders, and stray pushes. The simulation and the collector's tests did.

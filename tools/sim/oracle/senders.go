@@ -288,17 +288,25 @@ func (s series) interleavings() (all []batch.Span) {
 func (v *view) newest() int64 { return max(v.through, v.shownThrough) }
 
 // heldBack returns the turns of the values that are kept and not shown for a reason: their sender has yet to show
-// its interval, or their counter has just been reset, so that another sender's may be from either side of that.
+// its interval, or a counter of their scrape has just been reset, so that another sender's may be from either side of that.
 func (v *view) heldBack(s series) (all []batch.Span) {
 	for _, x := range s.kept {
 		if _, shown := search(s.shown, x.t); shown || x.position > v.position() {
 			continue
 		}
-		if first := s.kept[slices.IndexFunc(s.kept, x.sameSender)]; first.t == x.t || v.fallsNear(s, x.t) {
+		if first := s.kept[slices.IndexFunc(s.kept, x.sameSender)]; first.t == x.t || v.scrapeFallsNear(x) {
 			all = append(all, batch.Span{From: x.t - v.interval, To: x.t + v.interval})
 		}
 	}
 	return all
+}
+
+// scrapeFallsNear is fallsNear for any series that a sample's scrape had. A scrape is shown whole or not at all.
+func (v *view) scrapeFallsNear(x sample) bool {
+	return slices.ContainsFunc(v.series, func(s *series) bool {
+		inScrape := slices.ContainsFunc(s.kept, func(y sample) bool { return y.t == x.t && y.sameSender(x) })
+		return inScrape && v.fallsNear(*s, x.t)
+	})
 }
 
 // fallsNear reports whether a counter falls, in all its senders' samples, so near a time that their clocks may differ on its side.

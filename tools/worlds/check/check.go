@@ -16,23 +16,28 @@ type Kind string
 
 // The kinds.
 const (
-	Crashed      Kind = "W crashed"            // the system panicked
-	Refused      Kind = "L refused"            // a request was not acknowledged
-	NotKept      Kind = "L not-kept"           // a sender's lane is not exactly what it had acknowledged
-	Hidden       Kind = "L hidden"             // a plain selector lacks a sample of the only sender
-	Absent       Kind = "W absent"             // a clean answer lacks a series that a sender has
-	Surplus      Kind = "W surplus"            // a clean answer has more than any one sender's own Prometheus
-	Outdated     Kind = "W outdated"           // a clean answer has a value that should have been followed by another
-	Invented     Kind = "W invented"           // an answer has a sample that nobody had sent
-	Twice        Kind = "W twice"              // a turn is there from two senders
-	Miscounted   Kind = "W miscounted"         // a clean window has more or fewer samples than scrapes were due
-	FalseReset   Kind = "W false-reset"        // a counter falls more often than it did
-	CutChanged   Kind = "W cut-changed"        // a cut does not repeat its answer
-	Unsummarized Kind = "W summary-differs"    // summaries and raw samples disagree at one cut
-	OrderMatters Kind = "W order-matters"      // the history depends on delays, repeats or restarts
-	NamedWhole   Kind = "C named-though-whole" // one sender had every scrape, and none disagrees
-	NamedGone    Kind = "C named-though-gone"  // every sender has said that it removed the target
-	Revised      Kind = "R revised"            // a failover between punctual senders added a sample below a clean watermark
+	Crashed      Kind = "W crashed"              // the system panicked
+	Refused      Kind = "L refused"              // a request was not acknowledged
+	NotKept      Kind = "L not-kept"             // a sender's lane is not exactly what it had acknowledged
+	Hidden       Kind = "L hidden"               // a plain selector lacks a sample of the only sender
+	Unfilled     Kind = "L unfilled"             // a hole stays named, though a sender's whole scrape fits it
+	Absent       Kind = "W absent"               // a clean answer lacks a series that a sender has, and that the turn's sender has not ended
+	Changed      Kind = "W changed"              // a clean answer has other values in the end
+	Mixed        Kind = "W mixed"                // a scrape, or a clean answer, is no one sender's
+	Surplus      Kind = "W surplus"              // a clean answer has more than any one sender's own Prometheus
+	Outdated     Kind = "W outdated"             // a clean answer has a value that should have been followed by another
+	Invented     Kind = "W invented"             // an answer has a sample that nobody had sent
+	Twice        Kind = "W twice"                // a turn is there from two senders
+	Miscounted   Kind = "W miscounted"           // a clean window has more or fewer samples than scrapes were due
+	FalseReset   Kind = "W false-reset"          // a counter falls more often than it did
+	CutChanged   Kind = "W cut-changed"          // a cut does not repeat its answer
+	Unsummarized Kind = "W summary-differs"      // summaries and raw samples disagree at one cut
+	OrderMatters Kind = "W order-matters"        // the history depends on delays, repeats or restarts
+	NamedWhole   Kind = "C named-though-whole"   // one sender had every scrape, and none disagrees
+	NamedCovered Kind = "C named-though-covered" // one sender had every scrape for two intervals before and after, and none disagrees
+	SlowTakeover Kind = "C slow-takeover"        // a whole scrape waits too long for another sender's
+	NamedGone    Kind = "C named-though-gone"    // every sender has said that it removed the target
+	Revised      Kind = "R revised"              // a failover between punctual senders added a sample below a clean watermark
 )
 
 // A Failure is the first of its kind in a world.
@@ -47,16 +52,18 @@ type oracle struct {
 	turns             [][]world.Turn                    // of each sender
 	stored            []map[world.Series][]world.Sample // in each sender's own storage
 	heard             []map[world.Sample]int            // when each sender's samples arrived
-	shortest, longest int                               // intervals
+	whole             []scrape
+	alone             func(sender int) *world.Record
+	shortest, longest int // intervals
 	failures          []Failure
 }
 
-// Judge holds a record to its world.
-func Judge(w world.World, r *world.Record) []Failure {
+// Judge holds a record to its world. If that has several senders, it may ask for the record of the same world with only one of them heard.
+func Judge(w world.World, r *world.Record, alone func(sender int) *world.Record) []Failure {
 	if r.Crash != "" {
 		return []Failure{{Crashed, r.Crash}}
 	}
-	o := &oracle{World: w, Record: r}
+	o := &oracle{World: w, Record: r, alone: alone}
 	o.shortest, o.longest = w.Intervals()
 	for sender := range w.Senders {
 		stored := map[world.Series][]world.Sample{}
@@ -72,14 +79,28 @@ func Judge(w world.World, r *world.Record) []Failure {
 		o.cleanFalls()
 		return o.failures
 	}
-	for _, a := range slices.Concat(r.History, r.Live) {
-		o.answer(a)
-	}
+	o.whole = o.wholeScrapes()
 	o.caution()
 	o.lanes()
 	o.published()
-	o.windows()
+	o.neighbours()
 	o.reads()
+	if len(w.Senders) > 1 {
+		o.cleanAnswersStay()
+	}
+	if w.Dated == 1 {
+		o.datedAnswers()
+		return o.failures
+	}
+	for _, a := range slices.Concat(r.History, r.Live) {
+		o.answer(a)
+	}
+	o.windows()
+	if len(w.Senders) > 1 {
+		o.eachScrapeIsOneSenders()
+		o.backlogsFill()
+		o.takeoversAreQuick()
+	}
 	return o.failures
 }
 

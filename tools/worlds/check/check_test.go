@@ -33,11 +33,18 @@ func rightRecord(w world.World) *world.Record {
 		}
 	}
 	r.Published = slices.Clone(r.Lanes["a"])
-	shown := sampleAt(r, "a", 70)
-	shown.T = 72
+	shown := withTime(sampleAt(r, "a", 70), 72)
 	r.History = []world.Answer{{Now: w.End(), Metric: w.Metric(), At: 72, Samples: []world.Sample{shown}}}
 	r.Windows = []world.Window{{From: 40, To: 80, Clean: true}}
 	return r
+}
+
+// faultless is the record of a sender that, when it is alone, excuses nothing.
+func faultless(int) *world.Record { return &world.Record{Reads: []world.Read{{Watermark: 1000}}} }
+
+func withTime(s world.Sample, t int) world.Sample {
+	s.T = t
+	return s
 }
 
 func sampleAt(r *world.Record, sender string, t int) world.Sample {
@@ -50,7 +57,7 @@ func TestEachKindOfFailureIsCaught(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if failures := Judge(w, rightRecord(w)); failures != nil {
+	if failures := Judge(w, rightRecord(w), faultless); failures != nil {
 		t.Fatal(failures)
 	}
 	for kind, spoil := range map[Kind]func(*world.Record){
@@ -66,11 +73,21 @@ func TestEachKindOfFailureIsCaught(t *testing.T) {
 		CutChanged:   func(r *world.Record) { r.Reads = []world.Read{{AtCut: []world.Read{{Watermark: 1}}}} },
 		Unsummarized: func(r *world.Record) { r.Summaries = []world.Summary{{Summarized: "1", Exact: "2"}} },
 		NamedWhole:   func(r *world.Record) { r.History[0].Caveat = "t gap" },
+		Changed: func(r *world.Record) {
+			r.Live = slices.Clone(r.History)
+			r.Live[0].Finally = []world.Sample{sampleAt(r, "b", 63)}
+		},
+		Mixed: func(r *world.Record) { r.Published = slices.Insert(r.Published, 3, withTime(sampleAt(r, "b", 23), 20)) },
+		Unfilled: func(r *world.Record) {
+			r.Published = slices.DeleteFunc(r.Published, func(s world.Sample) bool { return s.T == 70 })
+			r.History[0].At, r.History[0].Caveat = 75, "t gap"
+		},
+		SlowTakeover: func(r *world.Record) { r.Reads = []world.Read{{Now: 93, Watermark: 79, Samples: r.Published[:14]}} },
 		Revised:      func(r *world.Record) { r.Reads = []world.Read{{Now: 12, Watermark: 12}} },
 	} {
 		r := rightRecord(w)
 		spoil(r)
-		if failures := Judge(w, r); !slices.ContainsFunc(failures, func(f Failure) bool { return f.Kind == kind }) {
+		if failures := Judge(w, r, faultless); !slices.ContainsFunc(failures, func(f Failure) bool { return f.Kind == kind }) {
 			t.Errorf("%s is not among %v", kind, failures)
 		}
 	}
@@ -86,8 +103,23 @@ func TestOnlyATenureThatHasLeftNoTraceIsExcused(t *testing.T) {
 		for _, m := range w.Messages(0) {
 			r.Deliveries = append(r.Deliveries, world.Delivery{Now: m.Due, Samples: []world.Sample{m.Sample}})
 		}
-		if caught := slices.ContainsFunc(Judge(w, r), func(f Failure) bool { return f.Kind == Absent }); caught == excused {
+		if caught := slices.ContainsFunc(Judge(w, r, faultless), func(f Failure) bool { return f.Kind == Absent }); caught == excused {
 			t.Errorf("at %d, caught is %t", now, caught)
+		}
+	}
+}
+
+// The first replica's scrapes lack the series from 70 on. The second's have it at 73, 83 and so on.
+func TestASeriesThatOnlyTheStandbyHasMayBeMissingUntilItsSecondScrape(t *testing.T) {
+	w, err := world.Parse("replica:e replica:o,phase=3")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for at, excused := range map[int]bool{69: false, 70: true, 83: true, 84: false} {
+		r := rightRecord(w)
+		r.History = []world.Answer{{Now: w.End(), Metric: "x", At: at}}
+		if caught := slices.ContainsFunc(Judge(w, r, faultless), func(f Failure) bool { return f.Kind == Absent }); caught == excused {
+			t.Errorf("at %d, caught is %t", at, caught)
 		}
 	}
 }

@@ -33,7 +33,7 @@ func (o *oracle) answer(a world.Answer) {
 			o.fail(Surplus, "asked at %d: %d of %v at %d", a.Now, n, series, a.At)
 		}
 		for sender := range o.Senders {
-			if n == 0 && !o.mayRestOnDeleted(series, a) && o.owes(sender, series, a) {
+			if n == 0 && !o.mayRestOnDeleted(series, a) && o.owes(sender, series, a) && !o.isEndedByTheTurnsSender(sender, series, a) && !o.isRemovedByBoth(sender, a.At) {
 				o.fail(Absent, "asked at %d: no %v at %d, which %s has", a.Now, series, a.At, world.Name(sender))
 			}
 		}
@@ -196,18 +196,48 @@ func (o *oracle) caution() {
 	agreed := o.everySender(func(sender int) bool {
 		return o.everyAct(sender, world.OK, world.Fails, world.Down, world.Removed, world.Unsent, world.PageUnsent, world.UpUnsent)
 	})
-	// A counter that was read out of order is left out at a seam, and the hole is named.
-	inOrder := o.Reset == 0 && o.everySender(func(sender int) bool { return o.Senders[sender].Skew == 0 && o.Senders[sender].Slow == 0 })
+	inOrder := o.readsInOrder()
+	// A host whose senders have all fallen silent is named in every answer, since a backlog may be for any time.
+	goesOn := slices.ContainsFunc(o.Senders, func(s world.Sender) bool {
+		return s.Kind != world.Import && world.Act(s.Script[len(s.Script)-1]).Scrapes()
+	})
 	gone := o.everySender(o.saidGoodbye)
 	for _, a := range o.History {
 		switch {
 		case a.Caveat == "":
 		case whole && agreed && inOrder:
 			o.fail(NamedWhole, "%s at %d: %s", a.Metric, a.At, a.Caveat)
+		case goesOn && agreed && inOrder && o.someSender(func(sender int) bool { return o.covers(sender, a.At) }):
+			o.fail(NamedCovered, "%s at %d: %s", a.Metric, a.At, a.Caveat)
 		case gone && a.At > o.Settled()+2*o.longest:
 			o.fail(NamedGone, "%s at %d: %s", a.Metric, a.At, a.Caveat)
 		}
 	}
+	for _, a := range o.Live {
+		coveredInTime := func(sender int) bool { return o.covers(sender, a.At) && o.isPunctual(sender) }
+		if a.Caveat != "" && len(o.Senders) > 1 && agreed && inOrder && o.someSender(coveredInTime) {
+			o.fail(NamedCovered, "asked at %d, %s at %d: %s", a.Now, a.Metric, a.At, a.Caveat)
+		}
+	}
+}
+
+// readsInOrder is false if a counter may be read out of order. It is then left out at a seam, and the hole is named.
+func (o *oracle) readsInOrder() bool {
+	return o.Reset == 0 && o.everySender(func(sender int) bool { return o.Senders[sender].Skew == 0 && o.Senders[sender].Slow == 0 })
+}
+
+// covers reports whether a live sender has every scrape from two intervals before a time to two after it.
+func (o *oracle) covers(sender, at int) bool {
+	s := o.Senders[sender]
+	missesOne := slices.ContainsFunc(o.turns[sender], func(turn world.Turn) bool {
+		return turn.Act != world.OK && at-3*o.longest < turn.T && turn.T <= at+2*o.longest
+	})
+	return !missesOne && s.Kind != world.Import && s.Then == 0
+}
+
+func (o *oracle) isPunctual(sender int) bool {
+	s := o.Senders[sender]
+	return s.Lag == 0 && s.Stall == 0 && s.Held == 0 && max(s.UpLag, -s.UpLag)+o.Spread <= takeover/2
 }
 
 // saidGoodbye reports whether a sender has removed the target, and ended every series that it had.

@@ -3,6 +3,7 @@ package check
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"vouch/tools/worlds/world"
 )
@@ -70,6 +71,23 @@ func (o *oracle) published() {
 				o.fail(Hidden, "%v", s)
 			}
 		}
+	}
+}
+
+// neighbours checks that one target's troubles neither double nor hide the scrapes of a healthy one on the same host.
+func (o *oracle) neighbours() {
+	if o.Beside == 0 {
+		return
+	}
+	staysUp := o.Both == 0 || o.someSender(func(sender int) bool { return !strings.ContainsRune(o.Senders[sender].Script, rune(world.Down)) })
+	before := world.Sample{}
+	for i, s := range append(o.Neighbours, world.Sample{T: o.Horizon()}) {
+		if gap := s.T - before.T; i < len(o.Neighbours) && 2*gap < world.NeighbourInterval {
+			o.fail(Twice, "the neighbour has %v and %v", before, s)
+		} else if staysUp && 2*gap > 3*world.NeighbourInterval {
+			o.fail(Unfilled, "the neighbour has nothing between %d and %d", before.T, s.T)
+		}
+		before = s
 	}
 }
 

@@ -46,7 +46,7 @@ func (s *stage) knowsAllQueues(now int) bool {
 }
 
 func (s *stage) askLive(now int) {
-	s.record.Live = append(s.record.Live, s.instant(s.Metric(), now), s.instant(world.Up, now))
+	s.record.Live = append(s.record.Live, s.instants(now)...)
 	read, cut := s.read(now, "")
 	s.record.Reads = append(s.record.Reads, read)
 	s.cuts = append(s.cuts, cut)
@@ -60,11 +60,14 @@ func (s *stage) askHistory() {
 		if !s.asksAt(t) {
 			continue
 		}
-		r.History = append(r.History, s.instant(s.Metric(), t), s.instant(world.Up, t))
+		r.History = append(r.History, s.instants(t)...)
 		if t%2 == 0 {
 			a, err := s.ask(fmt.Sprintf("count_over_time(%s[%ds])", s.selector(s.Metric()), 4*longest), t, "")
 			r.Windows = append(r.Windows, world.Window{From: t - 4*longest, To: t, Clean: caveat(a, err) == ""})
 		}
+	}
+	if len(s.Senders) > 1 {
+		s.askLiveAgain()
 	}
 	for i := range s.cuts {
 		s.readAgain(i)
@@ -78,6 +81,30 @@ func (s *stage) askHistory() {
 	a, err = s.ask(s.selector("", names, `__sender__!=""`)+"[1h]", s.Horizon(), "")
 	s.must(err)
 	r.Lanes = s.samplesBySender(a)
+	if s.Beside != 0 {
+		a, err = s.ask(fmt.Sprintf(`%s{%s="other",i="0"}[1h]`, s.Metric(), world.Neighbours[s.Beside]), s.Horizon(), "")
+		s.must(err)
+		r.Neighbours = s.samplesBySender(a)[""]
+	}
+}
+
+// askLiveAgain asks about each time for which a clean answer was given.
+func (s *stage) askLiveAgain() {
+	type question struct {
+		metric string
+		at     int
+	}
+	answers := map[question][]world.Sample{}
+	for _, a := range s.record.History {
+		answers[question{a.Metric, a.At}] = a.Samples
+	}
+	for i, a := range s.record.Live {
+		q := question{a.Metric, a.At}
+		if _, asked := answers[q]; !asked && a.Caveat == "" {
+			answers[q] = s.instant(a.Metric, a.At).Samples
+		}
+		s.record.Live[i].Finally = answers[q]
+	}
 }
 
 // readAgain repeats one of the record's reads at its cut, unless that may have expired.
@@ -120,6 +147,13 @@ func caveat(a *query.Answer, err error) string {
 		return fmt.Sprintf("%.40s...", a.Warnings[0]) // The rest may say how long a loss is known to have lasted, which grows.
 	}
 	return strings.Join(named, ", ")
+}
+
+func (s *stage) instants(t int) []world.Answer {
+	if s.NoUp == 1 {
+		return []world.Answer{s.instant(s.Metric(), t)}
+	}
+	return []world.Answer{s.instant(s.Metric(), t), s.instant(world.Up, t)}
 }
 
 func (s *stage) instant(metric string, t int) world.Answer {

@@ -54,13 +54,12 @@ func (s *stage) push(sender int, gateway http.Handler, samples []world.Sample) {
 	}
 }
 
-// neighbour plays a healthy target that has the same instance, and must vouch for nothing. No query selects it.
-func (s *stage) neighbour(gateway http.Handler) player {
-	healthy := s.World
-	healthy.Senders = []world.Sender{{}}
+// neighbour plays a sender's scrapes of a healthy target that has the same instance, and must vouch for nothing.
+func (s *stage) neighbour(sender int, gateway http.Handler) player {
+	scrapes := s.NeighbourScrapes(sender)
 	return func(now int) {
-		if now%10 == 5 {
-			s.write(0, gateway, healthy.Scrape(0, world.Turn{T: now, Act: world.OK}), world.Neighbours[s.Beside])
+		if samples := scrapes[now]; samples != nil {
+			s.write(sender, gateway, samples, world.Neighbours[s.Beside])
 		}
 	}
 }

@@ -48,21 +48,27 @@ func (s *stage) play() {
 	gateway := s.newGateway()
 	var players []player
 	for i, sender := range s.Senders {
-		switch sender.Kind {
-		case world.Collector:
+		switch {
+		case s.Only != 0 && s.Only != i+1:
+		case sender.Kind == world.Collector:
 			players = append(players, s.collector(i))
-		case world.Import:
+		case sender.Kind == world.Import:
 			players = append(players, s.importer(i))
 		default:
 			players = append(players, s.pusher(i, gateway))
 		}
 	}
-	if s.Beside != 0 {
-		players = append(players, s.neighbour(gateway))
+	for i := range s.Senders {
+		if s.Beside != 0 && (i == 0 || s.Both == 1) && (s.Only == 0 || s.Only == i+1) {
+			players = append(players, s.neighbour(i, gateway))
+		}
 	}
 	for now, end := 1, s.End(); now <= end; now++ {
 		time.Sleep(time.Second)
 		synctest.Wait()
+		if s.IsPaused(now) {
+			continue
+		}
 		s.cluster.tick(now)
 		for _, play := range players {
 			play(now)

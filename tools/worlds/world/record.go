@@ -11,8 +11,9 @@ type Record struct {
 
 	Crash string // a panic or an unexpected error, after which nothing was recorded
 
-	Published []Sample            // what a plain selector has at the end, by time
-	Lanes     map[string][]Sample // what each value of __sender__ has
+	Published  []Sample            // what a plain selector has at the end, by time
+	Neighbours []Sample            // and of the target beside this one
+	Lanes      map[string][]Sample // what each value of __sender__ has
 }
 
 // A Delivery is a request that has reached the cluster.
@@ -29,6 +30,7 @@ type Answer struct {
 	At      int      // the time that it is about, which the watermark may have moved back
 	Samples []Sample // with the time At
 	Caveat  string   // who is named or why it was refused, or "" if it is clean
+	Finally []Sample // of a clean answer about the present: those of the same question at the end
 }
 
 // A Window says whether a query for the samples after From, and up to To, is clean.

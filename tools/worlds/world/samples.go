@@ -51,7 +51,8 @@ func (s Sample) String() string {
 // A Message is a sample on its way.
 type Message struct {
 	Sample
-	Due int // when it reaches the cluster. A collector decides that for itself
+	Turn int // the time of the scrape that it is from
+	Due  int // when it reaches the cluster. A collector decides that for itself
 }
 
 // Metric is the name of the series that the target exposes.
@@ -62,9 +63,9 @@ func (w World) Metric() string {
 	return "x"
 }
 
-// page returns what a sender reads from the target at a turn.
-// The values rise with time until the reset, and no two scrapes have the same.
-func (w World) page(sender int, turn Turn) (page []Sample) {
+// Page returns what a sender reads from the target at a turn.
+// The values rise with time until the reset, and no two scrapes have the same unless the series is dated.
+func (w World) Page(sender int, turn Turn) (page []Sample) {
 	if !turn.Act.Succeeds() || turn.T < w.From || w.Until != 0 && turn.T >= w.Until {
 		return nil
 	}
@@ -77,7 +78,12 @@ func (w World) page(sender int, turn Turn) (page []Sample) {
 		}
 	}
 	for i := range w.Wide {
-		if series := (Series{w.Metric(), i, turn.Act.Relabels()}); !turn.Act.Lacks(series) {
+		switch series := (Series{w.Metric(), i, turn.Act.Relabels()}); {
+		case turn.Act.Lacks(series):
+		case w.IsDated(series):
+			t := measured(series, read)
+			page = append(page, Sample{series, t, 100_000 + 10*t})
+		default:
 			page = append(page, Sample{series, turn.T, v})
 		}
 	}
@@ -86,7 +92,10 @@ func (w World) page(sender int, turn Turn) (page []Sample) {
 
 // Scrape returns the page, followed by the samples that the scraper adds.
 func (w World) Scrape(sender int, turn Turn) []Sample {
-	page := w.page(sender, turn)
+	page := w.Page(sender, turn)
+	if w.NoUp == 1 {
+		return page
+	}
 	up := Sample{Series{Metric: Up, Relabelled: turn.Act.Relabels()}, turn.T, 0}
 	if turn.Act.Succeeds() {
 		up.V = 1
@@ -111,7 +120,7 @@ func (w World) Stored(sender int) (stored []Message) {
 			if turn.Act != Down && next != Down && !sameLoop(last.Act, next) {
 				t := last.T + last.Interval
 				for _, old := range had {
-					stored = append(stored, Message{Sample{old.Series, t, Marker}, t - s.Skew + last.Interval*11/10})
+					stored = append(stored, Message{Sample{old.Series, t, Marker}, t, t - s.Skew + last.Interval*11/10})
 				}
 			}
 			had = nil
@@ -122,14 +131,14 @@ func (w World) Stored(sender int) (stored []Message) {
 		has := w.Scrape(sender, turn)
 		done := turn.T - s.Skew + s.Slow
 		for _, sample := range has {
-			stored = append(stored, Message{sample, done})
+			stored = append(stored, Message{sample, turn.T, done})
 		}
 		for _, old := range had {
 			if !slices.ContainsFunc(has, func(s Sample) bool { return s.Series == old.Series }) {
-				stored = append(stored, Message{Sample{old.Series, turn.T, Marker}, done})
+				stored = append(stored, Message{Sample{old.Series, turn.T, Marker}, turn.T, done})
 			}
 		}
-		had = has
+		had = slices.DeleteFunc(has, func(s Sample) bool { return w.IsDated(s.Series) })
 	}
 	return stored
 }
@@ -141,7 +150,7 @@ func (w World) Messages(sender int) []Message {
 	s := w.Senders[sender]
 	turns := w.Turns(sender)
 	messages := slices.DeleteFunc(w.Stored(sender), func(m Message) bool {
-		return slices.ContainsFunc(turns, func(turn Turn) bool { return turn.T == m.T && turn.Act.Drops(m.Series) })
+		return slices.ContainsFunc(turns, func(turn Turn) bool { return turn.T == m.Turn && turn.Act.Drops(m.Series) })
 	})
 	for i := range messages {
 		m := &messages[i]
@@ -152,7 +161,7 @@ func (w World) Messages(sender int) []Message {
 		if w.Spread > 0 {
 			m.Due += Shuffle(m.Sample) % w.Spread
 		}
-		if m.T < w.Begin() && s.Held == 0 {
+		if m.Turn < w.Begin() && s.Held == 0 {
 			continue
 		}
 		m.Due = max(m.Due, s.Held) + s.Lag
@@ -164,8 +173,29 @@ func (w World) Messages(sender int) []Message {
 		if stalled := w.Begin() + s.Later; m.Due >= stalled {
 			m.Due = max(m.Due, stalled+s.Stall)
 		}
+		for w.IsPaused(m.Due) {
+			m.Due++
+		}
 	}
 	return messages
+}
+
+// NeighbourInterval is how often the target of [World.Beside] is scraped.
+const NeighbourInterval = 10
+
+// NeighbourScrapes returns a sender's scrapes of that target, by their times. They are never late.
+func (w World) NeighbourScrapes(sender int) map[int][]Sample {
+	healthy := w
+	healthy.Senders = make([]Sender, len(w.Senders))
+	scrapes := map[int][]Sample{}
+	turns := w.Turns(sender)
+	for t := 5 + 3*sender; t <= w.End(); t += NeighbourInterval {
+		isDown := func(turn Turn) bool { return turn.Act == Down && turn.T <= t && t < turn.T+turn.Interval }
+		if w.Both == 0 || !slices.ContainsFunc(turns, isDown) {
+			scrapes[t] = healthy.Scrape(sender, Turn{T: t, Act: OK})
+		}
+	}
+	return scrapes
 }
 
 // Shuffle gives each sample an arbitrary rank, which is the same in every run.

@@ -100,11 +100,17 @@ type World struct {
 	Reset   int // if not 0, they fall to zero at this time
 	Again   int // and at this later one
 	Via     int // if 1, they have another instance than their up, as a Pushgateway's do
+	NoUp    int // if 1, they have no up, as a recording rule's
+	Dated   int // if 1, they have the target's own timestamps
 	Beside  int // if not 0, the first sender also pushes a healthy target of the same instance, which differs by one of Neighbours
+	Both    int // if 1, every Prometheus scrapes that one too, whenever it is running
 	Tail    int // how much longer than usual the world goes on
 
+	Only    int // if not 0, only the sender with this number is heard, counting from 1
 	Repeat  int // if not 0, every request is sent again this much later
 	Restart int // if not 0, the servers restart from a checkpoint whenever the time is a multiple of this
+	Pause   int // from the scripts' beginning, the log stands still for so long
+	Cycle   int // in each period of this length
 	Backup  int // a backup is made at this time,
 	Restore int // and if this is not 0, restored then
 	Delete  int // if not 0, the samples of the exposed series are deleted at this time,
@@ -130,7 +136,8 @@ func (s *Sender) settings() map[string]*int {
 func (w *World) settings() map[string]*int {
 	return map[string]*int{
 		"wide": &w.Wide, "from": &w.From, "until": &w.Until, "spread": &w.Spread, "count": &w.Count, "counter": &w.Counter, "reset": &w.Reset, "via": &w.Via, "tail": &w.Tail, "beside": &w.Beside,
-		"repeat": &w.Repeat, "restart": &w.Restart, "backup": &w.Backup, "restore": &w.Restore, "planned": &w.Planned, "again": &w.Again, "delete": &w.Delete, "upto": &w.UpTo,
+		"noup": &w.NoUp, "dated": &w.Dated, "both": &w.Both, "pause": &w.Pause, "cycle": &w.Cycle,
+		"only": &w.Only, "repeat": &w.Repeat, "restart": &w.Restart, "backup": &w.Backup, "restore": &w.Restore, "planned": &w.Planned, "again": &w.Again, "delete": &w.Delete, "upto": &w.UpTo,
 	}
 }
 
@@ -150,6 +157,9 @@ func Parse(name string) (World, error) {
 	}
 	if len(w.Senders) == 0 {
 		return World{}, fmt.Errorf("%q has no sender, such as replica:of", name)
+	}
+	if w.Pause != 0 && w.Pause >= w.Cycle {
+		return World{}, fmt.Errorf("%q needs a cycle that is longer than its pause", name)
 	}
 	return w, nil
 }
@@ -204,6 +214,11 @@ func (w World) Begin() (t int) {
 	return t
 }
 
+// IsPaused reports whether the log stands still at a time. Nothing arrives then, and nothing is asked.
+func (w World) IsPaused(t int) bool {
+	return w.Pause != 0 && w.Begin() <= t && t < w.Horizon() && (t-w.Begin())%w.Cycle < w.Pause
+}
+
 // Settled is a time by which every sender has come to the last act of its script.
 func (w World) Settled() (t int) {
 	for _, s := range w.Senders {
@@ -225,5 +240,5 @@ func (w World) End() int {
 	for _, s := range w.Senders {
 		delay = max(delay, max(s.Held-w.Begin(), 0)+s.Lag+s.Stall+s.Slow-min(s.Skew, 0))
 	}
-	return w.Horizon() + delay + 2*longest + 20
+	return w.Horizon() + delay + w.Pause + 2*longest + 20
 }

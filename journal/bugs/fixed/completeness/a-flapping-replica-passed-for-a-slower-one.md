@@ -8,6 +8,6 @@
 
 **Fix.** A gap that has a stale marker in it is not taken for an interval.
 
-**Test.** `TestAStandbyThatIsBehindFillsInForAReplicaThatFlaps`.
+**Test.** `TestASeriesThatFlapsIsShownAsByTheReplicaThatHasTheTurn`.
 
 **Cost.** It is part of format 5.

@@ -34,10 +34,10 @@ In replays, the first change halved the cost of a backlog. The second ended all 
 Those senders then caught up after 130 s, and calm took 79% of the cores. After 60 s without the gateway, the backlog had drained after 115 s, dashboards were back after 125 s, and every page came.
 
 **What is left.** That is [still over two minutes](../../open/a-backlog-sustains-itself.md). When a gateway dies, a standby's last scrape is published if the leader's had not come. Those metrics do change hands, so the first 20 to 30 s after the gap gain nothing.
-A pair that is [behind by itself](../../open/a-pair-that-is-behind-by-itself-is-dear.md) still changes hands.
+A pair that is [behind by itself](a-pair-that-is-behind-by-itself-is-dear.md) still changes hands.
 
 **Test.** `TestAPairsBacklogReadsNoMoreSamplesThanItsPunctualScrapes`, the pair in `TestABacklogInPiecesLeavesFewCatalogsAndThenNoAbsence`, and `TestAStandbyThatIsHeldUpStillTakesOverFromADeadLeader`.
 The first of those also fails without the first of the four later changes. The other three have `TestServersCountAsPressedFromOneSlowReplyToTheNext`, `TestAConvoyWaitsForTheLastThoughItsVerdictsTakeEightSeconds` and `TestAPairsBacklogLeavesFewCatalogsThoughSeriesEndInIt`.
 
-**What it cost.** A leader that dies while the cluster holds both replicas up is [replaced later](../../open/a-failover-after-a-hold-up-is-slow.md): 20 s after the stuck pushes have passed its next turn by `--overdue`, or after an outage of the servers. Answers wait meanwhile, or name the host.
+**What it cost.** A leader that dies while the cluster holds both replicas up is [replaced later](a-failover-after-a-hold-up-is-slow.md): 20 s after the stuck pushes have passed its next turn by `--overdue`, or after an outage of the servers. Answers wait meanwhile, or name the host.
 The steps that a pair's backlog has filled stay withheld until it has come up to 45 s further, or has paused for 5 s.

@@ -8,6 +8,6 @@
 
 **Fix.** The seal stays short of a silent replica's turn that could stand in for the other's next, until that arrives. The turn is worked out from its newest sample and shortest interval, so it is that of one target if a host has several.
 
-**Cost.** While a replica is dead, answers stay up to half an interval older, as they were while it lived. That is only for intervals up to 40 s. Longer ones, and hosts with several targets, are [still open](../../open/the-seal-misses-some-stand-ins.md).
+**Cost.** While a replica is dead, answers stay up to half an interval older, as they were while it lived. That is only for intervals up to 40 s. Longer ones, and hosts with several targets, are [still open](the-seal-misses-some-stand-ins.md).
 
 **Test.** `TestAStandbysBacklogRevisesNoAnswerIfItsLeaderIsCutOffToo` and `TestADeadReplicaMakesAnswersNoOlderThanALiveOne`.

@@ -10,7 +10,7 @@ For about 10 s, clean answers had the collector's last values, up to 18 s old. T
 **Fix.** A collector makes good no overdue series of a live pusher from a turn that it has sealed without a sample.
 Doing so for a wholly silent pusher too named a punctual host in seed 68 of the simulation.
 
-**Test.** `TestAnswersWaitForAReplicaWhoseUpIsFarAheadOfItsSeries`. An answer from before that turn [can still be revised](../../open/a-late-queue-revises-an-answer.md).
+**Test.** `TestAnswersWaitForAReplicaWhoseUpIsFarAheadOfItsSeries`. An answer from before that turn [can still be revised](a-late-queue-revises-an-answer.md).
 
 **Cost.** A target that a collector removes while a queue of its other sender is overdue is named an interval sooner.
 

@@ -8,4 +8,4 @@
 
 **Fix.** Only a value supplies a scrape. The published marker stays, and the time from it to the next value is named.
 
-**Test.** `TestABacklogFillsTheTurnOfItsLeadersFailure`.
+**Test.** `TestABacklogFillsTheTurnOfItsOwnersFailure`.

@@ -8,4 +8,4 @@
 
 **Fix.** The name begins with the first waiting value that could stand in for the leader's turn. It does so once a later value waits too, or if that turn was overdue when it came. Naming every such value would name a healthy pair that is always late.
 
-**Test.** `TestALateValueIsNamedUntilItIsPublished`.
+**Test.** `TestWhicheverBacklogComesFirstFillsOnlyWhatWasNamed`.

@@ -1,0 +1,88 @@
+package format7
+
+import (
+	"slices"
+
+	"vouch/internal/roster/publish"
+	"vouch/internal/wire/batch"
+)
+
+// hasResetSince reports whether the new lane has seen a reset that the old one's reading may be from before.
+// A reading that is dated after a fall, and is below the value that fell, has that reset behind it: its lane has only begun too late to see it.
+func (r *round) hasResetSince(i int32, old, next reading, doubt int64) bool {
+	values := valuesOf(r.sentBy(next.sender, i, batch.Span{From: old.T - 2*doubt, To: next.T}, r.stored))
+	return slices.ContainsFunc(publish.Falls(values), func(fall batch.Span) bool {
+		fallen, _ := sampleAt(values, fall.From)
+		return fall.To > old.T || fall.To > old.T-doubt && !isFall(fallen, old.Sample)
+	})
+}
+
+// joinsAfterReset is joins for an old lane that has lately fallen. The new lane must have all of those resets behind it, or one would show twice.
+func (r *round) joinsAfterReset(i int32, old, next reading, doubt, interval int64) bool {
+	from := old.T - 6*doubt
+	olds := valuesOf(r.sentBy(old.sender, i, batch.Span{From: from, To: old.T}, r.stored))
+	nexts := valuesOf(r.sentBy(next.sender, i, batch.Span{From: from, To: next.T}, r.stored))
+	oldFalls, nextFalls := publish.Falls(olds), publish.Falls(nexts)
+	if len(oldFalls) == 0 || len(nexts) == 0 {
+		return false
+	}
+	last := oldFalls[len(oldFalls)-1]
+	if met, ok := lastInStep(olds, nexts, last); ok && r.mayHaveMissed(i, olds[0].T, within(nexts, batch.Span{From: from, To: met}), interval) {
+		fellSince := slices.ContainsFunc(nextFalls, func(fall batch.Span) bool { return fall.To > max(met, old.T) })
+		if fellSince || !isFall(old.Sample, next.Sample) {
+			return true
+		}
+	}
+	if len(nextFalls) == 0 { // It may have begun after the reset. Then it has been as low as the old lane.
+		return nexts[0].T > last.From && !isFall(nexts[0], old.Sample) && !isFall(old.Sample, next.Sample)
+	}
+	since := max(startOfBurst(slices.Concat(oldFalls, nextFalls), last.To, doubt), olds[0].T+1)
+	isEarlier := func(fall batch.Span) bool { return fall.To < since }
+	isNew := nextFalls[len(nextFalls)-1].To > old.T
+	ahead := len(slices.DeleteFunc(nextFalls, isEarlier)) - len(slices.DeleteFunc(oldFalls, isEarlier))
+	if isFall(old.Sample, next.Sample) {
+		return ahead > 0 && isNew
+	}
+	return ahead >= 0
+}
+
+// lastInStep returns the time of the new lane's last reading that agrees with the old lane's since a fall of that lane.
+// Either it ends a fall at the same time, or it lies between the old lane's readings both by its time and by its value.
+func lastInStep(olds, nexts []Sample, fall batch.Span) (t int64, found bool) {
+	for n := len(nexts) - 1; n >= 0 && nexts[n].T > fall.From; n-- {
+		s := nexts[n]
+		sharesFall := n > 0 && nexts[n-1].T < fall.To && isFall(nexts[n-1], s)
+		after, _ := placeOf(olds, s.T)
+		isBetween := after < len(olds) && !isFall(s, olds[after]) && (s.T <= fall.To || !isFall(olds[after-1], s))
+		if sharesFall || isBetween {
+			return s.T, true
+		}
+	}
+	return 0, false
+}
+
+// mayHaveMissed reports whether a lane that has seen too few resets was more likely away for them than has them ahead.
+// Its values since a time lack a scrape, and no lane's clock is seen to be fast.
+func (r *round) mayHaveMissed(i int32, since int64, values []Sample, interval int64) bool {
+	if r.columns[i].sentAfter(r.now + interval) {
+		return false
+	}
+	for _, s := range values {
+		if s.T-since > widestGap(interval) {
+			return true
+		}
+		since = s.T
+	}
+	return false
+}
+
+// startOfBurst goes back from the fall at t for as long as another is within doubt. No reset has its falls on both sides of the result.
+func startOfBurst(falls []batch.Span, t, doubt int64) int64 {
+	for {
+		n := slices.IndexFunc(falls, func(fall batch.Span) bool { return t-doubt <= fall.To && fall.To < t })
+		if n < 0 {
+			return t
+		}
+		t = falls[n].To
+	}
+}

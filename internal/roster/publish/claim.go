@@ -1,0 +1,79 @@
+package publish
+
+import (
+	"slices"
+
+	"vouch/internal/roster/absence"
+	"vouch/internal/wire/batch"
+)
+
+// A Claim is what one lane says that it has, and lacks.
+type Claim struct {
+	Absences []*absence.Absence
+	Life     func(column int32) batch.Span
+	Away     map[int32][]batch.Span // the steps within its life for which a series had ended
+
+	covers map[int32]Spans // those that were costly to work out
+}
+
+// Lives returns the steps for which a series had not ended for the lane.
+func (c *Claim) Lives(column int32) Spans {
+	if life := c.Life(column); life.From < life.To {
+		return Spans{life}.WithoutAll(c.Away[column])
+	}
+	return nil
+}
+
+// Lacks returns those that the lane names.
+func (c *Claim) Lacks(column int32) (lacks Spans) {
+	for _, a := range c.Absences {
+		if a.Cause != absence.Delayed && a.Series.Has(column) {
+			lacks = lacks.With(a.Span)
+		}
+	}
+	return lacks
+}
+
+// Cover returns those for which the lane has the series.
+func (c *Claim) Cover(column int32) Spans {
+	cover, known := c.covers[column]
+	if known {
+		return cover
+	}
+	cover = c.Lives(column).WithoutAll(c.Lacks(column))
+	if len(cover) > 1 {
+		if c.covers == nil {
+			c.covers = map[int32]Spans{}
+		}
+		c.covers[column] = cover
+	}
+	return cover
+}
+
+// areAlike reports whether the lane says the same of two series. Most of a target's fare alike, and one then stands for its neighbours.
+func (c *Claim) areAlike(i, j int32) bool {
+	differs := func(a *absence.Absence) bool { return a.Series.Has(i) != a.Series.Has(j) }
+	return c.Life(i) == c.Life(j) && !slices.ContainsFunc(c.Absences, differs) && slices.Equal(c.Away[i], c.Away[j])
+}
+
+// claims are those of a producer's lanes, each worked out when it is first needed.
+type claims struct {
+	source Source
+	known  []*Claim
+	views  map[viewKey]*view
+}
+
+func (all *claims) of(lane Lane) *Claim {
+	for len(all.known) <= int(lane) {
+		all.known = append(all.known, nil)
+	}
+	if all.known[lane] == nil {
+		all.known[lane] = all.source.Claim(lane)
+	}
+	return all.known[lane]
+}
+
+type viewKey struct {
+	target *target
+	lane   Lane
+}

@@ -1,0 +1,333 @@
+package publish
+
+import (
+	"cmp"
+	"slices"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/roster/absence"
+	"vouch/internal/wire/batch"
+)
+
+// A turn that has waited is published by copying its samples from its sender's hidden series.
+
+// moveTurns is how many intervals a target may take to move from one sender to another, as it may to come back failing.
+const moveTurns = 3
+
+// A run is some turns in a row that have been given to one lane.
+type run struct {
+	lane       Lane
+	span       batch.Span
+	begins     bool  // a term
+	beside     bool  // see term
+	cut        bool  // see opening
+	besideUp   int64 // the time of the up that its first turn is beside
+	prev, next term  // around it.
+}
+
+// copyLater gathers runs, so that a backlog costs one read of each series.
+func (r *round) copyLater(more run) {
+	if r.run.lane == more.lane && r.run.span.To == more.span.From && !more.begins && more.beside == r.run.beside {
+		r.run.span.To, r.run.next = more.span.To, more.next
+		return
+	}
+	r.flush()
+	r.run = more
+}
+
+// fitsAll reports whether each series of a turn has room for its value, and would show no reset that has not happened.
+func (r *round) fitsAll(c turn) bool {
+	r.flush()
+	interval := r.paceOf(r.term(r.placeOf(c.t)).lane, c.lane)
+	for _, i := range r.target.columns {
+		standing := r.standingOf(c.lane, i)
+		if r.Splice.columns[i].role != exposed || c.t < standing.First || c.t > standing.Last {
+			continue
+		}
+		series := reader{Splice: r.Splice, column: i, ahead: readAhead}
+		sample, sent := sampleAt(series.read(r.name(c.lane), around(c.t, 0)), c.t)
+		if !sent || sample.IsMarker() || standing.Dated { // A dated series has its target's clock, whoever sends it.
+			continue
+		}
+		if !series.hasRoom(c.lane, c.t, interval) || !series.fits(c.lane, sample, interval) {
+			return false
+		}
+	}
+	return true
+}
+
+// hasRoom reports whether no rival has a value within half an interval of a time, nor any sample at it.
+func (r *reader) hasRoom(lane Lane, t, interval int64) bool {
+	for _, s := range r.published(batch.Span{From: t - leastGapBefore(interval), To: t + leastGapBefore(interval) - 1}) {
+		if (s.T == t || s.isValue()) && r.isRivals(lane, s.T) {
+			return false
+		}
+	}
+	return true
+}
+
+// firstMarker returns the time of the first published stale marker in a span among the target's own series, or batch.Forever.
+func (r *round) firstMarker(span batch.Span) int64 {
+	first := batch.Forever
+	for _, i := range r.target.columns {
+		if r.Splice.columns[i].role != exposed {
+			continue
+		}
+		published := r.source.Read(i, "", span)
+		if n := slices.IndexFunc(published, Sample.IsMarker); n >= 0 {
+			first = min(first, published[n].T)
+		}
+	}
+	return first
+}
+
+// flush copies the run that has been gathered.
+func (r *round) flush() {
+	job := r.run
+	r.run = (run{})
+	if job.span.From >= job.span.To {
+		return
+	}
+	var points []Point
+	for _, i := range r.target.columns {
+		series := copier{reader: reader{Splice: r.Splice, column: i}, round: r, run: job, standing: r.standingOf(job.lane, i)}
+		series.interval = cmp.Or(series.standing.Interval, r.intervalOf(job.lane), guessedInterval)
+		if series.standing.Dated {
+			series.interval = cmp.Or(r.intervalOf(job.lane), series.interval)
+		}
+		series.copy()
+		for _, s := range series.added {
+			points = append(points, Point{i, s})
+		}
+	}
+	r.source.Publish(points)
+}
+
+// A copier takes one series through a run.
+type copier struct {
+	reader
+	run
+	round    *round
+	standing Standing
+	interval int64
+}
+
+func (c *copier) copy() {
+	first, name := c.span.From+1, c.name(c.lane)
+	isReport := c.columns[c.column].role != exposed
+	if isReport && c.beside {
+		c.endIfOverdue()
+		return
+	}
+	changesHands := c.begins && (c.cut || c.prev.lane != c.lane || isReport && c.prev.beside) && c.prev != noneBefore
+	var samples []Sample
+	if c.standing.First <= c.span.To && c.standing.Last >= first {
+		samples = c.read(name, c.span)
+	}
+	if len(samples) == 0 && !changesHands {
+		return
+	}
+	if !isReport && slices.ContainsFunc(samples, Sample.IsMarker) && c.mayGoOn(c.round.target, c.lane, c.column, first) {
+		samples = slices.DeleteFunc(slices.Clone(samples), c.withholds)
+	}
+	appends := c.columns[c.column].tail == c.lane && first > c.newest(c.column)
+	if appends && !changesHands { // The usual case reads nothing more.
+		c.added = samples
+	} else {
+		c.published(batch.Span{From: first - engine.Lookback.Milliseconds() - 1, To: c.span.To + 2*c.interval})
+		if changesHands {
+			c.takeOver(len(samples) > 0 && samples[0].T == first && !c.standing.Dated)
+		}
+		for _, s := range samples {
+			c.insert(s)
+		}
+	}
+	if n := len(c.added); n > 0 && c.added[n-1].isValue() && c.next.lane != c.lane && c.next.lane != nobody && c.next.first > c.span.To {
+		c.handOver(c.added[n-1].T)
+	}
+}
+
+// endIfOverdue ends a report that is not of the failed scrape beside which a term begins, as after a change of labels.
+func (c *copier) endIfOverdue() {
+	if !c.begins {
+		return
+	}
+	last, _ := neighbours(c.published(batch.Span{From: c.besideUp - engine.Lookback.Milliseconds(), To: c.besideUp}), c.besideUp+1)
+	if last.isValue() && last.T < c.besideUp && len(c.round.ups) > 1 {
+		c.end(c.besideUp)
+	}
+}
+
+// withholds reports whether a sample is the marker of a failed scrape, and then keeps it for later.
+func (c *copier) withholds(s Sample) bool {
+	awaitsUp := c.standing.Last == s.T && c.standing.isAwaited()
+	failed := s.IsMarker() && (awaitsUp || c.isLackedBy(c.lane, s.T))
+	if failed {
+		c.doubtEnding(c.lane, c.column, s.T)
+	}
+	return failed
+}
+
+// insert publishes a sample unless its place is taken.
+func (c *copier) insert(s Sample) {
+	near := c.published(batch.Span{From: s.T - c.interval, To: s.T + widestGap(c.interval)})
+	before, after := neighbours(near, s.T)
+	if there, taken := sampleAt(near, s.T); taken && (s.IsMarker() || !there.IsMarker() || c.publisher(s.T) != "") {
+		return
+	} else if s.IsMarker() && c.columns[c.column].role != exposed && before.isValue() && before.T > c.prev.last && c.isRivals(c.lane, before.T) {
+		return // That is of another lane's failed scrape, and in clean answers.
+	}
+	c.put(c.lane, s, min(after.T, s.T+widestGap(c.interval)+1))
+	if s.isValue() && after.T < absence.ShortOf(s.T, c.interval) && after.IsMarker() && c.publisher(after.T) != c.name(c.lane) {
+		// The last owner's failure had been published, and hides this value until the next.
+		_, next := neighbours(valuesOf(near), after.T)
+		c.source.Name(c.column, batch.Span{From: after.T - 1, To: min(next.T, s.T+c.interval) - 1}, absence.Plain)
+	}
+}
+
+// upBeside returns the time of another lane's up that stands for a turn, or batch.Never. That is a failed scrape's, if the turn is free.
+func (r *round) upBeside(o opening, c turn) int64 {
+	interval := r.paceOf(o.prev.lane, c.lane)
+	reach := leastGap(interval)
+	if !r.isNamedOrNew(o, c) || o.overFailure && c.t <= r.answered() { // A clean answer has it until it is overdue.
+		for _, rival := range r.contenders {
+			reach = max(reach, absence.ShortOf(0, min(cmp.Or(rival.interval, interval), 2*interval)))
+		}
+	}
+	found := batch.Never
+	for _, up := range r.ups {
+		series := reader{Splice: r.Splice, column: up}
+		for _, s := range series.published(batch.Span{From: c.t - reach, To: c.t + leastGapBefore(interval) - 1}) {
+			if s.isValue() && series.isRivals(c.lane, s.T) {
+				found = max(found, s.T)
+			}
+		}
+	}
+	return found
+}
+
+// put gives a lane, or nobody, the time from a sample until the next that is published, and adds that sample.
+func (r *reader) put(lane Lane, s Sample, next int64) {
+	newest := r.newest(r.column)
+	if n := len(r.added); n > 0 {
+		newest = max(newest, r.added[n-1].T)
+	}
+	if s.T > newest {
+		next = batch.Forever
+	} else if lane == nobody {
+		next = s.T + 1
+	}
+	r.assign(lane, r.column, s.T, next)
+	r.add(s)
+}
+
+// takeOver comes before a new owner's first scrape, which may have the series. Otherwise that has ended, or has other turns.
+func (c *copier) takeOver(inScrape bool) {
+	first := c.span.From + 1
+	before, _ := neighbours(c.published(batch.Span{From: first - engine.Lookback.Milliseconds() - 1, To: first}), first)
+	lives := c.round.claims.of(c.lane).Lives(c.column)
+	switch {
+	case before.T == batch.Never:
+	case inScrape && before.IsMarker():
+		c.nameMove(before.T, lives)
+	case inScrape || before.IsMarker() || c.isPushed(before.T):
+	case c.isLeftByPiece(c.prev.lane, c.lane, first):
+	case c.standing.First > first && !c.isRespelled():
+		c.end(first - 1) // It may be in a piece of this very scrape. Until that is known, the last owner's lane names it.
+	case !lives.Has(first) && !c.round.claims.of(c.lane).Lacks(c.column).Has(first):
+		c.end(first)
+	default:
+		c.catchUp(before, first)
+		c.doubtEnding(c.lane, c.column, first)
+		if len(c.round.ups) > 1 && !c.standing.Dated { // Its up may have got other labels, and then this is not the new owner's answer.
+			c.source.Name(c.column, batch.Span{From: first - 1, To: first + c.interval}, absence.Plain)
+		}
+	}
+}
+
+func (c *copier) isLackedBy(lane Lane, t int64) bool {
+	return lane != nobody && c.round.claims.of(lane).Lacks(c.column).Has(t)
+}
+
+// isLeftByPiece reports whether a term begins with only a piece of a scrape, which has no up, while the last owner has not ended the series.
+// A piece ends nothing, so the series is named instead.
+func (c *copier) isLeftByPiece(from, to Lane, first int64) bool {
+	hasUp := func(up int32) bool { return len(c.Sent(to, up, around(first, 0))) > 0 }
+	if from == nobody || len(c.round.ups) == 0 || c.round.claims.of(to).Lives(c.column).Has(first) {
+		return false
+	}
+	lacked := c.isLackedBy(from, first)
+	if !lacked && !c.round.claims.of(from).Lives(c.column).Has(first) || slices.ContainsFunc(c.round.ups, hasUp) {
+		return false
+	} else if !lacked {
+		c.source.Name(c.column, batch.Span{From: first - 1, To: first + widestGap(c.interval)}, absence.Plain)
+	}
+	return true
+}
+
+// nameMove names the time from one sender's removal of a target until another has begun to scrape it. It has only moved.
+func (c *copier) nameMove(removed int64, lives Spans) {
+	hole := batch.Span{From: removed - 1, To: c.span.From}
+	soon := moveTurns * max(c.interval, c.round.intervalOf(c.prev.lane))
+	isNew := lives.Within(batch.Span{From: hole.From - soon, To: hole.To}) == nil
+	if isNew && hole.To <= hole.From+soon && c.prev.lane != nobody && c.round.viewOf(c.prev.lane).at(removed) == removal && !c.source.Sender(c.lane).Imports {
+		c.source.Name(c.column, hole, absence.Plain)
+	}
+}
+
+// catchUp is for a series that has turns of its own. The new owner's last value before its term stands in for the old owner's next, unless a
+// clean answer lacks it. A dated series keeps no interval, so any of its values may.
+func (c *copier) catchUp(before Sample, first int64) {
+	own := c.read(c.name(c.lane), batch.Span{From: before.T, To: first - 1})
+	for n, s := range own {
+		isFree := c.next == noneAfter && s.T > c.round.answered() || c.prev.isNamedAt(s.T) || c.isLackedBy(c.prev.lane, s.T)
+		switch isLast := n == len(own)-1; {
+		case c.standing.Dated:
+			if isFree {
+				c.insert(s)
+			} else if isLast && s.T-before.T > widestGap(c.interval) { // The value that stays is then over a scrape behind.
+				c.source.Name(c.column, batch.Span{From: s.T - 1, To: s.T + c.interval + c.standing.slack()}, absence.Plain)
+			}
+		case !isLast || s.T < before.T+leastGap(c.interval) || c.isLackedBy(c.lane, first):
+		case isFree && (s.IsMarker() || c.fits(c.lane, s, c.interval)):
+			c.insert(s)
+			c.nameHole(before.T, s.T)
+		default:
+			c.nameHole(before.T, s.T+c.interval)
+		}
+	}
+}
+
+// nameHole names the time between two values, if a scrape is missing there.
+func (c *copier) nameHole(last, next int64) {
+	if next-last > widestGap(c.interval) {
+		c.source.Name(c.column, batch.Span{From: absence.ShortOf(last, c.interval), To: next - 1}, absence.Plain)
+	}
+}
+
+// handOver follows a value before another lane's term. It ends the series if that lane lacks it.
+func (c *copier) handOver(last int64) {
+	if c.isLeftByPiece(c.lane, c.next.lane, c.next.first) {
+		return
+	}
+	if _, after := neighbours(c.published(batch.Span{From: last, To: c.next.first}), last); after.T > c.next.first && c.next.first-last <= engine.Lookback.Milliseconds() {
+		c.doubtEnding(c.next.lane, c.column, c.next.first)
+	}
+}
+
+// end publishes a stale marker that no sender has sent.
+func (c *copier) end(t int64) {
+	if _, taken := sampleAt(c.published(around(t, 0)), t); taken {
+		return
+	}
+	c.put(nobody, markerAt(t), t+1)
+	if c.isRespelled() {
+		// A rate over this moment is in two parts, which can lack an interval between them.
+		c.source.Name(c.column, batch.Span{From: t - 1, To: t}, absence.Guessed)
+	}
+}
+
+func (c *copier) isRespelled() bool {
+	_, found := c.respelled(c.round.target, c.column)
+	return found
+}

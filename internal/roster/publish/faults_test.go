@@ -1,0 +1,168 @@
+package publish_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/prometheus/prometheus/model/labels"
+
+	"vouch/internal/roster/publish"
+)
+
+var faultSeeds = flag.Int("fault-seeds", 60, "how many pairs with random faults to try")
+
+// A fault is what is wrong with a replica for some time.
+type fault struct {
+	kind     string
+	from, to int64
+}
+
+type faults []fault
+
+func (all faults) at(t int64, kinds ...string) (fault, bool) {
+	n := slices.IndexFunc(all, func(f fault) bool { return f.from <= t && t < f.to && slices.Contains(kinds, f.kind) })
+	if n < 0 {
+		return fault{}, false
+	}
+	return all[n], true
+}
+
+func (all faults) has(t int64, kinds ...string) bool {
+	_, found := all.at(t, kinds...)
+	return found
+}
+
+// A faultyPair freezes, restarts, fails and is cut off, also in mid-scrape. Each value is its scrape's time.
+type faultyPair struct {
+	*producer
+	rng   *rand.Rand
+	every int64
+	story []any
+	given map[int64]float64
+}
+
+// The columns of its target. A series of the last kind is replaced now and then.
+const upColumn, countColumn, firstExposed, firstChurn, faultyChurn, faultyEnds = 0, 1, 2, 5, 23 * second, 130 * second
+
+func newFaultyPair(seed uint64) *faultyPair {
+	series := []labels.Labels{named("up"), named("scrape_samples_post_metric_relabeling"), named("x"), named("y"), named("z")}
+	for i := range faultyEnds/faultyChurn + 1 {
+		series = append(series, named("churn", "n", fmt.Sprint(i)))
+	}
+	rng := rand.New(rand.NewPCG(seed, 1))
+	return &faultyPair{producer: newProducer(series...), rng: rng, every: []int64{2000, 5000, 5000}[rng.IntN(3)], given: map[int64]float64{}}
+}
+
+func (p *faultyPair) between(from, to int64) int64 { return from + p.rng.Int64N((to-from)/100)*100 }
+
+func (p *faultyPair) messages(lane publish.Lane) (all []message) {
+	var troubles faults
+	var turns []int64
+	for t := p.between(32*second, 45*second); t < 85*second; {
+		f := fault{[]string{"freeze", "cut", "cut", "kill", "fail"}[p.rng.IntN(5)], t, min(t+[]int64{4, 9, 18, 30}[p.rng.IntN(4)]*second, 95*second)}
+		if f.kind == "freeze" { // It scrapes as soon as it thaws.
+			turns = append(turns, f.to)
+		}
+		troubles, t = append(troubles, f), f.to+p.between(3*second, 22*second)
+	}
+	phase := p.between(0, p.every)
+	for t := phase; t < faultyEnds; t += p.every {
+		if !troubles.has(t, "freeze", "kill") {
+			turns = append(turns, t)
+		}
+	}
+	slices.Sort(turns)
+	p.story = append(p.story, phase, troubles)
+	var had []int32
+	var last [3]int64
+	var previous int64
+	for _, t := range slices.Compact(turns) {
+		if slices.ContainsFunc(troubles, func(f fault) bool { return f.kind == "kill" && previous < f.to && f.to <= t }) {
+			had = nil
+		}
+		page := []int32{firstExposed, firstExposed + 1, firstExposed + 2, firstChurn + int32(t/faultyChurn)}
+		if troubles.has(t, "fail") {
+			page = nil
+		}
+		values := map[int32]float64{upColumn: float64(min(len(page), 1)), countColumn: float64(len(page))}
+		for _, i := range had {
+			values[i] = stale
+		}
+		for _, i := range page {
+			values[i] = float64(t)
+		}
+		for q := range last {
+			arrives := t + p.between(100, 1500)
+			if troubles.has(arrives, "kill") {
+				continue
+			} else if f, waits := troubles.at(arrives, "cut"); waits {
+				arrives = f.to + (int64(q)+f.from/100)%3*2500
+			} else if f, waits := troubles.at(arrives, "freeze"); waits {
+				arrives = f.to
+			}
+			last[q] = max(arrives, last[q]+1)
+			for i := range int32(len(p.names)) {
+				if v, sent := values[i]; sent && q == []int{0, 1, 0, 1, 2}[min(i, 4)] {
+					all = append(all, message{last[q], lane, i, publish.Sample{T: t, F: v}})
+				}
+			}
+		}
+		had, previous = page, t
+	}
+	return all
+}
+
+// check holds every clean answer to one whole scrape, which never changes.
+func (p *faultyPair) check() error {
+	for t := int64(30 * second); t < p.now; t += second {
+		var shown []float64
+		isClean := true
+		for i := int32(firstExposed); isClean && int(i) < len(p.names); i++ {
+			isClean = p.isClean(i, t)
+			if n := place(p.published(i), t+1); n > 0 && !p.published(i)[n-1].IsMarker() {
+				shown = append(shown, p.published(i)[n-1].F)
+			}
+		}
+		if !isClean {
+			continue
+		} else if len(shown) != 4 || slices.Min(shown) != slices.Max(shown) {
+			return fmt.Errorf("at %d, a clean answer for %d is mixed: %v", p.now, t, shown)
+		} else if was, given := p.given[t]; given && was != shown[0] {
+			return fmt.Errorf("at %d, a clean answer for %d has changed from %v to %v", p.now, t, was, shown[0])
+		}
+		p.given[t] = shown[0]
+	}
+	return nil
+}
+
+// playFaults returns the first wrong answer of some of a pair's replicas.
+func playFaults(seed uint64, lanes ...publish.Lane) (err error) {
+	p := newFaultyPair(seed)
+	p.afterRecord = func() {
+		if err == nil {
+			err = p.check()
+		}
+	}
+	all := append(p.messages(0), p.messages(1)...)
+	p.play(slices.DeleteFunc(all, func(m message) bool { return !slices.Contains(lanes, m.lane) }))
+	if err != nil {
+		return fmt.Errorf("%w; every %d, %v", err, p.every, p.story)
+	}
+	return nil
+}
+
+func TestAFaultyPairIsWrongOnlyWhereOneOfItsReplicasIsAlone(t *testing.T) {
+	for seed := range uint64(*faultSeeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if err := playFaults(seed, 0, 1); err != nil && playFaults(seed, 0) == nil && playFaults(seed, 1) == nil {
+				t.Error(err)
+			} else if err != nil {
+				t.Log("so is one alone:", err)
+			}
+		})
+	}
+}

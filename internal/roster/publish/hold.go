@@ -1,0 +1,176 @@
+package publish
+
+import (
+	"slices"
+
+	"vouch/internal/roster/absence"
+	"vouch/internal/wire/batch"
+)
+
+// No rival gets a time of which an answer may have been clean. So the seal waits at each turn that may yet be published: the owner's
+// next, and a standby's in the second half of the interval. Once that would take too long, the target is named from there instead.
+// A wrong guess at a standby's turn therefore only widens a seam.
+
+// Waiting for a standby makes every answer older by up to half an interval. So it is done only for intervals up to
+// holdingInterval, and for senders whose samples arrive within holdingDelay.
+const holdingInterval, holdingDelay = 60_000, 20_000
+
+// holdSeal follows a target's decisions.
+func (r *round) holdSeal() {
+	r.hold = batch.Forever
+	m := r.lastTerm()
+	owner := r.contender(m.lane)
+	if owner == nil || !r.hasTarget(owner) && owner.newest <= m.last {
+		r.holdVacancy(m)
+		return
+	}
+	until, due := m.until, done
+	ownTurn, waits := r.firstWaiting(m.lane, batch.Span{From: m.last, To: batch.Forever})
+	if m.isBehind() {
+		until, due = r.openTurn(m, owner)
+	} else if !m.isNamedAt(batch.Forever - 1) {
+		until, due = r.openTurn(m, owner)
+		if owner.interval != 0 || len(r.waiting) == 0 { // No answer has waited for a second scrape, so that is named once a rival shows it.
+			until = max(until, r.answered())
+		}
+	}
+	if waits {
+		until = min(until, ownTurn.t-1)
+		if due == done && m.until == batch.Forever && r.intervalOf(m.lane) == 0 {
+			due = ownTurn.t + holdingDelay
+		}
+	}
+	holds := due > r.now() && until >= r.answered() && until < batch.Forever
+	from := r.source.Sender(m.lane)
+	isOut := r.witnessOf(owner).Lacking || !from.Live || from.Collects || len(r.waiting) > 0 || owner.newest > m.last
+	if holds {
+		r.hold, r.due = until, min(r.due, due)
+	} else if !isOut { // Its lane finds nothing amiss, as with a sender that keeps no interval.
+		until = batch.Forever
+	}
+	r.setTail(until, holds)
+}
+
+// holdForPieces waits for the rest of a former owner's scrapes, until its lane has them or names them. Nothing else waits for a standby.
+func (r *round) holdForPieces() {
+	for place := len(r.terms) - 2; place >= 0 && r.terms[place].last > r.now()-longestTurn; place-- {
+		m := r.terms[place]
+		if r.contender(m.lane) == nil {
+			continue
+		} else if from := r.source.Sender(m.lane); !from.Live || from.Complete >= m.last {
+			continue
+		}
+		for _, k := range r.viewOf(m.lane).kinds {
+			if k.complete < m.last && k.cover.Has(m.last) {
+				r.hold = min(r.hold, k.complete)
+			}
+		}
+	}
+}
+
+func (r *round) setTail(until int64, closed bool) {
+	m := &r.terms[len(r.terms)-1]
+	r.changed = r.changed || closed != m.closed || !closed && until != m.until
+	m.until, m.closed = until, closed
+}
+
+// holdVacancy is for a target that nobody owns. A turn that has just come holds the seal, and Unshown names any other.
+func (r *round) holdVacancy(m term) {
+	if m.lane != nobody {
+		r.setTail(batch.Forever, false)
+	}
+	isFresh := func(w turn) bool { return w.t > max(m.last, r.answered()) && r.now() < w.t+holdingDelay }
+	if n := slices.IndexFunc(r.waiting, isFresh); n >= 0 {
+		r.hold, r.due = r.waiting[n].t-1, min(r.due, r.waiting[n].t+holdingDelay)
+	}
+}
+
+// openTurn returns the time just before the first turn that may follow a term, and until when that is waited for.
+func (r *round) openTurn(m term, owner *contender) (until, due int64) {
+	interval := r.intervalOf(m.lane)
+	hasRival := func(c contender) bool {
+		_, waits := r.firstWaiting(c.lane, batch.Span{From: m.last, To: batch.Forever})
+		return c.lane != m.lane && (waits || r.hasTarget(&c))
+	}
+	if interval == 0 || !slices.ContainsFunc(r.contenders, hasRival) && owner.newest <= m.last {
+		return batch.Forever, done
+	}
+	next := m.last + interval
+	until, due = absence.ShortOf(m.last, interval), next+r.witnessOf(owner).Delay+TurnWait
+	if from := r.source.Sender(m.lane); from.Live && from.Complete < next && due <= r.now() { // Its lane still waits, and has a timer.
+		due = batch.Forever
+	}
+	for n := 0; n < len(r.contenders); n++ {
+		standby := &r.contenders[n]
+		if !hasRival(*standby) || r.paceOf(m.lane, standby.lane) > holdingInterval {
+			continue
+		}
+		turns := batch.Span{From: m.last + r.paceOf(m.lane, standby.lane)/2, To: batch.Forever}
+		turn, expected := standby.turnAfter(turns.From), done
+		if w, found := r.firstReported(r.target, standby.lane, turns); found {
+			turn, expected = w.t, max(w.t, next)+holdingDelay
+			until = min(until, w.t-1)
+		} else if turn != batch.Forever {
+			expected = r.expectedBy(standby, turn)
+			until = min(until, max(turn-absence.Jitter(interval), turns.From))
+		}
+		if turn <= m.last+r.widestStep(m.lane, standby.lane) && turn < next+holdingInterval && r.witnessOf(standby).Delay <= holdingDelay {
+			due = max(due, expected)
+		}
+	}
+	return until, due
+}
+
+// Hold returns the times beyond which the producer must not be sealed: for all requests, and for those that wait for delayed series.
+func (s *Splice) Hold() (hold, lateHold int64) {
+	hold, lateHold = batch.Forever, batch.Forever
+	for _, t := range s.targets {
+		if s.isDelayed(t) {
+			lateHold = min(lateHold, t.hold)
+		} else {
+			hold = min(hold, t.hold)
+		}
+	}
+	for _, p := range s.pushes {
+		hold = min(hold, p.t-1)
+	}
+	return hold, lateHold
+}
+
+// isDelayed reports whether all that a target's owner sends of it is delayed.
+func (s *Splice) isDelayed(t *target) bool {
+	owner := t.contender(t.lastTerm().lane)
+	isPrompt := func(i int32) bool {
+		standing := s.standingOf(owner.lane, i)
+		return standing.goesOn() && !standing.Delayed
+	}
+	return owner != nil && s.witnessOf(owner).Delayed && !slices.ContainsFunc(t.columns, isPrompt)
+}
+
+// Sealed follows each move of those two seals.
+func (s *Splice) Sealed(seal, lateSeal int64) {
+	for _, t := range s.targets {
+		t.sealed = min(t.sealed, s.now())
+		if s.isDelayed(t) {
+			t.sealed = max(t.sealed, min(seal, lateSeal))
+		} else {
+			t.sealed = max(t.sealed, seal)
+		}
+	}
+}
+
+// StandsBy reports whether a lane scrapes, each of its targets has another owner, and it has sent all of the turns that it has had.
+func (s *Splice) StandsBy(lane Lane) bool {
+	complete := s.source.Sender(lane).Complete
+	isUnfinished := func(m term) bool { return m.lane == lane && m.last > complete }
+	return s.scrapers.has(lane) && !slices.ContainsFunc(s.targets, func(t *target) bool {
+		owner := t.lastTerm().lane
+		return (owner == lane || owner == nobody || slices.ContainsFunc(t.terms, isUnfinished)) && s.hasTarget(t.contender(lane))
+	})
+}
+
+// IsRivals reports whether a series is of a target that a lane scrapes, and another owns.
+func (s *Splice) IsRivals(lane Lane, i int32) bool {
+	t := s.targetOf(i)
+	return t.contender(lane) != nil && t.lastTerm().lane != lane && t.lastTerm().lane != nobody
+}

@@ -1,0 +1,155 @@
+package publish
+
+import (
+	"slices"
+
+	"vouch/internal/roster/dated"
+	"vouch/internal/wire/batch"
+)
+
+// A shortfall says how bad a contender's scrape is. It counts the series that a scrape lacks, so 0 is a whole and good one.
+type shortfall = int
+
+const (
+	failure shortfall = (iota + 1) << 24 // it has none of the target's own series
+	silence                              // nor any other
+	removal                              // nor does it lack any: its sender does not have the target
+)
+
+// A view is what one lane says of one target.
+type view struct {
+	kinds   []kind
+	leftOut int   // see isLeftOut
+	delay   int64 // the longest usual one of the series that are awaited
+	present Spans // when it has the target
+	shown   Spans // when it has some of the target's own series
+	reached Spans // when it has the target, and does not lack all of those
+}
+
+// A kind is some series that have fared alike.
+type kind struct {
+	cover, lacks Spans
+	complete     int64 // just short of the next sample that the lane awaits
+	count        int
+	exposed      bool
+	outOfTurn    bool
+}
+
+func (r *round) viewOf(lane Lane) *view { return r.claims.viewOf(r.Splice, r.target, lane) }
+
+func (all *claims) viewOf(s *Splice, t *target, lane Lane) *view {
+	if v := all.views[viewKey{t, lane}]; v != nil {
+		return v
+	} else if all.views == nil {
+		all.views = map[viewKey]*view{}
+	}
+	v, c := &view{}, t.contender(lane)
+	all.views[viewKey{t, lane}] = v
+	if c == nil {
+		return v
+	}
+	claim, example := all.of(lane), int32(-1)
+	for _, i := range t.columns {
+		standing := s.standingOf(lane, i)
+		k := kind{complete: batch.Forever, count: 1, exposed: s.columns[i].role == exposed, outOfTurn: s.isOutOfTurn(c, standing)}
+		if standing.isAwaited() && !k.outOfTurn {
+			k.complete, v.delay = s.source.Complete(lane, i), max(v.delay, standing.Delay)
+		}
+		if (!standing.goesOn() || standing.Lacking && k.outOfTurn) && s.isLeftOut(t, c, i) {
+			v.leftOut++
+		}
+		if n := len(v.kinds) - 1; n >= 0 && v.kinds[n].isLike(k) && claim.areAlike(example, i) {
+			v.kinds[n].count++
+			continue
+		}
+		k.cover, k.lacks, example = claim.Cover(i), claim.Lacks(i), i
+		v.kinds = append(v.kinds, k)
+	}
+	var lacked Spans
+	for _, k := range v.kinds {
+		v.present = v.present.WithAll(k.cover).WithAll(k.lacks)
+		if k.exposed {
+			v.shown, lacked = v.shown.WithAll(k.cover), lacked.WithAll(k.lacks)
+		}
+	}
+	v.reached = v.present.WithoutAll(lacked.WithoutAll(v.shown))
+	return v
+}
+
+func (k *kind) isLike(other kind) bool {
+	return k.complete == other.complete && k.exposed == other.exposed && k.outOfTurn == other.outOfTurn
+}
+
+// isLeftOut reports whether a contender goes on without a series, which a rival has had for two intervals since.
+func (s *Splice) isLeftOut(t *target, c *contender, i int32) bool {
+	own := s.standingOf(c.lane, i)
+	return slices.ContainsFunc(t.contenders, func(rival contender) bool {
+		theirs := s.standingOf(rival.lane, i)
+		since := max(theirs.First, own.Last) + 2*max(c.interval, rival.interval) + theirs.slack()
+		return rival.lane != c.lane && theirs.isAwaited() && !theirs.Marker && min(theirs.Last, c.newest) >= since
+	})
+}
+
+// slack is by how much more than an interval a healthy sender's samples of the series may be apart.
+func (s Standing) slack() int64 {
+	if s.Dated {
+		return dated.Oldest
+	}
+	return 0
+}
+
+// awaits reports whether the lane may yet get samples for a time.
+func (v *view) awaits(t int64) bool {
+	return slices.ContainsFunc(v.kinds, func(k kind) bool { return k.complete < t && k.cover.Has(t) })
+}
+
+// at takes the series that are still awaited for lacking.
+func (v *view) at(t int64) shortfall {
+	var lacked, shown, reported int
+	anyLacked, anyExposed, anyInTurn := false, false, false
+	for _, k := range v.kinds {
+		anyInTurn = anyInTurn || !k.outOfTurn && (k.cover.Has(t) || k.lacks.Has(t))
+		switch covered := k.cover.Has(t); {
+		case covered && t <= k.complete && k.exposed:
+			shown++
+		case covered && t <= k.complete:
+			reported++
+		case covered || k.lacks.Has(t):
+			anyLacked, anyExposed = true, anyExposed || k.exposed
+			if !k.outOfTurn { // When a dated series is overdue is too vague to take a turn by.
+				lacked += k.count
+			}
+		}
+	}
+	switch {
+	case shown+reported == 0 && !anyLacked, !anyInTurn: // A dated series outlasts the up that its sender has let go.
+		return removal
+	case shown+reported == 0:
+		return silence
+	case shown == 0 && anyExposed:
+		return failure
+	}
+	return lacked + v.leftOut
+}
+
+// holeAt returns the span around a time in which the lane shows none of the target's own series. Every answer about those has named
+// them, or else the lane did not have the target.
+func (v *view) holeAt(t int64) (_ batch.Span, found bool) {
+	if v.at(t) < failure {
+		return batch.Span{}, false
+	}
+	hole := batch.Span{From: batch.Never, To: batch.Forever}
+	anyExposed := slices.ContainsFunc(v.kinds, func(k kind) bool { return k.exposed && k.cover != nil })
+	for _, k := range v.kinds {
+		for _, covered := range k.cover {
+			switch covered.To = min(covered.To, k.complete); {
+			case anyExposed && !k.exposed, covered.From >= covered.To:
+			case covered.To < t:
+				hole.From = max(hole.From, covered.To)
+			default:
+				hole.To = min(hole.To, covered.From)
+			}
+		}
+	}
+	return hole, t <= hole.To
+}

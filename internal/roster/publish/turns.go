@@ -1,0 +1,400 @@
+package publish
+
+import (
+	"cmp"
+	"slices"
+
+	"vouch/internal/roster/absence"
+	"vouch/internal/wire/batch"
+)
+
+// This file has the rule by which a waiting turn is published or passed over.
+
+const (
+	// done is returned in place of the time at which to look at a turn again.
+	done = batch.Never
+	// slowerOwner is by how much an owner's usual delay may exceed a rival's before that one takes over.
+	slowerOwner = 15_000
+	// mostWaiting bounds a target's turns. Beyond that, the oldest wait for nobody.
+	mostWaiting = 8192
+)
+
+// A round decides the turns of one target.
+type round struct {
+	*Splice
+	*target
+	claims *claims
+	run    run // see copy.go
+}
+
+// Settle decides what can be decided by now. Every offered sample must be readable, and its lane have been reviewed since.
+// news says whether any lane has changed what it has or lacks.
+func (s *Splice) Settle(news bool) {
+	s.due = batch.Forever
+	s.settlePushes()
+	if len(s.byKey) < len(s.targets) {
+		s.uniteAll()
+	}
+	s.divideAll()
+	all := claims{source: s.source}
+	for _, t := range s.targets {
+		if news {
+			t.tolerated = 0
+		}
+		s.learnIntervals(t)
+		r := round{Splice: s, target: t, claims: &all}
+		r.decideAll()
+		r.flush()
+		r.holdSeal()
+		r.holdForPieces()
+	}
+	if news || s.changed {
+		s.settleDoubts()
+	}
+	s.SettleEndings()
+}
+
+// decideAll goes through the turns, oldest first, for as long as any is decided.
+func (r *round) decideAll() {
+	for again := true; again; {
+		again = false
+		due := batch.Forever
+		var waits laneSet // A lane's later turns wait behind its earlier one, unless they are for another opening.
+		place := -2
+		for n := 0; n < len(r.waiting); {
+			c := r.waiting[n]
+			if p := r.placeOf(c.t); p != place {
+				place, waits = p, 0
+			}
+			next := batch.Forever
+			if !waits.has(c.lane) {
+				next = r.decide(c, len(r.waiting)-n > mostWaiting)
+			}
+			if next > r.now() {
+				due = min(due, next)
+				if !r.mayBeDated(r.target, c) {
+					waits |= 1 << c.lane
+				}
+				n++
+				continue
+			}
+			r.waiting = slices.Delete(r.waiting, n, n+1)
+			again = again || n > 0
+		}
+		if !again {
+			r.due = min(r.due, due)
+		}
+	}
+	if len(r.waiting) == 0 && cap(r.waiting) > 4 {
+		r.waiting = nil
+	}
+}
+
+// An opening is the time between two terms. A hole in a term is one too, and cuts that in two if a rival fills it.
+type opening struct {
+	prev, next  term
+	from, to    int  // the places of the terms that those replace, if a turn is given
+	cut         bool // it is a hole
+	overFailure bool // prev ends before some failed scrapes, which do not count
+}
+
+// openingFor reports false if a turn's time is taken.
+func (r *round) openingFor(c turn) (o opening, found bool) {
+	place := r.placeOf(c.t)
+	m := r.term(place)
+	o = opening{prev: m, next: r.term(place + 1), from: max(place, 0), to: min(place+2, len(r.terms))}
+	isSolid := o.next == noneAfter && min(c.t, m.last) > r.solid
+	addsHistory := m.lane == c.lane && r.source.Sender(c.lane).Imports
+	inTail := c.t > m.last && (!m.closed || o.next == noneAfter || addsHistory)
+	if m.lane == nobody || m.lane == c.lane || isSolid {
+		return o, inTail
+	}
+	owner := r.viewOf(m.lane)
+	short := owner.at(min(c.t, m.last))
+	hasFailed := short == failure || short == silence && len(r.ups) == 0 && c.t > m.last // Its up is another producer's.
+	o.overFailure = hasFailed && r.shortfallOf(c) < failure
+	hole, found := owner.holeAt(min(c.t, m.last))
+	if !found || c.t > m.last && !o.overFailure {
+		o.overFailure = false
+		return o, inTail
+	}
+	o.cut = true
+	if c.t < m.last {
+		o.next, o.to = m, place+1
+		o.next.first, o.next.failed = min(hole.To+1, m.last), hole.To >= m.last
+	}
+	o.prev.last = hole.From - absence.ShortOf(0, r.intervalOf(m.lane))
+	o.prev.until, o.prev.closed = batch.Forever, false
+	if hole.From < m.first {
+		o.prev, o.from = r.term(place-1), max(place-1, 0)
+	} else {
+		o.prev.last = max(o.prev.last, m.first)
+	}
+	return o, o.prev.last < c.t && c.t < o.next.first
+}
+
+// decide publishes a turn, or passes it over, or returns when to look at it again.
+func (r *round) decide(c turn, forced bool) (due int64) {
+	if place := r.placeOf(c.t); r.term(place).lane == c.lane && c.t <= r.term(place).last { // It is a late piece.
+		r.copyLater(run{lane: c.lane, span: batch.Span{From: c.t - 1, To: c.t}, beside: r.term(place).beside, prev: r.term(place - 1), next: r.term(place + 1)})
+		return done
+	}
+	hasTime := func(up int32) bool { return len(r.Sent(c.lane, up, around(c.t, 0))) > 0 }
+	if r.mayBeDated(r.target, c) && !slices.ContainsFunc(r.ups, hasTime) {
+		if due := c.arrived + TurnWait; due > r.now() && !forced {
+			return due
+		} else if from := r.contender(c.lane); from.interval != 0 && from.isOffTurn(c.t) || from.phase > c.t { // Otherwise its up may only be late.
+			r.takeForDated(c)
+			return done
+		}
+	}
+	o, found := r.openingFor(c)
+	if !found {
+		return done
+	}
+	own := o.prev.lane == c.lane && !o.cut
+	if due := r.intervalDue(o, c); !own && !forced && due > r.now() {
+		return due
+	} else if r.isSupplied(o, c) {
+		r.bridge(o)
+		return done
+	}
+	if !own && !forced {
+		if due := r.ownersDue(o, c); due > r.now() {
+			return due
+		}
+	}
+	if due := r.wholeBy(c); due > r.now() && !forced {
+		return due
+	}
+	short := r.shortfallOf(c)
+	if !own && (!r.isFree(o, c) || short >= r.ownersShortfall(o, c)) {
+		r.endPushed(c, short)
+		return done
+	}
+	if due := r.rivalsDue(o, c, short); due > r.now() && !forced {
+		return due
+	}
+	meets := r.meetsRival(o, c)
+	if meets && !r.fitsAll(c) {
+		r.withhold(o, c)
+		return done
+	}
+	beside := batch.Never
+	if meets && short != removal {
+		beside = r.upBeside(o, c)
+	}
+	if beside == batch.Never || short < failure {
+		r.give(o, c, short, beside)
+	}
+	return done
+}
+
+// endPushed follows a turn that is passed over. If that is a removal, it still ends the series whose last value its sender has published
+// outside any turn, before it was known to scrape.
+func (r *round) endPushed(c turn, short shortfall) {
+	for n := 0; short == removal && n < len(r.target.columns); n++ {
+		if i := r.target.columns[n]; r.Splice.columns[i].tail == c.lane && r.term(r.placeOf(r.newest(i))).lane != c.lane {
+			r.push(push{t: c.t, arrived: c.arrived, column: i, lane: c.lane, ends: true})
+		}
+	}
+}
+
+// takeForDated is for a time that no up has come for, and that is off its sender's turns.
+func (r *round) takeForDated(c turn) {
+	for _, i := range r.target.columns {
+		if own := r.standingOf(c.lane, i); c.t < own.First || c.t > own.Last || r.source.Read(i, r.name(c.lane), around(c.t, 0)) == nil {
+			continue
+		}
+		r.Splice.columns[i].dated = true
+		if r.term(r.placeOf(c.t)).lane == c.lane {
+			r.push(push{t: c.t, arrived: c.arrived, column: i, lane: c.lane})
+		}
+	}
+}
+
+// isSupplied reports whether another lane's scrape is published within half an interval of a turn. One that has failed does not count.
+func (r *round) isSupplied(o opening, c turn) bool {
+	interval := r.paceOf(o.prev.lane, c.lane)
+	if o.prev.lane != c.lane && c.t < o.prev.last+leastGap(interval) && !r.isRemovalAt(o.prev) && !r.hasScrapeOf(c.lane, o.prev.last) {
+		return true
+	}
+	interval = r.paceOf(o.next.lane, c.lane)
+	least := leastGap(interval)
+	if c.t <= o.prev.last+widestGap(interval) {
+		least = leastGapBefore(interval)
+	}
+	return o.next.lane != c.lane && o.next.first < c.t+least && !o.next.failed && !r.hasScrapeOf(c.lane, o.next.first)
+}
+
+// hasScrapeOf reports whether an import has the very scrape that is published for a time. It is that sender's own history, so its other scrapes are others, however near.
+func (r *round) hasScrapeOf(lane Lane, t int64) bool {
+	return r.source.Sender(lane).Imports && len(r.Sent(lane, r.contender(lane).witness, around(t, 0))) > 0
+}
+
+// bridge takes out the failed scrapes between two good ones that are only a step apart.
+func (r *round) bridge(o opening) {
+	isStep := o.next.first-o.prev.last <= r.widestStep(o.prev.lane, o.next.lane) && o.prev.lane != o.next.lane
+	if o.overFailure && isStep && !o.next.failed && r.firstMarker(batch.Span{From: o.prev.last, To: o.next.first}) == batch.Forever {
+		r.terms = slices.Replace(r.terms, o.from, o.to, o.prev, o.next)
+		r.link(o.from)
+		r.changed = true
+	}
+}
+
+// isRemovalAt reports whether a term's last turn has only the stale markers of a target that its lane has let go.
+func (r *round) isRemovalAt(m term) bool {
+	isSolid := m.last > r.solid && m.last == r.lastTerm().last
+	return m.lane != nobody && !isSolid && r.viewOf(m.lane).at(m.last) == removal
+}
+
+// ownersShortfall is what the owner has for a rival's turn, once it has had its time.
+func (r *round) ownersShortfall(o opening, c turn) shortfall {
+	if o.cut {
+		return r.viewOf(r.term(r.placeOf(c.t)).lane).at(min(c.t, r.term(r.placeOf(c.t)).last))
+	} else if o.prev.lane == nobody {
+		return removal
+	} else if w, found := r.ownersTurn(o, c); found {
+		return max(r.shortfallOf(w), 1)
+	} else if short := r.viewOf(o.prev.lane).at(c.t); short == failure && r.contender(o.prev.lane).newest > c.t {
+		return short
+	} else if short == removal {
+		return short
+	}
+	return silence
+}
+
+func (r *round) shortfallOf(c turn) shortfall {
+	short := r.viewOf(c.lane).at(c.t)
+	if c.failed && len(r.ups) == 1 {
+		return failure
+	} else if c.failed { // Its other ups may be well.
+		return max(short, 1)
+	}
+	return short
+}
+
+// isFree is the one place that keeps clean answers as they were: no answer about a turn's time has been clean.
+func (r *round) isFree(o opening, c turn) bool {
+	if o.prev.lane == nobody || o.cut || r.isNamedOrNew(o, c) {
+		return true
+	}
+	_, isHole := r.viewOf(o.prev.lane).holeAt(c.t)
+	return isHole
+}
+
+func (r *round) isNamedOrNew(o opening, c turn) bool {
+	return o.prev.isNamedAt(c.t) || o.next == noneAfter && c.t > r.answered()
+}
+
+// answered is how far answers may have been clean.
+func (r *round) answered() int64 { return min(r.sealed, r.now()) }
+
+// turnAfter is when a contender scrapes next, whether or not it is heard. It is batch.Forever if that is not known.
+func (c *contender) turnAfter(t int64) int64 {
+	if c.interval == 0 {
+		return batch.Forever
+	}
+	return t + c.interval - ((t-c.phase)%c.interval+c.interval)%c.interval
+}
+
+func (c *contender) isOffTurn(t int64) bool {
+	tolerance := absence.Jitter(c.interval) / 4
+	return c.turnAfter(t-tolerance-1) > t+tolerance
+}
+
+// paceOf is the interval by which a turn is held against another lane's. It is the shorter of the two, so the quicker lane ends up owning the target.
+func (t *target) paceOf(a, b Lane) int64 {
+	return cmp.Or(shorter(t.intervalOf(a), t.intervalOf(b)), guessedInterval)
+}
+
+// meetsRival reports whether a turn may be near enough to another lane's for a counter to be out of order.
+func (r *round) meetsRival(o opening, c turn) bool {
+	if r.hasScrapeOf(c.lane, o.next.first) && (o.prev.lane == c.lane || o.prev.lane == nobody) {
+		return false
+	}
+	doubt := r.source.Clock().Ahead + guessedInterval + slowestClock
+	if o.cut || o.prev.beside || o.next.beside || o.prev.lane == c.lane && o.prev.unproven || o.prev.lane != c.lane && c.t < o.prev.last+doubt {
+		return true
+	}
+	return o.next.lane != c.lane && o.next.first < c.t+doubt
+}
+
+// withhold has the time named of a turn that cannot be published, if that is the owner's.
+func (r *round) withhold(o opening, c turn) {
+	if o.prev.lane == c.lane && !o.cut {
+		m := &r.terms[o.from]
+		m.until, m.closed = min(m.until, c.t-1), false
+		r.changed = true
+	}
+}
+
+// give publishes a turn.
+func (r *round) give(o opening, c turn, short shortfall, besideUp int64) {
+	isLast, beside := o.next == noneAfter, besideUp != batch.Never
+	job := run{lane: c.lane, span: batch.Span{From: c.t - 1, To: c.t}, beside: beside, besideUp: besideUp, cut: o.cut, prev: o.prev, next: o.next}
+	m := o.prev
+	terms := []term{o.prev, m, o.next}
+	isCutOff := false // by stale markers, so that the step to it is a hole
+	if o.cut {
+		marker := r.firstMarker(batch.Span{From: o.prev.last, To: c.t - 1})
+		isCutOff, terms[0].until = marker < c.t, min(o.prev.until, marker-1)
+		if o.prev == noneBefore || !isCutOff {
+			terms[0] = o.prev
+		}
+	} else if o.prev.lane != c.lane {
+		isCutOff = r.isRemovalAt(o.prev)
+	}
+	if (beside == m.beside || short == removal && !isLast) && !isCutOff && r.goesOn(o, c, short) {
+		job.span.From = m.last
+		r.changed = r.changed || r.muted || short > 0 || !isLast || m.isNamedAt(c.t)
+		if r.solid >= m.last || c.t-m.last > widestGap(r.intervalOf(c.lane)) {
+			r.solid = max(r.solid, c.t-1)
+		}
+		m.closed = m.closed && isLast
+		m.unproven = m.unproven && short > 0 && c.t < m.first+apart
+		terms[0] = noneBefore
+	} else {
+		job.begins, r.changed = true, true
+		m = newTerm(c.lane, c.t, c.t)
+		m.failed, m.beside, m.unproven = short >= failure || isCutOff, beside, short > 0 && (o.prev.lane != c.lane || o.prev.unproven)
+		r.solid = max(r.solid, c.t-1)
+	}
+	m.reach(c.t, isLast && short == 0 && o.prev.isNamedAt(c.t))
+	terms[1] = m
+	r.terms = slices.Replace(r.terms, o.from, o.to, slices.DeleteFunc(terms, func(m term) bool { return m == noneBefore || m == noneAfter })...)
+	place := r.placeOf(c.t)
+	r.link(place)
+	if short == removal || short >= failure && !isLast {
+		r.terms[place].closed = false
+	}
+	if job.begins {
+		r.link(place - 1)
+	}
+	if isLast && short > 0 {
+		r.solid, r.tolerated = c.t, short
+	}
+	r.copyLater(job)
+}
+
+// goesOn reports whether a turn extends the term before it. After a hole it begins another, so that the hole stays named from where the
+// seal was held, and a rival's backlog can fill it.
+func (r *round) goesOn(o opening, c turn, short shortfall) bool {
+	interval := r.intervalOf(c.lane)
+	switch {
+	case o.prev.lane != c.lane, o.cut, short >= failure && r.mayBeFilledBefore(o, c):
+		return false
+	case interval == 0 || c.t-o.prev.last <= widestGap(interval):
+		return true
+	}
+	return !o.prev.unproven && (o.prev.until == batch.Forever || r.viewOf(c.lane).at(o.prev.last+interval) < failure)
+}
+
+// mayBeFilledBefore reports whether a rival's backlog may have a turn just before the owner's, for which no answer has been clean.
+func (r *round) mayBeFilledBefore(o opening, c turn) bool {
+	interval := r.intervalOf(c.lane)
+	isUnheard := func(rival contender) bool {
+		return rival.lane != c.lane && rival.newest <= o.prev.last+interval/2 && rival.turnAfter(o.prev.last+interval/2) < c.t && r.witnessOf(&rival).Open && r.hasTarget(&rival)
+	}
+	return o.prev.until < c.t-1 && r.viewOf(c.lane).at(o.prev.last) < failure && slices.ContainsFunc(r.contenders, isUnheard)
+}

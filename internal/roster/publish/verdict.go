@@ -1,0 +1,271 @@
+package publish
+
+import (
+	"cmp"
+	"slices"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/roster/absence"
+	"vouch/internal/wire/batch"
+)
+
+// The verdict for a time is that of the lane which has the turn. Besides, whatever some lane has and answers do not show is named.
+
+// A Verdict answers the roster's questions about one state of a Splice and its lanes.
+type Verdict struct {
+	*Splice
+	claims claims
+}
+
+// Verdict takes the lanes' claims, by lane.
+func (s *Splice) Verdict(of []*Claim) *Verdict {
+	return &Verdict{Splice: s, claims: claims{source: s.source, known: of}}
+}
+
+// Contends reports whether a lane takes turns with others at a series.
+func (s *Splice) Contends(lane Lane, i int32) bool { return s.targetOf(i).contender(lane) != nil }
+
+// HasRival reports whether another lane does too.
+func (s *Splice) HasRival(lane Lane, i int32) bool {
+	return s.Contends(lane, i) && len(s.targetOf(i).contenders) > 1
+}
+
+// AreAlike reports whether all lanes say the same of two series of one target, so that the verdict on one is that on the other.
+func (v *Verdict) AreAlike(i, j int32) bool {
+	t := v.targetOf(i)
+	differs := func(lane Lane) bool {
+		isUsual := (t.contender(lane) != nil) == (v.standingOf(lane, j).Last != batch.Never) // Any other may be a stray, or be spelled otherwise.
+		return !isUsual || !v.claims.of(lane).areAlike(i, j)
+	}
+	return t != nil && t == v.targetOf(j) && v.columns[i].role == v.columns[j].role && !slices.ContainsFunc(v.source.Lanes(), differs)
+}
+
+// Counted divides a span in which a lane lacks a series. In own the lane has the turn. In common no lane speaks for the series, so it
+// is missing unless any has it. The rest is a rival's to judge.
+func (v *Verdict) Counted(lane Lane, i int32, span batch.Span) (own, common Spans) {
+	t := v.targetOf(i)
+	if t.contender(lane) == nil {
+		return nil, Spans{span}
+	}
+	for place := t.placeOf(span.From + 1); place < len(t.terms) && t.spanOf(place).From < span.To; place++ {
+		m, part := t.term(place), Spans{span}.Within(t.spanOf(place))
+		switch {
+		case m.lane == nobody:
+			common = common.WithAll(part)
+		case m.lane != lane && m.beside && v.columns[i].role != exposed: // The reports there are of the failed scrapes.
+			own = own.WithAll(part)
+		case m.lane != lane:
+			own = own.WithAll(v.unspoken(t, m.lane, i, part.Within(v.judgedOf(t, place))))
+		case m.closed && (span.From == m.last || span.From >= m.until-absence.Jitter(m.until-m.last)): // The turn that it lacks is another's, or the seal waits for it.
+			t.muted = t.muted || place == len(t.terms)-1
+		case m.closed && place < len(t.terms)-1 && span.To > m.last && v.isOfNextTurn(m, i, span):
+		default:
+			own = own.WithAll(part).WithAll(t.stepsAround(place, span))
+		}
+	}
+	return own, common
+}
+
+// isOfNextTurn reports whether a series is dated, and lacks only what its owner's scrape after a term would have dated back into that.
+func (v *Verdict) isOfNextTurn(m term, i int32, lacked batch.Span) bool {
+	standing := v.standingOf(m.lane, i)
+	return standing.Dated && lacked.From >= m.last-standing.slack()
+}
+
+// judgedOf returns a term's body and tail, less a closed tail after a scrape that has succeeded. In that the scrape stands.
+func (v *Verdict) judgedOf(t *target, place int) batch.Span {
+	span := t.spanOf(place)
+	if m := t.term(place); m.closed && place < len(t.terms)-1 && v.claims.viewOf(v.Splice, t, m.lane).reached.Has(m.last) {
+		span.To = m.last
+	}
+	return span
+}
+
+// stepsAround returns the steps into and out of a term at whose first or last turn a series is lacking. For that one they are holes.
+func (t *target) stepsAround(place int, lacked batch.Span) (steps Spans) {
+	prev, m, has := t.term(place-1), t.terms[place], Spans{lacked}.Has
+	if prev.closed && has(m.first) && prev.until < m.first {
+		steps = steps.With(batch.Span{From: prev.until, To: m.first})
+	}
+	if m.closed && has(m.last) && place < len(t.terms)-1 {
+		steps = steps.With(batch.Span{From: m.last, To: t.spanOf(place).To})
+	}
+	return steps
+}
+
+// unspoken returns the parts of an owner's time in which it says nothing of a series: it has never had that, or does not have the target.
+func (v *Verdict) unspoken(t *target, owner Lane, i int32, parts Spans) Spans {
+	first := v.standingOf(owner, i).First
+	if other, found := v.respelled(t, i); found {
+		first = min(first, v.standingOf(owner, other).First)
+	}
+	claim := v.claims.of(owner)
+	if first == batch.Forever { // An absence that is open must stay so.
+		return parts
+	}
+	unspoken := parts.Within(batch.Span{From: batch.Never, To: first - 1}).WithAll(parts.WithoutAll(v.claims.viewOf(v.Splice, t, owner).shown))
+	if c := t.contender(owner); c != nil && v.hasUp(c) { // What it sends once its up has ended is no scrape.
+		unscraped := parts
+		for _, up := range t.ups {
+			unscraped = unscraped.WithoutAll(claim.Lives(up))
+			for _, away := range claim.Away[i] { // It has ended the series by a scrape, though that left it none.
+				unspoken = unspoken.WithoutAll(claim.Cover(up).Within(away))
+			}
+		}
+		unspoken = unspoken.WithAll(unscraped)
+	}
+	return unspoken.WithoutAll(claim.Lives(i)).WithoutAll(claim.Lacks(i))
+}
+
+// Unshown names two things. One is the tails that have an owner's samples hidden, or that were named so that a rival could fill them.
+// The other is the series that only a rival has, after a time, from its second scrape of them.
+func (v *Verdict) Unshown(after int64) []*absence.Absence {
+	var found absence.Builder
+	for _, t := range v.targets {
+		v.nameTwins(t, after, &found)
+		if len(t.contenders) == 1 && len(t.waiting) == 0 && !slices.ContainsFunc(t.terms, func(m term) bool { return m.isNamedAt(batch.Forever - 1) }) {
+			continue
+		}
+		var tails, holes Spans
+		example := int32(-1)
+		for _, i := range t.columns {
+			differs := func(c contender) bool { return !v.claims.of(c.lane).areAlike(example, i) }
+			if example < 0 || slices.ContainsFunc(t.contenders, differs) {
+				example, tails, holes = i, v.tails(t, i), v.holes(t, i, i, after)
+			}
+			own := holes
+			if own != nil {
+				if other, respelled := v.respelled(t, i); respelled {
+					own = v.holes(t, i, other, after)
+				}
+			}
+			for _, span := range tails {
+				found.Add(absence.Extent{Cause: absence.Gap, Span: span, Reason: absence.Unpublished}, i)
+			}
+			for _, span := range own {
+				found.Add(absence.Extent{Cause: absence.Gap, Span: span}, i)
+			}
+		}
+	}
+	return found.Done()
+}
+
+// nameTwins names a target for the times at which an older one has had its up, but for some labels more or less. Their senders
+// have no series in common, so both are published. But they may well scrape one thing, which a sum would then count twice.
+func (v *Verdict) nameTwins(t *target, after int64, found *absence.Builder) {
+	cover := func(t *target, i int32) (all Spans) {
+		for _, c := range t.contenders {
+			all = all.WithAll(v.claims.of(c.lane).Lives(i))
+		}
+		return all
+	}
+	var both Spans
+	for _, older := range v.byKey[t.key][:slices.Index(v.byKey[t.key], t)] {
+		for _, up := range older.ups {
+			isTwin := func(own int32) bool { return DifferByAddedLabels(v.source.Labels(own), v.source.Labels(up)) }
+			if slices.ContainsFunc(t.ups, isTwin) {
+				both = both.WithAll(cover(older, up))
+			}
+		}
+	}
+	for n := 0; both != nil && n < len(t.columns); n++ {
+		for _, life := range cover(t, t.columns[n]) {
+			for _, span := range both.Within(batch.Span{From: max(life.From, after), To: min(life.To, absence.Unbounded)}) {
+				found.Add(absence.Extent{Cause: absence.Gap, Span: span}, t.columns[n])
+			}
+		}
+	}
+}
+
+// tails names a series for as long as the owner has the target, whether or not it has had that series: a backlog may bring any.
+func (v *Verdict) tails(t *target, i int32) (named Spans) {
+	for place, m := range t.terms {
+		owner := t.contender(m.lane)
+		if owner == nil || !m.isNamedAt(batch.Forever-1) {
+			continue
+		}
+		tail := batch.Span{From: m.until, To: min(t.spanOf(place).To, absence.Unbounded)}
+		isLive := func(c contender) bool { return v.source.Sender(c.lane).Live }
+		if place == len(t.terms)-1 && owner.newest <= m.last && !slices.ContainsFunc(t.contenders, isLive) { // It is absent from its next turn on.
+			tail.To = absence.ShortOf(m.last, t.intervalOf(m.lane))
+		}
+		claim := v.claims.of(m.lane)
+		parts := v.claims.viewOf(v.Splice, t, m.lane).present.Within(tail)
+		if claim.Lives(i).Has(m.last) { // Its stale marker may be among the hidden samples.
+			parts = parts.WithAll(Spans{tail}.Within(batch.Span{From: m.last, To: m.last + engine.Lookback.Milliseconds()}))
+		}
+		for _, a := range claim.Absences {
+			hasEnded := a.Cause == absence.Overdue && !a.Open() // That concerns no later step's window.
+			if a.Cause != absence.Delayed && !hasEnded && a.Series.Has(i) {
+				parts = parts.Without(a.Span)
+			}
+		}
+		named = append(named, parts...)
+	}
+	return named
+}
+
+// holes returns the times at which some contender has a series, and the owner has neither that nor another that stands for it.
+func (v *Verdict) holes(t *target, i, standIn int32, after int64) (named Spans) {
+	var holes Spans
+	var grace int64
+	for _, c := range t.contenders {
+		holes = holes.WithAll(v.claims.of(c.lane).Cover(i))
+		grace = max(grace, c.interval+absence.Jitter(c.interval)+v.standingOf(c.lane, i).slack())
+	}
+	grace = cmp.Or(grace, guessedInterval) // Two healthy senders see a series begin or end up to that far apart.
+	first := max(t.placeOf(after-grace), 0)
+	if first > 0 {
+		holes = holes.Without(batch.Span{From: batch.Never, To: t.spanOf(first).From})
+	}
+	for place := first; place < len(t.terms) && holes != nil; place++ {
+		m := t.terms[place]
+		if m.lane == nobody {
+			holes = holes.Without(batch.Span{From: m.first - 1, To: m.last})
+			continue
+		}
+		owner := v.claims.of(m.lane)
+		spoken := owner.Lives(i).WithAll(owner.Lacks(i)).WithAll(owner.Lives(standIn))
+		if m.closed && spoken.Has(m.last) {
+			spoken = spoken.With(batch.Span{From: m.last, To: batch.Forever})
+		}
+		holes = holes.WithoutAll(spoken.Within(t.spanOf(place)))
+	}
+	for place := first; place < len(t.terms) && holes != nil; place++ { // Only a scrape that has succeeded shows a series to be gone.
+		if m := t.terms[place]; m.lane != nobody {
+			reached := v.claims.viewOf(v.Splice, t, m.lane).reached
+			life := v.claims.of(m.lane).Life(i)
+			if place > 0 && holes.Has(m.first) && !holes.Has(m.first-1) { // Nor does one of a lane that never had it.
+				reached = reached.Within(batch.Span{From: life.From, To: batch.Forever})
+				if life.From >= life.To {
+					reached = nil
+				}
+			}
+			for _, hole := range holes.Within(v.judgedOf(t, place)).WithoutAll(reached) {
+				if hole.To > after && !v.isRemovedByAll(t, m.lane, hole) {
+					named = named.With(batch.Span{From: hole.From, To: min(hole.To, absence.Unbounded)})
+				}
+			}
+		}
+	}
+	for _, hole := range holes {
+		if hole.To == batch.Forever {
+			named = named.With(batch.Span{From: hole.From + grace, To: absence.Unbounded})
+		} else if hole.To-hole.From > grace && hole.To > after {
+			named = named.With(hole)
+		}
+	}
+	return named
+}
+
+// isRemovedByAll reports whether a hole only lasts from the owner's removal of a target to the others', each at its own next turn.
+func (v *Verdict) isRemovedByAll(t *target, owner Lane, hole batch.Span) bool {
+	goesOn := func(c contender) bool {
+		view := v.claims.viewOf(v.Splice, t, c.lane)
+		if c.lane == owner {
+			return view.at(hole.From) >= silence || view.at(hole.From+1) != removal
+		}
+		return view.at(hole.To+1) != removal
+	}
+	return hole.To < hole.From+t.intervalOf(owner) && !slices.ContainsFunc(t.contenders, goesOn)
+}

@@ -1,0 +1,136 @@
+package publish
+
+import (
+	"cmp"
+	"slices"
+
+	"vouch/internal/wire/batch"
+)
+
+// A turn waits for the rest of its pieces, for the owner, and for a better one. Each wait is the log time at which it ends, or done.
+
+// intervalDue is until when a rival's turn waits, if nobody can tell yet which of the owner's it stands for. One long gap may be a pause.
+func (r *round) intervalDue(o opening, c turn) int64 {
+	owner := r.contender(o.prev.lane)
+	isSure := r.contender(c.lane).interval != 0 || 0 < r.intervalOf(c.lane) && r.intervalOf(c.lane) <= 2*guessedInterval
+	if isSure || owner == nil || o.next != noneAfter || o.overFailure || r.witnessOf(owner).Marker || owner.newest > o.prev.last {
+		return done
+	} else if from := r.source.Sender(owner.lane); !from.Live && (from.Collects || from.Imports) {
+		return done
+	}
+	return c.arrived + cmp.Or(2*r.intervalOf(c.lane), longestFirstGap)
+}
+
+// ownersTurn returns the owner's waiting turn for the same scrape as a rival's, or for an earlier one.
+func (r *round) ownersTurn(o opening, c turn) (_ turn, found bool) {
+	interval := max(r.paceOf(o.prev.lane, c.lane), r.commonGap(r.target))
+	return r.firstReported(r.target, o.prev.lane, batch.Span{From: o.prev.last, To: min(max(c.t+interval/2, o.prev.last+widestGap(interval)), o.next.first)})
+}
+
+// ownersDue is until when the owner may yet supply the scrape of a rival's turn. That counts from the arrival of the rival's,
+// and so has a bound however often the log pauses.
+func (r *round) ownersDue(o opening, c turn) int64 {
+	owner := r.contender(o.prev.lane)
+	if owner == nil || o.cut {
+		return done
+	}
+	interval := max(r.paceOf(owner.lane, c.lane), r.commonGap(r.target))
+	if w, found := r.ownersTurn(o, c); found && r.wholeBy(w) <= r.now() {
+		if r.shortfallOf(w) > 0 && r.wholeBy(c) <= r.now() && r.shortfallOf(c) < r.shortfallOf(w) {
+			return done
+		}
+		return batch.Forever // That one is decided first.
+	} else if !found && (owner.newest > c.t+interval/2 || !r.hasTarget(owner)) {
+		return done
+	}
+	from := r.source.Sender(owner.lane)
+	if !from.Live && (from.Collects || from.Imports) {
+		return done
+	} else if !from.Live && r.commonGap(r.target) == 0 { // It may be in the midst of its backlog.
+		return min(from.Heard, c.arrived) + TurnWait
+	}
+	delay := min(r.witnessOf(owner).Delay, max(0, c.arrived-c.t)+slowerOwner)
+	return max(c.arrived, o.prev.last+interval+delay) + TurnWait
+}
+
+// wholeBy is until when more of a turn may come.
+func (r *round) wholeBy(c turn) int64 {
+	switch from, view := r.source.Sender(c.lane), r.viewOf(c.lane); {
+	case from.Imports || !view.awaits(c.t):
+		return r.unannouncedDue(c)
+	case from.Live && (from.Collects || r.witnessOf(r.contender(c.lane)).Dated): // Only its lane's seal can tell, and that has a timer.
+		return batch.Forever
+	default:
+		return max(c.arrived, c.t+view.delay) + TurnWait
+	}
+}
+
+// unannouncedDue is for the pieces of a rival's scrape that its lane cannot know of: those with a series that it has never had,
+// or that has ended or been lacking. It is until when those may come.
+func (r *round) unannouncedDue(c turn) int64 {
+	from, owner := r.source.Sender(c.lane), r.term(r.placeOf(c.t)).lane
+	due := c.arrived + TurnWait
+	if from.Collects || from.Imports || owner == c.lane && from.Live || due <= r.now() {
+		return done
+	}
+	if short := r.shortfallOf(c); short >= failure {
+		return done
+	} else if short > 0 || r.isStranger(r.target) {
+		return due
+	}
+	own := r.claims.of(c.lane)
+	mayCome := func(i int32) bool {
+		return r.standingOf(owner, i).goesOn() && !own.Lives(i).Has(c.t) && r.standingOf(c.lane, i).Last != c.t
+	}
+	if owner != nobody && owner != c.lane && slices.ContainsFunc(r.target.columns, mayCome) {
+		return due
+	}
+	return done
+}
+
+// rivalsDue is until when a bad scrape waits for another contender, which has a better one for the same turn or is about to.
+func (r *round) rivalsDue(o opening, c turn, short shortfall) (due int64) {
+	if short == 0 || short == removal && o.next.lane == c.lane { // Its series would linger into that term meanwhile.
+		return done
+	}
+	due = done
+	interval := cmp.Or(r.intervalOf(c.lane), guessedInterval)
+	from := r.source.Sender(c.lane)
+	if from.Claimed && short == removal {
+		due = o.prev.last + widestGap(interval) + TurnWait
+	}
+	for n := range r.contenders {
+		rival := &r.contenders[n]
+		if rival.lane == c.lane || rival.lane == o.prev.lane {
+			continue
+		}
+		turns := batch.Span{From: max(o.prev.last+interval/2, c.t-interval), To: max(o.prev.last+r.widestStep(c.lane, rival.lane), c.t+interval/2)}
+		theirs := r.source.Sender(rival.lane)
+		if w, found := r.firstReported(r.target, rival.lane, turns); found {
+			if whole := r.wholeBy(w); whole > r.now() {
+				due = max(due, whole)
+			} else if r.shortfallOf(w) < short {
+				return batch.Forever // That one is decided first.
+			}
+		} else if next := rival.turnAfter(turns.From); rival.newest <= turns.From && next <= turns.To && r.viewOf(rival.lane).at(rival.newest) < short {
+			due = max(due, r.expectedBy(rival, next))
+			if !from.Live && !theirs.Live { // Both may be sending their backlogs.
+				due = max(due, theirs.Heard+TurnWait)
+			}
+		}
+	}
+	return due
+}
+
+// expectedBy is until when a contender that is on time may take to send a turn.
+func (r *round) expectedBy(c *contender, turn int64) int64 {
+	witness, from := r.witnessOf(c), r.source.Sender(c.lane)
+	switch due := turn + witness.Delay + TurnWait; {
+	case !from.Live || !witness.isAwaited():
+		return done
+	case due <= r.now() && from.Complete < turn && turn <= c.newest+widestGap(c.interval): // Its lane still waits, as after a pause of the log, and has a timer.
+		return batch.Forever
+	default:
+		return due
+	}
+}

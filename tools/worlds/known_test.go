@@ -1,0 +1,64 @@
+package worlds
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"vouch/tools/testkit"
+	"vouch/tools/worlds/check"
+)
+
+// knownWorlds are those that the tests play, and that fail because of a known issue: by its name, with the kinds of failure that they have.
+// Any other failure of theirs counts. A run with -family excuses none.
+var knownWorlds = map[string]map[string][]check.Kind{
+	"two-senders-in-several-troubles": {
+		"collector:lo,lag=25 collector:lg,phase=3,joins=1":                                         {check.Absent},
+		"collector:oo,lag=25 collector:ff,phase=3,joins=1":                                         {check.Unfilled, check.NamedWhole},
+		"collector:rf,lag=25 replica:ll,phase=7 delete=85 upto=200 restart=7":                      {check.Changed, check.Surplus},
+		"import:ffo,phase=5 replica:ffo,phase=3,joins=1 replica:doo,phase=7,joins=1":               {check.Unfilled},
+		"import:flr,lag=30 replica:rfo,phase=7":                                                    {check.Surplus},
+		"pusher:oo,uplag=-25 collector:or,phase=7 wide=3 spread=5":                                 {check.NamedWhole},
+		"replica:oo,uplag=-25 collector:or,phase=7 wide=3 spread=5":                                {check.NamedWhole},
+		"replica:dl pusher:ro,phase=3 tail=400":                                                    {check.SlowTakeover},
+		"replica:ooo,lag=25 replica:ddl,phase=3":                                                   {check.SlowTakeover},
+		"replica:oe,uplag=25 replica:ol,phase=3,every=30 wide=3 spread=5":                          {check.Absent},
+		"replica:po replica:el,phase=7 wide=3 spread=5 counter=1 reset=75 restart=3":               {check.Absent},
+		"replica:ro,lag=25 replica:rl,phase=7 planned=1":                                           {check.Changed},
+		"replica:dpfddd,stall=25 replica:oooooo,phase=7,lag=25 wide=2 pause=3 cycle=15":            {check.NamedWhole},
+		"replica:lff,every=60,lag=70 replica:rro,every=60,phase=55,lag=25 wide=2 count=1 spread=5": {check.Outdated},
+		"replica:fffo,uplag=4 replica:oooo,phase=7,lag=25 dated=1 wide=3 counter=1 count=1":        {check.NamedWhole},
+		"replica:uuoo,uplag=4 replica:oooo,phase=3,lag=25 dated=1 wide=3 counter=1 count=1":        {check.NamedWhole},
+		"replica:oofd,lag=25 replica:fodo,phase=7,lag=25 dated=1 wide=3 counter=1 spread=5":        {check.Changed},
+		"replica:dudo,uplag=4 replica:uodo,phase=7,lag=25 dated=1 wide=3 counter=1 spread=5":       {check.Outdated},
+	},
+	"a-leaders-marker-outlasts-a-backlog": {
+		"replica:of replica:oo,lag=25,phase=7 noup=1": {check.NamedWhole},
+	},
+}
+
+func isKnown(name string, f check.Failure) bool {
+	for _, worlds := range knownWorlds {
+		if slices.Contains(worlds[name], f.Kind) {
+			return true
+		}
+	}
+	return false
+}
+
+func TestTheWorldsOfKnownIssues(t *testing.T) {
+	for entry, worlds := range knownWorlds {
+		var symptom error
+		for name := range worlds {
+			_, _, failures := judgeStrictly(t, name)
+			for _, f := range failures {
+				if isKnown(name, f) {
+					symptom = fmt.Errorf("%s: %s: %s", name, f.Kind, f.Detail)
+				} else if f.Kind != check.NamedCovered {
+					t.Errorf("%s: %s: %s", name, f.Kind, f.Detail)
+				}
+			}
+		}
+		testkit.KnownIssue(t, entry, symptom)
+	}
+}
