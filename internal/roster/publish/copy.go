@@ -124,6 +124,10 @@ func (c *copier) copy() {
 	if c.standing.First <= c.span.To && c.standing.Last >= first {
 		samples = c.read(name, c.span)
 	}
+	if c.standing.Dated {
+		samples = slices.DeleteFunc(slices.Clone(samples), Sample.isValue)
+		c.pushDated()
+	}
 	if len(samples) == 0 && !changesHands {
 		return
 	}
@@ -276,18 +280,15 @@ func (c *copier) nameMove(removed int64, lives Spans) {
 }
 
 // catchUp is for a series that has turns of its own. The new owner's last value before its term stands in for the old owner's next, unless a
-// clean answer lacks it. A dated series keeps no interval, so any of its values may.
+// clean answer lacks it.
 func (c *copier) catchUp(before Sample, first int64) {
+	if c.standing.Dated { // See pushDated.
+		return
+	}
 	own := c.read(c.name(c.lane), batch.Span{From: before.T, To: first - 1})
 	for n, s := range own {
 		isFree := c.next == noneAfter && s.T > c.round.answered() || c.prev.isNamedAt(s.T) || c.isLackedBy(c.prev.lane, s.T)
 		switch isLast := n == len(own)-1; {
-		case c.standing.Dated:
-			if isFree {
-				c.insert(s)
-			} else if isLast && s.T-before.T > widestGap(c.interval) { // The value that stays is then over a scrape behind.
-				c.source.Name(c.column, batch.Span{From: s.T - 1, To: s.T + c.interval + c.standing.slack()}, absence.Plain)
-			}
 		case !isLast || s.T < before.T+leastGap(c.interval) || c.isLackedBy(c.lane, first):
 		case isFree && (s.IsMarker() || c.fits(c.lane, s, c.interval)):
 			c.insert(s)

@@ -178,7 +178,9 @@ func (o *Offering) Offer(i int32, sample Sample) (straight bool) {
 	t, c := o.enter(o.lane, i)
 	o.learnDating(c, at)
 	dated := o.standing.Dated
-	if !dated {
+	if dated && !marker {
+		return o.offerDated(t, at)
+	} else if !dated {
 		o.hear(c, i, at, marker)
 	}
 	isAlone := o.isUncontested(t, marker) && !o.sender.Imports || o.sender.Imports && len(t.contenders) == 1 && !o.isStranger(t)
@@ -187,20 +189,16 @@ func (o *Offering) Offer(i int32, sample Sample) (straight bool) {
 		t.stretch(o.lane, at)
 	}
 	m := t.term(t.placeOf(at))
-	if dated && at > o.newest(i) && t.lastTerm().lane == o.lane && (at > min(t.sealed, o.now()) || m.isNamedAt(at)) { // It is of a scrape in the lane's term, and dated back.
-		m = t.lastTerm()
-	}
-	isHandedOver := dated && m.closed && m != t.lastTerm() && at > m.last-o.standing.slack() // See isOfNextTurn.
-	isOwn := m.lane == o.lane && (at <= m.last || dated) && !isHandedOver
+	isOwn := m.lane == o.lane && (at <= m.last || dated)
 	mayBeFailure := marker && (len(t.contenders) > 1 || o.sender.Claimed) && (at <= t.solid || dated)                           // See copier.mayGoOn.
 	mayLinger := t.term(t.placeOf(max(at, m.first))+1).first-at <= engine.Lookback.Milliseconds() && at > o.source.Stored(i).To // See copier.handOver.
 	switch {
 	case isOwn && m.beside && o.columns[i].role != exposed:
 	case isOwn && !mayBeFailure && !mayLinger && o.takes(at):
 		return true
-	case dated && !marker && (isOwn || m == noneBefore), m.lane == nobody && at <= m.last, m.lane != o.lane && t.deleted.Has(at):
+	case m.lane == nobody && at <= m.last, m.lane != o.lane && t.deleted.Has(at):
 		o.push(push{t: at, arrived: o.now(), column: i, lane: o.lane})
-	case !dated || marker || m.lane == nobody:
+	default:
 		role := o.columns[i].role
 		if t.await(turn{t: at, arrived: o.now(), lane: o.lane, failed: role == up && sample.H == nil && sample.F == 0, reported: role != exposed || marker || at == c.phase}) {
 			o.due = batch.Never

@@ -183,6 +183,8 @@ func (r *pushReader) decide(p push) (due int64) {
 	case !sent: // It has been deleted.
 	case sample.IsMarker() && !own.Stray:
 		r.decideMarker(p, sample, p.lane)
+	case scraped && own.Dated && r.targetOf(p.column) != nil:
+		r.decideDated(p, sample)
 	case scraped:
 		r.decideScraped(p, sample, own)
 	default:

@@ -56,20 +56,15 @@ func (v *Verdict) Counted(lane Lane, i int32, span batch.Span) (own, common Span
 			own = own.WithAll(part)
 		case m.lane != lane:
 			own = own.WithAll(v.unspoken(t, m.lane, i, part.Within(v.judgedOf(t, place))))
+		case v.columns[i].dated:
+			own = own.WithAll(part.WithoutAll(v.claims.vouchedByRivals(t, lane, i, t.spanOf(place))))
 		case m.closed && (span.From == m.last || span.From >= m.until-absence.Jitter(m.until-m.last)): // The turn that it lacks is another's, or the seal waits for it.
 			t.muted = t.muted || place == len(t.terms)-1
-		case m.closed && place < len(t.terms)-1 && span.To > m.last && v.isOfNextTurn(m, i, span):
 		default:
 			own = own.WithAll(part).WithAll(t.stepsAround(place, span))
 		}
 	}
 	return own, common
-}
-
-// isOfNextTurn reports whether a series is dated, and lacks only what its owner's scrape after a term would have dated back into that.
-func (v *Verdict) isOfNextTurn(m term, i int32, lacked batch.Span) bool {
-	standing := v.standingOf(m.lane, i)
-	return standing.Dated && lacked.From >= m.last-standing.slack()
 }
 
 // judgedOf returns a term's body and tail, less a closed tail after a scrape that has succeeded. In that the scrape stands.

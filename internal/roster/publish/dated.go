@@ -1,0 +1,101 @@
+package publish
+
+import (
+	"cmp"
+	"slices"
+
+	"vouch/internal/roster/absence"
+	"vouch/internal/roster/dated"
+	"vouch/internal/wire/batch"
+)
+
+// A dated series has its target's timestamps. All senders read the same samples, and a sample is older than the scrape that has it.
+// So for such a series a lane speaks from somewhat before each of its terms, beside the lane that has the turn then:
+//
+//	up   a───a───a   b───b───b
+//	x  a───a──a────b───b──b
+//	          └ both ┘
+//
+// A time is clean if either speaker covers it. Each speaker's samples are published, unless one would replace a value that
+// the other has vouched for. Where that leaves an old value standing, the series is named.
+
+// reachOf is how long before a lane's turn the samples of that turn, or of the one before, may be dated.
+func (t *target) reachOf(lane Lane) int64 {
+	return cmp.Or(t.intervalOf(lane), guessedInterval) + dated.Oldest
+}
+
+// spokenBy returns the parts of a span in which a lane speaks for the dated series.
+func (t *target) spokenBy(lane Lane, span batch.Span) (spoken Spans) {
+	reach := t.reachOf(lane)
+	for place := max(t.placeOf(span.From), 0); place < len(t.terms) && t.terms[place].first-reach <= span.To; place++ {
+		if term := t.spanOf(place); t.terms[place].lane == lane {
+			spoken = spoken.With(batch.Span{From: term.From - reach, To: term.To})
+		}
+	}
+	return spoken.Within(span)
+}
+
+// vouchedByRivals returns the parts of a span that another speaker than a lane covers.
+func (all *claims) vouchedByRivals(t *target, lane Lane, i int32, span batch.Span) (vouched Spans) {
+	for _, rival := range t.contenders {
+		if rival.lane == lane {
+			continue
+		}
+		for _, spoken := range t.spokenBy(rival.lane, span) {
+			vouched = vouched.WithAll(all.of(rival.lane).Cover(i).Within(spoken))
+		}
+	}
+	return vouched
+}
+
+// offerDated lets the owner's sample go straight. A standby's stays hidden until its sender gets a turn.
+func (o *Offering) offerDated(t *target, at int64) (straight bool) {
+	owner, m := t.lastTerm(), t.term(t.placeOf(at))
+	if owner.lane == o.lane && at >= owner.first && o.takes(at) {
+		return true
+	}
+	isVacant := m.lane == nobody || t.deleted.Has(at)
+	if isVacant || t.spokenBy(o.lane, around(at, 0)) != nil {
+		o.push(push{t: at, arrived: o.now(), column: o.column, lane: o.lane})
+	}
+	return false
+}
+
+// pushDated has all values decided that a run's scrapes may have had.
+func (c *copier) pushDated() {
+	span := batch.Span{From: c.span.From - c.round.reachOf(c.lane), To: c.span.To}
+	if c.next == noneAfter { // The target's clock may be fast.
+		span.To = batch.Forever
+	} else {
+		span.To = max(span.To, c.next.first-1)
+	}
+	for _, s := range c.source.Read(c.column, c.name(c.lane), span) {
+		if s.isValue() {
+			c.push(push{t: s.T, arrived: c.now(), column: c.column, lane: c.lane})
+		}
+	}
+}
+
+// decideDated publishes a value of a speaker, or names the time for which that is lacking.
+func (r *pushReader) decideDated(p push, sample Sample) {
+	t := r.targetOf(p.column)
+	reach := t.reachOf(p.lane)
+	near := r.published(around(p.t, reach))
+	if _, taken := sampleAt(near, p.t); taken {
+		return
+	}
+	before, after := neighbours(near, p.t)
+	stands := batch.Span{From: p.t - 1, To: min(after.T-1, p.t+reach)}
+	vouched := r.claims.vouchedByRivals(t, p.lane, p.column, stands)
+	isAnswered := func(s batch.Span) bool { return s.From < min(t.sealed, r.now()) }
+	if t.deleted.Has(p.t) || !slices.ContainsFunc(vouched, isAnswered) {
+		r.put(p.lane, sample, stands.To+1)
+		return
+	}
+	_, next := neighbours(r.read(r.name(p.lane), stands), p.t)
+	// A change of hands may skip a measurement, as any step from one scrape to the next may.
+	outdated := batch.Span{From: max(stands.From, before.T+widestGap(t.intervalOf(p.lane))), To: min(stands.To, next.T-1)}
+	for _, span := range (Spans{stands}).Within(outdated).WithoutAll(vouched) {
+		r.source.Name(p.column, span, absence.Plain)
+	}
+}
