@@ -9,6 +9,17 @@ import (
 
 // Senders that do not scrape are nobody's rivals. If two write one series, all is published, and the time is named as a conflict.
 
+// nameSameTime follows a value whose time another sender's has taken.
+func (r *pushReader) nameSameTime(p push, isSameValue bool, interval int64) {
+	until := p.t + widestGap(interval)
+	if r.isOfTwoResources(p) { // If their next times differ, it takes a further turn to see them alternate.
+		until += interval
+	} else if isSameValue {
+		return
+	}
+	r.source.Name(p.column, batch.Span{From: p.t - 1, To: until}, absence.Conflict)
+}
+
 // isOfTwoResources reports whether an OTLP point's time has another resource's. Then they are two things, even if their values are equal.
 // A target_info only describes a resource, and those of two may well be the same.
 func (r *pushReader) isOfTwoResources(p push) bool {

@@ -256,8 +256,8 @@ func (r *pushReader) decidePushed(p push, sample Sample, own Standing) (due int6
 	interval := r.interval(own)
 	near := r.published(around(p.t, 2*interval))
 	if there, taken := sampleAt(near, p.t); taken && !(there.IsMarker() && r.publisher(p.t) == "") {
-		if (!there.SameValue(sample) || r.isOfTwoResources(p)) && !own.Stray {
-			r.source.Name(p.column, batch.Span{From: p.t - 1, To: p.t + widestGap(min(interval, r.interval(Standing{})))}, absence.Conflict)
+		if !own.Stray {
+			r.nameSameTime(p, there.SameValue(sample), min(interval, r.interval(Standing{})))
 		}
 		return done
 	}
