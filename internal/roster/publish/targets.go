@@ -99,8 +99,8 @@ func (s *Splice) learnIntervals(t *target) {
 				c.interval = min(own.Gaps[0], theirs.Gaps[0])
 			}
 		}
-		isOneGap := c.interval != 0 && own.Last-own.First == c.interval && !s.source.Sender(c.lane).Collects // A collector states its interval.
-		for k := 0; isOneGap && k < len(t.contenders); k++ {                                                 // Its only gap may be a pause, as a rival can show later.
+		isOneGap := c.interval != 0 && own.Last-own.First == c.interval && !s.isStated(c, own)
+		for k := 0; isOneGap && k < len(t.contenders); k++ { // Its only gap may be a pause, as a rival can show later.
 			c.interval = shorter(c.interval, t.contenders[k].interval)
 		}
 	}
@@ -112,7 +112,12 @@ func (s *Splice) isPause(t *target, c *contender, witness Standing) bool {
 	known := t.intervalOf(c.lane)
 	isSeldomFor := func(rival contender) bool { return s.source.IsTooSeldom(c.lane, rival.lane, c.witness) }
 	isLonger := witness.Interval > known && (witness.Last-witness.First == witness.Interval || slices.ContainsFunc(t.contenders, isSeldomFor))
-	return known != 0 && (witness.Marker || isLonger && !s.source.Sender(c.lane).Collects) // A collector says what its interval is.
+	return known != 0 && (witness.Marker || isLonger && !s.isStated(c, witness))
+}
+
+// isStated reports whether a witness's interval is what its collector has said. What is left of a damaged spool may not say.
+func (s *Splice) isStated(c *contender, witness Standing) bool {
+	return s.source.Sender(c.lane).Collects && witness.Gaps[1] != 0
 }
 
 // commonGap returns the shortest of the contenders' newest gaps if each is longer than its interval, and otherwise 0.
