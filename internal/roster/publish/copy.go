@@ -35,27 +35,6 @@ func (r *round) copyLater(more run) {
 	r.run = more
 }
 
-// fitsAll reports whether each series of a turn has room for its value, and would show no reset that has not happened.
-func (r *round) fitsAll(c turn) bool {
-	r.flush()
-	interval := r.paceOf(r.term(r.placeOf(c.t)).lane, c.lane)
-	for _, i := range r.target.columns {
-		standing := r.standingOf(c.lane, i)
-		if r.Splice.columns[i].role != exposed || c.t < standing.First || c.t > standing.Last {
-			continue
-		}
-		series := reader{Splice: r.Splice, column: i, ahead: readAhead}
-		sample, sent := sampleAt(series.read(r.name(c.lane), around(c.t, 0)), c.t)
-		if !sent || sample.IsMarker() || standing.Dated { // A dated series has its target's clock, whoever sends it.
-			continue
-		}
-		if !series.hasRoom(c.lane, c.t, interval) || !series.fits(c.lane, sample, interval) {
-			return false
-		}
-	}
-	return true
-}
-
 // hasRoom reports whether no rival has a value within half an interval of a time, nor any sample at it.
 func (r *reader) hasRoom(lane Lane, t, interval int64) bool {
 	for _, s := range r.published(batch.Span{From: t - leastGapBefore(interval), To: t + leastGapBefore(interval) - 1}) {

@@ -211,15 +211,21 @@ func (p *producer) named() (spans publish.Spans) {
 	return spans
 }
 
+// columnOf returns the roster's number for a series, or one that no series has.
+func (p *producer) columnOf(catalog *rosterview.Catalog, i int32) int32 {
+	for column := range catalog.Names().Len() {
+		if catalog.Names().Shapes()[column].Get(model.MetricNameLabel) == p.names[i].Get(model.MetricNameLabel) && labels.Equal(catalog.Names().At(column), p.names[i]) {
+			return int32(column)
+		}
+	}
+	return int32(len(p.names))
+}
+
 // isClean reports whether an answer about a series at a time names nobody.
 func (p *producer) isClean(i int32, t int64) bool {
 	for _, host := range p.mirror.Roster().Members(nil) {
 		names := func(a *absence.Absence) bool {
-			hasSeries := false
-			for column := range a.Series.All {
-				hasSeries = hasSeries || labels.Equal(host.Catalog.Names().At(int(column)), p.names[i])
-			}
-			return hasSeries && a.From < start+t && start+t <= a.To
+			return a.From < start+t && start+t <= a.To && a.Series.Has(p.columnOf(host.Catalog, i))
 		}
 		return p.mirror.Roster().IsLive(host.ID) && t <= min(host.Seal-start, p.now-1) && !slices.ContainsFunc(host.Catalog.Absences(), names)
 	}

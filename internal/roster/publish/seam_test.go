@@ -4,11 +4,13 @@ import (
 	"flag"
 	"fmt"
 	"iter"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/roster/publish"
 	"vouch/tools/testkit"
@@ -217,4 +219,39 @@ func TestAStandbyThatHasNoSignOfAResetCanTakeOver(t *testing.T) {
 		symptom = fmt.Errorf("%d of 60 scrapes are published", len(p.published(0)))
 	}
 	testkit.KnownIssue(t, "a-standby-with-no-sign-of-a-reset", symptom)
+}
+
+// Each untyped gauge is flat but for a few steps, as most of a real target's are. By itself it passes for a counter.
+func TestASureCounterShowsTheOrderOfScrapesForTheUntypedSeries(t *testing.T) {
+	for seed := range uint64(40) {
+		rng := rand.New(rand.NewPCG(seed, 3))
+		series, steps := []labels.Labels{named("up"), named("cpu_total"), named("packets")}, map[int32][2]int64{}
+		for len(series) < 20 {
+			steps[int32(len(series))] = [2]int64{150 + rng.Int64N(50), 190 + rng.Int64N(30)}
+			series = append(series, named(fmt.Sprint("gauge", len(series))))
+		}
+		phase, skew := 1+rng.Int64N(9), int64(seed%2)*25
+		var all []message
+		scrape := func(lane publish.Lane, t, read int64) {
+			all = append(all, punctual(lane, 0, t, 1), punctual(lane, 1, t, float64(read)), punctual(lane, 2, t, float64(read)))
+			for i := int32(3); int(i) < len(series); i++ {
+				v := 10.0
+				if steps[i][0] <= read && read < steps[i][1] {
+					v++
+				}
+				all = append(all, punctual(lane, i, t, v))
+			}
+		}
+		for t := int64(50); t < 300; t += 10 {
+			if t <= 200 {
+				scrape(0, t, t)
+			}
+			scrape(1, t+phase, t+phase-skew)
+		}
+		p := newProducer(series...)
+		p.play(all)
+		if falls := countFalls(p.published(2)); falls > 0 || (skew == 0) != (p.named() == nil) {
+			t.Errorf("seed %d: the untyped counter falls %d times, and %v is named", seed, falls, p.named())
+		}
+	}
 }

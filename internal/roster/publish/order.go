@@ -1,0 +1,84 @@
+package publish
+
+import (
+	"github.com/prometheus/common/model"
+
+	"vouch/internal/wire/batch"
+)
+
+// Only two scrapes that were read in the wrong order can fake a reset, and a turn is withheld whole if it may. Remote write 1.0 says
+// nothing of types beside its samples, and among a real target's gauges some always look like counters that fall at the seam.
+// So the sure counters speak for the scrape: one that has risen, while none has fallen, shows the order.
+
+// An order is what the sure counters of a turn have shown.
+type order struct {
+	follows, precedes int64 // it was read after the published scrapes up to one time, and before those from the other
+}
+
+// A candidate is a series' value in a turn that is about to be published.
+type candidate struct {
+	*reader
+	sample        Sample
+	before, after Sample // its published neighbours, within doubt
+}
+
+// fitsAll reports whether each series of a turn has room for its value, and would show no reset that has not happened.
+func (r *round) fitsAll(c turn) bool {
+	r.flush()
+	interval := r.paceOf(r.term(r.placeOf(c.t)).lane, c.lane)
+	shown := order{batch.Never, batch.Forever}
+	var untyped []int32
+	for _, i := range r.target.columns {
+		series, found := r.candidateOf(c, i, interval)
+		if !found {
+			continue
+		}
+		switch kind := KindOf(r.source, i, series.sample); {
+		case !series.hasRoom(c.lane, c.t, interval):
+			return false
+		case kind == model.MetricTypeUnknown:
+			untyped = append(untyped, i)
+		case !series.fits(c.lane, series.sample, interval):
+			return false
+		case kind == model.MetricTypeCounter:
+			shown.learn(series)
+		}
+	}
+	for _, i := range untyped {
+		if series, _ := r.candidateOf(c, i, interval); !shown.covers(series) && !series.fits(c.lane, series.sample, interval) {
+			return false
+		}
+	}
+	return true
+}
+
+// candidateOf reports false if a turn has no value of a series that could be out of order.
+func (r *round) candidateOf(c turn, i int32, interval int64) (series candidate, found bool) {
+	standing := r.standingOf(c.lane, i)
+	isInLife := standing.First <= c.t && c.t <= standing.Last
+	if r.Splice.columns[i].role != exposed || !isInLife || standing.Dated { // A dated series has its target's clock, whoever sends it.
+		return series, false
+	}
+	series.reader = &reader{Splice: r.Splice, column: i, ahead: readAhead}
+	series.sample, found = sampleAt(series.read(r.name(c.lane), around(c.t, 0)), c.t)
+	if !found || series.sample.IsMarker() {
+		return series, false
+	}
+	series.before, series.after = neighbours(valuesOf(series.published(around(c.t, series.doubt(interval)-1))), c.t)
+	return series, true
+}
+
+// learn takes a sure counter that fits.
+func (o *order) learn(counter candidate) {
+	if counter.before.isValue() && isFall(counter.sample, counter.before) {
+		o.follows = max(o.follows, counter.before.T)
+	}
+	if counter.after.isValue() && isFall(counter.after, counter.sample) {
+		o.precedes = min(o.precedes, counter.after.T)
+	}
+}
+
+// covers reports whether a value was read between its neighbours, so that any fall is the target's own.
+func (o order) covers(series candidate) bool {
+	return series.before.T <= o.follows && series.after.T >= o.precedes
+}
