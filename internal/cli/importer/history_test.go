@@ -203,13 +203,13 @@ func TestALossIsNamedInQuickHistoryThatJitters(t *testing.T) {
 	}
 }
 
-// The live sender keeps less than the Prometheus that is imported.
-func TestASeriesThatALiveSenderHasEndedIsNamedUntilTheImportHasIt(t *testing.T) {
+// The live sender keeps less than the Prometheus that is imported. The turns are its own, so the series ends when it does.
+func TestASeriesThatALiveSenderHasEndedIsNamedWhileAnImportMayHaveIt(t *testing.T) {
 	const target = `{instance="a",job="j"} `
 	live := querytest.Series(t, began+16*step+4000, step*time.Millisecond, "up"+target+"1x30\nqueue"+target+"1x5 stale")
 	for history, want := range map[string]int{"1x46": 1, "1x22 stale": 0} {
 		ask := func(m move) (series, named int) {
-			answer, err := m.Ask("queue", querytest.At(began+28*step))
+			answer, err := m.Ask("queue", querytest.At(began+28*step), querytest.MinCoverage(0))
 			check(t, err)
 			return len(engine.ToMatrix(answer.Value)), answer.Certificate.Producers.AbsentCount
 		}
@@ -224,7 +224,7 @@ func TestASeriesThatALiveSenderHasEndedIsNamedUntilTheImportHasIt(t *testing.T) 
 				}
 			}
 		})
-		if series, named := ask(m); series != want || named != 0 || stops == 0 {
+		if series, named := ask(m); series != 0 || named != want || stops == 0 {
 			t.Errorf("%s: after %d stops there are %d series, and %d producers are named", history, stops, series, named)
 		}
 	}

@@ -150,6 +150,7 @@ func (r *round) decide(c turn, forced bool) (due int64) {
 	}
 	o, found := r.openingFor(c)
 	if !found {
+		r.completeScrape(c)
 		return done
 	}
 	own := o.prev.lane == c.lane && !o.cut
@@ -384,6 +385,8 @@ func (r *round) goesOn(o opening, c turn, short shortfall) bool {
 	switch {
 	case o.prev.lane != c.lane, o.cut, short >= failure && r.mayBeFilledBefore(o, c):
 		return false
+	case r.source.Sender(c.lane).Imports: // No seal was held for history, and its lane knows which series a hole lacks.
+		return true
 	case interval == 0 || c.t-o.prev.last <= widestGap(interval):
 		return true
 	}

@@ -205,7 +205,7 @@ func (v *Verdict) holes(t *target, i, standIn int32, after int64) (named Spans) 
 	var holes Spans
 	var grace int64
 	for _, c := range t.contenders {
-		holes = holes.WithAll(v.claims.of(c.lane).Cover(i))
+		holes = holes.WithAll(v.claims.of(c.lane).Cover(i).WithoutAll(v.completed(c, i)))
 		grace = max(grace, c.interval+absence.Jitter(c.interval)+v.standingOf(c.lane, i).slack())
 	}
 	grace = cmp.Or(grace, guessedInterval) // Two healthy senders see a series begin or end up to that far apart.

@@ -1,0 +1,52 @@
+package publish
+
+import "vouch/internal/wire/batch"
+
+// An import may have the very scrapes that its Prometheus has sent live, with series that remote write left out. They are of the
+// same scrape, so it stays one sender's when they are added.
+
+// completeScrape follows an import's turn whose time is the owner's.
+func (r *round) completeScrape(c turn) {
+	owner := r.contender(r.term(r.placeOf(c.t)).lane)
+	if !r.source.Sender(c.lane).Imports || owner == nil || !r.hasUp(owner) {
+		return
+	}
+	var lacked []int32
+	for _, i := range r.target.columns {
+		// An import with an up is a whole page. What the owner never had of that, it may well have under other labels.
+		isKnown := r.standingOf(owner.lane, i).Last != batch.Never || !r.hasUp(r.contender(c.lane))
+		if r.Splice.columns[i].role == exposed && isKnown && !r.claims.of(owner.lane).Lives(i).Has(c.t) {
+			lacked = append(lacked, i)
+		}
+	}
+	if lacked == nil || len(r.Sent(owner.lane, owner.witness, around(c.t, 0))) == 0 {
+		return
+	}
+	r.flush()
+	var points []Point
+	for _, i := range lacked {
+		series := copier{reader: reader{Splice: r.Splice, column: i}, round: r, run: run{lane: c.lane}, interval: r.paceOf(owner.lane, c.lane)}
+		for _, s := range series.read(r.name(c.lane), around(c.t, 0)) {
+			series.insert(s)
+		}
+		for _, s := range series.added {
+			points = append(points, Point{i, s})
+		}
+	}
+	r.source.Publish(points)
+	r.changed = r.changed || points != nil
+}
+
+// completed returns the times for which answers show a lane's values of a series, if it is an import.
+func (s *Splice) completed(c contender, i int32) (shown Spans) {
+	from, stored := s.source.Sender(c.lane), s.source.Stored(i)
+	if !from.Imports || stored.From >= stored.To {
+		return nil
+	}
+	for sender, part := range s.Owners(i).During(batch.Span{From: stored.From, To: stored.To + c.interval}) {
+		if sender == from.Name {
+			shown = shown.With(part)
+		}
+	}
+	return shown
+}
