@@ -41,11 +41,32 @@ func (all *claims) vouchedByRivals(t *target, lane Lane, i int32, span batch.Spa
 		if rival.lane == lane {
 			continue
 		}
-		for _, spoken := range t.spokenBy(rival.lane, span) {
+		known := span
+		if rival.lane != t.lastTerm().lane && all.source.Standing(rival.lane, i).isAwaited() { // The seal need not wait for its next sample.
+			known.To = min(known.To, all.source.Complete(rival.lane, i))
+		}
+		for _, spoken := range t.spokenBy(rival.lane, known) {
 			vouched = vouched.WithAll(all.of(rival.lane).Cover(i).Within(spoken))
 		}
 	}
 	return vouched
+}
+
+// unvouched returns the parts of a span, in which a lane lacks a dated series, for which it speaks and no other speaker has that.
+func (v *Verdict) unvouched(t *target, lane Lane, i int32, span batch.Span) Spans {
+	return t.spokenBy(lane, span).WithoutAll(v.claims.vouchedByRivals(t, lane, i, span))
+}
+
+// holdForDated is for a new owner whose lane has yet to find out that some series are dated, and so expects too little of their next samples.
+func (r *round) holdForDated() {
+	m := r.lastTerm()
+	if r.hold == batch.Forever || m.lane == nobody || m.last > m.first+r.reachOf(m.lane) {
+		return
+	}
+	isUnnoticed := func(i int32) bool { return r.Splice.columns[i].dated && !r.source.Standing(m.lane, i).Dated }
+	if slices.ContainsFunc(r.target.columns, isUnnoticed) {
+		r.hold = min(r.hold, m.last+max(0, r.intervalOf(m.lane)-dated.Oldest))
+	}
 }
 
 // offerDated lets the owner's sample go straight. A standby's stays hidden until its sender gets a turn.

@@ -47,6 +47,7 @@ func (s *Splice) Settle(news bool) {
 		r.flush()
 		r.holdSeal()
 		r.holdForPieces()
+		r.holdForDated()
 	}
 	if news || s.changed {
 		s.settleDoubts()

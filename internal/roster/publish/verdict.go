@@ -37,7 +37,7 @@ func (v *Verdict) AreAlike(i, j int32) bool {
 		isUsual := (t.contender(lane) != nil) == (v.standingOf(lane, j).Last != batch.Never) // Any other may be a stray, or be spelled otherwise.
 		return !isUsual || !v.claims.of(lane).areAlike(i, j)
 	}
-	return t != nil && t == v.targetOf(j) && v.columns[i].role == v.columns[j].role && !slices.ContainsFunc(v.source.Lanes(), differs)
+	return t != nil && t == v.targetOf(j) && v.columns[i].role == v.columns[j].role && !v.columns[i].dated && !v.columns[j].dated && !slices.ContainsFunc(v.source.Lanes(), differs)
 }
 
 // Counted divides a span in which a lane lacks a series. In own the lane has the turn. In common no lane speaks for the series, so it
@@ -52,12 +52,17 @@ func (v *Verdict) Counted(lane Lane, i int32, span batch.Span) (own, common Span
 		switch {
 		case m.lane == nobody:
 			common = common.WithAll(part)
+		case v.columns[i].dated:
+			for _, lacked := range part {
+				own = own.WithAll(v.unvouched(t, lane, i, lacked))
+			}
+			if m.lane != lane {
+				own = own.WithAll(v.unspoken(t, m.lane, i, part.Within(v.judgedOf(t, place))))
+			}
 		case m.lane != lane && m.beside && v.columns[i].role != exposed: // The reports there are of the failed scrapes.
 			own = own.WithAll(part)
 		case m.lane != lane:
 			own = own.WithAll(v.unspoken(t, m.lane, i, part.Within(v.judgedOf(t, place))))
-		case v.columns[i].dated:
-			own = own.WithAll(part.WithoutAll(v.claims.vouchedByRivals(t, lane, i, t.spanOf(place))))
 		case m.closed && (span.From == m.last || span.From >= m.until-absence.Jitter(m.until-m.last)): // The turn that it lacks is another's, or the seal waits for it.
 			t.muted = t.muted || place == len(t.terms)-1
 		default:
