@@ -19,17 +19,11 @@ import (
 // A time is clean if either speaker covers it. Each speaker's samples are published, unless one would replace a value that
 // the other has vouched for. Where that leaves an old value standing, the series is named.
 
-// reachOf is how long before a lane's turn the samples of that turn, or of the one before, may be dated.
-func (t *target) reachOf(lane Lane) int64 {
-	return cmp.Or(t.intervalOf(lane), guessedInterval) + dated.Oldest
-}
-
 // spokenBy returns the parts of a span in which a lane speaks for the dated series.
 func (t *target) spokenBy(lane Lane, span batch.Span) (spoken Spans) {
-	reach := t.reachOf(lane)
-	for place := max(t.placeOf(span.From), 0); place < len(t.terms) && t.terms[place].first-reach <= span.To; place++ {
+	for place := max(t.placeOf(span.From), 0); place < len(t.terms) && t.terms[place].first-dated.Oldest <= span.To; place++ {
 		if term := t.spanOf(place); t.terms[place].lane == lane {
-			spoken = spoken.With(batch.Span{From: term.From - reach, To: term.To})
+			spoken = spoken.With(batch.Span{From: term.From + 1 - dated.Oldest, To: term.To})
 		}
 	}
 	return spoken.Within(span)
@@ -53,19 +47,47 @@ func (all *claims) vouchedByRivals(t *target, lane Lane, i int32, span batch.Spa
 }
 
 // unvouched returns the parts of a span, in which a lane lacks a dated series, for which it speaks and no other speaker has that.
-func (v *Verdict) unvouched(t *target, lane Lane, i int32, span batch.Span) Spans {
-	return t.spokenBy(lane, span).WithoutAll(v.claims.vouchedByRivals(t, lane, i, span))
+func (v *Verdict) unvouched(t *target, lane Lane, i int32, lacked batch.Span) Spans {
+	parts := t.spokenBy(lane, lacked).WithoutAll(v.claims.vouchedByRivals(t, lane, i, lacked))
+	for place := max(t.placeOf(lacked.From), 0); place < len(t.terms) && t.terms[place].first <= lacked.To; place++ {
+		m := t.terms[place]
+		if m.lane != lane || !m.closed || lacked.To <= m.last || lacked.From < t.startOfLoss(m, lacked) {
+			continue
+		}
+		// Only the turn after its last is lacking, and that is another's. The last scrape stands until the next can have a sample.
+		next := t.term(place + 1).first
+		if place == len(t.terms)-1 {
+			next, t.muted = m.until, true
+		}
+		parts = parts.Without(batch.Span{From: lacked.From, To: next - dated.Oldest})
+	}
+	return parts
 }
 
-// holdForDated is for a new owner whose lane has yet to find out that some series are dated, and so expects too little of their next samples.
+// startOfLoss is the earliest time from which a lane names a dated series if it has had every scrape of a term, and then misses one.
+// An open absence begins at the newest sample, and a closed one at the turn before that.
+func (t *target) startOfLoss(m term, lacked batch.Span) int64 {
+	interval := t.intervalOf(m.lane)
+	if lacked.To >= absence.Unbounded || interval == 0 {
+		return m.last - dated.Oldest + 1
+	}
+	return m.last - (dated.Oldest+interval-1)/interval*interval - absence.Jitter(interval)
+}
+
+// holdForDated moves a hold back to the oldest sample that the turn which it waits for can have. As a rule the owner's lane does that.
 func (r *round) holdForDated() {
 	m := r.lastTerm()
-	if r.hold == batch.Forever || m.lane == nobody || m.last > m.first+r.reachOf(m.lane) {
+	owner := r.contender(m.lane)
+	if r.hold == batch.Forever || owner == nil {
 		return
 	}
-	isUnnoticed := func(i int32) bool { return r.Splice.columns[i].dated && !r.source.Standing(m.lane, i).Dated }
-	if slices.ContainsFunc(r.target.columns, isUnnoticed) {
-		r.hold = min(r.hold, m.last+max(0, r.intervalOf(m.lane)-dated.Oldest))
+	isOut := r.witnessOf(owner).Lacking || !r.source.Sender(m.lane).Live || owner.newest > m.last
+	isNew := m.last <= m.first+owner.interval+dated.Oldest // Its lane may not have found out yet which series are dated.
+	isUnawaited := func(i int32) bool {
+		return r.Splice.columns[i].dated && (isOut || !r.source.Standing(m.lane, i).Dated)
+	}
+	if (isOut || isNew) && slices.ContainsFunc(r.target.columns, isUnawaited) {
+		r.hold = min(r.hold, max(m.until-dated.Oldest, r.answered()))
 	}
 }
 
@@ -84,7 +106,7 @@ func (o *Offering) offerDated(t *target, at int64) (straight bool) {
 
 // pushDated has all values decided that a run's scrapes may have had.
 func (c *copier) pushDated() {
-	span := batch.Span{From: c.span.From - c.round.reachOf(c.lane), To: c.span.To}
+	span := batch.Span{From: c.span.From + 1 - dated.Oldest, To: c.span.To}
 	if c.next == noneAfter { // The target's clock may be fast.
 		span.To = batch.Forever
 	} else {
@@ -100,7 +122,8 @@ func (c *copier) pushDated() {
 // decideDated publishes a value of a speaker, or names the time for which that is lacking.
 func (r *pushReader) decideDated(p push, sample Sample) {
 	t := r.targetOf(p.column)
-	reach := t.reachOf(p.lane)
+	interval := cmp.Or(t.intervalOf(p.lane), guessedInterval)
+	reach := interval + dated.Oldest
 	near := r.published(around(p.t, reach))
 	if _, taken := sampleAt(near, p.t); taken {
 		return
@@ -115,7 +138,7 @@ func (r *pushReader) decideDated(p push, sample Sample) {
 	}
 	_, next := neighbours(r.read(r.name(p.lane), stands), p.t)
 	// A change of hands may skip a measurement, as any step from one scrape to the next may.
-	outdated := batch.Span{From: max(stands.From, before.T+widestGap(t.intervalOf(p.lane))), To: min(stands.To, next.T-1)}
+	outdated := batch.Span{From: max(stands.From, before.T+widestGap(interval)), To: min(stands.To, next.T-1)}
 	for _, span := range (Spans{stands}).Within(outdated).WithoutAll(vouched) {
 		r.source.Name(p.column, span, absence.Plain)
 	}

@@ -53,9 +53,7 @@ func (v *Verdict) Counted(lane Lane, i int32, span batch.Span) (own, common Span
 		case m.lane == nobody:
 			common = common.WithAll(part)
 		case v.columns[i].dated:
-			for _, lacked := range part {
-				own = own.WithAll(v.unvouched(t, lane, i, lacked))
-			}
+			own = own.WithAll(v.unvouched(t, lane, i, span).Within(t.spanOf(place)))
 			if m.lane != lane {
 				own = own.WithAll(v.unspoken(t, m.lane, i, part.Within(v.judgedOf(t, place))))
 			}
