@@ -47,3 +47,21 @@ func (o *oracle) isWell(sender, at int) bool {
 func (o *oracle) isLongMeasured(series world.Series, value, at int) bool {
 	return value < valueIn(o.Page(0, world.Turn{T: at - o.longest*3/2, Act: world.OK}), series)
 }
+
+// stepBetween returns the time from one sample's scrape to the next one's. A dated sample is older than its scrape, so that is from the
+// first scrape that has the one to the first that has the other.
+func (o *oracle) stepBetween(before, after world.Sample) int {
+	if !o.IsDated(after.Series) {
+		return after.T - before.T
+	}
+	firstRead := func(s world.Sample) int {
+		first := o.End()
+		for sender, turns := range o.turns {
+			if n := slices.IndexFunc(turns, func(turn world.Turn) bool { return slices.Contains(o.Page(sender, turn), s) }); n >= 0 {
+				first = min(first, turns[n].T)
+			}
+		}
+		return first
+	}
+	return max(after.T-before.T, firstRead(after)-firstRead(before))
+}

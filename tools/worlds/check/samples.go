@@ -55,7 +55,7 @@ func (o *oracle) published() {
 			continue
 		}
 		oneSender := o.someSender(func(sender int) bool { return o.saved(sender, s, end) && o.saved(sender, before, end) })
-		if !oneSender && 2*(s.T-before.T) < o.shortest {
+		if !oneSender && 2*o.stepBetween(before, s) < o.shortest {
 			o.fail(Twice, "%v and %v", before, s)
 		}
 		if o.Counter == 1 && s.Series.Exposed() && s.V < before.V {
