@@ -38,8 +38,8 @@ var Families = []Family{
 		"replica:oooooooo,every=15,stall={35|50|65} replica:o[of][of][of][of]o,every=15,phase={2|6|13}",
 	}},
 	{"kubelets", []string{
-		"replica:o{o|d|dd|f|ff}oooooo,every=15 replica:oooooo{o|d|dd}o,every=15,phase={0|3|7|11|14} dated=1 wide=3 counter=1 {|count=1}",
-		"replica:o{o|d|dd|f|ff}oooooo,every=30 replica:oooooo{o|d|dd}o,every=30,phase={0|3|14|16|27} dated=1 wide=3 counter=1 {|count=1}",
+		"replica:o{o|d|dd|f|ff}oooooo,every=15 replica:oooooo{o|d|dd}o,every=15,phase={0|3|8|11|14} dated=1 wide=3 counter=1 {|count=1}",
+		"replica:o{o|d|dd|f|ff}oooooo,every=30 replica:oooooo{o|d|dd}o,every=30,phase={1|3|14|16|27} dated=1 wide=3 counter=1 {|count=1}",
 		"replica:o{o|d|dd|f|ff}oooooo,every=60 replica:oooooo{o|d|dd}o,every=60,phase={0|14|29|31|55} dated=1 wide=3 counter=1 {|count=1}",
 	}},
 	{"pair", []string{

@@ -29,26 +29,36 @@ func (t *target) spokenBy(lane Lane, span batch.Span) (spoken Spans) {
 	return spoken.Within(span)
 }
 
-// vouchedByRivals returns the parts of a span that another speaker than a lane covers.
-func (all *claims) vouchedByRivals(t *target, lane Lane, i int32, span batch.Span) (vouched Spans) {
+// coverOf returns the parts of a span in which a lane speaks for a dated series, and covers it.
+func (all *claims) coverOf(t *target, lane Lane, i int32, span batch.Span) (cover Spans) {
+	for _, spoken := range t.spokenBy(lane, span) {
+		cover = append(cover, all.of(lane).Cover(i).Within(spoken)...)
+	}
+	return cover
+}
+
+// vouchedByRivals adds those up for the other contenders. An answer may have been clean in all of assumed. Only in known has
+// the contender sent its samples, or does the seal wait for them.
+func (all *claims) vouchedByRivals(t *target, lane Lane, i int32, span batch.Span) (assumed, known Spans) {
 	for _, rival := range t.contenders {
 		if rival.lane == lane {
 			continue
 		}
-		known := span
-		if rival.lane != t.lastTerm().lane && all.source.Standing(rival.lane, i).isAwaited() { // The seal need not wait for its next sample.
-			known.To = min(known.To, all.source.Complete(rival.lane, i))
+		cover := all.coverOf(t, rival.lane, i, span)
+		assumed = assumed.WithAll(cover)
+		if rival.lane != t.lastTerm().lane {
+			sent := max(all.source.Standing(rival.lane, i).Last, rival.newest+rival.interval-dated.Oldest)
+			cover = cover.Within(batch.Span{From: span.From, To: sent})
 		}
-		for _, spoken := range t.spokenBy(rival.lane, known) {
-			vouched = vouched.WithAll(all.of(rival.lane).Cover(i).Within(spoken))
-		}
+		known = known.WithAll(cover)
 	}
-	return vouched
+	return assumed, known
 }
 
 // unvouched returns the parts of a span, in which a lane lacks a dated series, for which it speaks and no other speaker has that.
 func (v *Verdict) unvouched(t *target, lane Lane, i int32, lacked batch.Span) Spans {
-	parts := t.spokenBy(lane, lacked).WithoutAll(v.claims.vouchedByRivals(t, lane, i, lacked))
+	_, known := v.claims.vouchedByRivals(t, lane, i, lacked)
+	parts := t.spokenBy(lane, lacked).WithoutAll(known)
 	for place := max(t.placeOf(lacked.From), 0); place < len(t.terms) && t.terms[place].first <= lacked.To; place++ {
 		m := t.terms[place]
 		if m.lane != lane || !m.closed || lacked.To <= m.last || lacked.From < t.startOfLoss(m, lacked) {
@@ -82,11 +92,11 @@ func (r *round) holdForDated() {
 		return
 	}
 	isOut := r.witnessOf(owner).Lacking || !r.source.Sender(m.lane).Live || owner.newest > m.last
-	isNew := m.last <= m.first+owner.interval+dated.Oldest // Its lane may not have found out yet which series are dated.
+	isNew := m.last <= m.first+owner.interval // What its lane has counted as a standby has not been put to the test.
 	isUnawaited := func(i int32) bool {
-		return r.Splice.columns[i].dated && (isOut || !r.source.Standing(m.lane, i).Dated)
+		return r.Splice.columns[i].dated && (isOut || isNew || !r.source.Standing(m.lane, i).Dated)
 	}
-	if (isOut || isNew) && slices.ContainsFunc(r.target.columns, isUnawaited) {
+	if slices.ContainsFunc(r.target.columns, isUnawaited) {
 		r.hold = min(r.hold, max(m.until-dated.Oldest, r.answered()))
 	}
 }
@@ -130,16 +140,30 @@ func (r *pushReader) decideDated(p push, sample Sample) {
 	}
 	before, after := neighbours(near, p.t)
 	stands := batch.Span{From: p.t - 1, To: min(after.T-1, p.t+reach)}
-	vouched := r.claims.vouchedByRivals(t, p.lane, p.column, stands)
+	assumed, known := r.claims.vouchedByRivals(t, p.lane, p.column, stands)
 	isAnswered := func(s batch.Span) bool { return s.From < min(t.sealed, r.now()) }
-	if t.deleted.Has(p.t) || !slices.ContainsFunc(vouched, isAnswered) {
+	if t.deleted.Has(p.t) || !slices.ContainsFunc(assumed, isAnswered) {
 		r.put(p.lane, sample, stands.To+1)
 		return
 	}
 	_, next := neighbours(r.read(r.name(p.lane), stands), p.t)
+	nextTurn := t.contender(p.lane).turnAfter(p.t)
 	// A change of hands may skip a measurement, as any step from one scrape to the next may.
-	outdated := batch.Span{From: max(stands.From, before.T+widestGap(interval)), To: min(stands.To, next.T-1)}
-	for _, span := range (Spans{stands}).Within(outdated).WithoutAll(vouched) {
+	outdated := batch.Span{From: p.t + widestGap(interval), To: min(next.T-1, max(p.t+dated.Oldest, min(nextTurn, stands.To)+interval))}
+	if !known.Has(p.t) || before.T < p.t-widestGap(interval) { // The value that stays is a guess, or already over a step behind.
+		outdated.From = stands.From
+	}
+	for _, span := range (Spans{stands}).Within(outdated).WithoutAll(known) {
 		r.source.Name(p.column, span, absence.Plain)
 	}
+}
+
+// isVouchedByRival reports whether a series is dated, and another speaker has it at the time of a lane's ending.
+func (r *pushReader) isVouchedByRival(p push) bool {
+	t := r.targetOf(p.column)
+	if t == nil || !r.columns[p.column].dated {
+		return false
+	}
+	assumed, _ := r.claims.vouchedByRivals(t, p.lane, p.column, around(p.t, 0))
+	return assumed != nil
 }

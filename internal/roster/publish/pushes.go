@@ -205,7 +205,7 @@ func (r *pushReader) interval(own Standing) (shortest int64) {
 func (r *pushReader) decideMarker(p push, marker Sample, author Lane) {
 	t := r.targetOf(p.column)
 	hasTurn := t != nil && t.term(t.placeOf(p.t)).lane == p.lane
-	if hasTurn && r.columns[p.column].dated && r.claims.vouchedByRivals(t, p.lane, p.column, around(p.t, 0)) != nil {
+	if hasTurn && r.isVouchedByRival(p) {
 		return
 	}
 	for other, standing := range r.standings {
