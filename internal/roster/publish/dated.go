@@ -96,8 +96,12 @@ func (r *round) holdForDated() {
 	isUnawaited := func(i int32) bool {
 		return r.Splice.columns[i].dated && (isOut || isNew || !r.source.Standing(m.lane, i).Dated)
 	}
+	oldest := m.until - dated.Oldest
+	if !isOut { // The owner has read what was measured before its last turn.
+		oldest = max(oldest, m.last)
+	}
 	if slices.ContainsFunc(r.target.columns, isUnawaited) {
-		r.hold = min(r.hold, max(m.until-dated.Oldest, r.answered()))
+		r.hold = min(r.hold, max(oldest, r.answered()))
 	}
 }
 
