@@ -142,6 +142,9 @@ func (r *pushReader) decideDated(p push, sample Sample) {
 	if _, taken := sampleAt(near, p.t); taken {
 		return
 	}
+	if from := t.contender(p.lane); from.interval != 0 && !from.isOffTurn(p.t) && !r.hasRoom(p.lane, p.t, interval) {
+		return // It may only seem dated, and then a rival has supplied its turn.
+	}
 	before, after := neighbours(near, p.t)
 	stands := batch.Span{From: p.t - 1, To: min(after.T-1, p.t+reach)}
 	assumed, known := r.claims.vouchedByRivals(t, p.lane, p.column, stands)
