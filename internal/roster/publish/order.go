@@ -9,8 +9,9 @@ import (
 // Only two scrapes that were read in the wrong order can fake a reset, and a turn is withheld whole if it may. Remote write 1.0 says
 // nothing of types beside its samples, and among a real target's gauges some always look like counters that fall at the seam.
 // So the sure counters speak for the scrape: one that has risen, while none has fallen, shows the order.
+// Where those do not, the untyped series that keep rising speak for the rest.
 
-// An order is what the sure counters of a turn have shown.
+// An order is what the counters of a turn have shown.
 type order struct {
 	follows, precedes int64 // it was read after the published scrapes up to one time, and before those from the other
 }
@@ -27,7 +28,7 @@ func (r *round) fitsAll(c turn) bool {
 	r.flush()
 	interval := r.paceOf(r.term(r.placeOf(c.t)).lane, c.lane)
 	shown := order{batch.Never, batch.Forever}
-	var untyped []int32
+	var untyped, doubtful []int32
 	for _, i := range r.target.columns {
 		series, found := r.candidateOf(c, i, interval)
 		if !found {
@@ -44,12 +45,31 @@ func (r *round) fitsAll(c turn) bool {
 			shown.learn(series)
 		}
 	}
+	byType := shown
 	for _, i := range untyped {
+		switch series, _ := r.candidateOf(c, i, interval); {
+		case byType.covers(series):
+		case !series.keepsRising(interval):
+			doubtful = append(doubtful, i)
+		case !series.fits(c.lane, series.sample, interval):
+			return false
+		default:
+			shown.learn(series)
+		}
+	}
+	for _, i := range doubtful {
 		if series, _ := r.candidateOf(c, i, interval); !shown.covers(series) && !series.fits(c.lane, series.sample, interval) {
 			return false
 		}
 	}
 	return true
+}
+
+// keepsRising reports whether an untyped series has risen at many more of its published steps than a wandering gauge would.
+func (series candidate) keepsRising(interval int64) bool {
+	const leastRises, risesPerFall = 8, 3
+	falls, rises := countSteps(valuesOf(series.published(around(series.sample.T, max(gaugeSamples*interval, series.doubt(interval))))), batch.Never)
+	return rises >= leastRises && rises > risesPerFall*falls
 }
 
 // candidateOf reports false if a turn has no value of a series that could be out of order.
@@ -68,7 +88,7 @@ func (r *round) candidateOf(c turn, i int32, interval int64) (series candidate, 
 	return series, true
 }
 
-// learn takes a sure counter that fits.
+// learn takes a counter that fits.
 func (o *order) learn(counter candidate) {
 	if counter.before.isValue() && isFall(counter.sample, counter.before) {
 		o.follows = max(o.follows, counter.before.T)

@@ -166,10 +166,14 @@ func KindOf(source Source, i int32, s Sample) model.MetricType {
 
 // countSteps counts a sender's values in a span that are lower and higher than its one before, which may be up to reach before the span.
 func (r *reader) countSteps(sender string, span batch.Span, reach int64) (falls, rises int) {
-	values := valuesOf(r.sentBy(sender, batch.Span{From: span.From - reach, To: span.To}))
+	return countSteps(valuesOf(r.sentBy(sender, batch.Span{From: span.From - reach, To: span.To})), span.From)
+}
+
+// countSteps counts the values after a time that are lower and higher than the one before.
+func countSteps(values []Sample, after int64) (falls, rises int) {
 	for j := 1; j < len(values); j++ {
 		switch {
-		case values[j].T <= span.From:
+		case values[j].T <= after:
 		case isFall(values[j-1], values[j]):
 			falls++
 		case values[j].F > values[j-1].F:
