@@ -122,8 +122,9 @@ func queuedPieces(rng *rand.Rand, scrapes [queuedTurns][]*queuedSample, replicas
 // A queuedShard is a roster with all its samples.
 type queuedShard struct {
 	*Roster
-	onRead func()
-	saved  map[labels.Labels][]promql.FPoint
+	onRead  func()
+	mayWait int64 // how long a sample may be named and not shown, once every replica has sent it
+	saved   map[labels.Labels][]promql.FPoint
 }
 
 func newQueuedShard() *queuedShard {
@@ -170,10 +171,9 @@ func (s *queuedShard) checkUnshown(p rosterview.Member, isLive bool, sample *que
 	describe := func() string {
 		return fmt.Sprintf("%v %v of %d, at %d with a seal of %d, %v", sample.series, sample.F, sample.T-start, s.clock-start, p.Seal-start, p.State)
 	}
-	// A scrape that both have torn waits until one has it whole, or for two turns' waits, and its host is named meanwhile.
 	if sample.owed > 0 {
 		sample.hadAt = s.clock
-	} else if s.clock > sample.hadAt+2*publish.TurnWait && (sample.T <= p.Seal || !isLive) {
+	} else if s.clock >= sample.hadAt+s.mayWait && (sample.T <= p.Seal || !isLive) {
 		return fmt.Errorf("%w: %s", errStillWaits, describe())
 	}
 	// A series that only one replica has begun is not yet in the other's view. And a second sample may come at any time.
@@ -221,6 +221,10 @@ func playQueues(t *testing.T, seed uint64) (waits error) {
 	scrapes := queuedScrapes(rng, series)
 	s, twin, mirror := newQueuedShard(), newQueuedShard(), rosterview.NewMirror("instance")
 	twin.log.NoShortcuts = true
+	replicas := 1 + int(seed%2)
+	if replicas > 1 { // A scrape that both have torn waits until one has it whole, or for two turns' waits.
+		s.mayWait = 2 * publish.TurnWait
+	}
 	var unshown []*queuedSample
 	turn := 0
 	record := func(now int64, piece *queuedPiece) {
@@ -247,7 +251,7 @@ func playQueues(t *testing.T, seed uint64) (waits error) {
 			}
 		}
 	}
-	for _, piece := range queuedPieces(rng, scrapes, 1+int(seed%2)) {
+	for _, piece := range queuedPieces(rng, scrapes, replicas) {
 		for s.clock != 0 && s.clock+1000 < piece.arrives {
 			record(s.clock+1000, nil)
 		}
@@ -268,7 +272,7 @@ func playQueues(t *testing.T, seed uint64) (waits error) {
 			twin.open(restored)
 		}
 	}
-	for range 2 * publish.TurnWait / 1000 {
+	for range max(3, s.mayWait/1000) {
 		record(s.clock+1000, nil)
 	}
 	if len(unshown) > 0 {

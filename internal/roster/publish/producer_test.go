@@ -42,7 +42,8 @@ type message struct {
 type producer struct {
 	names       []labels.Labels
 	kind        model.MetricType
-	restart     bool // from a checkpoint, before each batch
+	restart     bool            // from a checkpoint, before each batch
+	senders     [2]*batch.Batch // what each lane's batches begin as, if it is no replica
 	afterRecord func()
 
 	roster   *roster.Roster
@@ -167,6 +168,9 @@ func (p *producer) record(now int64, messages []message) {
 
 func (p *producer) admit(messages []message) {
 	b := batch.Batch{Producer: "h", HAReplica: batch.HAReplica(messages[0].lane + 1)}
+	if sender := p.senders[messages[0].lane]; sender != nil {
+		b = *sender
+	}
 	if p.kind != "" {
 		b.Metadata = []batch.Metadata{{Metric: p.names[0].Get(model.MetricNameLabel), Type: string(p.kind)}}
 	}

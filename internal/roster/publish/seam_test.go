@@ -19,13 +19,16 @@ import (
 var oneWorldIn = flag.Int("one-in", 211, "try one world in so many, which should be a prime; 1 tries all, in seven minutes")
 
 // choices yields ways of choosing one number below each bound.
-func choices(bounds ...int) iter.Seq[[]int] {
+func choices(bounds ...int) iter.Seq[[]int] { return choicesAmong(*oneWorldIn, bounds...) }
+
+// choicesAmong yields one in so many of those ways.
+func choicesAmong(stride int, bounds ...int) iter.Seq[[]int] {
 	return func(yield func([]int) bool) {
 		total := 1
 		for _, b := range bounds {
 			total *= b
 		}
-		for n := 0; n < total; n += *oneWorldIn {
+		for n := 0; n < total; n += stride {
 			choice, rest := make([]int, len(bounds)), n
 			for i, b := range bounds {
 				choice[i], rest = rest%b, rest/b
