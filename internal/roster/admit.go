@@ -216,7 +216,7 @@ func (in *intake) passToLane() {
 	in.holdConflicts()
 	in.nameShardConflicts()
 	if p.Shared && !b.Imported {
-		p.reopenUnshown(learner.Events)
+		p.reopenUnshown(in.samples)
 	}
 	if outcome.News {
 		r.change.revises = r.change.revises || p.state != Live

@@ -95,6 +95,8 @@ func (s spliceSource) Forgotten() batch.Span {
 	return batch.Span{From: s.producer.earliest - 1, To: s.producer.Forgotten}
 }
 
+func (s spliceSource) Kept() int64 { return max(s.roster.wholeFrom, s.roster.surelyKept()) }
+
 func (s spliceSource) Publish(points []publish.Point) {
 	samples := make([]Sample, len(points))
 	for i, point := range points {

@@ -18,12 +18,17 @@ const (
 	longestBacklog = 2 * 3600_000
 )
 
-// reopenUnshown has a time that was settled judged again, if a late sender's series has begun or ended in it.
-// The lanes must still know that time.
-func (p *Producer) reopenUnshown(events []lane.Event) {
-	for _, e := range events {
-		if max(p.Clock-longestBacklog, p.Forgotten, p.released) < e.T && e.T <= p.shownUntil {
-			p.shownUntil = e.T - 1
+// unshown returns those gaps that end after a time.
+func (w weighing) unshown(after int64) []*Absence {
+	return append(w.turns.Unshown(after), w.turns.Misshown(after)...)
+}
+
+// reopenUnshown has a time that was settled judged again, if a late sender has samples of it. The lanes must still know that time.
+func (p *Producer) reopenUnshown(samples []Sample) {
+	known := max(p.Clock-longestBacklog, p.Forgotten, p.released)
+	for i := range samples {
+		if t := samples[i].T; t <= p.shownUntil && t > known {
+			p.shownUntil = max(t-1-p.interval, known) // A marker tells of the time before it too.
 			p.Changed = true
 		}
 	}
@@ -32,12 +37,18 @@ func (p *Producer) reopenUnshown(events []lane.Event) {
 // settleUnshown keeps for good the times before one in which only a standby had a series. A backlog can still fill any other gap.
 func (r *Roster) settleUnshown(p *Producer, before int64) {
 	for s := range p.lanes {
-		if g := s.Progress(); g.State == lane.Absent && g.Heard > r.clock-p.Times.Overdue.Milliseconds() { // The rest of its backlog may close a gap.
+		g := s.Progress()
+		isBehind := g.State == lane.Absent || g.Newest < before
+		if isBehind && g.Heard > r.clock-p.Times.Overdue.Milliseconds()-g.Interval { // The rest of its backlog may close a gap.
 			before = min(before, max(p.shownUntil, r.clock-longestBacklog))
 		}
 	}
 	stays := func(a *Absence) bool { return a.To > before || a.Reason == absence.Unpublished }
+	straddles := func(a *Absence) bool { return a.From < before && before < a.To }
 	r.keepGaps(p, slices.DeleteFunc(slices.Clone(p.unshownGaps), stays), before, nil)
+	if p.splice != nil && p.former == nil && slices.ContainsFunc(p.unshownGaps, straddles) { // The audit reads no further back than shownUntil.
+		r.keepGaps(p, p.weigh().turns.Misshown(p.shownUntil), before, nil)
+	}
 	p.shownUntil = max(p.shownUntil, before)
 }
 
@@ -69,7 +80,7 @@ func (r *Roster) rejoin(p *Producer) {
 // keepUnshown keeps for good what is unshown up to a time: of some series, or of all if those are nil.
 func (r *Roster) keepUnshown(p *Producer, through int64, series absence.Set) {
 	if p.splice != nil {
-		r.keepGaps(p, p.weigh().turns.Unshown(p.shownUntil), through, series)
+		r.keepGaps(p, p.weigh().unshown(p.shownUntil), through, series)
 	}
 }
 

@@ -48,7 +48,7 @@ type claim struct {
 }
 
 func (s *sender) claim() claim {
-	says := &publish.Claim{Absences: slices.Concat(s.Absences(), s.OpenAbsences()), Life: s.Life}
+	says := &publish.Claim{Absences: slices.Concat(s.Absences(), s.OpenAbsences()), Life: s.Life, Failures: s.Failures}
 	if s.Shared {
 		for i, between := range s.Away {
 			if says.Away == nil {
@@ -101,7 +101,7 @@ func (p *Producer) judgeLanes() (verdict []*Absence) {
 		}
 	}
 	if w.turns != nil {
-		p.unshownGaps = w.turns.Unshown(p.shownUntil)
+		p.unshownGaps = w.unshown(p.shownUntil)
 	}
 	return append(verdict, p.unshownGaps...)
 }

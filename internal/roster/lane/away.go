@@ -49,15 +49,25 @@ func (in *Intake) noteReturn(sample *Sample) {
 		return
 	}
 	last := s.last
-	if in.batch.Imported && !s.has(stale) { // It may only have given way to live samples until its next slice came.
+	if !s.has(stale) && (in.batch.Imported || in.Shared) { // It may only have given way to another lane.
 		if sample.T-last <= s.interval()*3/2 {
 			return
 		}
 		last = shortOf(last, s.interval())
+		in.keepUnheard(sample, last)
 	}
 	inferred := in.batch.Kind == batch.Push && !in.batch.Imported
 	if inferred || in.Shared || s.status == failing {
 		in.noteAway(sample.Series, last, sample.T, s.scrapeInterval())
+	}
+}
+
+// keepUnheard follows the return of a series that only another sender had ended. For this one it had not, so the time since stays named.
+func (in *Intake) keepUnheard(sample *Sample, since int64) {
+	if b, stopped := in.scrapes.Stopped(sample.Series); stopped && b.Inherited || in.IsUp(sample.Series) {
+		unheard := in.Unheard(sample.Series, since+1, batch.Never)
+		unheard.To = min(unheard.To, sample.T-1)
+		in.noted.Add(unheard, sample.Series)
 	}
 }
 

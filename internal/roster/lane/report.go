@@ -136,6 +136,9 @@ func (l *Lane) Life(column int32) batch.Span {
 	return life
 }
 
+// Failures returns the steps at which an up's newest scrape has failed.
+func (l *Lane) Failures(up int32) []batch.Span { return l.scrapes.Failures(up) }
+
 // Away yields the times within their lives for which series had ended, each from one sample to the next.
 func (l *Lane) Away(yield func(column int32, between batch.Span) bool) {
 	for _, a := range l.away {

@@ -11,7 +11,8 @@ import (
 type Claim struct {
 	Absences []*absence.Absence
 	Life     func(column int32) batch.Span
-	Away     map[int32][]batch.Span // the steps within its life for which a series had ended
+	Away     map[int32][]batch.Span      // the steps within its life for which a series had ended
+	Failures func(up int32) []batch.Span // from each up of 0 until the next that is not
 
 	covers map[int32]Spans // those that were costly to work out
 }

@@ -72,6 +72,9 @@ func (all *claims) viewOf(s *Splice, t *target, lane Lane) *view {
 			v.shown, lacked = v.shown.WithAll(k.cover), lacked.WithAll(k.lacks)
 		}
 	}
+	for _, up := range t.ups { // A scrape fails too if the lane had no series left to lack.
+		lacked = lacked.WithAll(claim.Failures(up))
+	}
 	v.reached = v.present.WithoutAll(lacked.WithoutAll(v.shown))
 	return v
 }
@@ -101,6 +104,16 @@ func (s Standing) slack() int64 {
 // awaits reports whether the lane may yet get samples for a time.
 func (v *view) awaits(t int64) bool {
 	return slices.ContainsFunc(v.kinds, func(k kind) bool { return k.complete < t && k.cover.Has(t) })
+}
+
+// sizeAt counts the target's own series that the lane shows at a time.
+func (v *view) sizeAt(t int64) (size int) {
+	for _, k := range v.kinds {
+		if k.exposed && t <= k.complete && k.cover.Has(t) {
+			size += k.count
+		}
+	}
+	return size
 }
 
 // at takes the series that are still awaited for lacking.

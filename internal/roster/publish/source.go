@@ -97,6 +97,8 @@ type Source interface {
 	Stored(column int32) batch.Span
 	// Forgotten bounds the times of the samples of the series that the producer has forgotten.
 	Forgotten() batch.Span
+	// Kept is the time from which every replica has all samples.
+	Kept() int64
 	// Read returns the stored samples of a sender's hidden series in a span, in order, or those of the published
 	// series if sender is empty. The caller keeps them.
 	Read(column int32, sender string, span batch.Span) []Sample

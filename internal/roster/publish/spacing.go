@@ -18,10 +18,13 @@ const (
 func leastGap(interval int64) int64 { return interval/2 + 1 }
 
 // leastGapBefore is the same for a value that is put in between two that are published.
-func leastGapBefore(interval int64) int64 { return interval*48/100 + 1 }
+func leastGapBefore(interval int64) int64 { return interval/2 - wobble(interval) + 1 }
 
 // widestGap is the longest time between two values in which no scrape is missing.
-func widestGap(interval int64) int64 { return interval * 152 / 100 }
+func widestGap(interval int64) int64 { return interval*3/2 + wobble(interval) }
+
+// wobble is by how much jitter may shorten or lengthen a step. A timer is no less punctual for a longer interval.
+func wobble(interval int64) int64 { return min(interval/50, 500) }
 
 // shorter is the shorter of two intervals, of which either may be unknown.
 func shorter(a, b int64) int64 {

@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"cmp"
 	"slices"
 
 	"vouch/internal/promql/engine"
@@ -203,67 +202,15 @@ func (v *Verdict) tails(t *target, i int32) (named Spans) {
 	return named
 }
 
-// holes returns the times at which some contender has a series, and the owner has neither that nor another that stands for it.
-func (v *Verdict) holes(t *target, i, standIn int32, after int64) (named Spans) {
-	var holes Spans
-	var grace int64
-	for _, c := range t.contenders {
-		holes = holes.WithAll(v.claims.of(c.lane).Cover(i).WithoutAll(v.completed(c, i)))
-		grace = max(grace, c.interval+absence.Jitter(c.interval)+v.standingOf(c.lane, i).slack())
+// asShown returns the part of what a lane says that holds for one of its terms. In a closed tail the last scrape stands, whatever the lane has had since.
+func (t *target) asShown(place int, said Spans) Spans {
+	m, span := t.terms[place], t.spanOf(place)
+	if !m.closed || place == len(t.terms)-1 {
+		return said.Within(span)
 	}
-	grace = cmp.Or(grace, guessedInterval) // Two healthy senders see a series begin or end up to that far apart.
-	first := max(t.placeOf(after-grace), 0)
-	if first > 0 {
-		holes = holes.Without(batch.Span{From: batch.Never, To: t.spanOf(first).From})
+	shown := said.Within(batch.Span{From: span.From, To: m.last})
+	if said.Has(m.last) {
+		shown = shown.With(batch.Span{From: m.last, To: span.To})
 	}
-	for place := first; place < len(t.terms) && holes != nil; place++ {
-		m := t.terms[place]
-		if m.lane == nobody {
-			holes = holes.Without(batch.Span{From: m.first - 1, To: m.last})
-			continue
-		}
-		owner := v.claims.of(m.lane)
-		spoken := owner.Lives(i).WithAll(owner.Lacks(i)).WithAll(owner.Lives(standIn))
-		if m.closed && spoken.Has(m.last) {
-			spoken = spoken.With(batch.Span{From: m.last, To: batch.Forever})
-		}
-		holes = holes.WithoutAll(spoken.Within(t.spanOf(place)))
-	}
-	for place := first; place < len(t.terms) && holes != nil; place++ { // Only a scrape that has succeeded shows a series to be gone.
-		if m := t.terms[place]; m.lane != nobody {
-			reached := v.claims.viewOf(v.Splice, t, m.lane).reached
-			life := v.claims.of(m.lane).Life(i)
-			if place > 0 && holes.Has(m.first) && !holes.Has(m.first-1) { // Nor does one of a lane that never had it.
-				reached = reached.Within(batch.Span{From: life.From, To: batch.Forever})
-				if life.From >= life.To {
-					reached = nil
-				}
-			}
-			for _, hole := range holes.Within(v.judgedOf(t, place)).WithoutAll(reached) {
-				if hole.To > after && !v.isRemovedByAll(t, m.lane, hole) {
-					named = named.With(batch.Span{From: hole.From, To: min(hole.To, absence.Unbounded)})
-				}
-			}
-		}
-	}
-	for _, hole := range holes {
-		if hole.To == batch.Forever {
-			named = named.With(batch.Span{From: hole.From + grace, To: absence.Unbounded})
-		} else if hole.To-hole.From > grace && hole.To > after {
-			named = named.With(hole)
-		}
-	}
-	return named
-}
-
-// isRemovedByAll reports whether a hole only lasts from the owner's removal of a target to the others', each at its own next turn.
-func (v *Verdict) isRemovedByAll(t *target, owner Lane, hole batch.Span) bool {
-	goesOn := func(c contender) bool {
-		view := v.claims.viewOf(v.Splice, t, c.lane)
-		if c.lane == owner {
-			return view.at(hole.From) >= silence || view.at(hole.From+1) != removal
-		}
-		return view.at(hole.To+1) != removal
-	}
-	return hole.To < hole.From+t.intervalOf(owner) && !slices.ContainsFunc(t.contenders, goesOn)
+	return shown
 }

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"vouch/internal/roster/publish"
-	"vouch/tools/testkit"
 )
 
 // A scriptedPair scrapes a metric that may have the series x, y and z. A script says what a replica finds at three turns from
@@ -137,33 +136,23 @@ func (w scriptedPair) wrongAnswer(p *producer) error {
 	return nil
 }
 
-// In these, a series of one replica's scrape outlives it beside the other's next.
-var stillMixed = []scriptedPair{
-	{[2][3]string{{"xy", "xz", "fails"}, {"fails", "", "xy"}}, 3, [2][3]int64{{25, 25, 25}}},
-	{[2][3]string{{"", "y", "xz"}, {"down", "xy", "xy"}}, 7, [2][3]int64{{11}, {0, 11}}},
-}
-
 func TestAPairThatDisagreesShowsOneView(t *testing.T) {
 	t.Parallel()
 	delays := [][2][3]int64{{}, {{25, 25, 25}}, {1: {25, 25, 25}}, {{4}, {4}}, {{0, 4, 4}, {0, 4, 4}}, {{11}, {0, 11}}}
 	n, worlds := len(findings), 0
-	var symptom error
 	for c := range choicesAmong(19**oneWorldIn, n, n, n, n, n, n, 4, len(delays)) {
 		w := scriptedPair{phase: []int64{0, 3, 5, 7}[c[6]], late: delays[c[7]]}
 		for i := range 6 {
 			w.scripts[i/3][i%3] = findings[c[i]]
 		}
 		p := w.play(false)
-		if err := w.wrongAnswer(p); err != nil && slices.Contains(stillMixed, w) {
-			symptom = err
-		} else if err != nil {
+		if err := w.wrongAnswer(p); err != nil {
 			t.Errorf("%q, %d s apart, late by %v: %v", w.scripts, w.phase, w.late, err)
 		}
 		if worlds++; worlds%10 == 0 && !bytes.Equal(p.roster.Checkpoint(), w.play(true).roster.Checkpoint()) {
 			t.Errorf("%#v: restarts change the outcome", w)
 		}
 	}
-	testkit.KnownIssue(t, "two-senders-in-several-troubles", symptom)
 }
 
 func TestWhatBothOfAPairSeeChangeIsNotNamed(t *testing.T) {

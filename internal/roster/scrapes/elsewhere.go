@@ -240,6 +240,21 @@ func (l *Lane) ScrapedIn(up Column, span batch.Span) bool {
 	return known && l.targets[i].turns.after(span.From) <= span.To
 }
 
+// Failures returns the steps at which an up's newest turn has failed.
+func (l *Lane) Failures(up Column) (all []batch.Span) {
+	i, known := l.find(up)
+	if !known {
+		return nil
+	}
+	turns := l.targets[i].turns
+	for _, r := range turns {
+		if r.value == Failed {
+			all = append(all, batch.Span{From: r.first - 1, To: turns.after(r.last) - 1})
+		}
+	}
+	return all
+}
+
 // FailedAt reports whether a scrape is known to have failed at just some time.
 func (l *Lane) FailedAt(at int64) bool {
 	return l.ToldOf(at) != 0 || slices.ContainsFunc(l.targets, func(t target) bool {

@@ -1,0 +1,141 @@
+package publish
+
+import (
+	"slices"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/roster/absence"
+	"vouch/internal/wire/batch"
+)
+
+// The rest of the verdict takes it that a published series shows what the lane with the turn would show alone. Where both senders are in
+// trouble, that can fail: a published sample is never taken back, so another lane's may stand in the way, or outstay its turn.
+// The audit therefore reads what is published, and names every time at which that differs. No copy has to foresee how it came to.
+
+// Misshown returns those times after one. A target that has had one owner, which has lacked nothing, is not read.
+func (v *Verdict) Misshown(after int64) []*absence.Absence {
+	var found absence.Builder
+	after = max(after, v.source.Kept()+engine.Lookback.Milliseconds())
+	for _, t := range v.targets {
+		if v.isUneventful(t, after) {
+			continue
+		}
+		var wrong Spans
+		example := int32(-1)
+		for _, i := range t.columns {
+			if !v.isOnlyInTurns(t, i) {
+				continue
+			}
+			if example < 0 || !v.AreAlike(example, i) || v.source.Stored(example) != v.source.Stored(i) {
+				example, wrong = i, v.audit(t, i, after)
+			}
+			for _, span := range wrong {
+				found.Add(absence.Extent{Cause: absence.Gap, Span: span}, i)
+			}
+		}
+	}
+	return found.Done()
+}
+
+func (v *Verdict) isUneventful(t *target, after int64) bool {
+	m := t.lastTerm()
+	if len(t.contenders) < 2 || m.lane == nobody || m.last+engine.Lookback.Milliseconds() <= after {
+		return true
+	}
+	hasChangedHands := len(t.terms) > 1 && m.first+engine.Lookback.Milliseconds() > after
+	isRecent := func(a *absence.Absence) bool { return a.Cause != absence.Delayed && a.To > after && a.From < m.last }
+	return !hasChangedHands && !m.beside && !slices.ContainsFunc(v.claims.of(m.lane).Absences, isRecent)
+}
+
+// isOnlyInTurns reports whether all of a series' samples are of scrapes, and have their times.
+func (v *Verdict) isOnlyInTurns(t *target, i int32) bool {
+	return !v.columns[i].dated && !slices.ContainsFunc(v.source.Lanes(), func(lane Lane) bool {
+		own := v.source.Standing(lane, i)
+		return own.Last != batch.Never && (own.Dated || own.Stray || t.contender(lane) == nil)
+	})
+}
+
+// audit returns the times at which one series is not shown as its owners have it.
+func (v *Verdict) audit(t *target, i int32, after int64) (wrong Spans) {
+	lookback, stored := engine.Lookback.Milliseconds(), v.source.Stored(i)
+	due, unjudged := v.dueOf(t, i, after-lookback)
+	if v.isUnbroken(t, i, slices.Clone(due).WithAll(unjudged), after-lookback) {
+		return nil
+	}
+	published := v.source.Read(i, "", batch.Span{From: max(after-lookback, stored.From), To: stored.To})
+	owners, interval := v.Owners(i), t.longestInterval()
+	missing := due
+	var shown, outdated Spans
+	for n, s := range published {
+		if s.IsMarker() {
+			continue
+		}
+		step, isEnded := batch.Span{From: s.T - 1, To: batch.Forever}, false
+		if n+1 < len(published) {
+			step.To, isEnded = published[n+1].T-1, published[n+1].IsMarker()
+		}
+		shown = shown.With(step) // How long a value may stand is for its lane to say.
+		isWide := step.To-step.From > widestGap(interval)
+		step.To = min(step.To, s.T+lookback)
+		place := t.placeOf(s.T)
+		isOwners := t.term(place).lane != nobody && owners.At(s.T) == v.name(t.term(place).lane)
+		if isOwners && isEnded && !isWide && step.To <= t.spanOf(place).To {
+			continue // A lane that has found an ending without a marker dates that earlier than the marker which it asks for.
+		}
+		wrong = wrong.WithAll(Spans{step}.WithoutAll(due))
+		if isWide && v.columns[i].role != exposed { // Beside another lane's failed scrapes, no lane speaks for the age of a report.
+			outdated = outdated.WithAll(t.besides(batch.Span{From: absence.ShortOf(s.T, interval), To: step.To}))
+		}
+	}
+	for _, span := range t.deleted {
+		_, next := neighbours(published, span.To)
+		missing = missing.Without(batch.Span{From: span.From, To: next.T})
+	}
+	wrong = wrong.WithAll(missing.WithoutAll(shown)).WithoutAll(unjudged)
+	last := t.lastTerm().last
+	wrong = slices.DeleteFunc(wrong, func(span batch.Span) bool {
+		return span.From >= last || span.To == span.From+1 // The seal or the tail stands for the first. The second is a marker just before a term.
+	})
+	wrong = wrong.WithAll(outdated.WithoutAll(unjudged)).Within(batch.Span{From: after, To: absence.Unbounded})
+	t.muted = t.muted || wrong != nil && wrong[len(wrong)-1].To > last // The next scrape may put that right, though no lane has news.
+	return wrong
+}
+
+// isUnbroken reports whether a series has had nothing but values since a time, and each owner has spoken for it. That needs no read.
+func (v *Verdict) isUnbroken(t *target, i int32, spoken Spans, from int64) bool {
+	hasBreak := func(c contender) bool {
+		isRecent := func(away batch.Span) bool { return away.To > from }
+		return v.standingOf(c.lane, i).Marker || slices.ContainsFunc(v.claims.of(c.lane).Away[i], isRecent)
+	}
+	isWhole := len(spoken) == 1 && spoken[0].From == max(v.source.Stored(i).From, t.spanOf(max(t.placeOf(from), 0)).From) && spoken[0].To == batch.Forever
+	isBeside := v.columns[i].role != exposed && t.besides(batch.Span{From: from, To: batch.Forever}) != nil
+	return isWhole && !isBeside && !slices.ContainsFunc(t.contenders, hasBreak)
+}
+
+// dueOf returns the steps for which the terms from a time on are to show a series. In the unjudged ones the series is named, or no lane speaks for it.
+func (v *Verdict) dueOf(t *target, i int32, from int64) (due, unjudged Spans) {
+	for place := max(t.placeOf(from), 0); place < len(t.terms); place++ {
+		m, span := t.terms[place], t.spanOf(place)
+		if m.lane == nobody {
+			unjudged = unjudged.With(span)
+			continue
+		}
+		owner := v.claims.of(m.lane)
+		lives, lacks := owner.Lives(i), owner.Lacks(i)
+		if own := v.standingOf(m.lane, i); own.Marker && own.Open { // Its up has yet to say what that means, and the seal waits.
+			lacks = lacks.With(batch.Span{From: own.Last - 1, To: batch.Forever})
+		}
+		due, unjudged = due.WithAll(t.asShown(place, lives)), unjudged.WithAll(t.asShown(place, lacks))
+	}
+	return due, unjudged
+}
+
+// besides returns the parts of a span whose terms have no reports of their own.
+func (t *target) besides(span batch.Span) (parts Spans) {
+	for place := max(t.placeOf(span.From), 0); place < len(t.terms) && t.terms[place].first <= span.To; place++ {
+		if t.terms[place].beside {
+			parts = parts.WithAll(Spans{span}.Within(t.spanOf(place)))
+		}
+	}
+	return parts
+}

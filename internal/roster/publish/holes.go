@@ -1,0 +1,157 @@
+package publish
+
+import (
+	"cmp"
+	"slices"
+
+	"vouch/internal/roster/absence"
+	"vouch/internal/wire/batch"
+)
+
+// A hole is a time at which some contender has a series, and the scrape that is shown does not. Two healthy senders see a series begin or end
+// up to an interval apart. So a hole is clean if that scrape is a good one, if it is not overdue, and if the two lanes do not differ for longer.
+
+// A holeFinder judges one series of a target. A stand-in is another that does as well; see spellings.go.
+type holeFinder struct {
+	*Verdict
+	*target
+	column, standIn int32
+	had             Spans // by any contender
+	grace           int64 // for how long two healthy lanes may differ
+}
+
+// holes returns those that must be named, and end after a time.
+func (v *Verdict) holes(t *target, i, standIn int32, after int64) (named Spans) {
+	f := holeFinder{Verdict: v, target: t, column: i, standIn: standIn}
+	for _, c := range t.contenders {
+		f.had = f.had.WithAll(v.claims.of(c.lane).Cover(i).WithoutAll(v.completed(c, i)))
+		f.grace = max(f.grace, c.interval+absence.Jitter(c.interval)+v.standingOf(c.lane, i).slack())
+	}
+	f.grace = cmp.Or(f.grace, guessedInterval)
+	for place := max(t.placeOf(after-f.grace), 0); place < len(t.terms); place++ {
+		named = named.WithAll(f.inTerm(place))
+	}
+	if len(t.terms) == 0 || t.terms[0].first > after {
+		named = named.WithAll(f.inTerm(-1))
+	}
+	return slices.DeleteFunc(named, func(span batch.Span) bool { return span.To <= after }).Within(batch.Span{From: batch.Never, To: absence.Unbounded})
+}
+
+// spokenBy returns the steps for which a lane has the series, or names it.
+func (f *holeFinder) spokenBy(lane Lane) Spans {
+	claim := f.claims.of(lane)
+	return claim.Lives(f.column).WithAll(claim.Lacks(f.column)).WithAll(claim.Lives(f.standIn))
+}
+
+// inTerm takes any place.
+func (f *holeFinder) inTerm(place int) (named Spans) {
+	m := f.term(place)
+	if m.lane == nobody {
+		unowned := f.had.Within(batch.Span{From: m.last, To: f.term(place+1).first - 1})
+		if len(f.byKey[f.key]) > 1 && len(f.terms) > 0 { // The series may be no new one, but have come from a twin; see nameTwins.
+			return unowned
+		}
+		return f.lasting(unowned)
+	}
+	spoken, span := f.spokenBy(m.lane), f.spanOf(place)
+	if m.closed && place == len(f.terms)-1 && spoken.Has(m.last) { // The seal is held, and a rival may yet get the next turn.
+		f.muted = f.muted || f.had.Within(batch.Span{From: m.last, To: span.To}).WithoutAll(spoken) != nil
+		span.To = m.last
+	}
+	shown := f.asShown(place, spoken)
+	named = f.overtime(place, spoken)
+	holes := f.had.Within(span).WithoutAll(shown)
+	if holes == nil {
+		return named
+	}
+	for _, dispute := range f.lasting(f.had.WithoutAll(spoken).Within(batch.Span{From: batch.Never, To: span.To})) { // It may have begun in an earlier term.
+		if parts := holes.Within(dispute); parts != nil {
+			named = named.WithAll(parts).WithAll(f.underOtherLabels(m.lane, dispute.To).Within(span))
+		}
+	}
+	for _, hole := range holes.Within(f.judgedOf(f.target, place)).WithoutAll(f.shownGone(place, holes)) {
+		if !f.isRemovedByAll(m, hole) {
+			named = named.With(hole)
+		}
+	}
+	return named
+}
+
+// lasting returns those of some disputes that outlast the grace. One that is still open has yet to.
+func (f *holeFinder) lasting(disputes Spans) (long Spans) {
+	for _, d := range disputes {
+		if d.To == batch.Forever {
+			long = append(long, batch.Span{From: d.From + f.grace, To: d.To})
+		} else if d.To-d.From > f.grace {
+			long = append(long, d)
+		}
+	}
+	return long
+}
+
+// underOtherLabels follows a dispute that has ended only because the rival has relabelled the target. Its series has no second grace under the new name.
+func (f *holeFinder) underOtherLabels(owner Lane, ended int64) Spans {
+	for _, up := range f.ups {
+		isNewFor := func(c contender) bool {
+			lives := f.claims.of(c.lane).Lives(up)
+			return c.lane != owner && ended < absence.Unbounded && !lives.Has(ended-f.grace) && lives.Has(ended+f.grace/2)
+		}
+		if !f.claims.of(owner).Lives(up).Has(ended) && slices.ContainsFunc(f.contenders, isNewFor) {
+			return Spans{{From: ended, To: ended + 2*f.grace}}
+		}
+	}
+	return nil
+}
+
+// shownGone returns the steps at which a term's scrapes show the series to be gone. Only one that has succeeded does.
+// Nor does that of a lane which has never had the series, and takes over from one that showed it.
+func (f *holeFinder) shownGone(place int, holes Spans) Spans {
+	m, prev := f.terms[place], f.term(place-1)
+	reached := f.claims.viewOf(f.Splice, f.target, m.lane).reached
+	wasHole := f.had.Has(m.first-1) && prev.lane != nobody && !f.asShown(place-1, f.spokenBy(prev.lane)).Has(m.first-1)
+	if place == 0 || !holes.Has(m.first) || wasHole {
+		return reached
+	} else if life := f.claims.of(m.lane).Life(f.column); life.From < life.To {
+		return reached.Within(batch.Span{From: life.From, To: batch.Forever})
+	}
+	return nil
+}
+
+// overtime judges the part of a closed tail in which the owner's next scrape would have been due. The last one stands there only if nothing speaks against it.
+func (f *holeFinder) overtime(place int, spoken Spans) (named Spans) {
+	m, next := f.terms[place], f.term(place+1)
+	late := batch.Span{From: absence.ShortOf(m.last, cmp.Or(f.intervalOf(m.lane), guessedInterval)), To: next.first - 1}
+	if !m.closed || next.lane == nobody || late.From >= late.To || f.Splice.columns[f.column].dated {
+		return nil
+	}
+	if spoken.Has(m.last) {
+		heir := f.claims.of(next.lane)
+		sawItEnd := heir.Cover(f.column).Has(m.last) && heir.Lacks(f.column).Within(batch.Span{From: m.last, To: next.first}) == nil
+		if sawItEnd || f.spokenBy(next.lane).Has(next.first) {
+			return nil
+		}
+		return Spans{late} // The series has ended, and no sender has seen when.
+	}
+	born, owner := f.standingOf(m.lane, f.column).First, f.claims.viewOf(f.Splice, f.target, m.lane)
+	if born > late.To || born > m.last && owner.sizeAt(late.To) <= owner.sizeAt(m.last) {
+		return nil // The series is too new for the owner's scrapes, or replaces one that is shown, as under other labels.
+	}
+	for _, c := range f.contenders {
+		named = named.WithAll(f.spokenBy(c.lane).Within(late))
+	}
+	return named
+}
+
+// isRemovedByAll reports whether a hole only lasts from the owner's removal of a target to the others', each at its own next turn.
+func (f *holeFinder) isRemovedByAll(m term, hole batch.Span) bool {
+	interval := f.intervalOf(m.lane)
+	goesOn := func(c contender) bool {
+		view := f.claims.viewOf(f.Splice, f.target, c.lane)
+		if c.lane != m.lane {
+			return view.at(hole.To+1) != removal
+		}
+		hadTurn := m.first <= hole.From && view.at(hole.From) < silence
+		return !hadTurn || view.at(hole.From+1) != removal || view.at(hole.From+interval) != removal
+	}
+	return hole.To < hole.From+interval && !slices.ContainsFunc(f.contenders, goesOn)
+}

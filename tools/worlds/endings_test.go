@@ -1,0 +1,51 @@
+package worlds
+
+import "testing"
+
+// Each of these worlds had a clean answer that lacked a series, or had one too many or too old.
+
+func TestWhatIsPublishedIsHeldAgainstTheLaneThatHasTheTurn(t *testing.T) {
+	wantRight(t,
+		"replica:fgr replica:ogl,phase=0,lag=25",                               // A marker of the last owner has the time of the next one's value.
+		"replica:frl,uplag=-4 replica:rld,phase=3,lag=25",                      // A marker was withheld for a rival, which never came.
+		"replica:or pusher:rl,every=15,phase=3,lag=25",                         // A term has no up of its own, and the other lane's has other labels.
+		"collector:ff,lag=25 collector:ol,phase=3,every=30",                    // The up of a failed scrape outlives its term.
+		"replica:dfo replica:doo,phase=7,skew=-20 counter=1 reset=25 again=72", // Such an up is overdue.
+	)
+}
+
+func TestASeamsOvertimeIsCleanOnlyIfNothingSpeaksAgainstTheLastScrape(t *testing.T) {
+	wantRight(t,
+		"replica:rg replica:rl,phase=3",                             // The owner has a series in a turn that is passed over.
+		"replica:el replica:ee,phase=3 wide=4 spread=5",             // Likewise, under new labels.
+		"replica:duo replica:eud,phase=7 noup=1 wide=2",             // The owner has ended it, and the rival may have it.
+		"replica:od replica:de,phase=3 wide=4 spread=5 count=1",     // It has ended while both were down.
+		"replica:dod,every=60 replica:rdo,every=60,phase=31,lag=25", // The seam is a second too wide.
+	)
+}
+
+func TestADisputeIsAsLongAsTwoLanesDiffer(t *testing.T) {
+	wantRight(t,
+		"replica:le replica:ll,phase=7 wide=4 spread=5 count=1",  // It began before the owner's term.
+		"collector:ee replica:ol,phase=3",                        // The rival goes on with it under other labels.
+		"replica:udo replica:ooe,phase=0 noup=1 wide=2 spread=5", // It begins at a turn that waits.
+		"collector:lo,lag=25 collector:lg,phase=3,joins=1",       // It began in another target.
+	)
+}
+
+func TestOnlyAGoodScrapeOrEverybodysRemovalShowsASeriesToBeGone(t *testing.T) {
+	wantRight(t,
+		"replica:ef,lag=25 replica:eo,phase=3,lag=25",   // The scrape that fails had no series left to lack.
+		"collector:lr collector:or,phase=7,lag=25",      // The sender that removes the target did not have the turn.
+		"replica:ol,moves=4 replica:ol,phase=3,moves=4", // It has only moved the target.
+	)
+}
+
+func TestAnOldBacklogIsHeldAgainstWhatWasShown(t *testing.T) {
+	wantRight(t,
+		"replica:oo,lag=1000 replica:or,phase=7",          // Its lane had taken the other's ending for its own.
+		"replica:df,lag=2000 replica:rg,phase=7",          // Likewise, while it was down.
+		"replica:ll,lag=2000 replica:oe,phase=3",          // Its time had been settled.
+		"replica:rr,lag=1000 replica:ed,phase=3,lag=1100", // So had the time before its marker.
+	)
+}
