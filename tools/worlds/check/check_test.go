@@ -123,3 +123,24 @@ func TestASeriesThatOnlyTheStandbyHasMayBeMissingUntilItsSecondScrape(t *testing
 		}
 	}
 }
+
+// The first replica's scrape of 80 has x again, and its piece comes after the rest. The second replica is down.
+func TestASeriesThatIsBackInALatePieceMayBeMissingOnlyAsItIsAlone(t *testing.T) {
+	w, err := world.Parse("replica:eo,lag=25 replica:d,phase=3 wide=3 spread=5")
+	if err != nil {
+		t.Fatal(err)
+	}
+	r := rightRecord(w)
+	isPiece := func(d world.Delivery) bool { return d.Samples[0] == sampleAt(r, "a", 80) }
+	arrives := r.Deliveries[slices.IndexFunc(r.Deliveries, isPiece)].Now
+	isCaught := func(now int, caveatAlone string) bool {
+		answer := world.Answer{Now: now, Metric: "x", At: 85, Samples: w.Page(0, world.Turn{T: 80, Act: world.Ends})}
+		r.History, r.Live = nil, []world.Answer{answer}
+		answer.Caveat = caveatAlone
+		alone := func(int) *world.Record { return &world.Record{Live: []world.Answer{answer}} }
+		return slices.ContainsFunc(Judge(w, r, alone), func(f Failure) bool { return f.Kind == Absent })
+	}
+	if isCaught(arrives-1, "") || !isCaught(arrives, "") || !isCaught(arrives-1, "t gap") {
+		t.Error(isCaught(arrives-1, ""), isCaught(arrives, ""), isCaught(arrives-1, "t gap"))
+	}
+}

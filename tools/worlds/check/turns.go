@@ -76,10 +76,11 @@ func (o *oracle) isEndedByTheTurnsSender(rival int, series world.Series, a world
 	return o.someSender(func(sender int) bool {
 		last, _ := lastTurn(o.turns[sender], a.At, world.Act.Succeeds)
 		hasTurn := (last.T > o.Horizon() || o.isShown(sender, last.T)) && a.At <= last.T+o.longest*3/2
-		if sender == rival || !last.Act.Lacks(series) || !hasTurn {
+		stillEnded := sender != rival && last.Act.Lacks(series) || o.isBackUnseen(sender, last, series, a)
+		if !stillEnded || !hasTurn {
 			return false
 		}
-		had, _ := lastTurn(o.turns[sender], a.At, func(act world.Act) bool { return act.Succeeds() && !act.Lacks(series) })
+		had, _ := lastTurn(o.turns[sender], last.T-1, func(act world.Act) bool { return act.Succeeds() && !act.Lacks(series) })
 		ended := slices.IndexFunc(o.turns[sender], func(turn world.Turn) bool { return turn.T > had.T && turn.Act.Lacks(series) })
 		disputes := 0
 		for _, s := range o.whole {
@@ -90,6 +91,19 @@ func (o *oracle) isEndedByTheTurnsSender(rival int, series world.Series, a world
 		}
 		return disputes < 2
 	})
+}
+
+// isBackUnseen reports whether a scrape has brought back a series that its sender had ended, in a piece that has yet to arrive.
+// Nothing awaits that piece, so the sender must get the very same clean answer when it is alone.
+func (o *oracle) isBackUnseen(sender int, turn world.Turn, series world.Series, a world.Answer) bool {
+	before, _ := lastTurn(o.turns[sender], turn.T-1, world.Act.Succeeds)
+	isUnderWay := func(s world.Sample) bool {
+		return s.Series.Index == series.Index && !o.knows(sender, s, a.Now) && o.knows(sender, s, o.End())
+	}
+	isSame := func(b world.Answer) bool {
+		return b.Now == a.Now && b.Metric == a.Metric && b.Caveat == "" && sameValues(a.Samples, b.Samples)
+	}
+	return len(o.Senders) > 1 && before.Act.Lacks(series) && slices.ContainsFunc(o.Page(sender, turn), isUnderWay) && slices.ContainsFunc(o.alone(sender).Live, isSame)
 }
 
 // isRemovedByBoth reports whether the sender that has the turn has removed the target, and a rival does so at its next.
