@@ -33,7 +33,7 @@ func (o *oracle) answer(a world.Answer) {
 			o.fail(Surplus, "asked at %d: %d of %v at %d", a.Now, n, series, a.At)
 		}
 		for sender := range o.Senders {
-			if n == 0 && !o.mayRestOnDeleted(series, a) && o.owes(sender, series, a) && !o.isEndedByTheTurnsSender(sender, series, a) && !o.isRemovedByBoth(sender, a.At) {
+			if n == 0 && !o.mayRestOnDeleted(series, a) && o.owes(sender, series, a) && !o.isEndedByTheTurnsSender(sender, series, a) && !o.isRemovedByBoth(sender, series, a.At) {
 				o.fail(Absent, "asked at %d: no %v at %d, which %s has", a.Now, series, a.At, world.Name(sender))
 			}
 		}

@@ -107,13 +107,18 @@ func (o *oracle) isBackUnseen(sender int, turn world.Turn, series world.Series, 
 }
 
 // isRemovedByBoth reports whether the sender that has the turn has removed the target, and a rival does so at its next.
-func (o *oracle) isRemovedByBoth(rival, at int) bool {
+// A Pushgateway's series are another target than its up. They have turns of their own, and their markers do not tell a removal from an ending.
+func (o *oracle) isRemovedByBoth(rival int, series world.Series, at int) bool {
+	letsGo := func(act world.Act) bool { return act == world.Removed || o.Via == 1 && act.Lacks(series) }
+	isOfTarget := func(t int) bool {
+		return o.Via == 0 || slices.ContainsFunc(o.Published, func(s world.Sample) bool { return s.T == t && s.Series.Exposed() == series.Exposed() })
+	}
 	next := slices.IndexFunc(o.turns[rival], func(turn world.Turn) bool { return turn.T > at })
-	return next >= 0 && o.turns[rival][next].Act == world.Removed && o.someSender(func(sender int) bool {
+	return next >= 0 && letsGo(o.turns[rival][next].Act) && o.someSender(func(sender int) bool {
 		last, _ := lastTurn(o.turns[sender], at, func(world.Act) bool { return true })
 		before, _ := lastTurn(o.turns[sender], last.T-1, func(world.Act) bool { return true })
 		rivalHasTurn := slices.ContainsFunc(o.turns[rival], func(turn world.Turn) bool {
-			return before.T < turn.T && turn.T <= at && turn.Act.Scrapes() && o.isShown(rival, turn.T)
+			return before.T < turn.T && turn.T <= at && turn.Act.Scrapes() && o.isShown(rival, turn.T) && isOfTarget(turn.T)
 		})
 		return sender != rival && last.Act == world.Removed && before.Act.Scrapes() && !rivalHasTurn
 	})
