@@ -98,7 +98,9 @@ func (c *copier) copy() {
 		c.endIfOverdue()
 		return
 	}
-	changesHands := c.begins && (c.cut || c.prev.lane != c.lane || isReport && c.prev.beside) && c.prev != noneBefore
+	// The markers that a lane has sent between two of its own terms may have been withheld, or be of turns that were not its own.
+	followsMarkers := !isReport || c.prev.beside
+	changesHands := c.begins && (c.cut || c.prev.lane != c.lane || followsMarkers) && c.prev != noneBefore
 	var samples []Sample
 	if c.standing.First <= c.span.To && c.standing.Last >= first {
 		samples = c.read(name, c.span)
