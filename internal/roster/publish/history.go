@@ -37,13 +37,19 @@ func (r *round) completeScrape(c turn) {
 	r.changed = r.changed || points != nil
 }
 
-// completed returns the times for which answers show a lane's values of a series, if it is an import.
+// completed returns the times for which answers show a series outside any turn. Those are of the values that were pushed before the
+// target's first term, and of a contender's if that is an import.
 func (s *Splice) completed(c contender, i int32) (shown Spans) {
 	from, stored := s.source.Sender(c.lane), s.source.Stored(i)
-	if !from.Imports || stored.From >= stored.To {
+	if stored.From >= stored.To {
 		return nil
 	}
-	for sender, part := range s.Owners(i).During(batch.Span{From: stored.From, To: stored.To + c.interval}) {
+	shown = Spans{stored}.Within(batch.Span{From: batch.Never, To: s.targetOf(i).term(0).first - 1})
+	stored.To += c.interval
+	if !from.Imports {
+		return shown
+	}
+	for sender, part := range s.Owners(i).During(stored) {
 		if sender == from.Name {
 			shown = shown.With(part)
 		}
