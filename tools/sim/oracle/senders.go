@@ -147,11 +147,12 @@ func (p *producer) store(in *series, s sample, hidden bool, log []moment) error 
 	return nil
 }
 
-// hasRival reports whether another sender has had a sample's metric.
+// hasRival reports whether another sender has had a sample's metric, or any of its job. A target changes hands whole.
 func (p *producer) hasRival(a arrived) bool {
 	return slices.ContainsFunc(p.series, func(s *series) bool {
-		return s.labels.Get(model.MetricNameLabel) == a.in.labels.Get(model.MetricNameLabel) &&
-			slices.ContainsFunc(s.kept, func(other sample) bool { return !other.sameSender(a.sample) })
+		shares := func(name string) bool { return s.labels.Get(name) == a.in.labels.Get(name) }
+		isRivals := func(other sample) bool { return !other.sameSender(a.sample) }
+		return (shares(model.MetricNameLabel) || shares(model.JobLabel)) && slices.ContainsFunc(s.kept, isRivals)
 	})
 }
 
