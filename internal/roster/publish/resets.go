@@ -12,7 +12,7 @@ func (r *reader) hasResetSince(old, next reading, doubt int64) bool {
 	values := valuesOf(r.sentBy(next.sender, batch.Span{From: old.T - 2*doubt, To: next.T}))
 	return slices.ContainsFunc(Falls(values), func(fall batch.Span) bool {
 		fallen, _ := sampleAt(values, fall.From)
-		return fall.To > old.T || fall.To > old.T-doubt && !isFall(fallen, old.Sample)
+		return fall.From >= old.T || (fall.To > old.T-doubt && !isFall(fallen, old.Sample))
 	})
 }
 
@@ -37,7 +37,8 @@ func (r *reader) joinsAfterReset(old, next reading, doubt, interval int64) bool 
 	}
 	since := max(startOfBurst(slices.Concat(oldFalls, nextFalls), last.To, doubt), olds[0].T+1)
 	isEarlier := func(fall batch.Span) bool { return fall.To < since }
-	isNew := nextFalls[len(nextFalls)-1].To > old.T
+	newest := nextFalls[len(nextFalls)-1]
+	isNew := newest.To > old.T && newest.From >= last.To // Two falls that overlap may be one, and the old lane have missed an earlier.
 	ahead := len(slices.DeleteFunc(nextFalls, isEarlier)) - len(slices.DeleteFunc(oldFalls, isEarlier))
 	if isFall(old.Sample, next.Sample) {
 		return ahead > 0 && isNew

@@ -86,7 +86,7 @@ func (r *reader) joins(old, next reading, doubt, interval int64) bool {
 		case wanders:
 			return true
 		case mostlyRises: // If it is a gauge, the lanes need not have the same falls.
-			return !isFall(old.Sample, next.Sample) || fell(next, old.T)
+			return !isFall(old.Sample, next.Sample) || (fell(next, old.T) && r.hasResetSince(old, next, doubt))
 		}
 	}
 	// A fall of the new lane within doubt may be one that the old lane saw up to doubt before that, and an interval.
