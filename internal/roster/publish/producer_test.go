@@ -218,7 +218,7 @@ func (p *producer) named() (spans publish.Spans) {
 // columnOf returns the roster's number for a series, or one that no series has.
 func (p *producer) columnOf(catalog *rosterview.Catalog, i int32) int32 {
 	for column := range catalog.Names().Len() {
-		if catalog.Names().Shapes()[column].Get(model.MetricNameLabel) == p.names[i].Get(model.MetricNameLabel) && labels.Equal(catalog.Names().At(column), p.names[i]) {
+		if catalog.Names().Get(column, model.MetricNameLabel) == p.names[i].Get(model.MetricNameLabel) && labels.Equal(catalog.Names().At(column), p.names[i]) {
 			return int32(column)
 		}
 	}

@@ -32,7 +32,7 @@ func TestSourcesThatWriteByTurnsConflict(t *testing.T) {
 		}
 		for at := from; want && at < 200*second; at += second {
 			if p.isClean(0, at) {
-				t.Fatalf("%s: clean at %d", name, at)
+				t.Fatalf("%s: clean at %d, named for %v", name, at, p.named())
 			}
 		}
 	}
