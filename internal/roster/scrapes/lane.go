@@ -213,6 +213,9 @@ func (l *Lane) Stop(c Column, b Break) {
 	p.Follows = max(p.Follows, b.Follows)
 	p.Next = min(p.Next, b.Next)
 	p.Proven = p.Proven || b.Proven
+	if p.Inherited && !b.Inherited && p.until < b.At { // The series was given up on another's word, and this sender has had it since.
+		p.until = batch.Forever
+	}
 	p.Inherited = p.Inherited && b.Inherited
 	p.Released = b.Released
 	if i > 0 {
