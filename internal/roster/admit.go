@@ -209,6 +209,7 @@ func (in *intake) passToLane() {
 	in.endRefusals()
 	learner.Samples = in.samples
 	learner.Refused = in.refused
+	newestBefore := in.sender.Progress().Newest
 	learner.Take()
 	in.samples = learner.Samples
 	in.rejudgeYoung()
@@ -216,7 +217,7 @@ func (in *intake) passToLane() {
 	in.holdConflicts()
 	in.nameShardConflicts()
 	if p.Shared && !b.Imported {
-		p.reopenUnshown(in.samples)
+		p.reopenUnshown(in.samples, newestBefore)
 	}
 	if outcome.News {
 		r.change.revises = r.change.revises || p.state != Live

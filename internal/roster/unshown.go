@@ -23,12 +23,13 @@ func (w weighing) unshown(after int64) []*Absence {
 	return append(w.turns.Unshown(after), w.turns.Misshown(after)...)
 }
 
-// reopenUnshown has a time that was settled judged again, if a late sender has samples of it. The lanes must still know that time.
-func (p *Producer) reopenUnshown(samples []Sample) {
+// reopenUnshown has a time that was settled judged again, if a late sender has samples of it. Those also tell of the time since its
+// newest before them. The lanes must still know that time.
+func (p *Producer) reopenUnshown(samples []Sample, since int64) {
 	known := max(p.Clock-longestBacklog, p.Forgotten, p.released)
 	for i := range samples {
 		if t := samples[i].T; t <= p.shownUntil && t > known {
-			p.shownUntil = max(t-1-p.interval, known) // A marker tells of the time before it too.
+			p.shownUntil = max(min(t-1, since), known)
 			p.Changed = true
 		}
 	}

@@ -11,6 +11,7 @@ func TestWhatIsPublishedIsHeldAgainstTheLaneThatHasTheTurn(t *testing.T) {
 		"replica:or pusher:rl,every=15,phase=3,lag=25",                         // A term has no up of its own, and the other lane's has other labels.
 		"collector:ff,lag=25 collector:ol,phase=3,every=30",                    // The up of a failed scrape outlives its term.
 		"replica:dfo replica:doo,phase=7,skew=-20 counter=1 reset=25 again=72", // Such an up is overdue.
+		"replica:le,lag=25 replica:rl,phase=3 delete=85 upto=200",              // A backlog's value is followed by a deleted one.
 	)
 }
 
@@ -21,6 +22,8 @@ func TestASeamsOvertimeIsCleanOnlyIfNothingSpeaksAgainstTheLastScrape(t *testing
 		"replica:duo replica:eud,phase=7 noup=1 wide=2",             // The owner has ended it, and the rival may have it.
 		"replica:od replica:de,phase=3 wide=4 spread=5 count=1",     // It has ended while both were down.
 		"replica:dod,every=60 replica:rdo,every=60,phase=31,lag=25", // The seam is a second too wide.
+		"replica:fo replica:fd,every=5,phase=3,lag=25",              // The owner's marker is long before a slower rival's turn.
+		"replica:fr replica:or,phase=3 pusher:lo,phase=7,joins=1",   // The target has a twin meanwhile.
 	)
 }
 
@@ -29,6 +32,7 @@ func TestADisputeIsAsLongAsTwoLanesDiffer(t *testing.T) {
 		"replica:le replica:ll,phase=7 wide=4 spread=5 count=1",  // It began before the owner's term.
 		"collector:ee replica:ol,phase=3",                        // The rival goes on with it under other labels.
 		"replica:udo replica:ooe,phase=0 noup=1 wide=2 spread=5", // It begins at a turn that waits.
+		"collector:ee replica:lo,phase=3",                        // The rival misses a scrape of it.
 		"collector:lo,lag=25 collector:lg,phase=3,joins=1",       // It began in another target.
 	)
 }
@@ -50,6 +54,7 @@ func TestAnOldBacklogIsHeldAgainstWhatWasShown(t *testing.T) {
 		"replica:oo,lag=1000 replica:or,phase=7",          // Its lane had taken the other's ending for its own.
 		"replica:df,lag=2000 replica:rg,phase=7",          // Likewise, while it was down.
 		"replica:ll,lag=2000 replica:oe,phase=3",          // Its time had been settled.
-		"replica:rr,lag=1000 replica:ed,phase=3,lag=1100", // So had the time before its marker.
+		"replica:rr,lag=1000 replica:ed,phase=3,lag=1100", // So had the time before its marker,
+		"replica:rr,lag=1000 replica:do,phase=3,lag=1100", // and that before it went down.
 	)
 }

@@ -51,54 +51,76 @@ func (v *Verdict) isUneventful(t *target, after int64) bool {
 func (v *Verdict) isOnlyInTurns(t *target, i int32) bool {
 	return !v.columns[i].dated && !slices.ContainsFunc(v.source.Lanes(), func(lane Lane) bool {
 		own := v.source.Standing(lane, i)
-		return own.Last != batch.Never && (own.Dated || own.Stray || t.contender(lane) == nil)
+		isOfNoTurn := own.Dated || own.Stray || t.contender(lane) == nil
+		return own.Last != batch.Never && isOfNoTurn
 	})
 }
 
 // audit returns the times at which one series is not shown as its owners have it.
-func (v *Verdict) audit(t *target, i int32, after int64) (wrong Spans) {
-	lookback, stored := engine.Lookback.Milliseconds(), v.source.Stored(i)
-	due, unjudged := v.dueOf(t, i, after-lookback)
-	if v.isUnbroken(t, i, slices.Clone(due).WithAll(unjudged), after-lookback) {
+func (v *Verdict) audit(t *target, i int32, after int64) Spans {
+	from, stored := after-engine.Lookback.Milliseconds(), v.source.Stored(i)
+	due, unjudged := v.dueOf(t, i, from)
+	if v.isUnbroken(t, i, slices.Clone(due).WithAll(unjudged), from) {
 		return nil
 	}
-	published := v.source.Read(i, "", batch.Span{From: max(after-lookback, stored.From), To: stored.To})
-	owners, interval := v.Owners(i), t.longestInterval()
-	missing := due
-	var shown, outdated Spans
+	published := v.source.Read(i, "", batch.Span{From: max(from, stored.From), To: stored.To})
+	owners := v.Owners(i)
+	var shown, wrong, outdated Spans
 	for n, s := range published {
 		if s.IsMarker() {
 			continue
 		}
-		step, isEnded := batch.Span{From: s.T - 1, To: batch.Forever}, false
-		if n+1 < len(published) {
-			step.To, isEnded = published[n+1].T-1, published[n+1].IsMarker()
-		}
-		shown = shown.With(step) // How long a value may stand is for its lane to say.
-		isWide := step.To-step.From > widestGap(interval)
-		step.To = min(step.To, s.T+lookback)
-		place := t.placeOf(s.T)
-		isOwners := t.term(place).lane != nobody && owners.At(s.T) == v.name(t.term(place).lane)
-		if isOwners && isEnded && !isWide && step.To <= t.spanOf(place).To {
+		_, next := neighbours(published[n:min(n+2, len(published))], s.T)
+		shown = shown.With(batch.Span{From: s.T - 1, To: stepEnd(next)}) // How long a value may stand is for its lane to say.
+		step := batch.Span{From: s.T - 1, To: min(next.T-1, s.T+engine.Lookback.Milliseconds())}
+		if next.T > s.T+widestGap(t.longestInterval()) {
+			outdated = outdated.WithAll(v.overdueIn(t, i, step))
+		} else if next.IsMarker() && v.isInOwnTerm(t, owners.At(s.T), step) {
 			continue // A lane that has found an ending without a marker dates that earlier than the marker which it asks for.
 		}
 		wrong = wrong.WithAll(Spans{step}.WithoutAll(due))
-		if isWide && v.columns[i].role != exposed { // Beside another lane's failed scrapes, no lane speaks for the age of a report.
-			outdated = outdated.WithAll(t.besides(batch.Span{From: absence.ShortOf(s.T, interval), To: step.To}))
-		}
 	}
 	for _, span := range t.deleted {
 		_, next := neighbours(published, span.To)
-		missing = missing.Without(batch.Span{From: span.From, To: next.T})
+		due = due.Without(batch.Span{From: span.From, To: next.T})
 	}
-	wrong = wrong.WithAll(missing.WithoutAll(shown)).WithoutAll(unjudged)
 	last := t.lastTerm().last
-	wrong = slices.DeleteFunc(wrong, func(span batch.Span) bool {
+	isHarmless := func(span batch.Span) bool {
 		return span.From >= last || span.To == span.From+1 // The seal or the tail stands for the first. The second is a marker just before a term.
-	})
+	}
+	wrong = slices.DeleteFunc(wrong.WithAll(due.WithoutAll(shown)).WithoutAll(unjudged), isHarmless)
 	wrong = wrong.WithAll(outdated.WithoutAll(unjudged)).Within(batch.Span{From: after, To: absence.Unbounded})
-	t.muted = t.muted || wrong != nil && wrong[len(wrong)-1].To > last // The next scrape may put that right, though no lane has news.
+	if wrong != nil && wrong[len(wrong)-1].To > last { // The next scrape may put that right, though no lane has news.
+		t.muted = true
+	}
 	return wrong
+}
+
+// stepEnd is the last step before a sample, which may be lacking.
+func stepEnd(next Sample) int64 {
+	if next.T == batch.Forever {
+		return batch.Forever
+	}
+	return next.T - 1
+}
+
+// isInOwnTerm reports whether a sender has one term for all of a span.
+func (v *Verdict) isInOwnTerm(t *target, sender string, span batch.Span) bool {
+	place := t.placeOf(span.From + 1)
+	return t.term(place).lane != nobody && sender == v.name(t.term(place).lane) && span.To <= t.spanOf(place).To
+}
+
+// overdueIn returns the parts of a value's long step in which it is overdue, and no lane speaks for its age. That is so for a report
+// beside another lane's failed scrapes, and for any value that a later term's would have followed, had those not been deleted.
+func (v *Verdict) overdueIn(t *target, i int32, step batch.Span) (parts Spans) {
+	overdue := batch.Span{From: absence.ShortOf(step.From+1, t.longestInterval()), To: step.To}
+	if v.columns[i].role != exposed {
+		parts = t.besides(overdue)
+	}
+	if next := t.term(t.placeOf(step.From+1) + 1); next.first <= step.To && t.deleted.Has(next.first) {
+		parts = parts.With(overdue)
+	}
+	return parts
 }
 
 // isUnbroken reports whether a series has had nothing but values since a time, and each owner has spoken for it. That needs no read.

@@ -17,6 +17,7 @@ type holeFinder struct {
 	*target
 	column, standIn int32
 	had             Spans // by any contender
+	upheld          Spans // the same, with the scrapes that such a one has missed in between
 	grace           int64 // for how long two healthy lanes may differ
 }
 
@@ -24,7 +25,11 @@ type holeFinder struct {
 func (v *Verdict) holes(t *target, i, standIn int32, after int64) (named Spans) {
 	f := holeFinder{Verdict: v, target: t, column: i, standIn: standIn}
 	for _, c := range t.contenders {
-		f.had = f.had.WithAll(v.claims.of(c.lane).Cover(i).WithoutAll(v.completed(c, i)))
+		claim, completed := v.claims.of(c.lane), v.completed(c, i)
+		if cover := claim.Cover(i).WithoutAll(completed); cover != nil {
+			f.had = f.had.WithAll(cover)
+			f.upheld = f.upheld.WithAll(claim.Lives(i).WithoutAll(completed).Within(batch.Span{From: batch.Never, To: cover[len(cover)-1].To}))
+		}
 		f.grace = max(f.grace, c.interval+absence.Jitter(c.interval)+v.standingOf(c.lane, i).slack())
 	}
 	f.grace = cmp.Or(f.grace, guessedInterval)
@@ -64,7 +69,7 @@ func (f *holeFinder) inTerm(place int) (named Spans) {
 	if holes == nil {
 		return named
 	}
-	for _, dispute := range f.lasting(f.had.WithoutAll(spoken).Within(batch.Span{From: batch.Never, To: span.To})) { // It may have begun in an earlier term.
+	for _, dispute := range f.lasting(f.upheld.WithoutAll(spoken).Within(batch.Span{From: batch.Never, To: span.To})) { // It may have begun in an earlier term.
 		if parts := holes.Within(dispute); parts != nil {
 			named = named.WithAll(parts).WithAll(f.underOtherLabels(m.lane, dispute.To).Within(span))
 		}
@@ -91,10 +96,13 @@ func (f *holeFinder) lasting(disputes Spans) (long Spans) {
 
 // underOtherLabels follows a dispute that has ended only because the rival has relabelled the target. Its series has no second grace under the new name.
 func (f *holeFinder) underOtherLabels(owner Lane, ended int64) Spans {
+	if ended >= absence.Unbounded {
+		return nil
+	}
 	for _, up := range f.ups {
 		isNewFor := func(c contender) bool {
 			lives := f.claims.of(c.lane).Lives(up)
-			return c.lane != owner && ended < absence.Unbounded && !lives.Has(ended-f.grace) && lives.Has(ended+f.grace/2)
+			return c.lane != owner && !lives.Has(ended-f.grace) && lives.Has(ended+f.grace/2)
 		}
 		if !f.claims.of(owner).Lives(up).Has(ended) && slices.ContainsFunc(f.contenders, isNewFor) {
 			return Spans{{From: ended, To: ended + 2*f.grace}}
@@ -118,23 +126,39 @@ func (f *holeFinder) shownGone(place int, holes Spans) Spans {
 }
 
 // overtime judges the part of a closed tail in which the owner's next scrape would have been due. The last one stands there only if nothing speaks against it.
-func (f *holeFinder) overtime(place int, spoken Spans) (named Spans) {
+func (f *holeFinder) overtime(place int, spoken Spans) Spans {
 	m, next := f.terms[place], f.term(place+1)
 	late := batch.Span{From: absence.ShortOf(m.last, cmp.Or(f.intervalOf(m.lane), guessedInterval)), To: next.first - 1}
-	if !m.closed || next.lane == nobody || late.From >= late.To || f.Splice.columns[f.column].dated {
+	isSeam := m.closed && next.lane != nobody
+	switch {
+	case !isSeam || late.From >= late.To || f.Splice.columns[f.column].dated:
 		return nil
+	case spoken.Has(m.last):
+		return f.outstayed(m, next, late)
 	}
-	if spoken.Has(m.last) {
-		heir := f.claims.of(next.lane)
-		sawItEnd := heir.Cover(f.column).Has(m.last) && heir.Lacks(f.column).Within(batch.Span{From: m.last, To: next.first}) == nil
-		if sawItEnd || f.spokenBy(next.lane).Has(next.first) {
-			return nil
-		}
+	return f.leftOut(m, late)
+}
+
+// outstayed returns the overtime in which a series' value is shown, and may no longer hold.
+func (f *holeFinder) outstayed(m, next term, late batch.Span) Spans {
+	successor := f.claims.of(next.lane)
+	sawItEnd := successor.Cover(f.column).Has(m.last) && successor.Lacks(f.column).Within(batch.Span{From: m.last, To: next.first}) == nil
+	if !sawItEnd && !f.spokenBy(next.lane).Has(next.first) {
 		return Spans{late} // The series has ended, and no sender has seen when.
 	}
+	ended := Spans{late}.WithoutAll(f.claims.of(m.lane).Lives(f.column)).WithoutAll(f.claims.of(m.lane).Lives(f.standIn))
+	for _, had := range f.had { // A quick owner's marker can be long before a slow successor's turn.
+		ended = ended.Without(batch.Span{From: had.From, To: min(had.To, late.To) + f.longestInterval()/2})
+	}
+	return ended
+}
+
+// leftOut returns the overtime in which a series is not shown, and some contender has it or lacks it.
+func (f *holeFinder) leftOut(m term, late batch.Span) (named Spans) {
 	born, owner := f.standingOf(m.lane, f.column).First, f.claims.viewOf(f.Splice, f.target, m.lane)
-	if born > late.To || born > m.last && owner.sizeAt(late.To) <= owner.sizeAt(m.last) {
-		return nil // The series is too new for the owner's scrapes, or replaces one that is shown, as under other labels.
+	isReplacement := born > m.last && owner.sizeAt(late.To) <= owner.sizeAt(m.last) // of one that is shown, as under other labels
+	if born > late.To || isReplacement {
+		return nil
 	}
 	for _, c := range f.contenders {
 		named = named.WithAll(f.spokenBy(c.lane).Within(late))

@@ -161,7 +161,8 @@ func (v *Verdict) nameTwins(t *target, after int64, found *absence.Builder) {
 		for _, up := range older.ups {
 			isTwin := func(own int32) bool { return DifferByAddedLabels(v.source.Labels(own), v.source.Labels(up)) }
 			if slices.ContainsFunc(t.ups, isTwin) {
-				both = both.WithAll(cover(older, up))
+				shown, _ := v.dueOf(older, up, after) // In a seam that outlasts its sender's up.
+				both = both.WithAll(cover(older, up)).WithAll(shown)
 			}
 		}
 	}
