@@ -49,6 +49,10 @@ func TestAFailuresMarkerOverrulesAnothersEnding(t *testing.T) {
 	wantRight(t, "replica:ed,stall=25 replica:fo,phase=7,lag=25 wide=3 spread=5 count=1 restart=2")
 }
 
+func TestALateMarkerInDeletedTimeTakesNoLaterSampleFromItsSender(t *testing.T) {
+	wantRight(t, "collector:eo replica:rl,phase=7 delete=85 upto=200")
+}
+
 func TestAnOldBacklogIsHeldAgainstWhatWasShown(t *testing.T) {
 	wantRight(t,
 		"replica:oo,lag=1000 replica:or,phase=7",          // Its lane had taken the other's ending for its own.

@@ -111,13 +111,19 @@ func (v *Verdict) isInOwnTerm(t *target, sender string, span batch.Span) bool {
 }
 
 // overdueIn returns the parts of a value's long step in which it is overdue, and no lane speaks for its age. That is so for a report
-// beside another lane's failed scrapes, and for any value that a later term's would have followed, had those not been deleted.
+// beside another lane's failed scrapes, and for any value that outlasts the next term's first scrape, as when that one's was deleted.
 func (v *Verdict) overdueIn(t *target, i int32, step batch.Span) (parts Spans) {
 	overdue := batch.Span{From: absence.ShortOf(step.From+1, t.longestInterval()), To: step.To}
 	if v.columns[i].role != exposed {
 		parts = t.besides(overdue)
 	}
-	if next := t.term(t.placeOf(step.From+1) + 1); next.first <= step.To && t.deleted.Has(next.first) {
+	next := t.term(t.placeOf(step.From+1) + 1)
+	if next.first > step.To || next.lane == nobody {
+		return parts
+	}
+	own := v.standingOf(next.lane, i)
+	isInEachScrape := own.Interval != 0 && own.Interval <= widestGap(t.longestInterval())
+	if isInEachScrape && own.First <= next.first && next.first <= own.Last {
 		parts = parts.With(overdue)
 	}
 	return parts

@@ -201,6 +201,8 @@ func (r *reader) put(lane Lane, s Sample, next int64) {
 		next = batch.Forever
 	} else if lane == nobody {
 		next = s.T + 1
+	} else {
+		next = min(next, newest+1) // The newest may have been deleted, and the time after it is still its sender's.
 	}
 	r.assign(lane, r.column, s.T, next)
 	r.add(s)
