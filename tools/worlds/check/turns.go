@@ -66,7 +66,10 @@ func (o *oracle) isPageOf(sender int, a world.Answer) bool {
 // isGivenAlone reports whether a sender without the others gets the same clean answer, as one does whose new labels bring its turn forward.
 func (o *oracle) isGivenAlone(sender int, a world.Answer) bool {
 	r := o.alone(sender)
-	return slices.ContainsFunc(slices.Concat(r.Live, r.History), func(b world.Answer) bool { return b.Caveat == "" && sameValues(a.Samples, b.Samples) })
+	dies := o.turns[sender][len(o.turns[sender])-1].Act == world.Down // Alone, it is then named in every answer, whatever time that is about.
+	return slices.ContainsFunc(slices.Concat(r.Live, r.History), func(b world.Answer) bool {
+		return (b.Caveat == "" || dies && b.At == a.At) && sameValues(a.Samples, b.Samples)
+	})
 }
 
 // isEndedByTheTurnsSender reports whether a series may be missing though a rival has it: the sender that has the turn has
@@ -166,10 +169,13 @@ func (o *oracle) backlogsFill() {
 		i, _ := slices.BinarySearch(times, s.t)
 		if s.t >= o.Horizon() || 2*(s.t-times[i-1]) <= o.longest || 2*(times[i]-s.t) <= o.longest {
 			continue
+		} else if isSeam := 2*(times[i]-times[i-1]) <= 3*o.longest; isSeam && times[i] < o.Horizon() { // It lacks no turn, whatever is named there.
+			continue
 		}
 		inHole := func(a world.Answer) bool { return a.Metric != world.Up && s.t <= a.At && a.At < times[i] }
 		named := slices.ContainsFunc(o.History, func(a world.Answer) bool { return inHole(a) && a.Caveat != "" })
 		vouched := slices.ContainsFunc(o.Live, func(a world.Answer) bool { return inHole(a) && a.Caveat == "" && a.Now < s.arrived })
+		vouched = vouched || slices.Contains(o.Preempted, world.Arrival{Sender: s.sender, T: s.t})
 		if named && !vouched && !o.isDeleted(world.Series{Metric: o.Metric()}, times[i-1], o.End()) {
 			o.fail(Unfilled, "%s's scrape of %d came at %d, and nothing is shown between %d and %d", world.Name(s.sender), s.t, s.arrived, times[i-1], times[i])
 		}

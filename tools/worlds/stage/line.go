@@ -30,19 +30,18 @@ func (l *line) Send(ctx context.Context, encoded [][]byte) (verdicts []batch.Ver
 	}
 	s := l.stage
 	defer s.noteCrash()
+	for _, e := range encoded {
+		samples := l.samplesIn(e)
+		l.mu.Lock()
+		s.askBefore(l.sender, samples)
+		l.mu.Unlock()
+	}
 	verdicts, err = l.cluster.Send(ctx, encoded)
 	for i, v := range verdicts {
-		var b batch.Batch
-		judged := v.Outcome == batch.Saved || v.Outcome == batch.Invalid
-		if !judged || b.Decode(slices.Clone(encoded[i])) != nil { // A probe is no batch.
+		if v.Outcome != batch.Saved && v.Outcome != batch.Invalid {
 			continue
 		}
-		d := world.Delivery{Now: s.due(), Sender: l.sender}
-		for _, m := range l.messages {
-			if slices.Contains(b.Samples.Times, s.millis(m.T)) {
-				d.Samples = append(d.Samples, m.Sample)
-			}
-		}
+		d := world.Delivery{Now: s.due(), Sender: l.sender, Samples: l.samplesIn(encoded[i])}
 		if v.Outcome == batch.Invalid || v.Refused > 0 {
 			d.Refusal = v.Detail
 		}
@@ -51,4 +50,18 @@ func (l *line) Send(ctx context.Context, encoded [][]byte) (verdicts []batch.Ver
 		}
 	}
 	return verdicts, err
+}
+
+// samplesIn returns those of the scrapes that a batch carries.
+func (l *line) samplesIn(encoded []byte) (samples []world.Sample) {
+	var b batch.Batch
+	if b.Decode(slices.Clone(encoded)) != nil { // A probe is no batch.
+		return nil
+	}
+	for _, m := range l.messages {
+		if slices.Contains(b.Samples.Times, l.stage.millis(m.T)) {
+			samples = append(samples, m.Sample)
+		}
+	}
+	return samples
 }

@@ -20,8 +20,9 @@ type stage struct {
 	t       *testing.T
 	start   time.Time
 	cluster *cluster
-	cuts    []string // of the record's reads
-	stops   []func() // the collectors
+	cuts    []string        // of the record's reads
+	arrived []world.Arrival // see askBefore
+	stops   []func()        // the collectors
 	running sync.WaitGroup
 
 	mu     sync.Mutex // guards the record against senders' goroutines, which are at rest while the stage asks

@@ -8,6 +8,7 @@ type Record struct {
 	Windows    []Window   // likewise
 	Reads      []Read     // of all samples, as time went by
 	Summaries  []Summary
+	Preempted  []Arrival // the scrapes whose time a clean answer covered before they began to arrive
 
 	Crash string // a panic or an unexpected error, after which nothing was recorded
 
@@ -22,6 +23,9 @@ type Delivery struct {
 	Samples     []Sample
 	Refusal     string // "" if it was acknowledged
 }
+
+// An Arrival is that of one sender's scrape.
+type Arrival struct{ Sender, T int }
 
 // An Answer is that to an instant query for a metric's name.
 type Answer struct {
