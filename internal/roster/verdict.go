@@ -33,6 +33,9 @@ func (r *Roster) addUp(p *Producer) {
 		return
 	}
 	p.verdict = p.judgeLanes()
+	if p.splice != nil {
+		p.splice.Named(p.state == Absent, p.verdict, p.absences)
+	}
 	p.Changed = false
 	p.recatalog = true
 	p.addedUp = true
@@ -176,7 +179,7 @@ func (w *weighing) uncoveredParts(a *Absence, column int32, own claim, others []
 		if a.Cause == Failing {
 			part.From = max(a.From, failingSince(column, span.From, others))
 		}
-		if part.Cause == Overdue && (part.To < goesOn || goesOn == batch.Forever) { // The series goes on, so its host is not dead, and later steps' windows lack that time too.
+		if part.Cause == Overdue && (part.To < goesOn || goesOn == batch.Forever || w.turns.IsHole(column, part.Span)) { // The series or its target goes on, so its host is not dead, and later steps' windows lack that time too.
 			part.Cause, part.To = Gap, min(part.To, unbounded)
 			part.OnlyImported = false
 		}

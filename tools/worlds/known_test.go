@@ -18,6 +18,7 @@ var knownWorlds = map[string]map[string][]check.Kind{
 		"import:flr,lag=30 replica:rfo,phase=7":                                              {check.Surplus},
 		"pusher:oo,uplag=-25 collector:or,phase=7 wide=3 spread=5":                           {check.NamedWhole},
 		"replica:oo,uplag=-25 collector:or,phase=7 wide=3 spread=5":                          {check.NamedWhole},
+		"replica:led,every=60,lag=70 replica:rdo,every=60,phase=20 wide=2 count=1 spread=5":  {check.SlowTakeover},
 		"replica:dl pusher:ro,phase=3 tail=400":                                              {check.SlowTakeover},
 		"replica:ooo,lag=25 replica:ddl,phase=3":                                             {check.SlowTakeover},
 		"replica:ro,lag=25 replica:rl,phase=7 planned=1":                                     {check.Changed},

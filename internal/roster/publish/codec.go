@@ -49,7 +49,7 @@ func (s *Splice) Encode(e *encoding.Encbuf) {
 	e.PutUvarint64(uint64(s.scrapers))
 	for _, c := range s.columns {
 		e.PutByte(byte(c.tail))
-		putFlags(e, c.dated)
+		putFlags(e, c.deleted, c.dated)
 	}
 	e.PutUvarint(len(s.dividers))
 	for _, member := range slices.Sorted(maps.Keys(s.dividers)) {
@@ -82,7 +82,7 @@ func Decode(d *codec.Decoder, source Source, columns int, rivals *Rivals) *Splic
 	s.scrapers = laneSet(d.Uvarint64())
 	for i := range s.columns {
 		s.columns[i].tail = Lane(d.UpTo(uint64(nobody)))
-		readFlags(d, &s.columns[i].dated)
+		readFlags(d, &s.columns[i].deleted, &s.columns[i].dated)
 	}
 	for range d.Count() {
 		member := d.Be64()
@@ -135,9 +135,11 @@ func (t *target) encode(e *encoding.Encbuf) {
 		putTimes(e, w.t, w.arrived)
 		putFlags(e, w.failed, w.reported)
 	}
-	e.PutUvarint(len(t.deleted))
-	for _, span := range t.deleted {
-		putTimes(e, span.From, span.To)
+	for _, spans := range []Spans{t.deleted, t.free.exposed, t.free.reports} {
+		e.PutUvarint(len(spans))
+		for _, span := range spans {
+			putTimes(e, span.From, span.To)
+		}
 	}
 }
 
@@ -170,8 +172,10 @@ func (s *Splice) decodeTarget(d *codec.Decoder) {
 		readFlags(d, &w.failed, &w.reported)
 		t.waiting = append(t.waiting, w)
 	}
-	for range d.Count() {
-		t.deleted = append(t.deleted, batch.Span{From: d.Varint64(), To: d.Varint64()})
+	for _, spans := range []*Spans{&t.deleted, &t.free.exposed, &t.free.reports} {
+		for range d.Count() {
+			*spans = append(*spans, batch.Span{From: d.Varint64(), To: d.Varint64()})
+		}
 	}
 }
 

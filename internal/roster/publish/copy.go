@@ -45,13 +45,10 @@ func (r *reader) hasRoom(lane Lane, t, interval int64) bool {
 	return true
 }
 
-// firstMarker returns the time of the first published stale marker in a span among the target's own series, or batch.Forever.
+// firstMarker returns the time of the first published stale marker in a span among the target's series, or batch.Forever.
 func (r *round) firstMarker(span batch.Span) int64 {
 	first := batch.Forever
 	for _, i := range r.target.columns {
-		if r.Splice.columns[i].role != exposed {
-			continue
-		}
 		published := r.source.Read(i, "", span)
 		if n := slices.IndexFunc(published, Sample.IsMarker); n >= 0 {
 			first = min(first, published[n].T)
@@ -112,6 +109,12 @@ func (c *copier) copy() {
 	if len(samples) == 0 && !changesHands {
 		return
 	}
+	if n := len(samples) - 1; n >= 0 && samples[n].IsMarker() {
+		if moved := c.movedMarker(samples[n].T); moved != samples[n].T {
+			defer c.end(moved)
+			samples = samples[:n:n]
+		}
+	}
 	if !isReport && slices.ContainsFunc(samples, Sample.IsMarker) && c.mayGoOn(c.round.target, c.lane, c.column, first) {
 		samples = slices.DeleteFunc(slices.Clone(samples), c.withholds)
 	}
@@ -159,7 +162,7 @@ func (c *copier) insert(s Sample) {
 	before, after := neighbours(near, s.T)
 	if there, taken := sampleAt(near, s.T); taken && (s.IsMarker() || !there.IsMarker() || c.publisher(s.T) != "") {
 		return
-	} else if s.IsMarker() && c.columns[c.column].role != exposed && before.isValue() && before.T > c.prev.last && c.isRivals(c.lane, before.T) {
+	} else if s.IsMarker() && c.columns[c.column].role != exposed && before.isValue() && before.T > c.prev.last && c.isRivals(c.lane, before.T) && !c.round.isFreeAt(s.T, c.round.free.reports) {
 		return // That is of another lane's failed scrape, and in clean answers.
 	}
 	c.put(c.lane, s, min(after.T, s.T+widestGap(c.interval)+1))
@@ -168,27 +171,6 @@ func (c *copier) insert(s Sample) {
 		_, next := neighbours(valuesOf(near), after.T)
 		c.source.Name(c.column, batch.Span{From: after.T - 1, To: min(next.T, s.T+c.interval) - 1}, absence.Plain)
 	}
-}
-
-// upBeside returns the time of another lane's up that stands for a turn, or batch.Never. That is a failed scrape's, if the turn is free.
-func (r *round) upBeside(o opening, c turn) int64 {
-	interval := r.paceOf(o.prev.lane, c.lane)
-	reach := leastGap(interval)
-	if !r.isNamedOrNew(o, c) || o.overFailure && c.t <= r.answered() { // A clean answer has it until it is overdue.
-		for _, rival := range r.contenders {
-			reach = max(reach, absence.ShortOf(0, min(cmp.Or(rival.interval, interval), 2*interval)))
-		}
-	}
-	found := batch.Never
-	for _, up := range r.ups {
-		series := reader{Splice: r.Splice, column: up}
-		for _, s := range series.published(batch.Span{From: c.t - reach, To: c.t + leastGapBefore(interval) - 1}) {
-			if s.isValue() && series.isRivals(c.lane, s.T) {
-				found = max(found, s.T)
-			}
-		}
-	}
-	return found
 }
 
 // put gives a lane, or nobody, the time from a sample until the next that is published, and adds that sample.
@@ -301,6 +283,7 @@ func (c *copier) handOver(last int64) {
 
 // end publishes a stale marker that no sender has sent.
 func (c *copier) end(t int64) {
+	t = c.markerTime(t)
 	if _, taken := sampleAt(c.published(around(t, 0)), t); taken {
 		return
 	}
@@ -309,6 +292,24 @@ func (c *copier) end(t int64) {
 		// A rate over this moment is in two parts, which can lack an interval between them.
 		c.source.Name(c.column, batch.Span{From: t - 1, To: t}, absence.Guessed)
 	}
+}
+
+// movedMarker returns the time at which to publish a stale marker that the lane has sent.
+func (c *copier) movedMarker(t int64) int64 {
+	free := c.round.free.exposed
+	if c.columns[c.column].role != exposed {
+		free = c.round.free.reports
+	}
+	followsFirst := c.standing.Last == t && c.standing.Gaps[1] == 0
+	if followsFirst && !c.begins && !c.round.isFreeAt(t, free) { // A rival's longer interval was taken for this lane's, so clean answers have its only value.
+		c.source.Name(c.column, batch.Span{From: t - 1, To: c.round.answered()}, absence.Plain)
+		return c.round.answered() + 1
+	}
+	return c.markerTime(t)
+}
+
+func (c *copier) markerTime(t int64) int64 {
+	return c.Splice.markerTime(c.round.target, c.lane, t, c.round.claims)
 }
 
 func (c *copier) isRespelled() bool {

@@ -153,6 +153,7 @@ func (s *Splice) divide(member uint64) {
 			key := s.keyOf(member, i)
 			if parts[key] == nil {
 				parts[key] = &target{member: member, key: key, sealed: whole.sealed, hold: whole.hold, solid: whole.solid, deleted: slices.Clone(whole.deleted)}
+				parts[key].free = freeTimes{slices.Clone(whole.free.exposed), slices.Clone(whole.free.reports)}
 				s.list(parts[key])
 			}
 			s.addColumn(parts[key], i)

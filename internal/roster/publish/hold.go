@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"cmp"
 	"slices"
 
 	"vouch/internal/roster/absence"
@@ -30,7 +31,8 @@ func (r *round) holdSeal() {
 		until, due = r.openTurn(m, owner)
 	} else if !m.isNamedAt(batch.Forever - 1) {
 		until, due = r.openTurn(m, owner)
-		if owner.interval != 0 || len(r.waiting) == 0 { // No answer has waited for a second scrape, so that is named once a rival shows it.
+		wasNamed := r.free.exposed.Covers(batch.Span{From: until, To: r.answered()})
+		if !wasNamed && (owner.interval != 0 || len(r.waiting) == 0) { // No answer has waited for a second scrape, so that is named once a rival shows it.
 			until = max(until, r.answered())
 		}
 	}
@@ -53,6 +55,10 @@ func (r *round) holdSeal() {
 
 // holdForPieces waits for the rest of a former owner's scrapes, until its lane has them or names them. Nothing else waits for a standby.
 func (r *round) holdForPieces() {
+	isInside := func(w turn) bool { return r.answered() < w.t && w.t < r.lastTerm().last && !r.mayBeDated(r.target, w) }
+	if n := slices.IndexFunc(r.waiting, isInside); n >= 0 && r.now() < r.waiting[n].t+holdingDelay { // It may take the place of a failure.
+		r.hold, r.due = min(r.hold, r.waiting[n].t-1), min(r.due, r.waiting[n].t+holdingDelay)
+	}
 	for place := len(r.terms) - 2; place >= 0 && r.terms[place].last > r.now()-longestTurn; place-- {
 		m := r.terms[place]
 		if r.contender(m.lane) == nil {
@@ -150,7 +156,8 @@ func (s *Splice) isDelayed(t *target) bool {
 // Sealed follows each move of those two seals.
 func (s *Splice) Sealed(seal, lateSeal int64) {
 	for _, t := range s.targets {
-		t.sealed = min(t.sealed, s.now())
+		t.sealed = min(t.sealed, s.now(), cmp.Or(t.unanswered, batch.Forever))
+		t.unanswered = 0
 		if s.isDelayed(t) {
 			t.sealed = max(t.sealed, min(seal, lateSeal))
 		} else {

@@ -196,7 +196,7 @@ func (o *Offering) Offer(i int32, sample Sample) (straight bool) {
 	case isOwn && m.beside && o.columns[i].role != exposed:
 	case isOwn && !mayBeFailure && !mayLinger && o.takes(at):
 		return true
-	case m.lane == nobody && at <= m.last, m.lane != o.lane && t.deleted.Has(at):
+	case m.lane == nobody && at <= m.last, m.lane != o.lane && o.isVacated(i, at):
 		o.push(push{t: at, arrived: o.now(), column: i, lane: o.lane})
 	default:
 		role := o.columns[i].role

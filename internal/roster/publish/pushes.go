@@ -104,6 +104,7 @@ func (s *Splice) settleDoubted(t *target, e push, all *claims) (over bool) {
 		} else if e.t = until + 1; owner.Lives(e.column).Has(e.t) {
 			return true
 		}
+	case !lacks && own.Marker && own.Last == e.t: // Its lane has found the marker to be no failure's.
 	case s.columns[e.column].role == exposed && s.mayGoOn(t, e.lane, e.column, e.t): // It ends only by a scrape that has succeeded.
 		view := all.viewOf(s, t, e.lane)
 		if view.at(e.t) == removal {
@@ -112,9 +113,10 @@ func (s *Splice) settleDoubted(t *target, e push, all *claims) (over bool) {
 		reached := view.reached.Within(batch.Span{From: e.t - 1, To: t.spanOf(t.placeOf(e.t)).To})
 		if reached == nil || reached[0].From >= t.term(t.placeOf(e.t)).last {
 			return expired
-		} else if e.t = reached[0].From + 1; owner.Cover(e.column).Has(e.t) { // Otherwise a late piece replaces the marker.
+		} else if owner.Cover(e.column).Has(reached[0].From + 1) {
 			return true
 		}
+		e.t = max(e.t, reached[0].From) // It is just before that scrape, whose late piece would otherwise have to delete it, and so end every cut.
 	}
 	s.push(e)
 	return true
@@ -165,7 +167,7 @@ type pushReader struct {
 
 func (r *pushReader) decide(p push) (due int64) {
 	if p.ends {
-		r.decideMarker(p, markerAt(p.t), nobody)
+		r.decideMarker(p, markerAt(r.markerTime(r.targetOf(p.column), p.lane, p.t, &r.claims)), nobody)
 		return done
 	}
 	sample, sent := sampleAt(r.read(r.name(p.lane), around(p.t, 0)), p.t)
@@ -173,7 +175,7 @@ func (r *pushReader) decide(p push) (due int64) {
 	scraped := r.scrapes(p.lane) && (!own.Stray || r.isOfFirstScrape(p))
 	if scraped && sent && !own.Dated && !p.fills {
 		t, c := r.enter(p.lane, p.column)
-		if m := t.term(t.placeOf(p.t)); !t.deleted.Has(p.t) && (m.lane != nobody || p.t > m.last) { // Its sender has since turned out to scrape.
+		if m := t.term(t.placeOf(p.t)); !r.isVacated(p.column, p.t) && (m.lane != nobody || p.t > m.last) { // Its sender has since turned out to scrape.
 			r.hear(c, p.column, p.t, sample.IsMarker())
 			t.await(turn{t: p.t, arrived: p.arrived, lane: p.lane})
 			return done

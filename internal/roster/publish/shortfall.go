@@ -151,18 +151,39 @@ func (v *view) holeAt(t int64) (_ batch.Span, found bool) {
 	if v.at(t) < failure {
 		return batch.Span{}, false
 	}
-	hole := batch.Span{From: batch.Never, To: batch.Forever}
 	anyExposed := slices.ContainsFunc(v.kinds, func(k kind) bool { return k.exposed && k.cover != nil })
+	return v.gapAt(t, func(k kind) Spans {
+		if anyExposed && !k.exposed {
+			return nil
+		}
+		return k.cover
+	})
+}
+
+// blankAt returns the span around a time in which the lane has no good scrape. One that has failed counts though the lane had no series left to lack.
+func (v *view) blankAt(t int64) (_ batch.Span, found bool) {
+	empty := v.reached.WithoutAll(v.shown)
+	return v.gapAt(t, func(k kind) Spans {
+		if !k.exposed {
+			return k.cover.WithoutAll(k.cover.WithoutAll(empty))
+		}
+		return k.cover
+	})
+}
+
+// gapAt returns the span around a time that no kind has any part in.
+func (v *view) gapAt(t int64, partOf func(kind) Spans) (_ batch.Span, found bool) {
+	gap := batch.Span{From: batch.Never, To: batch.Forever}
 	for _, k := range v.kinds {
-		for _, covered := range k.cover {
+		for _, covered := range partOf(k) {
 			switch covered.To = min(covered.To, k.complete); {
-			case anyExposed && !k.exposed, covered.From >= covered.To:
+			case covered.From >= covered.To:
 			case covered.To < t:
-				hole.From = max(hole.From, covered.To)
+				gap.From = max(gap.From, covered.To)
 			default:
-				hole.To = min(hole.To, covered.From)
+				gap.To = min(gap.To, covered.From)
 			}
 		}
 	}
-	return hole, t <= hole.To
+	return gap, t <= gap.To
 }

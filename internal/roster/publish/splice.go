@@ -41,10 +41,11 @@ func (set laneSet) has(lane Lane) bool { return set&(1<<lane) != 0 }
 
 // A column is what is known of one published series.
 type column struct {
-	target int32 // its place among the targets, from 1. It is 0 until a scraper has sent the series
-	tail   Lane  // to which the schedule gives the time after its newest sample, if that is known
-	role   role
-	dated  bool // its samples do not have the times of its up
+	target  int32 // its place among the targets, from 1. It is 0 until a scraper has sent the series
+	tail    Lane  // to which the schedule gives the time after its newest sample, if that is known
+	role    role
+	deleted bool // it has lost samples in some of its target's deleted times
+	dated   bool // its samples do not have the times of its up
 }
 
 // A role is what a series is to its target.

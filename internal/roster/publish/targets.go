@@ -24,11 +24,13 @@ type target struct {
 	waiting []turn // by time, and then by lane
 	deleted Spans  // the times of which samples have been deleted
 
-	solid     int64 // the last term has lacked nothing after this time
-	tolerated int   // the owner's next scrape may lack so many series, since no rival does better
-	sealed    int64 // how far answers may have been clean, as far as that is not in the future
-	hold      int64 // the seal must not pass this; see hold.go
-	muted     bool  // the verdict leaves out an absence of the owner's, since the seal is held before it
+	solid      int64     // the last term has lacked nothing after this time
+	tolerated  int       // the owner's next scrape may lack so many series, since no rival does better
+	sealed     int64     // how far answers may have been clean, as far as that is not in the future
+	free       freeTimes // the times before that of which none has
+	unanswered int64     // only from Named until Sealed: sealed may fall to this, since all after it has been named
+	hold       int64     // the seal must not pass this; see hold.go
+	muted      bool      // the verdict leaves out an absence of the owner's, since the seal is held before it
 
 	spellings map[int32]int32 // nil until it is needed
 }
@@ -213,10 +215,20 @@ func (s *Splice) enter(lane Lane, i int32) (*target, *contender) {
 		for _, other := range t.contenders {
 			s.rivals.add(pairOf(s.name(lane), s.name(other.lane)))
 		}
-		t.contenders = append(t.contenders, contender{lane: lane, witness: -1, newest: batch.Never})
+		t.contenders = append(t.contenders, contender{lane: lane, witness: -1, newest: batch.Never, interval: s.intervalBeside(t, lane)})
 		s.changed = true
 	}
 	return t, t.contender(lane)
+}
+
+// intervalBeside returns a lane's interval for another target of the same job and member, or 0. The two may be one, under other labels.
+func (s *Splice) intervalBeside(t *target, lane Lane) int64 {
+	for _, twin := range s.byKey[t.key] {
+		if c := twin.contender(lane); c != nil {
+			return c.interval
+		}
+	}
+	return 0
 }
 
 // isScrapedBy reports whether a lane, or a rival of it, is one of a target's contenders. Other senders may mean another thing by its job and instance.

@@ -61,10 +61,16 @@ func (s *Splice) Delete(i int32, span batch.Span) {
 		return
 	}
 	last := t.lastTerm()
+	s.columns[i].deleted = true
 	t.deleted = t.deleted.With(batch.Span{From: span.From, To: min(span.To, last.last+t.intervalOf(last.lane)/2)}) // A rival's scrape of the last turn may be that much later.
 	if len(t.deleted) > mostDeleted {
 		t.deleted = t.deleted.With(batch.Span{From: t.deleted[0].To, To: t.deleted[1].From})
 	}
+}
+
+// isVacated reports whether a deletion may have taken a column's sample of a time. Its target's other series keep their turns.
+func (s *Splice) isVacated(i int32, at int64) bool {
+	return s.columns[i].deleted && s.targetOf(i).deleted.Has(at)
 }
 
 // Surplus returns a time through which some target's terms must be settled, since they are too many or from before a time. It is batch.Never if none need be.

@@ -110,11 +110,15 @@ func (r *round) openingFor(c turn) (o opening, found bool) {
 	if m.lane == nobody || m.lane == c.lane || isSolid {
 		return o, inTail
 	}
-	owner := r.viewOf(m.lane)
-	short := owner.at(min(c.t, m.last))
-	hasFailed := short == failure || short == silence && len(r.ups) == 0 && c.t > m.last // Its up is another producer's.
-	o.overFailure = hasFailed && r.shortfallOf(c) < failure
-	hole, found := owner.holeAt(min(c.t, m.last))
+	at := min(c.t, m.last)
+	hole, found := r.holeFor(c, m, at)
+	if next := min(c.t+r.intervalOf(m.lane)/2, m.last); !found && c.t > r.answered() && r.hasFailedAt(m.lane, next) {
+		at = next // The owner had no rival yet when that failure came.
+		hole, found = r.holeFor(c, m, at)
+	}
+	short := r.viewOf(m.lane).at(at)
+	hasFailed := short < silence || short == silence && c.t > m.last
+	o.overFailure = found && hasFailed && r.shortfallOf(c) < failure
 	if !found || c.t > m.last && !o.overFailure {
 		o.overFailure = false
 		return o, inTail
@@ -170,7 +174,7 @@ func (r *round) decide(c turn, forced bool) (due int64) {
 		return due
 	}
 	short := r.shortfallOf(c)
-	if !own && (!r.isFree(o, c) || short >= r.ownersShortfall(o, c)) {
+	if !own && (!r.isFree(o, c, short) || short >= r.ownersShortfall(o, c)) {
 		r.endPushed(c, short)
 		return done
 	}
@@ -183,7 +187,7 @@ func (r *round) decide(c turn, forced bool) (due int64) {
 		return done
 	}
 	beside := batch.Never
-	if meets && short != removal {
+	if (meets || o.next != noneAfter) && short != removal { // A cut may have left out a failed scrape nearby, whose up is published.
 		beside = r.upBeside(o, c)
 	}
 	if beside == batch.Never || short < failure {
@@ -253,7 +257,8 @@ func (r *round) isRemovalAt(m term) bool {
 // ownersShortfall is what the owner has for a rival's turn, once it has had its time.
 func (r *round) ownersShortfall(o opening, c turn) shortfall {
 	if o.cut {
-		return r.viewOf(r.term(r.placeOf(c.t)).lane).at(min(c.t, r.term(r.placeOf(c.t)).last))
+		m := r.term(r.placeOf(c.t))
+		return max(r.viewOf(m.lane).at(min(c.t, m.last)), failure)
 	} else if o.prev.lane == nobody {
 		return removal
 	} else if w, found := r.ownersTurn(o, c); found {
@@ -272,25 +277,37 @@ func (r *round) shortfallOf(c turn) shortfall {
 		return failure
 	} else if c.failed { // Its other ups may be well.
 		return max(short, 1)
+	} else if short == failure && r.hasValue(c, true) { // Its lane names that time for another reason, such as a restore.
+		return failure - 1
 	}
 	return short
 }
 
-// isFree is the one place that keeps clean answers as they were: no answer about a turn's time has been clean.
-func (r *round) isFree(o opening, c turn) bool {
-	if o.prev.lane == nobody || o.cut || r.isNamedOrNew(o, c) {
-		return true
+// hasValue reports whether a turn has a value of one of the target's own series, or else of a report.
+func (r *round) hasValue(c turn, own bool) bool {
+	return slices.ContainsFunc(r.target.columns, func(i int32) bool {
+		if (r.Splice.columns[i].role == exposed) != own {
+			return false
+		}
+		sent := r.standingOf(c.lane, i)
+		if c.t < sent.First || c.t >= sent.Last {
+			return c.t == sent.Last && !sent.Marker
+		}
+		return len(valuesOf(r.Sent(c.lane, i, around(c.t, 0)))) > 0
+	})
+}
+
+func (r *round) hasFailedAt(lane Lane, t int64) bool {
+	return slices.ContainsFunc(r.ups, func(up int32) bool { return Spans(r.claims.of(lane).Failures(up)).Has(t) })
+}
+
+// holeFor returns the span around a time of a term in which its owner has no good scrape, if a rival's turn may fill that.
+func (r *round) holeFor(c turn, m term, at int64) (hole batch.Span, found bool) {
+	if len(r.ups) > 0 && r.viewOf(c.lane).shown.Has(c.t) {
+		return r.viewOf(m.lane).blankAt(at)
 	}
-	_, isHole := r.viewOf(o.prev.lane).holeAt(c.t)
-	return isHole
+	return r.viewOf(m.lane).holeAt(at)
 }
-
-func (r *round) isNamedOrNew(o opening, c turn) bool {
-	return o.prev.isNamedAt(c.t) || o.next == noneAfter && c.t > r.answered()
-}
-
-// answered is how far answers may have been clean.
-func (r *round) answered() int64 { return min(r.sealed, r.now()) }
 
 // turnAfter is when a contender scrapes next, whether or not it is heard. It is batch.Forever if that is not known.
 func (c *contender) turnAfter(t int64) int64 {

@@ -69,6 +69,19 @@ func (v *Verdict) Counted(lane Lane, i int32, span batch.Span) (own, common Span
 	return own, common
 }
 
+// IsHole reports whether a series' target had no scrape that is shown as a span began, and has had one since it ended.
+func (v *Verdict) IsHole(i int32, span batch.Span) bool {
+	t := v.targetOf(i)
+	if t == nil || len(t.contenders) < 2 {
+		return false
+	}
+	showsAfter := func(c contender) bool {
+		return v.claims.viewOf(v.Splice, t, c.lane).present.Within(batch.Span{From: span.To, To: batch.Forever}) != nil
+	}
+	owner := t.term(t.placeOf(span.From + 1)).lane
+	return owner != nobody && !v.claims.viewOf(v.Splice, t, owner).shown.Has(span.From+1) && slices.ContainsFunc(t.contenders, showsAfter)
+}
+
 // judgedOf returns a term's body and tail, less a closed tail after a scrape that has succeeded. In that the scrape stands.
 func (v *Verdict) judgedOf(t *target, place int) batch.Span {
 	span := t.spanOf(place)

@@ -40,7 +40,9 @@ func (r *round) ownersDue(o opening, c turn) int64 {
 			return done
 		}
 		return batch.Forever // That one is decided first.
-	} else if !found && (owner.newest > c.t+interval/2 || !r.hasTarget(owner)) {
+	} else if found && w.t > c.t && r.shortfallOf(c) == 0 && c.arrived+TurnWait <= r.now() { // The owner has skipped a turn.
+		return done
+	} else if !found && (owner.newest > c.t+interval/2 || o.next.lane == owner.lane || !r.hasTarget(owner)) {
 		return done
 	}
 	from := r.source.Sender(owner.lane)
@@ -65,24 +67,34 @@ func (r *round) wholeBy(c turn) int64 {
 	}
 }
 
-// unannouncedDue is for the pieces of a rival's scrape that its lane cannot know of: those with a series that it has never had,
+// unannouncedDue is for the pieces of a scrape that its lane cannot know of: those with a series that it has never had,
 // or that has ended or been lacking. It is until when those may come.
 func (r *round) unannouncedDue(c turn) int64 {
-	from, owner := r.source.Sender(c.lane), r.term(r.placeOf(c.t)).lane
+	from, m := r.source.Sender(c.lane), r.term(r.placeOf(c.t))
 	due := c.arrived + TurnWait
-	if from.Collects || from.Imports || owner == c.lane && from.Live || due <= r.now() {
+	if from.Collects || from.Imports || due <= r.now() {
 		return done
 	}
-	if short := r.shortfallOf(c); short >= failure {
+	carriesOn := m.lane == c.lane && from.Live
+	switch short := r.shortfallOf(c); {
+	case short == failure && !c.failed && r.hasValue(c, false): // No up says so, and its page may be on its way.
+		return due
+	case short >= failure:
 		return done
-	} else if short > 0 || r.isStranger(r.target) {
+	case !carriesOn && (short > 0 || r.isStranger(r.target)):
 		return due
 	}
-	own := r.claims.of(c.lane)
+	own, witness := r.claims.of(c.lane), r.witnessOf(r.contender(c.lane))
+	changesHands := m.lane != nobody && m.lane != c.lane
 	mayCome := func(i int32) bool {
-		return r.standingOf(owner, i).goesOn() && !own.Lives(i).Has(c.t) && r.standingOf(c.lane, i).Last != c.t
+		had := r.standingOf(c.lane, i)
+		if had.Last == c.t || own.Lives(i).Has(c.t) || carriesOn && had.goesOn() {
+			return false
+		}
+		wasOnLastPage := had.Last >= witness.Last-witness.Gaps[0] && !had.Marker // Only another's word has ended it.
+		return wasOnLastPage || changesHands && (r.standingOf(m.lane, i).goesOn() || r.source.Stored(i).To >= m.last)
 	}
-	if owner != nobody && owner != c.lane && slices.ContainsFunc(r.target.columns, mayCome) {
+	if slices.ContainsFunc(r.target.columns, mayCome) {
 		return due
 	}
 	return done

@@ -1,0 +1,37 @@
+package publish
+
+import (
+	"slices"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/wire/batch"
+)
+
+// A failed scrape's up is a clean answer, though the target's own series are named. So a rival's backlog fills only those, beside that up.
+
+// upBeside returns the time of another lane's up that stands for a turn, or batch.Never if the turn's own reports can be published.
+func (r *round) upBeside(o opening, c turn) int64 {
+	interval := r.paceOf(o.prev.lane, c.lane)
+	before, next := batch.Never, o.next.first
+	ups := slices.Clip(r.ups)
+	for _, t := range r.standIns(o, c) {
+		if t != r.target {
+			ups = append(ups, t.ups...)
+		}
+	}
+	for _, up := range ups {
+		series := reader{Splice: r.Splice, column: up}
+		for _, s := range valuesOf(series.published(batch.Span{From: c.t - engine.Lookback.Milliseconds(), To: c.t + interval})) {
+			if s.T >= c.t+leastGapBefore(interval) {
+				next = min(next, s.T)
+			} else if series.isRivals(c.lane, s.T) {
+				before = max(before, s.T)
+			}
+		}
+	}
+	isAnswered := func(t *target) bool { return !r.changesNoAnswer(o, c, next, t.free.reports) }
+	if before > c.t-leastGap(interval) || slices.ContainsFunc(r.standIns(o, c), isAnswered) {
+		return before
+	}
+	return batch.Never
+}
