@@ -50,7 +50,7 @@ func (s *Splice) completed(c contender, i int32) (shown Spans) {
 		return shown
 	}
 	for sender, part := range s.Owners(i).During(stored) {
-		if sender == from.Name {
+		if t := s.targetOf(i); sender == from.Name && t.term(t.placeOf(part.From+1)).lane != c.lane { // What begins in its own term ends with that.
 			shown = shown.With(part)
 		}
 	}
