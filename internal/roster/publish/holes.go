@@ -172,7 +172,8 @@ func (f *holeFinder) isRemovedByAll(m term, hole batch.Span) bool {
 	goesOn := func(c contender) bool {
 		view := f.claims.viewOf(f.Splice, f.target, c.lane)
 		if c.lane != m.lane {
-			return view.at(hole.To+1) != removal
+			hasJustStopped := f.source.Sender(c.lane).Imports && !f.witnessOf(&c).Marker
+			return view.at(hole.To+1) != removal || hasJustStopped
 		}
 		hadTurn := m.first <= hole.From && view.at(hole.From) < silence
 		return !hadTurn || view.at(hole.From+1) != removal || view.at(hole.From+interval) != removal

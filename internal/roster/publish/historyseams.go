@@ -1,0 +1,59 @@
+package publish
+
+import (
+	"cmp"
+	"slices"
+
+	"vouch/internal/roster/absence"
+	"vouch/internal/wire/batch"
+)
+
+// An import comes after the live scrapes that follow it in time. Those were decided without it, often before their sender's interval
+// was known or its series had been seen. So the seam between the two is clean only if nothing else happens there.
+
+// nameTroubledSeams names the others, with every target that may be the same one under other labels.
+func (v *Verdict) nameTroubledSeams(t *target, after int64, found *absence.Builder) {
+	for place, m := range t.terms {
+		next := t.term(place + 1)
+		if m.lane == nobody || next.lane == nobody || !v.source.Sender(m.lane).Imports || v.source.Sender(next.lane).Imports {
+			continue
+		}
+		interval := cmp.Or(t.intervalOf(m.lane), guessedInterval)
+		seam := batch.Span{From: absence.ShortOf(m.last, interval), To: next.first + 2*interval}
+		if m.beside {
+			seam.From = m.first - interval
+		}
+		isNear := next.first-m.last <= apart // Otherwise the import has ended, or its lane names the rest.
+		if !isNear || seam.To <= after || !m.beside && !v.isTroubled(t, place, seam) {
+			continue
+		}
+		for _, same := range v.byKey[t.key] {
+			for _, i := range same.columns {
+				found.Add(absence.Extent{Cause: absence.Gap, Span: seam}, i)
+			}
+		}
+	}
+}
+
+// isTroubled reports whether a target changes its labels around a seam, or the live sender has lacked something just after that.
+func (v *Verdict) isTroubled(t *target, place int, seam batch.Span) bool {
+	live := t.terms[place+1]
+	begun := batch.Span{From: live.first - 1, To: min(seam.To, t.spanOf(place+1).To)}
+	own := v.standingOf(live.lane, t.contender(live.lane).witness)
+	hasOnlyALongGap := own.First == live.first && own.Last-own.First == own.Interval && isLonger(own.Interval, t.intervalOf(t.terms[place].lane))
+	isRelabelled := slices.ContainsFunc(v.byKey[t.key], func(same *target) bool {
+		return slices.ContainsFunc(same.ups, func(up int32) bool { return v.comesOrGoes(same, up, t, seam) })
+	})
+	lacks := func(k kind) bool { return k.lacks.Within(begun) != nil }
+	return isRelabelled || hasOnlyALongGap || slices.ContainsFunc(v.claims.viewOf(v.Splice, t, live.lane).kinds, lacks)
+}
+
+// comesOrGoes reports whether an up that is not a target's only one is there for just a part of a seam.
+func (v *Verdict) comesOrGoes(its *target, up int32, t *target, seam batch.Span) bool {
+	var lives Spans
+	for _, c := range its.contenders {
+		lives = lives.WithAll(v.claims.of(c.lane).Lives(up))
+	}
+	isOnly := len(v.byKey[t.key]) == 1 && len(t.ups) == 1
+	return !isOnly && lives.Within(seam) != nil && !(lives.Has(seam.From) && lives.Has(seam.To))
+}
