@@ -36,6 +36,8 @@ func (l *Lane) expect(s *series) (mark, due int64) {
 	if s.has(stale) { // It waits for the up that says what its marker means.
 		usual = 0
 		complete = s.last - 1
+	} else if late := s.pastTurn(); late > 0 && s.remoteWritten() && l.HasUp() { // Its next scrape may be back on schedule, and come in pieces.
+		complete = max(s.last, complete-late)
 	}
 	return min(mark, complete), min(due, min(s.last, s.heardAt())+usual+l.delayOf(s).millis())
 }

@@ -140,6 +140,15 @@ func (s *series) lateness(interval int64) int64 {
 	return 0
 }
 
+// pastTurn is by how much the newest sample has missed the schedule of those before it, as one does that a scraper takes when it thaws.
+func (s *series) pastTurn() int64 {
+	gap, interval := int64(s.gaps[0]), int64(s.gaps[1])
+	if interval == 0 || gap <= interval || s.has(early) || s.keepsTime(gap) {
+		return 0
+	}
+	return gap % interval
+}
+
 // returnsToSchedule reports whether a gap is short only because the sample before it was late. A scraper that has been
 // held up scrapes at once, and then at its usual times.
 func (s *series) returnsToSchedule(gap int64) bool {

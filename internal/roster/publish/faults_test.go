@@ -155,7 +155,11 @@ func playFaults(seed uint64, lanes ...publish.Lane) (err error) {
 }
 
 func TestAFaultyPairIsWrongOnlyWhereOneOfItsReplicasIsAlone(t *testing.T) {
+	seeds := []uint64{271, 677, 909} // These once failed.
 	for seed := range uint64(*faultSeeds) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if err := playFaults(seed, 0, 1); err != nil && playFaults(seed, 0) == nil && playFaults(seed, 1) == nil {

@@ -129,6 +129,9 @@ func (s *Splice) keepsUp(owner *contender, i int32, times []int64, through int64
 	if s.isOutOfTurn(owner, standing) || !standing.goesOn() || standing.Lacking && times == nil {
 		return true
 	}
+	if wasHeldUp := standing.Gaps[0] > standing.Interval; wasHeldUp && times == nil && !s.source.Sender(owner.lane).Collects { // Its next may be early.
+		return s.source.Complete(owner.lane, i) >= through
+	}
 	last, interval := standing.Last, max(standing.Interval, owner.interval)
 	for _, t := range times {
 		if t-last > widestGap(interval) {
