@@ -118,6 +118,9 @@ func (p *faultyPair) messages(lane publish.Lane) (all []message) {
 // check holds every clean answer to one whole scrape, which never changes.
 func (p *faultyPair) check() error {
 	for t := int64(30 * second); t < p.now; t += second {
+		if err := p.countReplaced(firstChurn, t); err != nil {
+			return err
+		}
 		var shown []float64
 		isClean := true
 		for i := int32(firstExposed); isClean && int(i) < len(p.names); i++ {

@@ -227,13 +227,41 @@ func (p *producer) columnOf(catalog *rosterview.Catalog, i int32) int32 {
 
 // isClean reports whether an answer about a series at a time names nobody.
 func (p *producer) isClean(i int32, t int64) bool {
+	return p.isFreeOf(i, t, func(*absence.Absence) bool { return true })
+}
+
+// mayPage reports whether an alert would be decided on that answer. An absence that is untimed only warns.
+func (p *producer) mayPage(i int32, t int64) bool {
+	return p.isFreeOf(i, t, func(a *absence.Absence) bool { return !a.Untimed })
+}
+
+func (p *producer) isFreeOf(i int32, t int64, matters func(*absence.Absence) bool) bool {
 	for _, host := range p.mirror.Roster().Members(nil) {
 		names := func(a *absence.Absence) bool {
-			return a.From < start+t && start+t <= a.To && a.Series.Has(p.columnOf(host.Catalog, i))
+			return matters(a) && a.From < start+t && start+t <= a.To && a.Series.Has(p.columnOf(host.Catalog, i))
 		}
 		return p.mirror.Roster().IsLive(host.ID) && t <= min(host.Seal-start, p.now-1) && !slices.ContainsFunc(host.Catalog.Absences(), names)
 	}
 	return false
+}
+
+// countReplaced holds an answer that may page to one of the series from a column on, of which each replaces the last.
+func (p *producer) countReplaced(first int32, t int64) error {
+	count := 0
+	for i := first; int(i) < len(p.names); i++ {
+		if n := place(p.published(i), t+1); n > 0 && !p.published(i)[n-1].IsMarker() {
+			count++
+		}
+	}
+	for i := first; count != 1 && int(i) < len(p.names); i++ {
+		if !p.mayPage(i, t) {
+			return nil
+		}
+	}
+	if count != 1 {
+		return fmt.Errorf("count: at %d, the answer for %d has %d series of which there is always one", p.now, t, count)
+	}
+	return nil
 }
 
 // faults checks what must hold in any world.
