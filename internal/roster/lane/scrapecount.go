@@ -206,7 +206,8 @@ func (in *Intake) pacemaker(h *hearing) int32 {
 	// One odd sample does not show that its target dates them.
 	wasInStep := s.last != batch.Never && (turns.MayHave(s.last) || h.newest > s.last && turns.MayHave(h.newest-s.last+up.last))
 	stillScraped := in.Clock <= up.heardAt()+turns.Interval+in.Times.Overdue.Milliseconds()
-	if wasInStep || !stillScraped {
+	mayHaveThawed := s.last == batch.Never && h.newest > up.last+turns.Interval // It then scrapes at once, and that up may be in another piece.
+	if wasInStep || !stillScraped || mayHaveThawed {
 		return -1
 	}
 	return column
