@@ -40,36 +40,48 @@ type faultyPair struct {
 	*producer
 	rng   *rand.Rand
 	every int64
+	ends  int64
+	churn int64 // a series of the last kind is replaced that often
 	story []any
 	given map[int64]float64
 }
 
-// The columns of its target. A series of the last kind is replaced now and then.
-const upColumn, countColumn, firstExposed, firstChurn, faultyChurn, faultyEnds = 0, 1, 2, 5, 23 * second, 130 * second
+// The columns of its target.
+const upColumn, countColumn, firstExposed, firstChurn = 0, 1, 2, 5
 
 func newFaultyPair(seed uint64) *faultyPair {
+	rng := rand.New(rand.NewPCG(seed, 1))
+	return newPair(rng, []int64{2000, 5000, 5000}[rng.IntN(3)], 23*second, 130*second)
+}
+
+func newPair(rng *rand.Rand, every, churn, ends int64) *faultyPair {
 	series := []labels.Labels{named("up"), named("scrape_samples_post_metric_relabeling"), named("x"), named("y"), named("z")}
-	for i := range faultyEnds/faultyChurn + 1 {
+	for i := range ends/churn + 1 {
 		series = append(series, named("churn", "n", fmt.Sprint(i)))
 	}
-	rng := rand.New(rand.NewPCG(seed, 1))
-	return &faultyPair{producer: newProducer(series...), rng: rng, every: []int64{2000, 5000, 5000}[rng.IntN(3)], given: map[int64]float64{}}
+	return &faultyPair{producer: newProducer(series...), rng: rng, every: every, churn: churn, ends: ends, given: map[int64]float64{}}
 }
 
 func (p *faultyPair) between(from, to int64) int64 { return from + p.rng.Int64N((to-from)/100)*100 }
 
-func (p *faultyPair) messages(lane publish.Lane) (all []message) {
+func (p *faultyPair) messages(lane publish.Lane) []message {
 	var troubles faults
-	var turns []int64
 	for t := p.between(32*second, 45*second); t < 85*second; {
 		f := fault{[]string{"freeze", "cut", "cut", "kill", "fail"}[p.rng.IntN(5)], t, min(t+[]int64{4, 9, 18, 30}[p.rng.IntN(4)]*second, 95*second)}
-		if f.kind == "freeze" { // It scrapes as soon as it thaws.
-			turns = append(turns, f.to)
-		}
 		troubles, t = append(troubles, f), f.to+p.between(3*second, 22*second)
 	}
+	return p.messagesWith(lane, troubles)
+}
+
+func (p *faultyPair) messagesWith(lane publish.Lane, troubles faults) (all []message) {
+	var turns []int64
 	phase := p.between(0, p.every)
-	for t := phase; t < faultyEnds; t += p.every {
+	for _, f := range troubles {
+		if missesTurn := (f.to-phase)/p.every > (f.from-phase-1)/p.every; f.kind == "freeze" && (missesTurn || p.every <= 5000) { // It scrapes as soon as it thaws.
+			turns = append(turns, f.to)
+		}
+	}
+	for t := phase; t < p.ends; t += p.every {
 		if !troubles.has(t, "freeze", "kill") {
 			turns = append(turns, t)
 		}
@@ -83,7 +95,7 @@ func (p *faultyPair) messages(lane publish.Lane) (all []message) {
 		if slices.ContainsFunc(troubles, func(f fault) bool { return f.kind == "kill" && previous < f.to && f.to <= t }) {
 			had = nil
 		}
-		page := []int32{firstExposed, firstExposed + 1, firstExposed + 2, firstChurn + int32(t/faultyChurn)}
+		page := []int32{firstExposed, firstExposed + 1, firstExposed + 2, firstChurn + int32(t/p.churn)}
 		if troubles.has(t, "fail") {
 			page = nil
 		}

@@ -85,13 +85,32 @@ func (f *holeFinder) inTerm(place int) (named Spans) {
 // lasting returns those of some disputes that outlast the grace. One that is still open has yet to.
 func (f *holeFinder) lasting(disputes Spans) (long Spans) {
 	for _, d := range disputes {
-		if d.To == batch.Forever {
+		isOpen := d.To == batch.Forever
+		switch {
+		case !isOpen && d.To-d.From <= f.grace:
+		case !f.isSentIn(d): // The rival has only been silent, or has had its next scrape late. The owner's next turn looks again.
+			f.muted = f.muted || isOpen
+		case isOpen:
 			long = append(long, batch.Span{From: d.From + f.grace, To: d.To})
-		} else if d.To-d.From > f.grace {
+		default:
 			long = append(long, d)
 		}
 	}
 	return long
+}
+
+// isSentIn reports whether some contender may have a value of the series in a dispute. Only a short and recent one is worth a read.
+func (f *holeFinder) isSentIn(dispute batch.Span) bool {
+	return slices.ContainsFunc(f.contenders, func(c contender) bool {
+		theirs := f.standingOf(c.lane, f.column)
+		sent := batch.Span{From: dispute.From - theirs.slack(), To: min(dispute.To, theirs.Last)}
+		if sent.From >= sent.To || theirs.First > sent.To {
+			return false
+		} else if sent.To-sent.From > longestTurn || sent.From < f.source.Kept() {
+			return true
+		}
+		return len(valuesOf(f.Sent(c.lane, f.column, sent))) > 0
+	})
 }
 
 // underOtherLabels follows a dispute that has ended only because the rival has relabelled the target. Its series has no second grace under the new name.

@@ -58,6 +58,8 @@ func (v *Verdict) Counted(lane Lane, i int32, span batch.Span) (own, common Span
 			}
 		case m.lane != lane && m.beside && v.columns[i].role != exposed: // The reports there are of the failed scrapes.
 			own = own.WithAll(part)
+		case m.lane != lane && v.isBornJustBefore(t, m, lane, i, span):
+			own = own.WithAll(v.unspoken(t, m.lane, i, part.Within(v.judgedOf(t, place)).Without(batch.Span{From: span.From, To: v.standingOf(m.lane, i).First})))
 		case m.lane != lane:
 			own = own.WithAll(v.unspoken(t, m.lane, i, part.Within(v.judgedOf(t, place))))
 		case m.closed && (span.From == m.last || span.From >= m.until-absence.Jitter(m.until-m.last)): // The turn that it lacks is another's, or the seal waits for it.
@@ -80,6 +82,14 @@ func (v *Verdict) IsHole(i int32, span batch.Span) bool {
 	}
 	owner := t.term(t.placeOf(span.From + 1)).lane
 	return owner != nobody && !v.claims.viewOf(v.Splice, t, owner).shown.Has(span.From+1) && slices.ContainsFunc(t.contenders, showsAfter)
+}
+
+// isBornJustBefore reports whether a standby lacks a series only from its first sample, and the owner's next scrape has had that series.
+// The standby has merely seen it sooner.
+func (v *Verdict) isBornJustBefore(t *target, m term, standby Lane, i int32, lacked batch.Span) bool {
+	born, shown := v.standingOf(standby, i).First, v.standingOf(m.lane, i).First
+	isNextScrape := born < shown && shown <= born+t.intervalOf(m.lane)
+	return born == lacked.From && m.first <= born && isNextScrape
 }
 
 // judgedOf returns a term's body and tail, less a closed tail after a scrape that has succeeded. In that the scrape stands.

@@ -1,0 +1,50 @@
+package publish_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"vouch/internal/roster/publish"
+	"vouch/internal/wire/batch"
+)
+
+var healthySeeds = flag.Int("healthy-seeds", 40, "how many pairs to try of which one replica is well at any time")
+
+// newHealthyPair returns a pair whose replicas have their troubles one at a time, each long after the other has recovered.
+func newHealthyPair(seed uint64) (*faultyPair, []message) {
+	rng := rand.New(rand.NewPCG(seed, 4))
+	every := []int64{2000, 5000, 15_000}[rng.IntN(3)]
+	p := newPair(rng, every, 37*second, 100*second+16*every)
+	var troubles [2]faults
+	kind := []string{"", "freeze", "cut", "kill", "fail"}[seed%5]
+	for t := 20*second + 4*every; kind != "" && t < p.ends-4*every-20*second; {
+		lane, f := rng.IntN(2), fault{kind, t, t + p.between(3*second, 20*second)}
+		troubles[lane], t = append(troubles[lane], f), f.to+3*every+p.between(15*second, 30*second)
+	}
+	return p, append(p.messagesWith(0, troubles[0]), p.messagesWith(1, troubles[1])...)
+}
+
+func TestAPairWithOneHealthyReplicaNamesNobody(t *testing.T) {
+	for seed := range uint64(*healthySeeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			p, messages := newHealthyPair(seed)
+			p.afterRecord = func() {
+				if named := p.namedUnderSeal().Within(batch.Span{From: 4 * p.every, To: p.ends - p.every}); named != nil {
+					t.Fatalf("named: at %d, %v is named; every %d, %v", p.now, named, p.every, p.story)
+				}
+			}
+			p.play(messages)
+		})
+	}
+}
+
+// namedUnderSeal returns the times for which an answer would name the host now.
+func (p *producer) namedUnderSeal() publish.Spans {
+	for _, host := range p.mirror.Roster().Members(nil) {
+		return p.named().Within(batch.Span{From: batch.Never, To: min(host.Seal-start, p.now)})
+	}
+	return nil
+}
