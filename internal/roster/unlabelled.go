@@ -288,7 +288,8 @@ func (in *intake) nameDoubtfulFalls() {
 			continue
 		}
 		kind := publish.KindOf(spliceSource{r, in.producer}, s.Series, s.Sample)
-		if kind == model.MetricTypeGauge {
+		standsBy := in.producer.splice != nil && in.producer.splice.IsRivals(in.sender.number, s.Series)
+		if kind == model.MetricTypeGauge || (kind == model.MetricTypeUnknown && standsBy) { // No answer shows that guess at a counter.
 			continue
 		}
 		near := lane.SpanOf(samples)

@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"vouch/internal/roster/publish"
@@ -47,4 +48,21 @@ func (p *producer) namedUnderSeal() publish.Spans {
 		return p.named().Within(batch.Span{From: batch.Never, To: min(host.Seal-start, p.now)})
 	}
 	return nil
+}
+
+func TestTheFallOfAGaugeInAThawedStandbyIsNoConflict(t *testing.T) {
+	for thaw := int64(201); thaw < 210; thaw++ {
+		p := newProducer(named("load"), named("y"), named("up"))
+		all := slices.Concat(scrapes(0, 0, 300, 10), scrapes(1, 23, 190, 10), scrapes(1, thaw, thaw+1, 10), scrapes(1, 213, 300, 10))
+		for n, m := range all {
+			if m.column == 0 && m.T > 210*second {
+				all[n].F = 200.5
+			}
+		}
+		p.senders[1] = &batch.Batch{Producer: "h", HAReplica: 2, Origin: 7}
+		p.play(all)
+		if p.named() != nil {
+			t.Errorf("after a thaw at %d s, %v is named", thaw, p.named())
+		}
+	}
 }
