@@ -27,7 +27,7 @@ func (v *Verdict) nameTroubledSeams(t *target, after int64, found *absence.Build
 		if !isNear || seam.To <= after || !m.beside && !v.isTroubled(t, place, seam) {
 			continue
 		}
-		for _, same := range v.byKey[t.key] {
+		for _, same := range v.siblingsOf(t) {
 			for _, i := range same.columns {
 				found.Add(absence.Extent{Cause: absence.Gap, Span: seam}, i)
 			}
@@ -41,19 +41,25 @@ func (v *Verdict) isTroubled(t *target, place int, seam batch.Span) bool {
 	begun := batch.Span{From: live.first - 1, To: min(seam.To, t.spanOf(place+1).To)}
 	own := v.standingOf(live.lane, t.contender(live.lane).witness)
 	hasOnlyALongGap := own.First == live.first && own.Last-own.First == own.Interval && isLonger(own.Interval, t.intervalOf(t.terms[place].lane))
-	isRelabelled := slices.ContainsFunc(v.byKey[t.key], func(same *target) bool {
-		return slices.ContainsFunc(same.ups, func(up int32) bool { return v.comesOrGoes(same, up, t, seam) })
+	siblings := v.siblingsOf(t)
+	isOnlyUp := len(siblings) == 1 && len(t.ups) == 1
+	isRelabelled := !isOnlyUp && slices.ContainsFunc(siblings, func(same *target) bool {
+		return slices.ContainsFunc(same.ups, func(up int32) bool { return v.comesOrGoes(same, up, seam) })
 	})
 	lacks := func(k kind) bool { return k.lacks.Within(begun) != nil }
 	return isRelabelled || hasOnlyALongGap || slices.ContainsFunc(v.claims.viewOf(v.Splice, t, live.lane).kinds, lacks)
 }
 
-// comesOrGoes reports whether an up that is not a target's only one is there for just a part of a seam.
-func (v *Verdict) comesOrGoes(its *target, up int32, t *target, seam batch.Span) bool {
+// comesOrGoes reports whether a target's up is there for just a part of a seam.
+func (v *Verdict) comesOrGoes(its *target, up int32, seam batch.Span) bool {
 	var lives Spans
 	for _, c := range its.contenders {
 		lives = lives.WithAll(v.claims.of(c.lane).Lives(up))
 	}
-	isOnly := len(v.byKey[t.key]) == 1 && len(t.ups) == 1
-	return !isOnly && lives.Within(seam) != nil && !(lives.Has(seam.From) && lives.Has(seam.To))
+	return lives.Within(seam) != nil && !(lives.Has(seam.From) && lives.Has(seam.To))
+}
+
+// siblingsOf returns the targets of one's job and member, which include itself.
+func (s *Splice) siblingsOf(t *target) []*target {
+	return slices.DeleteFunc(slices.Clone(s.targets), func(other *target) bool { return other.member != t.member })
 }
