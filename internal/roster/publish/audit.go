@@ -135,6 +135,11 @@ func (v *Verdict) isUnbroken(t *target, i int32, spoken Spans, from int64) bool 
 		isRecent := func(away batch.Span) bool { return away.To > from }
 		return v.standingOf(c.lane, i).Marker || slices.ContainsFunc(v.claims.of(c.lane).Away[i], isRecent)
 	}
+	for publisher := range v.Owners(i).During(batch.Span{From: max(from, v.source.Stored(i).From), To: batch.Forever}) {
+		if publisher == "" { // That is a marker which no lane has sent.
+			return false
+		}
+	}
 	isWhole := len(spoken) == 1 && spoken[0].From == max(v.source.Stored(i).From, t.spanOf(max(t.placeOf(from), 0)).From) && spoken[0].To == batch.Forever
 	isBeside := v.columns[i].role != exposed && t.besides(batch.Span{From: from, To: batch.Forever}) != nil
 	return isWhole && !isBeside && !slices.ContainsFunc(t.contenders, hasBreak)

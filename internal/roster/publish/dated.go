@@ -88,20 +88,37 @@ func (t *target) startOfLoss(m term, lacked batch.Span) int64 {
 func (r *round) holdForDated() {
 	m := r.lastTerm()
 	owner := r.contender(m.lane)
-	if r.hold == batch.Forever || owner == nil {
+	if owner == nil {
 		return
 	}
-	isOut := r.witnessOf(owner).Lacking || !r.source.Sender(m.lane).Live || owner.newest > m.last
+	isOut := !r.witnessOf(owner).isAwaited() || !r.source.Sender(m.lane).Live || owner.newest > m.last
 	isNew := m.last <= m.first+owner.interval // What its lane has counted as a standby has not been put to the test.
 	isUnawaited := func(i int32) bool {
 		return r.Splice.columns[i].dated && (isOut || isNew || !r.source.Standing(m.lane, i).Dated)
 	}
 	oldest := m.until - dated.Oldest
 	if !isOut { // The owner has read what was measured before its last turn.
-		oldest = max(oldest, m.last)
+		oldest = max(m.last+owner.interval-dated.Oldest, m.last)
+	} else if r.hold == batch.Forever {
+		return
 	}
 	if slices.ContainsFunc(r.target.columns, isUnawaited) {
 		r.hold = min(r.hold, max(oldest, r.answered()))
+	}
+}
+
+// nameUncounted takes the place of that hold once the owner is overdue. Its lane would name only from its next turn those series that it has not found to be dated.
+func (v *Verdict) nameUncounted(t *target, found *absence.Builder) {
+	m := t.lastTerm()
+	owner := t.contender(m.lane)
+	if owner == nil || m.closed || len(t.contenders) == 1 || !v.witnessOf(owner).Lacking {
+		return
+	}
+	unsure := batch.Span{From: max(m.last+owner.interval-dated.Oldest, m.last), To: m.last + owner.interval + dated.Oldest}
+	for _, i := range t.columns {
+		if v.columns[i].dated && !v.source.Standing(m.lane, i).Dated {
+			found.Add(absence.Extent{Cause: absence.Gap, Span: unsure}, i)
+		}
 	}
 }
 

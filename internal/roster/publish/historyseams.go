@@ -19,7 +19,7 @@ func (v *Verdict) nameTroubledSeams(t *target, after int64, found *absence.Build
 			continue
 		}
 		interval := cmp.Or(t.intervalOf(m.lane), guessedInterval)
-		seam := batch.Span{From: absence.ShortOf(m.last, interval), To: next.first + 2*interval}
+		seam := batch.Span{From: min(absence.ShortOf(m.last, interval), next.first-1), To: next.first + 2*interval}
 		if m.beside {
 			seam.From = m.first - interval
 		}

@@ -231,6 +231,11 @@ func (o *Offering) learnDating(c *contender, at int64) {
 // lacksUp reports whether a contender has no up for a time, though that is not far behind. A sender that was held up scrapes out of turn.
 func (o *Offering) lacksUp(c *contender, t int64) bool {
 	upLast := o.witnessOf(c).Last
+	if pace := (contender{interval: o.targetOf(o.column).intervalOf(nobody)}); pace.interval != 0 {
+		if pace.phase = upLast; !pace.isOffTurn(t) { // A backlog's ups may come in any order.
+			return false
+		}
+	}
 	return t != upLast && t < upLast+cmp.Or(c.interval, guessedInterval)/2 && len(o.Sent(o.lane, c.witness, around(t, 0))) == 0
 }
 

@@ -143,6 +143,7 @@ func (v *Verdict) Unshown(after int64) []*absence.Absence {
 	var found absence.Builder
 	for _, t := range v.targets {
 		v.nameTwins(t, after, &found)
+		v.nameUncounted(t, &found)
 		v.nameTroubledSeams(t, after, &found)
 		if len(t.contenders) == 1 && len(t.waiting) == 0 && !slices.ContainsFunc(t.terms, func(m term) bool { return m.isNamedAt(batch.Forever - 1) }) {
 			continue
