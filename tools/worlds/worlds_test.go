@@ -36,7 +36,7 @@ const quickSample = 25
 var overCautious = []string{"stalls", "neighbours", "intervals", "unequal", "trio"}
 
 // In these families one replica is well at any time, and nobody is ever named. In the others, a host that is named between two senders' troubles is only counted.
-var plainDays = []string{"calm", "rollouts", "crashes", "blips"}
+var plainDays = []string{"calm", "kubelets", "rollouts", "crashes", "blips"}
 
 func TestWorlds(t *testing.T) {
 	if *oneWorld != "" {
