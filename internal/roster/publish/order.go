@@ -67,9 +67,9 @@ func (r *round) fitsAll(c turn) bool {
 
 // keepsRising reports whether an untyped series has risen at many more of its published steps than a wandering gauge would.
 func (series candidate) keepsRising(interval int64) bool {
-	const leastRises, risesPerFall = 8, 3
+	const leastRises, risesPerFall = 4, 3
 	falls, rises := countSteps(valuesOf(series.published(around(series.sample.T, max(gaugeSamples*interval, series.doubt(interval))))), batch.Never)
-	return rises >= leastRises && rises > risesPerFall*falls
+	return rises >= leastRises+risesPerFall*falls
 }
 
 // candidateOf reports false if a turn has no value of a series that could be out of order.
@@ -88,12 +88,12 @@ func (r *round) candidateOf(c turn, i int32, interval int64) (series candidate, 
 	return series, true
 }
 
-// learn takes a counter that fits.
+// learn takes a counter that fits. If it has moved, it has risen or has truly been reset.
 func (o *order) learn(counter candidate) {
-	if counter.before.isValue() && isFall(counter.sample, counter.before) {
+	if counter.before.isValue() && !counter.sample.SameValue(counter.before) {
 		o.follows = max(o.follows, counter.before.T)
 	}
-	if counter.after.isValue() && isFall(counter.after, counter.sample) {
+	if counter.after.isValue() && !counter.sample.SameValue(counter.after) {
 		o.precedes = min(o.precedes, counter.after.T)
 	}
 }

@@ -88,3 +88,40 @@ func startOfBurst(falls []batch.Span, t, doubt int64) int64 {
 		t = falls[n].To
 	}
 }
+
+// isLaterByClocks is for two lanes whose falls cannot be matched, since each has missed some. If they have lately read the counter in
+// step, their clocks agree to an interval. A reading that is dated over a step after the other, or after its reset, is then the later one.
+func (r *reader) isLaterByClocks(old, next reading, doubt, interval int64) bool {
+	lately := batch.Span{From: old.T - 6*doubt, To: next.T + doubt}
+	olds, nexts := valuesOf(r.sentBy(old.sender, lately)), valuesOf(r.sentBy(next.sender, lately))
+	if !areInStep(olds, nexts, interval) {
+		return false
+	}
+	if isFall(old.Sample, next.Sample) {
+		isSeen := func(fall batch.Span) bool { return fall.From < next.T && fall.To > old.T }
+		return next.T > old.T+widestGap(interval) && slices.ContainsFunc(slices.Concat(Falls(olds), Falls(nexts)), isSeen)
+	}
+	isTooNear := func(fall batch.Span) bool { return fall.To <= old.T && next.T <= fall.To+widestGap(interval) }
+	return !slices.ContainsFunc(Falls(olds), isTooNear)
+}
+
+// areInStep reports whether several of one lane's readings lie strictly between two rising neighbours of the other's, and none outside such.
+func areInStep(olds, nexts []Sample, interval int64) bool {
+	const enough = 3
+	between := 0
+	for _, s := range nexts {
+		n, _ := placeOf(olds, s.T)
+		if n == 0 || n == len(olds) {
+			continue
+		}
+		before, after := olds[n-1], olds[n]
+		switch {
+		case after.T-before.T > widestGap(interval) || isFall(before, after): // A reset may lie between.
+		case isFall(before, s) || isFall(s, after):
+			return false
+		case isFall(s, before) && isFall(after, s):
+			between++
+		}
+	}
+	return between >= enough
+}

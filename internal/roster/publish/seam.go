@@ -36,10 +36,15 @@ func (r *reader) fits(lane Lane, sample Sample, interval int64) bool {
 	before, after := neighbours(valuesOf(r.published(around(sample.T, doubt-1))), sample.T)
 	// A scraper loses no sample for what somebody else has pushed into its series.
 	matters := func(s Sample) bool { return s.isValue() && (!r.source.Sender(lane).Scrapes || r.isRivals(lane, s.T)) }
-	if matters(before) && !r.joins(reading{before, r.publisher(before.T)}, own, doubt, interval) {
+	if matters(before) && !r.mayFollow(reading{before, r.publisher(before.T)}, own, doubt, interval) {
 		return false
 	}
-	return !matters(after) || r.joins(own, reading{after, r.publisher(after.T)}, doubt, interval)
+	return !matters(after) || r.mayFollow(own, reading{after, r.publisher(after.T)}, doubt, interval)
+}
+
+// mayFollow reports whether one reading may follow another that is within doubt of it.
+func (r *reader) mayFollow(old, next reading, doubt, interval int64) bool {
+	return r.joins(old, next, doubt, interval) || r.isLaterByClocks(old, next, doubt, interval)
 }
 
 // isRivals reports whether a published sample is of another sender's scrape.
@@ -68,7 +73,7 @@ func (r *reader) doubt(interval int64) int64 {
 	return r.source.Clock().Ahead + interval + min(delay, slowestClock)
 }
 
-// joins reports whether one reading may follow another that is within doubt of it.
+// joins is mayFollow for lanes whose clocks may differ.
 func (r *reader) joins(old, next reading, doubt, interval int64) bool {
 	kind := KindOf(r.source, r.column, next.Sample)
 	if old.sender == next.sender || kind == model.MetricTypeGauge || r.areBothImported(old, next) {
