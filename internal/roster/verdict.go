@@ -176,6 +176,9 @@ func (w *weighing) uncoveredParts(a *Absence, column int32, own claim, others []
 	for _, span := range inTurn.WithAll(common) {
 		part := a.Extent
 		part.Span = span
+		if inTurn.Has(span.To) && own.hasOneScrapeOf(column, a) && w.turns.HasRival(own.number, column) { // The value that stands may be a rival's, and long outdated.
+			part.Untimed = false
+		}
 		if a.Cause == Failing {
 			part.From = max(a.From, failingSince(column, span.From, others))
 		}
@@ -186,6 +189,13 @@ func (w *weighing) uncoveredParts(a *Absence, column int32, own claim, others []
 		parts = append(parts, part)
 	}
 	return parts
+}
+
+// hasOneScrapeOf reports whether an absence is untimed only because it follows the lane's first sample of a scraped series.
+func (c claim) hasOneScrapeOf(column int32, a *Absence) bool {
+	standing := c.Standing(column)
+	followsFirst := a.Untimed && a.Reason == absence.Plain && a.From == standing.First
+	return followsFirst && c.HasUp() && !standing.Dated
 }
 
 // failingSince returns when another lane's failure began that lasts until a time, or else that time. A target that changes

@@ -185,3 +185,35 @@ func TestAFaultyPairIsWrongOnlyWhereOneOfItsReplicasIsAlone(t *testing.T) {
 		})
 	}
 }
+
+// crashes returns troubles between which a replica makes only a scrape or two. So it may see a series once, and never sends its marker.
+func (p *faultyPair) crashes() (troubles faults) {
+	for t := p.between(32*second, 45*second); t < 95*second; {
+		f := fault{[]string{"kill", "kill", "kill", "cut", "freeze"}[p.rng.IntN(5)], t, t + []int64{4, 9, 18, 30}[p.rng.IntN(4)]*second}
+		troubles, t = append(troubles, f), f.to+p.between(2*second, 9*second)
+	}
+	return troubles
+}
+
+// playCrashes returns the first count of the replaced series that would page.
+func playCrashes(seed uint64) (err error) {
+	p := newFaultyPair(seed)
+	p.afterRecord = func() {
+		for at := max(30, p.now/second-60) * second; at < p.now && err == nil; at += second {
+			err = p.countReplaced(firstChurn, at)
+		}
+	}
+	p.play(append(p.messagesWith(0, p.crashes()), p.messagesWith(1, p.crashes())...))
+	return err
+}
+
+func TestAPairThatKeepsCrashingNeverPagesForAReplacedSeries(t *testing.T) {
+	for seed := range uint64(*faultSeeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if err := playCrashes(seed); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
