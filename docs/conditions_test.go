@@ -92,7 +92,8 @@ func TestHardConditionsOnlyGetFewer(t *testing.T) {
 	var long, unbracketed []token.Pos
 	for _, root := range []string{"../cmd", "../internal"} {
 		for _, path := range filesUnder(t, root, ".go") {
-			if strings.HasSuffix(path, "_test.go") {
+			isFrozen := strings.Contains(path, "internal/roster/format7/") // It must go on doing just what that format's servers did.
+			if strings.HasSuffix(path, "_test.go") || isFrozen {
 				continue
 			}
 			file, err := parser.ParseFile(files, path, nil, parser.SkipObjectResolution)

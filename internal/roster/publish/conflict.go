@@ -93,8 +93,10 @@ func (s *Splice) NameDoubles(lane Lane) {
 			published := valuesOf(r.published(batch.Span{From: own.First - interval, To: own.Last + interval}))
 			for n := 1; n < len(published); n++ {
 				before, t := published[n-1].T, published[n].T
-				goesOn := theirs.Last > t || theirs.Open && !theirs.Marker && (from.Live || !from.Collects)
-				if goesOn && t < before+interval && r.publisher(t) == name && r.publisher(before) == from.Name {
+				mayGoOn := from.Live || !from.Collects // A collector that is silent has stopped.
+				isOwed := theirs.Open && !theirs.Marker && mayGoOn
+				followsTheirs := t < before+interval && r.publisher(t) == name && r.publisher(before) == from.Name
+				if followsTheirs && (theirs.Last > t || isOwed) {
 					s.source.Name(i, batch.Span{From: t - 1, To: t}, absence.Conflict)
 				}
 			}

@@ -138,7 +138,7 @@ func (s *Splice) resumeTerm(t *target) {
 	stored, owner := batch.Span{From: batch.Forever, To: batch.Never}, nobody
 	for _, i := range t.columns {
 		own, tail := s.source.Stored(i), s.columns[i].tail
-		if own.To > stored.To || own.To == stored.To && owner == nobody {
+		if own.To > stored.To || (own.To == stored.To && owner == nobody) {
 			owner = tail
 		}
 		stored = batch.Span{From: min(stored.From, own.From), To: max(stored.To, own.To)}

@@ -41,7 +41,8 @@ func (o *Offering) offerPushed(at int64, marker bool) (straight bool) {
 	isSentByOther := func(other Lane) bool {
 		return other != o.lane && o.standingOf(other, o.column).Last != batch.Never
 	}
-	carriesOn := !marker && o.columns[o.column].tail == o.lane && at > o.newest(o.column) && o.targetOf(o.column) == nil
+	followsOwn := o.columns[o.column].tail == o.lane && at > o.newest(o.column)
+	carriesOn := followsOwn && !marker && o.targetOf(o.column) == nil
 	if (carriesOn || !slices.ContainsFunc(o.source.Lanes(), isSentByOther)) && o.takes(at) {
 		return true
 	}
@@ -54,7 +55,7 @@ func (s *Splice) settleDoubts() {
 	s.doubted = slices.DeleteFunc(s.doubted, func(e push) bool {
 		t := s.targetOf(e.column)
 		m := t.term(t.placeOf(e.t))
-		isTaken := m.lane != e.lane || m.closed && e.t > m.last
+		isTaken := m.lane != e.lane || (m.closed && e.t > m.last)
 		return isTaken || s.settleDoubted(t, e, &all)
 	})
 }
@@ -70,14 +71,15 @@ func (s *Splice) SettleEndings() {
 		place := t.placeOf(e.t)
 		m := t.term(place)
 		_, waits := t.firstWaiting(e.lane, batch.Span{From: m.last, To: e.t})
-		isOwn := m.lane == e.lane && (e.t <= m.last || !m.closed || place == len(t.terms)-1) && !waits
+		isInTerm := e.t <= m.last || !m.closed || place == len(t.terms)-1 // A closed tail is the next owner's turn.
+		isOwn := m.lane == e.lane && isInTerm && !waits
 		if e.hearsay && e.t > m.last && len(t.contenders) > 1 { // That sender may yet get the time, and then ends it.
 			isOwn = t.term(place+1).lane == e.lane
 			if isOwn {
 				e.t = t.term(place + 1).first
 			}
 		}
-		if isOwn || m.lane == nobody && e.t <= m.last {
+		if isOwn || (m.lane == nobody && e.t <= m.last) {
 			s.push(e)
 			return true
 		}
@@ -99,7 +101,7 @@ func (s *Splice) settleDoubted(t *target, e push, all *claims) (over bool) {
 		return s.source.Stored(e.column).To >= e.t || expired
 	case lacks && own.Last != batch.Never && !own.Marker: // It is named until it is back, or its lane gives it up.
 		until := owner.Lacks(e.column).Within(batch.Span{From: e.t - 1, To: batch.Forever})[0].To
-		if own.Lacking && own.Last <= e.t || until >= absence.Unbounded {
+		if (own.Lacking && own.Last <= e.t) || until >= absence.Unbounded {
 			return expired
 		} else if e.t = until + 1; owner.Lives(e.column).Has(e.t) {
 			return true
@@ -127,7 +129,8 @@ func (s *Splice) mayGoOn(t *target, owner Lane, i int32, at int64) bool {
 	return slices.ContainsFunc(t.contenders, func(rival contender) bool {
 		theirs := s.standingOf(rival.lane, i)
 		isBehind := theirs.goesOn() && rival.newest < at-rival.interval/2
-		return rival.lane != owner && (theirs.Open && !theirs.Marker || isBehind) && !s.source.Sender(rival.lane).Imports
+		hasIt := (theirs.Open && !theirs.Marker) || isBehind
+		return rival.lane != owner && hasIt && !s.source.Sender(rival.lane).Imports
 	})
 }
 
@@ -173,7 +176,7 @@ func (r *pushReader) decide(p push) (due int64) {
 	sample, sent := sampleAt(r.read(r.name(p.lane), around(p.t, 0)), p.t)
 	own := r.standingOf(p.lane, p.column)
 	scraped := r.scrapes(p.lane) && (!own.Stray || r.isOfFirstScrape(p))
-	if scraped && sent && !own.Dated && !p.fills {
+	if mayBeOfTurn := scraped && !own.Dated && !p.fills; mayBeOfTurn && sent {
 		t, c := r.enter(p.lane, p.column)
 		if m := t.term(t.placeOf(p.t)); !r.isVacated(p.column, p.t) && (m.lane != nobody || p.t > m.last) { // Its sender has since turned out to scrape.
 			r.hear(c, p.column, p.t, sample.IsMarker())
@@ -211,7 +214,8 @@ func (r *pushReader) decideMarker(p push, marker Sample, author Lane) {
 		return
 	}
 	for other, standing := range r.standings {
-		if other == p.lane || standing.Stray || hasTurn && t.contender(other) != nil {
+		isOverruled := hasTurn && t.contender(other) != nil
+		if other == p.lane || standing.Stray || isOverruled {
 			continue
 		} else if standing.Marker && standing.Last > marker.T && !r.Contends(other, p.column) { // That one's marker has waited for this lane.
 			marker, author = markerAt(standing.Last), nobody
@@ -221,7 +225,8 @@ func (r *pushReader) decideMarker(p push, marker Sample, author Lane) {
 	}
 	near := r.published(around(marker.T, apart))
 	before, after := neighbours(near, marker.T)
-	if _, taken := sampleAt(near, marker.T); !taken && (before.isValue() || before.T == batch.Never && r.source.Stored(p.column).From < marker.T) {
+	hasOlderValue := before.T == batch.Never && r.source.Stored(p.column).From < marker.T
+	if _, taken := sampleAt(near, marker.T); !taken && (before.isValue() || hasOlderValue) {
 		r.put(author, marker, min(after.T, marker.T+apart+1))
 	}
 }
@@ -231,10 +236,10 @@ func (r *pushReader) decideScraped(p push, sample Sample, own Standing) {
 	interval := r.interval(own)
 	near := r.published(around(p.t, 2*interval))
 	_, taken := sampleAt(near, p.t)
-	if taken || !own.Dated && !r.hasRoom(p.lane, p.t, shorter(interval, r.interval(Standing{}))) {
+	if taken || (!own.Dated && !r.hasRoom(p.lane, p.t, shorter(interval, r.interval(Standing{})))) {
 		return
 	}
-	if own.Dated || r.fits(p.lane, sample, interval) && !r.isOfOtherView(p, interval) {
+	if own.Dated || (r.fits(p.lane, sample, interval) && !r.isOfOtherView(p, interval)) {
 		_, after := neighbours(near, p.t)
 		r.put(p.lane, sample, min(after.T, p.t+2*interval+1))
 	} else {
@@ -270,7 +275,8 @@ func (r *pushReader) decidePushed(p push, sample Sample, own Standing) (due int6
 		return done
 	}
 	// It is acknowledged, so it may wait only while it keeps answers from covering its time.
-	if due := min(p.arrived, p.t) + upWait; due > r.now() && sample.isValue() && r.meetsScraper() && r.awaitsUp(p, sample, own, interval) {
+	mayBeScraped := sample.isValue() && r.meetsScraper()
+	if due := min(p.arrived, p.t) + upWait; due > r.now() && mayBeScraped && r.awaitsUp(p, sample, own, interval) {
 		return due
 	}
 	_, after := neighbours(near, p.t)
@@ -293,7 +299,8 @@ func (r *pushReader) awaitsUp(p push, sample Sample, own Standing, interval int6
 // Then it is no stray, though it may have come before that.
 func (r *pushReader) isOfFirstScrape(p push) bool {
 	up := r.standingOf(p.lane, r.source.Target(p.column))
-	return !up.Stray && (up.First == p.t || up.First == r.standingOf(p.lane, p.column).First && p.t < up.First+upWait)
+	closelyFollows := up.First == r.standingOf(p.lane, p.column).First && p.t < up.First+upWait
+	return !up.Stray && (up.First == p.t || closelyFollows)
 }
 
 // repeatsScrape reports whether a stray has the time of an up of its sender, and another scraper has published that turn.
