@@ -288,8 +288,7 @@ func (in *intake) nameDoubtfulFalls() {
 			continue
 		}
 		kind := publish.KindOf(spliceSource{r, in.producer}, s.Series, s.Sample)
-		standsBy := in.producer.splice != nil && in.producer.splice.IsRivals(in.sender.number, s.Series)
-		if kind == model.MetricTypeGauge || (kind == model.MetricTypeUnknown && standsBy) { // No answer shows that guess at a counter.
+		if kind == model.MetricTypeGauge {
 			continue
 		}
 		near := lane.SpanOf(samples)
@@ -301,8 +300,31 @@ func (in *intake) nameDoubtfulFalls() {
 			continue
 		}
 		for _, fall := range falls {
+			if kind == model.MetricTypeUnknown && in.isInOrder(fall) {
+				continue
+			}
 			r.noted.Add(conflictIn(fall), s.Series)
 			r.holdAcks(in.producer)
 		}
 	}
+}
+
+// isInOrder reports whether one of the batch's sure counters has risen between two times, so that those scrapes were read in order.
+func (in *intake) isInOrder(between batch.Span) bool {
+	const mostRead = 32
+	source, read := spliceSource{in.roster, in.producer}, 0
+	for samples := range lane.BySeries(in.samples) {
+		s := &samples[0]
+		if s.F <= 0 || publish.KindOf(source, s.Series, s.Sample) != model.MetricTypeCounter {
+			continue
+		}
+		sent := in.sentIn(s.Series, batch.Span{From: between.From - 1, To: between.To})
+		if hasBoth := len(sent) == 2 && sent[0].T == between.From && sent[1].T == between.To; hasBoth && sent[1].F > sent[0].F {
+			return true
+		}
+		if read++; read == mostRead {
+			break
+		}
+	}
+	return false
 }

@@ -50,19 +50,21 @@ func (p *producer) namedUnderSeal() publish.Spans {
 	return nil
 }
 
-func TestTheFallOfAGaugeInAThawedStandbyIsNoConflict(t *testing.T) {
+func TestTheFallOfAGaugeInAThawedReplicaIsNoConflict(t *testing.T) {
 	for thaw := int64(201); thaw < 210; thaw++ {
-		p := newProducer(named("load"), named("y"), named("up"))
-		all := slices.Concat(scrapes(0, 0, 300, 10), scrapes(1, 23, 190, 10), scrapes(1, thaw, thaw+1, 10), scrapes(1, 213, 300, 10))
-		for n, m := range all {
-			if m.column == 0 && m.T > 210*second {
-				all[n].F = 200.5
+		for thawed := range publish.Lane(2) {
+			p, begins := newProducer(named("load"), named("y_total"), named("up")), 3+20*int64(thawed)
+			all := slices.Concat(scrapes(1-thawed, 10, 300, 10), scrapes(thawed, begins, 190, 10), scrapes(thawed, thaw, thaw+1, 10), scrapes(thawed, 213, 300, 10))
+			for n, m := range all {
+				if m.column == 0 && m.T > 210*second {
+					all[n].F = 200.5
+				}
 			}
-		}
-		p.senders[1] = &batch.Batch{Producer: "h", HAReplica: 2, Origin: 7}
-		p.play(all)
-		if p.named() != nil {
-			t.Errorf("after a thaw at %d s, %v is named", thaw, p.named())
+			p.senders[thawed] = &batch.Batch{Producer: "h", HAReplica: batch.HAReplica(thawed + 1), Origin: 7}
+			p.play(all)
+			if p.named() != nil {
+				t.Errorf("after replica %d has thawed at %d s, %v is named", thawed, thaw, p.named())
+			}
 		}
 	}
 }
