@@ -170,7 +170,7 @@ func (r *round) decide(c turn, forced bool) (due int64) {
 			return due
 		}
 	}
-	if due := r.wholeBy(c); due > r.now() && !forced {
+	if due := max(r.wholeBy(c), r.fillersDue(o, c)); due > r.now() && !forced {
 		return due
 	}
 	short := r.shortfallOf(c)

@@ -146,3 +146,19 @@ func (r *round) expectedBy(c *contender, turn int64) int64 {
 		return due
 	}
 }
+
+// fillersDue is until when an owner that is back after a hole waits for the rest of a rival's scrape in that. The hole would be named meanwhile.
+func (r *round) fillersDue(o opening, c turn) (due int64) {
+	due = done
+	interval := r.intervalOf(c.lane)
+	if isBack := o.prev.lane == c.lane && o.next == noneAfter && c.t-o.prev.last > widestGap(interval); !isBack || interval == 0 {
+		return due
+	}
+	hole := batch.Span{From: o.prev.last + interval/2, To: c.t - leastGap(interval)}
+	for _, rival := range r.contenders {
+		if w, found := r.firstReported(r.target, rival.lane, hole); found && rival.lane != c.lane {
+			due = max(due, min(r.wholeBy(w), w.arrived+TurnWait))
+		}
+	}
+	return due
+}
