@@ -24,7 +24,16 @@ func (r *round) intervalDue(o opening, c turn) int64 {
 // ownersTurn returns the owner's waiting turn for the same scrape as a rival's, or for an earlier one.
 func (r *round) ownersTurn(o opening, c turn) (_ turn, found bool) {
 	interval := max(r.paceOf(o.prev.lane, c.lane), r.commonGap(r.target))
-	return r.firstReported(r.target, o.prev.lane, batch.Span{From: o.prev.last, To: min(max(c.t+interval/2, o.prev.last+widestGap(interval)), o.next.first)})
+	return r.firstReported(r.target, o.prev.lane, batch.Span{From: o.prev.last, To: min(o.latestFor(c, interval), o.next.first)})
+}
+
+// latestFor is the time of the owner's latest scrape that stands for a rival's turn. One that is over a step after the last, as when the owner
+// has thawed, would leave a hole that the rival's does not.
+func (o opening) latestFor(c turn, interval int64) int64 {
+	if step := o.prev.last + widestGap(interval); c.t <= step {
+		return step
+	}
+	return c.t + interval/2
 }
 
 // ownersDue is until when the owner may yet supply the scrape of a rival's turn. That counts from the arrival of the rival's,
@@ -42,7 +51,7 @@ func (r *round) ownersDue(o opening, c turn) int64 {
 		return batch.Forever // That one is decided first.
 	} else if found && w.t > c.t && r.shortfallOf(c) == 0 && c.arrived+TurnWait <= r.now() { // The owner has skipped a turn.
 		return done
-	} else if !found && (owner.newest > c.t+interval/2 || o.next.lane == owner.lane || !r.hasTarget(owner)) {
+	} else if !found && (owner.newest > min(c.t+interval/2, o.latestFor(c, interval)) || o.next.lane == owner.lane || !r.hasTarget(owner)) {
 		return done
 	}
 	from := r.source.Sender(owner.lane)
