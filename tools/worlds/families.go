@@ -89,6 +89,9 @@ var Families = []Family{
 	{"checkpoints", []string{
 		"replica:[ofdrep][ofdrl]{|,lag=25|,stall=25} replica:[ofdre][ofdrl],phase=[37]{|,lag=25} wide=3 spread=5 {|count=1} {|counter=1 reset=75} restart={2|3}",
 	}},
+	{"births", []string{
+		"replica:[ofd][ofd][ofd]o,joins=1{|,lag=25} replica:[ofd][ofd][ofd][od],phase=[37],joins=1{|,lag=25} {|count=1} {|wide=3 spread=5}",
+	}},
 	{"intervals", []string{
 		"replica:[od][ofd],then={5|20|30} replica:[od][ofd],phase=[37]{|,then=5|,then=20|,then=30}{|,lag=25}",
 		"replica:[od][od][od],every=30{|,then=5|,then=10|,then=5,keeps=2} replica:o,every=30,phase={3|14|26},then={5|10}{|,keeps=1}{|,lag=25}",
