@@ -15,12 +15,15 @@ func (o *oracle) answer(a world.Answer) {
 	if a.Metric == world.Up {
 		shown = shown[:1]
 	}
+	mayBeFresh := make([]bool, len(shown)) // by no interval but one that nobody can rule out yet
 	for _, s := range a.Samples {
+		t, ok := o.scrapeOf(s, a.Now)
 		shown[s.Series.Index]++
-		switch t, ok := o.scrapeOf(s, a.Now); {
+		mayBeFresh[s.Series.Index] = a.At > t+o.longest*3/2 && o.mayBeSlower(s.Series, t, a)
+		switch {
 		case !ok:
 			o.fail(Invented, "asked at %d: %v", a.Now, s)
-		case a.Caveat == "" && o.outdated(s.Series, t, a.At) && !o.lingers(a) && !o.untimed(s.Series, t, a):
+		case a.Caveat == "" && o.outdated(s.Series, t, a.At) && !o.lingers(a) && !o.untimed(s.Series, t, a) && !o.mayBeSlower(s.Series, t, a):
 			o.fail(Outdated, "asked at %d: %v is the value of %d", a.Now, s, t)
 		}
 	}
@@ -29,15 +32,21 @@ func (o *oracle) answer(a world.Answer) {
 	}
 	for index, n := range shown {
 		series := world.Series{Metric: a.Metric, Index: index}
-		if (n > 1 || n == 1 && !o.lingers(a)) && !o.someSender(func(sender int) bool { return o.shows(sender, series, n, a.At) }) {
+		if (n > 1 || n == 1 && !o.lingers(a) && !mayBeFresh[index]) && !o.someSender(func(sender int) bool { return o.shows(sender, series, n, a.At) }) {
 			o.fail(Surplus, "asked at %d: %d of %v at %d", a.Now, n, series, a.At)
 		}
 		for sender := range o.Senders {
-			if n == 0 && !o.mayRestOnDeleted(series, a) && o.owes(sender, series, a) && !o.isEndedByTheTurnsSender(sender, series, a) && !o.isRemovedByBoth(sender, series, a.At) {
+			if n == 0 && o.owes(sender, series, a) && !o.mayBeMissing(sender, series, a) {
 				o.fail(Absent, "asked at %d: no %v at %d, which %s has", a.Now, series, a.At, world.Name(sender))
 			}
 		}
 	}
+}
+
+// mayBeMissing reports whether a clean answer may lack a series that a sender has.
+func (o *oracle) mayBeMissing(sender int, series world.Series, a world.Answer) bool {
+	hasEnded := o.isEndedByTheTurnsSender(sender, series, a) || o.isRemovedByBoth(sender, series, a.At)
+	return hasEnded || o.mayRestOnDeleted(series, a) || o.isUnheardOf(series, a) || o.isBeforeFirstTurn(sender, series, a.At)
 }
 
 // mayRestOnDeleted reports whether the value that an answer would have shown may have been deleted.

@@ -60,7 +60,10 @@ func sameValues(a, b []world.Sample) bool {
 
 // isPageOf reports whether an answer has exactly what a sender has read at one of its turns. Whether that is too old is for [Outdated] to say.
 func (o *oracle) isPageOf(sender int, a world.Answer) bool {
-	return slices.ContainsFunc(o.turns[sender], func(turn world.Turn) bool { return sameValues(o.Page(sender, turn), a.Samples) })
+	isUnheardOf := func(s world.Sample) bool { return o.isUnheardOf(s.Series, a) }
+	return slices.ContainsFunc(o.turns[sender], func(turn world.Turn) bool {
+		return sameValues(slices.DeleteFunc(o.Page(sender, turn), isUnheardOf), a.Samples)
+	})
 }
 
 // isGivenAlone reports whether a sender without the others gets the same clean answer, as one does whose new labels bring its turn forward.
