@@ -158,6 +158,9 @@ func (v *Verdict) dueOf(t *target, i int32, from int64) (due, unjudged Spans) {
 		if own := v.standingOf(m.lane, i); own.Marker && own.Open { // Its up has yet to say what that means, and the seal waits.
 			lacks = lacks.With(batch.Span{From: own.Last - 1, To: batch.Forever})
 		}
+		if m.closed && !lacks.Has(m.last) { // Nothing names the tail.
+			lacks = lacks.Within(batch.Span{From: batch.Never, To: m.last})
+		}
 		due, unjudged = due.WithAll(t.asShown(place, lives)), unjudged.WithAll(t.asShown(place, lacks))
 	}
 	return due, unjudged

@@ -208,7 +208,8 @@ func (c *copier) takeOver(inScrape bool) {
 	default:
 		c.catchUp(before, first)
 		c.doubtEnding(c.lane, c.column, first)
-		if len(c.round.ups) > 1 && !c.standing.Dated { // Its up may have got other labels, and then this is not the new owner's answer.
+		// Its up may have got other labels, or its first gap be no interval. The value that stays is then not the new owner's answer.
+		if mayBeInScrape := len(c.round.ups) > 1 || c.standing.Gaps[1] == 0; mayBeInScrape && !c.standing.Dated {
 			c.source.Name(c.column, batch.Span{From: first - 1, To: first + c.interval}, absence.Plain)
 		}
 	}

@@ -56,7 +56,7 @@ func (f *holeFinder) inTerm(place int) (named Spans) {
 		if len(f.byKey[f.key]) > 1 && len(f.terms) > 0 { // The series may be no new one, but have come from a twin; see nameTwins.
 			return unowned
 		}
-		return f.lasting(unowned)
+		return f.lasting(unowned).WithAll(f.whileFailing(unowned))
 	}
 	spoken, span := f.spokenBy(m.lane), f.spanOf(place)
 	if m.closed && place == len(f.terms)-1 && spoken.Has(m.last) { // The seal is held, and a rival may yet get the next turn.
@@ -80,6 +80,18 @@ func (f *holeFinder) inTerm(place int) (named Spans) {
 		}
 	}
 	return named
+}
+
+// whileFailing returns the parts of a time without a term in which some contender's scrape has failed. Its up is shown, though its term is gone.
+func (f *holeFinder) whileFailing(unowned Spans) (parts Spans) {
+	for n := 0; unowned != nil && n < len(f.contenders); n++ {
+		for _, up := range f.ups {
+			for _, failed := range f.claims.of(f.contenders[n].lane).Failures(up) {
+				parts = parts.WithAll(unowned.Within(failed))
+			}
+		}
+	}
+	return parts
 }
 
 // lasting returns those of some disputes that outlast the grace. One that is still open has yet to.
@@ -162,6 +174,10 @@ func (f *holeFinder) overtime(place int, spoken Spans) Spans {
 func (f *holeFinder) outstayed(m, next term, late batch.Span) Spans {
 	successor := f.claims.of(next.lane)
 	sawItEnd := successor.Cover(f.column).Has(m.last) && successor.Lacks(f.column).Within(batch.Span{From: m.last, To: next.first}) == nil
+	interval := f.intervalOf(m.lane)
+	if wasYoung := m.last <= f.standingOf(m.lane, f.column).First+widestGap(interval); wasYoung && next.first > m.last+f.widestStep(m.lane, next.lane) {
+		return Spans{late} // A first gap was taken for the interval, which has since turned out to be shorter.
+	}
 	if !sawItEnd && !f.spokenBy(next.lane).Has(next.first) {
 		return Spans{late} // The series has ended, and no sender has seen when.
 	}
