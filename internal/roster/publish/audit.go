@@ -64,7 +64,7 @@ func (v *Verdict) audit(t *target, i int32, after int64) Spans {
 		return nil
 	}
 	published := v.source.Read(i, "", batch.Span{From: max(from, stored.From), To: stored.To})
-	owners := v.Owners(i)
+	owners, interval := v.Owners(i), v.longestInterval(t)
 	var shown, wrong, outdated Spans
 	for n, s := range published {
 		if s.IsMarker() {
@@ -73,8 +73,8 @@ func (v *Verdict) audit(t *target, i int32, after int64) Spans {
 		_, next := neighbours(published[n:min(n+2, len(published))], s.T)
 		shown = shown.With(batch.Span{From: s.T - 1, To: stepEnd(next)}) // How long a value may stand is for its lane to say.
 		step := batch.Span{From: s.T - 1, To: min(next.T-1, s.T+engine.Lookback.Milliseconds())}
-		if next.T > s.T+widestGap(t.longestInterval()) {
-			outdated = outdated.WithAll(v.overdueIn(t, i, step))
+		if next.T > s.T+widestGap(interval) {
+			outdated = outdated.WithAll(v.overdueIn(t, i, step, interval))
 		} else if next.IsMarker() && v.isInOwnTerm(t, owners.At(s.T), step) {
 			continue // A lane that has found an ending without a marker dates that earlier than the marker which it asks for.
 		}
@@ -112,8 +112,8 @@ func (v *Verdict) isInOwnTerm(t *target, sender string, span batch.Span) bool {
 
 // overdueIn returns the parts of a value's long step in which it is overdue, and no lane speaks for its age. That is so for a report
 // beside another lane's failed scrapes, and for any value that outlasts the next term's first scrape, as when that one's was deleted.
-func (v *Verdict) overdueIn(t *target, i int32, step batch.Span) (parts Spans) {
-	overdue := batch.Span{From: absence.ShortOf(step.From+1, t.longestInterval()), To: step.To}
+func (v *Verdict) overdueIn(t *target, i int32, step batch.Span, interval int64) (parts Spans) {
+	overdue := batch.Span{From: absence.ShortOf(step.From+1, interval), To: step.To}
 	if v.columns[i].role != exposed {
 		parts = t.besides(overdue)
 	}
@@ -122,7 +122,7 @@ func (v *Verdict) overdueIn(t *target, i int32, step batch.Span) (parts Spans) {
 		return parts
 	}
 	own := v.standingOf(next.lane, i)
-	isInEachScrape := own.Interval != 0 && own.Interval <= widestGap(t.longestInterval())
+	isInEachScrape := own.Interval != 0 && own.Interval <= widestGap(interval)
 	if isInEachScrape && own.First <= next.first && next.first <= own.Last {
 		parts = parts.With(overdue)
 	}
@@ -133,7 +133,9 @@ func (v *Verdict) overdueIn(t *target, i int32, step batch.Span) (parts Spans) {
 func (v *Verdict) isUnbroken(t *target, i int32, spoken Spans, from int64) bool {
 	hasBreak := func(c contender) bool {
 		isRecent := func(away batch.Span) bool { return away.To > from }
-		return v.standingOf(c.lane, i).Marker || slices.ContainsFunc(v.claims.of(c.lane).Away[i], isRecent)
+		hasFailed := func(a *absence.Absence) bool { return a.Cause == absence.Failing && isRecent(a.Span) && a.Series.Has(i) }
+		claim := v.claims.of(c.lane)
+		return v.standingOf(c.lane, i).Marker || slices.ContainsFunc(claim.Away[i], isRecent) || slices.ContainsFunc(claim.Absences, hasFailed)
 	}
 	for publisher := range v.Owners(i).During(batch.Span{From: max(from, v.source.Stored(i).From), To: batch.Forever}) {
 		if publisher == "" { // That is a marker which no lane has sent.

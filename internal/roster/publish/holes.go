@@ -183,7 +183,7 @@ func (f *holeFinder) outstayed(m, next term, late batch.Span) Spans {
 	}
 	ended := Spans{late}.WithoutAll(f.claims.of(m.lane).Lives(f.column)).WithoutAll(f.claims.of(m.lane).Lives(f.standIn))
 	for _, had := range f.had { // A quick owner's marker can be long before a slow successor's turn.
-		ended = ended.Without(batch.Span{From: had.From, To: min(had.To, late.To) + f.longestInterval()/2})
+		ended = ended.Without(batch.Span{From: had.From, To: min(had.To, late.To) + f.longestInterval(f.target)/2})
 	}
 	return ended
 }

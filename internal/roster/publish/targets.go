@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -66,14 +65,6 @@ func (t *target) intervalOf(lane Lane) (interval int64) {
 		interval = shorter(interval, c.interval)
 	}
 	return interval
-}
-
-// longestInterval is that of the slowest contender, or else a guess.
-func (t *target) longestInterval() (interval int64) {
-	for _, c := range t.contenders {
-		interval = max(interval, c.interval)
-	}
-	return cmp.Or(interval, guessedInterval)
 }
 
 func (s *Splice) witnessOf(c *contender) Standing { return s.standingOf(c.lane, c.witness) }

@@ -148,6 +148,7 @@ func (v *Verdict) Unshown(after int64) []*absence.Absence {
 		if len(t.contenders) == 1 && len(t.waiting) == 0 && !slices.ContainsFunc(t.terms, func(m term) bool { return m.isNamedAt(batch.Forever - 1) }) {
 			continue
 		}
+		v.nameFirstGaps(t, after, &found)
 		var tails, holes Spans
 		example := int32(-1)
 		for _, i := range t.columns {

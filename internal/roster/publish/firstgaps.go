@@ -1,0 +1,69 @@
+package publish
+
+import (
+	"cmp"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/roster/absence"
+	"vouch/internal/wire/batch"
+)
+
+// A lane takes a series' only gap for its interval, until a second one shows more. If the target has shown a shorter step
+// to any contender, that gap may as well be some scrapes that its sender has missed.
+
+// shortestStep is the shortest that a contender's witness has lately taken, or 0.
+func (s *Splice) shortestStep(t *target) (step int64) {
+	for n := range t.contenders {
+		witness := s.witnessOf(&t.contenders[n])
+		step = shorter(step, shorter(witness.Interval, t.contenders[n].interval))
+	}
+	return step
+}
+
+// longestInterval is that of the slowest contender which has shown more than one gap, or else the shortest step, or else a guess.
+func (s *Splice) longestInterval(t *target) int64 {
+	interval := s.shortestStep(t)
+	for n := range t.contenders {
+		if c := &t.contenders[n]; s.witnessOf(c).Gaps[1] != 0 {
+			interval = max(interval, c.interval)
+		}
+	}
+	return cmp.Or(interval, guessedInterval)
+}
+
+// nameFirstGaps names the times in the terms of a new contender at which its values are overdue by the shortest step.
+func (v *Verdict) nameFirstGaps(t *target, after int64, found *absence.Builder) {
+	step := v.shortestStep(t)
+	for place := max(t.placeOf(after), 0); step != 0 && place < len(t.terms); place++ {
+		owner := t.contender(t.terms[place].lane)
+		if owner == nil || !v.hasUp(owner) || v.witnessOf(owner).First+engine.Lookback.Milliseconds() < t.terms[place].last {
+			continue
+		}
+		for _, i := range t.columns {
+			for _, span := range v.overdueBy(step, owner, i).Within(t.spanOf(place)) {
+				for _, part := range v.claims.of(owner.lane).Cover(i).Within(span) {
+					found.Add(absence.Extent{Cause: absence.Gap, Span: part}, i)
+					t.muted = true // Its next sample may put that right, though its lane has no news.
+				}
+			}
+		}
+	}
+}
+
+// overdueBy returns the times that a step leaves bare, if a contender has at most two samples of a series.
+func (s *Splice) overdueBy(step int64, c *contender, i int32) Spans {
+	own := s.standingOf(c.lane, i)
+	if own.Gaps[1] != 0 || own.Dated || own.Last == batch.Never {
+		return nil
+	}
+	interval := cmp.Or(own.Interval, s.witnessOf(c).Interval)
+	switch {
+	case isLonger(interval, step) && own.First < own.Last:
+		return Spans{{From: absence.ShortOf(own.First, step), To: own.Last - 1}, {From: absence.ShortOf(own.Last, step), To: absence.Unbounded}}
+	case isLonger(interval, step):
+		return Spans{{From: absence.ShortOf(own.Last, step), To: absence.Unbounded}}
+	case own.Interval == 0: // No seal waits for its second sample, which may be in the last piece of a healthy scrape.
+		return Spans{{From: own.Last + step*3/2, To: absence.Unbounded}}
+	}
+	return nil
+}
