@@ -62,3 +62,18 @@ func TestAnOldBacklogIsHeldAgainstWhatWasShown(t *testing.T) {
 		"replica:rr,lag=1000 replica:do,phase=3,lag=1100", // and that before it went down.
 	)
 }
+
+func TestANewTargetInTroubleIsNamedOnceItsIntervalShows(t *testing.T) {
+	wantRight(t,
+		"replica:dooo,joins=1,lag=25 replica:odod,phase=7,joins=1",                         // The owner's only gap is two of the rival's steps.
+		"replica:dfdo,joins=1,lag=25 replica:fodd,phase=3,joins=1 count=1 wide=3 spread=5", // So is that of its up, and its series have none.
+		"replica:oofo,joins=1,lag=25 replica:fffd,phase=3,joins=1",                         // A failed scrape has lost its term, and a good one was passed over.
+		"replica:fddo,joins=1,lag=25 replica:fdod,phase=3,joins=1,lag=25",                  // The up of such a one is overdue.
+		"replica:fofo,joins=1 replica:oddd,phase=7,joins=1,lag=25",                         // A rival has one sample, and the owner's scrape has failed.
+		"replica:oooo,joins=1,lag=25 replica:ddfd,phase=3,joins=1 count=1 wide=3 spread=5", // Each sender's first piece has other series.
+	)
+}
+
+func TestNoValueOfAScrapeThatWasPassedOverStandsInForALatePiece(t *testing.T) {
+	wantRight(t, "replica:oooooooo,every=6,stall=25,later=10,lag=8 replica:oooooooo,every=6,phase=2,stall=25,joins=1 counter=1 wide=4 spread=5")
+}

@@ -42,7 +42,8 @@ func (v *Verdict) isUneventful(t *target, after int64) bool {
 	if len(t.contenders) < 2 || m.lane == nobody || m.last+engine.Lookback.Milliseconds() <= after {
 		return true
 	}
-	hasChangedHands := len(t.terms) > 1 && m.first+engine.Lookback.Milliseconds() > after
+	beganFailing := slices.ContainsFunc(t.ups, func(up int32) bool { return v.source.Stored(up).From < m.first-1 })
+	hasChangedHands := (len(t.terms) > 1 || beganFailing) && m.first+engine.Lookback.Milliseconds() > after
 	isRecent := func(a *absence.Absence) bool { return a.Cause != absence.Delayed && a.To > after && a.From < m.last }
 	return !hasChangedHands && !m.beside && !slices.ContainsFunc(v.claims.of(m.lane).Absences, isRecent)
 }
@@ -87,6 +88,9 @@ func (v *Verdict) audit(t *target, i int32, after int64) Spans {
 	last := t.lastTerm().last
 	isHarmless := func(span batch.Span) bool {
 		return span.From >= last || span.To == span.From+1 // The seal or the tail stands for the first. The second is a marker just before a term.
+	}
+	if v.columns[i].role != exposed {
+		wrong = wrong.Without(batch.Span{From: batch.Never, To: t.term(0).first - 1}) // See besides.
 	}
 	wrong = slices.DeleteFunc(wrong.WithAll(due.WithoutAll(shown)).WithoutAll(unjudged), isHarmless)
 	wrong = wrong.WithAll(outdated.WithoutAll(unjudged)).Within(batch.Span{From: after, To: absence.Unbounded})
@@ -143,7 +147,7 @@ func (v *Verdict) isUnbroken(t *target, i int32, spoken Spans, from int64) bool 
 		}
 	}
 	isWhole := len(spoken) == 1 && spoken[0].From == max(v.source.Stored(i).From, t.spanOf(max(t.placeOf(from), 0)).From) && spoken[0].To == batch.Forever
-	isBeside := v.columns[i].role != exposed && t.besides(batch.Span{From: from, To: batch.Forever}) != nil
+	isBeside := v.columns[i].role != exposed && t.besides(batch.Span{From: max(from, v.source.Stored(i).From), To: batch.Forever}) != nil
 	return isWhole && !isBeside && !slices.ContainsFunc(t.contenders, hasBreak)
 }
 
@@ -168,8 +172,9 @@ func (v *Verdict) dueOf(t *target, i int32, from int64) (due, unjudged Spans) {
 	return due, unjudged
 }
 
-// besides returns the parts of a span whose terms have no reports of their own.
-func (t *target) besides(span batch.Span) (parts Spans) {
+// besides returns the parts of a span whose reports are of no term. A new target's failed scrapes lose their term to a rival's good one.
+func (t *target) besides(span batch.Span) Spans {
+	parts := Spans{span}.Within(batch.Span{From: batch.Never, To: t.term(0).first - 1})
 	for place := max(t.placeOf(span.From), 0); place < len(t.terms) && t.terms[place].first <= span.To; place++ {
 		if t.terms[place].beside {
 			parts = parts.WithAll(Spans{span}.Within(t.spanOf(place)))

@@ -208,8 +208,7 @@ func (c *copier) takeOver(inScrape bool) {
 	default:
 		c.catchUp(before, first)
 		c.doubtEnding(c.lane, c.column, first)
-		// Its up may have got other labels, or its first gap be no interval. The value that stays is then not the new owner's answer.
-		if mayBeInScrape := len(c.round.ups) > 1 || c.standing.Gaps[1] == 0; mayBeInScrape && !c.standing.Dated {
+		if len(c.round.ups) > 1 && !c.standing.Dated { // Its up may have got other labels, and then this is not the new owner's answer.
 			c.source.Name(c.column, batch.Span{From: first - 1, To: first + c.interval}, absence.Plain)
 		}
 	}
@@ -222,12 +221,12 @@ func (c *copier) isLackedBy(lane Lane, t int64) bool {
 // isLeftByPiece reports whether a term begins with only a piece of a scrape, which has no up, while the last owner has not ended the series.
 // A piece ends nothing, so the series is named instead.
 func (c *copier) isLeftByPiece(from, to Lane, first int64) bool {
-	hasUp := func(up int32) bool { return len(c.Sent(to, up, around(first, 0))) > 0 }
 	if from == nobody || len(c.round.ups) == 0 || c.round.claims.of(to).Lives(c.column).Has(first) {
 		return false
 	}
 	lacked := c.isLackedBy(from, first)
-	if !lacked && !c.round.claims.of(from).Lives(c.column).Has(first) || slices.ContainsFunc(c.round.ups, hasUp) {
+	hadEnded := !lacked && !c.round.claims.of(from).Lives(c.column).Has(first)
+	if hadEnded || c.hasUpAt(to, first) {
 		return false
 	} else if !lacked {
 		c.source.Name(c.column, batch.Span{From: first - 1, To: first + widestGap(c.interval)}, absence.Plain)
@@ -252,17 +251,25 @@ func (c *copier) catchUp(before Sample, first int64) {
 		return
 	}
 	own := c.read(c.name(c.lane), batch.Span{From: before.T, To: first - 1})
-	for n, s := range own {
-		isFree := c.next == noneAfter && s.T > c.round.answered() || c.prev.isNamedAt(s.T) || c.isLackedBy(c.prev.lane, s.T)
-		switch isLast := n == len(own)-1; {
-		case !isLast || s.T < before.T+leastGap(c.interval) || c.isLackedBy(c.lane, first):
-		case isFree && (s.IsMarker() || c.fits(c.lane, s, c.interval)):
-			c.insert(s)
-			c.nameHole(before.T, s.T)
-		default:
-			c.nameHole(before.T, s.T+c.interval)
-		}
+	if len(own) == 0 {
+		return
 	}
+	s := own[len(own)-1]
+	isNew := c.next == noneAfter && s.T > c.round.answered()
+	isFree := isNew || c.prev.isNamedAt(s.T) || c.isLackedBy(c.prev.lane, s.T)
+	switch {
+	case s.T < before.T+leastGap(c.interval), c.isLackedBy(c.lane, first):
+	case c.hasUpAt(c.lane, s.T): // It is of a scrape that was passed over, and the next one's piece is still to come.
+	case isFree && (s.IsMarker() || c.fits(c.lane, s, c.interval)):
+		c.insert(s)
+		c.nameHole(before.T, s.T)
+	default:
+		c.nameHole(before.T, s.T+c.interval)
+	}
+}
+
+func (c *copier) hasUpAt(lane Lane, t int64) bool {
+	return slices.ContainsFunc(c.round.ups, func(up int32) bool { return len(c.Sent(lane, up, around(t, 0))) > 0 })
 }
 
 // nameHole names the time between two values, if a scrape is missing there.

@@ -41,7 +41,11 @@ func (v *Verdict) nameFirstGaps(t *target, after int64, found *absence.Builder) 
 		}
 		for _, i := range t.columns {
 			for _, span := range v.overdueBy(step, owner, i).Within(t.spanOf(place)) {
-				for _, part := range v.claims.of(owner.lane).Cover(i).Within(span) {
+				unnamed := v.claims.of(owner.lane).Cover(i)
+				if t.terms[place].closed {
+					unnamed = v.claims.of(owner.lane).Lives(i)
+				}
+				for _, part := range unnamed.Within(span) {
 					found.Add(absence.Extent{Cause: absence.Gap, Span: part}, i)
 					t.muted = true // Its next sample may put that right, though its lane has no news.
 				}

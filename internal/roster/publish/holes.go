@@ -26,7 +26,11 @@ func (v *Verdict) holes(t *target, i, standIn int32, after int64) (named Spans) 
 	f := holeFinder{Verdict: v, target: t, column: i, standIn: standIn}
 	for _, c := range t.contenders {
 		claim, completed := v.claims.of(c.lane), v.completed(c, i)
-		if cover := claim.Cover(i).WithoutAll(completed); cover != nil {
+		cover := claim.Cover(i)
+		if own := v.standingOf(c.lane, i); own.First == own.Last && cover != nil { // Its lane does not know for how long an only sample stands.
+			cover = slices.Clone(cover).With(batch.Span{From: own.First - 1, To: absence.ShortOf(own.First, t.intervalOf(c.lane))})
+		}
+		if cover = cover.WithoutAll(completed); cover != nil {
 			f.had = f.had.WithAll(cover)
 			f.upheld = f.upheld.WithAll(claim.Lives(i).WithoutAll(completed).Within(batch.Span{From: batch.Never, To: cover[len(cover)-1].To}))
 		}
@@ -143,12 +147,13 @@ func (f *holeFinder) underOtherLabels(owner Lane, ended int64) Spans {
 }
 
 // shownGone returns the steps at which a term's scrapes show the series to be gone. Only one that has succeeded does.
-// Nor does that of a lane which has never had the series, and takes over from one that showed it.
+// Nor does that of a lane which has never had the series, and takes over from one that showed it, or has named it during a failure.
 func (f *holeFinder) shownGone(place int, holes Spans) Spans {
 	m, prev := f.terms[place], f.term(place-1)
 	reached := f.claims.viewOf(f.Splice, f.target, m.lane).reached
 	wasHole := f.had.Has(m.first-1) && prev.lane != nobody && !f.asShown(place-1, f.spokenBy(prev.lane)).Has(m.first-1)
-	if place == 0 || !holes.Has(m.first) || wasHole {
+	takesOver := place > 0 && holes.Has(m.first) && !wasHole
+	if !takesOver && f.claims.of(m.lane).Lacks(f.column) == nil {
 		return reached
 	} else if life := f.claims.of(m.lane).Life(f.column); life.From < life.To {
 		return reached.Within(batch.Span{From: life.From, To: batch.Forever})

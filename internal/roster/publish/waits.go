@@ -88,9 +88,11 @@ func (r *round) unannouncedDue(c turn) int64 {
 	switch short := r.shortfallOf(c); {
 	case short == failure && !c.failed && r.hasValue(c, false): // No up says so, and its page may be on its way.
 		return due
+	case r.isStranger(r.target):
+		return due
 	case short >= failure:
 		return done
-	case !carriesOn && (short > 0 || r.isStranger(r.target)):
+	case !carriesOn && short > 0:
 		return due
 	}
 	own, witness := r.claims.of(c.lane), r.witnessOf(r.contender(c.lane))
