@@ -60,7 +60,7 @@ func (f *holeFinder) inTerm(place int) (named Spans) {
 		if len(f.byKey[f.key]) > 1 && len(f.terms) > 0 { // The series may be no new one, but have come from a twin; see nameTwins.
 			return unowned
 		}
-		return f.lasting(unowned).WithAll(f.whileFailing(unowned))
+		return f.lasting(unowned).WithAll(f.afterFirstUp(unowned))
 	}
 	spoken, span := f.spokenBy(m.lane), f.spanOf(place)
 	if m.closed && place == len(f.terms)-1 && spoken.Has(m.last) { // The seal is held, and a rival may yet get the next turn.
@@ -86,13 +86,11 @@ func (f *holeFinder) inTerm(place int) (named Spans) {
 	return named
 }
 
-// whileFailing returns the parts of a time without a term in which some contender's scrape has failed. Its up is shown, though its term is gone.
-func (f *holeFinder) whileFailing(unowned Spans) (parts Spans) {
-	for n := 0; unowned != nil && n < len(f.contenders); n++ {
-		for _, up := range f.ups {
-			for _, failed := range f.claims.of(f.contenders[n].lane).Failures(up) {
-				parts = parts.WithAll(unowned.Within(failed))
-			}
+// afterFirstUp returns the parts of the time before the first term in which the target is already shown. Its failed scrapes have lost their term.
+func (f *holeFinder) afterFirstUp(unowned Spans) (parts Spans) {
+	for _, up := range f.ups {
+		if stored := f.source.Stored(up); stored.From < stored.To {
+			parts = parts.WithAll(unowned.Within(batch.Span{From: stored.From, To: f.term(0).first - 1}))
 		}
 	}
 	return parts
@@ -153,7 +151,8 @@ func (f *holeFinder) shownGone(place int, holes Spans) Spans {
 	reached := f.claims.viewOf(f.Splice, f.target, m.lane).reached
 	wasHole := f.had.Has(m.first-1) && prev.lane != nobody && !f.asShown(place-1, f.spokenBy(prev.lane)).Has(m.first-1)
 	takesOver := place > 0 && holes.Has(m.first) && !wasHole
-	if !takesOver && f.claims.of(m.lane).Lacks(f.column) == nil {
+	beforeItsFirst := batch.Span{From: batch.Never, To: f.standingOf(m.lane, f.column).First - 1}
+	if !takesOver && f.claims.of(m.lane).Lacks(f.column).Within(beforeItsFirst) == nil {
 		return reached
 	} else if life := f.claims.of(m.lane).Life(f.column); life.From < life.To {
 		return reached.Within(batch.Span{From: life.From, To: batch.Forever})
