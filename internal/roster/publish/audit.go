@@ -86,13 +86,11 @@ func (v *Verdict) audit(t *target, i int32, after int64) Spans {
 		due = due.Without(batch.Span{From: span.From, To: next.T})
 	}
 	last := t.lastTerm().last
-	isHarmless := func(span batch.Span) bool {
-		return span.From >= last || span.To == span.From+1 // The seal or the tail stands for the first. The second is a marker just before a term.
-	}
+	isToCome := func(span batch.Span) bool { return span.From >= last } // The seal waits for that, or the tail is named.
 	if v.columns[i].role != exposed {
 		wrong = wrong.Without(batch.Span{From: batch.Never, To: t.term(0).first - 1}) // See besides.
 	}
-	wrong = slices.DeleteFunc(wrong.WithAll(due.WithoutAll(shown)).WithoutAll(unjudged), isHarmless)
+	wrong = slices.DeleteFunc(wrong.WithAll(due.WithoutAll(shown)).WithoutAll(unjudged), isToCome)
 	wrong = wrong.WithAll(outdated.WithoutAll(unjudged)).Within(batch.Span{From: after, To: absence.Unbounded})
 	if wrong != nil && wrong[len(wrong)-1].To > last { // The next scrape may put that right, though no lane has news.
 		t.muted = true

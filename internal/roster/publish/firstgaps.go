@@ -60,11 +60,11 @@ func (s *Splice) overdueBy(step int64, c *contender, i int32) Spans {
 	if own.Gaps[1] != 0 || own.Dated || own.Last == batch.Never {
 		return nil
 	}
-	interval := cmp.Or(own.Interval, s.witnessOf(c).Interval)
+	skips := cmp.Or(own.Interval, s.witnessOf(c).Interval) > widestGap(step)
 	switch {
-	case isLonger(interval, step) && own.First < own.Last:
+	case skips && own.First < own.Last:
 		return Spans{{From: absence.ShortOf(own.First, step), To: own.Last - 1}, {From: absence.ShortOf(own.Last, step), To: absence.Unbounded}}
-	case isLonger(interval, step):
+	case skips:
 		return Spans{{From: absence.ShortOf(own.Last, step), To: absence.Unbounded}}
 	case own.Interval == 0: // No seal waits for its second sample, which may be in the last piece of a healthy scrape.
 		return Spans{{From: own.Last + step*3/2, To: absence.Unbounded}}

@@ -56,11 +56,7 @@ func (f *holeFinder) spokenBy(lane Lane) Spans {
 func (f *holeFinder) inTerm(place int) (named Spans) {
 	m := f.term(place)
 	if m.lane == nobody {
-		unowned := f.had.Within(batch.Span{From: m.last, To: f.term(place+1).first - 1})
-		if len(f.byKey[f.key]) > 1 && len(f.terms) > 0 { // The series may be no new one, but have come from a twin; see nameTwins.
-			return unowned
-		}
-		return f.lasting(unowned).WithAll(f.afterFirstUp(unowned))
+		return f.unowned(batch.Span{From: m.last, To: f.term(place+1).first - 1})
 	}
 	spoken, span := f.spokenBy(m.lane), f.spanOf(place)
 	if m.closed && place == len(f.terms)-1 && spoken.Has(m.last) { // The seal is held, and a rival may yet get the next turn.
@@ -86,14 +82,21 @@ func (f *holeFinder) inTerm(place int) (named Spans) {
 	return named
 }
 
-// afterFirstUp returns the parts of the time before the first term in which the target is already shown. Its failed scrapes have lost their term.
-func (f *holeFinder) afterFirstUp(unowned Spans) (parts Spans) {
+// unowned judges a time that no lane has a term for, as before a new target's first.
+func (f *holeFinder) unowned(span batch.Span) (named Spans) {
+	holes := f.had.Within(span)
+	if len(f.byKey[f.key]) > 1 && len(f.terms) > 0 { // The series may be no new one, but have come from a twin; see nameTwins.
+		return holes
+	}
+	for _, dispute := range f.lasting(f.upheld.Within(span)) {
+		named = named.WithAll(holes.Within(dispute))
+	}
 	for _, up := range f.ups {
-		if stored := f.source.Stored(up); stored.From < stored.To {
-			parts = parts.WithAll(unowned.Within(batch.Span{From: stored.From, To: f.term(0).first - 1}))
+		if stored := f.source.Stored(up); stored.From < stored.To { // The target is shown from there, by failed scrapes that have lost their term.
+			named = named.WithAll(holes.Within(batch.Span{From: stored.From, To: f.term(0).first - 1}))
 		}
 	}
-	return parts
+	return named
 }
 
 // lasting returns those of some disputes that outlast the grace. One that is still open has yet to.
@@ -150,14 +153,13 @@ func (f *holeFinder) shownGone(place int, holes Spans) Spans {
 	m, prev := f.terms[place], f.term(place-1)
 	reached := f.claims.viewOf(f.Splice, f.target, m.lane).reached
 	wasHole := f.had.Has(m.first-1) && prev.lane != nobody && !f.asShown(place-1, f.spokenBy(prev.lane)).Has(m.first-1)
-	takesOver := place > 0 && holes.Has(m.first) && !wasHole
-	beforeItsFirst := batch.Span{From: batch.Never, To: f.standingOf(m.lane, f.column).First - 1}
-	if !takesOver && f.claims.of(m.lane).Lacks(f.column).Within(beforeItsFirst) == nil {
-		return reached
-	} else if life := f.claims.of(m.lane).Life(f.column); life.From < life.To {
-		return reached.Within(batch.Span{From: life.From, To: batch.Forever})
+	unborn := batch.Span{From: batch.Never, To: f.standingOf(m.lane, f.column).First - 1}
+	if takesOver := place > 0 && holes.Has(m.first) && !wasHole; takesOver {
+		return reached.Without(unborn)
+	} else if inherited := f.claims.of(m.lane).Lacks(f.column).Within(unborn); inherited != nil {
+		return reached.Without(batch.Span{From: inherited[0].From, To: unborn.To})
 	}
-	return nil
+	return reached
 }
 
 // overtime judges the part of a closed tail in which the owner's next scrape would have been due. The last one stands there only if nothing speaks against it.
