@@ -71,6 +71,7 @@ func TestANewTargetInTroubleIsNamedOnceItsIntervalShows(t *testing.T) {
 		"replica:fddo,joins=1,lag=25 replica:fdod,phase=3,joins=1,lag=25",                  // The up of such a one is overdue.
 		"replica:fofo,joins=1 replica:oddd,phase=7,joins=1,lag=25",                         // A rival has one sample, and the owner's scrape has failed.
 		"replica:oooo,joins=1,lag=25 replica:ddfd,phase=3,joins=1 count=1 wide=3 spread=5", // Each sender's first piece has other series.
+		"replica:dfdo,joins=1 replica:dffo,phase=3,joins=1 wide=3 spread=5",                // The owner's first good scrape has a late piece, which a rival has had.
 	)
 }
 

@@ -135,7 +135,9 @@ func (v *Verdict) overdueIn(t *target, i int32, step batch.Span, interval int64)
 func (v *Verdict) isUnbroken(t *target, i int32, spoken Spans, from int64) bool {
 	hasBreak := func(c contender) bool {
 		isRecent := func(away batch.Span) bool { return away.To > from }
-		hasFailed := func(a *absence.Absence) bool { return a.Cause == absence.Failing && isRecent(a.Span) && a.Series.Has(i) }
+		hasFailed := func(a *absence.Absence) bool {
+			return a.Cause == absence.Failing && isRecent(a.Span) && a.Series.Has(i)
+		}
 		claim := v.claims.of(c.lane)
 		return v.standingOf(c.lane, i).Marker || slices.ContainsFunc(claim.Away[i], isRecent) || slices.ContainsFunc(claim.Absences, hasFailed)
 	}

@@ -147,17 +147,18 @@ func (f *holeFinder) underOtherLabels(owner Lane, ended int64) Spans {
 	return nil
 }
 
-// shownGone returns the steps at which a term's scrapes show the series to be gone. Only one that has succeeded does.
-// Nor does that of a lane which has never had the series, and takes over from one that showed it, or has named it during a failure.
+// shownGone returns the steps at which a term's scrapes show the series to be gone. Only one that has succeeded does. A lane that has
+// never had the series does not await its piece. So its scrapes show nothing once the series has been shown by another, or named.
 func (f *holeFinder) shownGone(place int, holes Spans) Spans {
 	m, prev := f.terms[place], f.term(place-1)
 	reached := f.claims.viewOf(f.Splice, f.target, m.lane).reached
-	wasHole := f.had.Has(m.first-1) && prev.lane != nobody && !f.asShown(place-1, f.spokenBy(prev.lane)).Has(m.first-1)
 	unborn := batch.Span{From: batch.Never, To: f.standingOf(m.lane, f.column).First - 1}
+	wasHole := f.had.Has(m.first-1) && prev.lane != nobody && !f.asShown(place-1, f.spokenBy(prev.lane)).Has(m.first-1)
 	if takesOver := place > 0 && holes.Has(m.first) && !wasHole; takesOver {
 		return reached.Without(unborn)
-	} else if inherited := f.claims.of(m.lane).Lacks(f.column).Within(unborn); inherited != nil {
-		return reached.Without(batch.Span{From: inherited[0].From, To: unborn.To})
+	}
+	if named := f.claims.of(m.lane).Lacks(f.column).WithAll(holes.WithoutAll(reached)).Within(unborn); named != nil {
+		return reached.Without(batch.Span{From: named[0].From, To: unborn.To})
 	}
 	return reached
 }
