@@ -55,16 +55,19 @@ func (in *intake) dropReplays() (unsure bool) {
 		old := s.Doubtful && s.T < surelyKept && !mayBeForgotten
 		unsure = unsure || old
 		repeated := kept > 0 && in.samples[kept-1].Series == s.Series && in.samples[kept-1].T == s.T
-		if s.Found == lane.Conflicts && !(s.Start && in.batch.Stream != 0) || s.Found == lane.Vacant && repeated && !s.SameValue(in.samples[kept-1].Sample) {
+		differsFromSaved := s.Found == lane.Conflicts && !(s.Start && in.batch.Stream != 0)
+		differsInBatch := s.Found == lane.Vacant && repeated && !s.SameValue(in.samples[kept-1].Sample)
+		if differsFromSaved || differsInBatch {
 			in.refuse(in.nameForReason(s.Series), s.T, secondValue)
 			in.secondValues = append(in.secondValues, *s)
 			if !old {
 				in.nameSecondValue(s)
 			}
 		}
-		surelyConflicts := s.Found == lane.Conflicts && p.splice != nil // sentBy then reads only what every replica has.
-		// An import repeats an up for the stale markers in its batch.
-		if repeated || surelyConflicts || s.Found != lane.Vacant && !old && !(in.batch.Imported && in.sender.IsUp(s.Series)) {
+		surelyConflicts := s.Found == lane.Conflicts && p.splice != nil  // sentBy then reads only what every replica has.
+		explainsMarkers := in.batch.Imported && in.sender.IsUp(s.Series) // An import repeats an up for the stale markers in its batch.
+		isReplay := s.Found != lane.Vacant && !old && !explainsMarkers
+		if repeated || surelyConflicts || isReplay {
 			if mayBeForgotten {
 				replayed.Add(s.Series)
 			}

@@ -42,7 +42,7 @@ func (c claim) excuse(all []*Absence) []*Absence {
 	kind := c.Sender.Kind
 	if c.HasFinished() {
 		return finished(all)
-	} else if kind != evidence.Anonymous && kind != evidence.Replica || c.HasUp() {
+	} else if (kind != evidence.Anonymous && kind != evidence.Replica) || c.HasUp() {
 		return all
 	}
 	e := excuser{claim: c}
@@ -79,8 +79,8 @@ func finished(all []*Absence) []*Absence {
 }
 
 func (e *excuser) divide(a *Absence) (excused, rest absence.Set) {
-	hasOtherCause := a.Cause != Overdue && a.Cause != Gap
-	if a.Reason != absence.Plain || hasOtherCause || a.Interval == 0 || a.Series.Len() >= e.Len() {
+	isSilence := a.Reason == absence.Plain && (a.Cause == Overdue || a.Cause == Gap)
+	if !isSilence || a.Interval == 0 || a.Series.Len() >= e.Len() {
 		return nil, nil
 	}
 	type finding struct{ carriesOn, tookTurn bool }
@@ -92,7 +92,7 @@ func (e *excuser) divide(a *Absence) (excused, rest absence.Set) {
 			f.carriesOn, f.tookTurn = e.look(key, a)
 			found[key] = f
 		}
-		if f.tookTurn || f.carriesOn && !e.wasSteady(i, a) {
+		if f.tookTurn || (f.carriesOn && !e.wasSteady(i, a)) {
 			excused.Add(i)
 		} else {
 			rest.Add(i)

@@ -170,8 +170,9 @@ func (w *weighing) uncoveredParts(a *Absence, column int32, own claim, others []
 	common = slices.DeleteFunc(common, func(span batch.Span) bool {
 		part := a.Extent
 		part.Span = span
-		isStep := span != a.Span && isSeam(part, own.Times) && !own.outlasts(others, column, span) && !own.mayHaveSpooled(others, column, part)
-		return isStep || !w.final && isNamedByOther(span, column, a, own, others)
+		isShortRest := span != a.Span && isSeam(part, own.Times)
+		isStep := isShortRest && !own.outlasts(others, column, span) && !own.mayHaveSpooled(others, column, part)
+		return isStep || (!w.final && isNamedByOther(span, column, a, own, others))
 	})
 	for _, span := range inTurn.WithAll(common) {
 		part := a.Extent
@@ -182,7 +183,8 @@ func (w *weighing) uncoveredParts(a *Absence, column int32, own claim, others []
 		if a.Cause == Failing {
 			part.From = max(a.From, failingSince(column, span.From, others))
 		}
-		if part.Cause == Overdue && (part.To < goesOn || goesOn == batch.Forever || w.turns.IsHole(column, part.Span)) { // The series or its target goes on, so its host is not dead, and later steps' windows lack that time too.
+		seriesGoesOn := part.To < goesOn || goesOn == batch.Forever
+		if part.Cause == Overdue && (seriesGoesOn || w.turns.IsHole(column, part.Span)) { // The series or its target goes on, so its host is not dead, and later steps' windows lack that time too.
 			part.Cause, part.To = Gap, min(part.To, unbounded)
 			part.OnlyImported = false
 		}
@@ -255,7 +257,7 @@ func (c claim) mayHaveSpooled(others []claim, column int32, part absence.Extent)
 // marksAt reports whether a lane has ended a series by a stale marker at a time.
 func (c claim) marksAt(column int32, t int64) bool {
 	standing := c.Standing(column)
-	return standing.Marker && standing.Last == t || slices.ContainsFunc(c.says.Away[column], func(away batch.Span) bool { return away.From+1 == t })
+	return (standing.Marker && standing.Last == t) || slices.ContainsFunc(c.says.Away[column], func(away batch.Span) bool { return away.From+1 == t })
 }
 
 // isNamedByOther reports whether a part of one lane's absence lies within another's that says more.

@@ -27,7 +27,8 @@ type run struct {
 
 // copyLater gathers runs, so that a backlog costs one read of each series.
 func (r *round) copyLater(more run) {
-	if r.run.lane == more.lane && r.run.span.To == more.span.From && !more.begins && more.beside == r.run.beside {
+	adjoins := r.run.lane == more.lane && r.run.span.To == more.span.From
+	if adjoins && !more.begins && more.beside == r.run.beside {
 		r.run.span.To, r.run.next = more.span.To, more.next
 		return
 	}
@@ -97,7 +98,8 @@ func (c *copier) copy() {
 	}
 	// The markers that a lane has sent between two of its own terms may have been withheld, or be of turns that were not its own.
 	followsMarkers := !isReport || c.prev.beside
-	changesHands := c.begins && (c.cut || c.prev.lane != c.lane || followsMarkers) && c.prev != noneBefore
+	mayInheritValues := c.cut || c.prev.lane != c.lane || followsMarkers
+	changesHands := c.begins && mayInheritValues && c.prev != noneBefore
 	var samples []Sample
 	if c.standing.First <= c.span.To && c.standing.Last >= first {
 		samples = c.read(name, c.span)
@@ -239,7 +241,8 @@ func (c *copier) nameMove(removed int64, lives Spans) {
 	hole := batch.Span{From: removed - 1, To: c.span.From}
 	soon := moveTurns * max(c.interval, c.round.intervalOf(c.prev.lane))
 	isNew := lives.Within(batch.Span{From: hole.From - soon, To: hole.To}) == nil
-	if isNew && hole.To <= hole.From+soon && c.prev.lane != nobody && c.round.viewOf(c.prev.lane).at(removed) == removal && !c.source.Sender(c.lane).Imports {
+	followsSoon := isNew && hole.To <= hole.From+soon && !c.source.Sender(c.lane).Imports
+	if followsSoon && c.prev.lane != nobody && c.round.viewOf(c.prev.lane).at(removed) == removal {
 		c.source.Name(c.column, hole, absence.Plain)
 	}
 }

@@ -82,7 +82,8 @@ func (s *Splice) crossed(t *target) (one, two int32, found bool) {
 	a, b := &t.contenders[0], &t.contenders[1]
 	goesOnAlone := func(c, rival *contender) bool {
 		own, theirs := s.witnessOf(c), s.standingOf(rival.lane, c.witness)
-		return own.isAwaited() && theirs.Lacking && !theirs.Marker && theirs.Last+widestGap(rival.interval) < rival.newest // A late piece is less behind.
+		isSilentOnIt := theirs.Lacking && !theirs.Marker && theirs.Last+widestGap(rival.interval) < rival.newest // A late piece is less behind.
+		return own.isAwaited() && isSilentOnIt
 	}
 	return a.witness, b.witness, goesOnAlone(a, b) && goesOnAlone(b, a)
 }
@@ -90,8 +91,10 @@ func (s *Splice) crossed(t *target) (one, two int32, found bool) {
 // areSideBySide reports whether an up has had two scrapes in a row around one of another. One under its old labels stops before that under its new ones begins.
 func (s *Splice) areSideBySide(lane Lane, i, j int32) bool {
 	one, other := s.standingOf(lane, i), s.standingOf(lane, j)
-	isSteady := one.Open && !one.Marker && one.Interval != 0 && one.Gaps[0] <= widestGap(one.Interval)
-	if i == j || !isSteady || other.Marker || other.Last > one.Last || other.Last <= one.Last-one.Gaps[0] {
+	keptItsTurn := one.Interval != 0 && one.Gaps[0] <= widestGap(one.Interval)
+	isSteady := one.Open && !one.Marker && keptItsTurn
+	isInBetween := !other.Marker && one.Last-one.Gaps[0] < other.Last && other.Last <= one.Last
+	if i == j || !isSteady || !isInBetween {
 		return false
 	}
 	sent := s.Sent(lane, i, batch.Span{From: one.Last - widestGap(one.Interval), To: other.Last - 1})
@@ -111,7 +114,8 @@ func (s *Splice) hasSchedules(t *target) bool {
 		if !own.goesOn() || own.Last == witness.Last {
 			return false
 		}
-		return own.Interval == 0 || isLonger(own.Interval, witness.Interval) || isLonger(witness.Interval, own.Interval) || owner.isOffTurn(own.Last)
+		hasOtherPace := own.Interval == 0 || isLonger(own.Interval, witness.Interval) || isLonger(witness.Interval, own.Interval)
+		return hasOtherPace || owner.isOffTurn(own.Last)
 	})
 }
 

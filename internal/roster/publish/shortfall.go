@@ -55,7 +55,8 @@ func (all *claims) viewOf(s *Splice, t *target, lane Lane) *view {
 		if standing.isAwaited() && !k.outOfTurn {
 			k.complete, v.delay = s.source.Complete(lane, i), max(v.delay, standing.Delay)
 		}
-		if (!standing.goesOn() || standing.Lacking && k.outOfTurn) && s.isLeftOut(t, c, i) {
+		isUncounted := !standing.goesOn() || (standing.Lacking && k.outOfTurn) // by at, among the series that a scrape lacks
+		if isUncounted && s.isLeftOut(t, c, i) {
 			v.leftOut++
 		}
 		if n := len(v.kinds) - 1; n >= 0 && v.kinds[n].isLike(k) && claim.areAlike(example, i) {
@@ -89,7 +90,8 @@ func (s *Splice) isLeftOut(t *target, c *contender, i int32) bool {
 	return slices.ContainsFunc(t.contenders, func(rival contender) bool {
 		theirs := s.standingOf(rival.lane, i)
 		since := max(theirs.First, own.Last) + 2*max(c.interval, rival.interval) + theirs.slack()
-		return rival.lane != c.lane && theirs.isAwaited() && !theirs.Marker && min(theirs.Last, c.newest) >= since
+		stillHasIt := theirs.isAwaited() && !theirs.Marker
+		return rival.lane != c.lane && stillHasIt && min(theirs.Last, c.newest) >= since
 	})
 }
 
@@ -121,7 +123,9 @@ func (v *view) at(t int64) shortfall {
 	var lacked, shown, reported int
 	anyLacked, anyExposed, anyInTurn := false, false, false
 	for _, k := range v.kinds {
-		anyInTurn = anyInTurn || !k.outOfTurn && (k.cover.Has(t) || k.lacks.Has(t))
+		if !anyInTurn && !k.outOfTurn {
+			anyInTurn = k.cover.Has(t) || k.lacks.Has(t)
+		}
 		switch covered := k.cover.Has(t); {
 		case covered && t <= k.complete && k.exposed:
 			shown++

@@ -79,7 +79,8 @@ func (s *Splice) hasUp(c *contender) bool { return c.witness >= 0 && s.columns[c
 func (s *Splice) hear(c *contender, i int32, t int64, marker bool) {
 	isBetter := s.columns[i].role == up && !s.hasUp(c)
 	isNewer := t >= c.phase && (s.columns[i].role == up || !s.hasUp(c))
-	if c.witness < 0 || !marker && (isBetter || isNewer) {
+	replaces := !marker && (isBetter || isNewer)
+	if c.witness < 0 || replaces {
 		c.witness, c.phase = i, t
 	}
 	c.newest = max(c.newest, t)
@@ -97,7 +98,8 @@ func (s *Splice) learnIntervals(t *target) {
 		for k := 0; isLonger(own.Gaps[0], c.interval) && k < len(t.contenders); k++ {
 			theirs := s.witnessOf(&t.contenders[k])
 			isShownTwice := isAlike(own.Gaps[0], own.Gaps[1]) || isAlike(theirs.Gaps[0], theirs.Gaps[1])
-			if k != n && isAlike(own.Gaps[0], theirs.Gaps[0]) && isShownTwice && theirs.Last > own.Last-2*own.Gaps[0] {
+			agreesLately := isAlike(own.Gaps[0], theirs.Gaps[0]) && theirs.Last > own.Last-2*own.Gaps[0]
+			if k != n && agreesLately && isShownTwice {
 				c.interval = min(own.Gaps[0], theirs.Gaps[0])
 			}
 		}
@@ -114,7 +116,8 @@ func (s *Splice) isPause(t *target, c *contender, witness Standing) bool {
 	known := t.intervalOf(c.lane)
 	isSeldomFor := func(rival contender) bool { return s.source.IsTooSeldom(c.lane, rival.lane, c.witness) }
 	isLonger := witness.Interval > known && (witness.Last-witness.First == witness.Interval || slices.ContainsFunc(t.contenders, isSeldomFor))
-	return known != 0 && (witness.Marker || isLonger && !s.isStated(c, witness))
+	mayBeLoss := isLonger && !s.isStated(c, witness)
+	return known != 0 && (witness.Marker || mayBeLoss)
 }
 
 // isStated reports whether a witness's interval is what its collector has said. What is left of a damaged spool may not say.
@@ -154,7 +157,8 @@ func (s *Splice) scrapes(lane Lane) bool {
 	for i := range int32(len(s.columns)) {
 		standing := s.standingOf(lane, i)
 		s.columns[i].dated = standing.Dated
-		if standing.Last == batch.Never || standing.Stray || standing.Dated && s.hasNoTurns(i) {
+		isUnscraped := standing.Last == batch.Never || standing.Stray
+		if isUnscraped || (standing.Dated && s.hasNoTurns(i)) {
 			continue
 		}
 		t, c := s.enter(lane, i)
@@ -177,7 +181,7 @@ func (s *Splice) Date(i int32) { s.columns[i].dated = true }
 // is of. But all senders read the same samples, so each of those is simply published once.
 func (s *Splice) hasNoTurns(i int32) bool {
 	t := s.targetOf(i)
-	if t != nil && len(t.ups) > 0 || s.source.Target(i) != i {
+	if (t != nil && len(t.ups) > 0) || s.source.Target(i) != i {
 		return false
 	}
 	if t != nil {

@@ -36,7 +36,11 @@ func (v *Verdict) AreAlike(i, j int32) bool {
 		isUsual := (t.contender(lane) != nil) == (v.standingOf(lane, j).Last != batch.Never) // Any other may be a stray, or be spelled otherwise.
 		return !isUsual || !v.claims.of(lane).areAlike(i, j)
 	}
-	return t != nil && t == v.targetOf(j) && v.columns[i].role == v.columns[j].role && !v.columns[i].dated && !v.columns[j].dated && !slices.ContainsFunc(v.source.Lanes(), differs)
+	if t == nil || t != v.targetOf(j) {
+		return false
+	}
+	isSameSort := v.columns[i].role == v.columns[j].role && !v.columns[i].dated && !v.columns[j].dated // Each dated series has times of its own.
+	return isSameSort && !slices.ContainsFunc(v.source.Lanes(), differs)
 }
 
 // Counted divides a span in which a lane lacks a series. In own the lane has the turn. In common no lane speaks for the series, so it
