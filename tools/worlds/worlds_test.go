@@ -113,11 +113,14 @@ func judgeStrictly(t *testing.T, name string) (world.World, *world.Record, []che
 	failures := check.Judge(w, record, func(sender int) *world.Record {
 		if alone[sender] == nil {
 			one := w
-			one.Only = sender + 1
+			one.Only, one.Watched = sender+1, 0
 			alone[sender] = stage.Play(t, one)
 		}
 		return alone[sender]
 	})
+	if w.Watched == 0 && slices.ContainsFunc(failures, func(f check.Failure) bool { return f.Kind == check.Unfilled }) {
+		return judgeStrictly(t, name+" watched=1") // To fill that hole may have meant to change a clean answer.
+	}
 	if orderly, differs := check.Orderly(w); differs && record.Crash == "" {
 		failures = append(failures, check.Compare(record, stage.Play(t, orderly))...)
 	}

@@ -170,7 +170,7 @@ func (o *oracle) backlogsFill() {
 	times := slices.Concat([]int{-o.longest}, o.goodTimesIn(o.Published), []int{o.Horizon()})
 	for _, s := range o.whole {
 		i, _ := slices.BinarySearch(times, s.t)
-		if s.t >= o.Horizon() || 2*(s.t-times[i-1]) <= o.longest || 2*(times[i]-s.t) <= o.longest {
+		if s.t >= o.Horizon() || !o.isTimedBy(s.arrived-1) || 2*(s.t-times[i-1]) <= o.longest || 2*(times[i]-s.t) <= o.longest {
 			continue
 		} else if isSeam := 2*(times[i]-times[i-1]) <= 3*o.longest; isSeam && times[i] < o.Horizon() { // It lacks no turn, whatever is named there.
 			continue
@@ -183,6 +183,21 @@ func (o *oracle) backlogsFill() {
 			o.fail(Unfilled, "%s's scrape of %d came at %d, and nothing is shown between %d and %d", world.Name(s.sender), s.t, s.arrived, times[i-1], times[i])
 		}
 	}
+}
+
+// isTimedBy reports whether some sender has shown its interval by a time, with two scrapes in a row. Until then nobody can tell which scrapes are of one turn.
+func (o *oracle) isTimedBy(now int) bool {
+	return o.someSender(func(sender int) bool {
+		inARow := 0
+		for _, turn := range o.turns[sender] {
+			if inARow++; !turn.Act.Scrapes() || slices.ContainsFunc(o.Scrape(sender, turn), func(s world.Sample) bool { return !o.knows(sender, s, now) }) {
+				inARow = 0
+			} else if inARow == 2 {
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // takeoversAreQuick checks that soon after a whole scrape has come in time, it is shown, or one that is at most an interval older.

@@ -7,27 +7,27 @@ import (
 	"vouch/tools/worlds/world"
 )
 
-// askBefore comes just before a request is applied. If that begins a scrape, it notes which of the sender's scrapes that have yet to
-// arrive are of a time that a clean answer covers. The questions about the present miss a time that the watermark has only just
-// reached or has jumped over, and one at which only some of the series are clean.
-func (s *stage) askBefore(sender int, samples []world.Sample) {
-	isNew := func(sample world.Sample) bool {
-		return !slices.Contains(s.arrived, world.Arrival{Sender: sender, T: sample.T})
-	}
-	if len(s.Senders) == 1 || s.Only != 0 || !slices.ContainsFunc(samples, isNew) {
-		return
-	}
-	for _, turn := range s.Turns(sender) {
-		scrape := world.Arrival{Sender: sender, T: turn.T}
-		isJudged := s.Begin()-turn.Interval <= turn.T && turn.T < s.Horizon() && turn.T <= s.now() && turn.Act.Succeeds()
-		if isJudged && !slices.Contains(s.arrived, scrape) && !slices.Contains(s.record.Preempted, scrape) && s.hasCleanAnswer(turn.T) {
-			s.record.Preempted = append(s.record.Preempted, scrape)
+// watchHoles notes which of the scrapes that have yet to begin to arrive are of a time that a clean answer covers. The usual questions miss
+// a time that the watermark has only just reached or has jumped over, one that is clean between two requests, and one at which only some series are.
+// It comes before each request and after each tick, and only in a world that is Watched, since it asks ten times as much.
+func (s *stage) watchHoles() {
+	for sender := 0; s.Watched == 1 && sender < len(s.Senders); sender++ {
+		for _, turn := range s.Turns(sender) {
+			scrape := world.Arrival{Sender: sender, T: turn.T}
+			isJudged := s.Begin()-turn.Interval <= turn.T && turn.T < s.Horizon() && turn.T <= s.now() && turn.Act.Succeeds()
+			isOpen := !slices.Contains(s.arrived, scrape) && !slices.Contains(s.record.Preempted, scrape)
+			if isJudged && isOpen && s.hasCleanAnswer(turn.T) {
+				s.record.Preempted = append(s.record.Preempted, scrape)
+			}
 		}
 	}
-	for _, sample := range samples {
-		if isNew(sample) {
-			s.arrived = append(s.arrived, world.Arrival{Sender: sender, T: sample.T})
-		}
+}
+
+// beforeRequest comes just before some samples are applied.
+func (s *stage) beforeRequest(sender int, samples []world.Sample) {
+	s.watchHoles()
+	for n := 0; s.Watched == 1 && n < len(samples); n++ {
+		s.arrived = append(s.arrived, world.Arrival{Sender: sender, T: samples[n].T})
 	}
 }
 

@@ -33,7 +33,7 @@ func (l *line) Send(ctx context.Context, encoded [][]byte) (verdicts []batch.Ver
 	for _, e := range encoded {
 		samples := l.samplesIn(e)
 		l.mu.Lock()
-		s.askBefore(l.sender, samples)
+		s.beforeRequest(l.sender, samples)
 		l.mu.Unlock()
 	}
 	verdicts, err = l.cluster.Send(ctx, encoded)

@@ -47,7 +47,7 @@ func (s *stage) pusher(sender int, gateway http.Handler) player {
 }
 
 func (s *stage) push(sender int, gateway http.Handler, samples []world.Sample) {
-	s.askBefore(sender, samples)
+	s.beforeRequest(sender, samples)
 	refusal := s.write(sender, gateway, samples, "")
 	s.delivered(world.Delivery{Now: s.now(), Sender: sender, Samples: samples, Refusal: refusal})
 	if len(s.cuts) > 0 {

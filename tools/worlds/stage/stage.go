@@ -21,7 +21,7 @@ type stage struct {
 	start   time.Time
 	cluster *cluster
 	cuts    []string        // of the record's reads
-	arrived []world.Arrival // see askBefore
+	arrived []world.Arrival // see watchHoles
 	stops   []func()        // the collectors
 	running sync.WaitGroup
 
@@ -71,6 +71,7 @@ func (s *stage) play() {
 			continue
 		}
 		s.cluster.tick(now)
+		s.watchHoles()
 		for _, play := range players {
 			play(now)
 		}

@@ -8,7 +8,7 @@ type Record struct {
 	Windows    []Window   // likewise
 	Reads      []Read     // of all samples, as time went by
 	Summaries  []Summary
-	Preempted  []Arrival // the scrapes whose time a clean answer covered before they began to arrive
+	Preempted  []Arrival // if the world is Watched, the scrapes whose time a clean answer covered before they began to arrive
 
 	Crash string // a panic or an unexpected error, after which nothing was recorded
 

@@ -107,6 +107,7 @@ type World struct {
 	Tail    int // how much longer than usual the world goes on
 
 	Only    int // if not 0, only the sender with this number is heard, counting from 1
+	Watched int // if 1, the record says which scrapes came too late to be published
 	Repeat  int // if not 0, every request is sent again this much later
 	Restart int // if not 0, the servers restart from a checkpoint whenever the time is a multiple of this
 	Pause   int // from the scripts' beginning, the log stands still for so long
@@ -137,7 +138,7 @@ func (w *World) settings() map[string]*int {
 	return map[string]*int{
 		"wide": &w.Wide, "from": &w.From, "until": &w.Until, "spread": &w.Spread, "count": &w.Count, "counter": &w.Counter, "reset": &w.Reset, "via": &w.Via, "tail": &w.Tail, "beside": &w.Beside,
 		"noup": &w.NoUp, "dated": &w.Dated, "both": &w.Both, "pause": &w.Pause, "cycle": &w.Cycle,
-		"only": &w.Only, "repeat": &w.Repeat, "restart": &w.Restart, "backup": &w.Backup, "restore": &w.Restore, "planned": &w.Planned, "again": &w.Again, "delete": &w.Delete, "upto": &w.UpTo,
+		"only": &w.Only, "watched": &w.Watched, "repeat": &w.Repeat, "restart": &w.Restart, "backup": &w.Backup, "restore": &w.Restore, "planned": &w.Planned, "again": &w.Again, "delete": &w.Delete, "upto": &w.UpTo,
 	}
 }
 
