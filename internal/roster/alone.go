@@ -60,10 +60,12 @@ func (r *Roster) startSplice(p *Producer) {
 		return
 	} else if p.past == nil {
 		p.splice = publish.New(spliceSource{r, p}, 0, p.columns.size, &r.rivals)
-		return
+	} else {
+		p.splice = publish.Resume(spliceSource{r, p}, 0, p.columns.size, &r.rivals, p.past.schedule, p.past.through)
+		p.past = nil
 	}
-	p.splice = publish.Resume(spliceSource{r, p}, 0, p.columns.size, &r.rivals, p.past.schedule, p.past.through)
-	p.past = nil
+	p.Shared = true // Only then does a claim have the times for which series had ended.
+	p.weigh().turns.Began(p.complete, p.verdict, p.absences)
 }
 
 // recallPast starts the splice again if some samples are from the time when there were other senders.
@@ -71,7 +73,6 @@ func (r *Roster) recallPast(p *Producer, samples []Sample) {
 	if p.past != nil && slices.ContainsFunc(samples, func(s Sample) bool { return s.T <= p.past.through }) {
 		r.startSplice(p)
 		p.senders = append(p.senders, nil)
-		p.Shared = true
 	}
 }
 

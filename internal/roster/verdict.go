@@ -33,9 +33,6 @@ func (r *Roster) addUp(p *Producer) {
 		return
 	}
 	p.verdict = p.judgeLanes()
-	if p.splice != nil {
-		p.splice.Named(p.state == Absent, p.verdict, p.absences)
-	}
 	p.Changed = false
 	p.recatalog = true
 	p.addedUp = true
@@ -105,6 +102,7 @@ func (p *Producer) judgeLanes() (verdict []*Absence) {
 	}
 	if w.turns != nil {
 		p.unshownGaps = w.unshown(p.shownUntil)
+		w.turns.Named(p.state == Absent, verdict, p.unshownGaps, p.absences)
 	}
 	return append(verdict, p.unshownGaps...)
 }

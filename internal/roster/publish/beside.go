@@ -14,10 +14,8 @@ func (r *round) upBeside(o opening, c turn) int64 {
 	interval := r.paceOf(o.prev.lane, c.lane)
 	before, next := batch.Never, o.next.first
 	ups := slices.Clip(r.ups)
-	for _, t := range r.standIns(o, c) {
-		if t != r.target {
-			ups = append(ups, t.ups...)
-		}
+	for _, t := range r.twinsFor(o, c) {
+		ups = append(ups, t.ups...)
 	}
 	for _, up := range ups {
 		series := reader{Splice: r.Splice, column: up}
@@ -26,11 +24,12 @@ func (r *round) upBeside(o opening, c turn) int64 {
 				next = min(next, s.T)
 			} else if series.isRivals(c.lane, s.T) {
 				before = max(before, s.T)
+			} else if s.T == c.t { // It came long before the rest.
+				return batch.Never
 			}
 		}
 	}
-	isAnswered := func(t *target) bool { return !r.changesNoAnswer(o, c, next, t.free.reports) }
-	if before > c.t-leastGap(interval) || slices.ContainsFunc(r.standIns(o, c), isAnswered) {
+	if before > c.t-leastGap(interval) || !r.changesNoAnswer(o, c, up, next) {
 		return before
 	}
 	return batch.Never

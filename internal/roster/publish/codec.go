@@ -109,7 +109,7 @@ func Decode(d *codec.Decoder, source Source, columns int, rivals *Rivals) *Splic
 func (t *target) encode(e *encoding.Encbuf) {
 	e.PutBE64(t.member)
 	e.PutBE64(t.key)
-	putTimes(e, t.solid, t.sealed, t.hold, int64(t.tolerated))
+	putTimes(e, t.solid, t.seal, t.sealed, t.hold, int64(t.tolerated))
 	putFlags(e, t.muted)
 	e.PutUvarint(len(t.columns))
 	var before int32
@@ -135,7 +135,7 @@ func (t *target) encode(e *encoding.Encbuf) {
 		putTimes(e, w.t, w.arrived)
 		putFlags(e, w.failed, w.reported)
 	}
-	for _, spans := range []Spans{t.deleted, t.free.exposed, t.free.reports} {
+	for _, spans := range []Spans{t.deleted, t.ownLedger.clean, t.ownLedger.named, t.upLedger.clean, t.upLedger.named} {
 		e.PutUvarint(len(spans))
 		for _, span := range spans {
 			putTimes(e, span.From, span.To)
@@ -146,7 +146,7 @@ func (t *target) encode(e *encoding.Encbuf) {
 func (s *Splice) decodeTarget(d *codec.Decoder) {
 	t := &target{member: d.Be64(), key: d.Be64()}
 	s.list(t)
-	readTimes(d, &t.solid, &t.sealed, &t.hold)
+	readTimes(d, &t.solid, &t.seal, &t.sealed, &t.hold)
 	t.tolerated = int(d.Varint64())
 	readFlags(d, &t.muted)
 	var i int64
@@ -172,7 +172,7 @@ func (s *Splice) decodeTarget(d *codec.Decoder) {
 		readFlags(d, &w.failed, &w.reported)
 		t.waiting = append(t.waiting, w)
 	}
-	for _, spans := range []*Spans{&t.deleted, &t.free.exposed, &t.free.reports} {
+	for _, spans := range []*Spans{&t.deleted, &t.ownLedger.clean, &t.ownLedger.named, &t.upLedger.clean, &t.upLedger.named} {
 		for range d.Count() {
 			*spans = append(*spans, batch.Span{From: d.Varint64(), To: d.Varint64()})
 		}

@@ -120,7 +120,7 @@ func (s *Splice) restart(byMetric bool, sealed int64) {
 	s.divideAll()
 	for _, t := range s.targets {
 		s.learnIntervals(t)
-		t.sealed = sealed
+		t.seal, t.sealed = sealed, sealed
 		s.resumeTerm(t)
 		for _, i := range t.columns {
 			for _, w := range waiting[i] {

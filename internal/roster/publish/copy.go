@@ -132,6 +132,9 @@ func (c *copier) copy() {
 			c.insert(s)
 		}
 	}
+	if n := len(c.added); n > 0 && c.added[n-1].isValue() && !c.standing.Dated {
+		c.endBeforeClean(c.added[n-1].T)
+	}
 	if n := len(c.added); n > 0 && c.added[n-1].isValue() && c.next.lane != c.lane && c.next.lane != nobody && c.next.first > c.span.To {
 		c.handOver(c.added[n-1].T)
 	}
@@ -164,7 +167,7 @@ func (c *copier) insert(s Sample) {
 	before, after := neighbours(near, s.T)
 	if there, taken := sampleAt(near, s.T); taken && (s.IsMarker() || !there.IsMarker() || c.publisher(s.T) != "") {
 		return
-	} else if s.IsMarker() && c.columns[c.column].role != exposed && before.isValue() && before.T > c.prev.last && c.isRivals(c.lane, before.T) && !c.round.isFreeAt(s.T, c.round.free.reports) {
+	} else if s.IsMarker() && c.columns[c.column].role != exposed && before.isValue() && before.T > c.prev.last && c.isRivals(c.lane, before.T) && !c.isFreeAt(c.column, s.T) {
 		return // That is of another lane's failed scrape, and in clean answers.
 	}
 	c.put(c.lane, s, min(after.T, s.T+widestGap(c.interval)+1))
@@ -203,10 +206,10 @@ func (c *copier) takeOver(inScrape bool) {
 		c.nameMove(before.T, lives)
 	case inScrape || before.IsMarker() || c.isPushed(before.T):
 	case c.isLeftByPiece(c.prev.lane, c.lane, first):
-	case c.standing.First > first && !c.isRespelled():
+	case c.standing.First > first && !c.isRespelled() && c.isFreeAt(c.column, first-1):
 		c.end(first - 1) // It may be in a piece of this very scrape. Until that is known, the last owner's lane names it.
 	case !lives.Has(first) && !c.round.claims.of(c.lane).Lacks(c.column).Has(first):
-		c.end(first)
+		c.end(c.markerTime(first))
 	default:
 		c.catchUp(before, first)
 		c.doubtEnding(c.lane, c.column, first)
@@ -294,7 +297,6 @@ func (c *copier) handOver(last int64) {
 
 // end publishes a stale marker that no sender has sent.
 func (c *copier) end(t int64) {
-	t = c.markerTime(t)
 	if _, taken := sampleAt(c.published(around(t, 0)), t); taken {
 		return
 	}
@@ -307,12 +309,8 @@ func (c *copier) end(t int64) {
 
 // movedMarker returns the time at which to publish a stale marker that the lane has sent.
 func (c *copier) movedMarker(t int64) int64 {
-	free := c.round.free.exposed
-	if c.columns[c.column].role != exposed {
-		free = c.round.free.reports
-	}
-	followsFirst := c.standing.Last == t && c.standing.Gaps[1] == 0
-	if followsFirst && !c.begins && !c.round.isFreeAt(t, free) { // A rival's longer interval was taken for this lane's, so clean answers have its only value.
+	followsFirst := c.standing.Last == t && c.standing.Gaps[1] == 0 && c.round.contender(c.lane).interval == 0
+	if followsFirst && !c.begins && !c.isFreeAt(c.column, t) { // A rival's longer interval was taken for this lane's, so clean answers have its only value.
 		c.source.Name(c.column, batch.Span{From: t - 1, To: c.round.answered()}, absence.Plain)
 		return c.round.answered() + 1
 	}
@@ -320,7 +318,7 @@ func (c *copier) movedMarker(t int64) int64 {
 }
 
 func (c *copier) markerTime(t int64) int64 {
-	return c.Splice.markerTime(c.round.target, c.lane, t, c.round.claims)
+	return c.Splice.markerTime(c.column, c.lane, t, c.round.claims)
 }
 
 func (c *copier) isRespelled() bool {

@@ -156,8 +156,8 @@ func (s *Splice) divide(member uint64) {
 		for _, i := range whole.columns {
 			key := s.keyOf(member, i)
 			if parts[key] == nil {
-				parts[key] = &target{member: member, key: key, sealed: whole.sealed, hold: whole.hold, solid: whole.solid, deleted: slices.Clone(whole.deleted)}
-				parts[key].free = freeTimes{slices.Clone(whole.free.exposed), slices.Clone(whole.free.reports)}
+				parts[key] = &target{member: member, key: key, seal: whole.seal, sealed: whole.sealed, hold: whole.hold, solid: whole.solid, deleted: slices.Clone(whole.deleted)}
+				parts[key].ownLedger, parts[key].upLedger = whole.ownLedger.clone(), whole.upLedger.clone()
 				s.list(parts[key])
 			}
 			s.addColumn(parts[key], i)

@@ -1,7 +1,6 @@
 package publish
 
 import (
-	"cmp"
 	"slices"
 
 	"vouch/internal/roster/absence"
@@ -31,7 +30,7 @@ func (r *round) holdSeal() {
 		until, due = r.openTurn(m, owner)
 	} else if !m.isNamedAt(batch.Forever - 1) {
 		until, due = r.openTurn(m, owner)
-		wasNamed := r.free.exposed.Covers(batch.Span{From: until, To: r.answered()})
+		wasNamed := until < r.answered() && r.ownLedger.firstClean(until+1) == batch.Forever
 		if !wasNamed && (owner.interval != 0 || len(r.waiting) == 0) { // No answer has waited for a second scrape, so that is named once a rival shows it.
 			until = max(until, r.answered())
 		}
@@ -131,7 +130,7 @@ func (r *round) openTurn(m term, owner *contender) (until, due int64) {
 func (s *Splice) Hold() (hold, lateHold int64) {
 	hold, lateHold = batch.Forever, batch.Forever
 	for _, t := range s.targets {
-		if s.isDelayed(t) {
+		if s.isDelayed(t, Standing.goesOn) {
 			lateHold = min(lateHold, t.hold)
 		} else {
 			hold = min(hold, t.hold)
@@ -143,12 +142,12 @@ func (s *Splice) Hold() (hold, lateHold int64) {
 	return hold, lateHold
 }
 
-// isDelayed reports whether all that a target's owner sends of it is delayed.
-func (s *Splice) isDelayed(t *target) bool {
+// isDelayed reports whether all of some series that a target's owner sends are delayed.
+func (s *Splice) isDelayed(t *target, counts func(Standing) bool) bool {
 	owner := t.contender(t.lastTerm().lane)
 	isPrompt := func(i int32) bool {
 		standing := s.standingOf(owner.lane, i)
-		return standing.goesOn() && !standing.Delayed
+		return counts(standing) && !standing.Delayed
 	}
 	return owner != nil && s.witnessOf(owner).Delayed && !slices.ContainsFunc(t.columns, isPrompt)
 }
@@ -156,13 +155,12 @@ func (s *Splice) isDelayed(t *target) bool {
 // Sealed follows each move of those two seals.
 func (s *Splice) Sealed(seal, lateSeal int64) {
 	for _, t := range s.targets {
-		t.sealed = min(t.sealed, s.now(), cmp.Or(t.unanswered, batch.Forever))
-		t.unanswered = 0
-		if s.isDelayed(t) {
-			t.sealed = max(t.sealed, min(seal, lateSeal))
-		} else {
-			t.sealed = max(t.sealed, seal)
+		t.seal = seal
+		if s.isDelayed(t, Standing.isAwaited) { // Any other series is named.
+			t.seal = min(seal, lateSeal)
 		}
+		t.sealed = max(min(t.sealed, s.now()), t.seal)
+		s.keepLedgers(t)
 	}
 }
 

@@ -170,8 +170,7 @@ type pushReader struct {
 
 func (r *pushReader) decide(p push) (due int64) {
 	if p.ends {
-		r.decideMarker(p, markerAt(r.markerTime(r.targetOf(p.column), p.lane, p.t, &r.claims)), nobody)
-		return done
+		return r.decideEnding(p)
 	}
 	sample, sent := sampleAt(r.read(r.name(p.lane), around(p.t, 0)), p.t)
 	own := r.standingOf(p.lane, p.column)
@@ -195,6 +194,24 @@ func (r *pushReader) decide(p push) (due int64) {
 	default:
 		return r.decidePushed(p, sample, own)
 	}
+	return done
+}
+
+// decideEnding publishes a stale marker that no sender has sent. At the time of a scrape that would be in the way of a late piece.
+// So it goes just before if that time is named, and otherwise waits for such a piece.
+func (r *pushReader) decideEnding(p push) (due int64) {
+	t, at := r.targetOf(p.column), r.markerTime(p.column, p.lane, p.t, &r.claims)
+	c, from := t.contender(p.lane), r.source.Sender(p.lane)
+	if isOfScrape := c != nil && (at == c.phase || at < c.phase && len(r.Sent(p.lane, c.witness, around(at, 0))) > 0); isOfScrape && !from.Collects {
+		before := t.term(t.placeOf(at - 1))
+		followsHole := before.isNamedAt(at-1) || r.hasUp(c) && Spans(r.claims.of(p.lane).Failures(c.witness)).Has(at-1)
+		if followsHole && r.isFreeAt(p.column, at-1) {
+			at--
+		} else if due := at + r.witnessOf(c).Delay + TurnWait; due > r.now() {
+			return due
+		}
+	}
+	r.decideMarker(p, markerAt(at), nobody)
 	return done
 }
 

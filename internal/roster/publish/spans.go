@@ -97,9 +97,3 @@ func (all Spans) Has(t int64) bool {
 	first, end := all.around(batch.Span{From: t - 1, To: t})
 	return first < end
 }
-
-// Covers reports whether they have all of another span.
-func (all Spans) Covers(other batch.Span) bool {
-	first, end := all.around(other)
-	return first < end && all[first].From <= other.From && other.To <= all[first].To
-}

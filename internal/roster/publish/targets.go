@@ -23,13 +23,13 @@ type target struct {
 	waiting []turn // by time, and then by lane
 	deleted Spans  // the times of which samples have been deleted
 
-	solid      int64     // the last term has lacked nothing after this time
-	tolerated  int       // the owner's next scrape may lack so many series, since no rival does better
-	sealed     int64     // how far answers may have been clean, as far as that is not in the future
-	free       freeTimes // the times before that of which none has
-	unanswered int64     // only from Named until Sealed: sealed may fall to this, since all after it has been named
-	hold       int64     // the seal must not pass this; see hold.go
-	muted      bool      // the verdict leaves out an absence of the owner's, since the seal is held before it
+	solid               int64 // the last term has lacked nothing after this time
+	tolerated           int   // the owner's next scrape may lack so many series, since no rival does better
+	seal                int64 // how far answers reach,
+	sealed              int64 // and the furthest that they have, as far as that is not in the future
+	ownLedger, upLedger ledger
+	hold                int64 // the seal must not pass this; see hold.go
+	muted               bool  // the verdict leaves out an absence of the owner's, since the seal is held before it
 
 	spellings map[int32]int32 // nil until it is needed
 }
@@ -252,7 +252,7 @@ func (s *Splice) keyOf(member uint64, i int32) uint64 {
 }
 
 func (s *Splice) addTarget(member, key uint64) *target {
-	t := &target{member: member, key: key, sealed: batch.Never, hold: batch.Forever, solid: batch.Never}
+	t := &target{member: member, key: key, seal: batch.Never, sealed: batch.Never, hold: batch.Forever, solid: batch.Never}
 	if past := s.source.Forgotten(); past.From < past.To { // Nobody knows any longer who had it then.
 		t.terms = []term{newTerm(nobody, past.From+1, past.To)}
 	}

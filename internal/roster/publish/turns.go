@@ -41,6 +41,7 @@ func (s *Splice) Settle(news bool) {
 		if news {
 			t.tolerated = 0
 		}
+		s.keepLedgers(t)
 		s.learnIntervals(t)
 		r := round{Splice: s, target: t, claims: &all}
 		r.decideAll()
@@ -80,6 +81,7 @@ func (r *round) decideAll() {
 				continue
 			}
 			r.waiting = slices.Delete(r.waiting, n, n+1)
+			r.changed = r.changed || r.isInHole(c)
 			again = again || n > 0
 		}
 		if !again {
@@ -112,8 +114,8 @@ func (r *round) openingFor(c turn) (o opening, found bool) {
 	}
 	at := min(c.t, m.last)
 	hole, found := r.holeFor(c, m, at)
-	if next := min(c.t+r.intervalOf(m.lane)/2, m.last); !found && c.t > r.answered() && r.hasFailedAt(m.lane, next) {
-		at = next // The owner had no rival yet when that failure came.
+	if next := min(c.t+r.intervalOf(m.lane)/2, m.last); !found && r.ownLedger.firstClean(c.t) > next {
+		at = next // The owner's next scrape may have failed, before anybody knew of this one.
 		hole, found = r.holeFor(c, m, at)
 	}
 	short := r.viewOf(m.lane).at(at)
@@ -176,6 +178,10 @@ func (r *round) decide(c turn, forced bool) (due int64) {
 	short := r.shortfallOf(c)
 	if !own && (!r.isFree(o, c, short) || short >= r.ownersShortfall(o, c)) {
 		r.endPushed(c, short)
+		return done
+	}
+	if own && o.next != noneAfter && !r.isFree(o, c, short) { // A backlog goes on only as far as its hole.
+		r.withhold(o, c)
 		return done
 	}
 	if due := r.rivalsDue(o, c, short); due > r.now() && !forced {
@@ -261,7 +267,7 @@ func (r *round) ownersShortfall(o opening, c turn) shortfall {
 		return max(r.viewOf(m.lane).at(min(c.t, m.last)), failure)
 	} else if o.prev.lane == nobody {
 		return removal
-	} else if w, found := r.ownersTurn(o, c); found {
+	} else if w, found := r.ownersTurn(o, c, r.paceOf(o.prev.lane, c.lane)); found {
 		return max(r.shortfallOf(w), 1)
 	} else if short := r.viewOf(o.prev.lane).at(c.t); short == failure && r.contender(o.prev.lane).newest > c.t {
 		return short
@@ -295,10 +301,6 @@ func (r *round) hasValue(c turn, own bool) bool {
 		}
 		return len(valuesOf(r.Sent(c.lane, i, around(c.t, 0)))) > 0
 	})
-}
-
-func (r *round) hasFailedAt(lane Lane, t int64) bool {
-	return slices.ContainsFunc(r.ups, func(up int32) bool { return Spans(r.claims.of(lane).Failures(up)).Has(t) })
 }
 
 // holeFor returns the span around a time of a term in which its owner has no good scrape, if a rival's turn may fill that.
@@ -366,7 +368,7 @@ func (r *round) give(o opening, c turn, short shortfall, besideUp int64) {
 	}
 	if (beside == m.beside || short == removal && !isLast) && !isCutOff && r.goesOn(o, c, short) {
 		job.span.From = m.last
-		r.changed = r.changed || r.muted || short > 0 || !isLast || m.isNamedAt(c.t)
+		r.changed = r.changed || r.muted || len(r.doubted) > 0 || short > 0 || !isLast || m.isNamedAt(c.t)
 		if r.solid >= m.last || c.t-m.last > widestGap(r.intervalOf(c.lane)) {
 			r.solid = max(r.solid, c.t-1)
 		}
@@ -381,6 +383,7 @@ func (r *round) give(o opening, c turn, short shortfall, besideUp int64) {
 	}
 	m.reach(c.t, isLast && short == 0 && o.prev.isNamedAt(c.t))
 	terms[1] = m
+	r.predate(c.t)
 	r.terms = slices.Replace(r.terms, o.from, o.to, slices.DeleteFunc(terms, func(m term) bool { return m == noneBefore || m == noneAfter })...)
 	place := r.placeOf(c.t)
 	r.link(place)

@@ -154,6 +154,7 @@ func (v *Verdict) Unshown(after int64) []*absence.Absence {
 		}
 		v.nameFirstGaps(t, after, &found)
 		var tails, holes Spans
+		undecided := t.undecided()
 		example := int32(-1)
 		for _, i := range t.columns {
 			differs := func(c contender) bool { return !v.claims.of(c.lane).areAlike(example, i) }
@@ -165,6 +166,9 @@ func (v *Verdict) Unshown(after int64) []*absence.Absence {
 				if other, respelled := v.respelled(t, i); respelled {
 					own = v.holes(t, i, other, after)
 				}
+			}
+			for n := 0; n < len(undecided) && v.columns[i].role == exposed; n++ {
+				found.Add(absence.Extent{Cause: absence.Gap, Span: undecided[n], Reason: absence.Unpublished}, i)
 			}
 			for _, span := range tails {
 				found.Add(absence.Extent{Cause: absence.Gap, Span: span, Reason: absence.Unpublished}, i)

@@ -22,8 +22,7 @@ func (r *round) intervalDue(o opening, c turn) int64 {
 }
 
 // ownersTurn returns the owner's waiting turn for the same scrape as a rival's, or for an earlier one.
-func (r *round) ownersTurn(o opening, c turn) (_ turn, found bool) {
-	interval := max(r.paceOf(o.prev.lane, c.lane), r.commonGap(r.target))
+func (r *round) ownersTurn(o opening, c turn, interval int64) (_ turn, found bool) {
 	return r.firstReported(r.target, o.prev.lane, batch.Span{From: o.prev.last, To: min(o.latestFor(c, interval), o.next.first)})
 }
 
@@ -44,7 +43,7 @@ func (r *round) ownersDue(o opening, c turn) int64 {
 		return done
 	}
 	interval := max(r.paceOf(owner.lane, c.lane), r.commonGap(r.target))
-	if w, found := r.ownersTurn(o, c); found && r.wholeBy(w) <= r.now() {
+	if w, found := r.ownersTurn(o, c, interval); found && r.wholeBy(w) <= r.now() {
 		if r.shortfallOf(w) > 0 && r.wholeBy(c) <= r.now() && r.shortfallOf(c) < r.shortfallOf(w) {
 			return done
 		}
@@ -84,7 +83,7 @@ func (r *round) unannouncedDue(c turn) int64 {
 	if from.Collects || from.Imports || due <= r.now() {
 		return done
 	}
-	carriesOn := m.lane == c.lane && from.Live
+	carriesOn := m.lane == c.lane && from.Live && m == r.lastTerm()
 	switch short := r.shortfallOf(c); {
 	case short == failure && !c.failed && r.hasValue(c, false): // No up says so, and its page may be on its way.
 		return due
@@ -97,13 +96,14 @@ func (r *round) unannouncedDue(c turn) int64 {
 	}
 	own, witness := r.claims.of(c.lane), r.witnessOf(r.contender(c.lane))
 	changesHands := m.lane != nobody && m.lane != c.lane
+	isBack := r.hasUp(r.contender(c.lane)) && Spans(own.Failures(r.contender(c.lane).witness)).Has(c.t-1) // Its markers of that failure ended nothing.
 	mayCome := func(i int32) bool {
 		had := r.standingOf(c.lane, i)
 		if had.Last == c.t || own.Lives(i).Has(c.t) || carriesOn && had.goesOn() {
 			return false
 		}
 		wasOnLastPage := had.Last >= witness.Last-witness.Gaps[0] && !had.Marker // Only another's word has ended it.
-		return wasOnLastPage || changesHands && (r.standingOf(m.lane, i).goesOn() || r.source.Stored(i).To >= m.last)
+		return wasOnLastPage || isBack && had.Last != batch.Never || changesHands && (r.standingOf(m.lane, i).goesOn() || r.source.Stored(i).To >= m.last)
 	}
 	if slices.ContainsFunc(r.target.columns, mayCome) {
 		return due
