@@ -15,14 +15,17 @@ import (
 	"vouch/internal/wire/refusal"
 )
 
-// judgeValues finds the groups of count_values that lack too much. It comes once the grid is final, and before the
+// judgeValues finds the groups of count_values that lack too much, and the top ones. It comes once the grid is final, and before the
 // attempt takes a slot of the exact path, since the queries that it asks may need one.
 func (a *attempt) judgeValues(ctx context.Context) (err error) {
-	a.byValue = nil
+	a.byValue, a.topOnes = nil, nil
 	if a.grid.Len() == 0 || a.req.prefetch || a.query.rules != nil || a.completeness.Count() == 0 {
 		return nil
 	}
 	a.narrow()
+	if err := a.findTopOnes(ctx); err != nil {
+		return err
+	}
 	rule := a.coverageRule()
 	least := a.req.MinCoverage
 	if a.inReading() {

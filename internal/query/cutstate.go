@@ -41,6 +41,7 @@ type cutState struct {
 	own          OwnSeries // see fixOwn
 	carriedFrom  int64     // see holdForRules; 0 unless the query reads the cluster's own state
 	narrowed     bool      // the completeness report is for the attempt's grid
+	topOnes      coverage.TopOnes
 }
 
 // scratch is the memory that an attempt borrows.

@@ -180,6 +180,9 @@ func (a *attempt) readRules(ctx context.Context, expr parser.Expr) (_ parser.Exp
 			return nil, err
 		}
 	}
+	if err := a.findTopOnes(ctx); err != nil {
+		return nil, err
+	}
 	return rest, a.evaluateAggregations(ctx, aggregations)
 }
 
@@ -224,7 +227,7 @@ func (a *cutState) withheldOf(v *recording.View, least float64) (_ []coverage.Wi
 	if a.req.AwaitsSince != 0 {
 		v.JudgeAnew()
 	}
-	return v.Withheld(a.cfg.ProducerLabel, a.judgeBy(least))
+	return v.Withheld(a.cfg.ProducerLabel, a.judgeBy(least), a.topOnes)
 }
 
 func (a *cutState) judgeBy(least float64) recording.Judge {
@@ -236,7 +239,7 @@ func (a *cutState) judgeBy(least float64) recording.Judge {
 		case a.inReading():
 			return rule.FallingShort(cache, a.excused(), least, g), false
 		}
-		return rule.Withhold(cache, a.completeness, least, g)
+		return rule.Withhold(cache, a.completeness, least, g, nil) // An operand has no ranking above it.
 	}
 }
 

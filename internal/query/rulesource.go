@@ -231,6 +231,9 @@ func (a *attempt) judgeRule(ctx context.Context) (*recording.Evidence, error) {
 		if _, err := a.findSent(ctx); err != nil {
 			return nil, err
 		}
+		if err := a.findTopOnes(ctx); err != nil {
+			return nil, err
+		}
 		found = a.view.Evidence()
 		found.Withheld, _ = a.withheldOf(a.view, lens.MinCoverage)
 	} else if err := a.judgeValues(ctx); err != nil {

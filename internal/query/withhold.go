@@ -27,7 +27,7 @@ func (a *attempt) decideCoverage() (blank bool) {
 		return false
 	}
 	if rule := a.coverageRule(); rule != nil {
-		a.withheld, blank = rule.Withhold(&a.query.selectorState.Coverage, a.completeness, a.req.MinCoverage, a.grid)
+		a.withheld, blank = rule.Withhold(&a.query.selectorState.Coverage, a.completeness, a.req.MinCoverage, a.grid, a.topOnes)
 	}
 	a.withheld = append(a.withheld, a.byValue...)
 	return blank || len(a.byValue) > 0

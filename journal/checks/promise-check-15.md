@@ -43,7 +43,7 @@ The record of 141010 is gone, so this is the likely cause, and not a proven one.
 | --- | --- | --- | --- |
 | founding | `becc66d6` | A founder away, orders at once or given up, 14 seeds of kills and emptied disks during `init`, two disks from before it, all founders emptied beside added servers, an interrupted `up` | Held. |
 | upgrade | `1a6abfed` | `7ea33814` with a real pair, a collector, a Pushgateway, OTLP and an archive, all servers killed | All 5,585 points were the same. |
-| withholding | `04dc4170` | 46 expressions on eight fleets: dark for 1, 7 and 20 minutes, half dark, one of 40 absent | Held. With the largest host absent, `topk` with a computed `k` of 1 [is still empty](../bugs/open/a-computed-top-one-is-empty.md). |
+| withholding | `04dc4170` | 46 expressions on eight fleets: dark for 1, 7 and 20 minutes, half dark, one of 40 absent | Held. With the largest host absent, `topk` with a computed `k` of 1 [is still empty](../bugs/fixed/completeness/a-computed-top-one-is-empty.md). |
 | tenants | `04dc4170` | `X-Scope-OrgID` on 30 routes of a server and a gateway, remote read and three kinds of push | Nothing leaked, and it was never ignored. |
 | expiry | `5cd162b8` | 16 recording rules and 14 alerts under a retention of 120 s | No clean step changed, and nothing paged. `7ea33814` changed points of every rule that reads samples. |
 | archives | `c7579c0b` | Seven archived rules, imports before and after a deletion, `--allow-gaps` with a server dead | Each point was right or named. A rule that reads another took between 9 and 15 s to follow. |

@@ -7,7 +7,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
-	"vouch/internal/promql/engine"
 	"vouch/internal/promql/function"
 )
 
@@ -28,15 +27,8 @@ func GroupingOf(a *parser.AggregateExpr) string {
 	return "by " + strings.Join(a.Grouping, "\xff")
 }
 
-// asExtreme returns the max that topk(1, ...) or bottomk(1, ...) is judged as, or else nil.
-func asExtreme(e parser.Expr) *parser.AggregateExpr {
-	a, ok := e.(*parser.AggregateExpr)
-	if !ok || a.Op != parser.TOPK && a.Op != parser.BOTTOMK {
-		return nil
-	}
-	if k, ok := engine.Unwrap(a.Param).(*parser.NumberLiteral); !ok || k.Val < 1 || k.Val >= 2 {
-		return nil
-	}
+// asExtreme returns the max that topk(1, ...) or bottomk(1, ...) is judged as.
+func asExtreme(a *parser.AggregateExpr) *parser.AggregateExpr {
 	return &parser.AggregateExpr{Op: parser.MAX, Expr: a.Expr, Grouping: a.Grouping, Without: a.Without, PosRange: a.PosRange}
 }
 

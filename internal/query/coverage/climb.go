@@ -16,15 +16,17 @@ type climber struct {
 	latest bool // only the last step of a subquery counts
 	// asOne, if not nil, judges an aggregation that the query does not have; see asone.go. It is nil for an alerting rule.
 	asOne func(*parser.AggregateExpr, engine.Grid) []Withheld
+	// ones goes with asOne. It gives the runs of steps at which a computed k takes one series.
+	ones func(ranking *parser.AggregateExpr, g engine.Grid) []Withheld
 }
 
 // climb returns what is withheld from e's results.
-func (c climber) climb(e parser.Expr, g engine.Grid) (found []Withheld) {
+func (c climber) climb(e parser.Expr, g engine.Grid) []Withheld {
 	if g.End < g.Start {
 		return nil
 	}
-	if extreme := asExtreme(e); extreme != nil && c.asOne != nil {
-		e = extreme
+	if ranking := rankingOf(e); ranking != nil && c.asOne != nil {
+		return c.climbRanking(ranking, g)
 	}
 	if found, taken := c.leaf(e, g); taken {
 		return found
@@ -36,7 +38,12 @@ func (c climber) climb(e parser.Expr, g engine.Grid) (found []Withheld) {
 		}
 		return outOfSubquery(c.climb(sq.Expr, engine.SubqueryGrid(g, sq)), sq, g)
 	}
-	for _, child := range children(e) {
+	return c.climbFrom(children(e), e, g)
+}
+
+// climbFrom returns what is withheld from e's results because of some of its children.
+func (c climber) climbFrom(some []parser.Expr, e parser.Expr, g engine.Grid) (found []Withheld) {
+	for _, child := range some {
 		if below := c.climb(child, g); len(below) > 0 {
 			found = c.appendAbove(found, e, child, below, g)
 		}

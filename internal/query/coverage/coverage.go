@@ -113,8 +113,8 @@ func children(e parser.Expr) (all []parser.Expr) {
 
 // Withhold returns what is withheld on g if groups need the share least of their producers. blank
 // says that some operand has no group left at any step.
-func (r *Rule) Withhold(cache *Cache, completeness *rosterview.Completeness, least float64, g engine.Grid) (withheld []Withheld, blank bool) {
-	return r.withhold(r.expr, cache, completeness, policy{least: least, forClients: true}, g)
+func (r *Rule) Withhold(cache *Cache, completeness *rosterview.Completeness, least float64, g engine.Grid, ones TopOnes) (withheld []Withheld, blank bool) {
+	return r.withhold(r.expr, cache, completeness, policy{least: least, forClients: true, ones: ones}, g)
 }
 
 // LacksAsOne reports whether all the producers behind the query, as one group, are withheld at every step of g.
@@ -128,6 +128,7 @@ type policy struct {
 	least      float64
 	latest     bool // only the last step of a subquery counts
 	forClients bool // what is in down.go and asone.go applies. Alerting rules have readings instead
+	ones       TopOnes
 }
 
 // FallingShort returns the groups that lack too many producers at the steps of g themselves. Withhold
@@ -176,6 +177,7 @@ func (r *Rule) spread(top parser.Expr, g engine.Grid, by policy, judge func(*ope
 		return found, true
 	}}
 	if by.forClients {
+		c.ones = by.ones.of
 		c.asOne = func(a *parser.AggregateExpr, g engine.Grid) []Withheld {
 			found, _ := c.leaf(a, g)
 			return found

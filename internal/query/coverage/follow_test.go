@@ -189,7 +189,7 @@ func TestFollowingAJoinIsInsideTheRequestsBudget(t *testing.T) {
 			}
 		}
 		c.Pay = func(cost meter.Cost) bool { paid += cost.Work; return paid <= budget }
-		all, blank := coverage.NewRule(expr, querytest.Label).Withhold(cache, &c, 1, querytest.At(f.Now()))
+		all, blank := coverage.NewRule(expr, querytest.Label).Withhold(cache, &c, 1, querytest.At(f.Now()), nil)
 		return len(all), blank, paid
 	}
 	var cache coverage.Cache

@@ -24,9 +24,9 @@ func Follow(expr parser.Expr, g engine.Grid, latest bool, leaf func(parser.Expr,
 
 // FollowForClients is Follow for a query that is no alerting rule's. It has leaf take topk(1, ...) as a max, and
 // asOne judge the other aggregations that the query does not have. Such a one has the position of its operand.
-func FollowForClients(expr parser.Expr, g engine.Grid, leaf func(parser.Expr, engine.Grid) (_ []Withheld, taken bool),
+func FollowForClients(expr parser.Expr, g engine.Grid, ones TopOnes, leaf func(parser.Expr, engine.Grid) (_ []Withheld, taken bool),
 	asOne func(*parser.AggregateExpr, engine.Grid) []Withheld) []Withheld {
-	return joinRuns(climber{leaf: leaf, asOne: asOne}.climb(expr, g), g.Step)
+	return joinRuns(climber{leaf: leaf, asOne: asOne, ones: ones.of}.climb(expr, g), g.Step)
 }
 
 // ForPeople returns one entry for each run of a group's steps, whether or not its producers are down at some.

@@ -20,7 +20,7 @@ import (
 type Judge func(*coverage.Rule, engine.Grid) (_ []coverage.Withheld, blank bool)
 
 // Withheld returns the query's results that lack too many producers. blank is as in package coverage, and is right once the view is filled.
-func (v *View) Withheld(producerLabel string, judge Judge) (withheld []coverage.Withheld, blank bool) {
+func (v *View) Withheld(producerLabel string, judge Judge, ones coverage.TopOnes) (withheld []coverage.Withheld, blank bool) {
 	ofOperand := func(e parser.Expr, g engine.Grid) ([]coverage.Withheld, bool) {
 		if !coverage.IsOperand(e) {
 			return nil, false
@@ -37,7 +37,7 @@ func (v *View) Withheld(producerLabel string, judge Judge) (withheld []coverage.
 	if v.lens.Reading.Kind != reading.None {
 		withheld = coverage.Follow(v.expr, v.grid, true, ofOperand)
 	} else {
-		withheld = coverage.FollowForClients(v.expr, v.grid, ofOperand, func(a *parser.AggregateExpr, g engine.Grid) []coverage.Withheld {
+		withheld = coverage.FollowForClients(v.expr, v.grid, ones, ofOperand, func(a *parser.AggregateExpr, g engine.Grid) []coverage.Withheld {
 			found, _, _ := v.judgeOperand(a, g, producerLabel, judge)
 			return found
 		})

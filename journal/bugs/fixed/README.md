@@ -230,6 +230,7 @@
 - [A healthy cAdvisor behind an OpenTelemetry Collector was withheld](completeness/a-cadvisor-by-otlp-was-withheld.md)
 - [A sibling that was scraped just after a removed target ended it early](completeness/a-close-sibling-ended-a-removed-target.md)
 - [A collector's failed scrape could be a clean zero](completeness/a-collectors-failed-scrape-was-a-clean-zero.md)
+- [A top one with a computed `k` is empty](completeness/a-computed-top-one-is-empty.md)
 - [A known conflict lapsed while one sender's request was ahead of the others'](completeness/a-conflict-lapsed-between-requests.md)
 - [A dead host counted as complete in a join, once its partner there had ended](completeness/a-dead-host-was-complete-in-a-join.md)
 - [A pushed target that failed and was then removed could stay named as absent](completeness/a-dead-pod-was-named-after-its-removal.md)

@@ -117,6 +117,20 @@ func (r *Rule) Alone() *Query {
 	return newQuery(&parser.VectorSelector{LabelMatchers: []*labels.Matcher{Equal(model.MetricNameLabel, r.Name)}}, [][]*Rule{{r}})
 }
 
+// Part returns the query for a part of the expression, which may have been resolved.
+func (q *Query) Part(expr parser.Expr) *Query {
+	expr = engine.Clone(expr)
+	var reads [][]*Rule
+	EachSelector(expr, engine.Grid{}, func(s Site) {
+		var rules []*Rule
+		if place, isUse := PlaceOf(s.Selector.LabelMatchers); isUse {
+			rules, s.Selector.LabelMatchers = q.Uses[place].Rules, q.Uses[place].Matchers
+		}
+		reads = append(reads, rules)
+	})
+	return newQuery(expr, reads)
+}
+
 func (b *Book) ruleQuery(n *node) *Query {
 	expr := n.expr
 	if expr.Type() == parser.ValueTypeScalar {
