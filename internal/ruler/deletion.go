@@ -4,9 +4,13 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"vouch/internal/ruler/alert"
+	"vouch/internal/wire/batch"
 )
 
 // NoteDeletion runs a deletion of samples, and returns once the ledger has it for each archive that it may bear on.
@@ -14,11 +18,12 @@ import (
 //
 // A block cannot tell the effects of a deletion from those of samples that it sees in the same look. So the archives first
 // follow the samples that have come, and look at the deletion before its client can send more.
-func (r *Ruler) NoteDeletion(ctx context.Context, erase func() error) error {
-	return r.noteDeletion(ctx, erase, r.submit)
+func (r *Ruler) NoteDeletion(ctx context.Context, selectors [][]*labels.Matcher, span batch.Span, erase func() error) error {
+	return r.noteDeletion(ctx, selectors, span, erase, r.submit)
 }
 
-func (r *Ruler) noteDeletion(ctx context.Context, erase func() error, submit func(context.Context, alert.Record) error) error {
+func (r *Ruler) noteDeletion(ctx context.Context, selectors [][]*labels.Matcher, span batch.Span, erase func() error,
+	submit func(context.Context, alert.Record) error) error {
 	var all []*pinning
 	for _, each := range r.KnownRecordings().Book().Terms {
 		if each.Query != nil && each.IsPinned() {
@@ -30,6 +35,12 @@ func (r *Ruler) noteDeletion(ctx context.Context, erase func() error, submit fun
 	}
 	if err := catchUp(ctx, all); err != nil {
 		return err
+	}
+	markers := sync.OnceValue(func() []marker { return r.markersIn(ctx, selectors, span) })
+	for _, p := range all {
+		if err := p.reportMarkers(ctx, markers()); err != nil {
+			return err
+		}
 	}
 	return cmp.Or(erase(), catchUp(ctx, all)) // One that has failed may have taken effect in part.
 }

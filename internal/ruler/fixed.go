@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"vouch/internal/query/recording/pinned"
-	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/recording/tile"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/wire/apiv1"
@@ -29,41 +28,45 @@ func (r *Ruler) fixedSteps(ctx context.Context, samples batch.Span) (all []apiv1
 	for _, serial := range slices.Sorted(maps.Keys(book.Terms)) {
 		p := &pinning{Ruler: r, rule: book.Terms[serial]}
 		if p.rule.Query == nil {
+			all = append(all, p.fixedOnceClosed(samples)...)
 			continue
 		}
-		inputs, hash, err := p.inputs(ctx)
+		read, hash, err := p.read(ctx)
 		if err != nil {
 			return nil, err
 		}
-		back, ahead := p.reach()
-		common := apiv1.FixedSteps{Rule: p.rule.Name, Back: max(back, p.rule.Query.Reach.Back), Ahead: ahead}
-		for _, matchers := range inputs {
-			common.Selectors = append(common.Selectors, rulebook.Selector(matchers))
-		}
-		readers := pinned.Steps{From: samples.From + 1 - common.Ahead, To: min(samples.To, tile.Forever) + common.Back}
-		fixed, err := p.fixed(ctx, readers, hash)
+		fixed, err := p.fixed(ctx, readersOf(samples, read), hash)
 		if err != nil {
 			return nil, err
 		}
 		for _, f := range fixed {
-			one := common
-			one.ArchivedSteps = apiv1.ArchivedSteps{Archive: uint64(serial), From: f.From, To: f.To}
-			one.Why, one.By = f.why, f.by
-			for _, g := range f.groups {
-				one.Groups = append(one.Groups, uint64(g))
-			}
-			all = append(all, one)
+			all = append(all, p.describe(read, f))
 		}
 	}
 	return all, nil
 }
 
+// readersOf returns the steps that read the samples of a span.
+func readersOf(samples batch.Span, read *pinned.Read) pinned.Steps {
+	return pinned.Steps{From: samples.From + 1 - read.Ahead, To: min(samples.To, tile.Forever) + read.Back}
+}
+
+func (p *pinning) describe(read *pinned.Read, f fixedPart) apiv1.FixedSteps {
+	steps := apiv1.FixedSteps{Rule: p.rule.Name, Selectors: read.Selectors, Back: read.Back, Ahead: read.Ahead, Why: f.why, By: f.by}
+	steps.ArchivedSteps = apiv1.ArchivedSteps{Archive: uint64(p.rule.Term), From: f.From, To: f.To}
+	for _, g := range f.groups {
+		steps.Groups = append(steps.Groups, uint64(g))
+	}
+	return steps
+}
+
 // fixedPart is some steps of a term that are fixed, for some groups or else for all.
 type fixedPart struct {
 	pinned.Steps
-	why    string
-	by     []string
-	groups []pinned.Group
+	why     string
+	by      []string
+	groups  []pinned.Group
+	counted bool // until their window begins to expire, counts show whether samples have come for them
 }
 
 // fixed returns the fixed ones among some of the term's steps. inputs is the hash of its selectors.
@@ -82,7 +85,6 @@ func (p *pinning) fixed(ctx context.Context, among pinned.Steps, inputs uint64) 
 		}
 		all = append(all, f)
 	}
-	const tooOld, deleted = "an older version has archived them", "some of their samples have been deleted"
 	term := p.term()
 	if through := p.KnownRecordings().Terms.Archived()[p.rule.Name]; through != 0 && !p.rule.Sent { // Its text is gone, and was most likely this.
 		add(fixedPart{Steps: pinned.Steps{From: 1, To: through}, why: tooOld})
@@ -94,7 +96,7 @@ func (p *pinning) fixed(ctx context.Context, among pinned.Steps, inputs uint64) 
 	first, _, err := p.final()
 	switch {
 	case p.rule.ReadsItself():
-		add(fixedPart{Steps: archived, why: "the rule reads itself"})
+		add(fixedPart{Steps: archived, why: "the rule reads itself", counted: true})
 		return all, nil
 	case err != nil || !p.rule.IsPinned():
 		add(fixedPart{Steps: archived, why: "the rule is no longer being archived"})
@@ -105,25 +107,48 @@ func (p *pinning) fixed(ctx context.Context, among pinned.Steps, inputs uint64) 
 	if p.rule.Sent {
 		return all, nil
 	}
-	add(fixedPart{Steps: term.Erased.Within(archived), why: "a deletion of samples has yet to be checked against them"})
+	add(fixedPart{Steps: term.Erased.Within(archived), why: "a deletion of samples has yet to be checked against them", counted: true})
+	read := map[fileRead][]fixedPart{}
 	for _, file := range term.Blocks {
 		if file.To < first || !among.Touch(file) {
 			continue
 		}
-		blocks, err := pinned.Loader(p.ArchiveFile).Blocks(ctx, file.File)
-		if err != nil {
-			return nil, err
+		key := fileRead{file.File, inputs}
+		parts, known := p.fixedIn[key]
+		if !known {
+			if parts, err = p.fixedOf(ctx, key); err != nil {
+				return nil, err
+			}
 		}
-		for _, b := range blocks {
-			if b.Origin.Rule != inputs {
-				add(fixedPart{Steps: b.Steps(), why: tooOld})
-			}
-			for _, loss := range b.Origin.Losses {
-				add(fixedPart{loss.Steps, deleted, b.Origin.By, slices.Sorted(maps.Keys(loss.Left))})
-			}
+		read[key] = parts
+		for _, part := range parts {
+			add(part)
 		}
 	}
+	p.fixedIn = read
 	return all, nil
+}
+
+const tooOld = "an older version has archived them"
+
+// A fileRead is a file of the archive, as a rule with some inputs reads it.
+type fileRead struct {
+	name   string
+	inputs uint64
+}
+
+// fixedOf returns the steps that a file itself says are fixed.
+func (p *pinning) fixedOf(ctx context.Context, file fileRead) (all []fixedPart, _ error) {
+	blocks, err := pinned.Loader(p.ArchiveFile).Blocks(ctx, file.name)
+	for _, b := range blocks {
+		if b.Origin.Rule != file.inputs {
+			all = append(all, fixedPart{Steps: b.Steps(), why: tooOld})
+		}
+		for _, loss := range b.Origin.Losses {
+			all = append(all, fixedPart{loss.Steps, "some of their samples have been deleted", b.Origin.By, slices.Sorted(maps.Keys(loss.Left)), true})
+		}
+	}
+	return all, err
 }
 
 // NameGaps has some archived steps named for good, as lacking samples that are about to be imported.

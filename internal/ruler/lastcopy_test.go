@@ -201,8 +201,7 @@ func TestTheLedgerHasADeletionBeforeThatIsAcknowledged(t *testing.T) {
 		return p.submit(ctx, r)
 	}
 	for _, selector := range []string{"latency", "load"} {
-		erase := func() error { d.Rig.Delete(selector, batch.Span{From: 0, To: batch.Forever}); return nil }
-		must(0, d.noteDeletion(t.Context(), erase, savingNoFile))
+		d.deleteWith(savingNoFile, selector, batch.Span{From: 0, To: batch.Forever})
 		if term := p.term(); term.Erased.Touch(term.Blocks[0]) != (selector == "load") {
 			t.Errorf("after a deletion of %s, the steps to check are %+v", selector, term.Erased)
 		}
@@ -227,11 +226,7 @@ func TestAnImportStraightBeforeOrAfterADeletionIsArchivedAsIfThereWereTimeBetwee
 						if step == "import" {
 							d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, "parcels{instance='w',depot='west'} 42x25 stale")...)
 						} else {
-							erase := func() error {
-								d.Rig.Delete(`parcels{instance="n"}`, batch.Span{To: epoch + 9*archiveMinute})
-								return nil
-							}
-							must(0, d.noteDeletion(t.Context(), erase, other.submit))
+							d.deleteWith(other.submit, `parcels{instance="n"}`, batch.Span{To: epoch + 9*archiveMinute})
 						}
 						if slowly {
 							must(0, other.reportRevisions(t.Context()))

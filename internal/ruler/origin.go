@@ -94,6 +94,7 @@ type look struct {
 	origin pinned.Origin
 
 	revised, erased pinned.Steps   // those of its steps for which samples may have come, and gone
+	unmarked        pinned.Groups  // as in the term
 	changed         []pinned.Place // where the samples now give other points
 	missed          []pinned.Steps // those that lack samples which have come, and cannot be given them
 }
@@ -124,7 +125,7 @@ func (l *look) findLosses(ctx context.Context, first int64) error {
 		return err
 	}
 	term := l.term()
-	l.erased = term.Erased.Within(l.block)
+	l.erased, l.unmarked = term.Erased.Within(l.block), term.Unmarked
 	if term.Revised != 0 {
 		l.revised = pinned.Steps{From: term.Revised, To: l.block.To}.Within(l.block)
 	}
@@ -135,7 +136,20 @@ func (l *look) findLosses(ctx context.Context, first int64) error {
 		l.origin = l.origin.WithLossOfAll(l.erased)
 		l.miss(l.erased)
 	}
+	if term.Unchecked != 0 { // The revision has waited so long that the block can no longer be counted.
+		l.missFixed(pinned.Steps{From: term.Unchecked, To: l.block.To})
+	}
 	return nil
+}
+
+// missFixed names those among some steps that cannot be evaluated again.
+func (l *look) missFixed(among pinned.Steps) {
+	if l.rule.ReadsItself() {
+		l.miss(among)
+	}
+	for _, loss := range l.origin.Losses {
+		l.miss(loss.Steps.Within(among))
+	}
 }
 
 // compare notes in the origin which groups have lost samples, given what is there now.
@@ -157,8 +171,9 @@ func (l *look) compare(ctx context.Context, now pinned.Counts) error {
 	}
 	var lost []pinned.Group
 	for group, was := range l.origin.Samples {
-		// Stale markers are not counted, so only the points show that one has gone.
-		mayHaveLost := !l.erased.Empty() && hasChanged[group] || l.isMixed() && now[group] > was
+		// Stale markers are not counted. The ledger has those that were there as the deletion began, and points may show others.
+		mayLackMarker := hasChanged[group] || l.unmarked.Have(group) || (l.unmarked != nil && l.origin.By == nil)
+		mayHaveLost := (!l.erased.Empty() && mayLackMarker) || (l.isMixed() && now[group] > was)
 		if was > 0 && (now[group] < was || mayHaveLost) {
 			lost = append(lost, group)
 		}

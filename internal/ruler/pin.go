@@ -65,7 +65,9 @@ func (r *Ruler) pin(ctx context.Context) {
 		})
 		busy = false
 		for serial, each := range book.Terms {
-			if each.Query != nil && r.cfg.Clock.Doubt() == nil {
+			if each.Query == nil {
+				_ = (&pinning{Ruler: r, rule: each, submit: r.submit}).watchClosed(ctx) // The next round tries again.
+			} else if r.cfg.Clock.Doubt() == nil {
 				all[serial] = cmp.Or(all[serial], &pinning{Ruler: r, submit: r.submit, steps: tile.Steps})
 				all[serial].rule = each
 				busy = all[serial].advance(ctx) || busy
@@ -194,14 +196,6 @@ func (p *pinning) dueAfter(through int64) (engine.Grid, error) {
 		return none, nil
 	}
 	return g, nil
-}
-
-// close drops the text of a term that has ended, once none of its steps can be evaluated any more.
-func (p *pinning) close(ctx context.Context) error {
-	if until := p.term().Until; until != 0 && until < p.cfg.Horizon() {
-		return p.submit(ctx, alert.Record{Repin: &pinned.Revision{Term: p.rule.Term, Closes: until}})
-	}
-	return nil
 }
 
 // add evaluates some steps, and lists them in the term's last file or in a new one.

@@ -12,6 +12,7 @@ import (
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/storage/shard"
+	"vouch/internal/wire/batch"
 )
 
 // A step is pinned once it is older than --max-late. Samples may come for it all the same, by an import or after that limit
@@ -26,13 +27,16 @@ const settleFor = 5000
 
 // revisions are what a server knows of those samples.
 type revisions struct {
-	positions []uint64 // by shard: the ledger has the revisions up to here
-	seen      uint64   // the term's RevisedAt,
-	seenAt    int64    // and when that was last news
+	positions []uint64                 // by shard: the ledger has the revisions up to here
+	lookedAt  int64                    // when it began the look that ended at those, or 0
+	fixedIn   map[fileRead][]fixedPart // for the files that it last read; an import has it ask each second
+	seen      uint64                   // the term's RevisedAt,
+	seenAt    int64                    // and when that was last news
 }
 
 // reportRevisions puts into the ledger what has come since somebody last looked.
 func (p *pinning) reportRevisions(ctx context.Context) error {
+	now := p.cfg.Engine.Now()
 	shards, err := p.cfg.Engine.Shards(ctx)
 	if err != nil {
 		return err
@@ -55,23 +59,43 @@ func (p *pinning) reportRevisions(ctx context.Context) error {
 		}
 	}
 	back, ahead := p.reach()
-	final := max(term.Through(), p.cfg.Engine.Now()-p.cfg.Late.Milliseconds()-inFlight) // Some server may be evaluating the steps up to there.
+	final := p.lastFinal()
 	revision := pinned.Revision{Term: p.rule.Term, Watched: newest}
 	if from := watch.FirstAdded(shards, after) - ahead; from <= final {
-		revision.From = max(1, from)
+		revised, unchecked, err := p.checkArrivals(ctx, stride{shards, after, newest, watch}, max(1, from))
+		if err != nil {
+			return err
+		} else if revised <= final {
+			revision.From, revision.Unchecked = revised, unchecked
+		}
 	}
 	gone := watch.Deleted(shards, after)
 	if from := max(gone.From+1, p.cfg.Horizon()); from <= min(gone.To, final+ahead) { // What goes before the horizon has expired.
 		revision.Erased = pinned.Steps{From: max(1, from-ahead), To: min(gone.To, final) + back}
 	}
-	if revision.From != 0 || revision.Erased.From != 0 {
+	// After a restart, the watch cannot tell others' revisions from the rule's own. So the ledger hears that those too have been seen.
+	if revision.From != 0 || revision.Erased.From != 0 || firstOfAnybody(shards, after)-ahead <= final {
 		err = p.submit(ctx, alert.Record{Repin: &revision})
 	}
 	if err == nil {
-		p.positions = newest
+		p.positions, p.lookedAt = newest, now
 		p.watched.Store(p.rule.Term, newest)
 	}
 	return err
+}
+
+// lastFinal returns the last step that some server may have evaluated for the archive.
+func (p *pinning) lastFinal() int64 {
+	return max(p.term().Through(), p.cfg.Engine.Now()-p.cfg.Late.Milliseconds()-inFlight)
+}
+
+// firstOfAnybody returns the earliest time that any producer may have revised after some positions.
+func firstOfAnybody(shards []shard.Reader, after []uint64) int64 {
+	first := batch.Forever
+	for i, s := range shards {
+		first = min(first, s.Roster().FirstOfAnybody(after[i]))
+	}
+	return first
 }
 
 func positionsOf(shards []shard.Reader) []uint64 {
@@ -110,6 +134,9 @@ func (p *pinning) follow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := p.nameExpired(ctx, first); err != nil {
+		return err
+	}
 	for _, file := range term.Blocks {
 		if file.To < first || !term.IsRevised(file) && !term.Erased.Touch(file) {
 			continue
@@ -119,6 +146,19 @@ func (p *pinning) follow(ctx context.Context) error {
 		}
 	}
 	return p.submit(ctx, alert.Record{Repin: &pinned.Revision{Term: p.rule.Term, Done: term.RevisedAt}})
+}
+
+// nameExpired names the revised steps whose windows have begun to expire since the samples came.
+func (p *pinning) nameExpired(ctx context.Context, first int64) error {
+	term := p.term()
+	if term.Revised == 0 || len(term.Blocks) == 0 {
+		return nil
+	}
+	expired := pinned.Steps{From: max(term.Revised, term.Blocks[0].From), To: min(partial.Floor(first-1, p.rule.Interval), term.Through())}
+	if expired.Empty() {
+		return nil
+	}
+	return p.nameMissed(ctx, []pinned.Steps{expired})
 }
 
 func (p *pinning) redoFile(ctx context.Context, file pinned.Block, term *pinned.Term) (done bool, _ error) {
@@ -174,10 +214,6 @@ func (p *pinning) redoBlock(ctx context.Context, old pinned.Block) (pinned.Block
 	if fresh != nil && p.rule.Sent { // Samples only add up, so no deletion is in the way.
 		fresh.Sent, fresh.Series = rulebook.Complement(fresh.Sent, was.Sent), was.Series
 		hasGained = len(pinned.Differences(was.Sent, fresh.Sent)) > 0
-	}
-	if revised := p.term().Revised; (hasGained || l.missed != nil) && revised != 0 && revised < first {
-		// Samples have come for this very rule, and may have for the steps that have expired before they settled.
-		l.missed = append(l.missed, pinned.Steps{From: revised, To: first - 1})
 	}
 	if err := p.nameMissed(ctx, l.missed); err != nil {
 		return old, err

@@ -29,8 +29,11 @@ import (
 func (d *desk) submit(_ context.Context, r alert.Record) error { d.record(r); return nil }
 
 // delete is the request for a deletion.
-func (d *desk) delete(selector string, span batch.Span) {
-	must(0, d.noteDeletion(d.t.Context(), func() error { d.Rig.Delete(selector, span); return nil }, d.submit))
+func (d *desk) delete(selector string, span batch.Span) { d.deleteWith(d.submit, selector, span) }
+
+func (d *desk) deleteWith(submit func(context.Context, alert.Record) error, selector string, span batch.Span) {
+	erase := func() error { d.Rig.Delete(selector, span); return nil }
+	must(0, d.noteDeletion(d.t.Context(), [][]*labels.Matcher{must(engine.ParseSelector(selector))}, span, erase, submit))
 }
 
 // gapsOf returns the steps for which `vouch import` would refuse some series.
@@ -139,8 +142,8 @@ func playArchive(t *testing.T, seed uint64, did map[string]int) {
 		case op < 3:
 			selector := []string{`parcels`, fmt.Sprintf(`{instance="h%d"}`, 1+rng.IntN(hosts)), fmt.Sprintf(`parcels{depot="d%d"}`, rng.IntN(4))}[rng.IntN(3)]
 			from := epoch + rng.Int64N(archived-10)*archiveMinute
-			for slices.ContainsFunc(markers, func(marker int64) bool { return marker-40_000 <= from && from < marker }) {
-				from -= 40_000 // See TestADeletionOfAStaleMarkerAlone.
+			if rng.IntN(3) == 0 { // It may take only a stale marker.
+				from = markers[rng.IntN(len(markers))] - 1
 			}
 			span := batch.Span{From: from, To: from + rng.Int64N(20*archiveMinute)}
 			story = append(story, fmt.Sprint("delete ", selector, " after minute ", (span.From-epoch)/archiveMinute, " to ", (span.To-epoch)/archiveMinute))
@@ -151,8 +154,8 @@ func playArchive(t *testing.T, seed uint64, did map[string]int) {
 				series := newHost()
 				d.redoAll()
 				must(0, d.nameGaps(t.Context(), d.gapsOf(series), d.submit))
-				d.Rig.Delete(selector, span)
-				push(series)
+				erase := func() error { d.Rig.Delete(selector, span); push(series); return nil }
+				must(0, d.noteDeletion(t.Context(), [][]*labels.Matcher{must(engine.ParseSelector(selector))}, span, erase, d.submit))
 				mayName = true
 			}
 		case op < 4 && oldest < 30:
@@ -174,7 +177,7 @@ func playArchive(t *testing.T, seed uint64, did map[string]int) {
 				story[len(story)-1] += " is refused"
 				did["refused"]++
 				continue
-			case choice == 1 && oldest == 0 && !strings.Contains(expr, "over_time(inner"): // It was pushed, after --max-late had been raised.
+			case choice == 1 && !strings.Contains(expr, "over_time(inner"): // It was pushed, after --max-late had been raised.
 				story[len(story)-1] += " is not announced"
 				did["unannounced"]++
 				mayName = true
@@ -203,18 +206,101 @@ func playArchive(t *testing.T, seed uint64, did map[string]int) {
 	}
 }
 
-// Markers cannot be counted. So if a deletion takes only one, and no point shows that, a later import gives what the saved samples do.
 func TestADeletionOfAStaleMarkerAlone(t *testing.T) {
-	for expr, want := range map[string][]float64{`sum(parcels)`: nil, `sum(parcels) > 40`: {47}} {
+	for _, expr := range []string{`sum(parcels)`, `sum(parcels) > 40`, `sum by (depot) (parcels) > 40`} {
 		d := newArchiveDesk(t)
 		d.loadRetained("rules", "r", expr, "400d")
-		d.Push(querytest.Series(t, epoch, time.Minute, `parcels{instance="n"} 5x6 stale`)...)
+		d.Push(querytest.Series(t, epoch, time.Minute, `parcels{instance="n",depot="d"} 5x6 stale`)...)
 		d.archiveAll()
 		d.delete(`parcels`, batch.Span{From: epoch + 6*archiveMinute, To: epoch + 7*archiveMinute})
-		d.importAndRedo(`parcels{instance="w"}`)
-		d.wantValues(`r`, epoch+8*archiveMinute, "archive", want...)
-		d.wantMissedHistory(8, want == nil)
+		gaps := d.gapsOf(querytest.Series(t, epoch+5*archiveMinute, time.Minute, `parcels{instance="w",depot="other"} 42x5 stale`))
+		if isApart := strings.Contains(expr, "depot"); isApart != (gaps == nil) {
+			t.Errorf("%s: an import of another depot has the gaps %v", expr, gaps)
+		}
+		d.importAndRedo(`parcels{instance="w",depot="d"}`)
+		d.wantValues(`r`, epoch+8*archiveMinute, "archive")
+		d.wantMissedHistory(8, true)
 	}
+}
+
+// No count can show these samples, and no point that can be evaluated again does.
+func TestAStepIsNamedJustIfUnannouncedSamplesHaveComeForIt(t *testing.T) {
+	t.Parallel()
+	expire := func(d *desk) {
+		d.Jump(epoch + 184*archiveMinute)
+		d.archiveAll()
+		d.expireBefore(epoch + 4*archiveMinute)
+	}
+	for name, fix := range map[string]func(*desk){
+		"expiring":     expire,
+		"of no origin": func(d *desk) { d.asInFormat7("r", func(_ *pinning, b *pinned.Block) { b.Origin = pinned.Origin{} }) },
+		"of format 5": func(d *desk) {
+			d.ledger.Archives = pinned.Archives{"r": {Retention: 30 * 24 * 60 * archiveMinute, Interval: archiveMinute, Blocks: d.pinningOf("r").term().Blocks}}
+			d.ledger.Terms = nil
+			d.loadRetained("rules", "r", `max_over_time(peak[10m]) * 1`, "400d")
+			d.Advance(30 * time.Minute)
+			d.archiveAll()
+		},
+		"about to expire": nil,
+	} {
+		for _, c := range []struct {
+			sent           string
+			restart, named bool
+		}{{`peak{instance="n"} 1x1`, false, true}, {`peak{instance="n"} stale`, false, true}, {`peak{instance="n"} 1x1`, true, true}, {`other{instance="n"} 1x1`, false, false}} {
+			t.Run(fmt.Sprint(name, c), func(t *testing.T) {
+				d := newDesk(t, epoch+90*archiveMinute)
+				d.cfg.Late, d.cfg.Retention, d.cfg.Horizon = 10*time.Minute, keeping(3*time.Hour), func() int64 { return 0 }
+				d.loadRetained("rules", "r", `max_over_time(peak[10m])`, "400d")
+				d.Push(querytest.Series(t, epoch+9*archiveMinute, time.Minute, `peak{instance="n"} 5x20 stale`)...)
+				d.archiveAll()
+				if fix != nil {
+					fix(d)
+				}
+				d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, c.sent)...)
+				if c.restart {
+					d.Restart()
+				}
+				if fix == nil {
+					must(0, d.pinningOf("r").reportRevisions(t.Context()))
+					d.Jump(epoch + 184*archiveMinute)
+				}
+				d.redoAll()
+				d.wantMissedHistory(7, c.named)
+				d.wantMissedHistory(3, false)
+				if !c.restart {
+					d.wantMissedHistory(25, false)
+				}
+			})
+		}
+	}
+}
+
+func TestAnImportAfterTheRetentionWasRaisedIsRefusedOrNamedInAClosedTerm(t *testing.T) {
+	d := newDesk(t, epoch+90*archiveMinute)
+	d.cfg.Late, d.cfg.Retention, d.cfg.Horizon = 10*time.Minute, keeping(3*time.Hour), func() int64 { return 0 }
+	d.loadRetained("rules", "r", `sum(parcels)`, "400d")
+	d.Push(querytest.Series(t, epoch, time.Minute, `parcels{instance="n"} 5x20 stale`)...)
+	d.archiveAll()
+	p := d.pinningOf("r")
+	d.loadRetained("rules", "r", `sum(boxes)`, "400d")
+	d.Jump(epoch + 300*archiveMinute)
+	d.cfg.Horizon = func() int64 { return epoch + 120*archiveMinute }
+	p.rule = d.KnownRecordings().Book().Terms[p.rule.Term]
+	must(0, p.close(t.Context()))
+	p.rule = d.KnownRecordings().Book().Terms[p.rule.Term]
+
+	d.cfg.Retention = keeping(24 * time.Hour)
+	must(0, p.watchClosed(t.Context()))
+	d.wantMissedHistory(8, false)
+	for metric, want := range map[string]int{"parcels": 1, "other": 0} {
+		if gaps := d.gapsOf(querytest.Series(t, epoch+5*archiveMinute, time.Minute, metric+`{instance="w"} 42x5 stale`)); len(gaps) != want {
+			t.Errorf("%s has the gaps %v", metric, gaps)
+		}
+	}
+	d.Push(querytest.Series(t, epoch+5*archiveMinute, time.Minute, `parcels{instance="w"} 42x5 stale`)...)
+	must(0, p.watchClosed(t.Context()))
+	d.wantMissedHistory(8, true)
+	d.wantMissedHistory(3, false)
 }
 
 func TestAnArchiveHasEachSentSampleAtItsOwnTime(t *testing.T) {

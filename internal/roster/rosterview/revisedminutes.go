@@ -82,6 +82,19 @@ func (r *View) FirstUnlisted(after uint64) int64 {
 	return first
 }
 
+// FirstOfAnybody is FirstUnlisted for all revisions, listed or not.
+func (r *View) FirstOfAnybody(after uint64) int64 {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	first := Unrevised
+	for _, m := range r.shownMinutes {
+		if after < m.last {
+			first = min(first, m.from)
+		}
+	}
+	return first
+}
+
 func PutRevisedMinutes(e *encoding.Encbuf, all []RevisedMinute) {
 	e.PutUvarint(len(all))
 	for _, m := range all {

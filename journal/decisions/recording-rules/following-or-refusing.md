@@ -23,9 +23,25 @@ The importer asks for the fixed steps, with their selectors and groups, and look
 the servers' watch goes by producers or minutes, which is why naming from that had made healthy archives warn for good. `--allow-gaps` has the steps named before anything is sent.
 
 Samples may come unannounced: from an older importer, by a raised `--max-late`, or beside a deletion. Then the counts show that a fixed group has grown, and the servers name it themselves.
-That cannot be done for steps whose window has begun to expire, or that 0.3 archived, so there only the importer's word counts.
 
 The names are kept in the ledger, and not in the blocks, since a cycle's gap has no end and the oldest archives cannot be rewritten.
+
+## What counts cannot show
+
+A block whose window has begun to expire has no count to compare, and nor has one that 0.3 archived. At first only the importer's word counted there, which left out a collector's spool too.
+
+- *Name whatever the watch allows.* It goes by producers, so an import of another metric would name healthy steps.
+- *Count by step.* The step at the horizon still cannot be counted, and an old block has no counts at all.
+- *Have the shards list old samples.* That is work on each backlog, and a new part of each checkpoint.
+- *Read the rule's samples as of the last look and as of now.* Chosen. It is exact, sees stale markers, and runs only when the watch finds a revision that reaches such steps.
+  If the earlier position cannot be read within 30 s, as after a restart, all that the watch allows is named. So a doubt gives a name too many, and never one too few.
+
+What is found also sets the first revised step. So a step that expires before the revision is followed is named outright, where that had depended on some other point changing.
+
+A deletion that takes only a stale marker changes no count. Counting markers would mean reading every sample of every block. Only a marker in the first five minutes of a deletion
+can leave a value behind, so those minutes are read first, and the ledger has the groups before any sample goes.
+
+Reading for this found a third hole. A term that had been closed was invisible to the importer, though samples can come for it once the retention is raised. It now keeps its selectors.
 
 ## Cycles
 
@@ -41,5 +57,4 @@ Their blocks have the samples themselves, with stale markers, from a lookback be
 `TestEachArchivedPointIsOfAllAcknowledgedSamplesOrIsNamed` plays imports, deletions and expiry on 20 expressions, beside a cluster that keeps every sample. It also fails if a step is named without cause. It found two things.
 
 - Seed 9 deleted only a stale marker, which no count shows. A group is now also fixed where a deletion has changed its points.
-- Seed 1355 deleted only a marker, and no point changed until a later import. That step is then what the saved samples give, with the series that no longer ends.
-  Counting markers would mean reading every sample. So this stays, `TestADeletionOfAStaleMarkerAlone` pins it, and the generator no longer cuts between a last sample and its marker.
+- Seed 1355 deleted only a marker, and no point changed until a later import. A third of the generator's deletions now begin at a marker.

@@ -34,14 +34,14 @@ func (all Archives) Expire(oldest func(retention int64) int64) Archives {
 	return all
 }
 
-// isArchive reports whether a term stands for a part of an archive.
-func (s Serial) isArchive() bool { return s>>63 == 1 }
+// IsArchive reports whether a term stands for a part of an archive.
+func (s Serial) IsArchive() bool { return s>>63 == 1 }
 
 // Archived returns the last step that an archive has, for each name that has one.
 func (all Terms) Archived() map[string]int64 {
 	through := map[string]int64{}
 	for serial, t := range all {
-		if serial.isArchive() {
+		if serial.IsArchive() {
 			through[t.Name] = max(through[t.Name], t.Through())
 		}
 	}

@@ -31,6 +31,30 @@ func GroupOf(series labels.Labels, by []string) Group {
 // wholeRule is the only group if there are no labels to go by.
 var wholeRule = GroupOf(labels.EmptyLabels(), nil)
 
+// Groups are some of a rule's. If wholeRule is among them, they stand for all.
+type Groups []Group
+
+// mostGroups are told apart.
+const mostGroups = 256
+
+// With returns them and some more.
+func (all Groups) With(more ...Group) Groups {
+	for _, g := range more {
+		if !all.Have(g) {
+			all = append(slices.Clip(all), g)
+		}
+		if len(all) > mostGroups {
+			all = Groups{wholeRule}
+		}
+	}
+	return all
+}
+
+// Have reports whether one is among them.
+func (all Groups) Have(g Group) bool {
+	return slices.Contains(all, g) || slices.Contains(all, wholeRule)
+}
+
 // Counts are of samples.
 type Counts map[Group]int64
 

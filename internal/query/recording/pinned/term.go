@@ -48,6 +48,7 @@ type Term struct {
 	// which says that no step of it can be evaluated any more.
 	Rules  []Definition `json:",omitempty"`
 	Closed bool         `json:",omitempty"`
+	Read   *Read        `json:",omitempty"` // takes the place of Rules
 
 	Blocks []Block `json:",omitempty"`
 	// Samples have come for the steps from Revised on, which are to be evaluated again; it is 0 if none have. RevisedAt is the position
@@ -55,10 +56,20 @@ type Term struct {
 	Revised   int64    `json:",omitempty"`
 	RevisedAt uint64   `json:",omitempty"`
 	Watched   []uint64 `json:",omitempty"`
+	// Unchecked is the first of those steps that nobody has read the new samples for, or 0.
+	Unchecked int64 `json:",omitempty"`
 	// Erased are the steps whose samples a deletion may have taken, until their blocks have been checked. It moves RevisedAt too.
 	Erased Steps `json:",omitzero"`
+	// Unmarked are the groups of which that deletion may have taken only a stale marker.
+	Unmarked Groups `json:",omitempty"`
 	// Missed are the steps that lack samples which came after they were pinned, in order. They are named for good.
 	Missed []Steps `json:",omitempty"`
+}
+
+// A Read says which samples a term's steps read: those of some selectors, from so long before a step to so long after.
+type Read struct {
+	Selectors   []string
+	Back, Ahead int64
 }
 
 // Steps are those from one time through another. The zero value has none.
@@ -69,6 +80,9 @@ func (s Steps) Empty() bool { return s.From > s.To || s.To == 0 }
 
 // Within returns those that are also among some others.
 func (s Steps) Within(o Steps) Steps { return Steps{max(s.From, o.From), min(s.To, o.To)} }
+
+// With returns the fewest that have both these and some others.
+func (s Steps) With(o Steps) Steps { return Steps{earliest(s.From, o.From), max(s.To, o.To)} }
 
 // HasMissed reports whether it has all of some steps among those that are missed.
 func (t *Term) HasMissed(steps Steps) bool {
@@ -166,7 +180,7 @@ func (all Terms) Edit(c *Change, position uint64, now int64) Terms {
 		next.change(serial, func(t *Term) { t.Until, t.Rules = now, rules })
 	}
 	for _, serial := range c.Resume {
-		next.change(serial, func(t *Term) { t.Until, t.Rules, t.Closed = 0, nil, false })
+		next.change(serial, func(t *Term) { t.Until, t.Rules, t.Closed, t.Read = 0, nil, false, nil })
 	}
 	for serial, retention := range c.Retention {
 		next.change(serial, func(t *Term) { t.Retention = retention })
@@ -219,15 +233,18 @@ func (all Terms) Add(add *Addition, now int64) Terms {
 
 // A Revision says that samples have come or gone for a term's pinned steps, or that those have been evaluated again or cannot be, or that it is closed.
 type Revision struct {
-	Term    Serial
-	From    int64    `json:",omitempty"`
-	Watched []uint64 `json:",omitempty"`
-	Erased  Steps    `json:",omitzero"`
-	Missed  []Steps  `json:",omitempty"`
+	Term      Serial
+	From      int64    `json:",omitempty"`
+	Watched   []uint64 `json:",omitempty"`
+	Erased    Steps    `json:",omitzero"`
+	Missed    []Steps  `json:",omitempty"`
+	Unchecked int64    `json:",omitempty"`
+	Unmarked  Groups   `json:",omitempty"`
 	// Done is the term's RevisedAt when the work began. It is void if more samples have been reported since.
 	Done uint64 `json:",omitempty"`
 	// Closes is the term's Until. It is void if the term has been resumed since.
 	Closes int64 `json:",omitempty"`
+	Read   *Read `json:",omitempty"`
 }
 
 // Revise applies a revision.
@@ -238,14 +255,18 @@ func (all Terms) Revise(v *Revision, position uint64) Terms {
 			t.Missed = joined(slices.Concat(t.Missed, v.Missed), t.Interval)
 		case v.From != 0 || v.Erased != Steps{}:
 			t.Revised = earliest(t.Revised, v.From)
-			t.Erased = Steps{earliest(t.Erased.From, v.Erased.From), max(t.Erased.To, v.Erased.To)}
+			t.Unchecked = earliest(t.Unchecked, v.Unchecked)
+			t.Erased = t.Erased.With(v.Erased)
+			t.Unmarked = t.Unmarked.With(v.Unmarked...)
 			t.RevisedAt = position
+			t.Watched = v.Watched
+		case v.Watched != nil: // What the watch had found was nothing.
 			t.Watched = v.Watched
 		case v.Closes != 0 && v.Closes == t.Until:
 			t.Closed = true
-			t.Rules = nil
+			t.Rules, t.Read = nil, v.Read
 		case v.Done == t.RevisedAt:
-			t.Revised, t.Erased = 0, Steps{}
+			t.Revised, t.Unchecked, t.Erased, t.Unmarked = 0, 0, Steps{}, nil
 		}
 	})
 }

@@ -108,7 +108,7 @@ func (a *handler) deleteSeries(ctx context.Context, c *call.Call, b *dispatch.Ba
 	erase := func() error {
 		return b.Store.Delete(ctx, logrecord.Selection{Selectors: p.Values["match[]"], Span: span})
 	}
-	if err := b.Ruler.NoteDeletion(ctx, erase); err != nil {
+	if err := b.Ruler.NoteDeletion(ctx, selectors, span, erase); err != nil {
 		return refusal.New(refusal.Unavailable, "the series may be deleted in part: %v; send the request again", err)
 	}
 	c.W.WriteHeader(http.StatusNoContent)
