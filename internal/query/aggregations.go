@@ -20,8 +20,11 @@ import (
 // standsAlone reports whether an aggregation in a query that reads rules has the same value as a query of its own.
 func (a *attempt) standsAlone(e parser.Expr) bool {
 	needsContext := func(matchers []*labels.Matcher) bool { // A reading treats these by what is around them.
-		own, _ := a.req.Reading.For(matchers)
-		return a.overlay != nil && (own.Kind == reading.None || own.At != 0 || reading.MayBeUp(matchers))
+		if a.overlay == nil {
+			return false
+		}
+		own, _ := a.lens().Reading.For(matchers)
+		return own.Kind == reading.None || own.At != 0 || reading.MayBeUp(matchers)
 	}
 	isOwn := func(matchers []*labels.Matcher) bool {
 		return ownseries.SelectsBuiltin(matchers) || a.query.seesAlerts && ownseries.AlertsByPattern(matchers) != nil
@@ -34,7 +37,7 @@ func (a *attempt) standsAlone(e parser.Expr) bool {
 func (a *attempt) evaluateAggregations(ctx context.Context, all []rulebook.Aggregation) error {
 	var lens recording.Lens
 	if a.overlay != nil {
-		lens.Reading = a.req.Reading
+		lens.Reading = a.lens().Reading
 	}
 	a.aggregations = make(map[string]promql.Matrix, len(all))
 	for _, each := range all {

@@ -93,10 +93,10 @@ func (a *attempt) noteArrival(err error) {
 
 // Repaired reports whether it is worth asking for a step again, if its summaries were late.
 func (w *Watch) Repaired(shards []shard.Reader, step int64) bool {
-	if !w.arrival.late || w.arrival.steps.Start != step-w.Shift {
+	if !w.arrival.late || w.arrival.steps.Start != step {
 		return true
 	}
-	scopes := w.query().awaitedScopes(len(shards))
+	scopes := w.Query().awaitedScopes(len(shards))
 	all := true
 	for i, position := range w.arrival.positions {
 		s := shards[i]

@@ -5,7 +5,6 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/forms"
-	"vouch/internal/query/reading"
 	"vouch/internal/query/results"
 	"vouch/internal/query/unconfirmed"
 )
@@ -15,7 +14,7 @@ type question struct {
 	*Engine
 	req   Request
 	now   int64
-	query *prepared
+	query *Prepared
 	plan  *plan.Plan
 
 	lacksCut bool // this server does not keep the request's, though it is young enough
@@ -30,7 +29,7 @@ type attempt struct {
 	answer    *Answer
 	doubt     *unconfirmed.Doubt // nil unless the answer may be unconfirmed
 	unseenOwn []string           // the selectors on the cluster's own names that leave out what was sent
-	// shortBelow is the MinCoverage of a request for a reading. Its req is then that of a client that wants nothing withheld.
+	// shortBelow is the MinCoverage of a request with an assumption. Its req is then that of a client that wants nothing withheld.
 	shortBelow float64
 
 	variant        *forms.Variant   // the one being tried; nil if the query has none
@@ -48,18 +47,18 @@ type attempt struct {
 	withheld   results.Withholding
 	unrecalled bool                // coverage asked for more forgotten series than are looked up
 	byValue    results.Withholding // the part that judgeValues has found
-	loads      []reading.Load      // of the query and the recording rules behind it, if it reads any
-	overlay    *reading.Overlay    // nil unless the request's reading changes some sample
-	exchanged  bool                // the reading has changed what summaries gave
+	overlay    Overlay             // nil unless the request's assumption changes some raw sample
+	exchanged  bool                // the assumption has changed what summaries gave
 }
 
 func (e *Engine) newAttempt(req Request) *attempt {
 	a := &attempt{question: question{Engine: e, req: req, now: e.cfg.Now().UnixMilli(), plan: e.cfg.Plan()}, answer: new(Answer)}
 	a.account.question = &a.question
 	a.cutState.question = &a.question
-	if req.Reading.Kind != reading.None {
+	if req.Assumption != nil {
 		a.shortBelow = req.MinCoverage
 		a.req.MinCoverage = 0
+		req.Assumption.Begin(Snapshot{a})
 	}
 	a.answer.Certificate = certificate.Certificate{Plan: a.plan.Version, MaxStaleness: req.MaxStaleness.Seconds(), Error: certificate.NoError}
 	return a

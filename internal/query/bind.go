@@ -11,7 +11,6 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/forms"
 	"vouch/internal/query/ownseries"
-	"vouch/internal/query/reading"
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/scopes"
@@ -25,7 +24,7 @@ var errRecorded = errors.New("it reads raw samples beside the series of recordin
 func (a *attempt) prepare(ctx context.Context) (err error) {
 	if a.req.Watch != nil {
 		a.query = a.req.Watch.written
-	} else if a.req.rule == nil {
+	} else if a.req.Rule == nil {
 		if a.query, err = a.cache.get(ctx, a.req.Expr, a.cfg.ProducerLabel, a.now, a.screen()); err != nil {
 			return err
 		}
@@ -39,8 +38,8 @@ func (a *attempt) prepare(ctx context.Context) (err error) {
 		return nil
 	case err != nil:
 		return err
-	case a.req.rule != nil:
-		a.query, err = a.stepsOf(a.req.rule, a.purse())
+	case a.req.Rule != nil:
+		a.query, err = a.stepsOf(a.req.Rule, a.purse())
 		return err
 	}
 	if err := a.admitSent(ctx); err != nil {
@@ -54,11 +53,11 @@ func (a *attempt) prepare(ctx context.Context) (err error) {
 type binding struct {
 	book   uint64
 	alerts bool
-	query  *prepared
+	query  *Prepared
 }
 
 // withRules returns a query as it reads some rules, which may be nil. Most are just as they were written, as is one that fails.
-func (e *Engine) withRules(written *prepared, rules *recording.State, forClient bool, p purse) (_ *prepared, err error) {
+func (e *Engine) withRules(written *Prepared, rules *recording.State, forClient bool, p purse) (_ *Prepared, err error) {
 	if rules == nil {
 		return written, nil
 	}
@@ -77,7 +76,7 @@ func (e *Engine) withRules(written *prepared, rules *recording.State, forClient 
 		alerts = ownseries.AlertsByPatterns(written.Expr, forClient)
 	}
 	q := book.Bind(written.Expr)
-	var foreseen *prepared
+	var foreseen *Prepared
 	if forClient && !now.alerts {
 		foreseen = written.takeForeseen(q)
 	}
@@ -96,7 +95,7 @@ func (e *Engine) withRules(written *prepared, rules *recording.State, forClient 
 }
 
 // keepBinding replaces one of a query's. If the query is the cache's, a large one stays only if there is room.
-func (c *cache) keepBinding(written *prepared, place *atomic.Pointer[binding], b *binding) {
+func (c *cache) keepBinding(written *Prepared, place *atomic.Pointer[binding], b *binding) {
 	bytes := b.query.boundBytes
 	more := bytes
 	if was := place.Swap(b); was != nil {
@@ -109,8 +108,8 @@ func (c *cache) keepBinding(written *prepared, place *atomic.Pointer[binding], b
 
 // bind returns a query whose producers are those behind the rules that it reads. It also sees the ALERTS that some selectors
 // match. Either may be nil.
-func (e *Engine) bind(written *prepared, rules *rulebook.Query, alerts [][]*labels.Matcher, p purse) (_ *prepared, err error) {
-	q := &prepared{Query: forms.Query{Expr: written.Expr, Unplannable: errRecorded}, written: written, rules: rules, readsSaved: true, seesAlerts: alerts != nil}
+func (e *Engine) bind(written *Prepared, rules *rulebook.Query, alerts [][]*labels.Matcher, p purse) (_ *Prepared, err error) {
+	q := &Prepared{Query: forms.Query{Expr: written.Expr, Unplannable: errRecorded}, written: written, rules: rules, readsSaved: true, seesAlerts: alerts != nil}
 	named := parser.ExtractSelectors(written.Expr)
 	q.inputs, q.selectorState, q.need = named, written.selectorState, written.need
 	if rules != nil {
@@ -142,17 +141,7 @@ func (e *Engine) bind(written *prepared, rules *rulebook.Query, alerts [][]*labe
 			q.Unplannable = ownseries.ErrBuiltin
 		}
 	}
-	q.up = mayBeUp(q.inputs)
 	return q, nil
-}
-
-func mayBeUp(selectors [][]*labels.Matcher) (up [][]*labels.Matcher) {
-	for _, matchers := range selectors {
-		if reading.MayBeUp(matchers) {
-			up = append(up, matchers)
-		}
-	}
-	return up
 }
 
 func (e *Engine) stateOf(inputs [][]*labels.Matcher) *scopes.State {
@@ -164,7 +153,7 @@ func (e *Engine) stateOf(inputs [][]*labels.Matcher) *scopes.State {
 }
 
 // own returns the query as it was written, whose producers are those of its own selectors.
-func (q *prepared) own() *prepared {
+func (q *Prepared) own() *Prepared {
 	if q.written != nil {
 		return q.written
 	}
@@ -172,17 +161,17 @@ func (q *prepared) own() *prepared {
 }
 
 // awaitedScopes are those of all the producers that the query waits for. A rule is evaluated whole, whatever is selected of it.
-func (q *prepared) awaitedScopes(shards int) []*rosterview.Scope {
+func (q *Prepared) awaitedScopes(shards int) []*rosterview.Scope {
 	if q.awaited != nil {
 		return q.awaited.ByShard(shards)
 	}
-	return q.scopesFor(shards)
+	return q.Scopes(shards)
 }
 
 // rewritten returns a bound query with another expression, which has the same selectors.
-func (q *prepared) rewritten(expr parser.Expr) *prepared {
-	return &prepared{
+func (q *Prepared) rewritten(expr parser.Expr) *Prepared {
+	return &Prepared{
 		Query: forms.Query{Expr: expr, Unplannable: q.Unplannable}, written: q.written, rules: q.rules, inputs: q.inputs, awaited: q.awaited, selectors: q.selectors, selectorState: q.selectorState,
-		up: q.up, need: q.need, builtins: q.builtins, readsSaved: true, seesAlerts: q.seesAlerts,
+		need: q.need, builtins: q.builtins, readsSaved: true, seesAlerts: q.seesAlerts,
 	}
 }

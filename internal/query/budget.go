@@ -33,6 +33,9 @@ func roomBytes() int64 {
 // RequestBytes is the memory that requests hold now.
 func (e *Engine) RequestBytes() int64 { return e.room.Used() }
 
+// CacheLimit is the most memory for prepared queries and their results.
+func (e *Engine) CacheLimit() int64 { return e.cache.limit }
+
 // CacheBytes is that of prepared queries, their results and the steps of recording rules.
 func (e *Engine) CacheBytes() int64 { return e.cache.bytes.Load() + e.ruleBytes.Load() + e.TileBytes() }
 

@@ -36,7 +36,7 @@ func (a *attempt) judgeValues(ctx context.Context) (err error) {
 	}
 	completeness := a.completeness
 	if a.inReading() {
-		completeness = a.excused()
+		completeness = a.req.Assumption.Excused()
 	}
 	a.byValue, err = rule.ByValue(&a.query.selectorState.Coverage, completeness, least, a.grid, func(expr parser.Expr, g engine.Grid, producers []string) (promql.Matrix, error) {
 		if a.req.Source != certificate.Summary { // A plan may have the members, but not for just those producers.

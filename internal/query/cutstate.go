@@ -95,7 +95,7 @@ func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 	if a.req.Grid.End <= a.cut.Taken+clockSkew { // By the client's clock, that time may have come.
 		demand.Time = a.req.Grid.End
 	}
-	for i, scope := range a.query.scopesFor(len(a.shards)) {
+	for i, scope := range a.query.Scopes(len(a.shards)) {
 		if err := scope.Fill(ctx, a.shards[i].Roster()); err != nil {
 			return err
 		}
@@ -139,9 +139,10 @@ func (a *question) windows(rule *coverage.Rule, g engine.Grid) (_ batch.Span, fi
 // clockSkew is how far a client's clock may be ahead of ours, in milliseconds, and still find max_staleness kept.
 const clockSkew = 250
 
-func (a *cutState) positions() []uint64 { return positionsOf(a.shards) }
+func (a *cutState) positions() []uint64 { return PositionsOf(a.shards) }
 
-func positionsOf(shards []shard.Reader) []uint64 {
+// PositionsOf returns how far each shard is now.
+func PositionsOf(shards []shard.Reader) []uint64 {
 	positions := make([]uint64, len(shards))
 	for i, s := range shards {
 		positions[i] = s.Position()
@@ -282,7 +283,7 @@ func (a *attempt) certify() *refusal.Error {
 // spareLater takes off the certificate the producers that went only after the times that the request is about. It returns how far
 // they are complete. The watermark must then be no later, since it vouches for everybody who is not named.
 func (a *attempt) spareLater() int64 {
-	isRule := a.inReading() || a.nested || a.req.rule != nil // Those go on from the watermark to their next steps.
+	isRule := a.inReading() || a.nested || a.req.Rule != nil // Those go on from the watermark to their next steps.
 	isAboutPresent := a.evidence.Watermark < a.req.Grid.End  // Even a host whose clock has run ahead is missing from that.
 	if a.evidence.Missing == 0 || isRule || isAboutPresent {
 		return batch.Forever

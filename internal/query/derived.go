@@ -13,6 +13,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/ownseries"
+	"vouch/internal/query/reading"
 	"vouch/internal/query/recording"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/refusal"
@@ -24,6 +25,9 @@ type Derived interface {
 	Recordings(ctx context.Context, position uint64) (*recording.State, error)
 	// KnownRecordings asks nobody, and so may be behind.
 	KnownRecordings() *recording.State
+	// Assume returns the assumption for the query of a recording rule that is read in a reading.
+	// outer is that of the request which reads the rule, or nil.
+	Assume(r reading.Reading, outer Assumption) Assumption
 	// Position returns how far this server has applied that log. KnownRecordings is never behind it.
 	Position() uint64
 	// OwnAt returns the cluster's own series as of a position that Recordings has reached, or rosterview.ErrExpired.
@@ -116,6 +120,6 @@ func (a *attempt) warnOfDerived() {
 	}
 }
 
-func (q *prepared) onlyBuiltin() bool {
+func (q *Prepared) onlyBuiltin() bool {
 	return q.builtins > 0 && q.builtins == len(q.selectors) && !q.readsSaved
 }

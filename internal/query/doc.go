@@ -27,6 +27,13 @@
 // and evaluate raw samples. That is the exact path. It is costly, so it waits for room in a budget (package exact). If the
 // watermark is too old for the request, raw samples cannot help, and the query is refused.
 //
+// # Rules
+//
+// Alerts and archives are not this package's business. They come with an [Assumption] or a Take in their request, see the
+// query through a [Snapshot], and follow its producers with a [Watch]; see packages whatif and recorder.
+// But a client may ask for a recorded name, so that is expanded here: bind.go finds the rules behind it, recorded.go reads their
+// steps (package recording), and rulesource.go evaluates each missing step as an attempt of its own at the same cut.
+//
 // # What must hold
 //
 //  1. An answer is what the raw samples give at its cut, less the groups that are withheld. Plans, summaries and

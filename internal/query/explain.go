@@ -99,7 +99,7 @@ func (e *Engine) explain(ctx context.Context, q plan.Query) (apiv1.Explanation, 
 }
 
 // explainRecorded is explain for a query that reads rules. The costs are those of its aggregations of saved samples.
-func (e *Engine) explainRecorded(ctx context.Context, q plan.Query, p *prepared) (apiv1.Explanation, error) {
+func (e *Engine) explainRecorded(ctx context.Context, q plan.Query, p *Prepared) (apiv1.Explanation, error) {
 	x := apiv1.Explanation{Expr: q.Expr, Source: string(certificate.Summary), Reason: "the steps of recording rules"}
 	if _, _, onlyRules := rulebook.Apart(p.Expr, engine.Grid{}, func(parser.Expr) bool { return true }); !onlyRules {
 		x.Source, x.Reason = string(certificate.Exact), p.Unplannable.Error()

@@ -9,9 +9,6 @@ import (
 	"vouch/internal/sched/admission"
 )
 
-// ScatterFrom sets the cost from which exact queries are scattered over the shards.
-func (e *Engine) ScatterFrom(samples int64) { e.scatterCost = samples }
-
 // AddGate gives the engine the gate of a server with one core.
 func (e *Engine) AddGate() *admission.Gate {
 	e.cfg.Gate = admission.NewGate(1)
@@ -33,14 +30,6 @@ func (e *Engine) HoldFirstLoads() (release func()) {
 	return func() { close(released); loads.Wait() }
 }
 
-// PiecesRead counts the pieces that shards have evaluated for their complete producers, for an answer and its further readings.
-func (a *Answer) PiecesRead() (n int) {
-	for range a.asked.complete.Range {
-		n++
-	}
-	return n
-}
-
 // FillWithWaiters gives the engine a gate that has no room for another query that would wait.
 func (e *Engine) FillWithWaiters() {
 	e.cfg.Gate = admission.NewGate(1)
@@ -48,9 +37,6 @@ func (e *Engine) FillWithWaiters() {
 		e.cfg.Gate.Arrive()
 	}
 }
-
-// ForgetExchanges drops those that queries share.
-func (e *Engine) ForgetExchanges() { e.shares.sweep(e.Now() + 2*sharesLife) }
 
 // ShrinkRoom leaves so much memory to all requests together.
 func ShrinkRoom(e *Engine, bytes int64) { e.room.Bytes = bytes }

@@ -11,9 +11,9 @@ import (
 )
 
 // Foresee is told of a book of rules that is about to come into force. Until ctx ends, it binds to that book the clients'
-// queries that read many rules, finds their producers, and evaluates the history that their new rules read.
+// queries that read many rules, finds their producers, and tells changed which rules each has read and is to read.
 // Their first read after the edit would otherwise take several times as long.
-func (e *Engine) Foresee(ctx context.Context, book *rulebook.Book, options Options) {
+func (e *Engine) Foresee(ctx context.Context, book *rulebook.Book, changed func(before, after *rulebook.Query)) {
 	for _, written := range e.cache.readingManyRules() {
 		if ctx.Err() != nil {
 			return
@@ -37,30 +37,16 @@ func (e *Engine) Foresee(ctx context.Context, book *rulebook.Book, options Optio
 		shards, _ := e.ShardsAtHand(ctx) // Without them, the first read finds the producers.
 		for i, s := range shards {
 			if ctx.Err() == nil {
-				q.scopesFor(len(shards))[i].Size(s.Roster())
+				q.Scopes(len(shards))[i].Size(s.Roster())
 				q.awaitedScopes(len(shards))[i].Size(s.Roster())
 			}
 		}
-		e.advanceNewRules(ctx, before, rules, options)
-	}
-}
-
-// advanceNewRules passes over those with pinned steps behind them, since their terms are not in force yet.
-func (e *Engine) advanceNewRules(ctx context.Context, before, after *rulebook.Query, options Options) {
-	known := map[*rulebook.Rule]bool{}
-	for r := range before.Rules {
-		known[r] = true
-	}
-	for r := range after.Rules {
-		needsTerms := r.Term != 0 || r.IsPinned() || r.Query == nil || r.Query.HasTerms
-		if !known[r] && !needsTerms && ctx.Err() == nil {
-			_, _ = e.Advance(ctx, r, options) // Its first reader hears of any error.
-		}
+		changed(before, rules)
 	}
 }
 
 // readingManyRules leaves out the queries whose own selectors may be slow to match, since no request pays for that here.
-func (c *cache) readingManyRules() (found []*prepared) {
+func (c *cache) readingManyRules() (found []*Prepared) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	for _, written := range c.queries {
@@ -77,7 +63,7 @@ func (c *cache) readingManyRules() (found []*prepared) {
 }
 
 // takeForeseen returns the query as Foresee has bound it, if that was to just these rules. Otherwise it returns nil.
-func (q *prepared) takeForeseen(rules *rulebook.Query) *prepared {
+func (q *Prepared) takeForeseen(rules *rulebook.Query) *Prepared {
 	bound := q.foreseen.Swap(nil)
 	if bound == nil || !rules.ReadsSame(bound.rules) {
 		return nil

@@ -17,7 +17,7 @@ func (p recallPayer) HasFailed() bool              { return p.unpaid != nil }
 
 func (a *attempt) recaller() *recall.Recaller {
 	return &recall.Recaller{Payer: recallPayer{a}, Context: &a.metered, Report: a.completeness, Shards: a.shards, Cut: a.cut.Positions,
-		Scopes: a.query.scopesFor(len(a.shards)), Known: &a.query.slices, ProducerLabel: a.cfg.ProducerLabel, Most: a.cfg.MostRecalled, GaveUp: &a.unrecalled}
+		Scopes: a.query.Scopes(len(a.shards)), Known: &a.query.slices, ProducerLabel: a.cfg.ProducerLabel, Most: a.cfg.MostRecalled, GaveUp: &a.unrecalled}
 }
 
 func (a *attempt) warnOfForgotten() {

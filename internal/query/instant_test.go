@@ -11,6 +11,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/query/reading"
+	"vouch/internal/ruler/whatif"
 )
 
 func TestAnInstantIsMovedBackOnlyFromThePresentAndOnlyToTheUsualGrid(t *testing.T) {
@@ -29,7 +30,8 @@ func TestAnInstantIsMovedBackOnlyFromThePresentAndOnlyToTheUsualGrid(t *testing.
 			t.Errorf("with a panel at steps of %s, the answer for %d is %v at %d, from %s; want it at %d", step, asked, got.F, got.T-start, a.Certificate.Source, want)
 		}
 	}
-	rule := func(r *query.Request) { r.Reading.Kind = reading.Gone }
+	e := whatif.New(r.Engine)
+	rule := func(r *query.Request) { r.Assumption = e.Assume(reading.Reading{Kind: reading.Gone}, nil) }
 	f(time.Hour, 42_000, 42_000)
 	f(time.Hour, 55_000, 55_000)
 	f(time.Minute, 45_000, 45_000, rule)

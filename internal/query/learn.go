@@ -30,7 +30,7 @@ func (a *attempt) learn(failure *refusal.Error) *refusal.Error {
 		if failure != nil {
 			fit := forms.All
 			if a.listsFallShort {
-				fit = a.query.Lists.ShortFit(a.shards, a.query.scopesFor(len(a.shards)))
+				fit = a.query.Lists.ShortFit(a.shards, a.query.Scopes(len(a.shards)))
 			}
 			variants = a.query.Wanted(a.req.accepted(), a.inaccurate, fit)
 		}

@@ -77,8 +77,8 @@ func (e *Engine) listedFrom(matchers []*labels.Matcher, start, end int64) int64 
 }
 
 // recorded returns some saved samples together with the steps of rules from start to end, for one selector.
-// It returns nil if that matches no rule. Without a snapshot, they are the newest.
-func (e *Engine) recorded(ctx context.Context, matchers []*labels.Matcher, start, end int64, at *Snapshot) (over func(storage.Queryable) storage.Queryable, _ error) {
+// It returns nil if that matches no rule. Without a selection, they are the newest.
+func (e *Engine) recorded(ctx context.Context, matchers []*labels.Matcher, start, end int64, at *Selection) (over func(storage.Queryable) storage.Queryable, _ error) {
 	options, now, logged := Defaults(), e.Now(), uint64(0)
 	if at != nil {
 		options.Cut, now, logged = at.token, at.fixed.cut.Taken, at.fixed.logged
@@ -98,9 +98,9 @@ func (e *Engine) recorded(ctx context.Context, matchers []*labels.Matcher, start
 		return nil, nil
 	}
 	req := rangeOf(matchers, start, end, options)
-	req.takeView = func(_ context.Context, a *attempt) error {
-		if a.view != nil {
-			over = a.view.Only
+	req.Take = func(_ context.Context, s Snapshot) error {
+		if view := s.a.view; view != nil {
+			over = view.Only
 		}
 		return nil
 	}
@@ -140,7 +140,7 @@ func (e *Engine) Samples(ctx context.Context, matchers []*labels.Matcher, start,
 	return e.samples(ctx, matchers, start, end, nil)
 }
 
-func (e *Engine) samples(ctx context.Context, matchers []*labels.Matcher, start, end int64, at *Snapshot) (storage.Queryable, error) {
+func (e *Engine) samples(ctx context.Context, matchers []*labels.Matcher, start, end int64, at *Selection) (storage.Queryable, error) {
 	if e.derived == nil {
 		return e.lookup(ctx, [][]*labels.Matcher{matchers}, nil, nil, at)
 	}
@@ -163,8 +163,8 @@ func (e *Engine) samples(ctx context.Context, matchers []*labels.Matcher, start,
 	return all, nil
 }
 
-// shardsOf returns those of a snapshot, or if that is nil, those that have every acknowledged sample of some selectors.
-func (e *Engine) shardsOf(ctx context.Context, at *Snapshot, selectors [][]*labels.Matcher) ([]shard.Reader, error) {
+// shardsOf returns those of a selection, or if that is nil, those that have every acknowledged sample of some selectors.
+func (e *Engine) shardsOf(ctx context.Context, at *Selection, selectors [][]*labels.Matcher) ([]shard.Reader, error) {
 	if at != nil {
 		return at.fixed.shards, nil
 	}
@@ -173,7 +173,7 @@ func (e *Engine) shardsOf(ctx context.Context, at *Snapshot, selectors [][]*labe
 	return e.shardsFor(ctx, need)
 }
 
-func (e *Engine) lookup(ctx context.Context, selectors, evaluated [][]*labels.Matcher, derivedIn *batch.Span, at *Snapshot) (storage.Queryable, error) {
+func (e *Engine) lookup(ctx context.Context, selectors, evaluated [][]*labels.Matcher, derivedIn *batch.Span, at *Selection) (storage.Queryable, error) {
 	shards, err := e.shardsOf(ctx, at, selectors)
 	if err != nil {
 		return nil, err

@@ -5,29 +5,15 @@ import (
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/promql/function"
-	"vouch/internal/query/coverage"
 	"vouch/internal/query/gaps"
-	"vouch/internal/query/ownseries"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
 
-// lostWeighs is how long after its end lost time can keep a question about presence from being decided, however long the rule's window.
-const lostWeighs = 15 * 60_000
-
 func (a *cutState) gaps() gaps.Shards {
 	return gaps.Shards{Readers: a.shards, Now: a.now, KnownHorizon: a.cfg.Horizon, LostEarlier: a.cfg.Lost, Retention: a.cfg.Retention, Unwitnessed: a.cfg.Unwitnessed}
-}
-
-// lost yields the shards that the query reads, each with the times that it may have lost.
-func (a *cutState) lost(yield func(int, batch.Span) bool) {
-	if !a.query.onlyAlerts {
-		a.gaps().Lost(yield)
-	}
 }
 
 // GuessedMarkers returns a function that tells which stale markers of a selector's series only stand in for those that a restore may have lost.
@@ -78,64 +64,4 @@ func (a *cutState) readsAnyOf(span batch.Span) bool {
 	windows, _ := a.windows(rule, a.grid)
 	windows.From -= max(0, a.req.Lookback-engine.Lookback).Milliseconds()
 	return span.From < windows.To && span.To > windows.From
-}
-
-// lostHoles returns the lost time that the query reads.
-func (a *attempt) lostHoles() (holes []coverage.Withheld) {
-	for i, span := range a.lost {
-		if a.shortBelow > 0 && a.query.need.Includes(i, len(a.shards)) && a.readsAnyOf(span) {
-			from := coverage.Shard{ProducerLabel: a.cfg.ProducerLabel, Index: i, Of: len(a.shards)}
-			holes = append(holes, coverage.Withheld{From: max(span.From, 0) + 1, To: span.To, Shard: from})
-		}
-	}
-	return holes
-}
-
-// doubtPresence is for a query that asks whether series are there. No hole holds that back, but in time that was
-// lost, or dropped for room, it is just what is not known.
-func (a *attempt) doubtPresence() {
-	doubt := func(span batch.Span, weighs int64) {
-		rule := a.coverageRule()
-		if rule == nil || a.shortBelow == 0 || !rule.AsksPresence() || !a.readsAnyOf(span) {
-			return
-		}
-		a.answer.Unknown = append(a.answer.Unknown, rule.RestingOn(span, weighs, a.grid)...)
-	}
-	for i, span := range a.lost {
-		if a.query.need.Includes(i, len(a.shards)) {
-			doubt(span, lostWeighs)
-		}
-	}
-	if a.view.DoubtsPresence() && !a.foundPresent() {
-		a.answer.Unknown = append(a.answer.Unknown, coverage.Withheld{From: a.grid.Start, To: a.grid.End})
-	}
-	for _, hole := range a.droppedEarly() {
-		if !a.foundPresent() {
-			doubt(batch.Span{From: hole.From, To: hole.To}, a.now-hole.To)
-		}
-	}
-}
-
-// foundPresent reports whether the rule is only an `absent`, and false. No further sample could change that.
-func (a *attempt) foundPresent() bool {
-	return function.Negates.In(engine.Unwrap(a.query.Expr)) && len(engine.ToMatrix(a.answer.Value)) == 0
-}
-
-// holes returns what a reading lacks besides its producers' samples, or nil if that is nothing: steps of
-// an archive, samples that were dropped for room or lost in a restore, and the series of a recording rule that fails.
-func (a *attempt) holes() coverage.Holes {
-	lost := a.lostHoles()
-	for _, hole := range lost {
-		a.answer.LostUntil = max(a.answer.LostUntil, min(hole.To, a.now))
-	}
-	dropped := append(a.droppedEarly(), lost...)
-	if dropped == nil && !a.view.HasHoles() {
-		return nil
-	}
-	return func(s *parser.VectorSelector) []coverage.Withheld {
-		if ownseries.SelectsBuiltin(s.LabelMatchers) && ownseries.SavedPart(s.LabelMatchers) == nil {
-			return nil
-		}
-		return a.view.Holes(s, dropped)
-	}
 }

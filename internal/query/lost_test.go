@@ -6,9 +6,10 @@ import (
 	"strings"
 	"testing"
 
-	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/query/reading"
+	"vouch/internal/ruler/whatif"
+	"vouch/internal/ruler/whatif/whatiftest"
 	"vouch/internal/wire/batch"
 )
 
@@ -50,9 +51,9 @@ func TestLostTimeIsNamedEvenForSeriesThatWereNeverSeen(t *testing.T) {
 						if err != nil || warned != c.warned {
 							t.Errorf("%s at %d has the warnings %q (%v)", c.expr, c.at, a.Warnings, err)
 						}
-						a, err = s.Ask(c.expr, at, func(r *query.Request) { r.Reading.Kind = reading.Gone })
-						if unknown := len(a.Unknown) > 0; err != nil || unknown != c.unknown {
-							t.Errorf("for a rule, %s at %d withholds %v (%v)", c.expr, c.at, a.Withheld, err)
+						read, err := whatiftest.Ask(t, whatif.New(s.Engine), reading.Gone, c.expr, at)
+						if unknown := len(read.Unknown) > 0; err != nil || unknown != c.unknown {
+							t.Errorf("for a rule, %s at %d withholds %v (%v)", c.expr, c.at, read.Withheld, err)
 						}
 					}
 					s.Restart()
@@ -106,9 +107,9 @@ func TestTimeThatIsOnlyDoubtedGivesAWarningAndNoMore(t *testing.T) {
 						t.Errorf("the answer at %d has the warnings %q (%v)", at, a.Warnings, err)
 					}
 					for _, rule := range []string{`absent(errors)`, `(sum(errors) or vector(0)) < 1`} {
-						a, err = s.Ask(rule, querytest.At(fromStart(at)), func(r *query.Request) { r.Reading.Kind = reading.Gone })
-						if err != nil || len(a.Withheld)+len(a.Unknown) > 0 {
-							t.Errorf("for a rule, %s at %d withholds %v and %v (%v)", rule, at, a.Withheld, a.Unknown, err)
+						read, err := whatiftest.Ask(t, whatif.New(s.Engine), reading.Gone, rule, querytest.At(fromStart(at)))
+						if err != nil || len(read.Withheld)+len(read.Unknown) > 0 {
+							t.Errorf("for a rule, %s at %d withholds %v and %v (%v)", rule, at, read.Withheld, read.Unknown, err)
 						}
 					}
 				}

@@ -68,7 +68,7 @@ func (e *Engine) ShardsAtHand(ctx context.Context) ([]shard.Reader, error) {
 }
 
 // lacks reports whether a shard that the query needs is omitted.
-func (q *prepared) lacks(shards []shard.Reader) bool {
+func (q *Prepared) lacks(shards []shard.Reader) bool {
 	for i, s := range shards {
 		if s == shard.Omitted && q.need.Includes(i, len(shards)) {
 			return true

@@ -38,12 +38,14 @@ const (
 	oneOffShare      = 32
 )
 
-// prepared is all that is worth keeping about an expression from one request to the next.
-type prepared struct {
+// Prepared is all that is worth keeping about an expression from one request to the next.
+type Prepared struct {
 	forms.Query
+	// Marked is what assumptions have worked out of the expression. The engine never looks at it.
+	Marked atomic.Value
+
 	selectors      []rosterview.Selector
 	selectorState  *scopes.State
-	up             [][]*labels.Matcher // those of them that name `up`
 	need           shard.Need
 	builtins       int // of the selectors
 	bySender       int // likewise, those on __sender__
@@ -55,8 +57,8 @@ type prepared struct {
 
 	// A query that reads rules, or ALERTS by a pattern, is bound: its selectors are those of the samples behind it.
 	forClients, forRules atomic.Pointer[binding]
-	foreseen             atomic.Pointer[prepared] // see Foresee
-	written              *prepared                // nil unless it is bound
+	foreseen             atomic.Pointer[Prepared] // see Foresee
+	written              *Prepared                // nil unless it is bound
 	rules                *rulebook.Query          // nil if it reads none
 	inputs               [][]*labels.Matcher      // all that it waits for
 	awaited              *scopes.State            // theirs, if they are more than its selectors
@@ -69,7 +71,6 @@ type prepared struct {
 	slices recall.Known // of forgotten series
 
 	adHocPlan atomic.Pointer[adHocPlan]
-	marked    atomic.Pointer[marked]    // nil until a reading needs it
 	emptyLook atomic.Pointer[emptyLook] // the last, if it is a selector
 
 	open         openness
@@ -83,13 +84,13 @@ type prepared struct {
 	caches map[cacheKey]*resultsCache
 }
 
-func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepared, error) {
+func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*Prepared, error) {
 	parsed, err := c.lists.Parse(ctx, text, producerLabel, ownseries.RefuseBuiltins)
 	if err != nil {
 		return nil, err
 	}
 	expr := parsed.Expr
-	q := &prepared{Query: parsed, up: mayBeUp(parser.ExtractSelectors(expr))}
+	q := &Prepared{Query: parsed}
 	q.need = needOfExpr(expr, producerLabel)
 	q.stepwise = isStepwise(expr)
 	q.bytes.Store(q.Bytes)
@@ -118,7 +119,22 @@ func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*prepa
 	return q, nil
 }
 
-func (q *prepared) scopesFor(shards int) []*rosterview.Scope { return q.selectorState.ByShard(shards) }
+// Rules returns the recording rules that the query reads, or nil.
+func (q *Prepared) Rules() *rulebook.Query { return q.rules }
+
+// Inputs returns the selectors of all the samples that the query waits for, with those behind its recording rules.
+func (q *Prepared) Inputs() [][]*labels.Matcher {
+	if q.written == nil {
+		return parser.ExtractSelectors(q.Expr)
+	}
+	return q.inputs
+}
+
+// Selectors returns what finds the query's producers in a roster.
+func (q *Prepared) Selectors() []rosterview.Selector { return q.selectors }
+
+// Scopes returns the query's producers in each of so many shards.
+func (q *Prepared) Scopes(shards int) []*rosterview.Scope { return q.selectorState.ByShard(shards) }
 
 // A cache holds prepared queries by their text, or by its digest if it is long.
 type cache struct {
@@ -127,13 +143,13 @@ type cache struct {
 	selectorStates scopes.States
 
 	mu          sync.RWMutex
-	queries     map[string]*prepared
+	queries     map[string]*Prepared
 	bytes       atomic.Int64 // at the last sweep, and added since
 	oneOffBytes atomic.Int64 // of results, since the last sweep
 }
 
 // get fails with Invalid, or with a refusal from the context's meter, or from screen, which is asked about a new text unless it is nil.
-func (c *cache) get(ctx context.Context, text, producerLabel string, now int64, screen *exact.Budget) (*prepared, error) {
+func (c *cache) get(ctx context.Context, text, producerLabel string, now int64, screen *exact.Budget) (*Prepared, error) {
 	key := text
 	if len(text) > longText {
 		key = forms.Digest(text)
@@ -161,14 +177,14 @@ func (c *cache) get(ctx context.Context, text, producerLabel string, now int64, 
 	return q, nil
 }
 
-func (c *cache) put(text string, q *prepared) *prepared {
+func (c *cache) put(text string, q *Prepared) *Prepared {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if first := c.queries[text]; first != nil {
 		return first
 	}
 	if c.queries == nil {
-		c.queries = map[string]*prepared{}
+		c.queries = map[string]*Prepared{}
 	}
 	q.cached = c.bytes.Load() < c.limit
 	if q.cached {
@@ -179,7 +195,7 @@ func (c *cache) put(text string, q *prepared) *prepared {
 }
 
 // grow counts what a query has come to hold since it was put, and reports whether the cache has room for that.
-func (c *cache) grow(q *prepared, bytes int64) bool {
+func (c *cache) grow(q *Prepared, bytes int64) bool {
 	q.bytes.Add(bytes)
 	return q.cached && c.bytes.Add(bytes) < c.limit
 }

@@ -26,8 +26,8 @@ const (
 
 // A preparedRule is all that is worth keeping about a recording rule from one request to the next.
 type preparedRule struct {
-	plain        func() (*prepared, error) // nil if its query has to be bound
-	query, steps atomic.Pointer[prepared]
+	plain        func() (*Prepared, error) // nil if its query has to be bound
+	query, steps atomic.Pointer[Prepared]
 }
 
 func (e *Engine) preparedOf(r *rulebook.Rule) *preparedRule {
@@ -36,13 +36,13 @@ func (e *Engine) preparedOf(r *rulebook.Rule) *preparedRule {
 	}
 	p := new(preparedRule)
 	if r.Query != nil && !r.Query.ReadsRules() && ownseries.AlertsByPatterns(r.Query.Expr, false) == nil {
-		p.plain = sync.OnceValues(func() (*prepared, error) { return e.prepareRecurring(engine.Print(r.Query.Expr)) })
+		p.plain = sync.OnceValues(func() (*Prepared, error) { return e.prepareRecurring(engine.Print(r.Query.Expr)) })
 	}
 	r.Prepared.CompareAndSwap(nil, p)
 	return r.Prepared.Load().(*preparedRule)
 }
 
-func (e *Engine) prepareRecurring(text string) (*prepared, error) {
+func (e *Engine) prepareRecurring(text string) (*Prepared, error) {
 	q, err := e.cache.prepare(context.Background(), text, e.cfg.ProducerLabel)
 	if err == nil {
 		q.uses.Store(2)
@@ -51,7 +51,7 @@ func (e *Engine) prepareRecurring(text string) (*prepared, error) {
 }
 
 // queryOf returns a rule's own query.
-func (e *Engine) queryOf(r *rulebook.Rule, p purse) (*prepared, error) {
+func (e *Engine) queryOf(r *rulebook.Rule, p purse) (*Prepared, error) {
 	known := e.preparedOf(r)
 	if known.plain != nil {
 		return known.plain()
@@ -62,7 +62,7 @@ func (e *Engine) queryOf(r *rulebook.Rule, p purse) (*prepared, error) {
 }
 
 // stepsOf returns the query that selects a rule's steps.
-func (e *Engine) stepsOf(r *rulebook.Rule, p purse) (*prepared, error) {
+func (e *Engine) stepsOf(r *rulebook.Rule, p purse) (*Prepared, error) {
 	known := e.preparedOf(r)
 	if q := known.steps.Load(); q != nil {
 		return q, nil
@@ -71,8 +71,8 @@ func (e *Engine) stepsOf(r *rulebook.Rule, p purse) (*prepared, error) {
 }
 
 // bindRules is bind for a query that has no text. It keeps the result if there is room.
-func (e *Engine) bindRules(kept *atomic.Pointer[prepared], rules *rulebook.Query, p purse) (*prepared, error) {
-	written := &prepared{Query: forms.Query{Expr: rules.Expr}, selectorState: e.stateOf(parser.ExtractSelectors(rules.Expr))}
+func (e *Engine) bindRules(kept *atomic.Pointer[Prepared], rules *rulebook.Query, p purse) (*Prepared, error) {
+	written := &Prepared{Query: forms.Query{Expr: rules.Expr}, selectorState: e.stateOf(parser.ExtractSelectors(rules.Expr))}
 	written.uses.Store(2)
 	q, err := e.bind(written, rules, ownseries.AlertsByPatterns(rules.Expr, false), p)
 	if err != nil {

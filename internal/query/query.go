@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,7 +14,6 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
-	"vouch/internal/query/reading"
 	"vouch/internal/query/spread"
 	"vouch/internal/query/wording"
 	"vouch/internal/sched/admission"
@@ -85,12 +83,11 @@ type Engine struct {
 	history   uint64 // as cuts give it
 	cache     cache
 	ruleBytes *atomic.Int64 // of the bindings that recording rules keep. Their cleanups hold it, and must not hold the engine
-	shares    shareCache
 	tiles     tiles
 	derived   Derived // nil if there are none
 
 	fallbacks    exact.FallbackTracker
-	replacements fleetReplacements
+	everybody    everybody
 	prefetcher   prefetcher
 	lookedBehind atomic.Int64 // see noteIfBehind
 
@@ -115,31 +112,13 @@ func New(cfg Config) *Engine {
 // Query answers a request. The answer is never nil, and has a certificate even beside an error,
 // which is a *refusal.Error, Invalid, or the engine's own.
 func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
-	if req.Watch != nil && req.Watch.Shift != 0 && !req.isShifted {
-		return e.queryShifted(ctx, req)
-	}
-	return e.query(ctx, req)
-}
-
-func (e *Engine) query(ctx context.Context, req Request) (*Answer, error) {
 	ctx = lease.AskedAt(ctx, time.Now())
 	req.team = team.Of(ctx)
 	if req.isClients() {
 		e.cfg.Gate.Arrive()
 		defer e.cfg.Gate.Depart()
 	}
-	if req.Reading.Kind != reading.None && req.complete == nil {
-		req.complete = new(sync.Map)
-	}
-	answer, err := e.answer(ctx, req)
-	if err != nil || req.Reading.Kind == reading.None {
-		return answer, err
-	}
-	if len(answer.doubted) > 0 {
-		answer, err = e.weighDoubted(ctx, req, answer)
-	}
-	answer.asked = new(req)
-	return answer, err
+	return e.answer(ctx, req)
 }
 
 // Unanswered goes with a query that never reached the engine. Its certificate vouches for nothing.
@@ -188,8 +167,9 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 		}
 		a.answer.Infos = append(a.answer.Infos, c.Info())
 	}
-	if a.doubt.Reason() == "" && e.cfg.Answered != nil && a.overlay == nil && !a.exchanged && a.query.rules == nil {
-		a.req.Reading = reading.Reading{} // It has changed nothing.
+	isOfSavedSamples := a.overlay == nil && !a.exchanged && a.query.rules == nil
+	if isOfSavedSamples && a.doubt.Reason() == "" && e.cfg.Answered != nil {
+		a.req.Assumption = nil // It has changed nothing.
 		e.cfg.Answered(&a.req, a.answer)
 	}
 	return a.answer, nil
@@ -240,7 +220,7 @@ func (a *attempt) answerRequest(ctx context.Context) (err error) {
 		return err
 	}
 	if err = a.fromBestSource(ctx); err == nil && a.inReading() {
-		a.describeReading()
+		a.req.Assumption.End()
 	}
 	return err
 }

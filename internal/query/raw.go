@@ -19,8 +19,8 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-// maxExactSamples bounds the points that one exact query holds at once, at 16 bytes each.
-const maxExactSamples = 25_000_000
+// MaxExactSamples bounds the points that one exact query holds at once, at 16 bytes each.
+const MaxExactSamples = 25_000_000
 
 // fromRaw answers from raw samples. The certificate keeps the checks that summaries failed.
 func (a *attempt) fromRaw(ctx context.Context) error {
@@ -66,8 +66,8 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 		}
 		if expr, err = a.readRules(ctx, expr); err != nil {
 			return err
-		} else if a.req.takeView != nil {
-			return a.req.takeView(ctx, a)
+		} else if a.req.Take != nil {
+			return a.req.Take(ctx, Snapshot{a})
 		} else if a.results != nil && a.fresh.Len() == 0 {
 			a.finishCached(nil, nil)
 			return nil
@@ -146,7 +146,7 @@ func (a *attempt) sources(reads batch.Span) (all sources) {
 		return nil
 	}
 	known := a.query.Split != nil || !engine.CallsInfo(a.query.Expr) // It selects as it runs.
-	for i, scope := range a.query.own().scopesFor(len(a.shards)) {
+	for i, scope := range a.query.own().Scopes(len(a.shards)) {
 		s := a.shards[i]
 		position := a.cut.Positions[i]
 		patched := a.overlay != nil && len(a.completeness.Lists[i].Absentees) > 0 // A reading may make samples up.

@@ -22,7 +22,7 @@ import (
 func (a *attempt) rawResultsCache() *resultsCache {
 	q := a.query
 	switch {
-	case q.builtins > 0 || a.req.Source == certificate.Exact || !a.usualLookback() || a.req.takeView != nil:
+	case q.builtins > 0 || a.req.Source == certificate.Exact || !a.usualLookback() || a.req.Take != nil:
 		return nil
 	case q.rules != nil && q.rules.BySender():
 		return nil

@@ -126,16 +126,15 @@ func (a *attempt) keptUpTo(watermark int64) int64 {
 }
 
 func (a *attempt) lens() recording.Lens {
-	lens := recording.Lens{Reading: a.req.Reading, MinCoverage: a.req.MinCoverage, CountsDoubted: a.req.countsDoubted}
 	switch {
 	case a.req.lens != nil:
 		return *a.req.lens
 	case a.inReading():
+		lens := a.req.Assumption.Lens()
 		lens.MinCoverage = a.shortBelow
-	default:
-		lens.Gaps = lens.MinCoverage > 0
+		return lens
 	}
-	return lens
+	return recording.Lens{MinCoverage: a.req.MinCoverage, Gaps: a.req.MinCoverage > 0}
 }
 
 // openView finds what a resolved expression reads of the rules, and what that lacks.
@@ -172,7 +171,7 @@ func (a *attempt) readRules(ctx context.Context, expr parser.Expr) (_ parser.Exp
 		_, failure := (&certificate.Evidence{Source: certificate.Summary, Unplannable: why}).Verify(nil)
 		return nil, failure
 	}
-	if err := a.view.Fill(ctx, a.req.EverySample || a.allPoints); err != nil || a.req.takeView != nil {
+	if err := a.view.Fill(ctx, a.req.EverySample || a.allPoints); err != nil || a.req.Take != nil {
 		return nil, err
 	}
 	if !a.nested {
@@ -200,7 +199,7 @@ func (a *attempt) whyNotSummaries(onlyRules bool) error {
 
 // findSent reports whether samples were sent under a name that the view reads.
 func (a *attempt) findSent(ctx context.Context) (bool, error) {
-	if a.req.rule != nil {
+	if a.req.Rule != nil {
 		return false, nil
 	}
 	sent := &sentSeries{attempt: a, ctx: ctx, readers: a.shards}
@@ -220,11 +219,12 @@ func (a *cutState) lostAtCut() error {
 }
 
 // withheldOf returns what lacks too many producers, of the results of a view's expression.
-func (a *cutState) withheldOf(v *recording.View, least float64) (_ []coverage.Withheld, blank bool) {
+func (a *attempt) withheldOf(v *recording.View, least float64) (_ []coverage.Withheld, blank bool) {
 	if least == 0 || a.evidence.Missing == 0 && !v.HasEvidence() {
 		return nil, false
 	}
-	if a.req.AwaitsSince != 0 {
+	// Coverage cannot see through every rule, and then goes by the rule's own. So it is the outermost request that says whom to await.
+	if assumption := a.source.outer.req.Assumption; assumption != nil && assumption.AwaitsDown() {
 		v.JudgeAnew()
 	}
 	return v.Withheld(a.cfg.ProducerLabel, a.judgeBy(least), a.topOnes)
@@ -237,7 +237,7 @@ func (a *cutState) judgeBy(least float64) recording.Judge {
 		case a.evidence.Missing == 0:
 			return nil, false
 		case a.inReading():
-			return rule.FallingShort(cache, a.excused(), least, g), false
+			return rule.FallingShort(cache, a.req.Assumption.Excused(), least, g), false
 		}
 		return rule.Withhold(cache, a.completeness, least, g, nil) // An operand has no ranking above it.
 	}
@@ -249,7 +249,7 @@ func (a *attempt) certifyPinned(refused *refusal.Error) {
 		return
 	}
 	if a.evidence.Blank && refused != nil {
-		if lost := a.lostSteps(); lost != nil {
+		if lost := a.viewed.LostSteps(); lost != nil {
 			refused.Message = lost[0]
 		}
 	}
@@ -280,28 +280,6 @@ func (a *attempt) certifyPinned(refused *refusal.Error) {
 	}
 }
 
-// lostSteps describes those that the query reads, for each name.
-func (a *attempt) lostSteps() (all []string) {
-	texts := map[tile.Kind]string{
-		tile.Lacking: "the archive of %s lacks steps between %s and %s, so points that need those are withheld, or at min_coverage=0 may be missing or wrong",
-		tile.Short:   "samples behind the steps of %s between %s and %s have expired, so those steps are withheld, or at min_coverage=0 may be missing or wrong; vouch_retention would keep them",
-	}
-	lost := map[tile.Note]tile.Span{} // by kind and name
-	for _, n := range a.viewed.Notes {
-		key := tile.Note{Kind: n.Kind, Text: n.Text}
-		if was, twice := lost[key]; twice {
-			lost[key] = tile.Span{From: min(was.From, n.Since), To: max(was.To, n.Until)}
-		} else if texts[n.Kind] != "" {
-			lost[key] = tile.Span{From: n.Since, To: n.Until}
-		}
-	}
-	for n, steps := range lost {
-		all = append(all, fmt.Sprintf(texts[n.Kind], n.Text, timeText(steps.From), timeText(steps.To)))
-	}
-	slices.Sort(all)
-	return all
-}
-
 // warnOfRules says what the answer lacks because of recording rules.
 func (a *attempt) warnOfRules() {
 	if a.view == nil {
@@ -310,23 +288,9 @@ func (a *attempt) warnOfRules() {
 	if first := a.view.Unrecorded(); first != 0 {
 		a.answer.Infos = append(a.answer.Infos, fmt.Sprintf("Vouch: by its query_offset, a recording rule has yet to record its steps from %s on. Until then its last one stands.", timeText(first)))
 	}
-	all := a.lostSteps()
-	for _, n := range slices.Concat(a.viewed.Notes, a.view.Notes()) {
-		switch n.Kind {
-		case tile.Failed:
-			rule, text := a.view.Quote(n.Note)
-			all = append(all, fmt.Sprintf("the series of the recording rule %s are left out where it fails: %s", rule, text))
-		case tile.LeftOut:
-			all = append(all, fmt.Sprintf(`samples that were sent as %s are left out, since a recording rule has that name, and they may be copies of its results. Select them with __sent__=""`, n.Text))
-		case tile.Pinned:
-			all = append(all, fmt.Sprintf("the older steps of %s are read from its archive, as they were certified then, and can no longer be verified", n.Text))
-		case tile.Doubted:
-			a.answer.doubted = append(a.answer.doubted, n.Labels)
-		}
-	}
-	slices.Sort(all)
-	all = slices.Compact(all)
-	for _, text := range all[:min(len(all), maxAnnotations)] {
+	var lacks []string
+	lacks, a.answer.Doubted = a.view.Describe(a.viewed)
+	for _, text := range lacks[:min(len(lacks), maxAnnotations)] {
 		a.answer.Warnings = append(a.answer.Warnings, "Vouch: "+text+".")
 	}
 }

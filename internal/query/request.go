@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -11,13 +10,11 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/coverage"
-	"vouch/internal/query/reading"
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/spread"
 	"vouch/internal/sched/exact"
 	"vouch/internal/team"
-	"vouch/internal/wire/batch"
 )
 
 // A Request is an instant or a range query.
@@ -32,26 +29,20 @@ type Request struct {
 	Quiet bool
 	// Own marks a text that the server wrote for itself, which no user could declare.
 	Own bool
-	// Reading, unless it is zero, says what to assume of the missing samples. Nothing is then left out of the value.
-	Reading reading.Reading
-	// AwaitsSince, unless it is 0, has a reading hold the producers that have fallen silent since then against their groups, even if they are presumed down.
-	AwaitsSince int64
 	// Watch, if not nil, is that of Expr. The answer is then a rule's: it has no closing sentences, and never stops short of an instant.
 	Watch *Watch
+	// Assumption, if not nil, supplies the missing samples. Nothing is then left out of the value.
+	Assumption Assumption
+	// Rule, if not nil, is the recording rule whose steps are asked for, in place of Expr. Pins has even its pinned steps evaluated.
+	Rule *rulebook.Rule
+	Pins bool
+	// Take, if not nil, is called in place of evaluating the query, once the recording rules that it reads have been evaluated.
+	Take func(context.Context, Snapshot) error
 
-	complete      *sync.Map // what the complete producers gave to earlier readings at its cut; see evaluateApart
-	isShifted     bool      // by its watch already, as when Config.Answered has heard it
-	prefetch      bool      // only the results cache is wanted
-	countsDoubted bool      // the sent series that may be copies are taken not to be
-
-	rule *rulebook.Rule  // whose steps are asked for, in place of Expr
-	pins bool            // and are to be evaluated even if they are pinned
-	lens *recording.Lens // through which rules are read, if not that of the options
-	late bool            // its client has been told to retry
-	// takeView, if not nil, is called in place of evaluating the query, once its rules have been.
-	takeView func(context.Context, *attempt) error
-
-	team *team.Team // that asks, if any
+	prefetch bool            // only the results cache is wanted
+	late     bool            // its client has been told to retry
+	lens     *recording.Lens // through which rules are read, if not that of the options
+	team     *team.Team      // that asks, if any
 }
 
 // Options are what a client may demand of an answer.
@@ -87,37 +78,8 @@ type Answer struct {
 	Certificate     certificate.Certificate
 	BeyondRetention bool                // summaries may then have what the raw samples have lost
 	Withheld        []coverage.Withheld // all of it, however brief the certificate
-	// Undecided has, in a reading, the results that may or may not be there, each with all its labels and at one step.
-	Undecided []coverage.Withheld
-	// Unknown has, in a reading, the groups that are computed from what no reading can supply, such as time that was lost.
-	Unknown []coverage.Withheld
-	// OneWindow says that what Unknown lacks is the same share of all the query's windows.
-	OneWindow bool
-	// OneScrape says that a result needs nothing of what Unknown lacks, if its own producer is complete at that step.
-	OneScrape bool
-	// Unscathed, if not nil, reports whether a result is computed from one producer alone, which has all its samples of that time.
-	Unscathed func(result labels.Labels, step int64) bool
-	// Away has the selected series that are missing at the At of the reading.
-	Away []reading.Lack
-	// Unheard says that some of the missing senders could not have been heard.
-	Unheard bool
-	// Down says that some are presumed down, and so are in no group.
-	Down bool
-	// Reach goes with Down. It is how long before a step the samples may be that it reads.
-	Reach int64
-	// Immovable goes with Down. It says that the reading Resumed cannot be made for the query.
-	Immovable bool
-	// Late has the times that those which are merely late have reached, if there are any.
-	Late *batch.Span
-	// Settled says that no reading from Gone on can have another value.
-	Settled bool
-	// Missed has, in a reading, the absent producers that have no successor and are not yet presumed down.
-	Missed Few
-	// LostUntil is, in a reading, the end of the last time that it reads and that a restore or a recovery has lost.
-	LostUntil int64
-
-	asked   *Request        // if it was for a reading
-	doubted []labels.Labels // the marks of the sent series that may be copies
+	// Doubted has the marks of the sent series that are left out, since they may be copies of a recording rule's results.
+	Doubted []labels.Labels
 }
 
 // Invalid is the error for a request that is wrong in itself, such as bad PromQL.

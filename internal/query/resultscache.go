@@ -76,14 +76,14 @@ func (a *attempt) resultsCache(of *forms.Variant) *resultsCache {
 	return q.caches[key]
 }
 
-func (q *prepared) dropResults() {
+func (q *Prepared) dropResults() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.caches = nil
 	q.countWithoutResults()
 }
 
-func (q *prepared) countWithoutResults() {
+func (q *Prepared) countWithoutResults() {
 	q.bytes.Store(q.Bytes + q.scopeBytes.Load() + q.slices.Bytes())
 }
 
@@ -257,7 +257,7 @@ func (a *cutState) validSteps(m *resultsCache, proof *certificate.Cached) int {
 	if a.query.rules != nil {
 		stable = m.sameBefore
 	}
-	for i, scope := range a.query.scopesFor(len(a.shards)) {
+	for i, scope := range a.query.Scopes(len(a.shards)) {
 		if m.positions[i] > a.cut.Positions[i] { // The shard has gone from a copy to a mirror, or back.
 			return 0
 		}

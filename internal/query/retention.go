@@ -25,7 +25,7 @@ func (a *attempt) warnOfRetention() {
 func (a *attempt) droppedEarly() []coverage.Withheld {
 	horizon := a.gaps().Horizon()
 	due := int64(0)
-	if a.shortBelow == 0 || horizon <= 0 || !a.readsBefore(horizon) {
+	if horizon <= 0 || !a.readsBefore(horizon) {
 		return nil
 	}
 	if a.cfg.Retention != nil {

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"sync"
 
 	"vouch/internal/query/coverage"
 	"vouch/internal/roster/rosterview"
@@ -13,19 +14,16 @@ import (
 type Rosters struct {
 	Shards    []shard.Reader
 	Positions []uint64
-	// Replacements is that of the Engine, as of those positions.
+	// Replacements pairs absentees with their successors, as of those positions.
 	Replacements func() map[string]coverage.Replacement
 }
 
 type rostersKey struct{}
 
-// Rosters returns those of the query which is being evaluated, or else the newest.
-func (e *Engine) Rosters(ctx context.Context) (*Rosters, error) {
-	if f, ok := ctx.Value(rostersKey{}).(*Rosters); ok {
-		return f, nil
-	}
-	shards, err := e.Shards(ctx)
-	return &Rosters{shards, positionsOf(shards), func() map[string]coverage.Replacement { return e.Replacements(shards) }}, err
+// RostersOf returns those of the client's query which is being evaluated, or nil.
+func RostersOf(ctx context.Context) *Rosters {
+	rosters, _ := ctx.Value(rostersKey{}).(*Rosters)
+	return rosters
 }
 
 // withRosters lets the cluster's own series be read at a client's cut. A rule's is the newest, and it shares what others have found.
@@ -34,28 +32,31 @@ func (a *cutState) withRosters(ctx context.Context) context.Context {
 		return ctx
 	}
 	return context.WithValue(ctx, rostersKey{}, &Rosters{a.shards, a.cut.Positions, func() map[string]coverage.Replacement {
-		a.replacements.mu.Lock()
-		defer a.replacements.mu.Unlock()
-		fleet, err := a.fleetAt(a.shards, a.cut.Positions, a.cut.Taken)
-		if err != nil { // The query has just read those positions.
-			return nil
-		}
-		return coverage.Replacements(fleet, a.cfg.ProducerLabel)
+		_, found, _ := a.PairFleet(a.shards, a.cut.Positions, a.cut.Taken) // The query has just read those positions.
+		return found
 	}})
 }
 
-// fleetAt makes one pass over the whole fleet. The caller holds the lock of the replacements.
-func (e *Engine) fleetAt(shards []shard.Reader, positions []uint64, now int64) (*rosterview.Completeness, error) {
-	f := &e.replacements
-	var completeness rosterview.Completeness
-	completeness.Reset()
+// everybody has the scopes of the whole fleet, by shard.
+type everybody struct {
+	mu     sync.Mutex // is held for a whole pass
+	scopes []*rosterview.Scope
+}
+
+// PairFleet makes one pass over the whole fleet. It returns who is missing, and who has replaced whom.
+func (e *Engine) PairFleet(shards []shard.Reader, positions []uint64, now int64) (*rosterview.Completeness, map[string]coverage.Replacement, error) {
+	all := &e.everybody
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	var fleet rosterview.Completeness
+	fleet.Reset()
 	for i, s := range shards {
-		if i == len(f.scopes) {
-			f.scopes = append(f.scopes, rosterview.NewScope([]rosterview.Selector{rosterview.NewSelector(nil)}))
+		if i == len(all.scopes) {
+			all.scopes = append(all.scopes, rosterview.NewScope([]rosterview.Selector{rosterview.NewSelector(nil)}))
 		}
-		if _, err := s.Roster().Read(f.scopes[i], positions[i], rosterview.Demand{Reads: batch.Span{From: now, To: now}, Staleness: batch.Forever}, &completeness); err != nil {
-			return nil, err
+		if _, err := s.Roster().Read(all.scopes[i], positions[i], rosterview.Demand{Reads: batch.Span{From: now, To: now}, Staleness: batch.Forever}, &fleet); err != nil {
+			return nil, nil, err
 		}
 	}
-	return &completeness, nil
+	return &fleet, coverage.Replacements(&fleet, e.cfg.ProducerLabel), nil
 }

@@ -10,7 +10,6 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/cut"
-	"vouch/internal/query/reading"
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/roster/rosterview"
@@ -38,10 +37,7 @@ type ruleSource struct {
 	cutText  func() string
 	earliest func() int64
 	readRaw  atomic.Bool
-	queries  sync.Map // *prepared by rule, so that it pays but once for those that the engine does not keep
-
-	mu   sync.Mutex
-	away []reading.Lack
+	queries  sync.Map // *Prepared by rule, so that it pays but once for those that the engine does not keep
 }
 
 func (a *attempt) newRuleSource(ctx context.Context) *ruleSource {
@@ -64,8 +60,8 @@ func (a *attempt) newRuleSource(ctx context.Context) *ruleSource {
 		Deadline: time.Now().Add(longest),
 		Charge:   func(bytes int64) error { return a.charge(meter.Cost{Bytes: bytes}) },
 	}
-	if a.req.pins {
-		s.session.Pinning = a.req.rule
+	if a.req.Pins {
+		s.session.Pinning = a.req.Rule
 	}
 	return s
 }
@@ -73,9 +69,9 @@ func (a *attempt) newRuleSource(ctx context.Context) *ruleSource {
 func (s *ruleSource) Earliest() int64  { return s.earliest() }
 func (s *ruleSource) Newest() []uint64 { return s.outer.positions() }
 
-func (s *ruleSource) queryOf(r *rulebook.Rule) (*prepared, error) {
+func (s *ruleSource) queryOf(r *rulebook.Rule) (*Prepared, error) {
 	if q, known := s.queries.Load(r); known {
-		return q.(*prepared), nil
+		return q.(*Prepared), nil
 	}
 	q, err := s.outer.queryOf(r, s.outer.purse())
 	if err == nil && q.boundBytes > smallBinding {
@@ -94,7 +90,7 @@ func (s *ruleSource) Revised(r *rulebook.Rule, after []uint64) (added int64, del
 		return added, deleted // It fails whatever the samples.
 	}
 	shards := s.outer.shards
-	for i, scope := range q.scopesFor(len(shards)) {
+	for i, scope := range q.Scopes(len(shards)) {
 		if q.need.Includes(i, len(shards)) {
 			gone := shards[i].Roster().Deleted(q.selectors, after[i])
 			deleted = batch.Span{From: min(deleted.From, gone.From), To: max(deleted.To, gone.To)}
@@ -105,11 +101,11 @@ func (s *ruleSource) Revised(r *rulebook.Rule, after []uint64) (added int64, del
 }
 
 // nest returns an attempt at the same cut, from whose value nothing is withheld.
-func (s *ruleSource) nest(q *prepared, text string, g engine.Grid, lens recording.Lens) *attempt {
+func (s *ruleSource) nest(q *Prepared, text string, g engine.Grid, lens recording.Lens) *attempt {
 	outer := s.outer
-	req := Request{Expr: text, Grid: g, Options: outer.req.Options, Quiet: true, Reading: lens.Reading, lens: &lens}
+	req := Request{Expr: text, Grid: g, Options: outer.req.Options, Quiet: true, lens: &lens}
 	req.Cut = s.cutText()
-	req.AwaitsSince = outer.req.AwaitsSince // Coverage cannot see through every rule, and then goes by the rule's own.
+	req.Assumption = outer.assume(lens, outer.req.Assumption)
 	req.MinCoverage = lens.MinCoverage
 	req.MaxError = 0
 	req.Limit = 0
@@ -192,10 +188,8 @@ func (s *ruleSource) note(a *attempt) {
 	if a.answer.Certificate.Source == certificate.Exact && !a.onlyTiles {
 		s.readRaw.Store(true)
 	}
-	if away := a.overlay.Away(); away != nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.away = append(s.away, away...)
+	if a.inReading() {
+		a.req.Assumption.End()
 	}
 }
 
@@ -247,15 +241,15 @@ func (a *attempt) judgeRule(ctx context.Context) (*recording.Evidence, error) {
 	if a.inReading() {
 		for p := range a.completeness.Absent {
 			for _, m := range p.Missing {
-				found.NoteAbsence(a.reader, p.ID, lackOf(m), m.Span)
+				found.NoteAbsence(a.reader, p.ID, LackOf(m), m.Span)
 			}
 		}
 	}
 	return found, a.expired(a.completeness.Err)
 }
 
-// lackOf returns the times at which samples are missing.
-func lackOf(m rosterview.Missing) batch.Span {
+// LackOf returns the times at which samples are missing.
+func LackOf(m rosterview.Missing) batch.Span {
 	if m.Of != nil && m.Of.From != batch.Never {
 		return m.Of.Span
 	}

@@ -22,9 +22,35 @@ import (
 // scatterCost is the estimate, in samples, from which an exact query is worth several cores.
 const scatterCost = 1_000_000
 
+// ScatterFrom replaces that estimate, so that a small fleet can reach it. It must come before any query.
+func (e *Engine) ScatterFrom(samples int64) { e.scatterCost = samples }
+
+// A PieceResult is what some producers give to a piece of a query.
+type PieceResult struct {
+	Matrix      promql.Matrix
+	Annotations annotations.Annotations
+}
+
+// A PieceEvaluator runs a piece on the shard with an index.
+type PieceEvaluator func(ctx context.Context, index int, piece shard.Evaluation) (PieceResult, error)
+
+// pieceEvaluator returns that of the request's assumption, or else the one that takes the samples as they are saved.
+func (a *attempt) pieceEvaluator(from sources) (PieceEvaluator, error) {
+	if a.inReading() {
+		return a.req.Assumption.Pieces(from.cost() >= a.scatterCost)
+	}
+	return func(ctx context.Context, index int, piece shard.Evaluation) (r PieceResult, err error) {
+		r.Matrix, r.Annotations, err = a.shards[index].Evaluate(ctx, piece)
+		return r, err
+	}, nil
+}
+
 // evaluateOn runs a resolved expression on the sources, whole or in pieces.
 func (a *attempt) evaluateOn(ctx context.Context, expr parser.Expr, from sources) (parser.Value, annotations.Annotations, error) {
-	in := engine.Input{Raw: a.overlay.On(a.rawAtCut(from)), Lookback: a.req.Lookback, MaxSamples: maxExactSamples, EverySample: a.req.EverySample}
+	in := engine.Input{Raw: a.rawAtCut(from), Lookback: a.req.Lookback, MaxSamples: MaxExactSamples, EverySample: a.req.EverySample}
+	if a.overlay != nil {
+		in.Raw = a.overlay.On(in.Raw)
+	}
 	ctx = a.cfg.Budget.InTurns(ctx, a.claim(0))
 	if a.view != nil {
 		in.Placeholders = a.aggregations
@@ -62,9 +88,9 @@ func shipsLess(pieces []plan.Piece, from sources) bool {
 // scatter has each shard evaluate each piece where its samples are, and then evaluates the rest.
 // It is how a new dashboard gets its first answer before it has summaries.
 func (a *attempt) scatter(ctx context.Context, pieces []plan.Piece, rest parser.Expr, from sources, in engine.Input) (parser.Value, annotations.Annotations, error) {
-	results := make([]pieceResult, len(pieces)*len(from))
+	results := make([]PieceResult, len(pieces)*len(from))
 	sourceOf := func(i int) source { return from[i%len(from)] }
-	apart, err := a.setApart(from)
+	evaluate, err := a.pieceEvaluator(from)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -76,11 +102,11 @@ func (a *attempt) scatter(ctx context.Context, pieces []plan.Piece, rest parser.
 			most = max(most, in.MaxSamples/8)
 		}
 		ctx = exact.WithClaim(ctx, a.claim((s.samples+s.points)/int64(len(pieces))))
-		results[i], err = a.evaluateApart(ctx, s, apart[s.index], shard.Evaluation{
+		results[i], err = evaluate(ctx, s.index, shard.Evaluation{
 			Position: s.position, Through: a.evidence.Watermark, Expr: p.Expr, Condense: p.Condense,
 			Grid: a.evaluated(), Lookback: in.Lookback, MaxSamples: most, EverySample: in.EverySample,
 		})
-		if held.Add(int64(results[i].matrix.TotalSamples())) > 2*int64(in.MaxSamples) {
+		if held.Add(int64(results[i].Matrix.TotalSamples())) > 2*int64(in.MaxSamples) {
 			return promql.ErrTooManySamples("query execution")
 		}
 		return err
@@ -93,8 +119,8 @@ func (a *attempt) scatter(ctx context.Context, pieces []plan.Piece, rest parser.
 	for i := range pieces {
 		var all promql.Matrix
 		for _, r := range results[i*len(from):][:len(from)] {
-			all = append(all, r.matrix...)
-			annos.Merge(r.annos)
+			all = append(all, r.Matrix...)
+			annos.Merge(r.Annotations)
 		}
 		in.Placeholders[strconv.Itoa(i)] = all
 	}

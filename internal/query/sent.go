@@ -100,7 +100,7 @@ func (s *sentSeries) someRoster(matchers []*labels.Matcher, test func(*rostervie
 }
 
 // eachScope visits a selector's scope in each shard that may have its series, until told to stop.
-func (s *sentSeries) eachScope(selector string, visit func(shard.Reader, *rosterview.Scope) bool) (*prepared, error) {
+func (s *sentSeries) eachScope(selector string, visit func(shard.Reader, *rosterview.Scope) bool) (*Prepared, error) {
 	q, err := s.cache.get(s.ctx, selector, s.cfg.ProducerLabel, s.now, nil)
 	if err == nil && (s.readers == nil || q.lacks(s.readers)) {
 		s.readers, err = s.shardsFor(s.ctx, q.need)
@@ -108,7 +108,7 @@ func (s *sentSeries) eachScope(selector string, visit func(shard.Reader, *roster
 	if err != nil || q.builtins > 0 {
 		return q, err
 	}
-	for i, scope := range q.scopesFor(len(s.readers)) {
+	for i, scope := range q.Scopes(len(s.readers)) {
 		r := s.readers[i]
 		if r == shard.Omitted || !q.need.Includes(i, len(s.readers)) {
 			continue

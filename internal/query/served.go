@@ -81,7 +81,7 @@ func (e *Engine) attemptUntilServed(ctx context.Context, req Request) (*attempt,
 		if a.wait.arrived == nil || a.wait.sameCut {
 			a.wait.arrived = a.cut.Positions
 		}
-		stopsShort := a.query.rules != nil && !a.req.pins && late.step >= a.mayDefer(plan.BaseStep.Milliseconds()) && late.step <= a.grid.End
+		stopsShort := a.query.rules != nil && !a.req.Pins && late.step >= a.mayDefer(plan.BaseStep.Milliseconds()) && late.step <= a.grid.End
 		if stopsShort {
 			a.wait.stopBefore = late.step
 		} else if err := a.pause(ctx, nil, a.retryAfter()); err != nil {

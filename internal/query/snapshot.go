@@ -1,138 +1,140 @@
 package query
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"slices"
-	"strings"
 
-	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
 
-	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
-	"vouch/internal/query/ownseries"
-	"vouch/internal/query/recording/tile"
+	"vouch/internal/query/coverage"
+	"vouch/internal/query/cut"
+	"vouch/internal/query/forms"
+	"vouch/internal/query/recording"
+	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/roster/rosterview"
+	"vouch/internal/sched/exact"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
-	"vouch/internal/wire/refusal"
 )
 
-// A Snapshot is the samples of some selectors at one cut, which remote read both certifies and reads.
-type Snapshot struct {
-	fixed *attempt // that has fixed the cut, and evaluates nothing
-	token string   // of the cut
+// A Snapshot is one query at one cut. It has all that a rule may ask of a request, and nothing of how the request waits,
+// or of what is cached. A request's [Assumption] and its Take get one, which they may read only while the engine calls them.
+type Snapshot struct{ a *attempt }
+
+// Query returns the query, as it reads the recording rules at the cut.
+func (s Snapshot) Query() *Prepared { return s.a.query }
+
+// Options returns those of the request. With an assumption, MinCoverage is 0.
+func (s Snapshot) Options() *Options { return &s.a.req.Options }
+
+// Variant returns the form in which summaries are answering the query.
+func (s Snapshot) Variant() *forms.Variant { return s.a.variant }
+
+// Answer returns the answer, as far as it has been filled in.
+func (s Snapshot) Answer() *Answer { return s.a.answer }
+
+// The cut.
+
+// Cut returns the shards' positions, and when those were taken.
+func (s Snapshot) Cut() cut.Cut { return s.a.cut }
+
+// Shards returns them all, with shard.Omitted for some that the query does not need.
+func (s Snapshot) Shards() []shard.Reader { return s.a.shards }
+
+// Now returns when the attempt began.
+func (s Snapshot) Now() int64 { return s.a.now }
+
+// Watermark returns the time up to which every producer is complete or named.
+func (s Snapshot) Watermark() int64 { return s.a.evidence.Watermark }
+
+// Grid returns the request's steps up to the watermark.
+func (s Snapshot) Grid() engine.Grid { return s.a.grid }
+
+// Reads returns the times of the samples that the query reads on some steps.
+func (s Snapshot) Reads(g engine.Grid) batch.Span { return s.a.reads(g) }
+
+// What is missing.
+
+// MayLackProducers is false if the rosters name nobody. Those whom they name may yet bear on none of the grid's steps.
+func (s Snapshot) MayLackProducers() bool { return s.a.completeness.Count() > 0 }
+
+// Completeness returns the report on the producers that bear on the grid's steps.
+func (s Snapshot) Completeness() *rosterview.Completeness {
+	s.a.narrow()
+	return s.a.completeness
 }
 
-// Snapshot fixes a cut that has every acknowledged sample of some selectors, unless the token of an earlier one is given.
-func (e *Engine) Snapshot(ctx context.Context, selectors [][]*labels.Matcher, token string) (_ *Snapshot, err error) {
-	a := e.newAttempt(Request{Options: Options{Cut: token}})
-	a.query = &prepared{need: needOf(selectors, e.cfg.ProducerLabel)}
-	if e.derived != nil {
-		if err := a.fixRules(ctx); err != nil {
-			return nil, a.expired(err)
-		}
-		isRecorded := func(m []*labels.Matcher) bool {
-			return a.rules.Book().Bind(&parser.VectorSelector{LabelMatchers: m}) != nil
-		}
-		if slices.ContainsFunc(selectors, isRecorded) { // A rule may read any producer.
-			a.query.need = shard.Need{All: true}
-		}
-	}
-	a.query.need.Timely = token == "" // The reply goes on past the watermark.
-	if a.shards, err = e.shardsFor(ctx, a.query.need); err != nil {
-		return nil, err
-	}
-	a.now = e.Now()
-	if err := a.fixCut(ctx); err != nil {
-		return nil, err
-	}
-	a.cut.Ceiling = min(a.cut.Ceiling, a.cut.Taken)
-	return &Snapshot{a, a.cut.String()}, nil
+// Err returns a refusal if the cut has ended while that report was read.
+func (s Snapshot) Err() error { return s.a.expired(s.a.completeness.Err) }
+
+// CoverageRule returns how missing samples bear on the query's results, or nil if the query cannot be evaluated.
+func (s Snapshot) CoverageRule() *coverage.Rule { return s.a.coverageRule() }
+
+// Windows returns the times at which a missing sample bears on some steps. The query must have a coverage rule.
+func (s Snapshot) Windows(g engine.Grid) batch.Span {
+	windows, _ := s.a.windows(s.a.coverageRule(), g)
+	return windows
 }
 
-// Explain words an error of reading from the snapshot. A client that gave no cut only has to retry if that has ended.
-func (s *Snapshot) Explain(err error) error {
-	if refused, ok := errors.AsType[*refusal.Error](err); ok && refused.Reason == refusal.CutExpired && s.fixed.req.Cut == "" {
-		err = rosterview.ErrExpired
-	}
-	return s.fixed.expired(err)
-}
+// FallingShort returns the groups that lack too many of the producers which the assumption misses.
+func (s Snapshot) FallingShort() []coverage.Withheld { return s.a.fallingShort() }
 
-// Samples returns those of one of the snapshot's selectors, once the exact budget has room for reading them. The context is from Metered.
-func (s *Snapshot) Samples(ctx context.Context, matchers []*labels.Matcher, start, end int64) (storage.Queryable, error) {
-	return s.fixed.samples(ctx, matchers, start, end, s)
-}
-
-// alertsOf is for an engine that has derived series. The snapshot may be nil, and then has the newest.
-func (e *Engine) alertsOf(s *Snapshot, matchers []*labels.Matcher) (ownseries.AlertSource, error) {
-	if s == nil || !ownseries.SelectsBuiltin(matchers) && ownseries.AlertsByPattern(matchers) == nil {
-		return e.derived, nil
+// Lost yields the indexes of the shards that the query needs, each with a time that the shard may have lost and that the query reads.
+func (s Snapshot) Lost(yield func(index int, _ batch.Span) bool) {
+	a := s.a
+	if a.query.onlyAlerts {
+		return
 	}
-	return e.derived.OwnAt(s.fixed.logged)
-}
-
-// samplesOf returns a shard's at its position in the cut. The snapshot may be nil, and then has the newest.
-func (s *Snapshot) samplesOf(r shard.Reader, position uint64) storage.Queryable {
-	if s == nil {
-		return r.Latest()
-	}
-	return r.At(position, batch.Forever)
-}
-
-// Certify says what the samples of a selector lack from start to end, and reads none.
-// The error is a refusal if a query of that range would withhold some series, or if the certificate cannot say what is lacking.
-func (s *Snapshot) Certify(ctx context.Context, matchers []*labels.Matcher, start, end int64, o Options) (certificate.Certificate, error) {
-	end = max(0, min(end, s.fixed.cut.Taken))
-	o.Cut = s.token
-	start = min(max(0, start), end)
-	req := rangeOf(matchers, start, end, o)
-	var lack error
-	req.takeView = func(_ context.Context, a *attempt) error {
-		lack = a.lackIn(start, end)
-		return nil
-	}
-	answer, err := s.fixed.Query(ctx, req)
-	answer.Certificate.Cut = s.token // It is of all the selectors, and so must not stop at this one's watermark.
-	return answer.Certificate, cmp.Or(s.Explain(err), lack)
-}
-
-// lackIn returns a refusal if a producer counts against coverage at the end of the attempt's range, or if all are down at both its ends.
-// As in any window, an earlier gap is only named.
-func (a *attempt) lackIn(start, end int64) error {
-	var missing certificate.Producers
-	add := func(entry certificate.Absent) {
-		missing.AbsentCount++
-		missing.Absent = append(missing.Absent, entry)[:a.listed(missing.AbsentCount)]
-	}
-	overlaps := func(m rosterview.Missing) bool { return m.From < end && end <= m.To }
-	a.narrow()
-	noneIsLeft := a.evidence.Missing > 0 && a.lacksAsOne(1, engine.Grid{Start: start, End: end, Step: end - start})
-	for p := range a.completeness.Absent {
-		if noneIsLeft || slices.ContainsFunc(p.Missing, overlaps) {
-			add(a.entryFor(p))
+	for i, span := range a.gaps().Lost {
+		if a.query.need.Includes(i, len(a.shards)) && a.readsAnyOf(span) && !yield(i, span) {
+			return
 		}
 	}
-	if a.completeness.Count() == 0 {
-		a.warnOfLoss()
+}
+
+// DroppedEarly returns the time that the query reads, and whose samples were dropped for room before their retention was over.
+func (s Snapshot) DroppedEarly() []coverage.Withheld { return s.a.droppedEarly() }
+
+// WeighsAnyOf reports whether samples that are missing in a span would bear on the grid's steps.
+func (s Snapshot) WeighsAnyOf(span batch.Span) bool { return s.a.readsAnyOf(span) }
+
+// Raw samples.
+
+// Claim returns the context for reading about so many samples of each shard, which another server may hold.
+func (s Snapshot) Claim(ctx context.Context, samples int64) context.Context {
+	return exact.WithClaim(ctx, s.a.claim(samples))
+}
+
+// RawOf returns the samples up to the watermark, of the shards with some indexes.
+func (s Snapshot) RawOf(indexes []int) storage.Queryable {
+	from := make(sources, len(indexes))
+	for n, i := range indexes {
+		from[n] = source{Reader: s.a.shards[i], index: i, position: s.a.cut.Positions[i], elsewhere: elsewhere(s.a.shards[i])}
 	}
-	lost := a.answer.Warnings
-	if a.viewed != nil {
-		lost = slices.Concat(lost, a.lostSteps())
-		for _, n := range a.viewed.Notes {
-			if n.Kind == tile.Absent && n.From <= end && end <= n.To {
-				add(a.pinnedEntryFor(n.Absent))
-			}
-		}
-	}
-	switch {
-	case missing.AbsentCount > 0:
-		return refusal.New(refusal.Incomplete, "some producers lack samples in that time (%s)", (&certificate.Certificate{Producers: missing}).Names())
-	case len(lost) > 0:
-		return refusal.New(refusal.Incomplete, "%s", strings.TrimSuffix(lost[0], "."))
-	}
-	return nil
+	return s.a.rawAtCut(from)
+}
+
+// RawIn is RawOf for the shards that may have samples of the query's own selectors in a span.
+func (s Snapshot) RawIn(span batch.Span) storage.Queryable {
+	s.a.onlyTiles = false
+	return s.a.rawAtCut(s.a.sources(span))
+}
+
+// Recording rules.
+
+// Reader returns the recording rule whose query it is, or nil.
+func (s Snapshot) Reader() *rulebook.Rule { return s.a.reader }
+
+// View returns the steps of recording rules that the query reads, and what those lack. Both are nil if it reads none.
+func (s Snapshot) View() (*recording.View, *recording.Evidence) { return s.a.view, s.a.viewed }
+
+// ViewThrough returns another view, which has no values.
+func (s Snapshot) ViewThrough(ctx context.Context, lens recording.Lens) (*recording.View, error) {
+	return s.a.openView(ctx, s.a.query.Expr, lens)
+}
+
+// WithheldOf returns the results of a view that have less than a share of their producers.
+func (s Snapshot) WithheldOf(v *recording.View, least float64) []coverage.Withheld {
+	short, _ := s.a.withheldOf(v, least)
+	return short
 }

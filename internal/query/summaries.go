@@ -118,7 +118,7 @@ func (a *attempt) answerFrom(ctx context.Context, m *resultsCache) error {
 
 // evaluate fills the placeholders from the read responses, and runs the rest of the query on the fresh steps.
 // It makes the exchanges, which are by the placeholders' names.
-func (a *attempt) evaluate(ctx context.Context, forCache bool, exchanges map[string]*exchange) (r results.Result, err error) {
+func (a *attempt) evaluate(ctx context.Context, forCache bool, exchanges map[string]fill.Exchange) (r results.Result, err error) {
 	split := a.variant.Split
 	g := a.fresh
 	var sketch *fill.Value
@@ -129,9 +129,7 @@ func (a *attempt) evaluate(ctx context.Context, forCache bool, exchanges map[str
 		}
 		job := fill.Job{Placeholder: split.Placeholders[first], Grid: a.scratch.requests[first].Grid, Responses: a.scratch.responses[first:end],
 			Lists: a.query.Lists, Merger: &a.scratch.merger, Evidence: &a.evidence, Part: &a.evidence.Parts[first]}
-		if x := exchanges[job.Placeholder.Name]; x != nil {
-			job.Exchange = x
-		}
+		job.Exchange = exchanges[job.Placeholder.Name]
 		f, err := job.Run(&a.metered)
 		if err != nil {
 			return r, err

@@ -18,9 +18,15 @@ const (
 	unlistedProducers = "(several producers)"
 )
 
-// entryFor is entryOf for whoever asks.
+// EntryOf returns what a certificate says of a producer.
+func EntryOf(p rosterview.Absentee) certificate.Absent {
+	state, only := p.Describe()
+	return certificate.Absent{ID: p.ID, Through: certificate.Seconds(max(p.Through, 0)), State: state, Labels: only, Member: p.Member, Advice: p.Advice()}
+}
+
+// entryFor is EntryOf for whoever asks.
 func (a *question) entryFor(p rosterview.Absentee) certificate.Absent {
-	entry := entryOf(p)
+	entry := EntryOf(p)
 	t := a.req.team
 	if t == nil {
 		return entry

@@ -74,12 +74,12 @@ func (t *tiles) sweep() {
 
 // fillLater has the server go on with the history that a request could not finish.
 func (a *attempt) fillLater() {
-	if a.req.late || a.req.rule != nil {
+	if a.req.late || a.req.Rule != nil {
 		return // Its caller goes on by itself.
 	}
-	req := Request{Expr: a.req.Expr, Grid: a.grid, Options: a.req.Options, Quiet: true, Reading: a.req.Reading, late: true}
+	req := Request{Expr: a.req.Expr, Grid: a.grid, Options: a.req.Options, Quiet: true, Assumption: a.assume(a.lens(), nil), late: true}
 	req.Cut, req.Class, req.MinCoverage = "", exact.Person, a.lens().MinCoverage
-	req.takeView = func(context.Context, *attempt) error { return nil }
+	req.Take = func(context.Context, Snapshot) error { return nil }
 	select {
 	case a.tiles.unfinished <- req:
 	default: // The client's next try goes on.

@@ -41,7 +41,7 @@ func (a *attempt) evaluateK(ctx context.Context, k parser.Expr, g engine.Grid) (
 	} else if !part.ReadsRules() {
 		return a.askAtCut(ctx, k, g)
 	}
-	q, err := a.bindRules(new(atomic.Pointer[prepared]), part, a.purse())
+	q, err := a.bindRules(new(atomic.Pointer[Prepared]), part, a.purse())
 	if err != nil {
 		return nil, err
 	}

@@ -44,7 +44,6 @@ func (e *Engine) Run(ctx context.Context, cores *spare.Cores) {
 			return
 		case <-sweep.C:
 			e.cache.sweep(e.Now())
-			e.shares.sweep(e.Now())
 		case <-upkeep.C:
 			if p := e.cfg.Plan(); p != warmed {
 				if r, err := e.Rollout(ctx); err == nil && !r.Backfilling {

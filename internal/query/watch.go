@@ -10,7 +10,6 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/ownseries"
-	"vouch/internal/query/reading"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/scopes"
 	"vouch/internal/roster/rosterview"
@@ -26,34 +25,28 @@ import (
 type Watch struct {
 	// MaxStaleness is that of the requests to come, which says whom they wait for.
 	MaxStaleness time.Duration
-	// Every, unless it is 0, is the time between their steps.
-	Every int64
-	// Shift is how long before a step its query is asked, in place of the request's own. The steps that its methods take are not shifted.
-	Shift int64
 
 	engine  *Engine
-	text    string
-	written *prepared
+	written *Prepared
 
 	arrival arrival
 }
 
 // Another returns one for the same query, for another goroutine.
 func (w *Watch) Another() *Watch {
-	return &Watch{MaxStaleness: Defaults().MaxStaleness, Shift: w.Shift, engine: w.engine, text: w.text, written: w.written}
+	return &Watch{MaxStaleness: Defaults().MaxStaleness, engine: w.engine, written: w.written}
 }
 
 // A WatchedScope is equal for watches that are complete together.
 type WatchedScope struct {
 	selectors    *scopes.State
 	maxStaleness time.Duration
-	shift        int64
 }
 
 // Scope returns the watch's, as the recording rules are now.
 func (w *Watch) Scope() WatchedScope {
-	q := w.query()
-	return WatchedScope{cmp.Or(q.awaited, q.selectorState), w.MaxStaleness, w.Shift}
+	q := w.Query()
+	return WatchedScope{cmp.Or(q.awaited, q.selectorState), w.MaxStaleness}
 }
 
 // AnyElsewhere reports whether this server has to ask others for some of the shards.
@@ -61,8 +54,8 @@ func AnyElsewhere(shards []shard.Reader) bool {
 	return slices.ContainsFunc(shards, func(s shard.Reader) bool { return s != shard.Omitted && elsewhere(s) })
 }
 
-// query follows the edits of the recording rules that it reads.
-func (w *Watch) query() *prepared {
+// Query returns the watched one. It follows the edits of the recording rules that it reads.
+func (w *Watch) Query() *Prepared {
 	if w.engine == nil || w.engine.derived == nil {
 		return w.written
 	}
@@ -84,8 +77,8 @@ func (e *Engine) Watch(shards []shard.Reader, expr string) (*Watch, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Watch{MaxStaleness: Defaults().MaxStaleness, engine: e, text: expr, written: q}
-	for i, scope := range w.query().awaitedScopes(len(shards)) {
+	w := &Watch{MaxStaleness: Defaults().MaxStaleness, engine: e, written: q}
+	for i, scope := range w.Query().awaitedScopes(len(shards)) {
 		scope.Size(shards[i].Roster())
 	}
 	return w, nil
@@ -124,16 +117,15 @@ func (w *Watch) Complete(shards []shard.Reader, step int64) bool {
 
 // A Vigil is for asking again and again whether one step is complete. It does not follow edits of the recording rules.
 type Vigil struct {
-	query     *prepared
+	query     *Prepared
 	staleness int64
-	shift     int64
 	scopes    []*rosterview.Scope
 	laggard   int // the shard that was last found incomplete
 }
 
 // Vigil returns one that also holds for the other watches of the same scope.
 func (w *Watch) Vigil() *Vigil {
-	return &Vigil{query: w.query(), staleness: w.MaxStaleness.Milliseconds(), shift: w.Shift}
+	return &Vigil{query: w.Query(), staleness: w.MaxStaleness.Milliseconds()}
 }
 
 // Complete is that of its watch.
@@ -143,7 +135,7 @@ func (v *Vigil) Complete(shards []shard.Reader, step int64) bool {
 	}
 	for range shards {
 		s := shards[v.laggard]
-		if !s.Roster().Await(v.scopes[v.laggard], s.Position(), step-v.shift, v.staleness) {
+		if !s.Roster().Await(v.scopes[v.laggard], s.Position(), step, v.staleness) {
 			return false
 		}
 		v.laggard = (v.laggard + 1) % len(shards)
@@ -158,26 +150,23 @@ func Summarized(shards []shard.Reader) int64 { return summarized(shards, batch.F
 // the query's answer for, or batch.Forever. It may leave out what bears only on steps before the oldest.
 func (w *Watch) FirstRevised(shards []shard.Reader, after []uint64, oldest int64) int64 {
 	readsAfter := func() int64 {
-		from, to := engine.Span(w.query().Expr, engine.Grid{Start: oldest - w.Shift, End: oldest - w.Shift}, engine.Lookback)
-		return w.query().rules.Reads(batch.Span{From: from - 1, To: to}).From
+		from, to := engine.Span(w.Query().Expr, engine.Grid{Start: oldest, End: oldest}, engine.Lookback)
+		return w.Query().rules.Reads(batch.Span{From: from - 1, To: to}).From
 	}
 	first := batch.Forever
-	for i, scope := range w.query().awaitedScopes(len(shards)) {
+	for i, scope := range w.Query().awaitedScopes(len(shards)) {
 		if shards[i] != shard.Omitted {
 			r := shards[i].Roster()
 			first = min(first, r.FirstAdded(scope, after[i]), r.FirstDeleted(scope, after[i], readsAfter))
 		}
 	}
-	if first == batch.Forever {
-		return first
-	}
-	return first + min(w.Shift, 0) // A step that reads ahead comes before its samples.
+	return first
 }
 
 // FirstAdded is like FirstRevised, but only for samples that have come, however long ago.
 func (w *Watch) FirstAdded(shards []shard.Reader, after []uint64) int64 {
 	first := batch.Forever
-	for i, scope := range w.query().awaitedScopes(len(shards)) {
+	for i, scope := range w.Query().awaitedScopes(len(shards)) {
 		first = min(first, shards[i].Roster().FirstEverAdded(scope, after[i]))
 	}
 	return first
@@ -186,32 +175,23 @@ func (w *Watch) FirstAdded(shards []shard.Reader, after []uint64) int64 {
 // Deleted bounds the times of the samples behind the query that the shards have seen go after a position of each. From is after To if there are none.
 func (w *Watch) Deleted(shards []shard.Reader, after []uint64) batch.Span {
 	all := batch.Span{From: batch.Forever, To: batch.Never}
-	for i, scope := range w.query().awaitedScopes(len(shards)) {
+	for i, scope := range w.Query().awaitedScopes(len(shards)) {
 		gone := shards[i].Roster().SeenDeleted(scope, after[i])
 		all = batch.Span{From: min(all.From, gone.From), To: max(all.To, gone.To)}
 	}
 	return all
 }
 
-// ReadsUp reports whether the query can select `up`.
-func (w *Watch) ReadsUp() bool { return len(w.query().up) > 0 }
-
-// ReadsOnlyUp reports whether it selects nothing else.
-func (w *Watch) ReadsOnlyUp() bool {
-	return w.ReadsUp() && len(w.query().up) == len(w.query().selectors) &&
-		!slices.ContainsFunc(w.query().up, func(matchers []*labels.Matcher) bool { return !reading.IsUp(matchers) })
-}
-
 // Builtin reports whether any, and whether all, of what the query reads is the cluster's own state.
-func (w *Watch) Builtin() (any, all bool) { return w.query().builtins > 0, w.query().onlyBuiltin() }
+func (w *Watch) Builtin() (any, all bool) { return w.Query().builtins > 0, w.Query().onlyBuiltin() }
 
 // Reads reports whether the query, or a rule behind it, reads one of the cluster's own metrics.
 func (w *Watch) Reads(builtin string) bool {
-	q := w.query()
+	q := w.Query()
 	return q.builtins > 0 && slices.ContainsFunc(q.inputs, func(matchers []*labels.Matcher) bool { return engine.MetricName(matchers) == builtin })
 }
 
 // ReadsAlertsOf reports whether it may read the ALERTS of the rules with a name.
 func (w *Watch) ReadsAlertsOf(name string) bool {
-	return slices.ContainsFunc(w.query().inputs, func(matchers []*labels.Matcher) bool { return ownseries.SelectsAlertsOf(matchers, name) })
+	return slices.ContainsFunc(w.Query().inputs, func(matchers []*labels.Matcher) bool { return ownseries.SelectsAlertsOf(matchers, name) })
 }

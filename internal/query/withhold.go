@@ -33,6 +33,19 @@ func (a *attempt) decideCoverage() (blank bool) {
 	return blank || len(a.byValue) > 0
 }
 
+// fallingShort returns the groups of a reading that lack too many producers.
+func (a *attempt) fallingShort() []coverage.Withheld {
+	if a.view != nil {
+		short, _ := a.withheldOf(a.view, a.shortBelow)
+		return short
+	}
+	rule := a.coverageRule()
+	if rule == nil || a.evidence.Missing == 0 {
+		return nil
+	}
+	return append(rule.FallingShort(&a.query.selectorState.Coverage, a.req.Assumption.Excused(), a.shortBelow, a.grid), a.byValue...)
+}
+
 // coverageRule is nil for a query that cannot be evaluated.
 func (a *question) coverageRule() *coverage.Rule {
 	if rule := a.query.rule.Load(); rule != nil {

@@ -18,6 +18,7 @@ type agenda struct {
 type awaited struct {
 	scope query.WatchedScope
 	step  int64
+	shift int64 // the producers are to reach the step less this
 }
 
 // A party is the slots that wait for the same.
@@ -42,7 +43,7 @@ func (a *agenda) wait(s *slot, step int64) {
 	if a.waiting == nil {
 		a.waiting = map[awaited]*party{}
 	}
-	key := awaited{s.task.Watch.Scope(), step}
+	key := awaited{s.task.Watch.Scope(), step, s.task.Watch.Shift}
 	p := a.waiting[key]
 	if p == nil {
 		p = &party{vigil: s.task.Watch.Vigil()}

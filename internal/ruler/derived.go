@@ -152,7 +152,7 @@ func (q builtinQuerier) warnings(ctx context.Context, name string, hints *storag
 	if hints.Range == 0 { // The lookback is not needed.
 		from = min(from+engine.Lookback.Milliseconds(), q.maxt)
 	}
-	rosters, err := q.ruler.cfg.Engine.Rosters(ctx)
+	rosters, err := q.ruler.whatIf.Rosters(ctx)
 	if err == nil {
 		err = builtin.Forgotten(rosters, from)
 	}
@@ -180,7 +180,7 @@ func (o ownSeries) timelines(ctx context.Context, matchers []*labels.Matcher, mi
 	case ownseries.Alerts:
 		all = builtin.Alerts(l, mint)
 	case ownseries.ProducerIncomplete:
-		rosters, err := r.cfg.Engine.Rosters(ctx)
+		rosters, err := r.whatIf.Rosters(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -188,7 +188,7 @@ func (o ownSeries) timelines(ctx context.Context, matchers []*labels.Matcher, mi
 	case ownseries.ServerUp:
 		all = builtin.Servers(l, members())
 	default:
-		rosters, err := r.cfg.Engine.Rosters(ctx)
+		rosters, err := r.whatIf.Rosters(ctx)
 		if err != nil {
 			return nil, err
 		}

@@ -28,6 +28,7 @@ import (
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/evaluate"
 	"vouch/internal/ruler/rule"
+	"vouch/internal/ruler/whatif"
 	"vouch/internal/storage/filestore"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
@@ -71,12 +72,12 @@ func newDesk(t testing.TB, start int64) *desk { return deskOn(t, querytest.New(t
 func deskOn(t testing.TB, rig *querytest.Rig) *desk {
 	r := &Ruler{
 		cfg:    Config{Engine: rig.Engine, Options: query.Defaults(), Overdue: rig.Limits.Overdue, Registry: prometheus.NewRegistry(), Logger: quiet, ArchiveFiles: alone(t)},
-		ledger: alert.NewLedger(), applied: make(chan struct{}),
+		ledger: alert.NewLedger(), applied: make(chan struct{}), whatIf: whatif.New(rig.Engine),
 	}
 	r.cfg.Control = control.New(control.Config{ProducerLabel: querytest.Label, Logger: quiet})
 	r.metrics = newMetrics(r)
 	r.notifier = r.newNotifier()
-	r.evaluator = evaluate.New(rig.Engine, r.cfg.Options, "")
+	r.evaluator = evaluate.New(r.whatIf, r.cfg.Options, "")
 	rig.Engine.Derive(r)
 	d := &desk{Rig: rig, Ruler: r, t: t, slots: map[rule.ID]*slot{}}
 	d.record(alert.Record{})
@@ -118,7 +119,7 @@ func (d *desk) slot(r *rule.Rule) *slot {
 
 func (d *desk) readers() []shard.Reader { return must(d.Engine.Shards(d.t.Context())) }
 
-func (d *desk) watch(r *rule.Rule) *query.Watch { return d.slot(r).watch.Load() }
+func (d *desk) watch(r *rule.Rule) *whatif.Watch { return d.slot(r).watch.Load() }
 
 func (d *desk) complete(s *slot) bool {
 	return d.isDue(s, batch.Forever) && s.step() <= d.Now() && s.task.Watch.Complete(d.readers(), s.step())

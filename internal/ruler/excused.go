@@ -19,7 +19,7 @@ func (r *Ruler) noteExcused(shards []shard.Reader) {
 	r.mu.RUnlock()
 	all := slices.Concat(
 		r.serversAway.after(3*refusalsEvery, away), // After an outage of all, each seems away until its next heartbeat.
-		r.hostsReplaced.after(markersWithin, replacedAlerts(r.cfg.Engine.Replacements(shards), r.cfg.ExternalURL)),
+		r.hostsReplaced.after(markersWithin, replacedAlerts(r.whatIf.Replacements(shards), r.cfg.ExternalURL)),
 	)
 	if r.cfg.GoneGateways != nil {
 		all = append(all, gatewayAlerts(r.cfg.GoneGateways(), shards, r.cfg.ExternalURL)...)

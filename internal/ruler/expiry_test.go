@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/query/reading"
+	"vouch/internal/ruler/whatif/whatiftest"
 )
 
 // newDeskOfSteadyOrders has had an order a minute from each of two shops for seven hours, and keeps their samples for four.
@@ -34,8 +34,6 @@ func (d *desk) expireBefore(horizon int64) {
 	}
 	d.cfg.Horizon = func() int64 { return horizon }
 }
-
-func asAnAlert(r *query.Request) { r.Reading.Kind = reading.Gone }
 
 func TestARecordedStepKeepsItsValueOrIsWithheldAsItsSamplesExpire(t *testing.T) {
 	t.Parallel()
@@ -64,7 +62,7 @@ func TestARecordedStepKeepsItsValueOrIsWithheldAsItsSamplesExpire(t *testing.T) 
 			if _, err := d.Ask(expr, short); err == nil || !strings.Contains(err.Error(), "have expired") {
 				t.Errorf("seed %d: %s of a step that has lost samples: %v", seed, expr, err)
 			}
-			if a := must(d.Ask(expr, short, asAnAlert)); len(a.Unknown) == 0 {
+			if a := must(whatiftest.Ask(t, d.whatIf, reading.Gone, expr, short)); len(a.Unknown) == 0 {
 				t.Errorf("seed %d: an alert would decide %s from %v", seed, expr, a.Value)
 			}
 		}
@@ -80,7 +78,7 @@ func TestARuleThatComparesWithAStepWhoseSamplesHaveExpiredIsUnknown(t *testing.T
 		if a, err := d.Ask(expr, querytest.At(d.Now())); err == nil {
 			t.Errorf("%s is %v", expr, a.Value)
 		}
-		if a := must(d.Ask(expr, querytest.At(d.Now()), asAnAlert)); len(a.Unknown) == 0 {
+		if a := must(whatiftest.Ask(t, d.whatIf, reading.Gone, expr, querytest.At(d.Now()))); len(a.Unknown) == 0 {
 			t.Errorf("an alert would decide %s from %v", expr, a.Value)
 		}
 	}
@@ -92,7 +90,7 @@ func TestAWindowThatIsLongerThanTheRetentionStillDecidesItsNewestSteps(t *testin
 		`record: raw, expr: 'sum(increase(orders_total[30d]))'`)
 	d.expireBefore(epoch + 3*60*archiveMinute)
 	for _, expr := range []string{`budget`, `raw`, `sum(avg_over_time(r[30d]))`, `raw offset 10m`} {
-		if a := must(d.Ask(expr, querytest.At(d.Now()), asAnAlert)); len(a.Unknown) > 0 || len(vectorOf(a)) != 1 {
+		if a := must(whatiftest.Ask(t, d.whatIf, reading.Gone, expr, querytest.At(d.Now()))); len(a.Unknown) > 0 || len(vectorOf(a.Answer)) != 1 {
 			t.Errorf("an alert reads %s as %v, of which %v is unknown", expr, a.Value, a.Unknown)
 		}
 	}

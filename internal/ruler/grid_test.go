@@ -9,9 +9,10 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
-	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/query/reading"
+	"vouch/internal/ruler/whatif"
+	"vouch/internal/ruler/whatif/whatiftest"
 )
 
 // An unreliableHost has noisy values, and is by turns healthy, silent and failing.
@@ -68,12 +69,13 @@ func FuzzAReadingIsTheSameAtAStepWhateverElseIsAsked(f *testing.F) {
 				}
 			}
 		}
+		e := whatif.New(rig.Engine)
 		all := engine.Grid{Start: epoch + 200_000, End: epoch + 1700_000, Step: 13_000}
 		for _, expr := range []string{`open`, `sum_over_time(open[70s])`, `rate(served[2m])`, `changes(open[3m])`, `deriv(free[2m])`,
 			`free - free offset 4m`, `open * up`, `rate(served[2m]) * avg_over_time(up[2m])`} {
 			for _, kind := range []reading.Kind{reading.Gone, reading.CarriedOn} {
 				ask := func(g engine.Grid) querytest.Numbers {
-					a := must(rig.Ask(expr, g, querytest.From(certificate.Exact), func(r *query.Request) { r.Reading.Kind = kind }))
+					a := must(whatiftest.Ask(t, e, kind, expr, g, querytest.From(certificate.Exact)))
 					return querytest.Flatten(a.Value)
 				}
 				alone := querytest.Numbers{}

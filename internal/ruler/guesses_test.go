@@ -11,6 +11,7 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/query/reading"
 	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/whatif"
 )
 
 func symptomIf(shows bool, format string, args ...any) error {
@@ -48,9 +49,9 @@ func TestTheArchiveOfACycleKeepsNoDipThatAGapMade(t *testing.T) {
 	d.load("lowest", fmt.Sprintf(`groups: [{name: g, interval: 1m, rules: [{record: hosts, expr: 'sum(max_over_time(load[1m]) * 0 + 1) and max(timestamp(load)) > %d'},
   {record: lowest, expr: hosts < lowest or lowest or hosts}]}]`, epoch/1000+120))
 	carriedOn := func() float64 {
-		req := query.Request{Expr: "lowest", Grid: querytest.At(d.Now()), Options: query.Defaults(), Quiet: true, Reading: reading.Reading{Kind: reading.CarriedOn}}
+		req := whatif.Request{Expr: "lowest", Grid: querytest.At(d.Now()), Options: query.Defaults(), Quiet: true, Reading: reading.Reading{Kind: reading.CarriedOn}}
 		req.Source = certificate.Exact // as on a server that has kept no steps
-		return engine.ToMatrix(must(d.Engine.Query(t.Context(), req)).Value)[0].Floats[0].F
+		return engine.ToMatrix(must(d.whatIf.Query(t.Context(), req)).Value)[0].Floats[0].F
 	}
 	if got := carriedOn(); got != 9 {
 		t.Fatalf("with the hosts carried on, the lowest is %v", got)

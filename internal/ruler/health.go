@@ -9,6 +9,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/recorder"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/lease"
@@ -110,7 +111,7 @@ func (r *Ruler) checkRecording(ctx context.Context, each *rulebook.Rule) time.Du
 	ctx, cancel := context.WithTimeout(ctx, evalTimeout)
 	defer cancel()
 	began := time.Now()
-	step, err := r.cfg.Engine.Advance(ctx, each, r.cfg.Options)
+	step, err := recorder.Advance(ctx, r.cfg.Engine, each, r.cfg.Options)
 	h := Health{Known: true, Took: time.Since(began)}
 	if refused, ok := errors.AsType[*refusal.Error](err); query.Failed(err) || ok && refused.Final {
 		h.Error = err.Error()

@@ -60,7 +60,7 @@ func TestAPodThatWasReplacedAMomentAgoChangesNoAlert(t *testing.T) {
 				}
 				d.catchUp()
 				if now%1000 == -100 || now%1000 == 900 {
-					d.Engine.Replacements(d.readers())
+					d.whatIf.Replacements(d.readers())
 				}
 			}
 			wantTold(t, d.told, c.want...)

@@ -20,6 +20,7 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/query/reading"
+	"vouch/internal/ruler/whatif/whatiftest"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
@@ -260,14 +261,13 @@ func (w *layeredWorld) refresh() {
 
 // checkLens holds what leaves steps out, or makes samples up, to an exact answer, which uses no tile of an earlier request.
 func (w *layeredWorld) checkLens(q askedAtCut, kind reading.Kind) {
-	inReading := func(r *query.Request) { r.Reading.Kind = kind }
-	got, err := w.Ask(q.expr, q.grid, inReading, atCutOf(q.answer))
-	want, wantErr := w.Ask(q.expr, q.grid, inReading, atCutOf(q.answer), querytest.From(certificate.Exact))
+	got, err := whatiftest.Ask(w.t, w.whatIf, kind, q.expr, q.grid, atCutOf(q.answer))
+	want, wantErr := whatiftest.Ask(w.t, w.whatIf, kind, q.expr, q.grid, atCutOf(q.answer), querytest.From(certificate.Exact))
 	what := fmt.Sprint(q.expr, " in reading ", kind, " on ", q.grid)
 	if query.Failed(err) || (err == nil) != (wantErr == nil) {
 		w.t.Errorf("%s fails with %v, and from raw samples with %v", what, err, wantErr)
 	} else if err == nil {
-		w.wantSame(what, got, want)
+		w.wantSame(what, got.Answer, want.Answer)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/querytest"
 	"vouch/internal/query/reading"
+	"vouch/internal/ruler/whatif/whatiftest"
 	"vouch/internal/wire/batch"
 )
 
@@ -83,7 +84,7 @@ func TestLostTimeHoldsBackWhateverItCouldChange(t *testing.T) {
 	for range 600 {
 		expr, g := random(1+rng.IntN(3)), querytest.At(whole.Now())
 		want, err := whole.Ask(expr, g)
-		got, damagedErr := damaged.Ask(expr, g, func(r *query.Request) { r.Reading.Kind = reading.Gone })
+		got, damagedErr := whatiftest.Ask(t, damaged.whatIf, reading.Gone, expr, g)
 		if err != nil || damagedErr != nil { // Series have met.
 			continue
 		}
@@ -95,9 +96,9 @@ func TestLostTimeHoldsBackWhateverItCouldChange(t *testing.T) {
 			}
 			return slices.Sorted(slices.Values(all))
 		}
-		shown += len(open(got))
-		if !slices.Equal(open(got), open(want)) {
-			t.Errorf("%s leaves %q to be decided, and the truth is %q", expr, open(got), open(want))
+		shown += len(open(got.Answer))
+		if !slices.Equal(open(got.Answer), open(want)) {
+			t.Errorf("%s leaves %q to be decided, and the truth is %q", expr, open(got.Answer), open(want))
 		}
 	}
 	if shown < 200 {

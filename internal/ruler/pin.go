@@ -17,6 +17,7 @@ import (
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/recording/tile"
 	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/recorder"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/pause"
 )
@@ -262,7 +263,7 @@ func (p *pinning) newBlock(ctx context.Context, g engine.Grid) (_ pinned.Block, 
 }
 
 func (p *pinning) evaluate(ctx context.Context, g engine.Grid) (*pinned.Contents, error) {
-	c, err := p.cfg.Engine.Record(ctx, p.rule, g, p.cfg.Options)
+	c, err := recorder.Record(ctx, p.whatIf, p.rule, g, p.cfg.Options)
 	if first, _, _ := p.final(); err == nil && g.Start < first {
 		err = errors.New("the retention has overtaken the steps")
 	}

@@ -24,6 +24,7 @@ import (
 	"vouch/internal/query/reading"
 	"vouch/internal/query/recording/pinned"
 	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/whatif/whatiftest"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/promjson"
 	"vouch/internal/wire/refusal"
@@ -212,7 +213,7 @@ func TestStepsThatWereNeverArchivedAreNotShownAsEmpty(t *testing.T) {
 			if answer := must(d.Ask(expr, g, querytest.MinCoverage(0))); !strings.Contains(fmt.Sprint(answer.Warnings), "lacks steps") {
 				t.Errorf("%s on %v has the warnings %q", expr, g, answer.Warnings)
 			}
-			if alerting := must(d.Ask(expr, g, func(r *query.Request) { r.Reading.Kind = reading.Gone })); len(alerting.Unknown) == 0 {
+			if alerting := must(whatiftest.Ask(t, d.whatIf, reading.Gone, expr, g)); len(alerting.Unknown) == 0 {
 				t.Errorf("a rule would decide %s on %v", expr, g)
 			}
 		}
@@ -265,7 +266,7 @@ func TestStepsThatExpireWhileArchivingIsStuckAreWithheld(t *testing.T) {
 					t.Errorf("%s on %v: %v", expr, g, err)
 				}
 			}
-			if alerting := must(d.Ask(expr, minutes(55, 55, 0), func(r *query.Request) { r.Reading.Kind = reading.Gone })); len(alerting.Unknown) == 0 {
+			if alerting := must(whatiftest.Ask(t, d.whatIf, reading.Gone, expr, minutes(55, 55, 0))); len(alerting.Unknown) == 0 {
 				t.Errorf("a rule would decide %s", expr)
 			}
 		}

@@ -65,7 +65,7 @@ func TestMachinesThatAreTakenForReplacedAreListed(t *testing.T) {
 			s.until(100, 5, up("old"))
 			s.until(150, 5, up("old")+"\n"+up("new"))
 			s.until(300, 5, up("new"))
-			got := replacedAlerts(s.Rig.Engine.Replacements(s.Readers()), "")
+			got := replacedAlerts(s.whatIf.Replacements(s.Readers()), "")
 			if len(got) != want || want > 0 && !strings.Contains(got[0].Annotations.Get("summary"), "old") {
 				t.Errorf("the alerts are %+v", got)
 			}

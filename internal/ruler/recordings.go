@@ -10,12 +10,15 @@ import (
 	"time"
 	"weak"
 
+	"vouch/internal/query"
 	"vouch/internal/query/ownseries"
+	"vouch/internal/query/reading"
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/pinned"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/recorder"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/wire/refusal"
 )
@@ -82,7 +85,7 @@ func (r *Ruler) prepareBook(position uint64, e *entry) {
 		book := next.Book()
 		ctx, cancel := context.WithTimeout(context.Background(), longestForesight)
 		defer cancel()
-		r.cfg.Engine.Foresee(ctx, book, r.cfg.Options)
+		recorder.Foresee(ctx, r.cfg.Engine, book, r.cfg.Options)
 		r.recordings.next = next
 	}
 }
@@ -125,6 +128,11 @@ func (r *Ruler) KnownRecordings() *recording.State {
 		return &newest.State
 	}
 	return noRecordings
+}
+
+// Assume implements query.Derived.
+func (r *Ruler) Assume(of reading.Reading, outer query.Assumption) query.Assumption {
+	return r.whatIf.Assume(of, outer)
 }
 
 // Recordings implements query.Derived.

@@ -20,6 +20,7 @@ import (
 	"vouch/internal/ruler/evaluate"
 	"vouch/internal/ruler/notify"
 	"vouch/internal/ruler/rule"
+	"vouch/internal/ruler/whatif"
 	"vouch/internal/storage/filestore"
 	"vouch/internal/wire/holdup"
 	"vouch/internal/wire/refusal"
@@ -79,6 +80,7 @@ type Ruler struct {
 	stream    statelog.Stream
 	breaks    []uint64 // the stream's
 	notifier  *notify.Notifier
+	whatIf    *whatif.Engine
 	evaluator *evaluate.Evaluator
 	metrics   metrics
 	opened    time.Time
@@ -129,14 +131,15 @@ func New(cfg Config) (*Ruler, error) {
 	r := &Ruler{
 		cfg: cfg, stream: statelog.Stream{Log: cfg.Log, Name: Stream},
 		opened: time.Now(), ledger: alert.NewLedger(), applied: make(chan struct{}),
-		evaluator: evaluate.New(cfg.Engine, cfg.Options, cfg.ExternalURL),
-		queues:    newQueues(), freed: make(chan struct{}, 1),
+		whatIf: whatif.New(cfg.Engine),
+		queues: newQueues(), freed: make(chan struct{}, 1),
 	}
 	r.lease.reports = map[string]report{}
 	r.lease.wanted = make(chan struct{}, 1)
 	r.lease.held.Store(new(holding))
 	r.breaks = r.stream.Breaks()
 	r.share.Store(new([]*slot))
+	r.evaluator = evaluate.New(r.whatIf, cfg.Options, cfg.ExternalURL)
 	r.evaluator.TeamOf = r.teamOf
 	r.metrics = newMetrics(r)
 	r.notifier = r.newNotifier()
@@ -170,10 +173,13 @@ func (r *Ruler) Run(ctx context.Context) {
 	wg.Go(func() {
 		statelog.Barrier(ctx, func() (uint64, error) { return r.append(ctx, &entry{}) }, r.barrier.Store)
 	})
-	for _, loop := range []func(context.Context){r.follow, r.renewLease, r.recordMembers, r.watchFiles, r.schedule, r.work, r.commit, r.recheck, r.notifier.Run, r.upkeep, r.checkRecordings, r.keepRecordings, r.pin, r.tendFiles, r.watchRefusals} {
+	for _, loop := range []func(context.Context){r.follow, r.renewLease, r.recordMembers, r.watchFiles, r.schedule, r.work, r.commit, r.recheck, r.notifier.Run, r.upkeep, r.checkRecordings, r.keepRecordings, r.pin, r.tendFiles, r.watchRefusals, r.whatIf.Run} {
 		wg.Go(func() { loop(ctx) })
 	}
 }
+
+// WhatIf returns the engine that takes the rules' readings.
+func (r *Ruler) WhatIf() *whatif.Engine { return r.whatIf }
 
 // Ready reports whether the ruler has everything that was done before Run.
 func (r *Ruler) Ready() bool { return r.rules.Load() != nil }

@@ -12,6 +12,7 @@ import (
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/evaluate"
 	"vouch/internal/ruler/rule"
+	"vouch/internal/ruler/whatif"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/shard"
@@ -34,9 +35,9 @@ const (
 // and back, and only whoever has it may use the fields from due on.
 type slot struct {
 	rule    *rule.Rule
-	rank    int                         // 0 for its owner, and else this server's place among its stand-ins
-	watch   atomic.Pointer[query.Watch] // nil until a worker has found its producers
-	dropped bool                        // the scheduler's: the rule has changed, or has gone to another server
+	rank    int                          // 0 for its owner, and else this server's place among its stand-ins
+	watch   atomic.Pointer[whatif.Watch] // nil until a worker has found its producers
+	dropped bool                         // the scheduler's: the rule has changed, or has gone to another server
 
 	due        int64     // there is no need to look before this
 	last       int64     // the rule's last step, as this server last saw or decided it
@@ -161,7 +162,7 @@ func asksTheSame(a, b *rule.Rule) bool {
 	return a.Expr == b.Expr && a.Group.Interval == b.Group.Interval && a.Group.Offset == b.Group.Offset
 }
 
-func (s *slot) equip(watch *query.Watch) {
+func (s *slot) equip(watch *whatif.Watch) {
 	watch.Every = s.rule.Group.Interval
 	s.task = evaluate.Task{Rule: s.rule, Watch: watch}
 	s.watch.Store(watch)
@@ -196,11 +197,11 @@ func (c *scheduler) poll(shards []shard.Reader) (ready []*slot) {
 	now := c.now()
 	summarized := query.Summarized(shards)
 	for key, p := range c.waiting {
-		if !p.vigil.Complete(shards, key.step) {
+		asked := key.step - key.shift
+		if !p.vigil.Complete(shards, asked) {
 			continue
 		}
 		// Once one rule has asked too early, the others need not find that out for themselves.
-		asked := key.step - p.slots[0].task.Watch.Shift
 		beingComputed := summarized < asked && c.askedTooEarly.Load() == asked
 		left := p.slots[:0]
 		for _, s := range p.slots {

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"vouch/internal/certificate"
-	"vouch/internal/query"
 	"vouch/internal/ruler/evaluate"
+	"vouch/internal/ruler/whatif"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/lease"
 )
@@ -186,10 +186,10 @@ func restAfterTries(tries int, catchingUp bool) time.Duration {
 // prepare is a worker's job, since finding a rule's producers can take milliseconds.
 func (r *Ruler) prepare(ctx context.Context, s *slot) {
 	shards, err := r.cfg.Engine.ShardsAtHand(ctx)
-	var watch *query.Watch
+	var watch *whatif.Watch
 	expr, shift := s.rule.Shifted()
 	if err == nil {
-		watch, err = r.cfg.Engine.Watch(shards, expr)
+		watch, err = r.whatIf.Watch(shards, expr)
 	}
 	if err != nil {
 		r.release(s, retryAfter)

@@ -92,12 +92,14 @@
 - [Native histograms are inside a query's budget](queries/histograms-in-the-budget.md): Current. Where histograms take memory in a query, and how each place is charged without slowing floats.
 - [Every server answers everything](queries/home-servers.md): Replaced in part by prefetching. Every server answering everything, or each expression at one.
 - [Staying fast while a region is dark and everybody comes to look](queries/incident.md): Current. A dark region, a rush of viewers and a backlog, change by change.
+- [No one type for all caches](queries/one-cache-type.md): Current. The caches keep their own maps, since a library's costs more and fits only two of them.
 - [One queue for all long work](queries/one-queue.md): Current. All long work takes turns, by weight.
 - [Twelve servers, and no dashboard waits for more than one](queries/prefetching.md): Current. Twelve servers, of which a dashboard waits for only one.
 - [One URL for queries](queries/read-proxy.md): Replaced in part by two-libraries. One URL for queries, through a server's failure.
 - [Reads in a rush](queries/reads-in-a-rush.md): Current. A results cache for exact answers, and how long a query may wait.
 - [Writing replies](queries/replies.md): Current. Writing JSON fast, and byte for byte.
 - [One budget for each request](queries/request-budget.md): Current. One budget of memory and time for each request, and what may be learned.
+- [Rules leave `query`](queries/rules-leave-query.md): Current. Alerts' readings and the recorder live above the query engine, and see a request through a snapshot at its cut.
 - [The slowest dashboards](queries/tail.md): Current. The slowest dashboards.
 
 ## recording-rules

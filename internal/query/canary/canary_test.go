@@ -20,6 +20,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
+	"vouch/internal/ruler/whatif"
 	"vouch/internal/wire/batch"
 )
 
@@ -49,6 +50,11 @@ func (w *watch) ask(expr string, g engine.Grid, options ...querytest.Option) (ch
 		w.Offer(&req, a)
 		clear(a.Data) // The buffer goes back to its pool.
 	}
+	return w.sampled()
+}
+
+// sampled returns the check of the answer that the canary has taken, if any.
+func (w *watch) sampled() (check func()) {
 	if len(w.samples) == 0 {
 		return func() {}
 	}
@@ -147,12 +153,19 @@ func TestItAgreesWithARuleThatIsShifted(t *testing.T) {
 		w.Push(querytest.Series(t, w.Now(), 0, fmt.Sprint(`x{instance="a"} `, i))...)
 		w.Backfill()
 	}
-	shifted, err := w.Engine.Watch(w.Readers(), expr)
+	e := whatif.New(w.Engine)
+	shifted, err := e.Watch(w.Readers(), expr)
 	if err != nil {
 		t.Fatal(err)
 	}
 	shifted.Shift, w.Answered = 4*step, w.Offer
-	w.ask("sum(x offset 1m)", querytest.At(w.Now()), func(r *query.Request) { r.Watch = shifted })()
+	req := whatif.Request{Expr: "sum(x offset 1m)", Grid: querytest.At(w.Now()), Options: query.Defaults(), Watch: shifted}
+	req.Source = certificate.Summary
+	w.wanted.Store(true)
+	if _, err := e.Query(t.Context(), req); err != nil {
+		t.Fatal(err)
+	}
+	w.sampled()()
 	if w.count(agreed) != 1 {
 		t.Errorf("it reports %q", w.reports)
 	}

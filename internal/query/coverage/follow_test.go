@@ -13,6 +13,8 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/query/reading"
 	"vouch/internal/roster/rosterview"
+	"vouch/internal/ruler/whatif"
+	"vouch/internal/ruler/whatif/whatiftest"
 	"vouch/internal/sched/meter"
 	"vouch/internal/wire/batch"
 )
@@ -367,7 +369,8 @@ func TestADeadAgentsUpIsZeroForFiveMinutesBesideAProber(t *testing.T) {
 			}
 			say(`up{instance="a",job="probe"} 1`)
 		})
-		return describe(f.Ask(`sum by (job) (up)`, querytest.At(f.Now()), func(r *query.Request) { r.Reading.Kind = reading.Gone }))
+		a, err := whatiftest.Ask(t, whatif.New(f.Engine), reading.Gone, `sum by (job) (up)`, querytest.At(f.Now()))
+		return describe(a.Answer, err)
 	}
 	const want = "node=0 probe=1"
 	if got := upAt(28); got != want {

@@ -14,6 +14,8 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/query/reading"
+	"vouch/internal/ruler/whatif"
+	"vouch/internal/ruler/whatif/whatiftest"
 	"vouch/internal/wire/batch"
 )
 
@@ -338,7 +340,7 @@ func TestWhereverTheLookupsStopNothingMoreIsShown(t *testing.T) {
 
 func TestAnAlertingRuleJudgesAnOldStepAsAGraphDoes(t *testing.T) {
 	fallingShort := func(f *fleet, expr string) (groups []string) {
-		a, err := f.Ask(expr, querytest.At(epoch+7*step.Milliseconds()), func(r *query.Request) { r.Reading.Kind = reading.Gone })
+		a, err := whatiftest.Ask(t, whatif.New(f.Engine), reading.Gone, expr, querytest.At(epoch+7*step.Milliseconds()))
 		if err != nil {
 			t.Fatal(err)
 		}

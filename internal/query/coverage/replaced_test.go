@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
+	"vouch/internal/ruler/whatif"
 )
 
 // Pods push x = 1 at the steps from first to last. Four steps are a minute.
@@ -135,7 +136,7 @@ func TestAStrangerReplacesNobody(t *testing.T) {
 			}
 		})
 		shards, _ := f.Engine.Shards(t.Context())
-		if got := f.Engine.Replacements(shards); len(got) != c.replaced {
+		if got := whatif.New(f.Engine).Replacements(shards); len(got) != c.replaced {
 			t.Errorf("%s: %d are replaced, want %d", name, len(got), c.replaced)
 		}
 	}

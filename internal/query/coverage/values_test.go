@@ -13,6 +13,8 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 	"vouch/internal/query/reading"
+	"vouch/internal/ruler/whatif"
+	"vouch/internal/ruler/whatif/whatiftest"
 )
 
 // Of 100 hosts, those with the version 1 are all dark, and so are two of the four with 2, one of the two with 3, and two of the rest.
@@ -61,7 +63,7 @@ func TestEachValueThatIsCountedHasItsOwnCoverage(t *testing.T) {
 			t.Errorf("got %s, %v", a.Data, err)
 		}
 	}
-	if a, err := f.Ask(`count_values("v", version)`, querytest.At(f.Now()), func(r *query.Request) { r.Reading.Kind = reading.Gone }); err != nil || len(a.Withheld) != 2 {
+	if a, err := whatiftest.Ask(t, whatif.New(f.Engine), reading.Gone, `count_values("v", version)`, querytest.At(f.Now())); err != nil || len(a.Withheld) != 2 {
 		t.Errorf("a rule is held back from %v, %v", a.Withheld, err)
 	}
 }

@@ -234,5 +234,8 @@ func namingUp(expr parser.Expr) [][]*labels.Matcher {
 
 // AsksPresence reports whether an expression that has been through [Mark] has a selector that does.
 func AsksPresence(marked parser.Expr) bool {
-	return slices.ContainsFunc(parser.ExtractSelectors(marked), func(matchers []*labels.Matcher) bool { return slices.ContainsFunc(matchers, isMark) })
+	return slices.ContainsFunc(parser.ExtractSelectors(marked), IsMarked)
 }
+
+// IsMarked reports whether [Mark] has found that a selector asks about presence.
+func IsMarked(matchers []*labels.Matcher) bool { return slices.ContainsFunc(matchers, isMark) }

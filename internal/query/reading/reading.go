@@ -52,7 +52,7 @@ type Reading struct {
 // For returns the reading that a selector gets, and its matchers without the mark that says so. One that is
 // asked whether its series are there gets None, since a dead host must be able to page.
 func (r Reading) For(matchers []*labels.Matcher) (Reading, []*labels.Matcher) {
-	if !slices.ContainsFunc(matchers, isMark) {
+	if !IsMarked(matchers) {
 		return r, matchers
 	}
 	return Reading{}, slices.DeleteFunc(slices.Clone(matchers), isMark)

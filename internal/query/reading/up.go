@@ -29,8 +29,8 @@ func namesUp(matchers []*labels.Matcher) bool {
 	return MayBeUp(matchers) && !engine.TakesAnyName(matchers)
 }
 
-// splitUp returns a selector for the `up` series that one takes, and another for the rest. Either is nil if there can be none.
-func splitUp(matchers []*labels.Matcher) (up, rest []*labels.Matcher) {
+// SplitUp returns a selector for the `up` series that one takes, and another for the rest. Either is nil if there can be none.
+func SplitUp(matchers []*labels.Matcher) (up, rest []*labels.Matcher) {
 	switch {
 	case IsUp(matchers):
 		return matchers, nil

@@ -15,6 +15,7 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
+	"vouch/internal/ruler/whatif"
 	"vouch/internal/storage/shard"
 )
 
@@ -49,11 +50,11 @@ func BenchmarkADecision(b *testing.B) {
 	}
 	rig.Declare(queries...)
 	p, readers := plan.Build(1, queries, querytest.Label, nil), rig.Readers()
-	engine := query.New(query.Config{ // The rig's own would read through mirrors.
+	engine := whatif.New(query.New(query.Config{ // The rig's own would read through mirrors.
 		ProducerLabel: querytest.Label, Budget: rig.Budget, Plan: func() *plan.Plan { return p },
 		Shards: func(context.Context) ([]shard.Reader, error) { return readers, nil },
 		Now:    func() time.Time { return time.UnixMilli(rig.Now()) },
-	})
+	}))
 	var tasks []Task
 	before, began := liveBytes(), time.Now()
 	for _, q := range queries {

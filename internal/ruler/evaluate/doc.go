@@ -2,7 +2,7 @@
 //
 // For sum(rate(errors[1m])) > 10 at 12:00:15, that means:
 //
-//	see       ask the engine for the rule's results, with the missing hosts taken for gone (package reading)
+//	see       ask the engine for the rule's results, with the missing hosts taken for gone (package whatif)
 //	decide    find which results are true and which alerts unknown, by further readings if need be (package decide)
 //	observe   expand the templates of each true result, and hold the whole to its bounds
 //

@@ -22,6 +22,7 @@ import (
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/decide"
 	"vouch/internal/ruler/rule"
+	"vouch/internal/ruler/whatif"
 	"vouch/internal/sched/exact"
 	"vouch/internal/team"
 	"vouch/internal/wire/refusal"
@@ -53,16 +54,17 @@ type Evaluator struct {
 	TeamOf func(*rule.Rule) *team.Team
 
 	engine         *query.Engine
+	whatIf         *whatif.Engine
 	options        query.Options
 	externalLabels *atomic.Pointer[map[string]string] // a reload changes them
 	externalURL    *url.URL
 }
 
 // New takes the cluster's default options, and a URL that has been checked.
-func New(engine *query.Engine, options query.Options, externalURL string) *Evaluator {
+func New(whatIf *whatif.Engine, options query.Options, externalURL string) *Evaluator {
 	options.Class = exact.Alert
 	parsed, _ := url.Parse(externalURL)
-	e := &Evaluator{engine: engine, options: options, externalLabels: new(atomic.Pointer[map[string]string]), externalURL: parsed}
+	e := &Evaluator{engine: whatIf.Queries(), whatIf: whatIf, options: options, externalLabels: new(atomic.Pointer[map[string]string]), externalURL: parsed}
 	e.SetExternalLabels(labels.EmptyLabels())
 	e.TeamOf = func(r *rule.Rule) *team.Team { return team.Within(r.Within) }
 	return e
@@ -76,7 +78,7 @@ func (e *Evaluator) SetExternalLabels(external labels.Labels) {
 // A Task is a rule, with what is kept from one of its steps to the next. It is for one goroutine at a time.
 type Task struct {
 	Rule  *rule.Rule
-	Watch *query.Watch
+	Watch *whatif.Watch
 
 	stride int64 // while it catches up
 }
@@ -89,18 +91,18 @@ func (t *Task) shift() int64 {
 }
 
 // ask takes the first reading of a rule.
-func (e *Evaluator) ask(ctx context.Context, task *Task, g engine.Grid, source certificate.Source, maxStaleness time.Duration) (*query.Answer, error) {
-	req := query.Request{Expr: task.Rule.Expr, Watch: task.Watch, Grid: g, Options: e.options, Quiet: true, Reading: reading.Reading{Kind: reading.Gone}}
+func (e *Evaluator) ask(ctx context.Context, task *Task, g engine.Grid, source certificate.Source, maxStaleness time.Duration) (*whatif.Answer, error) {
+	req := whatif.Request{Expr: task.Rule.Expr, Watch: task.Watch, Grid: g, Options: e.options, Quiet: true, Reading: reading.Reading{Kind: reading.Gone}}
 	if e.takesOneReading(task.Rule) {
 		req.Reading.Kind = reading.Saved
 	}
 	req.Source = source
 	req.MaxStaleness = maxStaleness
-	return e.engine.Query(ctx, req)
+	return e.whatIf.Query(ctx, req)
 }
 
 // stalenessBound returns an answer's bound on staleness if that is beyond the cluster's, and else 0.
-func (e *Evaluator) stalenessBound(answer *query.Answer) int64 {
+func (e *Evaluator) stalenessBound(answer *whatif.Answer) int64 {
 	if bound := int64(answer.Certificate.MaxStaleness * 1000); bound > e.options.MaxStaleness.Milliseconds() {
 		return bound
 	}

@@ -10,12 +10,12 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
-	"vouch/internal/query"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/reading"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/decide"
 	"vouch/internal/ruler/rule"
+	"vouch/internal/ruler/whatif"
 	"vouch/internal/wire/refusal"
 )
 
@@ -28,7 +28,7 @@ type Observation struct {
 	short       bool // some group lacks too many producers, or samples that no reading can supply
 	missing     string
 	Certificate *certificate.Certificate
-	shift       int64 // see [query.Watch.Shift]
+	shift       int64 // see [whatif.Watch.Shift]
 	// recovering says that the step is in time that was lost, or soon after. Most rules then hold something back
 	// until their windows have filled again, and nobody can do anything about that.
 	recovering bool
@@ -41,7 +41,7 @@ type sight struct {
 	rule      *rule.Rule
 	shift     int64
 	grid      engine.Grid
-	gone      *query.Answer
+	gone      *whatif.Answer
 	views     []decide.View           // of that, by step
 	carriedOn []decide.View           // nil until a step needs them
 	awaited   map[int64][]decide.View // by the time since which silent hosts are awaited
@@ -49,7 +49,7 @@ type sight struct {
 }
 
 // see evaluates a rule on the steps of g, with the missing hosts gone. The answer has its certificate even beside an error.
-func (e *Evaluator) see(ctx context.Context, task *Task, s *alert.State, g engine.Grid, source certificate.Source) (*query.Answer, *sight, error) {
+func (e *Evaluator) see(ctx context.Context, task *Task, s *alert.State, g engine.Grid, source certificate.Source) (*whatif.Answer, *sight, error) {
 	answer, err := e.askPatiently(ctx, task, s, g, source)
 	if err != nil {
 		return answer, nil, err
@@ -128,7 +128,7 @@ func (v *sight) awaitDown(ctx context.Context, since int64, i int) (_ *decide.Vi
 		v.awaited = map[int64][]decide.View{}
 	}
 	if v.awaited[since] == nil {
-		if v.awaited[since], err = v.askAgain(ctx, v.grid, func(req *query.Request) { req.AwaitsSince = since }); err != nil {
+		if v.awaited[since], err = v.askAgain(ctx, v.grid, func(req *whatif.Request) { req.AwaitsSince = since }); err != nil {
 			return nil, err
 		}
 	}
@@ -136,7 +136,7 @@ func (v *sight) awaitDown(ctx context.Context, since int64, i int) (_ *decide.Vi
 }
 
 func (v *sight) reread(ctx context.Context, r reading.Reading, g engine.Grid) ([]decide.View, error) {
-	return v.askAgain(ctx, g, func(req *query.Request) {
+	return v.askAgain(ctx, g, func(req *whatif.Request) {
 		req.Reading = r
 		if r.Kind == reading.Survivors { // Their page says what share they are, however large.
 			req.MinCoverage = 1
@@ -144,9 +144,9 @@ func (v *sight) reread(ctx context.Context, r reading.Reading, g engine.Grid) ([
 	})
 }
 
-func (v *sight) askAgain(ctx context.Context, g engine.Grid, change func(*query.Request)) ([]decide.View, error) {
+func (v *sight) askAgain(ctx context.Context, g engine.Grid, change func(*whatif.Request)) ([]decide.View, error) {
 	var kind reading.Kind
-	answer, err := v.engine.Reread(ctx, v.gone, func(req *query.Request) {
+	answer, err := v.whatIf.Reread(ctx, v.gone, func(req *whatif.Request) {
 		req.Grid = g
 		change(req)
 		kind = req.Reading.Kind
@@ -198,11 +198,11 @@ func (v *sight) missing() string {
 }
 
 // askPatiently raises the bound on staleness for a rule that would otherwise wait for nobody, if that lets it see somebody.
-func (e *Evaluator) askPatiently(ctx context.Context, task *Task, s *alert.State, g engine.Grid, source certificate.Source) (*query.Answer, error) {
+func (e *Evaluator) askPatiently(ctx context.Context, task *Task, s *alert.State, g engine.Grid, source certificate.Source) (*whatif.Answer, error) {
 	if bound := task.Rule.MaxStaleness(); bound > 0 {
 		return e.ask(ctx, task, g, source, bound)
 	}
-	var usual *query.Answer
+	var usual *whatif.Answer
 	var err error
 	if s.StalenessBound == 0 {
 		usual, err = e.ask(ctx, task, g, source, e.options.MaxStaleness)
@@ -222,14 +222,14 @@ func (e *Evaluator) askPatiently(ctx context.Context, task *Task, s *alert.State
 	return patient, patientErr
 }
 
-func waitsForNobody(a *query.Answer) bool {
+func waitsForNobody(a *whatif.Answer) bool {
 	return a.Certificate.Producers.Required == 0 && a.Certificate.Producers.AbsentCount > 0
 }
 
 func positionOf(step int64, g engine.Grid) int { return int((step - g.Start) / max(g.Step, 1)) }
 
 // viewsOf takes an answer apart into its steps.
-func viewsOf(r *rule.Rule, answer *query.Answer, g engine.Grid) []decide.View {
+func viewsOf(r *rule.Rule, answer *whatif.Answer, g engine.Grid) []decide.View {
 	views := make([]decide.View, g.Len())
 	named := r.LabelsMayReadName()
 	for i := range views {
@@ -255,7 +255,7 @@ func viewsOf(r *rule.Rule, answer *query.Answer, g engine.Grid) []decide.View {
 		}
 	}
 	if g.Step == 0 {
-		views[0].Results = vectorOf(answer)
+		views[0].Results = vectorOf(answer.Answer)
 		return views
 	}
 	add := func(s promql.Sample) {

@@ -13,13 +13,14 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
+	"vouch/internal/ruler/whatif"
 )
 
 func TestARecheckThatAgreesTakesNoSecondReading(t *testing.T) {
 	d := querytest.New(t, 2, epoch)
 	r := &rule.Rule{Spec: &rule.Spec{Name: "High", Expr: "sum(x) > 100"}, Group: &rule.Group{Interval: 15_000}}
 	d.Declare(plan.Query{Expr: r.Expr, Step: 15 * time.Second, Range: time.Hour})
-	e := New(d.Engine, query.Defaults(), "")
+	e := New(whatif.New(d.Engine), query.Defaults(), "")
 	s := &alert.State{Last: epoch, Since: epoch}
 	for step := range 12 {
 		d.Advance(15 * time.Second)

@@ -15,13 +15,14 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
+	"vouch/internal/ruler/whatif"
 )
 
 const epoch = querytest.Epoch
 
 func expanded(t *testing.T, text string) string {
 	r := &rule.Rule{Spec: &rule.Spec{Name: "A", Annotations: labels.FromStrings("a", text)}}
-	e := New(nil, query.Options{}, "")
+	e := New(whatif.New(nil), query.Options{}, "")
 	return e.instance(t.Context(), r, new(alert.State), promql.Sample{Metric: labels.FromStrings("x", "1", "y", "2")}, epoch, 1<<14).Annotations.Get("a")
 }
 
@@ -130,7 +131,7 @@ func TestATemplateMayGoThroughWhatItsQueriesReturn(t *testing.T) {
 		fmt.Fprintf(&owners, "owner{instance=\"cmdb\",host=\"h%04d\",team=\"t%d\"} 1\n", i, i)
 	}
 	d.Push(querytest.Series(t, epoch, 0, strings.TrimSpace(owners.String()))...)
-	e := New(d.Engine, query.Defaults(), "")
+	e := New(whatif.New(d.Engine), query.Defaults(), "")
 	f := func(text, want string) {
 		t.Helper()
 		r := &rule.Rule{Spec: &rule.Spec{Name: "A", Labels: labels.FromStrings("team", text)}}
@@ -148,7 +149,7 @@ func TestATemplateMayGoThroughWhatItsQueriesReturn(t *testing.T) {
 
 func TestAnAnnotationIsCutToItsRoom(t *testing.T) {
 	r := &rule.Rule{Spec: &rule.Spec{Name: "A", Annotations: labels.FromStrings("list", "{{ range 1000 }}host {{ end }}")}}
-	e := New(nil, query.Options{}, "")
+	e := New(whatif.New(nil), query.Options{}, "")
 	if list := e.instance(t.Context(), r, new(alert.State), promql.Sample{}, epoch, 100).Annotations.Get("list"); len(list) > 200 {
 		t.Errorf("with room for 100 bytes, an annotation has %d", len(list))
 	}
@@ -184,7 +185,7 @@ func TestASimpleTemplateIsExpandedAsInPrometheus(t *testing.T) {
 
 func BenchmarkATemplate(b *testing.B) {
 	for name, text := range map[string]string{"simple": "{{ $labels.x }} is at {{ $value }}", "other": "{{ $labels.x }} is at {{ $value | humanize }}"} {
-		r, e := &rule.Rule{Spec: &rule.Spec{Name: "A", Annotations: labels.FromStrings("a", text)}}, New(nil, query.Options{}, "")
+		r, e := &rule.Rule{Spec: &rule.Spec{Name: "A", Annotations: labels.FromStrings("a", text)}}, New(whatif.New(nil), query.Options{}, "")
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				e.instance(b.Context(), r, new(alert.State), promql.Sample{Metric: labels.FromStrings("x", "1")}, epoch, 1<<14)

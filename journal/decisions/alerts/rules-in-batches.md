@@ -30,7 +30,7 @@ A decision took 288, 319 and 277 µs before, and 115, 135 and 112 after. One mor
 - **Flat programs finish a query** (`promql/finish`). Dividing two sums and comparing the quotient takes 0.7 µs, where the engine took 49.
 - **The scheduler has an agenda.** It used to pass over every rule every 25 ms, its stand-ins' too. Now rules rest in a heap, and those with the same selectors wait as one party. With many rules it polls less often, so each poll frees a batch, which goes into one record.
 - **Rules that differ only in numbers share a server,** up to 16 of them. They then share their scopes, their party and their missing hosts' shares. This was not measured alone.
-- **A silent host's share is worked out once for 10 to 19 steps** (`query/reading/still`), and kept for each host. That is the last line of the table.
+- **A silent host's share is worked out once for 10 to 19 steps** (`ruler/whatif/still`), and kept for each host. That is the last line of the table.
 - **No rule waits on a worker.** A step whose summaries are late goes back to the scheduler, and remembers which repairs it waits for. Before, it gave up after 2 s and began to wait for newer ones, so a long backlog could keep it waiting throughout.
 - **A rule keeps its own prepared query,** 5.7 KB. It used to share the dashboards' cache, and each server asked every new rule's expression once, over 16 minutes, to warm that.
 - **Decisions are packed in the log.** This gained less than expected: `BenchmarkStep` went from 5.1 to 3.7 µs a decision, and the bytes stayed the same.

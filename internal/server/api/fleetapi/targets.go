@@ -13,8 +13,8 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/query"
 	"vouch/internal/query/reading"
+	"vouch/internal/ruler/whatif"
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/wire/apiv1"
@@ -47,7 +47,7 @@ func (a *handler) targets(ctx context.Context, c *call.Call, b *dispatch.Backend
 	}
 	up := parser.VectorSelector{LabelMatchers: append(matchers, labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, "up"))}
 	now := a.Clock.Now().UnixMilli()
-	answer, err := b.Engine.Query(ctx, query.Request{
+	answer, err := b.Ruler.WhatIf().Query(ctx, whatif.Request{
 		Expr: up.String() + map[string]string{"up": " != 0", "down": " == 0"}[health],
 		Grid: engine.Grid{Start: now, End: now}, Options: a.defaults, Quiet: true, Own: true, Reading: reading.Reading{Kind: reading.Saved},
 	})

@@ -99,7 +99,7 @@ func (a *handler) read(ctx context.Context, c *call.Call, e *query.Engine, queri
 	if len(parts) == 0 {
 		return reply, nil
 	}
-	at, err := e.Snapshot(ctx, selectors, p.Get("cut"))
+	at, err := e.Select(ctx, selectors, p.Get("cut"))
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +116,7 @@ func (a *handler) read(ctx context.Context, c *call.Call, e *query.Engine, queri
 
 // certifyRead returns the certificate of the first part that a query would withhold from, or else of the one that names most, or is least fresh.
 // A Prometheus reads neither headers nor warnings, so the former is a refusal unless the URL asks for what there is.
-func certifyRead(ctx context.Context, at *query.Snapshot, parts []readSelection, options query.Options) (worst *certificate.Certificate, _ error) {
+func certifyRead(ctx context.Context, at *query.Selection, parts []readSelection, options query.Options) (worst *certificate.Certificate, _ error) {
 	for _, part := range parts {
 		found, err := at.Certify(ctx, part.matchers, part.span.Start, part.span.End, options)
 		refused, isRefused := errors.AsType[*refusal.Error](err)
@@ -182,7 +182,7 @@ func matchersOf(ctx context.Context, q *prompb.Query) ([]*labels.Matcher, error)
 }
 
 // readSelector adds to a query's result.
-func readSelector(ctx context.Context, e *query.Engine, at *query.Snapshot, selector readSelection) error {
+func readSelector(ctx context.Context, e *query.Engine, at *query.Selection, selector readSelection) error {
 	span, result := selector.span, selector.result
 	isGuessed, err := e.GuessedMarkers(ctx, selector.matchers)
 	if err != nil {

@@ -1,0 +1,138 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/storage"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
+	"vouch/internal/query/ownseries"
+	"vouch/internal/query/recording/tile"
+	"vouch/internal/roster/rosterview"
+	"vouch/internal/storage/shard"
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
+)
+
+// A Selection is the samples of some selectors at one cut, which remote read both certifies and reads.
+type Selection struct {
+	fixed *attempt // that has fixed the cut, and evaluates nothing
+	token string   // of the cut
+}
+
+// Select fixes a cut that has every acknowledged sample of some selectors, unless the token of an earlier one is given.
+func (e *Engine) Select(ctx context.Context, selectors [][]*labels.Matcher, token string) (_ *Selection, err error) {
+	a := e.newAttempt(Request{Options: Options{Cut: token}})
+	a.query = &Prepared{need: needOf(selectors, e.cfg.ProducerLabel)}
+	if e.derived != nil {
+		if err := a.fixRules(ctx); err != nil {
+			return nil, a.expired(err)
+		}
+		isRecorded := func(m []*labels.Matcher) bool {
+			return a.rules.Book().Bind(&parser.VectorSelector{LabelMatchers: m}) != nil
+		}
+		if slices.ContainsFunc(selectors, isRecorded) { // A rule may read any producer.
+			a.query.need = shard.Need{All: true}
+		}
+	}
+	a.query.need.Timely = token == "" // The reply goes on past the watermark.
+	if a.shards, err = e.shardsFor(ctx, a.query.need); err != nil {
+		return nil, err
+	}
+	a.now = e.Now()
+	if err := a.fixCut(ctx); err != nil {
+		return nil, err
+	}
+	a.cut.Ceiling = min(a.cut.Ceiling, a.cut.Taken)
+	return &Selection{a, a.cut.String()}, nil
+}
+
+// Explain words an error of reading from the selection. A client that gave no cut only has to retry if that has ended.
+func (s *Selection) Explain(err error) error {
+	if refused, ok := errors.AsType[*refusal.Error](err); ok && refused.Reason == refusal.CutExpired && s.fixed.req.Cut == "" {
+		err = rosterview.ErrExpired
+	}
+	return s.fixed.expired(err)
+}
+
+// Samples returns those of one of the selection's selectors, once the exact budget has room for reading them. The context is from Metered.
+func (s *Selection) Samples(ctx context.Context, matchers []*labels.Matcher, start, end int64) (storage.Queryable, error) {
+	return s.fixed.samples(ctx, matchers, start, end, s)
+}
+
+// alertsOf is for an engine that has derived series. The selection may be nil, and then has the newest.
+func (e *Engine) alertsOf(s *Selection, matchers []*labels.Matcher) (ownseries.AlertSource, error) {
+	if s == nil || !ownseries.SelectsBuiltin(matchers) && ownseries.AlertsByPattern(matchers) == nil {
+		return e.derived, nil
+	}
+	return e.derived.OwnAt(s.fixed.logged)
+}
+
+// samplesOf returns a shard's at its position in the cut. The selection may be nil, and then has the newest.
+func (s *Selection) samplesOf(r shard.Reader, position uint64) storage.Queryable {
+	if s == nil {
+		return r.Latest()
+	}
+	return r.At(position, batch.Forever)
+}
+
+// Certify says what the samples of a selector lack from start to end, and reads none.
+// The error is a refusal if a query of that range would withhold some series, or if the certificate cannot say what is lacking.
+func (s *Selection) Certify(ctx context.Context, matchers []*labels.Matcher, start, end int64, o Options) (certificate.Certificate, error) {
+	end = max(0, min(end, s.fixed.cut.Taken))
+	o.Cut = s.token
+	start = min(max(0, start), end)
+	req := rangeOf(matchers, start, end, o)
+	var lack error
+	req.Take = func(_ context.Context, at Snapshot) error {
+		lack = at.a.lackIn(start, end)
+		return nil
+	}
+	answer, err := s.fixed.Query(ctx, req)
+	answer.Certificate.Cut = s.token // It is of all the selectors, and so must not stop at this one's watermark.
+	return answer.Certificate, cmp.Or(s.Explain(err), lack)
+}
+
+// lackIn returns a refusal if a producer counts against coverage at the end of the attempt's range, or if all are down at both its ends.
+// As in any window, an earlier gap is only named.
+func (a *attempt) lackIn(start, end int64) error {
+	var missing certificate.Producers
+	add := func(entry certificate.Absent) {
+		missing.AbsentCount++
+		missing.Absent = append(missing.Absent, entry)[:a.listed(missing.AbsentCount)]
+	}
+	overlaps := func(m rosterview.Missing) bool { return m.From < end && end <= m.To }
+	a.narrow()
+	noneIsLeft := a.evidence.Missing > 0 && a.lacksAsOne(1, engine.Grid{Start: start, End: end, Step: end - start})
+	for p := range a.completeness.Absent {
+		if noneIsLeft || slices.ContainsFunc(p.Missing, overlaps) {
+			add(a.entryFor(p))
+		}
+	}
+	if a.completeness.Count() == 0 {
+		a.warnOfLoss()
+	}
+	lost := a.answer.Warnings
+	if a.viewed != nil {
+		lost = slices.Concat(lost, a.viewed.LostSteps())
+		for _, n := range a.viewed.Notes {
+			if n.Kind == tile.Absent && n.From <= end && end <= n.To {
+				add(a.pinnedEntryFor(n.Absent))
+			}
+		}
+	}
+	switch {
+	case missing.AbsentCount > 0:
+		return refusal.New(refusal.Incomplete, "some producers lack samples in that time (%s)", (&certificate.Certificate{Producers: missing}).Names())
+	case len(lost) > 0:
+		return refusal.New(refusal.Incomplete, "%s", strings.TrimSuffix(lost[0], "."))
+	}
+	return nil
+}

@@ -1,0 +1,177 @@
+package whatif
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/query"
+	"vouch/internal/query/coverage"
+	"vouch/internal/query/ownseries"
+	"vouch/internal/query/reading"
+	"vouch/internal/query/recording"
+	"vouch/internal/roster/rosterview"
+	"vouch/internal/ruler/whatif/overlay"
+	"vouch/internal/wire/batch"
+)
+
+// An assumption is the [query.Assumption] of one request.
+type assumption struct {
+	engine          *Engine
+	reading         reading.Reading
+	awaitsSince     int64
+	watch           *Watch // or nil
+	countsDoubted   bool
+	demandsCoverage bool
+	answer          *Answer     // nil unless the value is to be described
+	outer           *assumption // of the request that reads the recording rule whose query this is for, if any
+
+	// The rest is of one attempt.
+	query.Snapshot
+	overlay *overlay.Overlay // nil unless the reading changes some sample
+	loads   []overlay.Load   // of the query and the recording rules behind it, if it reads any
+	mu      sync.Mutex       // guards the answer's Away, to which the queries of those rules add
+}
+
+// Assume returns an assumption whose value nobody describes. outer may be nil; see [query.Derived].
+func (e *Engine) Assume(r reading.Reading, outer query.Assumption) query.Assumption {
+	a := &assumption{engine: e, reading: r}
+	if outer != nil {
+		a.outer = outer.(*assumption)
+		a.awaitsSince = a.outer.awaitsSince
+	}
+	return a
+}
+
+func (a *assumption) Begin(s query.Snapshot) {
+	a.Snapshot, a.overlay, a.loads = s, nil, nil
+	a.forgetAway()
+}
+
+// forgetAway comes before the recording rules are read anew.
+func (a *assumption) forgetAway() {
+	if a.answer != nil {
+		a.answer.Away = nil
+	}
+}
+
+func (a *assumption) End() {
+	if a.answer != nil {
+		a.describe()
+	} else if a.outer != nil && a.outer.answer != nil {
+		away := a.overlay.Away()
+		a.outer.mu.Lock()
+		defer a.outer.mu.Unlock()
+		a.outer.answer.Away = append(a.outer.answer.Away, away...)
+	}
+}
+
+func (a *assumption) producerLabel() string { return a.engine.queries.ProducerLabel() }
+
+func (a *assumption) Lens() recording.Lens {
+	return recording.Lens{Reading: a.reading, CountsDoubted: a.countsDoubted}
+}
+
+func (a *assumption) AwaitsDown() bool { return a.awaitsSince != 0 }
+
+func (a *assumption) Scaled(expr parser.Expr) parser.Expr {
+	return overlay.Scaled(a.reading, expr, a.producerLabel())
+}
+
+// A marked is a query's expression as readings evaluate it.
+type marked struct {
+	expr         parser.Expr
+	onlyPresence bool
+	uses         overlay.Uses
+	placeholders sync.Map // []markedPlaceholder by *forms.Variant
+}
+
+func (a *assumption) marked() *marked {
+	q := a.Query()
+	m, known := q.Marked.Load().(*marked)
+	if !known {
+		m = new(marked)
+		m.expr, m.onlyPresence = reading.Mark(q.Expr, q.Rules().Counts)
+		m.uses = overlay.UsesOf(m.expr)
+		q.Marked.Store(m)
+	}
+	return m
+}
+
+func (a *assumption) asksPresence() bool {
+	return slices.ContainsFunc(a.Query().Inputs(), reading.MayBeUp) || reading.AsksPresence(a.marked().expr)
+}
+
+func (a *assumption) Lay() (parser.Expr, query.Overlay) {
+	a.forgetAway()
+	expr := a.lay()
+	if a.overlay == nil {
+		return expr, nil
+	}
+	return expr, a.overlay
+}
+
+// lay sets the overlay for the snapshot's cut and grid, and returns the expression to evaluate on it.
+func (a *assumption) lay() parser.Expr {
+	a.overlay = nil
+	expr := a.marked().expr // Even in calm, so that a rule takes its memory and its time before any host is missing.
+	var loads []overlay.Load
+	if a.outer != nil && a.reading.At != 0 { // Other readings are kept for any query, and so must not depend on this one.
+		loads = a.outer.loads
+	}
+	if !a.MayLackProducers() && loads == nil {
+		return expr
+	}
+	fleet := a.fleet()
+	reads := a.readSoFar()
+	if a.Query().Rules() != nil && a.outer == nil {
+		a.loads = overlay.Loads(a.reading, a.Query().Inputs(), reads, fleet)
+		loads = a.loads
+	}
+	a.overlay = overlay.Lay(a.reading, expr, reads, fleet, loads)
+	return expr
+}
+
+// readSoFar returns the times of the samples that the query reads, up to the watermark.
+func (a *assumption) readSoFar() batch.Span {
+	reads := a.Reads(a.Grid())
+	reads.To = min(reads.To, a.Watermark())
+	return reads
+}
+
+// fleet returns what a reading is to know of the query's producers.
+func (a *assumption) fleet() *overlay.Fleet {
+	completeness, shards := a.Completeness(), a.Shards()
+	replacements := a.freshReplacements()
+	f := &overlay.Fleet{
+		ProducerLabel: a.producerLabel(),
+		Completeness:  completeness,
+		Replacements:  replacements,
+		Excused:       coverage.Excuse(completeness, replacements),
+		Silence: func(p rosterview.Absentee, m rosterview.Missing) rosterview.Silence {
+			return shards[batch.ShardOf(p.ID, len(shards))].Roster().Silence(p, m)
+		},
+		Stores: func(matchers []*labels.Matcher) bool { return !ownseries.SelectsBuiltin(matchers) },
+		Now:    max(a.Cut().Taken, a.Grid().End),
+	}
+	if rule := a.Reader(); rule != nil {
+		f.Every = rule.Interval
+	}
+	return f
+}
+
+// Excused is the completeness report as a reading sees it: nobody misses a pod that has a successor.
+func (a *assumption) Excused() *rosterview.Completeness {
+	completeness := a.Completeness()
+	if completeness.Count() == 0 {
+		return completeness
+	}
+	replacements := a.engine.Replacements(a.Shards())
+	if a.AwaitsDown() {
+		end := a.Grid().End
+		completeness = completeness.With(func(p *rosterview.Absentee) *rosterview.Absentee { return p.Awaited(a.awaitsSince, end) })
+	}
+	return coverage.Excuse(completeness, replacements)
+}
