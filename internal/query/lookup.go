@@ -141,26 +141,34 @@ func (e *Engine) Samples(ctx context.Context, matchers []*labels.Matcher, start,
 }
 
 func (e *Engine) samples(ctx context.Context, matchers []*labels.Matcher, start, end int64, at *Selection) (storage.Queryable, error) {
+	saved, over, err := e.layers(ctx, matchers, start, end, at)
+	if err != nil {
+		return nil, err
+	}
+	return over(saved), nil
+}
+
+// layers returns a selector's saved samples, and what lays over them the series that rules and the cluster make up.
+func (e *Engine) layers(ctx context.Context, matchers []*labels.Matcher, start, end int64, at *Selection) (saved storage.Queryable, over func(storage.Queryable) storage.Queryable, err error) {
 	if e.derived == nil {
-		return e.lookup(ctx, [][]*labels.Matcher{matchers}, nil, nil, at)
+		saved, err = e.lookup(ctx, [][]*labels.Matcher{matchers}, nil, nil, at)
+		return saved, func(saved storage.Queryable) storage.Queryable { return saved }, err
 	}
-	over, err := e.recorded(ctx, matchers, start, end, at) // Its queries take turns of their own, so it comes first.
+	withRules, err := e.recorded(ctx, matchers, start, end, at) // Its queries take turns of their own, so it comes first.
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	all, err := e.lookup(ctx, [][]*labels.Matcher{matchers}, nil, nil, at)
-	if err != nil {
-		return nil, err
+	if saved, err = e.lookup(ctx, [][]*labels.Matcher{matchers}, nil, nil, at); err != nil {
+		return nil, nil, err
 	}
 	alerts, err := e.alertsOf(at, matchers)
-	if err != nil {
-		return nil, err
-	}
-	all = ownseries.WithAlerts(all, alerts, true, true)
-	if over != nil {
-		return over(all), nil
-	}
-	return all, nil
+	return saved, func(all storage.Queryable) storage.Queryable {
+		all = ownseries.WithAlerts(all, alerts, true, true)
+		if withRules != nil {
+			return withRules(all)
+		}
+		return all
+	}, err
 }
 
 // shardsOf returns those of a selection, or if that is nil, those that have every acknowledged sample of some selectors.

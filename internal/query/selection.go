@@ -86,18 +86,24 @@ func (s *Selection) samplesOf(r shard.Reader, position uint64) storage.Queryable
 // Certify says what the samples of a selector lack from start to end, and reads none.
 // The error is a refusal if a query of that range would withhold some series, or if the certificate cannot say what is lacking.
 func (s *Selection) Certify(ctx context.Context, matchers []*labels.Matcher, start, end int64, o Options) (certificate.Certificate, error) {
+	var lack error
+	c, err := s.survey(ctx, matchers, start, end, o, func(a *attempt, start, end int64) { lack = a.lackIn(start, end) })
+	return c, cmp.Or(err, lack)
+}
+
+// survey certifies the part of a range that the cut has. In place of evaluating that, it shows the attempt to look.
+func (s *Selection) survey(ctx context.Context, matchers []*labels.Matcher, start, end int64, o Options, look func(a *attempt, start, end int64)) (certificate.Certificate, error) {
 	end = max(0, min(end, s.fixed.cut.Taken))
 	o.Cut = s.token
 	start = min(max(0, start), end)
 	req := rangeOf(matchers, start, end, o)
-	var lack error
 	req.Take = func(_ context.Context, at Snapshot) error {
-		lack = at.a.lackIn(start, end)
+		look(at.a, start, end)
 		return nil
 	}
 	answer, err := s.fixed.Query(ctx, req)
 	answer.Certificate.Cut = s.token // It is of all the selectors, and so must not stop at this one's watermark.
-	return answer.Certificate, cmp.Or(s.Explain(err), lack)
+	return answer.Certificate, s.Explain(err)
 }
 
 // lackIn returns a refusal if a producer counts against coverage at the end of the attempt's range, or if all are down at both its ends.

@@ -156,12 +156,17 @@ func teamProbes() map[string][]probe {
 		instants = append(instants, probe{params: params, shows: "ours"})
 		ranges = append(ranges, probe{params: fmt.Sprintf("%s&step=1&start=%d&end=%d", params, time.Now().Unix()-200, time.Now().Unix()), shows: "ours"})
 	}
-	read, _ := (&prompb.ReadRequest{Queries: []*prompb.Query{{StartTimestampMs: time.Now().Add(-time.Minute).UnixMilli(), EndTimestampMs: time.Now().UnixMilli(),
-		Matchers: []*prompb.LabelMatcher{{Type: prompb.LabelMatcher_RE, Name: "__name__", Value: ".+"}}}}}).Marshal()
+	var reads []probe
+	for _, kind := range []prompb.ReadRequest_ResponseType{prompb.ReadRequest_SAMPLES, prompb.ReadRequest_STREAMED_XOR_CHUNKS} {
+		read, _ := (&prompb.ReadRequest{Queries: []*prompb.Query{{StartTimestampMs: time.Now().Add(-time.Minute).UnixMilli(), EndTimestampMs: time.Now().UnixMilli(),
+			Matchers: []*prompb.LabelMatcher{{Type: prompb.LabelMatcher_RE, Name: "__name__", Value: ".+"}}}}, AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{kind}}).Marshal()
+		reads = append(reads, probe{body: string(snappy.Encode(nil, read)), shows: "ours"})
+	}
 	plain, all := []probe{{shows: "ours"}}, probe{params: "match[]=" + url.QueryEscape(`{team=~".+"}`), shows: "ours"}
 	return map[string][]probe{
 		"query": instants, "query_range": ranges, "query_exemplars": {{params: "query=common", shows: "ours"}}, "format_query": {{params: "query=up"}},
-		"series": {all}, "labels": {plain[0], all}, "label/{name}/values": {plain[0], all}, "read": {{body: string(snappy.Encode(nil, read)), shows: "ours"}},
+		"series": {all}, "labels": {plain[0], all}, "label/{name}/values": {plain[0], all}, "read": reads,
+		"gaps":     {{params: "match=dead", shows: "ours-dead"}},
 		"metadata": plain, "status/cardinality": plain, "status/buildinfo": {{}}, "targets": plain, "fleet": plain, "teams": plain,
 		"status/config": {{}}, "status/flags": {{}}, "status/tsdb": plain,
 		"rules/diff": {{body: `{"delete":[{"name":"alerts.yml"},{"name":"@zebra/alerts.yml"}]}`, shows: "ours_alert"}},

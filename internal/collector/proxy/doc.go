@@ -18,5 +18,6 @@
 //  1. A request carries its caller's credentials and never the gateway's.
 //  2. A change reaches at most one server, once. A second copy could take effect after the client's next change.
 //  3. A reply is one server's, whole and unaltered. Nothing is sent to the client until all of it is here.
+//     Only a streamed remote read is passed on as it arrives. If its server then fails, so does the client's connection.
 //  4. While all servers answer, an expression goes to the same one, from every gateway.
 package proxy

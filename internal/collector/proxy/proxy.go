@@ -1,11 +1,13 @@
 package proxy
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -14,9 +16,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"vouch/internal/certificate"
+	"vouch/internal/sched/pause"
 	"vouch/internal/sched/share"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/codec"
+	"vouch/internal/wire/readstream"
 	"vouch/internal/wire/refusal"
 )
 
@@ -110,11 +114,39 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		Refuse(w, http.StatusTooManyRequests, got.err)
 	case got.err != nil:
 		Refuse(w, http.StatusServiceUnavailable, fmt.Errorf("no server has replied to this gateway (%w); retry shortly, and send a change again", got.err))
+	case got.stream != nil:
+		copyHeaders(w.Header(), got.header, replyHeaders)
+		p.relay(ctx, w, got)
 	default:
 		copyHeaders(w.Header(), got.header, replyHeaders)
+		if !readstream.CanBreak(r) && r.Method != http.MethodHead { // Only by a length can its client tell that it has all.
+			w.Header().Set("Content-Length", strconv.Itoa(len(got.body)))
+		}
 		w.WriteHeader(got.status)
 		w.Write(got.body) // It fails only if the client has gone.
 	}
+}
+
+// relay passes on a streamed reply, until its client or its server has gone.
+func (p *Proxy) relay(ctx context.Context, w http.ResponseWriter, got *reply) {
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	watching.Go(func() {
+		defer got.hangUp()
+		for pause.For(ctx, probeEvery) && !p.isGone(got.from) {
+		}
+	})
+	readstream.Relay(w, got.stream)
+}
+
+// isGone counts as a read, so that the servers go on being probed.
+func (p *Proxy) isGone(s *server) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.lastRead = time.Now()
+	return s.state == gone
 }
 
 // Refuse replies as a server would. Its certificate vouches for nothing.

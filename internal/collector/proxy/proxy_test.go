@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -22,6 +23,8 @@ import (
 
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/readstream"
 )
 
 // A mood is how a server behaves. Real servers are killed and frozen in tools/e2e.
@@ -282,5 +285,47 @@ func BenchmarkPass(b *testing.B) {
 	for b.Loop() {
 		w.Body.Reset()
 		p.ServeHTTP(w, r)
+	}
+}
+
+// The server sends one piece, and the rest only once the client has that.
+func TestAStreamIsPassedOnAsItComesAndBreaksWithItsServer(t *testing.T) {
+	for _, dies := range []bool{false, true} {
+		arrived := make(chan struct{})
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path != "/api/v1/read" {
+				return
+			}
+			w.Header().Set("Content-Type", readstream.ContentType)
+			io.WriteString(w, cmp.Or(r.Header.Get(batch.ReplicaLabelHeader), "other"))
+			http.NewResponseController(w).Flush()
+			select {
+			case <-arrived:
+			case <-r.Context().Done():
+			}
+			if dies {
+				panic(http.ErrAbortHandler)
+			}
+			io.WriteString(w, "rest")
+		}))
+		defer server.Close()
+		p := New(func() ([]string, int) { return []string{server.URL}, 1 }, nil, prometheus.NewRegistry())
+		gateway := httptest.NewServer(p)
+		defer gateway.Close()
+		req, _ := http.NewRequest("POST", gateway.URL+"/api/v1/read", nil)
+		req.Header.Set(batch.ReplicaLabelHeader, "first")
+		resp, err := (&http.Client{Timeout: time.Minute}).Do(req)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer resp.Body.Close()
+		first := make([]byte, len("first"))
+		if _, err := io.ReadFull(resp.Body, first); err != nil || string(first) != "first" {
+			t.Fatalf("got %q: %v", first, err)
+		}
+		close(arrived)
+		if rest, err := io.ReadAll(resp.Body); (err != nil) != dies || (string(rest) == "rest") == dies {
+			t.Errorf("dies is %t, and the rest is %q: %v", dies, rest, err)
+		}
 	}
 }

@@ -17,14 +17,15 @@ import (
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/readstream"
 	"vouch/internal/wire/refusal"
 )
 
 // Only these headers are passed on, so a client cannot pose as a server that forwards.
 var (
-	requestHeaders = []string{"Authorization", "Content-Type", "Accept-Encoding", batch.ClusterHeader, apiv1.TeamHeader, access.TenantKey,
+	requestHeaders = []string{"Authorization", "Content-Type", "Accept-Encoding", batch.ClusterHeader, batch.ReplicaLabelHeader, apiv1.TeamHeader, access.TenantKey,
 		apiv1.AddressHeader, apiv1.AgentHeader, apiv1.UserHeader, apiv1.DashboardHeader, apiv1.PanelHeader}
-	replyHeaders = []string{"Content-Type", "Content-Encoding", "Content-Length", "Vary", "Retry-After", "Www-Authenticate", apiv1.CertificateHeader}
+	replyHeaders = []string{"Content-Type", "Content-Encoding", "Content-Length", "Vary", "Retry-After", "Www-Authenticate", apiv1.CertificateHeader, apiv1.RefusedHeader}
 )
 
 var errNoRoom = errors.New("this gateway holds too many large requests and replies; retry shortly, or ask a server")
@@ -41,7 +42,7 @@ func IsRead(r *http.Request) bool {
 		return r.Method == http.MethodGet || r.Method == http.MethodHead || r.Method == http.MethodOptions
 	}
 	switch route := strings.TrimPrefix(r.URL.Path, "/api/v1/"); route {
-	case "query", "query_range", "query_exemplars", "format_query", "series", "labels", "plan/explain", "rules/diff", "read":
+	case "query", "query_range", "query_exemplars", "format_query", "series", "labels", "plan/explain", "rules/diff", "read", "gaps":
 		return true
 	default:
 		return strings.HasPrefix(route, "label/")
@@ -61,11 +62,13 @@ type request struct {
 	header      http.Header
 	body        []byte
 	read        bool
+	mayStream   bool // its reply may be passed on as it arrives
 	room        *share.Room
 }
 
 func newRequest(r *http.Request) *request {
 	q := &request{method: r.Method, uri: r.URL.RequestURI(), header: make(http.Header, 4), read: IsRead(r)}
+	q.mayStream = r.URL.Path == "/api/v1/read" && readstream.CanBreak(r)
 	copyHeaders(q.header, r.Header, requestHeaders)
 	if q.header[apiv1.AddressHeader] == nil { // for the servers' log of queries
 		q.header[apiv1.AddressHeader] = []string{r.RemoteAddr}
@@ -105,6 +108,8 @@ type reply struct {
 	status int
 	header http.Header
 	body   []byte
+	stream io.ReadCloser // in place of the body, or nil
+	hangUp func()        // ends the attempt, if that may outlast its routing
 	claim  share.Claim
 }
 
@@ -115,6 +120,12 @@ func (r *reply) release() {
 		return
 	}
 	r.claim.Release()
+	if r.hangUp != nil {
+		r.hangUp()
+	}
+	if r.stream != nil {
+		r.stream.Close()
+	}
 	if cap(r.body) <= maxPooled {
 		*r = reply{body: r.body[:0]}
 		replies.Put(r)
@@ -153,6 +164,11 @@ func (p *Proxy) attempt(ctx context.Context, q *request, s *server) *reply {
 }
 
 func (p *Proxy) exchange(ctx context.Context, q *request, r *reply) error {
+	if q.mayStream { // Once a stream has begun, only its reply ends it.
+		routed := ctx
+		ctx, r.hangUp = context.WithCancel(context.WithoutCancel(routed))
+		defer context.AfterFunc(routed, r.hangUp)()
+	}
 	req, err := http.NewRequestWithContext(ctx, q.method, r.from.url+q.uri, bytes.NewReader(q.body))
 	if err != nil {
 		return err
@@ -166,9 +182,13 @@ func (p *Proxy) exchange(ctx context.Context, q *request, r *reply) error {
 	if err != nil {
 		return err
 	}
-	defer resp.Body.Close()
 	r.status = resp.StatusCode
 	r.header = resp.Header
+	if q.mayStream && readstream.Is(resp) {
+		r.stream = resp.Body
+		return nil
+	}
+	defer resp.Body.Close()
 	r.body, err = appendAll(r.body, resp.Body, resp.ContentLength, &r.claim)
 	return err
 }

@@ -109,6 +109,9 @@ func (all Shards) RetentionWarning(readsBefore func(int64) bool) (_ string, were
 	return "", false
 }
 
+// KeptFrom is the time before which the retention has dropped samples, or an import has left them out for it. It is zero if neither has.
+func (all Shards) KeptFrom() int64 { return max(all.Horizon(), all.importCut(), 0) }
+
 // importCut is the time before which an import has left history out for the retention, or zero.
 func (all Shards) importCut() (latest int64) {
 	for _, s := range all.Readers {

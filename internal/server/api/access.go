@@ -35,7 +35,7 @@ func roleFor(pattern string) access.Role {
 	case clusterapi.BackupRoute:
 		return access.Admin
 	case "GET /metrics", "POST /api/v1/query", "POST /api/v1/query_range", "POST /api/v1/query_exemplars", "POST /api/v1/format_query",
-		"POST /api/v1/series", "POST /api/v1/labels", "POST /api/v1/label/{name}/values", "POST /api/v1/plan/explain", "POST /api/v1/rules/diff", "POST /api/v1/read":
+		"POST /api/v1/series", "POST /api/v1/labels", "POST /api/v1/label/{name}/values", "POST /api/v1/plan/explain", "POST /api/v1/rules/diff", "POST /api/v1/read", "POST /api/v1/gaps":
 		return access.Read
 	}
 	if strings.HasPrefix(pattern, "GET /api/v1/") {

@@ -196,7 +196,7 @@ func (c *Call) Send(status int, contentType []string, body []byte) {
 	header["Content-Type"] = contentType
 	header["Content-Length"] = []string{strconv.Itoa(len(body))}
 	c.W.WriteHeader(status)
-	outgoing.write(c.W, body, held)
+	_ = outgoing.write(c.W, body, held) // The client has gone, or can tell by the length.
 }
 
 func acceptsGzip(accepted string) bool {

@@ -2,6 +2,7 @@ package call
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"sync"
 	"time"
@@ -36,24 +37,33 @@ type delivery struct {
 	movedAt time.Time // guarded by the outbox
 }
 
+var errNotRead = errors.New("the client has stopped reading its reply")
+
+// SendPart sends more of a reply that has no length, and that keeps so many bytes in memory meanwhile.
+func (c *Call) SendPart(part []byte, held int) error { return outgoing.write(c.W, part, held) }
+
 // write sends a body that keeps so many bytes in memory. It gives up if the client does not read.
-func (o *outbox) write(w http.ResponseWriter, body []byte, held int) {
+func (o *outbox) write(w http.ResponseWriter, body []byte, held int) error {
 	if len(body) <= smallReply {
 		// Only test recorders have no deadline. The server lifts it after the reply.
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(pieceTimeout))
-		w.Write(body)
-		return
+		_, err := w.Write(body)
+		return err
 	}
 	d := &delivery{conn: http.NewResponseController(w), bytes: held}
 	o.enter(d)
 	defer o.leave(d)
-	for len(body) > 0 && o.renew(d) {
+	for len(body) > 0 {
+		if !o.renew(d) {
+			return errNotRead
+		}
 		n, err := w.Write(body[:min(len(body), pieceBytes)])
 		if err != nil {
-			return
+			return err
 		}
 		body = body[n:]
 	}
+	return nil
 }
 
 func (o *outbox) resize(limit int) {

@@ -11,6 +11,8 @@ import (
 
 	"vouch/internal/server/api/call"
 	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/readstream"
 	"vouch/internal/wire/refusal"
 )
 
@@ -77,7 +79,7 @@ func (d *Dispatcher) forwardTo(ctx context.Context, c *call.Call, peer Peer, nee
 		req.Header.Set(apiv1.TeamHeader, t.Name)
 	}
 	req.Header.Set(apiv1.AddressHeader, c.R.RemoteAddr)
-	for _, name := range []string{"Content-Type", apiv1.AddressHeader, apiv1.AgentHeader, apiv1.DashboardHeader} {
+	for _, name := range []string{"Content-Type", batch.ReplicaLabelHeader, apiv1.AddressHeader, apiv1.AgentHeader, apiv1.DashboardHeader} {
 		if value, ok := c.R.Header[name]; ok {
 			req.Header[name] = value
 		}
@@ -88,6 +90,9 @@ func (d *Dispatcher) forwardTo(ctx context.Context, c *call.Call, peer Peer, nee
 		return false
 	}
 	defer resp.Body.Close()
+	if readstream.Is(resp) {
+		return d.relay(c, resp)
+	}
 	// The reply is read whole first, so that a peer that dies midway leaves the call to us.
 	body := bytes.NewBuffer(make([]byte, 0, min(resp.ContentLength, call.MaxPooled)+bytes.MinRead))
 	if _, err := io.Copy(body, resp.Body); err != nil {
@@ -113,5 +118,19 @@ func (d *Dispatcher) forwardTo(ctx context.Context, c *call.Call, peer Peer, nee
 	}
 	d.forwarded.Inc()
 	c.Send(resp.StatusCode, resp.Header["Content-Type"], body.Bytes())
+	return true
+}
+
+// relay passes on a streamed reply, which is too large to read whole first.
+func (d *Dispatcher) relay(c *call.Call, resp *http.Response) bool {
+	if !readstream.CanBreak(c.R) {
+		return false
+	}
+	c.WorkDone()
+	for _, name := range []string{"Content-Type", apiv1.CertificateHeader} {
+		c.W.Header()[name] = resp.Header[name]
+	}
+	d.forwarded.Inc()
+	readstream.Relay(c.W, resp.Body)
 	return true
 }

@@ -16,6 +16,12 @@ func (d *Dispatcher) Fail(c *call.Call, f *call.Failure, cert certificate.Certif
 	f.Send(c, &cert)
 }
 
+// Break ends a reply that has begun and cannot be finished, so that its client does not take what it has for the whole. It does not return.
+func (d *Dispatcher) Break(c *call.Call, err error) {
+	d.logFailure(c, call.Classify(err))
+	panic(http.ErrAbortHandler)
+}
+
 // logFailure passes over queries that are merely wrong, and those whose clients have gone.
 func (d *Dispatcher) logFailure(c *call.Call, f *call.Failure) {
 	if f.Refused == "" && f.Status != http.StatusServiceUnavailable {

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 
@@ -24,9 +25,13 @@ import (
 )
 
 func readFrom(t *testing.T, r *querytest.Rig, params string, queries ...*prompb.Query) (_ *prompb.ReadResponse, certificate string, _ error) {
-	c := &call.Call{W: httptest.NewRecorder(), R: httptest.NewRequest("POST", "/?"+params, nil)}
-	reply, err := (&handler{defaults: query.Defaults()}).read(t.Context(), c, r.Engine, queries)
-	return reply, c.W.Header().Get(apiv1.CertificateHeader), err
+	w, reply := httptest.NewRecorder(), new(prompb.ReadResponse)
+	c := call.New(w, httptest.NewRequest("POST", "/?"+params, nil))
+	if err := (&handler{defaults: query.Defaults()}).serveRead(t.Context(), c, r.Engine, prompb.ReadRequest{Queries: queries}); err != nil {
+		return nil, "", err
+	}
+	body, err := snappy.Decode(nil, w.Body.Bytes())
+	return reply, w.Header().Get(apiv1.CertificateHeader), cmp.Or(err, reply.Unmarshal(body))
 }
 
 func TestRemoteReadIsNeverPartialInSilence(t *testing.T) {

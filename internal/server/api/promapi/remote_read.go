@@ -49,21 +49,44 @@ func (a *handler) remoteRead(ctx context.Context, c *call.Call, b *dispatch.Back
 	if err != nil {
 		return call.BadRequest("cannot read the request as remote read: %v", err)
 	}
-	if types := request.AcceptedResponseTypes; len(types) > 0 && !slices.Contains(types, prompb.ReadRequest_SAMPLES) {
-		return call.BadRequest("Vouch does not stream chunks; accept the response type SAMPLES")
-	}
 	var through int64
 	for _, q := range request.Queries {
 		through = max(through, q.EndTimestampMs)
 	}
 	b.Store.AdmitGathered(ctx, through)
-	reply, err := a.read(ctx, c, b.Engine, request.Queries)
+	return a.serveRead(ctx, c, b.Engine, request)
+}
+
+// serveRead replies in the first of the request's response types that it can be given.
+func (a *handler) serveRead(ctx context.Context, c *call.Call, e *query.Engine, request prompb.ReadRequest) error {
+	parts, err := partsOf(ctx, c, request.Queries)
 	if err != nil {
 		return err
+	}
+	isStreamed, err := choosesStream(c.R, request.AcceptedResponseTypes, parts)
+	if err != nil {
+		return err
+	}
+	at, worst, err := a.fixRead(ctx, c, e, parts)
+	if err != nil {
+		return err
+	} else if isStreamed {
+		return a.streamRead(ctx, c, e, at, worst, parts)
+	}
+	reply := new(prompb.ReadResponse)
+	for range request.Queries {
+		reply.Results = append(reply.Results, new(prompb.QueryResult))
+	}
+	for _, part := range parts {
+		if err := readSelector(ctx, e, at, part, reply.Results[part.query]); err != nil {
+			return at.Explain(err)
+		}
 	}
 	body, err := reply.Marshal()
 	if err != nil {
 		return err
+	} else if worst != nil {
+		c.SetCertificate(worst)
 	}
 	c.R.Header.Del("Accept-Encoding")
 	c.W.Header().Set("Content-Encoding", "snappy")
@@ -71,47 +94,41 @@ func (a *handler) remoteRead(ctx context.Context, c *call.Call, b *dispatch.Back
 	return nil
 }
 
-// read certifies and reads all the queries of a request at one cut.
-func (a *handler) read(ctx context.Context, c *call.Call, e *query.Engine, queries []*prompb.Query) (*prompb.ReadResponse, error) {
-	p := call.Params{Values: c.R.URL.Query()} // The body is no form, whatever its type says.
-	options := a.defaults
-	options.MaxStaleness = call.Param(&p, "max_staleness", options.MaxStaleness, apiv1.ParseDuration)
-	options.MinCoverage = call.Param(&p, "min_coverage", options.MinCoverage, parseShare)
-	if p.Err != nil {
-		return nil, p.Err
-	}
-	reply := new(prompb.ReadResponse)
-	var parts []readSelection
-	var selectors [][]*labels.Matcher
-	for _, q := range queries {
+// partsOf returns those of all the queries, in order.
+func partsOf(ctx context.Context, c *call.Call, queries []*prompb.Query) (parts []readSelection, _ error) {
+	for i, q := range queries {
 		own, err := selectionsOf(ctx, q, c.R.Header[batch.ReplicaLabelHeader])
 		if err != nil {
 			return nil, err
 		}
-		result := new(prompb.QueryResult)
-		reply.Results = append(reply.Results, result)
 		for _, part := range own {
 			part.span = storage.SelectHints{Start: max(q.StartTimestampMs, -apiv1.Farthest), End: min(q.EndTimestampMs, apiv1.Farthest)}
-			part.result = result
-			parts, selectors = append(parts, part), append(selectors, part.matchers)
+			part.query = i
+			parts = append(parts, part)
 		}
 	}
-	if len(parts) == 0 {
-		return reply, nil
+	return parts, nil
+}
+
+// fixRead returns one cut for all the parts of a request, and its certificate. Both are nil if there are no parts.
+func (a *handler) fixRead(ctx context.Context, c *call.Call, e *query.Engine, parts []readSelection) (*query.Selection, *certificate.Certificate, error) {
+	p := call.Params{Values: c.R.URL.Query()} // The body is no form, whatever its type says.
+	options := a.defaults
+	options.MaxStaleness = call.Param(&p, "max_staleness", options.MaxStaleness, apiv1.ParseDuration)
+	options.MinCoverage = call.Param(&p, "min_coverage", options.MinCoverage, parseShare)
+	if p.Err != nil || len(parts) == 0 {
+		return nil, nil, p.Err
+	}
+	var selectors [][]*labels.Matcher
+	for _, part := range parts {
+		selectors = append(selectors, part.matchers)
 	}
 	at, err := e.Select(ctx, selectors, p.Get("cut"))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	worst, err := certifyRead(ctx, at, parts, options) // That takes turns of its own, so it comes first.
-	for i := 0; i < len(parts) && err == nil; i++ {
-		err = at.Explain(readSelector(ctx, e, at, parts[i]))
-	}
-	if err != nil {
-		return nil, err
-	}
-	c.SetCertificate(worst)
-	return reply, nil
+	worst, err := certifyRead(ctx, at, parts, options) // That takes turns of its own, so it comes before the reading.
+	return at, worst, err
 }
 
 // certifyRead returns the certificate of the first part that a query would withhold from, or else of the one that names most, or is least fresh.
@@ -182,8 +199,8 @@ func matchersOf(ctx context.Context, q *prompb.Query) ([]*labels.Matcher, error)
 }
 
 // readSelector adds to a query's result.
-func readSelector(ctx context.Context, e *query.Engine, at *query.Selection, selector readSelection) error {
-	span, result := selector.span, selector.result
+func readSelector(ctx context.Context, e *query.Engine, at *query.Selection, selector readSelection, result *prompb.QueryResult) error {
+	span := selector.span
 	isGuessed, err := e.GuessedMarkers(ctx, selector.matchers)
 	if err != nil {
 		return err

@@ -23,7 +23,7 @@ type readSelection struct {
 	matchers []*labels.Matcher
 	bySender bool // in place of the replica labels, which a gateway has left out
 	span     storage.SelectHints
-	result   *prompb.QueryResult // of the query
+	query    int // its place in the request
 }
 
 // selectionsOf returns a query's own matchers, and if it asks for a replica, those for what that has sent.

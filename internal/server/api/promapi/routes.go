@@ -30,6 +30,7 @@ func Register(mux dispatch.Routes, d *dispatch.Dispatcher, defaults query.Option
 		"labels":              a.Anywhere(labelNames),
 		"label/{name}/values": a.Anywhere(labelValues),
 		"format_query":        a.Anywhere(formatQuery),
+		"gaps":                a.Anywhere(a.gaps),
 		"query_exemplars":     a.Anywhere(queryExemplars),
 	} {
 		mux.HandleForTeams("GET /api/v1/"+path, h)
