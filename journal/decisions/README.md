@@ -65,6 +65,7 @@
 ## operating
 
 - [What somebody sees who is paged for a dark zone](operating/at-night.md): Current. What refusals, the status and a page's links tell somebody who is paged.
+- [A way out: streamed remote read, and an export that is its client](operating/export.md): Current. Remote read streams in pages that matchers bound, and `vouch export` writes its chunks into Prometheus's blocks.
 - [Format 6: one set of rules, entered by one restart](operating/format-6.md): Current. One set of rules, entered by one restart.
 - [Format 7](operating/format-7.md): Current. Why 0.5 takes one restart of all servers.
 - [A guide that a test follows](operating/moving-over.md): Current. The order of the guide's steps, and a test that follows them.

@@ -41,7 +41,7 @@ func (c Client) Backup(ctx context.Context, history, stream string, w PieceWrite
 		body, _ := io.ReadAll(resp.Body)
 		return 0, c.failure(resp.StatusCode, body)
 	}
-	piece := io.TeeReader(resp.Body, watchedWriter{meter, watchdog})
+	piece := io.TeeReader(resp.Body, watchedWriter{meter, watchdog, backupStall})
 	text := resp.Header.Get(apiv1.PositionHeader)
 	if text == "" {
 		return rawstore.SplitSnapshot(piece, w, w.Segment)
@@ -55,9 +55,10 @@ func (c Client) Backup(ctx context.Context, history, stream string, w PieceWrite
 type watchedWriter struct {
 	w        io.Writer
 	watchdog *time.Timer
+	stall    time.Duration
 }
 
 func (w watchedWriter) Write(p []byte) (int, error) {
-	defer w.watchdog.Reset(backupStall)
+	defer w.watchdog.Reset(w.stall)
 	return w.w.Write(p)
 }
