@@ -102,7 +102,7 @@ type Withheld struct {
 	Coverage float64           `json:"coverage"`
 }
 
-// A Check is the outcome of one of the seven checks. On an exact answer, a failed one says why
+// A Check is the outcome of one of the eight checks. On an exact answer, a failed one says why
 // summaries were not used.
 type Check struct {
 	Name   string `json:"name"`

@@ -9,10 +9,10 @@ import (
 	"vouch/internal/wire/refusal"
 )
 
-// The seven checks. Each returns nil, or the refusal of a client that takes only summaries. One
+// The eight checks. Each returns nil, or the refusal of a client that takes only summaries. One
 // that does not apply is left out of the certificate: either the answer uses no summaries, or an
 // earlier check has failed, so that there was nothing to look at.
-var checks = [...]struct {
+var checks = [Checks]struct {
 	name    string
 	applies func(*Evidence) bool
 	run     func(*Evidence) *refusal.Error
@@ -24,7 +24,14 @@ var checks = [...]struct {
 	{"fresh", (*Evidence).readsSeries, (*Evidence).Stale},
 	{"sequence", func(e *Evidence) bool { return e.everyPart(func(p Part) bool { return p.OnGrid }) }, checkSequence},
 	{"accuracy", func(*Evidence) bool { return true }, checkAccuracy},
+	{lastCheck, func(e *Evidence) bool { return e.usesSummaries() && !e.Delivery.Pending }, checkSteps},
 }
+
+// Checks is the most that a certificate has.
+const Checks = 8
+
+// lastCheck looks at the answer itself, of which there is none if another has failed.
+const lastCheck = "steps"
 
 func (e *Evidence) readsSeries() bool   { return !e.Constant }
 func (e *Evidence) usesSummaries() bool { return e.readsSeries() && e.Source != Exact }
@@ -37,7 +44,7 @@ func (e *Evidence) everyPart(holds func(Part) bool) bool {
 func (e *Evidence) Verify(dst []Check) ([]Check, *refusal.Error) {
 	var first *refusal.Error
 	for _, c := range checks {
-		if !c.applies(e) {
+		if !c.applies(e) || (c.name == lastCheck && first != nil) {
 			continue
 		}
 		outcome, failure := Check{Name: c.name, OK: true}, c.run(e)

@@ -19,6 +19,7 @@ func sound() *Evidence {
 		Rosters: ShardCount{1, 1}, Watermark: 4000,
 		Steps: 4, ReadSteps: 1, Cached: Cached{Steps: 3, Last: 3000, Revisions: ShardCount{1, 1}, FirstRevised: 3001},
 		Parts: []Part{part, part}, Bound: Bound{Relative, 0.01, 0.9},
+		Delivery: Delivery{Requested: Run{1000, 9000}, Every: 1000, Noted: true, Valued: Run{1000, 4000}, LeftOut: Run{2000, 3000}, Listed: Run{2000, 3000}},
 	}
 }
 
@@ -41,7 +42,8 @@ func outcome(e *Evidence) string {
 }
 
 func TestEachFlawFailsItsCheck(t *testing.T) {
-	const all = "plan labels range complete fresh sequence accuracy"
+	const before = "plan labels range complete fresh sequence accuracy"
+	const all = before + " steps"
 	f := func(change func(*Evidence, *Part), checks, refused string) {
 		t.Helper()
 		e := sound()
@@ -51,7 +53,7 @@ func TestEachFlawFailsItsCheck(t *testing.T) {
 		}
 	}
 	but := func(names ...string) string {
-		text := all
+		text := before
 		for _, name := range names {
 			text = strings.Replace(text, name, "!"+name, 1)
 		}
@@ -110,6 +112,21 @@ func TestEachFlawFailsItsCheck(t *testing.T) {
 	f(func(e *Evidence, _ *Part) { e.Accepted.Kind = Rank }, but("accuracy"), "accuracy for good: the sketch bounds the relative error")
 	f(func(e *Evidence, _ *Part) { e.Bound.Bound += 1e-9 }, but("accuracy"), "accuracy for good: the sketch's error may be")
 	f(func(e *Evidence, _ *Part) { e.Bound.Confidence -= 1e-9 }, but("accuracy"), "accuracy for good: the sketch's bound holds with")
+
+	const gap = before + " !steps"
+	f(func(e *Evidence, _ *Part) { e.Delivery = Delivery{} }, gap, unproven+"every step was evaluated")
+	f(func(e *Evidence, _ *Part) { e.Delivery = Delivery{Pending: true} }, before, "")
+	f(func(e *Evidence, _ *Part) { e.Delivery.Unmerged++ }, gap, unproven+"every step was evaluated")
+	f(func(e *Evidence, _ *Part) { e.Delivery.LeftOut.First-- }, gap, unproven+"all that it has left out is listed")
+	f(func(e *Evidence, _ *Part) { e.Delivery.Listed = NoSteps }, gap, unproven+"all that it has left out is listed")
+	f(func(e *Evidence, _ *Part) { e.Delivery.Valued.First++ }, gap, unproven+"the step at 1970-01-01T00:00:01Z has its values")
+	f(func(e *Evidence, _ *Part) { e.Delivery.Valued.Last-- }, gap, unproven+"the step at 1970-01-01T00:00:04Z has its values")
+	f(func(e *Evidence, _ *Part) {
+		e.Delivery.Valued.Last, e.Delivery.Wholly = 2000, []Run{{4000, 4000}, {3000, 3000}}
+	}, all, "")
+	f(func(e *Evidence, _ *Part) { e.Delivery.Valued.Last, e.Delivery.Wholly = 2000, []Run{{4000, 4000}} }, gap, unproven+"the step at 1970-01-01T00:00:03Z")
+	f(func(e *Evidence, _ *Part) { e.Delivery.Every, e.Delivery.Valued = 0, Run{4000, 4000} }, all, "") // An instant has moved back to the watermark.
+	f(func(e *Evidence, _ *Part) { e.Delivery.Every, e.Delivery.Valued = 0, Run{3999, 3999} }, gap, unproven+"the step at")
 
 	f(func(e *Evidence, _ *Part) { e.Source = "" }, all, "") // Only an exact answer is let off any check.
 	f(func(e *Evidence, _ *Part) { e.Source = Exact }, "complete fresh accuracy", "")

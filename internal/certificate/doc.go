@@ -9,7 +9,7 @@
 //
 // A query needs 8 shards, and a bug has the server read only 7. The evidence says Needed: 8, Consulted: 7, so the check fails, and
 // the answer does not leave. Had the bug skipped the counting too, the evidence would be zero, and that also fails.
-// docs/certifying.md follows a whole query, and lists the seven checks.
+// docs/certifying.md follows a whole query, and lists the eight checks.
 //
 // # What must hold
 //

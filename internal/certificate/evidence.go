@@ -31,6 +31,8 @@ type Evidence struct {
 	Unlisted    bool   // the parts are for every value of a label, and the query lists only some
 	Parts       []Part // one for each piece of the query that producers evaluate
 
+	Delivery Delivery
+
 	Bound   Bound  // the error that the answer has
 	Inexact string // why merged summaries cannot stand for the engine's own result
 }

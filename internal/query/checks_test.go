@@ -71,7 +71,7 @@ func (q question) ask(source certificate.Source) (*query.Answer, error) {
 func (q question) passes(t *testing.T, want string) {
 	t.Helper()
 	a, err := q.ask(certificate.Summary)
-	if err != nil || values(a) != want || len(a.Certificate.Checks) != 7 || failedChecks(a) != nil {
+	if err != nil || values(a) != want || len(a.Certificate.Checks) != 8 || failedChecks(a) != nil {
 		t.Fatalf("%s = %s, %v, with checks %v; want %s", q.expr, values(a), err, a.Certificate.Checks, want)
 	}
 }

@@ -274,7 +274,8 @@ func (a *attempt) certify() *refusal.Error {
 	}
 	withheld := results.Withholding(coverage.ForPeople(a.withheld, a.grid.Step))
 	c.WithheldCount, c.Withheld = len(withheld), withheld[:a.listed(len(withheld))].ForCertificate()
-	checks, failure := a.evidence.Verify(make([]certificate.Check, 0, 7))
+	withheld.NoteListed(&a.evidence.Delivery)
+	checks, failure := a.evidence.Verify(make([]certificate.Check, 0, certificate.Checks))
 	c.Checks = checks
 	a.describeMissing(failure)
 	return failure

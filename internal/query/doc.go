@@ -1,4 +1,4 @@
-// Package query answers PromQL with a certificate: from summaries if they pass the seven checks, else from raw
+// Package query answers PromQL with a certificate: from summaries if they pass the eight checks, else from raw
 // samples, or not at all.
 //
 // # The problem

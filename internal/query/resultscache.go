@@ -224,6 +224,7 @@ func (a *attempt) answerWith(m *resultsCache, r results.Result) {
 		}
 		m.bytes = bytes
 	}
+	results.NoteValued(&a.evidence.Delivery, g, m.Grid())
 	if a.req.prefetch {
 		a.decideCoverage() // Its counts are then up to date too.
 		return
@@ -236,7 +237,7 @@ func (a *attempt) answerWith(m *resultsCache, r results.Result) {
 	}
 	blank := a.decideCoverage()
 	data, rest := m.AppendData(a.req.Encode, g, &a.withheld)
-	a.answer.Data = data
+	a.answer.Data, a.evidence.Delivery.LeftOut = data, a.withheld.Steps()
 	a.judgeRest(rest, blank)
 }
 

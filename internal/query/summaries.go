@@ -76,12 +76,14 @@ func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 	if err := a.inspect(ctx, m); err != nil {
 		return nil, err
 	}
-	_, failure = a.evidence.Verify(make([]certificate.Check, 0, 7))
+	a.evidence.Delivery = certificate.Delivery{Pending: true, Requested: certificate.Run{First: a.req.Grid.Start, Last: a.req.Grid.End}, Every: a.req.Grid.Step, LeftOut: certificate.NoSteps}
+	_, failure = a.evidence.Verify(make([]certificate.Check, 0, certificate.Checks))
 	if failure == nil {
 		if err := a.answerFrom(ctx, m); err != nil && err != fill.ErrCheck {
 			a.certify() // The cut lets a client see the same error again.
 			return nil, err
 		}
+		a.evidence.Delivery.Pending = false
 	}
 	failure = a.certify()
 	if failure != nil && a.evidence.Blank {
@@ -94,6 +96,7 @@ func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 
 func (a *attempt) answerFrom(ctx context.Context, m *resultsCache) error {
 	if a.grid.Len() == 0 {
+		results.NoteValued(&a.evidence.Delivery, a.grid, a.grid)
 		a.deliver(promql.Matrix{})
 		return nil
 	}
@@ -111,6 +114,7 @@ func (a *attempt) answerFrom(ctx context.Context, m *resultsCache) error {
 	if err == nil {
 		a.annotate(r.Annotations)
 		a.evidence.Bound = results.Widest(r.Bounds, a.req.ErrorKind)
+		results.NoteValued(&a.evidence.Delivery, a.grid, a.fresh)
 		a.finish(r.Value)
 	}
 	return err
@@ -135,6 +139,7 @@ func (a *attempt) evaluate(ctx context.Context, forCache bool, exchanges map[str
 			return r, err
 		}
 		in[f.Name] = f.Series
+		a.evidence.Delivery.Unmerged += job.Placeholder.Grid(g).Len() - f.Steps
 		if f.Bounds != nil {
 			sketch = &f
 		}

@@ -69,6 +69,7 @@ func (a *attempt) finish(value parser.Value) {
 		a.quoted = wording.Quote(value)
 	}
 	value, rest := a.withheld.From(value, a.grid)
+	a.evidence.Delivery.LeftOut = a.withheld.Steps()
 	a.judgeRest(rest, blank || value == nil)
 	if !a.evidence.Blank {
 		a.deliver(value)

@@ -27,6 +27,7 @@ import (
 // A Value is that of a placeholder.
 type Value struct {
 	Name        string
+	Steps       int // that have been merged
 	Series      promql.Matrix
 	Lows, Highs promql.Matrix   // of a sketch
 	Bounds      []results.Bound // likewise, by step, and not yet with relative errors
@@ -119,6 +120,7 @@ func (j *Job) Run(ctx *meter.Context) (Value, error) {
 				f.Bounds[step].Include(h, state)
 			}
 		}
+		f.Steps++
 	}
 	for _, m := range []promql.Matrix{f.Series, f.Lows, f.Highs} { // Every server must list them alike.
 		slices.SortFunc(m, func(x, y promql.Series) int { return labels.Compare(x.Metric, y.Metric) })
