@@ -168,7 +168,11 @@ func (s *server) warmUp(ctx context.Context, b *dispatch.Backend) {
 // canAnswer reports whether a dashboard would be answered from summaries, and not be refused as stale. After an outage of
 // all servers, that waits for the producers' backlogs. If a peer is ready, stale producers are no fault of this server's.
 func (s *server) canAnswer(ctx context.Context, b *dispatch.Backend, planVersion uint64) bool {
-	if r, err := b.Engine.Rollout(ctx); err != nil || r.Active < planVersion || r.Backfilling {
+	isCold := func(r shard.Reader) bool {
+		status := r.Status()
+		return status.Plan < planVersion || status.Warming
+	}
+	if shards, err := shardsOf(b)(ctx); err != nil || slices.ContainsFunc(shards, isCold) {
 		return false
 	} else if len(s.peersIn(apiv1.Ready)) > 0 {
 		return true

@@ -49,7 +49,7 @@ func (all *views) takeUp(e plan.Entry, clock int64) *view {
 	}
 	v.behind = v.behind || e.History > v.history && !v.closed
 	if e.Learned && e.History > v.history || e.Declared > v.declared || classOf(e) < v.class {
-		all.markUnfilled(v)
+		all.markUnfilled(v, all.plan == nil || !e.Learned)
 	}
 	v.keep(e.History, classOf(e))
 	v.declared = e.Declared

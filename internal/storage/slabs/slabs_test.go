@@ -75,6 +75,29 @@ func panel(expr string) plan.Query {
 	return plan.Query{Expr: expr, Step: step * time.Millisecond, Range: 10 * time.Minute}
 }
 
+// A server that has started is ready once no shard is warming. Under one-off queries, some learned view is always unfilled.
+func TestOnlyTheFirstPlanAndDeclaredViewsKeepAShardWarming(t *testing.T) {
+	learned := func(expr string) plan.Query { q := panel(expr); q.Learned = true; return q }
+	f := newFleet(t, panel(`sum(x)`))
+	want := func(when string, warming bool) {
+		t.Helper()
+		if s := f.summaries().Status(); !s.Backfilling || s.Warming != warming {
+			t.Errorf("%s, the status is %+v", when, s)
+		}
+		f.Backfill()
+		if s := f.summaries().Status(); s.Backfilling || s.Warming {
+			t.Errorf("%s and a backfill, the status is %+v", when, s)
+		}
+	}
+	f.SetPlan(panel(`sum(x)`), learned(`max(x)`))
+	want("after a learned query", false)
+	f.SetPlan(panel(`sum(x)`), learned(`max(x)`), panel(`min(x)`))
+	want("after a declared query", true)
+	f.SetPlan(learned(`max(x)`))
+	f.Restart()
+	want("after a restart", true)
+}
+
 func TestApplyingABatchComputesNothing(t *testing.T) {
 	f := newFleet(t, panel(`sum(x)`))
 	before := f.summaries().Counts()

@@ -26,16 +26,20 @@ func (s *Summaries) Counts() Counts {
 type Status struct {
 	Plan        uint64
 	Backfilling bool
-	Bytes       int64
-	Shed        int   // views that there is no time to keep up to date
-	Summarized  int64 // the steps up to this time are done, but for those that wait for late producers
+	// Warming is Backfilling without the views that were learned after the first plan. Clients can bring those without end,
+	// and no other replica has them any sooner. So a replica that has started does not wait for them.
+	Warming    bool
+	Bytes      int64
+	Shed       int   // views that there is no time to keep up to date
+	Summarized int64 // the steps up to this time are done, but for those that wait for late producers
 }
 
 // Status does no work.
 func (s *Summaries) Status() Status {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return Status{s.Version(), s.views.plan == nil || s.views.unfilled > 0, s.views.bytes, s.schedule.shed, s.summarized.Load()}
+	return Status{s.Version(), s.views.plan == nil || s.views.unfilled > 0, s.views.plan == nil || s.views.warming > 0,
+		s.views.bytes, s.schedule.shed, s.summarized.Load()}
 }
 
 // Weigh returns the size of a view's summaries, or why they are over budget.

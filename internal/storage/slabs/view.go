@@ -44,6 +44,7 @@ type view struct {
 	behind    bool // it lacks history, or some is out of date
 	missed    bool // the writer may have repaired it while this replica was not listening
 	unfilled  bool // it has never had all the history that the plan asks for
+	warming   bool // it is unfilled, and counts for Status.Warming
 	tooCostly bool // the writer has said so
 	hasTeam   bool // it is known
 	team      string

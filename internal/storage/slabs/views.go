@@ -31,6 +31,7 @@ type views struct {
 	bytes        int64
 	shelvedBytes int64 // of those
 	unfilled     int
+	warming      int
 	newestRead   int64 // no stored step reads a later sample
 }
 
@@ -138,11 +139,15 @@ func (all *views) grow(v *view, bytes int64) {
 	all.bytes += bytes
 }
 
-func (all *views) markUnfilled(v *view) {
+func (all *views) markUnfilled(v *view, warming bool) {
 	if !v.unfilled && !v.closed {
 		v.unfilled = true
 		v.behind = true
 		all.unfilled++
+	}
+	if warming && v.unfilled && !v.warming {
+		v.warming = true
+		all.warming++
 	}
 }
 
@@ -150,11 +155,14 @@ func (all *views) markFilled(v *view) {
 	if v.unfilled {
 		all.unfilled--
 	}
+	if v.warming {
+		all.warming--
+	}
 	if v.retriedAt != 0 {
 		v.retryTook = all.feeds.Clock() - v.retriedAt
 		v.retriedAt, v.why = 0, ""
 	}
-	v.unfilled = false
+	v.unfilled, v.warming = false, false
 	v.behind = false
 	v.missed = false
 }

@@ -127,6 +127,9 @@ func (s *summarizer) keepHistory(ctx context.Context) {
 	for ctx.Err() == nil {
 		s.giveWay(ctx, slabs.History)
 		work := s.summaries.History()
+		if !s.summaries.Status().Warming && !s.filled.Swap(true) {
+			s.summaries.Resuming(false)
+		}
 		if work.Empty() {
 			s.restFromHistory(ctx)
 			continue
@@ -147,9 +150,6 @@ func (s *summarizer) restFromHistory(ctx context.Context) {
 	rest := lookEvery
 	if !s.summaries.Status().Backfilling {
 		rest = longestRest
-		if !s.filled.Swap(true) {
-			s.summaries.Resuming(false)
-		}
 	}
 	pause.Until(ctx, s.summaries.Woken(slabs.History), pause.ToBeat(rest))
 }

@@ -150,7 +150,7 @@ func (d *Directory) WhileAlive(ctx context.Context, name string) (context.Contex
 // latest horizon that any store has told of.
 func (d *Directory) StatusOf(index int) func() shard.Status {
 	return func() shard.Status {
-		status := shard.Status{Status: slabs.Status{Backfilling: true}}
+		status := shard.Status{Status: slabs.Status{Backfilling: true, Warming: true}}
 		found := false
 		for _, c := range d.Replicas(index) {
 			if c.Filled && !found {
@@ -159,6 +159,7 @@ func (d *Directory) StatusOf(index int) func() shard.Status {
 			} else if c.Filled {
 				status.Plan = min(status.Plan, c.Status.Plan)
 				status.Backfilling = status.Backfilling || c.Status.Backfilling
+				status.Warming = status.Warming || c.Status.Warming
 				status.Summarized = min(status.Summarized, c.Status.Summarized)
 			}
 		}
