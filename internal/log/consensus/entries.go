@@ -91,6 +91,8 @@ type entries struct {
 	damagedEntries int    // They lie at or before Applied, so any replica that has applied them can fill them.
 	read           func(Location) (Record, error)
 
+	probing bool // Raft is to get only one entry.
+
 	evicted uint64 // Entries up to this index have left memory, or will as soon as they are written.
 	cached  int    // The bytes of those after it that are applied.
 }
@@ -223,6 +225,9 @@ func (l *entries) InitialState() (*pb.HardState, *pb.ConfState, error) {
 
 // Entries stops short at a damaged entry. Raft then asks for a snapshot, and is told to come back later.
 func (l *entries) Entries(lo, hi, maxSize uint64) (found []*pb.Entry, err error) {
+	if l.probing {
+		hi = min(hi, lo+1)
+	}
 	for size := uint64(0); lo < hi && lo > l.Base.Index; lo++ {
 		e := l.load(lo)
 		if e == nil {

@@ -93,7 +93,11 @@ func (r *replica) step(m *pb.Message) {
 	case kind == pb.MsgVoteResp && len(m.Context) > 0 && r.role == raft.StateCandidate:
 		r.unwitnessed = r.Last.Index
 	}
+	// Raft probes a follower anew for each answer to a heartbeat. If each probe took a whole batch from the disk, those answers
+	// could come faster than they are handled. They would then hold up the ack that ends the probing, and every other stream.
+	r.probing = kind == pb.MsgHeartbeatResp
 	_ = r.raft.Step(m) // It refuses only what comes from outside the group.
+	r.probing = false
 	r.drain()
 	if m.GetFrom() == r.leader && (kind == pb.MsgApp || kind == pb.MsgHeartbeat || kind == pb.MsgSnap) {
 		r.heardLeader()

@@ -60,6 +60,7 @@ type Member struct {
 	Config   consensus.Config // For its next start.
 	Node     *consensus.Node  // nil while it is down. Give it inputs through Do.
 	Disk     Disk
+	Reads    int   // Of its disk, so far.
 	SyncTime int64 // The most that a write takes.
 	// Ordered says that an operator is asking it for a cluster. As with `vouch init`, that ends once all in touch have saved one.
 	Ordered bool
@@ -79,7 +80,11 @@ func (m *Member) Start() {
 	}
 	c := m.cluster
 	cfg := m.Config
-	cfg.Started, cfg.Rand, cfg.Read, cfg.Logger = c.Now(), c.Rand.Uint64, m.Disk.read, c.Logger.With("member", cfg.Name)
+	cfg.Started, cfg.Rand, cfg.Logger = c.Now(), c.Rand.Uint64, c.Logger.With("member", cfg.Name)
+	cfg.Read = func(at consensus.Location) ([]byte, error) {
+		m.Reads++
+		return m.Disk.read(at)
+	}
 	saved := m.Disk.replay()
 	saved.Remembered = m.remembered
 	node, err := consensus.New(cfg, saved)
