@@ -102,6 +102,7 @@
 - [One budget for each request](queries/request-budget.md): Current. One budget of memory and time for each request, and what may be learned.
 - [Rules leave `query`](queries/rules-leave-query.md): Current. Alerts' readings and the recorder live above the query engine, and see a request through a snapshot at its cut.
 - [The slowest dashboards](queries/tail.md): Current. The slowest dashboards.
+- [The eighth check](queries/the-eighth-check.md): Current. Every step of a summary answer has its values, or is listed as withheld.
 
 ## recording-rules
 

@@ -681,6 +681,7 @@
 - [After a read error that had passed, the log deleted a sound file](replication/failed-read-deleted-the-log.md)
 - [Most servers that were paused together could answer without a late sample](replication/most-servers-paused-together.md)
 - [One bad disk could stop a log until `vouch recover`, if a sound server had just restarted](replication/one-bad-disk-can-need-a-recovery.md)
+- [Probing a follower stalled every log](replication/probing-a-follower-stalled-every-log.md)
 - [A recovery looked only at logs, and discarded the stores that did not fit](replication/recovery-ignored-checkpoints.md)
 - [A removal never ended if the new server rebooted in mid-move](replication/removal-stuck-after-a-reboot.md)
 - [Removed founders founded a second cluster](replication/removed-founders-founded-again.md)
@@ -780,6 +781,7 @@
 - [Changes of rules and queries that a rollback had lost were only logged](summaries/edits-that-a-rollback-lost-are-only-logged.md)
 - [Learned queries held back the samples of collectors, and filled their memory](summaries/learned-queries-stalled-collectors.md)
 - [Learned regular expressions stopped the summaries of every shard](summaries/learned-regexes-stalled-summaries.md)
+- [Learning kept a server from becoming ready](summaries/learning-kept-a-server-unready.md)
 - [One dashboard of native histograms could kill every server](summaries/making-summaries-had-no-bound.md)
 - [One import crashed every server, or ended the wrong series](summaries/one-import-crashed-every-server.md)
 - [Owners went on merging after the query had ended](summaries/owners-merged-after-the-query-had-ended.md)

@@ -20,7 +20,7 @@ That also saves a page. An end was never taken for news by a successor, or by a 
 
 **What failed.** Ten whole runs of `tools/alerts -long` at once starved three cores, beside a disk whose syncs took 300 ms, and pages came over 30 s late. The fault tests then doubled pages in every run that got so far. One double was traced: the woken server's ledger was half a second behind,
 so it posted the old end just after another server had posted the new start. It now posts no end if the list has a later episode. The others were not traced. Rules that are so late must catch up, which is the limit's case.
-After that fix the test ran five times on a busy machine, with its data in memory. Two runs passed. The others failed before they judged any page, since a restarted server was still backfilling after two minutes. That is not traced.
+After that fix the test ran five times on a busy machine, with its data in memory. Two runs passed. The others failed before they judged any page, since [a restarted server was still backfilling](../summaries/learning-kept-a-server-unready.md) after two minutes.
 
 **Cost.** One request for the list after an outage or a change of the notifying server. Late ends wait for it, for 5 s at most, and new pages do not.
 
