@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"vouch/internal/query/querytest"
+	"vouch/tools/testkit"
 )
 
 // Each reads nothing of the last OFFSET of the late hosts' samples, and becomes true once it sees their rise.
@@ -109,4 +110,29 @@ func TestANegativeOffsetWaitsForWhatItReadsAsFarAsItsGroupAllows(t *testing.T) {
 	if _, state := s.named("Few"); state.Last != s.Now()-100_000 {
 		t.Errorf("it has decided up to %d ms ago", s.Now()-state.Last)
 	}
+}
+
+// The hosts are 40 s late, which their offset allows for. The rise is due to page at second 660.
+func TestARuleThatAlsoReadsThePresentWaitsOnlyForWhatItReads(t *testing.T) {
+	t.Parallel()
+	d, first := newDesk(t, epoch), map[string]int64{}
+	for second := int64(10); second < 800; second += 10 {
+		d.Advance(10 * time.Second)
+		d.Push(querytest.Series(t, d.Now(), 0, `prompt{instance="near"} 1`)...)
+		d.Push(querytest.Series(t, d.Now()-40_000, 0, fmt.Sprint(`depth{instance="far"} `, second-40))...)
+		if second == 560 {
+			d.load("rules", `groups: [{name: g, interval: 10s, rules: [{alert: Deep, expr: 'sum(depth offset 1m) >= 600 * sum(prompt)'}]}]`)
+		}
+		if second >= 560 {
+			d.catchUp()
+		}
+		noteFirst(first, d.told, second)
+	}
+	var symptom error
+	if at := first["firing Deep "]; at < 660 || at > 700 {
+		t.Fatalf("it has told %v", first)
+	} else if at > 660 {
+		symptom = fmt.Errorf("it pages %d s late", at-660)
+	}
+	testkit.KnownIssue(t, "mixed-offsets-wait-twice", symptom)
 }

@@ -6,6 +6,6 @@
 
 **Cause.** A rule is moved back as a whole, by the least offset of its selectors, and has one watermark for all of them.
 
-**Fix.** None.
+**Fix.** None. The page is late by at most `max_staleness`, and is neither lost nor false. Each part of a query would need its own watermark, and shards would have to compute a step before their hosts have reached it.
 
-**Test.** No test shows this.
+**Test.** `TestARuleThatAlsoReadsThePresentWaitsOnlyForWhatItReads` is expected to fail.
