@@ -266,3 +266,25 @@ func TestGapsHaveJustTheTimesThatLackSamples(t *testing.T) {
 		}
 	}
 }
+
+func TestGapsSayFromWhenTheRetentionHasLeftEverySample(t *testing.T) {
+	r := querytest.New(t, 2, querytest.Epoch)
+	sent := querytest.Series(t, r.Now()+60_000, time.Minute, "x{instance='a'} 0+1x599\nx{instance='b'} 0+2x599")
+	for range 10 {
+		r.Advance(time.Hour)
+		r.Push(querytest.Between(sent, r.Now()-3600_000, r.Now())...)
+		r.Checkpoint()
+	}
+	r.Retain(3 * time.Hour)
+	w := httptest.NewRecorder()
+	err := testHandler().serveGaps(t.Context(), call.New(w, httptest.NewRequest("GET", "/?match=x&start=0&end=0", nil)), r.Engine)
+	var reply struct{ Data apiv1.Gaps }
+	if err = cmp.Or(err, json.Unmarshal(w.Body.Bytes(), &reply)); err != nil {
+		t.Fatal(err)
+	}
+	kept := reply.Data.KeptFrom
+	got, err := streamFrom(t.Context(), r, "", batch.Span{From: kept - 1, To: r.Now()}, func() {})
+	if err != nil || kept <= querytest.Epoch || len(got) != 2 || bitsOf(got) != bitsOf(querytest.Between(sent, kept-1, r.Now())) {
+		t.Errorf("from %d on, there are %s: %v", kept, bitsOf(got), err)
+	}
+}
