@@ -1,4 +1,4 @@
-// Package query answers PromQL with a certificate: from summaries if they pass the seven checks, else from raw
+// Package query answers PromQL with a certificate: from summaries if they pass the eight checks, else from raw
 // samples, or not at all.
 //
 // # The problem
@@ -26,6 +26,13 @@
 // Had a check failed, say because the plan has no view for the query yet, the attempt would start again from a new cut
 // and evaluate raw samples. That is the exact path. It is costly, so it waits for room in a budget (package exact). If the
 // watermark is too old for the request, raw samples cannot help, and the query is refused.
+//
+// # Rules
+//
+// Alerts and archives are not this package's business. They come with an [Assumption] or a Take in their request, see the
+// query through a [Snapshot], and follow its producers with a [Watch]; see packages whatif and recorder.
+// But a client may ask for a recorded name, so that is expanded here: bind.go finds the rules behind it, recorded.go reads their
+// steps (package recording), and rulesource.go evaluates each missing step as an attempt of its own at the same cut.
 //
 // # What must hold
 //

@@ -76,14 +76,14 @@ func (a *attempt) resultsCache(of *forms.Variant) *resultsCache {
 	return q.caches[key]
 }
 
-func (q *prepared) dropResults() {
+func (q *Prepared) dropResults() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.caches = nil
 	q.countWithoutResults()
 }
 
-func (q *prepared) countWithoutResults() {
+func (q *Prepared) countWithoutResults() {
 	q.bytes.Store(q.Bytes + q.scopeBytes.Load() + q.slices.Bytes())
 }
 
@@ -224,6 +224,7 @@ func (a *attempt) answerWith(m *resultsCache, r results.Result) {
 		}
 		m.bytes = bytes
 	}
+	results.NoteValued(&a.evidence.Delivery, g, m.Grid())
 	if a.req.prefetch {
 		a.decideCoverage() // Its counts are then up to date too.
 		return
@@ -236,7 +237,7 @@ func (a *attempt) answerWith(m *resultsCache, r results.Result) {
 	}
 	blank := a.decideCoverage()
 	data, rest := m.AppendData(a.req.Encode, g, &a.withheld)
-	a.answer.Data = data
+	a.answer.Data, a.evidence.Delivery.LeftOut = data, a.withheld.Steps()
 	a.judgeRest(rest, blank)
 }
 
@@ -257,7 +258,7 @@ func (a *cutState) validSteps(m *resultsCache, proof *certificate.Cached) int {
 	if a.query.rules != nil {
 		stable = m.sameBefore
 	}
-	for i, scope := range a.query.scopesFor(len(a.shards)) {
+	for i, scope := range a.query.Scopes(len(a.shards)) {
 		if m.positions[i] > a.cut.Positions[i] { // The shard has gone from a copy to a mirror, or back.
 			return 0
 		}

@@ -27,10 +27,23 @@ func (a *attempt) decideCoverage() (blank bool) {
 		return false
 	}
 	if rule := a.coverageRule(); rule != nil {
-		a.withheld, blank = rule.Withhold(&a.query.selectorState.Coverage, a.completeness, a.req.MinCoverage, a.grid)
+		a.withheld, blank = rule.Withhold(&a.query.selectorState.Coverage, a.completeness, a.req.MinCoverage, a.grid, a.topOnes)
 	}
 	a.withheld = append(a.withheld, a.byValue...)
 	return blank || len(a.byValue) > 0
+}
+
+// fallingShort returns the groups of a reading that lack too many producers.
+func (a *attempt) fallingShort() []coverage.Withheld {
+	if a.view != nil {
+		short, _ := a.withheldOf(a.view, a.shortBelow)
+		return short
+	}
+	rule := a.coverageRule()
+	if rule == nil || a.evidence.Missing == 0 {
+		return nil
+	}
+	return append(rule.FallingShort(&a.query.selectorState.Coverage, a.req.Assumption.Excused(), a.shortBelow, a.grid), a.byValue...)
 }
 
 // coverageRule is nil for a query that cannot be evaluated.
@@ -56,6 +69,7 @@ func (a *attempt) finish(value parser.Value) {
 		a.quoted = wording.Quote(value)
 	}
 	value, rest := a.withheld.From(value, a.grid)
+	a.evidence.Delivery.LeftOut = a.withheld.Steps()
 	a.judgeRest(rest, blank || value == nil)
 	if !a.evidence.Blank {
 		a.deliver(value)

@@ -17,6 +17,7 @@ import (
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/recording/tile"
 	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/recorder"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/sched/pause"
 )
@@ -65,7 +66,9 @@ func (r *Ruler) pin(ctx context.Context) {
 		})
 		busy = false
 		for serial, each := range book.Terms {
-			if each.Query != nil && r.cfg.Clock.Doubt() == nil {
+			if each.Query == nil {
+				_ = (&pinning{Ruler: r, rule: each, submit: r.submit}).watchClosed(ctx) // The next round tries again.
+			} else if r.cfg.Clock.Doubt() == nil {
 				all[serial] = cmp.Or(all[serial], &pinning{Ruler: r, submit: r.submit, steps: tile.Steps})
 				all[serial].rule = each
 				busy = all[serial].advance(ctx) || busy
@@ -196,14 +199,6 @@ func (p *pinning) dueAfter(through int64) (engine.Grid, error) {
 	return g, nil
 }
 
-// close drops the text of a term that has ended, once none of its steps can be evaluated any more.
-func (p *pinning) close(ctx context.Context) error {
-	if until := p.term().Until; until != 0 && until < p.cfg.Horizon() {
-		return p.submit(ctx, alert.Record{Repin: &pinned.Revision{Term: p.rule.Term, Closes: until}})
-	}
-	return nil
-}
-
 // add evaluates some steps, and lists them in the term's last file or in a new one.
 func (p *pinning) add(ctx context.Context, g engine.Grid) error {
 	soon, cancel := context.WithTimeout(ctx, takeOverAfter/2)
@@ -268,7 +263,7 @@ func (p *pinning) newBlock(ctx context.Context, g engine.Grid) (_ pinned.Block, 
 }
 
 func (p *pinning) evaluate(ctx context.Context, g engine.Grid) (*pinned.Contents, error) {
-	c, err := p.cfg.Engine.Record(ctx, p.rule, g, p.cfg.Options)
+	c, err := recorder.Record(ctx, p.whatIf, p.rule, g, p.cfg.Options)
 	if first, _, _ := p.final(); err == nil && g.Start < first {
 		err = errors.New("the retention has overtaken the steps")
 	}

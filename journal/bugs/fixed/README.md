@@ -230,6 +230,7 @@
 - [A healthy cAdvisor behind an OpenTelemetry Collector was withheld](completeness/a-cadvisor-by-otlp-was-withheld.md)
 - [A sibling that was scraped just after a removed target ended it early](completeness/a-close-sibling-ended-a-removed-target.md)
 - [A collector's failed scrape could be a clean zero](completeness/a-collectors-failed-scrape-was-a-clean-zero.md)
+- [A top one with a computed `k` is empty](completeness/a-computed-top-one-is-empty.md)
 - [A known conflict lapsed while one sender's request was ahead of the others'](completeness/a-conflict-lapsed-between-requests.md)
 - [A dead host counted as complete in a join, once its partner there had ended](completeness/a-dead-host-was-complete-in-a-join.md)
 - [A pushed target that failed and was then removed could stay named as absent](completeness/a-dead-pod-was-named-after-its-removal.md)
@@ -540,6 +541,7 @@
 - [A failover takes a histogram's buckets and its count from two replicas](pairs/a-failover-parts-buckets-from-their-count.md)
 - [A failover in mid-scrape gave a clean quantile from two replicas' buckets](pairs/a-failover-splits-a-histogram.md)
 - [A Pushgateway's last failure was clean if it came in one backlog with its removal](pairs/a-failure-before-a-removal-was-clean.md)
+- [A gateway's replica labels did not reach the server that answered a remote read](pairs/a-gateway-kept-its-replica-labels-to-itself.md)
 - [Quantiles were refused once a pair's standby was upgraded to Prometheus 3](pairs/a-half-upgraded-pair-lost-its-quantiles.md)
 - [A healthy pair can be named while series come and go](pairs/a-healthy-pair-is-named.md)
 - [A replica's late queue can revise a clean answer beside a collector](pairs/a-late-queue-revises-an-answer.md)
@@ -641,6 +643,7 @@
 - [A team shortened another's archive](recording-rules/a-team-shortened-anothers-archive.md)
 - [A team's retention archived another's series](recording-rules/a-teams-retention-archived-anothers.md)
 - [`absent({team="x"})` pages though a recording rule has that label](recording-rules/absent-with-no-name-paged-falsely.md)
+- [An archived step can lack history that no importer announced](recording-rules/an-archive-can-miss-unannounced-history.md)
 - [An archive keeps a sent series at its rule's interval](recording-rules/an-archive-keeps-sent-series-at-its-own-interval.md)
 - [The archive of a rule whose selector has two metrics took in no import](recording-rules/an-archive-of-two-metrics-took-no-import.md)
 - [An archive overlooked what was sent under the recorded names that its rule uses](recording-rules/an-archive-overlooked-sent-series.md)
@@ -690,6 +693,7 @@
 - [After a read error that had passed, the log deleted a sound file](replication/failed-read-deleted-the-log.md)
 - [Most servers that were paused together could answer without a late sample](replication/most-servers-paused-together.md)
 - [One bad disk could stop a log until `vouch recover`, if a sound server had just restarted](replication/one-bad-disk-can-need-a-recovery.md)
+- [Probing a follower stalled every log](replication/probing-a-follower-stalled-every-log.md)
 - [A recovery looked only at logs, and discarded the stores that did not fit](replication/recovery-ignored-checkpoints.md)
 - [A removal never ended if the new server rebooted in mid-move](replication/removal-stuck-after-a-reboot.md)
 - [Removed founders founded a second cluster](replication/removed-founders-founded-again.md)
@@ -789,6 +793,7 @@
 - [Changes of rules and queries that a rollback had lost were only logged](summaries/edits-that-a-rollback-lost-are-only-logged.md)
 - [Learned queries held back the samples of collectors, and filled their memory](summaries/learned-queries-stalled-collectors.md)
 - [Learned regular expressions stopped the summaries of every shard](summaries/learned-regexes-stalled-summaries.md)
+- [Learning kept a server from becoming ready](summaries/learning-kept-a-server-unready.md)
 - [One dashboard of native histograms could kill every server](summaries/making-summaries-had-no-bound.md)
 - [One import crashed every server, or ended the wrong series](summaries/one-import-crashed-every-server.md)
 - [Owners went on merging after the query had ended](summaries/owners-merged-after-the-query-had-ended.md)
