@@ -36,10 +36,22 @@ func (l *Lane) expect(s *series) (mark, due int64) {
 	if s.has(stale) { // It waits for the up that says what its marker means.
 		usual = 0
 		complete = s.last - 1
-	} else if late := s.pastTurn(); late > 0 && s.remoteWritten() && l.HasUp() { // Its next scrape may be back on schedule, and come in pieces.
-		complete = max(s.last, complete-late)
+	} else if mark, _, awaited := l.expectOnSchedule(s); awaited {
+		complete = mark
 	}
 	return min(mark, complete), min(due, min(s.last, s.heardAt())+usual+l.delayOf(s).millis())
+}
+
+// expectOnSchedule is expect for the turn at which a scraper that has thawed may be back on its schedule. That scrape comes in pieces too.
+// It is awaited until it would be overdue, and is never named.
+func (l *Lane) expectOnSchedule(s *series) (mark, due int64, awaited bool) {
+	late := s.pastTurn()
+	if late == 0 || !s.remoteWritten() || !l.HasUp() {
+		return 0, 0, false
+	}
+	overdue, interval := l.Times.Overdue.Milliseconds(), s.usual(0)
+	due = min(s.last, s.heardAt()) + interval - late + l.delayOf(s).millis() - overdue/10
+	return max(s.last, shortOf(s.last, interval)-late), due, l.Clock <= due+overdue
 }
 
 // lead is how far a producer's seal may be ahead of a series that comes too late for summaries to wait for it. See seal.
@@ -367,6 +379,9 @@ func (v *review) hold(s *series, n int, mark, due int64) {
 // byFormerPace waits for a series that has slowed down as long as it may yet be back at its former pace. Then nobody has named it for nothing.
 func (v *review) byFormerPace(i int32, mark, due int64) (_, _ int64) {
 	s := v.at(i)
+	if _, sooner, awaited := v.expectOnSchedule(s); awaited {
+		due = min(due, sooner)
+	}
 	if s.former == 0 {
 		return mark, due
 	}

@@ -11,6 +11,9 @@ import (
 
 // upBeside returns the time of another lane's up that stands for a turn, or batch.Never if the turn's own reports can be published.
 func (r *round) upBeside(o opening, c turn) int64 {
+	if r.leadsUpToOwnScrape(o, c) {
+		return batch.Never
+	}
 	interval := r.paceOf(o.prev.lane, c.lane)
 	before, next := batch.Never, o.next.first
 	ups := slices.Clip(r.ups)

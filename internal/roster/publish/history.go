@@ -56,3 +56,8 @@ func (s *Splice) completed(c contender, i int32) (shown Spans) {
 	}
 	return shown
 }
+
+// leadsUpToOwnScrape reports whether a turn is an import's, and the next term begins with one of its own scrapes. No rival is near it then.
+func (r *round) leadsUpToOwnScrape(o opening, c turn) bool {
+	return r.hasScrapeOf(c.lane, o.next.first) && (o.prev.lane == c.lane || o.prev.lane == nobody)
+}

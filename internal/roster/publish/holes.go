@@ -188,6 +188,9 @@ func (f *holeFinder) outstayed(m, next term, late batch.Span) Spans {
 	if !sawItEnd && !f.spokenBy(next.lane).Has(next.first) {
 		return Spans{late} // The series has ended, and no sender has seen when.
 	}
+	if own := f.standingOf(m.lane, f.column); own.Last == m.last && !own.Marker && f.spokenBy(next.lane).Has(next.first) {
+		return nil // The owner has only fallen silent, and its lane has given the series up.
+	}
 	ended := Spans{late}.WithoutAll(f.claims.of(m.lane).Lives(f.column)).WithoutAll(f.claims.of(m.lane).Lives(f.standIn))
 	for _, had := range f.had { // A quick owner's marker can be long before a slow successor's turn.
 		ended = ended.Without(batch.Span{From: had.From, To: min(had.To, late.To) + f.longestInterval(f.target)/2})

@@ -331,7 +331,7 @@ func (t *target) paceOf(a, b Lane) int64 {
 
 // meetsRival reports whether a turn may be near enough to another lane's for a counter to be out of order.
 func (r *round) meetsRival(o opening, c turn) bool {
-	if r.hasScrapeOf(c.lane, o.next.first) && (o.prev.lane == c.lane || o.prev.lane == nobody) {
+	if r.leadsUpToOwnScrape(o, c) {
 		return false
 	}
 	doubt := r.source.Clock().Ahead + guessedInterval + slowestClock

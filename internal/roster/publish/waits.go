@@ -165,7 +165,7 @@ func (r *round) fillersDue(o opening, c turn) (due int64) {
 	if isBack := o.prev.lane == c.lane && o.next == noneAfter && c.t-o.prev.last > widestGap(interval); !isBack || interval == 0 {
 		return due
 	}
-	hole := batch.Span{From: o.prev.last + interval/2, To: c.t - leastGap(interval)}
+	hole := batch.Span{From: o.prev.last + interval/2, To: max(c.t-leastGap(interval), o.prev.last+widestGap(interval))}
 	for _, rival := range r.contenders {
 		if w, found := r.firstReported(r.target, rival.lane, hole); found && rival.lane != c.lane {
 			due = max(due, min(r.wholeBy(w), w.arrived+TurnWait))
