@@ -59,6 +59,9 @@ func (all *claims) vouchedByRivals(t *target, lane Lane, i int32, span batch.Spa
 func (v *Verdict) unvouched(t *target, lane Lane, i int32, lacked batch.Span) Spans {
 	_, known := v.claims.vouchedByRivals(t, lane, i, lacked)
 	parts := t.spokenBy(lane, lacked).WithoutAll(known)
+	if lacked.To == absence.Unbounded { // No turn is overdue. Its lane names the series beside its successor under other labels.
+		return parts
+	}
 	for place := max(t.placeOf(lacked.From), 0); place < len(t.terms) && t.terms[place].first <= lacked.To; place++ {
 		m := t.terms[place]
 		if m.lane != lane || !m.closed || lacked.To <= m.last || lacked.From < t.startOfLoss(m, lacked) {
