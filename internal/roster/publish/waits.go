@@ -84,10 +84,13 @@ func (r *round) unannouncedDue(c turn) int64 {
 		return done
 	}
 	carriesOn := m.lane == c.lane && from.Live && m == r.lastTerm()
+	isBehind := func(i int32) bool { return r.standingOf(c.lane, i).Last < c.t } // Each series comes in order.
 	switch short := r.shortfallOf(c); {
-	case short == failure && !c.failed && r.hasValue(c, false): // No up says so, and its page may be on its way.
-		return due
 	case r.isStranger(r.target):
+		return due
+	case !slices.ContainsFunc(r.target.columns, isBehind):
+		return done
+	case short == failure && !c.failed && r.hasValue(c, false): // No up says so, and its page may be on its way.
 		return due
 	case short >= failure:
 		return done
@@ -99,7 +102,7 @@ func (r *round) unannouncedDue(c turn) int64 {
 	isBack := r.hasUp(r.contender(c.lane)) && Spans(own.Failures(r.contender(c.lane).witness)).Has(c.t-1) // Its markers of that failure ended nothing.
 	mayCome := func(i int32) bool {
 		had := r.standingOf(c.lane, i)
-		if had.Last == c.t || own.Lives(i).Has(c.t) || carriesOn && had.goesOn() {
+		if had.Last >= c.t || own.Lives(i).Has(c.t) || carriesOn && had.goesOn() {
 			return false
 		}
 		wasOnLastPage := had.Last >= witness.Last-witness.Gaps[0] && !had.Marker // Only another's word has ended it.
