@@ -76,12 +76,12 @@
 
 ## pairs
 
+- [Dated series and imports, under one sender a turn](pairs/dated-series-in-turns.md): Current. Why a lane speaks for a kubelet's series from before its term, and why a troubled seam after an import is named.
 - [A lane for each sender](pairs/lanes.md): Current. Why each sender has a state of its own, how those add up, and what a piece of a scrape costs.
 - [Checking that answers are one sender's view](pairs/one-view.md): Replaced by turns. Checking what answers show against each sender's view, in place of more rules for publishing.
 - [Publishing one series out of several senders](pairs/publishing.md): Replaced in part by turns. One series out of several senders, with no faked reset, and each sender readable alone.
 - [Counting a pair of Prometheus servers once](pairs/replicas.md): Replaced by publishing. Counting a pair of Prometheus servers once.
 - [One sender a turn: built, and not yet in the product](pairs/turns.md): Current. Why pairs still follow the old rule, where the new one stands, and how to go on with it.
-- [Each turn of a target goes to one sender](pairs/turns.md): Current. Which sender's scrape is shown, what that has cost, and what is still wrong.
 
 ## queries
 

@@ -17,7 +17,7 @@ The answer is wrong only if the two collectors begin to differ just while one is
 
 Of 2,000 worlds with two senders that differ, lags and divided scrapes, 11 still have a clean answer without a series, where 17 had. In each, one sender ends or relabels the series within an interval or two of the other's relabelling or resuming it. No fix has been tried for those.
 
-**Test.** `TestALateReplicaIsWaitedForUntilAllItsQueuesAreBack`, `TestAPairThatDiffersAndFaltersShowsOneView`, `TestASeriesThatALiveSenderHasEndedIsNamedUntilTheImportHasIt` and `TestAnothersEndingHidesNoValueOfAReplicaInACleanAnswer`.
+**Test.** `TestALateReplicaIsWaitedForUntilAllItsQueuesAreBack`, `TestAPairThatDiffersAndFaltersShowsOneView`, `TestASeriesThatALiveSenderHasEndedIsNamedWhileAnImportMayHaveIt` and `TestAnothersEndingHidesNoValueOfAReplicaInACleanAnswer`.
 `TestACollectorThatIsCutOffIsNotWaitedForLikeOneThatWasStopped` has the twins, which send the same at the same times. `TestASeriesThatOneSenderEndsIsNamedWhileTheOtherBeginsItAnew` has two of those worlds.
 Since [each turn went to one sender](../../docs/pairs.md), no late sender is waited for: the series is named once its second scrape has come.
 

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/roster/publish"
+	"vouch/tools/testkit"
 )
 
 var faultSeeds = flag.Int("fault-seeds", 60, "how many pairs with random faults to try")
@@ -216,4 +217,8 @@ func TestAPairThatKeepsCrashingNeverPagesForAReplacedSeries(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAPairCountsAReplacedSeriesOnceBesideATornScrape(t *testing.T) {
+	testkit.KnownIssue(t, "a-pair-that-keeps-crashing-can-page", playCrashes(315))
 }

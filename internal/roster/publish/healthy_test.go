@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/roster/publish"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 var healthySeeds = flag.Int("healthy-seeds", 40, "how many pairs to try of which one replica is well at any time")
@@ -31,15 +32,27 @@ func TestAPairWithOneHealthyReplicaNamesNobody(t *testing.T) {
 	for seed := range uint64(*healthySeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			p, messages := newHealthyPair(seed)
-			p.afterRecord = func() {
-				if named := p.namedUnderSeal().Within(batch.Span{From: 4 * p.every, To: p.ends - p.every}); named != nil {
-					t.Fatalf("named: at %d, %v is named; every %d, %v", p.now, named, p.every, p.story)
-				}
+			if err := playHealthy(seed); err != nil {
+				t.Error(err)
 			}
-			p.play(messages)
 		})
 	}
+}
+
+func TestASeriesThatIsReplacedAtAFailoverIsNotNamed(t *testing.T) {
+	testkit.KnownIssue(t, "a-series-replaced-at-a-failover-is-named", playHealthy(143))
+}
+
+// playHealthy returns the first answer that names such a pair.
+func playHealthy(seed uint64) (err error) {
+	p, messages := newHealthyPair(seed)
+	p.afterRecord = func() {
+		if named := p.namedUnderSeal().Within(batch.Span{From: 4 * p.every, To: p.ends - p.every}); named != nil && err == nil {
+			err = fmt.Errorf("named: at %d, %v is named; every %d, %v", p.now, named, p.every, p.story)
+		}
+	}
+	p.play(messages)
+	return err
 }
 
 // namedUnderSeal returns the times for which an answer would name the host now.

@@ -557,11 +557,14 @@
 - [A new series of a pair's second scrape can wait, though both replicas have sent it](pairs/a-pairs-new-series-waits.md)
 - [A second value from one of a pair gets a 2xx, and not a 400](pairs/a-pairs-second-value.md)
 - [A pod that returned to a pair, and failed its first scrape, was named for all the time it had been gone](pairs/a-pod-that-returned-to-a-pair-was-named.md)
+- [A replaced series was counted twice, and paged](pairs/a-replaced-series-was-counted-twice.md)
 - [One Prometheus of a pair read nothing by remote read](pairs/a-replica-read-nothing-back.md)
+- [A reset showed twice after two slow scrapes](pairs/a-reset-showed-twice-after-slow-scrapes.md)
 - [Quantiles were refused once a standby was rolled back to Prometheus 2](pairs/a-rolled-back-standby-lost-its-quantiles.md)
 - [Where two senders of one series meet, a sample that got a 2xx could be left out](pairs/a-sample-between-two-senders-is-left-out.md)
 - [A standby's backlog changed a clean answer if its leader was cut off too](pairs/a-standbys-backlog-revises-an-answer.md)
 - [A target that went while a pair of Prometheus servers and a collector all scraped it could stay in clean answers](pairs/a-target-that-goes-from-a-pair-and-a-collector.md)
+- [A thawed sender's next scrape was torn](pairs/a-thawed-senders-next-scrape-was-torn.md)
 - [A series that ended while a pair's leader was cut off had its host withheld](pairs/an-ending-during-a-cut-is-named.md)
 - [A replica's backlog of over 15 minutes was not held to one view](pairs/an-old-backlog-was-not-compared.md)
 - [A reset from before a replica's start let a false one through](pairs/an-old-reset-explained-a-false-one.md)
@@ -570,6 +573,7 @@
 - [A pair's deleted time could not be filled](pairs/deleted-time-of-a-pair.md)
 - [A target that a pair could not scrape was a clean zero](pairs/failure-in-a-pair.md)
 - [An Operator's shards can count a moved group twice, or a divided host by half](pairs/labels-do-not-tell-a-shards-total.md)
+- [A pair was named though one replica was healthy](pairs/one-healthy-replica-was-not-enough.md)
 - [A series that only one of a pair has ended is clean and absent until the other's next scrape arrives](pairs/one-of-a-pair-ends-a-series.md)
 - [When one of a pair let go of a target, it was a clean zero for good until the other's next scrape](pairs/one-of-a-pair-left-a-clean-zero.md)
 - [A series that one of a pair had ended stayed a clean zero if the other was behind, or restarted](pairs/one-of-a-pair-was-behind-the-others-ending.md)
@@ -590,9 +594,11 @@
 - [Two pairs with the same replica names are taken for one pair that disagrees](pairs/pairs-that-share-their-names.md)
 - [A pair's slow target began twice](pairs/slow-target-of-a-pair-began-twice.md)
 - [A standby's backlog changes a clean answer at a long interval, or if its host has two jobs](pairs/the-seal-misses-some-stand-ins.md)
+- [One sender a turn broke imports, and closed the hole of a damaged spool](pairs/turns-broke-imports-and-damaged-spools.md)
 - [Where two senders met, a counter seemed to be reset, and a clean rate was thousands of times too high](pairs/two-senders-faked-a-counter-reset.md)
 - [Two senders could keep a dead host from being named](pairs/two-senders-pause-absence.md)
 - [Two worlds with a second sender are clean and empty](pairs/two-worlds-are-clean-and-empty.md)
+- [Untyped gauges hid whole scrapes at a failover](pairs/untyped-gauges-hid-whole-scrapes.md)
 - [An upgrade crashed on a host with two senders](pairs/upgrade-crashed-on-two-senders.md)
 
 ## queries

@@ -8,4 +8,6 @@
 
 **Not fixed.** `lastInStep` needs a reading or a fall that both replicas share, and here there is none. What is left to try is to publish the hidden scrapes once the standby has gone on for that long without a fall.
 
+**Under one sender a turn** its whole scrapes are hidden. Two lanes that have lately read the counter in step are now ordered by their clocks. What is left is lanes with no such readings, or two readings within a step of each other or of a reset.
+
 **Test.** `TestAStandbyThatHasNoSignOfAResetCanTakeOver`, which is expected to fail.
