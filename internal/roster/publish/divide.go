@@ -82,7 +82,8 @@ func (s *Splice) crossed(t *target) (one, two int32, found bool) {
 	a, b := &t.contenders[0], &t.contenders[1]
 	goesOnAlone := func(c, rival *contender) bool {
 		own, theirs := s.witnessOf(c), s.standingOf(rival.lane, c.witness)
-		isSilentOnIt := theirs.Lacking && !theirs.Marker && theirs.Last+widestGap(rival.interval) < rival.newest // A late piece is less behind.
+		lastStep := max(s.witnessOf(rival).Gaps[0], widestGap(rival.interval)) // A late piece is no further behind, even after a restart.
+		isSilentOnIt := theirs.Lacking && !theirs.Marker && theirs.Last+lastStep < rival.newest
 		return own.isAwaited() && isSilentOnIt
 	}
 	return a.witness, b.witness, goesOnAlone(a, b) && goesOnAlone(b, a)

@@ -27,10 +27,13 @@ func (v *Verdict) holes(t *target, i, standIn int32, after int64) (named Spans) 
 	for _, c := range t.contenders {
 		claim, completed := v.claims.of(c.lane), v.completed(c, i)
 		cover := claim.Cover(i)
-		if own := v.standingOf(c.lane, i); own.First == own.Last && cover != nil { // Its lane does not know for how long an only sample stands.
+		if n := len(cover) - 1; n >= 0 && cover[n].From >= absence.Unbounded { // A gap without an end is not followed by a return.
+			cover = cover[:n]
+		}
+		if own := v.standingOf(c.lane, i); own.First == own.Last && len(cover) > 0 { // Its lane does not know for how long an only sample stands.
 			cover = slices.Clone(cover).With(batch.Span{From: own.First - 1, To: absence.ShortOf(own.First, t.intervalOf(c.lane))})
 		}
-		if cover = cover.WithoutAll(completed); cover != nil {
+		if cover = cover.WithoutAll(completed); len(cover) > 0 {
 			f.had = f.had.WithAll(cover)
 			f.upheld = f.upheld.WithAll(claim.Lives(i).WithoutAll(completed).Within(batch.Span{From: batch.Never, To: cover[len(cover)-1].To}))
 		}

@@ -91,6 +91,7 @@ func (s *Splice) learnIntervals(t *target) {
 	isAlike := func(a, b int64) bool { return !isLonger(a, b) && !isLonger(b, a) && min(a, b) != 0 }
 	for n := range t.contenders {
 		c, own := &t.contenders[n], s.witnessOf(&t.contenders[n])
+		before := c.interval
 		goesOnSlower := isLonger(c.interval, own.Interval) && isAlike(own.Gaps[0], c.interval)
 		if own.Interval != 0 && !goesOnSlower && !s.isPause(t, c, own) {
 			c.interval = own.Interval
@@ -107,6 +108,8 @@ func (s *Splice) learnIntervals(t *target) {
 		for k := 0; isOneGap && k < len(t.contenders); k++ { // Its only gap may be a pause, as a rival can show later.
 			c.interval = shorter(c.interval, t.contenders[k].interval)
 		}
+		isShorter := c.interval != 0 && (before == 0 || isLonger(before, c.interval))
+		s.changed = s.changed || (isShorter && len(t.contenders) > 1) // See firstgaps.go.
 	}
 }
 
