@@ -157,7 +157,7 @@ func (f *holeFinder) shownGone(place int, holes Spans) Spans {
 	reached := f.claims.viewOf(f.Splice, f.target, m.lane).reached
 	unborn := batch.Span{From: batch.Never, To: f.standingOf(m.lane, f.column).First - 1}
 	wasHole := f.had.Has(m.first-1) && prev.lane != nobody && !f.asShown(place-1, f.spokenBy(prev.lane)).Has(m.first-1)
-	if takesOver := place > 0 && holes.Has(m.first) && !wasHole; takesOver {
+	if takesOver := prev.lane != nobody && holes.Has(m.first) && !wasHole; takesOver {
 		return reached.Without(unborn)
 	}
 	if named := f.claims.of(m.lane).Lacks(f.column).WithAll(holes.WithoutAll(reached)).Within(unborn); named != nil {
@@ -169,12 +169,14 @@ func (f *holeFinder) shownGone(place int, holes Spans) Spans {
 // overtime judges the part of a closed tail in which the owner's next scrape would have been due. The last one stands there only if nothing speaks against it.
 func (f *holeFinder) overtime(place int, spoken Spans) Spans {
 	m, next := f.terms[place], f.term(place+1)
-	late := batch.Span{From: absence.ShortOf(m.last, cmp.Or(f.intervalOf(m.lane), guessedInterval)), To: next.first - 1}
+	interval := cmp.Or(f.intervalOf(m.lane), guessedInterval)
+	late := batch.Span{From: absence.ShortOf(m.last, interval), To: next.first - 1}
 	isSeam := m.closed && next.lane != nobody
 	switch {
 	case !isSeam || late.From >= late.To || f.Splice.columns[f.column].dated:
 		return nil
 	case spoken.Has(m.last):
+		late.From = m.last + interval + wobble(interval) // A value stands for a whole interval.
 		return f.outstayed(m, next, late)
 	}
 	return f.leftOut(m, late)
@@ -182,6 +184,9 @@ func (f *holeFinder) overtime(place int, spoken Spans) Spans {
 
 // outstayed returns the overtime in which a series' value is shown, and may no longer hold.
 func (f *holeFinder) outstayed(m, next term, late batch.Span) Spans {
+	if late.From >= late.To {
+		return nil
+	}
 	successor := f.claims.of(next.lane)
 	sawItEnd := successor.Cover(f.column).Has(m.last) && successor.Lacks(f.column).Within(batch.Span{From: m.last, To: next.first}) == nil
 	interval := f.intervalOf(m.lane)
