@@ -33,6 +33,7 @@ func TestADisputeIsAsLongAsTwoLanesDiffer(t *testing.T) {
 		"collector:ee replica:ol,phase=3",                        // The rival goes on with it under other labels.
 		"replica:udo replica:ooe,phase=0 noup=1 wide=2 spread=5", // It begins at a turn that waits.
 		"collector:ee replica:lo,phase=3",                        // The rival misses a scrape of it.
+		"replica:ee replica:ol,phase=3 wide=4 spread=1",          // Its old labels have had no marker yet.
 		"collector:lo,lag=25 collector:lg,phase=3,joins=1",       // It began in another target.
 	)
 }
@@ -77,4 +78,12 @@ func TestANewTargetInTroubleIsNamedOnceItsIntervalShows(t *testing.T) {
 
 func TestNoValueOfAScrapeThatWasPassedOverStandsInForALatePiece(t *testing.T) {
 	wantRight(t, "replica:oooooooo,every=6,stall=25,later=10,lag=8 replica:oooooooo,every=6,phase=2,stall=25,joins=1 counter=1 wide=4 spread=5")
+}
+
+func TestALatePieceAfterARestartPartsNoTarget(t *testing.T) {
+	wantRight(t, "replica:ded replica:doe,phase=3,lag=25 noup=1 wide=2 spread=5")
+}
+
+func TestACollectorThatDiesBeforeItsMarkersIsNamedThoughAnotherWentOnLonger(t *testing.T) {
+	wantRight(t, "collector:rd collector:ld,phase=7,joins=1")
 }

@@ -105,7 +105,10 @@ func (v *review) behind(s *series) bool {
 	usual := s.usual(v.interval)
 	c := v.collector()
 	last := s.lastScrape()
-	if usual > 0 && (c == nil || s.has(unsealed) && c.sealed > last+usual) {
+	mayBeUnattested := s.has(unsealed) || v.Shared
+	isPassedOver := c != nil && c.sealed > last+usual // Its collector has sealed a turn without it.
+	goesByInterval := c == nil || (isPassedOver && mayBeUnattested)
+	if usual > 0 && goesByInterval {
 		return v.Through > shortOf(last, usual)
 	}
 	return v.Through > last+usual+v.overdue

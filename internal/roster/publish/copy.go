@@ -200,13 +200,14 @@ func (c *copier) takeOver(inScrape bool) {
 	first := c.span.From + 1
 	before, _ := neighbours(c.published(batch.Span{From: first - engine.Lookback.Milliseconds() - 1, To: first}), first)
 	lives := c.round.claims.of(c.lane).Lives(c.column)
+	mayBeInPiece := c.standing.First > first && !c.source.Sender(c.lane).Collects // A collector's turn waits for its seal.
 	switch {
 	case before.T == batch.Never:
 	case inScrape && before.IsMarker():
 		c.nameMove(before.T, lives)
 	case inScrape || before.IsMarker() || c.isPushed(before.T):
 	case c.isLeftByPiece(c.prev.lane, c.lane, first):
-	case c.standing.First > first && !c.isRespelled() && c.isFreeAt(c.column, first-1):
+	case mayBeInPiece && !c.isRespelled() && c.isFreeAt(c.column, first-1):
 		c.end(first - 1) // It may be in a piece of this very scrape. Until that is known, the last owner's lane names it.
 	case !lives.Has(first) && !c.round.claims.of(c.lane).Lacks(c.column).Has(first):
 		c.end(c.markerTime(first))
