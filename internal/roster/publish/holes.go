@@ -73,7 +73,8 @@ func (f *holeFinder) inTerm(place int) (named Spans) {
 		return named
 	}
 	for _, dispute := range f.lasting(f.upheld.WithoutAll(spoken).Within(batch.Span{From: batch.Never, To: span.To})) { // It may have begun in an earlier term.
-		if parts := holes.Within(dispute); parts != nil {
+		mayBeForgotten := dispute.To <= f.source.Forgotten().To+f.grace && f.standingOf(m.lane, f.column).First > dispute.To // by the owner, and back by a backlog
+		if parts := holes.Within(dispute); parts != nil && !mayBeForgotten {
 			named = named.WithAll(parts).WithAll(f.underOtherLabels(m.lane, dispute.To).Within(span))
 		}
 	}
@@ -208,13 +209,15 @@ func (f *holeFinder) outstayed(m, next term, late batch.Span) Spans {
 
 // leftOut returns the overtime in which a series is not shown, and some contender has it or lacks it.
 func (f *holeFinder) leftOut(m term, late batch.Span) (named Spans) {
-	born, owner := f.standingOf(m.lane, f.column).First, f.claims.viewOf(f.Splice, f.target, m.lane)
-	isReplacement := born > m.last && owner.sizeAt(late.To) <= owner.sizeAt(m.last) // of one that is shown, as under other labels
-	if born > late.To || isReplacement {
-		return nil
+	born, size := f.standingOf(m.lane, f.column).First, f.claims.viewOf(f.Splice, f.target, m.lane).sizeAt(m.last)
+	if born > late.To && len(f.ups) < 2 {
+		return nil // The series is too new for the owner's scrapes.
 	}
 	for _, c := range f.contenders {
-		named = named.WithAll(f.spokenBy(c.lane).Within(late))
+		isReplacement := born > m.last && f.claims.viewOf(f.Splice, f.target, c.lane).sizeAt(late.To) <= size // of one that is shown, as under other labels
+		if !isReplacement {
+			named = named.WithAll(f.spokenBy(c.lane).Within(late))
+		}
 	}
 	return named
 }
