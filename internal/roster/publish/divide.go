@@ -115,9 +115,17 @@ func (s *Splice) hasSchedules(t *target) bool {
 		if !own.goesOn() || own.Last == witness.Last {
 			return false
 		}
+		if mayBeInLatePiece := own.isAwaited() && own.Last == witness.Last-witness.Gaps[0]; mayBeInLatePiece && own.Interval == 0 {
+			return false
+		}
 		hasOtherPace := own.Interval == 0 || isLonger(own.Interval, witness.Interval) || isLonger(witness.Interval, own.Interval)
-		return hasOtherPace || owner.isOffTurn(own.Last)
+		return hasOtherPace || (owner.isOffTurn(own.Last) && !s.wasBesideWitness(owner, own.Last))
 	})
+}
+
+// wasBesideWitness reports whether a contender's witness has a sample at a time too. One that has thawed scrapes out of turn, and piece by piece.
+func (s *Splice) wasBesideWitness(c *contender, t int64) bool {
+	return len(s.Sent(c.lane, c.witness, around(t, 0))) > 0
 }
 
 // stem is the same for the metrics of one histogram or summary.

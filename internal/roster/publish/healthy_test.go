@@ -81,3 +81,51 @@ func TestTheFallOfAGaugeInAThawedReplicaIsNoConflict(t *testing.T) {
 		}
 	}
 }
+
+// slowQueues returns a replica's scrapes of three series, each by a queue that takes up to an interval. Each value is its scrape's time.
+func slowQueues(rng *rand.Rand, lane publish.Lane, freeze faults) (all []message) {
+	const every = 5 * second
+	var turns []int64
+	for t := rng.Int64N(every); t < 120*second; t += every {
+		if f, frozen := freeze.at(t, "freeze"); frozen {
+			turns = append(turns, f.to)
+		} else {
+			turns = append(turns, t)
+		}
+	}
+	turns = slices.Compact(turns)
+	for column := range int32(3) {
+		last := int64(0)
+		for _, t := range turns {
+			arrives := t + 100 + rng.Int64N(every-100)
+			if f, frozen := freeze.at(arrives, "freeze"); frozen {
+				arrives = f.to + rng.Int64N(300)
+			}
+			last = max(arrives, last+1)
+			all = append(all, message{last, lane, column, publish.Sample{T: t, F: float64(t)}})
+		}
+	}
+	return all
+}
+
+func TestAPauseTearsNoScrapeOfATargetWithoutAnUp(t *testing.T) {
+	for seed := range uint64(5 * *healthySeeds) {
+		rng, p := rand.New(rand.NewPCG(seed, 5)), newProducer(named("x"), named("y"), named("z"))
+		var freezes [2]faults
+		from := 60*second + rng.Int64N(10*second)
+		freezes[seed%2] = faults{{"freeze", from, from + 3*second + rng.Int64N(6*second)}}
+		p.play(append(slowQueues(rng, 0, freezes[0]), slowQueues(rng, 1, freezes[1])...))
+		for at := int64(50 * second); at < 100*second; at += second / 2 {
+			var shown []float64
+			for i := range int32(3) {
+				if p.isClean(i, at) {
+					shown = append(shown, p.published(i)[place(p.published(i), at+1)-1].F)
+				}
+			}
+			if len(shown) == 3 && slices.Min(shown) != slices.Max(shown) {
+				t.Errorf("seed %d: a clean answer for %d is mixed: %v", seed, at, shown)
+				break
+			}
+		}
+	}
+}

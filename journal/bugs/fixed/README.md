@@ -564,6 +564,7 @@
 - [Where two senders of one series meet, a sample that got a 2xx could be left out](pairs/a-sample-between-two-senders-is-left-out.md)
 - [A standby's backlog changed a clean answer if its leader was cut off too](pairs/a-standbys-backlog-revises-an-answer.md)
 - [A target that went while a pair of Prometheus servers and a collector all scraped it could stay in clean answers](pairs/a-target-that-goes-from-a-pair-and-a-collector.md)
+- [A target without an `up` was divided, and its scrapes were torn](pairs/a-target-without-an-up-was-divided.md)
 - [A thawed sender's next scrape was torn](pairs/a-thawed-senders-next-scrape-was-torn.md)
 - [A series that ended while a pair's leader was cut off had its host withheld](pairs/an-ending-during-a-cut-is-named.md)
 - [A replica's backlog of over 15 minutes was not held to one view](pairs/an-old-backlog-was-not-compared.md)
