@@ -135,7 +135,8 @@ func (c *copier) copy() {
 	if n := len(c.added); n > 0 && c.added[n-1].isValue() && !c.standing.Dated {
 		c.endBeforeClean(c.added[n-1].T)
 	}
-	if n := len(c.added); n > 0 && c.added[n-1].isValue() && c.next.lane != c.lane && c.next.lane != nobody && c.next.first > c.span.To {
+	rivalFollows := c.next.lane != c.lane && c.next.lane != nobody && c.next.first > c.span.To
+	if n := len(c.added); n > 0 && c.added[n-1].isValue() && rivalFollows {
 		c.handOver(c.added[n-1].T)
 	}
 }
@@ -165,13 +166,19 @@ func (c *copier) withholds(s Sample) bool {
 func (c *copier) insert(s Sample) {
 	near := c.published(batch.Span{From: s.T - c.interval, To: s.T + widestGap(c.interval)})
 	before, after := neighbours(near, s.T)
-	if there, taken := sampleAt(near, s.T); taken && (s.IsMarker() || !there.IsMarker() || c.publisher(s.T) != "") {
+	there, taken := sampleAt(near, s.T)
+	replacesMadeUp := there.IsMarker() && !s.IsMarker() && c.publisher(s.T) == ""
+	if taken && !replacesMadeUp {
 		return
-	} else if s.IsMarker() && c.columns[c.column].role != exposed && before.isValue() && before.T > c.prev.last && c.isRivals(c.lane, before.T) && !c.isFreeAt(c.column, s.T) {
+	}
+	endsReport := s.IsMarker() && c.columns[c.column].role != exposed && before.isValue()
+	endsRivalsReport := endsReport && before.T > c.prev.last && c.isRivals(c.lane, before.T)
+	if endsRivalsReport && !c.isFreeAt(c.column, s.T) {
 		return // That is of another lane's failed scrape, and in clean answers.
 	}
 	c.put(c.lane, s, min(after.T, s.T+widestGap(c.interval)+1))
-	if s.isValue() && after.T < absence.ShortOf(s.T, c.interval) && after.IsMarker() && c.publisher(after.T) != c.name(c.lane) {
+	isCutShort := s.isValue() && after.IsMarker() && after.T < absence.ShortOf(s.T, c.interval)
+	if isCutShort && c.publisher(after.T) != c.name(c.lane) {
 		// The last owner's failure had been published, and hides this value until the next.
 		_, next := neighbours(valuesOf(near), after.T)
 		c.source.Name(c.column, batch.Span{From: after.T - 1, To: min(next.T, s.T+c.interval) - 1}, absence.Plain)

@@ -36,7 +36,7 @@
 //	turns.go      rules 2 and 3. shortfall.go says how bad a scrape is, and waits.go how long another is waited for
 //	hold.go       rule 4
 //	seam.go       rule 5, with resets.go; order.go applies it to a whole scrape
-//	verdict.go    rule 6, with holes.go; audit.go names whatever is published otherwise than that assumes
+//	verdict.go    rule 6, with holes.go and firstgaps.go; audit.go names whatever is published otherwise than that assumes
 //	copy.go       publishes a turn that has waited, and ends the series that a new owner lacks
 //	history.go    what an import adds to the scrapes that are shown
 //	pushes.go     samples that are of no turn; conflict.go names two sources that write one series
