@@ -87,3 +87,13 @@ func TestALatePieceAfterARestartPartsNoTarget(t *testing.T) {
 func TestACollectorThatDiesBeforeItsMarkersIsNamedThoughAnotherWentOnLonger(t *testing.T) {
 	wantRight(t, "collector:rd collector:ld,phase=7,joins=1")
 }
+
+func TestWhatARivalHasIsNamedInTime(t *testing.T) {
+	wantRight(t,
+		"replica:oo,lag=25 replica:de,phase=3 count=1",                              // Its late scrape bears a dispute out.
+		"replica:dffo,joins=1 replica:ddoo,phase=7,joins=1 count=1 wide=3 spread=5", // The seal has reached its first good scrape.
+		"replica:oodo,joins=1,lag=25 replica:ddoo,phase=3,joins=1 wide=3 spread=5",  // Its backlog is from before the first term.
+		"collector:lo,lag=25 collector:rl,phase=3,joins=1",                          // A twin's value stands in a seam.
+		"replica:do,lag=2000 replica:rr,phase=7",                                    // Its series had lapsed on the other's word.
+	)
+}

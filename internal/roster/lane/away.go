@@ -64,7 +64,7 @@ func (in *Intake) noteReturn(sample *Sample) {
 
 // keepUnheard follows the return of a series that only another sender had ended. For this one it had not, so the time since stays named.
 func (in *Intake) keepUnheard(sample *Sample, since int64) {
-	if b, stopped := in.scrapes.Stopped(sample.Series); (stopped && b.Inherited) || in.IsUp(sample.Series) {
+	if b, stopped := in.scrapes.Stopped(sample.Series); !stopped || b.Inherited {
 		unheard := in.Unheard(sample.Series, since+1, batch.Never)
 		unheard.To = min(unheard.To, sample.T-1)
 		in.noted.Add(unheard, sample.Series)

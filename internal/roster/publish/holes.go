@@ -95,6 +95,11 @@ func (f *holeFinder) unowned(span batch.Span) (named Spans) {
 	for _, dispute := range f.lasting(f.upheld.Within(span)) {
 		named = named.WithAll(holes.Within(dispute))
 	}
+	if own := f.source.Stored(f.column); own.From >= span.To { // None of it is shown, so a sender that has since fallen silent counts too.
+		for _, c := range f.contenders {
+			named = named.WithAll(f.lasting(f.claims.of(c.lane).Lives(f.column).Within(span)))
+		}
+	}
 	for _, up := range f.ups {
 		if stored := f.source.Stored(up); stored.From < stored.To { // The target is shown from there, by failed scrapes that have lost their term.
 			named = named.WithAll(holes.Within(batch.Span{From: stored.From, To: f.term(0).first - 1}))

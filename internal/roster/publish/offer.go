@@ -205,6 +205,7 @@ func (o *Offering) Offer(i int32, sample Sample) (straight bool) {
 		role := o.columns[i].role
 		if t.await(turn{t: at, arrived: o.now(), lane: o.lane, failed: role == up && sample.H == nil && sample.F == 0, reported: role != exposed || marker || at == c.phase}) {
 			o.due = batch.Never
+			o.changed = o.changed || t.muted // A rival's scrape may bear a dispute out.
 		}
 	}
 	return false

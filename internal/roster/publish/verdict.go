@@ -66,6 +66,8 @@ func (v *Verdict) Counted(lane Lane, i int32, span batch.Span) (own, common Span
 			own = own.WithAll(v.unspoken(t, m.lane, i, part.Within(v.judgedOf(t, place)).Without(batch.Span{From: span.From, To: v.standingOf(m.lane, i).First})))
 		case m.lane != lane:
 			own = own.WithAll(v.unspoken(t, m.lane, i, part.Within(v.judgedOf(t, place))))
+		case m.closed && v.standingOf(lane, i).First > m.last && span.From < m.until: // It has failed without ever having had the series, and the seal is beyond that.
+			own = own.WithAll(part)
 		case m.closed && (span.From == m.last || span.From >= m.until-absence.Jitter(m.until-m.last)): // The turn that it lacks is another's, or the seal waits for it.
 			t.muted = t.muted || place == len(t.terms)-1
 		default:
@@ -201,7 +203,8 @@ func (v *Verdict) nameTwins(t *target, after int64, found *absence.Builder) {
 		}
 	}
 	for n := 0; both != nil && n < len(t.columns); n++ {
-		for _, life := range cover(t, t.columns[n]) {
+		shown, _ := v.dueOf(t, t.columns[n], after)
+		for _, life := range cover(t, t.columns[n]).WithAll(shown) {
 			for _, span := range both.Within(batch.Span{From: max(life.From, after), To: min(life.To, absence.Unbounded)}) {
 				found.Add(absence.Extent{Cause: absence.Gap, Span: span}, t.columns[n])
 			}
