@@ -379,6 +379,21 @@ func TestALoneSampleAfterAHandoverIsSaved(t *testing.T) {
 	}
 }
 
+func TestALoneSampleInTheVeryMillisecondOfTheSealIsShownOrNamed(t *testing.T) {
+	for _, next := range []time.Duration{60 * time.Second, 70 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			g := newGateway(t)
+			const interval = 10 * time.Second
+			g.play(7*time.Minute, func(time.Duration) {}, g.scrapes("x", 1, 0, 41*time.Second, interval, 0),
+				g.scrapes("x", 2, 49*time.Second, 50*time.Second, interval, 0), g.scrapes("x", 1, next, next+1, interval, 5*time.Second))
+			first := g.cluster.Saved()[`{__name__="x", instance="h"}`].Floats[0].T
+			if got := g.times("x"); !slices.Contains(got, "49") && !g.cluster.NamedAt("h", first+49_001) {
+				t.Errorf("saved %v, and the turn after 40 is not named", got)
+			}
+		})
+	}
+}
+
 // With one sample from each replica, only a day's wait tells that they are not of one scrape. The series has long ended by then.
 func TestASeriesIsNotForgottenWithItsHeldSamples(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

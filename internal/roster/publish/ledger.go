@@ -83,10 +83,10 @@ func (v *Verdict) Began(seal int64, lists ...[]*absence.Absence) {
 	all := slices.Concat(lists...)
 	for _, t := range v.targets {
 		t.seal, t.sealed = seal, seal
-		first := t.term(0).first
+		second := v.secondTurn(t)
 		v.noteNamed(t, all, func(a *absence.Absence) batch.Span {
-			if a.Cause == absence.Gap && a.From <= first+a.Interval { // The gap after a first scrape was clean until the interval had shown.
-				return batch.Span{}
+			if a.Cause == absence.Gap { // The gap after a first scrape was clean until the interval had shown.
+				return batch.Span{From: max(a.From, second-1), To: a.To}
 			} else if a.Open() && a.Cause != absence.Delayed {
 				return a.Span
 			}
@@ -97,6 +97,17 @@ func (v *Verdict) Began(seal int64, lists ...[]*absence.Absence) {
 		t.ownLedger.named, t.upLedger.named = t.ownLedger.named.WithAll(away), t.upLedger.named.WithAll(away)
 		v.keepLedgers(t)
 	}
+}
+
+// secondTurn returns the time of a target's second scrape, or batch.Never if that was long after the first or is not known.
+func (s *Splice) secondTurn(t *target) int64 {
+	m := t.term(0)
+	if c := t.contender(m.lane); c != nil && c.witness >= 0 {
+		if later := s.source.Read(c.witness, "", batch.Span{From: m.first, To: m.first + longestTurn}); len(later) > 0 {
+			return later[0].T
+		}
+	}
+	return batch.Never
 }
 
 var always = batch.Span{From: batch.Never, To: batch.Forever}
