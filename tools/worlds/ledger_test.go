@@ -3,7 +3,6 @@ package worlds
 import (
 	"testing"
 
-	"vouch/tools/worlds/check"
 )
 
 func TestABacklogFillsItsHoleAndChangesNoCleanAnswer(t *testing.T) {

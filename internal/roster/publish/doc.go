@@ -33,7 +33,8 @@
 //	targets.go    which series change hands together, and who contends for them; divide.go parts those that turn out to be several
 //	terms.go      who has had which turns
 //	offer.go      rule 1, for each batch
-//	turns.go      rules 2 and 3. shortfall.go says how bad a scrape is, and waits.go how long another is waited for
+//	turns.go      rule 2. shortfall.go says how bad a scrape is, and waits.go how long another is waited for
+//	free.go       rule 3, by the times in ledger.go; beside.go keeps a failed scrape's up
 //	hold.go       rule 4
 //	seam.go       rule 5, with resets.go; order.go applies it to a whole scrape
 //	verdict.go    rule 6, with holes.go and firstgaps.go; audit.go names whatever is published otherwise than that assumes

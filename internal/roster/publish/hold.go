@@ -20,7 +20,7 @@ func (r *round) holdSeal() {
 	r.hold = batch.Forever
 	m := r.lastTerm()
 	owner := r.contender(m.lane)
-	if owner == nil || !r.hasTarget(owner) && owner.newest <= m.last {
+	if owner == nil || (!r.hasTarget(owner) && owner.newest <= m.last) {
 		r.holdVacancy(m)
 		return
 	}
@@ -43,7 +43,9 @@ func (r *round) holdSeal() {
 	}
 	holds := due > r.now() && until >= r.answered() && until < batch.Forever
 	from := r.source.Sender(m.lane)
-	isOut := r.witnessOf(owner).Lacking || !from.Live || from.Collects || len(r.waiting) > 0 || owner.newest > m.last
+	isBehind := r.witnessOf(owner).Lacking || !from.Live
+	hasHidden := len(r.waiting) > 0 || owner.newest > m.last
+	isOut := isBehind || hasHidden || from.Collects
 	if holds {
 		r.hold, r.due = until, min(r.due, due)
 	} else if !isOut { // Its lane finds nothing amiss, as with a sender that keeps no interval.
@@ -75,7 +77,8 @@ func (r *round) holdForPieces() {
 
 func (r *round) setTail(until int64, closed bool) {
 	m := &r.terms[len(r.terms)-1]
-	r.changed = r.changed || closed != m.closed || !closed && until != m.until
+	namesOtherwise := closed != m.closed || (!closed && until != m.until)
+	r.changed = r.changed || namesOtherwise
 	m.until, m.closed = until, closed
 }
 
@@ -97,7 +100,7 @@ func (r *round) openTurn(m term, owner *contender) (until, due int64) {
 		_, waits := r.firstWaiting(c.lane, batch.Span{From: m.last, To: batch.Forever})
 		return c.lane != m.lane && (waits || r.hasTarget(&c))
 	}
-	if interval == 0 || !slices.ContainsFunc(r.contenders, hasRival) && owner.newest <= m.last {
+	if interval == 0 || (!slices.ContainsFunc(r.contenders, hasRival) && owner.newest <= m.last) {
 		return batch.Forever, done
 	}
 	next := m.last + interval
@@ -170,7 +173,8 @@ func (s *Splice) StandsBy(lane Lane) bool {
 	isUnfinished := func(m term) bool { return m.lane == lane && m.last > complete }
 	return s.scrapers.has(lane) && !slices.ContainsFunc(s.targets, func(t *target) bool {
 		owner := t.lastTerm().lane
-		return (owner == lane || owner == nobody || slices.ContainsFunc(t.terms, isUnfinished)) && s.hasTarget(t.contender(lane))
+		isNeeded := owner == lane || owner == nobody || slices.ContainsFunc(t.terms, isUnfinished)
+		return isNeeded && s.hasTarget(t.contender(lane))
 	})
 }
 

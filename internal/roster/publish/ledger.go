@@ -125,7 +125,7 @@ func namedBy(a *absence.Absence) batch.Span {
 
 func (v *Verdict) noteNamed(t *target, all []*absence.Absence, spanOf func(*absence.Absence) batch.Span) {
 	isOwn := func(i int32) bool { return v.columns[i].role == exposed }
-	isUp := func(i int32) bool { return v.columns[i].role == up || v.columns[i].role == report && len(t.ups) == 0 }
+	isUp := func(i int32) bool { return v.columns[i].role == up || (v.columns[i].role == report && len(t.ups) == 0) }
 	t.ownLedger.named, t.upLedger.named = v.namedAmong(t, isOwn, all, spanOf), v.namedAmong(t, isUp, all, spanOf)
 }
 
@@ -143,7 +143,9 @@ func (v *Verdict) namedAmong(t *target, chosen func(int32) bool, all []*absence.
 	for n := 0; named != nil && n < len(t.columns); n++ {
 		i := t.columns[n]
 		differs := func(a *absence.Absence) bool { return a.Series.Has(i) != a.Series.Has(example) }
-		if !chosen(i) || v.columns[i].dated || example >= 0 && !slices.ContainsFunc(naming, differs) && v.AreAlike(example, i) {
+		if !chosen(i) || v.columns[i].dated {
+			continue
+		} else if example >= 0 && !slices.ContainsFunc(naming, differs) && v.AreAlike(example, i) {
 			continue
 		}
 		example = i

@@ -71,7 +71,8 @@ func (s *Splice) Grant(lane Lane, columns []int32, samples *batch.Samples) {
 func (s *Splice) grantHistory(g grant, lane Lane) {
 	near := batch.Span{From: g.span.From - apart, To: g.span.To + apart}
 	isRivals := func(m term) bool { return m.lane != lane && m.last > near.From && m.first <= near.To }
-	if g.span.From >= g.span.To || slices.ContainsFunc(g.terms, isRivals) || len(g.waiting) > 0 && g.waiting[0].t <= near.To {
+	isAwaited := len(g.waiting) > 0 && g.waiting[0].t <= near.To
+	if g.span.From >= g.span.To || isAwaited || slices.ContainsFunc(g.terms, isRivals) {
 		return
 	}
 	g.stretch(lane, g.span.From+1)
@@ -83,8 +84,10 @@ func (s *Splice) grantHistory(g grant, lane Lane) {
 func (s *Splice) grantScrapes(g grant, owner *contender, columns []int32, samples *batch.Samples) {
 	last := &g.terms[len(g.terms)-1]
 	_, waits := g.firstWaiting(owner.lane, batch.Span{From: last.last, To: batch.Forever})
-	mayHaveFailed := g.fails || g.marks && !g.succeeds
-	if waits || last.unproven || last.beside || owner.interval == 0 || mayHaveFailed && (g.tolerated == 0 || g.marks) {
+	mayHaveFailed := g.fails || (g.marks && !g.succeeds)
+	rivalMayDoBetter := mayHaveFailed && (g.tolerated == 0 || g.marks)
+	isUnsettled := last.unproven || last.beside || owner.interval == 0
+	if waits || isUnsettled || rivalMayDoBetter {
 		return
 	}
 	isOneScrape := g.span.To == g.span.From+1
@@ -110,7 +113,8 @@ func (s *Splice) grantScrapes(g grant, owner *contender, columns []int32, sample
 			lacked++
 		}
 	}
-	if lacked > g.tolerated || isOneScrape && g.span.To-last.last > widestGap(owner.interval) {
+	followsHole := isOneScrape && g.span.To-last.last > widestGap(owner.interval)
+	if lacked > g.tolerated || followsHole {
 		return
 	}
 	s.changed = s.changed || g.muted || last.isNamedAt(batch.Forever-1)
@@ -126,7 +130,8 @@ func (s *Splice) grantScrapes(g grant, owner *contender, columns []int32, sample
 // keepsUp reports whether some further samples leave a series with none that is due by a time, and with no gap.
 func (s *Splice) keepsUp(owner *contender, i int32, times []int64, through int64) bool {
 	standing := s.standingOf(owner.lane, i)
-	if s.isOutOfTurn(owner, standing) || !standing.goesOn() || standing.Lacking && times == nil {
+	staysNamed := standing.Lacking && times == nil
+	if s.isOutOfTurn(owner, standing) || !standing.goesOn() || staysNamed {
 		return true
 	}
 	if wasHeldUp := standing.Gaps[0] > standing.Interval; wasHeldUp && times == nil && !s.source.Sender(owner.lane).Collects { // Its next may be early.
@@ -144,7 +149,10 @@ func (s *Splice) keepsUp(owner *contender, i int32, times []int64, through int64
 
 // isOutOfTurn reports whether a series has no part in a contender's turns: its target dates it, or it usually comes long after the rest.
 func (s *Splice) isOutOfTurn(c *contender, standing Standing) bool {
-	return standing.Dated && s.hasUp(c) || standing.Delayed && !s.witnessOf(c).Delayed
+	if standing.Dated && s.hasUp(c) {
+		return true
+	}
+	return standing.Delayed && !s.witnessOf(c).Delayed
 }
 
 // An Offering takes the samples of one batch that their lane has not sent before.
@@ -175,7 +183,8 @@ func (o *Offering) Offer(i int32, sample Sample) (straight bool) {
 		o.column, o.standing, o.owners, o.unstored = i, o.standingOf(o.lane, i), nil, batch.Never
 	}
 	at, marker := sample.T, sample.IsMarker()
-	if !o.scrapers.has(o.lane) || o.standing.Stray || o.standing.Dated && o.hasNoTurns(i) {
+	isPushed := !o.scrapers.has(o.lane) || o.standing.Stray
+	if isPushed || (o.standing.Dated && o.hasNoTurns(i)) {
 		return o.offerPushed(at, marker)
 	}
 	t, c := o.enter(o.lane, i)
@@ -186,14 +195,18 @@ func (o *Offering) Offer(i int32, sample Sample) (straight bool) {
 	} else if !dated {
 		o.hear(c, i, at, marker)
 	}
-	isAlone := o.isUncontested(t, marker) && !o.sender.Imports || o.sender.Imports && len(t.contenders) == 1 && !o.isStranger(t)
+	isAlone := o.isUncontested(t, marker)
+	if o.sender.Imports {
+		isAlone = len(t.contenders) == 1 && !o.isStranger(t)
+	}
 	if isAlone && !dated {
 		o.changed = o.changed || t.term(t.placeOf(at)).isNamedAt(at)
 		t.stretch(o.lane, at)
 	}
 	m := t.term(t.placeOf(at))
 	isOwn := m.lane == o.lane && (at <= m.last || dated)
-	mayBeFailure := marker && (len(t.contenders) > 1 || o.sender.Claimed) && (at <= t.solid || dated)                           // See copier.mayGoOn.
+	isContestedMarker := marker && (len(t.contenders) > 1 || o.sender.Claimed)
+	mayBeFailure := isContestedMarker && (at <= t.solid || dated)                                                               // See copier.mayGoOn.
 	mayLinger := t.term(t.placeOf(max(at, m.first))+1).first-at <= engine.Lookback.Milliseconds() && at > o.source.Stored(i).To // See copier.handOver.
 	switch {
 	case isOwn && m.beside && o.columns[i].role != exposed:
@@ -218,12 +231,20 @@ func (o *Offering) learnDating(c *contender, at int64) {
 	if !column.dated && o.source.Standing(o.lane, o.column).Dated && (!o.hasUp(c) || o.lacksUp(c, o.standing.Last)) {
 		column.dated, o.standing.Dated = true, true
 	}
-	if at == c.phase && !column.dated || column.role != exposed || o.standing.Last == batch.Never || c.interval == 0 || !o.hasUp(c) {
+	isPlain := at == c.phase && !column.dated
+	canTell := o.standing.Last != batch.Never && c.interval != 0 && o.hasUp(c)
+	if isPlain || column.role != exposed || !canTell {
 		return
 	}
 	upLast, isOnlyUp := o.witnessOf(c).Last, len(o.targetOf(o.column).ups) == 1
 	isOff := func(t int64) bool { return t != upLast && c.isOffTurn(t) }
-	if off := isOff(at); off == isOff(o.standing.Last) && off != column.dated && (off && isOnlyUp && o.lacksUp(c, o.standing.Last) || !off && o.standing.Last == upLast && at > upLast) {
+	off := isOff(at)
+	if off != isOff(o.standing.Last) || off == column.dated {
+		return
+	}
+	isShownDated := off && isOnlyUp && o.lacksUp(c, o.standing.Last)
+	isShownPlain := !off && o.standing.Last == upLast && at > upLast
+	if isShownDated || isShownPlain {
 		column.dated = off
 		o.standing = o.standingOf(o.lane, o.column)
 	}
@@ -242,7 +263,9 @@ func (o *Offering) lacksUp(c *contender, t int64) bool {
 
 // isUncontested reports whether the lane is a target's only contender, and no other is about to be one.
 func (o *Offering) isUncontested(t *target, marker bool) bool {
-	return len(t.contenders) == 1 && len(t.waiting) == 0 && !(marker && o.sender.Claimed) && !o.isStranger(t)
+	awaitsHeir := marker && o.sender.Claimed
+	isOnlyOne := len(t.contenders) == 1 && len(t.waiting) == 0
+	return isOnlyOne && !awaitsHeir && !o.isStranger(t)
 }
 
 // takes reports whether the schedule gives the lane a time of the column, or can do so without a read.
@@ -261,7 +284,9 @@ func (o *Offering) takes(at int64) bool {
 	if o.owners.At(at) == o.sender.Name {
 		return true
 	}
-	if past := o.source.Forgotten(); at <= stored.From && stored.From < stored.To && (past.From >= past.To || at > past.To || at <= past.From) {
+	past := o.source.Forgotten()
+	mayBeForgotten := past.From < at && at <= past.To
+	if at <= stored.From && stored.From < stored.To && !mayBeForgotten {
 		until := stored.From + 1
 		if at <= past.From {
 			until = min(until, past.From+1)

@@ -87,7 +87,10 @@ func (s *Splice) firstReported(t *target, lane Lane, span batch.Span) (w turn, f
 
 func (s *Splice) mayBeDated(t *target, w turn) bool {
 	c := t.contender(w.lane)
-	return !w.reported && s.hasUp(c) && (c.interval == 0 || c.isOffTurn(w.t))
+	if w.reported || !s.hasUp(c) {
+		return false
+	}
+	return c.interval == 0 || c.isOffTurn(w.t)
 }
 
 // firstWaiting returns a lane's oldest turn in a span.
@@ -161,7 +164,8 @@ func (t *target) link(place int) {
 	prev, next := &t.terms[place], t.terms[place+1]
 	interval := cmp.Or(t.intervalOf(prev.lane), guessedInterval)
 	isStep := next.first-prev.last <= t.widestStep(prev.lane, next.lane)
-	if isStep && prev.lane == next.lane && prev.beside == next.beside && !next.failed {
+	isAlike := prev.lane == next.lane && prev.beside == next.beside
+	if isStep && isAlike && !next.failed {
 		next.first, next.failed = prev.first, prev.failed
 		t.terms = slices.Replace(t.terms, place, place+2, next)
 		return

@@ -51,7 +51,7 @@ func (s *Splice) Waits(i int32) bool {
 	isOfColumn := func(p push) bool { return p.column == i }
 	mayHave := func(w turn) bool { return w.t <= s.standingOf(w.lane, i).Last }
 	t := s.targetOf(i)
-	return t != nil && slices.ContainsFunc(t.waiting, mayHave) || slices.ContainsFunc(s.pushes, isOfColumn)
+	return (t != nil && slices.ContainsFunc(t.waiting, mayHave)) || slices.ContainsFunc(s.pushes, isOfColumn)
 }
 
 // Delete says that a column's samples in a span are gone, so that any lane can fill that time again.
@@ -78,7 +78,7 @@ func (s *Splice) Surplus(before int64) (through int64) {
 	through = batch.Never
 	for _, t := range s.targets {
 		place := max(t.placeOf(before), len(t.terms)-mostTerms)
-		if place > 1 || place == 1 && t.terms[0].lane != nobody {
+		if place > 1 || (place == 1 && t.terms[0].lane != nobody) {
 			through = max(through, t.terms[place].first-1)
 		}
 	}

@@ -108,7 +108,8 @@ func (r *round) openingFor(c turn) (o opening, found bool) {
 	o = opening{prev: m, next: r.term(place + 1), from: max(place, 0), to: min(place+2, len(r.terms))}
 	isSolid := o.next == noneAfter && min(c.t, m.last) > r.solid
 	addsHistory := m.lane == c.lane && r.source.Sender(c.lane).Imports
-	inTail := c.t > m.last && (!m.closed || o.next == noneAfter || addsHistory)
+	hasRoom := !m.closed || o.next == noneAfter || addsHistory
+	inTail := c.t > m.last && hasRoom
 	if m.lane == nobody || m.lane == c.lane || isSolid {
 		return o, inTail
 	}
@@ -119,9 +120,9 @@ func (r *round) openingFor(c turn) (o opening, found bool) {
 		hole, found = r.holeFor(c, m, at)
 	}
 	short := r.viewOf(m.lane).at(at)
-	hasFailed := short < silence || short == silence && c.t > m.last
+	hasFailed := short < silence || (short == silence && c.t > m.last)
 	o.overFailure = found && hasFailed && r.shortfallOf(c) < failure
-	if !found || c.t > m.last && !o.overFailure {
+	if !found || (c.t > m.last && !o.overFailure) {
 		o.overFailure = false
 		return o, inTail
 	}
@@ -150,7 +151,7 @@ func (r *round) decide(c turn, forced bool) (due int64) {
 	if r.mayBeDated(r.target, c) && !slices.ContainsFunc(r.ups, hasTime) {
 		if due := c.arrived + TurnWait; due > r.now() && !forced {
 			return due
-		} else if from := r.contender(c.lane); from.interval != 0 && from.isOffTurn(c.t) || from.phase > c.t { // Otherwise its up may only be late.
+		} else if from := r.contender(c.lane); (from.interval != 0 && from.isOffTurn(c.t)) || from.phase > c.t { // Otherwise its up may only be late.
 			r.takeForDated(c)
 			return done
 		}
@@ -228,7 +229,8 @@ func (r *round) takeForDated(c turn) {
 // isSupplied reports whether another lane's scrape is published within half an interval of a turn. One that has failed does not count.
 func (r *round) isSupplied(o opening, c turn) bool {
 	interval := r.paceOf(o.prev.lane, c.lane)
-	if o.prev.lane != c.lane && c.t < o.prev.last+leastGap(interval) && !r.isRemovalAt(o.prev) && !r.hasScrapeOf(c.lane, o.prev.last) {
+	followsRival := o.prev.lane != c.lane && c.t < o.prev.last+leastGap(interval)
+	if followsRival && !r.isRemovalAt(o.prev) && !r.hasScrapeOf(c.lane, o.prev.last) {
 		return true
 	}
 	interval = r.paceOf(o.next.lane, c.lane)
@@ -236,7 +238,8 @@ func (r *round) isSupplied(o opening, c turn) bool {
 	if c.t <= o.prev.last+widestGap(interval) {
 		least = leastGapBefore(interval)
 	}
-	return o.next.lane != c.lane && o.next.first < c.t+least && !o.next.failed && !r.hasScrapeOf(c.lane, o.next.first)
+	precedesRival := o.next.lane != c.lane && o.next.first < c.t+least
+	return precedesRival && !o.next.failed && !r.hasScrapeOf(c.lane, o.next.first)
 }
 
 // hasScrapeOf reports whether an import has the very scrape that is published for a time. It is that sender's own history, so its other scrapes are others, however near.
@@ -247,7 +250,8 @@ func (r *round) hasScrapeOf(lane Lane, t int64) bool {
 // bridge takes out the failed scrapes between two good ones that are only a step apart.
 func (r *round) bridge(o opening) {
 	isStep := o.next.first-o.prev.last <= r.widestStep(o.prev.lane, o.next.lane) && o.prev.lane != o.next.lane
-	if o.overFailure && isStep && !o.next.failed && r.firstMarker(batch.Span{From: o.prev.last, To: o.next.first}) == batch.Forever {
+	joinsGoodScrapes := o.overFailure && isStep && !o.next.failed
+	if joinsGoodScrapes && r.firstMarker(batch.Span{From: o.prev.last, To: o.next.first}) == batch.Forever {
 		r.terms = slices.Replace(r.terms, o.from, o.to, o.prev, o.next)
 		r.link(o.from)
 		r.changed = true
@@ -335,7 +339,10 @@ func (r *round) meetsRival(o opening, c turn) bool {
 		return false
 	}
 	doubt := r.source.Clock().Ahead + guessedInterval + slowestClock
-	if o.cut || o.prev.beside || o.next.beside || o.prev.lane == c.lane && o.prev.unproven || o.prev.lane != c.lane && c.t < o.prev.last+doubt {
+	isAmongRivals := o.cut || o.prev.beside || o.next.beside
+	isUnproven := o.prev.lane == c.lane && o.prev.unproven
+	followsRival := o.prev.lane != c.lane && c.t < o.prev.last+doubt
+	if isAmongRivals || isUnproven || followsRival {
 		return true
 	}
 	return o.next.lane != c.lane && o.next.first < c.t+doubt
@@ -366,9 +373,12 @@ func (r *round) give(o opening, c turn, short shortfall, besideUp int64) {
 	} else if o.prev.lane != c.lane {
 		isCutOff = r.isRemovalAt(o.prev)
 	}
-	if (beside == m.beside || short == removal && !isLast) && !isCutOff && r.goesOn(o, c, short) {
+	isOfSameKind := beside == m.beside || (short == removal && !isLast)
+	if isOfSameKind && !isCutOff && r.goesOn(o, c, short) {
 		job.span.From = m.last
-		r.changed = r.changed || r.muted || len(r.doubted) > 0 || short > 0 || !isLast || m.isNamedAt(c.t)
+		isAwaited := r.muted || len(r.doubted) > 0 // The verdict, or an ending, has waited for this turn.
+		isUnusual := short > 0 || !isLast || m.isNamedAt(c.t)
+		r.changed = r.changed || isAwaited || isUnusual
 		if r.solid >= m.last || c.t-m.last > widestGap(r.intervalOf(c.lane)) {
 			r.solid = max(r.solid, c.t-1)
 		}
@@ -387,7 +397,7 @@ func (r *round) give(o opening, c turn, short shortfall, besideUp int64) {
 	r.terms = slices.Replace(r.terms, o.from, o.to, slices.DeleteFunc(terms, func(m term) bool { return m == noneBefore || m == noneAfter })...)
 	place := r.placeOf(c.t)
 	r.link(place)
-	if short == removal || short >= failure && !isLast {
+	if short == removal || (short >= failure && !isLast) {
 		r.terms[place].closed = false
 	}
 	if job.begins {
@@ -418,7 +428,9 @@ func (r *round) goesOn(o opening, c turn, short shortfall) bool {
 func (r *round) mayBeFilledBefore(o opening, c turn) bool {
 	interval := r.intervalOf(c.lane)
 	isUnheard := func(rival contender) bool {
-		return rival.lane != c.lane && rival.newest <= o.prev.last+interval/2 && rival.turnAfter(o.prev.last+interval/2) < c.t && r.witnessOf(&rival).Open && r.hasTarget(&rival)
+		owesTurn := rival.newest <= o.prev.last+interval/2 && rival.turnAfter(o.prev.last+interval/2) < c.t
+		goesOn := r.witnessOf(&rival).Open && r.hasTarget(&rival)
+		return rival.lane != c.lane && owesTurn && goesOn
 	}
 	return o.prev.until < c.t-1 && r.viewOf(c.lane).at(o.prev.last) < failure && slices.ContainsFunc(r.contenders, isUnheard)
 }

@@ -12,8 +12,11 @@ import (
 // intervalDue is until when a rival's turn waits, if nobody can tell yet which of the owner's it stands for. One long gap may be a pause.
 func (r *round) intervalDue(o opening, c turn) int64 {
 	owner := r.contender(o.prev.lane)
-	isSure := r.contender(c.lane).interval != 0 || 0 < r.intervalOf(c.lane) && r.intervalOf(c.lane) <= 2*guessedInterval
-	if isSure || owner == nil || o.next != noneAfter || o.overFailure || r.witnessOf(owner).Marker || owner.newest > o.prev.last {
+	isSure := r.contender(c.lane).interval != 0 || (0 < r.intervalOf(c.lane) && r.intervalOf(c.lane) <= 2*guessedInterval)
+	isInHole := o.next != noneAfter || o.overFailure
+	if isSure || isInHole || owner == nil {
+		return done
+	} else if r.witnessOf(owner).Marker || owner.newest > o.prev.last {
 		return done
 	} else if from := r.source.Sender(owner.lane); !from.Live && (from.Collects || from.Imports) {
 		return done
@@ -48,9 +51,9 @@ func (r *round) ownersDue(o opening, c turn) int64 {
 			return done
 		}
 		return batch.Forever // That one is decided first.
-	} else if found && w.t > c.t && r.shortfallOf(c) == 0 && c.arrived+TurnWait <= r.now() { // The owner has skipped a turn.
+	} else if hasSkipped := found && w.t > c.t; hasSkipped && r.shortfallOf(c) == 0 && c.arrived+TurnWait <= r.now() {
 		return done
-	} else if !found && (owner.newest > min(c.t+interval/2, o.latestFor(c, interval)) || o.next.lane == owner.lane || !r.hasTarget(owner)) {
+	} else if hasPassed := owner.newest > min(c.t+interval/2, o.latestFor(c, interval)) || o.next.lane == owner.lane; !found && (hasPassed || !r.hasTarget(owner)) {
 		return done
 	}
 	from := r.source.Sender(owner.lane)
@@ -102,11 +105,14 @@ func (r *round) unannouncedDue(c turn) int64 {
 	isBack := r.hasUp(r.contender(c.lane)) && Spans(own.Failures(r.contender(c.lane).witness)).Has(c.t-1) // Its markers of that failure ended nothing.
 	mayCome := func(i int32) bool {
 		had := r.standingOf(c.lane, i)
-		if had.Last >= c.t || own.Lives(i).Has(c.t) || carriesOn && had.goesOn() {
+		isTolerated := carriesOn && had.goesOn()
+		if had.Last >= c.t || isTolerated || own.Lives(i).Has(c.t) {
 			return false
 		}
 		wasOnLastPage := had.Last >= witness.Last-witness.Gaps[0] && !had.Marker // Only another's word has ended it.
-		return wasOnLastPage || isBack && had.Last != batch.Never || changesHands && (r.standingOf(m.lane, i).goesOn() || r.source.Stored(i).To >= m.last)
+		wasFailing := isBack && had.Last != batch.Never
+		isOwners := changesHands && (r.standingOf(m.lane, i).goesOn() || r.source.Stored(i).To >= m.last)
+		return wasOnLastPage || wasFailing || isOwners
 	}
 	if slices.ContainsFunc(r.target.columns, mayCome) {
 		return due
@@ -116,7 +122,7 @@ func (r *round) unannouncedDue(c turn) int64 {
 
 // rivalsDue is until when a bad scrape waits for another contender, which has a better one for the same turn or is about to.
 func (r *round) rivalsDue(o opening, c turn, short shortfall) (due int64) {
-	if short == 0 || short == removal && o.next.lane == c.lane { // Its series would linger into that term meanwhile.
+	if short == 0 || (short == removal && o.next.lane == c.lane) { // Its series would linger into that term meanwhile.
 		return done
 	}
 	due = done

@@ -190,7 +190,8 @@ func (o *oracle) isTimedBy(now int) bool {
 	return o.someSender(func(sender int) bool {
 		inARow := 0
 		for _, turn := range o.turns[sender] {
-			if inARow++; !turn.Act.Scrapes() || slices.ContainsFunc(o.Scrape(sender, turn), func(s world.Sample) bool { return !o.knows(sender, s, now) }) {
+			inARow++
+			if !turn.Act.Scrapes() || slices.ContainsFunc(o.Scrape(sender, turn), func(s world.Sample) bool { return !o.knows(sender, s, now) }) {
 				inARow = 0
 			} else if inARow == 2 {
 				return true
