@@ -67,7 +67,12 @@ func TestAHistogramThatMovesFromPrometheus2IsNeverWithheld(t *testing.T) {
 					for _, now := range []int{stops + 30, 900, 4000} {
 						s.until(now)
 						for at := 50; bound == "1.0" && at < min(now, 600); at += 1 + max(0, at-stops-15)/3 {
-							s.wantRespelled(at, stops)
+							// The collector's first scrape, of 60, is then of a time that clean answers have covered, and nobody has the turn after.
+							if isLost := stops == 60 && phase >= 3; isLost && 65-int(phase) <= at && at < 65 {
+								s.wantNamed(`sum(h_bucket)`, at, true)
+							} else {
+								s.wantRespelled(at, stops)
+							}
 						}
 					}
 					s.wantNamed(`sum(h_bucket)`, stops+60, bound != "1.0")
