@@ -203,6 +203,9 @@ func (r *pushReader) decideEnding(p push) (due int64) {
 	t, at := r.targetOf(p.column), r.markerTime(p.column, p.lane, p.t, &r.claims)
 	c, from := t.contender(p.lane), r.source.Sender(p.lane)
 	if isOfScrape := c != nil && (at == c.phase || at < c.phase && len(r.Sent(p.lane, c.witness, around(at, 0))) > 0); isOfScrape && !from.Collects {
+		if m := t.term(t.placeOf(at)); m.closed && at > m.last && m != t.lastTerm() { // A rival's scrape has since taken that one's place.
+			return done
+		}
 		before := t.term(t.placeOf(at - 1))
 		followsHole := before.isNamedAt(at-1) || r.hasUp(c) && Spans(r.claims.of(p.lane).Failures(c.witness)).Has(at-1)
 		if followsHole && r.isFreeAt(p.column, at-1) {
