@@ -2,7 +2,6 @@ package worlds
 
 import (
 	"testing"
-
 )
 
 func TestABacklogFillsItsHoleAndChangesNoCleanAnswer(t *testing.T) {

@@ -84,7 +84,8 @@ func (s *Splice) crossed(t *target) (one, two int32, found bool) {
 		own, theirs := s.witnessOf(c), s.standingOf(rival.lane, c.witness)
 		lastStep := max(s.witnessOf(rival).Gaps[0], widestGap(rival.interval)) // A late piece is no further behind, even after a restart.
 		isSilentOnIt := theirs.Lacking && !theirs.Marker && theirs.Last+lastStep < rival.newest
-		return own.isAwaited() && isSilentOnIt
+		between := batch.Span{From: theirs.Last, To: rival.newest - 1} // The rival has had a scrape without it, and has not just lost one.
+		return own.isAwaited() && isSilentOnIt && len(valuesOf(s.Sent(rival.lane, rival.witness, between))) > 0
 	}
 	return a.witness, b.witness, goesOnAlone(a, b) && goesOnAlone(b, a)
 }
