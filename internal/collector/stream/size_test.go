@@ -78,6 +78,7 @@ func TestASeriesInTheLostHalfOfAScrapeIsNotTakenToHaveGone(t *testing.T) {
 			restart(t.TempDir())
 			run(3, "x")
 			restart(t.TempDir())
+			time.Sleep(time.Millisecond) // The last collector has sealed the moment at which it stopped, and clean answers have covered that.
 			divided := time.Now().UnixMilli()
 			switch {
 			case !c.lost:
@@ -98,7 +99,8 @@ func TestASeriesInTheLostHalfOfAScrapeIsNotTakenToHaveGone(t *testing.T) {
 			run(5)
 
 			x := h.cluster.Saved()[h.sample("x", 0, 0).Labels.String()].Floats
-			if marker := x[len(x)-1]; len(x) != 4 || !value.IsStaleNaN(marker.F) || marker.T < divided-1 || marker.T > divided {
+			isPassedOver := c.lost && !c.spooled // Nothing of it is whole, so the next collector's first scrape ends x.
+			if marker := x[len(x)-1]; len(x) != 4 || !value.IsStaleNaN(marker.F) || marker.T < divided-1 || marker.T > divided != isPassedOver {
 				t.Errorf("%+v: x has %v, and the divided scrape was at %d", c, x, divided)
 			}
 			for at := divided; at < divided+interval.Milliseconds(); at += 1000 { // That scrape has the turn, and so ends x. If it is torn, its time is named.
