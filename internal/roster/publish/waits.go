@@ -3,6 +3,7 @@ package publish
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"vouch/internal/wire/batch"
 )
@@ -87,7 +88,12 @@ func (r *round) unannouncedDue(c turn) int64 {
 		return done
 	}
 	carriesOn := m.lane == c.lane && from.Live && m == r.lastTerm()
-	isBehind := func(i int32) bool { return r.standingOf(c.lane, i).Last < c.t } // Each series comes in order.
+	isOfUp := func(up int32) bool { return len(r.Sent(c.lane, up, around(c.t, 0))) > 0 }
+	hasUp := sync.OnceValue(func() bool { return slices.ContainsFunc(r.ups, isOfUp) })
+	isBehind := func(i int32) bool { // Each series comes in order. But a time without an up may be a dated sample's, and no turn at all.
+		last := r.standingOf(c.lane, i).Last
+		return last < c.t || (last > c.t && !hasUp())
+	}
 	switch short := r.shortfallOf(c); {
 	case r.isStranger(r.target):
 		return due
@@ -106,7 +112,7 @@ func (r *round) unannouncedDue(c turn) int64 {
 	mayCome := func(i int32) bool {
 		had := r.standingOf(c.lane, i)
 		isTolerated := carriesOn && had.goesOn()
-		if had.Last >= c.t || isTolerated || own.Lives(i).Has(c.t) {
+		if !isBehind(i) || isTolerated || own.Lives(i).Has(c.t) {
 			return false
 		}
 		wasOnLastPage := had.Last >= witness.Last-witness.Gaps[0] && !had.Marker // Only another's word has ended it.
