@@ -157,8 +157,10 @@ func (s *Splice) settlePushes() {
 			points = append(points, Point{p.column, r.added[k]})
 		}
 	}
+	isInTurns := func(p Point) bool { return p.IsMarker() && s.targetOf(p.Column) != nil }
 	if points != nil {
 		s.source.Publish(points)
+		s.changed = s.changed || slices.ContainsFunc(points, isInTurns) // The audit must see it.
 	}
 }
 
