@@ -77,10 +77,12 @@
 ## pairs
 
 - [Dated series and imports, under one sender a turn](pairs/dated-series-in-turns.md): Current. Why a lane speaks for a kubelet's series from before its term, and why a troubled seam after an import is named.
+- [Where turns end: read what is published, and name what differs](pairs/endings-of-turns.md): Current. Why clean answers of one sender a turn lacked a series, or had a stale one or one too many, and what ended that.
 - [A lane for each sender](pairs/lanes.md): Current. Why each sender has a state of its own, how those add up, and what a piece of a scrape costs.
 - [Checking that answers are one sender's view](pairs/one-view.md): Replaced by turns. Checking what answers show against each sender's view, in place of more rules for publishing.
 - [Publishing one series out of several senders](pairs/publishing.md): Replaced in part by turns. One series out of several senders, with no faked reset, and each sender readable alone.
 - [Counting a pair of Prometheus servers once](pairs/replicas.md): Replaced by publishing. Counting a pair of Prometheus servers once.
+- [What a backlog may fill: a ledger of clean times](pairs/seal-of-turns.md): Current. Why each target records which times a clean answer has covered, what that costs, and which holes stay.
 - [One sender a turn: built, and not yet in the product](pairs/turns.md): Current. Why pairs still follow the old rule, where the new one stands, and how to go on with it.
 
 ## queries
