@@ -263,9 +263,9 @@ func (o *Offering) lacksUp(c *contender, t int64) bool {
 
 // isUncontested reports whether the lane is a target's only contender, and no other is about to be one.
 func (o *Offering) isUncontested(t *target, marker bool) bool {
-	awaitsHeir := marker && o.sender.Claimed
+	awaitsSuccessor := marker && o.sender.Claimed
 	isOnlyOne := len(t.contenders) == 1 && len(t.waiting) == 0
-	return isOnlyOne && !awaitsHeir && !o.isStranger(t)
+	return isOnlyOne && !awaitsSuccessor && !o.isStranger(t)
 }
 
 // takes reports whether the schedule gives the lane a time of the column, or can do so without a read.

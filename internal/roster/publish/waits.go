@@ -95,7 +95,7 @@ func (r *round) unannouncedDue(c turn) int64 {
 		return last < c.t || (last > c.t && !hasUp())
 	}
 	switch short := r.shortfallOf(c); {
-	case r.isStranger(r.target):
+	case r.isStranger(r.target), !carriesOn && 0 < short && short < failure:
 		return due
 	case !slices.ContainsFunc(r.target.columns, isBehind):
 		return done
@@ -103,8 +103,6 @@ func (r *round) unannouncedDue(c turn) int64 {
 		return due
 	case short >= failure:
 		return done
-	case !carriesOn && short > 0:
-		return due
 	}
 	own, witness := r.claims.of(c.lane), r.witnessOf(r.contender(c.lane))
 	changesHands := m.lane != nobody && m.lane != c.lane
