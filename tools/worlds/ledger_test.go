@@ -7,7 +7,7 @@ import (
 func TestABacklogFillsItsHoleAndChangesNoCleanAnswer(t *testing.T) {
 	for cause, name := range map[string]string{
 		"a silent lane's series had ended by another's word": "replica:do,lag=25 replica:rl,phase=7",
-		"a filled value outlasts its hole":                   "replica:doo,lag=25 replica:efo,phase=3 beside=3 both=1 count=1",
+		"a filled value outlasts its hole":                   "replica:ef replica:eo,phase=7,lag=25 wide=1 count=1",
 		"a deletion has left the up":                         "replica:oe,lag=25 replica:lr,phase=7 delete=85 upto=200",
 		"a failed up stands for a longer interval":           "replica:of,then=20 replica:oo,phase=7,then=5,lag=25",
 		"a newcomer's interval is a rival's":                 "replica:do,every=30 replica:fr,every=10,phase=3,joins=1",
