@@ -51,6 +51,7 @@ func copyCluster(cmd *cobra.Command, first client.Client, status apiv1.Status, b
 	if err := copying.Wait(); err != nil {
 		return nil, 0, err
 	}
+	m.Format = max(m.Format, from.consented(cmd.Context()))
 	b, err := w.Finish(m)
 	return b, meter.bytes.Load(), err
 }
@@ -71,6 +72,22 @@ func newSources(first client.Client, status apiv1.Status) *sources {
 		}
 	}
 	return s
+}
+
+// consented returns the newest format that a piece can have, since an upgrade may be finalized during a backup.
+// If no server says, the backup is all the more needed, and an older release would still stop at a newer piece.
+func (s *sources) consented(ctx context.Context) int {
+	for i := range s.urls {
+		server := s.Client
+		server.URL = s.urls[(int(s.failures.Load())+i)%len(s.urls)]
+		limited, cancel := context.WithTimeout(ctx, statusWait)
+		status, err := server.Status(limited)
+		cancel()
+		if err == nil && status.History == s.history {
+			return status.Consented
+		}
+	}
+	return 0
 }
 
 func (s *sources) fetch(ctx context.Context, w *backup.Writer, stream string, meter *progress) (backup.Piece, error) {

@@ -51,7 +51,7 @@ answered from summaries, and every answer says how fresh, complete and accurate 
 	})
 	root.AddGroup(&cobra.Group{ID: "run", Title: "Run Vouch:"}, &cobra.Group{ID: "ask", Title: "Ask a cluster:"})
 	root.AddCommand(upCommand(), serverCommand(), initCommand(), collectorCommand(), certsCommand(), checkCommand(), queryCommand(), verifyCommand(), statusCommand(), drainCommand(), removeCommand(), recoverCommand(), planCommand(), rulesCommand(), backupCommand(), importCommand(), exportCommand())
-	root.AddCommand(teamsCommand(), usageCommand(), dropSeriesCommand(), queriesCommand())
+	root.AddCommand(teamsCommand(), usageCommand(), dropSeriesCommand(), queriesCommand(), upgradeCommand())
 	completeFlags(root)
 	return root
 }
@@ -59,12 +59,15 @@ answered from summaries, and every answer says how fresh, complete and accurate 
 // release is set by the linker, in packaging/release. Any other build goes by its commit.
 var release string
 
-func version() string {
-	name := release
-	if info, ok := debug.ReadBuildInfo(); ok && name == "" {
-		name = info.Main.Version
+func releaseName() string {
+	if info, ok := debug.ReadBuildInfo(); ok && release == "" {
+		return info.Main.Version
 	}
-	return fmt.Sprintf("%s, formats %d to %d", name, format.Oldest, format.Current)
+	return release
+}
+
+func version() string {
+	return fmt.Sprintf("%s, formats %d to %d", releaseName(), format.Oldest, format.Current)
 }
 
 // arguments accepts from least to most arguments, or any number from least if most is negative.

@@ -18,7 +18,7 @@ import (
 const restoreUsage = "`folder` or s3:// URL of a backup with which a new cluster begins; for all its servers, until it is ready"
 
 func serverCommand() *cobra.Command {
-	cfg := server.Config{Tuning: server.Defaults()}
+	cfg := server.Config{Release: releaseName(), Tuning: server.Defaults()}
 	var members, join []string
 	var advertise, node string
 	tuning := tuningFlags(&cfg.Tuning)

@@ -32,6 +32,7 @@ import (
 	"vouch/internal/storage/filestore"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 const epoch = querytest.Epoch
@@ -89,8 +90,8 @@ func (d *desk) record(r alert.Record) (bytes int) {
 	if e := r.Edit; e != nil {
 		e.Terms = d.changeOf(d.ledger, e.Against(d.ledger.Rules()))
 	}
-	data := statelog.EncodeQuickly(&entry{Record: r, Time: d.Now()})
-	for _, e := range d.apply(shardlog.Entry{Position: d.ledger.Position + 1, Data: data}).Notify {
+	data := statelog.EncodeQuickly(&entry{Format: format.Current, Record: r, Time: d.Now()})
+	for _, e := range must(d.apply(shardlog.Entry{Position: d.ledger.Position + 1, Data: data})).Notify {
 		d.told = append(d.told, news(e.EndedAt != 0, e.Labels))
 	}
 	return len(data)

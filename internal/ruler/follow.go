@@ -8,6 +8,7 @@ import (
 	"vouch/internal/log/statelog"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/ruler/alert"
+	"vouch/internal/wire/format"
 )
 
 const (
@@ -24,30 +25,32 @@ func (r *Ruler) snapshotIsDue() bool {
 
 // An entry of the stream is a record, or a part of a snapshot.
 type entry struct {
+	Format format.Stamp `json:",omitempty"`
 	alert.Record
 	Time int64          `json:",omitempty"` // when it was sent, by the cluster's clock
 	Part *statelog.Part `json:",omitempty"`
 }
 
 // follow applies the stream. It is the only writer of the ledger, and so reads it without the lock.
-func (r *Ruler) follow(ctx context.Context) {
+func (r *Ruler) follow(ctx context.Context) error {
 	position := func() uint64 { return r.ledger.Position }
-	apply := func(entries []shardlog.Entry) {
+	apply := func(entries []shardlog.Entry) error {
 		for _, e := range entries {
-			r.apply(e)
+			if _, err := r.apply(e); err != nil {
+				return err
+			}
 		}
+		return nil
 	}
-	r.stream.Follow(ctx, statelog.Machine{Position: position, Apply: apply, Load: r.load}, r.cfg.Logger)
+	return r.stream.Follow(ctx, statelog.Machine{Position: position, Apply: apply, Load: r.load}, r.cfg.Logger)
 }
 
-func (r *Ruler) apply(raw shardlog.Entry) alert.Effects {
+func (r *Ruler) apply(raw shardlog.Entry) (alert.Effects, error) {
 	var e entry
 	if len(raw.Data) == 0 {
 		r.cfg.Logger.Warn("the alerts' log may have lost records with a disk; check `vouch rules`", "position", raw.Position)
-	} else if err := statelog.Decode(raw.Data, &e); err != nil {
-		// Every server passes over the same entry, so they still agree.
-		r.cfg.Logger.Error("skipping an unreadable record of the alerts' log; check `vouch rules`, and report this as a bug", "position", raw.Position, "err", err)
-		e = entry{}
+	} else if err := statelog.ReadRecord(raw.Data, &e); err != nil {
+		return alert.Effects{}, err
 	}
 	afterBreak := slices.Contains(r.breaks, raw.Position-1)
 	if afterBreak {
@@ -58,6 +61,7 @@ func (r *Ruler) apply(raw shardlog.Entry) alert.Effects {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.ledger.Format = max(r.ledger.Format, e.Format)
 	r.ledger.Doubt.Note(raw.Data, e.Time)
 	effects := r.history.Apply(r.ledger, raw.Position, e.Time, &e.Record, afterBreak, rosterview.CutLife.Milliseconds())
 	r.backlog += len(e.Decisions) + recordWeight*(1+len(raw.Data)>>10)
@@ -68,7 +72,7 @@ func (r *Ruler) apply(raw shardlog.Entry) alert.Effects {
 		r.report(effects)
 	}
 	r.publish()
-	return effects
+	return effects, nil
 }
 
 // Doubt says until when edits may have been lost with a disk.
@@ -122,7 +126,7 @@ func (r *Ruler) snapshot(ctx context.Context) (position uint64, err error) {
 // load replaces the ledger with a snapshot.
 func (r *Ruler) load(snapshot []byte) error {
 	l := alert.NewLedger()
-	if err := statelog.DecodeSnapshot(snapshot, l); err != nil {
+	if err := statelog.ReadSnapshot(snapshot, l); err != nil {
 		return err
 	}
 	l.Restored()

@@ -22,6 +22,7 @@ import (
 	"vouch/internal/ruler/rule"
 	"vouch/internal/ruler/whatif"
 	"vouch/internal/storage/filestore"
+	"vouch/internal/wire/format"
 	"vouch/internal/wire/holdup"
 	"vouch/internal/wire/refusal"
 )
@@ -69,6 +70,7 @@ type Config struct {
 	Horizon   func() int64
 	// Able is false while the server had better leave its share of the rules to others.
 	Able     func() bool
+	InUse    *format.InUse // may be nil
 	Clock    *clock.Clock
 	Registry prometheus.Registerer
 	Logger   *slog.Logger
@@ -166,16 +168,19 @@ func (s Settings) CheckFiles() error {
 	return check(rule.NewSet(files))
 }
 
-// Run works until ctx ends. It outlasts failures of the log.
-func (r *Ruler) Run(ctx context.Context) {
+// Run works until ctx ends. It fails as statelog's Follow does, and the ledger is then of no further use.
+func (r *Ruler) Run(ctx context.Context) error {
 	var wg sync.WaitGroup
 	defer wg.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	wg.Go(func() {
 		statelog.Barrier(ctx, func() (uint64, error) { return r.append(ctx, &entry{}) }, r.barrier.Store)
 	})
-	for _, loop := range []func(context.Context){r.follow, r.renewLease, r.recordMembers, r.watchFiles, r.schedule, r.work, r.commit, r.recheck, r.notifier.Run, r.upkeep, r.checkRecordings, r.keepRecordings, r.pin, r.tendFiles, r.watchRefusals, r.whatIf.Run} {
+	for _, loop := range []func(context.Context){r.renewLease, r.recordMembers, r.watchFiles, r.schedule, r.work, r.commit, r.recheck, r.notifier.Run, r.upkeep, r.checkRecordings, r.keepRecordings, r.pin, r.tendFiles, r.watchRefusals, r.whatIf.Run} {
 		wg.Go(func() { loop(ctx) })
 	}
+	return r.follow(ctx)
 }
 
 // WhatIf returns the engine that takes the rules' readings.
@@ -252,7 +257,7 @@ func (r *Ruler) awaitAlerting(ctx context.Context) bool {
 }
 
 func (r *Ruler) append(ctx context.Context, e *entry) (uint64, error) {
-	e.Time = r.now()
+	e.Format, e.Time = format.Stamp(r.cfg.InUse.Format()), r.now()
 	e.Leaps = r.cfg.Clock.Read().Leaps
 	return r.stream.Append(ctx, statelog.EncodeQuickly(e))
 }

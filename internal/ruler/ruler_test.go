@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"vouch/internal/log/shardlog"
+	"vouch/internal/log/statelog"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/control"
@@ -36,15 +37,20 @@ func openLog(t *testing.T) *shardlog.Log {
 	return log
 }
 
-// start runs a ruler on a real log, over an empty shard that is complete for the next hour.
-func start(t *testing.T, log *shardlog.Log, name string, files ...string) (_ *Ruler, stop func()) {
-	ctx, cancel := context.WithCancel(t.Context())
-	c := control.New(control.Config{Log: log, ProducerLabel: querytest.Label, OnPlan: func(*plan.Plan) {}, Logger: quiet})
-	r := must(New(Config{
+// newRuler returns one over an empty shard that is complete for the next hour.
+func newRuler(t *testing.T, log *shardlog.Log, c *control.Control, name string, files ...string) *Ruler {
+	return must(New(Config{
 		Settings: Settings{Files: files}, Name: name, Members: func() []string { return []string{"a", "b"} }, Log: log, Control: c, ArchiveFiles: alone(t),
 		Engine: querytest.New(t, 1, time.Now().Add(time.Hour).UnixMilli()).Engine, Options: query.Defaults(),
 		Able: func() bool { return true }, Registry: prometheus.NewRegistry(), Logger: quiet,
 	}))
+}
+
+// start runs one on a real log.
+func start(t *testing.T, log *shardlog.Log, name string, files ...string) (_ *Ruler, stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	c := control.New(control.Config{Log: log, ProducerLabel: querytest.Label, OnPlan: func(*plan.Plan) {}, Logger: quiet})
+	r := newRuler(t, log, c, name, files...)
 	var wg sync.WaitGroup
 	wg.Go(func() { c.Run(ctx) })
 	wg.Go(func() { r.Run(ctx) })
@@ -74,7 +80,7 @@ func TestANewServerTakesOverFromASnapshot(t *testing.T) {
 	log, ctx := openLog(t), t.Context()
 	a, stop := start(t, log, "a")
 	must(0, a.Put(ctx, "f", []byte(always)))
-	must(log.Append(ctx, Stream, []byte("not a record")))
+	must(log.Append(ctx, Stream, statelog.Encode(entry{})))
 	eventually(t, "it fires", func() bool { return firedAt(a) != 0 })
 	must(0, log.Trim(ctx, Stream, must(a.snapshot(ctx))+1))
 	stop()

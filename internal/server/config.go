@@ -36,6 +36,7 @@ const (
 // Config describes one server.
 type Config struct {
 	Name    string
+	Release string // of this build
 	Zone    string // empty if it is not given
 	Dir     string
 	Listen  string   // host:port; by default this member's address

@@ -23,35 +23,37 @@ const firstReleaseFormat = 2
 
 // An identity is what a folder's data was written under, and can only be read under.
 type identity struct {
-	Format  int    `json:"format"`
+	Format  int    `json:"format"`           // the newest that the server has consented to, which the folder may therefore hold
+	InUse   int    `json:"in_use,omitempty"` // the one that it writes; missing before format 8
 	Name    string `json:"name"`
 	Servers int    `json:"servers"` // when it was last started; only whether it was alone must stay
 	apiv1.Settings
 }
 
+// identity leaves out the formats.
 func (c Config) identity() identity {
+	id := identity{Name: c.Name, Servers: len(c.Members), Settings: c.Settings}
 	if c.Joined != nil {
-		return identity{format.Current, c.Name, len(c.Joined.Members), c.Settings}
+		id.Servers = len(c.Joined.Members)
 	}
-	return identity{format.Current, c.Name, len(c.Members), c.Settings}
+	return id
 }
 
 func (c Config) identityFile() string { return filepath.Join(c.Dir, "server.json") }
 
-// lockFolder takes the folder for this process, if it is new or was this server's, and returns its format, or 0 if that is unknown.
-func (c Config) lockFolder(log *slog.Logger) (fileutil.Releaser, int, error) {
+// lockFolder takes the folder for this process, if it is new or was this server's, and returns its identity, or zero if that is unknown.
+func (c Config) lockFolder(log *slog.Logger) (_ fileutil.Releaser, was identity, _ error) {
 	if err := durable.MkdirAll(c.Dir, 0o755); err != nil {
-		return nil, 0, fmt.Errorf("cannot use --dir: %w", err)
+		return nil, was, fmt.Errorf("cannot use --dir: %w", err)
 	}
 	lock, _, err := fileutil.Flock(filepath.Join(c.Dir, "lock"))
 	if err != nil {
-		return nil, 0, fmt.Errorf("cannot lock %s (%w); stop the server that uses it, or choose another --dir", c.Dir, err)
+		return nil, was, fmt.Errorf("cannot lock %s (%w); stop the server that uses it, or choose another --dir", c.Dir, err)
 	}
-	var was identity
 	if err := c.checkIdentity(&was, log); err != nil {
-		return nil, 0, errors.Join(err, lock.Release())
+		return nil, was, errors.Join(err, lock.Release())
 	}
-	return lock, was.Format, nil
+	return lock, was, nil
 }
 
 // checkIdentity replaces was with the folder's identity, if it has one.
@@ -77,7 +79,7 @@ func (c Config) checkIdentity(was *identity, log *slog.Logger) error {
 		return fmt.Errorf("%s was written by Vouch 0.1, which no later version opens; stop the collectors and gateways, take a backup with 0.1, and start on an empty --dir with --restore", c.Dir)
 	}
 	whose := "the data in " + c.Dir
-	return cmp.Or(format.Check(was.Format, format.Oldest, whose), agree(c.Settings, was.Settings, whose))
+	return cmp.Or(checkLive(was.Format, whose), agree(c.Settings, was.Settings, whose))
 }
 
 // hasLostIdentity reports whether the folder has data, and nothing that says what that was written under.
@@ -96,13 +98,19 @@ func agree(ours, theirs apiv1.Settings, whose string) error {
 		whose, theirs.Shards, theirs.ProducerLabel, ours.Shards, ours.ProducerLabel)
 }
 
-// markFolder makes the identity durable. It must precede any data.
-func (c Config) markFolder() error { return writeJSON(c.identityFile(), c.identity()) }
+// checkLive is format.Check for a folder or a peer, with the remedy for a release that has come back too late.
+func checkLive(found int, whose string) error {
+	err := format.Check(found, format.Oldest, whose)
+	if found > format.Current {
+		return fmt.Errorf("%w. After `vouch upgrade finalize`, this release can only restore a backup from before, onto empty folders", err)
+	}
+	return err
+}
 
 // markFolderOnceServed writes a lost identity anew.
 func (s *server) markFolderOnceServed(ctx context.Context) {
 	for pause.For(ctx, probeEvery) {
-		if s.served.Load() && s.cfg.markFolder() == nil {
+		if s.served.Load() && s.markFolder(0, 0) == nil {
 			return
 		}
 	}

@@ -47,7 +47,7 @@ func Join(ctx context.Context, cfg Config, addresses []string, inherit func(flag
 	if host == "" || net.ParseIP(host).IsUnspecified() {
 		return cfg, fmt.Errorf("the other servers cannot reach this one at %s; say where with --advertise", self.Addr)
 	}
-	j := joining{cfg: cfg, joiner: clusterapi.Joiner{Format: format.Current, Name: self.Name, Zone: cfg.Zone}, addresses: addresses, inherit: inherit, log: log}
+	j := joining{cfg: cfg, joiner: clusterapi.Joiner{Format: format.Current, OldestLive: format.OldestLive, Name: self.Name, Zone: cfg.Zone}, addresses: addresses, inherit: inherit, log: log}
 	if j.joiner.LogAddr, err = logAddr(self.Addr); err != nil {
 		return cfg, err
 	}

@@ -30,7 +30,8 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	for _, p := range g.members.others() {
 		r.gauge("vouch_peer_reachable", "1 if this server's last probe of another was answered.", bit(!p.isUnreachable()), "peer", p.Name)
 	}
-	r.gauge("vouch_format", "The format that the cluster is in.", format.Current)
+	r.gauge("vouch_format", "The format that the cluster is in.", float64(g.formats.inUse.Format()))
+	r.gauge("vouch_upgrade_pending", "1 while this server knows a newer format, and the upgrade has not been finalized.", bit(g.formats.inUse.Format() < format.Current))
 	r.gauge("vouch_memory_limit_bytes", "This server's --memory.", float64(g.cfg.Memory))
 	r.gauge("vouch_memory_kept_bytes", "What its series, summaries and caches take.", float64(g.memory.Kept()))
 	r.gauge("vouch_memory_pressure", "1 while ended series are forgotten early to save memory, and 2 while new ones are refused.", float64(g.pressure()))

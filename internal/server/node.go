@@ -12,7 +12,6 @@ import (
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/apiv1"
-	"vouch/internal/wire/format"
 	"vouch/internal/wire/refusal"
 )
 
@@ -116,14 +115,14 @@ func (s *server) isHome(expr string) bool {
 func (s *server) Status() apiv1.Status {
 	turnover := int(s.members.turnover.Load())
 	members := s.members.all()
-	status := apiv1.Status{Turnover: turnover, Settings: s.cfg.Settings, Formats: apiv1.Formats{Format: format.Current, Newest: format.Current}, Replicas: min(placement.Replicas, len(members)), Self: s.cfg.Name}
+	status := apiv1.Status{Turnover: turnover, Settings: s.cfg.Settings, Formats: s.ownFormats(), Replicas: min(placement.Replicas, len(members)), Self: s.cfg.Name}
 	status.WaitsFor = s.founding.WaitsFor()
 	status.Servers = make([]apiv1.ServerStatus, 0, len(members))
 	for _, m := range members {
-		state, itsFormat := s.stateOf(m.Name)
+		state, formats := s.stateOf(m.Name)
 		status.Servers = append(status.Servers, apiv1.ServerStatus{
 			Name: m.Name, URL: s.members.urlOf(m), State: state, Joining: m.Joining, Leaving: m.Leaving,
-			Zone: m.Zone, Slow: m.Slow, Dead: m.Dead, NewestFormat: itsFormat,
+			Zone: m.Zone, Slow: m.Slow, Dead: m.Dead, Formats: formats,
 		})
 	}
 	if slices.ContainsFunc(status.Servers, func(s apiv1.ServerStatus) bool { return s.State != apiv1.Ready }) {
@@ -132,15 +131,15 @@ func (s *server) Status() apiv1.Status {
 	return status
 }
 
-func (s *server) stateOf(member string) (_ apiv1.State, itsFormat int) {
+func (s *server) stateOf(member string) (apiv1.State, apiv1.Formats) {
 	if member == s.cfg.Name {
-		return s.state(), format.Current
+		return s.state(), s.ownFormats()
 	}
 	if p := s.members.peer(member); p != nil {
 		seen := p.seen.Load()
-		return seen.state, seen.format
+		return seen.state, seen.formats
 	}
-	return apiv1.Unreachable, 0
+	return apiv1.Unreachable, apiv1.Formats{}
 }
 
 // warmUp follows a server that has just started until it is ready for the first time.
@@ -156,13 +155,20 @@ func (s *server) warmUp(ctx context.Context, b *dispatch.Backend) {
 	s.log.Info("caught up with the log", "took", time.Since(began))
 
 	version, deadline := b.Control.Plan().Version, time.Now().Add(longestBackfill)
-	for !s.canAnswer(ctx, b, version) && time.Now().Before(deadline) {
+	isWarm := func() bool { return s.canAnswer(ctx, b, version) && s.canStandIn(b) }
+	for !isWarm() && time.Now().Before(deadline) {
 		if !pause.For(ctx, 4*poll) {
 			return
 		}
 	}
 	s.backfilled.Store(true)
 	s.log.Info("ready", "took", time.Since(began), "plan", version)
+}
+
+// canStandIn reports whether another server may stop, since scripts and Kubernetes take readiness for that. This one's replicas
+// must be whole, which includes the newest steps of their summaries. If another is not ready either, answering comes first.
+func (s *server) canStandIn(b *dispatch.Backend) bool {
+	return !s.dispensable() || b.Log.Placement().IsWhole(s.cfg.Name, b.Log.Health(b.Keepers))
 }
 
 // canAnswer reports whether a dashboard would be answered from summaries, and not be refused as stale. After an outage of

@@ -41,7 +41,8 @@ type peer struct {
 type probeResult struct {
 	state   apiv1.State
 	holding int // shards
-	format  int
+	formats apiv1.Formats
+	isOurs  bool    // it is in our history
 	edited  *uint64 // as Directory.RulesEdited, if it is in our history
 	alive   context.Context
 	lose    context.CancelFunc
@@ -53,9 +54,17 @@ func (c Config) newPeer(m Member) *peer {
 	return p
 }
 
+// ofOurHistory returns the peer's formats, unless they may be of a cluster that a restore has replaced.
+func (r *probeResult) ofOurHistory() (formats apiv1.Formats) {
+	if r.isOurs && r.state != apiv1.Starting {
+		formats = r.formats
+	}
+	return formats
+}
+
 func unreachable() *probeResult {
 	alive, lose := context.WithCancel(context.Background())
-	return &probeResult{apiv1.Unreachable, 0, 0, nil, alive, lose}
+	return &probeResult{state: apiv1.Unreachable, alive: alive, lose: lose}
 }
 
 // answering is for a request to the peer, and ends when that next fails a probe. Heartbeats say nothing of its HTTP port.
@@ -77,7 +86,7 @@ func (p *peer) probe(ctx context.Context, ours apiv1.Settings, history string, c
 			if d.History != history {
 				d.RulesEdited = nil
 			}
-			p.seen.Store(&probeResult{d.State, d.Owned, d.Newest, d.RulesEdited, last.alive, last.lose})
+			p.seen.Store(&probeResult{d.State, d.Owned, d.Formats, d.History == history, d.RulesEdited, last.alive, last.lose})
 			return nil
 		}
 	}
@@ -89,10 +98,10 @@ func (p *peer) probe(ctx context.Context, ours apiv1.Settings, history string, c
 var errOlderPeer = errors.New("stop every server of the older version, and start it with this one")
 
 func (p *peer) checkFormat(theirs apiv1.Formats) error {
-	if theirs.Format < format.Current {
-		return fmt.Errorf("%s runs in format %d, and this server in %d; %w", p.Name, theirs.Format, format.Current, errOlderPeer)
+	if theirs.Format < format.OldestLive {
+		return fmt.Errorf("%s runs in format %d, and this server in %d; %w", p.Name, theirs.Format, format.OldestLive, errOlderPeer)
 	}
-	return format.Check(theirs.Format, format.Oldest, p.Name)
+	return checkLive(theirs.Format, p.Name)
 }
 
 // isStranger reports whether another server has the peer's address, or one of another cluster. It must be passed no request.

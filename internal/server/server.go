@@ -60,6 +60,7 @@ type server struct {
 	restore  *backup.Backup    // nil without --restore, like the next
 	bases    map[string]uint64 // its position in each stream
 	founding shardlog.Founding
+	formats  formats
 
 	backend    atomic.Pointer[dispatch.Backend]
 	served     atomic.Bool // it has caught up with the log at least once
@@ -98,7 +99,7 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	lock, folderFormat, err := cfg.lockFolder(log)
+	lock, was, err := cfg.lockFolder(log)
 	if err != nil {
 		return err
 	}
@@ -114,7 +115,8 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 	if s.restore != nil {
 		s.clock.Restored(s.restore.Began, s.restore.Leaps[:]...)
 	}
-	if err := s.meetPeers(ctx, folderFormat); err != nil || ctx.Err() != nil {
+	s.resume(was)
+	if err := s.meetPeers(ctx, was.Format); err != nil || ctx.Err() != nil {
 		return err
 	}
 	cfg.Port.ConnectionBytes = cfg.Memory.Connections()
@@ -126,11 +128,11 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 	cfg.reserve().draw()
 	unmarked := cfg.hasLostIdentity()
 	if !unmarked {
-		if err := cfg.markFolder(); err != nil {
-			return fmt.Errorf("cannot write to --dir: %w", err)
+		if err := s.markFolder(0, 0); err != nil {
+			return err
 		}
 	}
-	log.Info("starting", "name", cfg.Name, "address", cfg.Listen, "servers", len(s.members.all()), "shards", cfg.Shards, "memory", cfg.Memory>>20<<20)
+	log.Info("starting", "name", cfg.Name, "release", cfg.Release, "address", cfg.Listen, "servers", len(s.members.all()), "shards", cfg.Shards, "memory", cfg.Memory>>20<<20)
 	if cfg.Port.Open && cfg.Port.Credentials == nil {
 		log.Warn("this server is open: whoever reaches its ports can read, write and administer; --credentials closes it")
 	}
@@ -154,9 +156,13 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 	group.Go(func() error { s.steerClock(ctx); return nil })
 	group.Go(func() error { s.saveClock(ctx); return nil })
 	group.Go(func() error { cfg.reserve().keep(ctx); return nil })
-	if unmarked {
-		group.Go(func() error { s.markFolderOnceServed(ctx); return nil })
-	}
+	group.Go(func() error {
+		if unmarked {
+			s.markFolderOnceServed(ctx)
+		}
+		s.followUpgrade(ctx)
+		return nil
+	})
 	err = group.Wait()
 	if errors.Is(err, shardlog.ErrRemoved) && s.Backend() != nil {
 		log.Info("drained, and removed from the cluster; its folder can be deleted")
@@ -167,7 +173,7 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 
 // meetPeers catches settings that differ from the cluster's before they reach the disk or the log.
 //
-// While a server of an older version runs, one whose folder has yet to be upgraded waits, and can still go back.
+// While a server runs in a format that this one cannot serve in, one whose folder has yet to be converted waits, and can still go back.
 func (s *server) meetPeers(ctx context.Context, folderFormat int) error {
 	const triesPerWarning = 120
 	for tries := 0; ; tries++ {
@@ -175,7 +181,7 @@ func (s *server) meetPeers(ctx context.Context, folderFormat int) error {
 		for _, p := range s.members.others() {
 			probes.Go(func() error {
 				err := p.probe(ctx, s.cfg.Settings, "", s.clock)
-				if errors.Is(err, errOlderPeer) && folderFormat == format.Current {
+				if errors.Is(err, errOlderPeer) && folderFormat >= format.OldestLive {
 					return nil
 				}
 				return err
@@ -198,7 +204,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 	s.registry.MustRegister(gauges{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	s.cfg.Port.Credentials.Export(s.registry)
 	handler := api.New(api.Config{Node: s, Clock: s.clock, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Registry: s.registry, Port: s.cfg.Port, Flags: s.cfg.Flags, Founder: s.cfg.Joined == nil,
-		Founding: &s.founding, Witnessed: &s.witnessed, Files: s.archives, SeriesOf: s.capacity.SeriesOf, SlowQuery: s.cfg.SlowQuery, Logger: s.log, ReplyBytes: s.cfg.Memory.Replies(), BodyBytes: s.cfg.Memory.Bodies()})
+		Consent: func(to int) error { return s.markFolder(to, 0) }, Founding: &s.founding, Witnessed: &s.witnessed, Files: s.archives, SeriesOf: s.capacity.SeriesOf, SlowQuery: s.cfg.SlowQuery, Logger: s.log, ReplyBytes: s.cfg.Memory.Replies(), BodyBytes: s.cfg.Memory.Bodies()})
 	port := s.cfg.Port.Named(s.cfg.Listen)
 	for _, m := range s.cfg.Members {
 		port = port.Named(m.Addr)
@@ -207,7 +213,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (s *server) runBackend(ctx context.Context) (err error) {
-	cfg, b := s.cfg, &dispatch.Backend{Clock: s.clock}
+	cfg, b := s.cfg, &dispatch.Backend{Clock: s.clock, InUse: &s.formats.inUse}
 	if b.Log, err = s.openLog(ctx); err != nil {
 		return fmt.Errorf("cannot open the log: %w", err)
 	}
@@ -244,7 +250,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		ExemplarBytes: int(cfg.Memory.Exemplars()) / cfg.shardsHeld(len(s.members.all())),
 		WindowBytes:   cfg.Memory.Windows() / int64(cfg.shardsHeld(len(s.members.all()))),
 		RetentionFrom: cfg.originOf("retention"), RetentionBytesFrom: cfg.originOf("retention-bytes"), Joined: cfg.Joined != nil,
-		Retention: cfg.Retention, RetentionBytes: cfg.RetentionBytes, ScrubRate: cfg.ScrubRate, Restore: s.restore, BarrierReads: cfg.BarrierReads, Clock: s.clock, Logger: s.log,
+		Retention: cfg.Retention, RetentionBytes: cfg.RetentionBytes, ScrubRate: cfg.ScrubRate, Restore: s.restore, BarrierReads: cfg.BarrierReads, InUse: b.InUse, Clock: s.clock, Logger: s.log,
 	})
 	if errors.Is(err, shardlog.ErrClosed) {
 		return errSuperseded
@@ -254,7 +260,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, b.Store.Close()) }()
 
 	b.Control = control.New(control.Config{
-		Log: b.Log, ProducerLabel: cfg.ProducerLabel, OnPlan: b.Store.SetPlan, Clock: s.clock, Logger: s.log,
+		Log: b.Log, ProducerLabel: cfg.ProducerLabel, OnPlan: b.Store.SetPlan, InUse: b.InUse, Clock: s.clock, Logger: s.log,
 		OverBudget: func(ctx context.Context) (func(plan.ID) string, error) { return b.Engine.OverBudget(ctx) },
 	})
 	checker := canary.New(s.registry, s.log)
@@ -279,7 +285,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		Settings: cfg.Alerting, Name: cfg.Name, Log: b.Log, Control: b.Control,
 		Members: s.members.voters, Peers: s.members.otherNames, Ask: s.members.probeSoon, BarrierReads: cfg.BarrierReads, Awake: b.Store.Awake, ArchiveFiles: s.archives,
 		Engine: b.Engine, Options: cfg.Defaults, Overdue: cfg.Limits.Overdue, Late: cfg.Limits.Late, Retention: b.Store.Retention, Horizon: b.Store.Horizon,
-		Able: s.ableForRules, GoneGateways: b.HoldUps.Gone, Clock: s.clock, Registry: s.registry, Logger: s.log,
+		Able: s.ableForRules, GoneGateways: b.HoldUps.Gone, InUse: b.InUse, Clock: s.clock, Registry: s.registry, Logger: s.log,
 	})
 	if err != nil {
 		return err
@@ -302,7 +308,9 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	}
 	running.Go(func() { b.Log.Balance(ctx, b.Keepers) })
 	running.Go(func() { s.watchHealth(ctx, b.Log) })
-	running.Go(func() { b.Control.Run(ctx) })
+	// Every server follows the plan and the rules, and no answer is right without them. So a record there that it does not know stops it.
+	running.Go(func() { stop(b.Control.Run(ctx)) })
+	running.Go(func() { stop(b.Ruler.Run(ctx)) })
 	running.Go(func() { b.Engine.Run(ctx, cores) })
 	running.Go(func() { s.memory.Run(ctx, plan.BaseStep) })
 	running.Go(func() { s.keepCapacity(ctx, b) })
@@ -311,7 +319,6 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		const largeView = 16 << 20 // bytes at work
 		spare.AddThreads(ctx, func() bool { return budget.Usage().Samples > 0 || program.Working.Used() > largeView })
 	})
-	running.Go(func() { b.Ruler.Run(ctx) })
 	running.Go(func() { keepGateways(ctx) })
 	running.Go(func() { s.reloadOnSignal(ctx, b.Ruler) })
 	running.Go(func() { checker.Run(ctx, b.Engine, b.Ruler.ReportMismatch) })
@@ -346,7 +353,7 @@ func (s *server) openLog(ctx context.Context) (_ *shardlog.Log, err error) {
 	cfg := shardlog.Config{
 		Name: s.cfg.Name, Dir: filepath.Join(s.cfg.Dir, "log"), Streams: s.cfg.streams(), Bases: s.bases, Founding: &s.founding,
 		Light: []string{control.Stream, ruler.Stream}, Joined: s.cfg.Joined, OnPlacement: s.members.follow,
-		Checkpointed: store.Streams(s.cfg.Shards), Dispensable: s.dispensable,
+		Checkpointed: store.Streams(s.cfg.Shards), Dispensable: s.dispensable, InUse: &s.formats.inUse,
 		TLS: s.cfg.Port.Credentials.WithMembers(), ConsentToRecovery: s.cfg.ForceJoin, TrustVolume: s.cfg.TrustVolume, UnsafeNoSync: s.cfg.UnsafeNoSync, Clock: s.clock, Logger: s.log,
 	}
 	if s.restore != nil {

@@ -69,6 +69,7 @@
 - [Format 6: one set of rules, entered by one restart](operating/format-6.md): Current. One set of rules, entered by one restart.
 - [Format 7](operating/format-7.md): Current. Why 0.5 takes one restart of all servers.
 - [A guide that a test follows](operating/moving-over.md): Current. The order of the guide's steps, and a test that follows them.
+- [Upgrades that roll, and roll back until they are finalized](operating/rolling-upgrades.md): Current. Two releases serve together from format 8 on.
 - [Upgrading a fleet one process at a time](operating/upgrades.md): Replaced by format-6. One format for the cluster, so that two builds can run side by side.
 - [Saying what a metric costs and feeds, and dropping it](operating/usage.md): Current. What a metric costs and feeds, where a drop acts, and the log of queries.
 - [The web page](operating/web.md): Current. The web page.

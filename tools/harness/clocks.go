@@ -16,6 +16,7 @@ import (
 // Go reads the clock without the C library, so faketime cannot reach it, and Linux's time namespaces leave
 // the wall clock alone. So these binaries are built from the unchanged source, with an overlay on package time.
 const (
+	overlayFile = "overlay.json"
 	readsClocks = "func Now() Time {\n\tsec, nsec, mono := runtimeNow()\n"
 	skewedTime  = `package time
 
@@ -84,7 +85,7 @@ func buildWithClocks() error {
 		err = errors.Join(err, os.WriteFile(overlay.Replace[path], []byte(content), 0o644))
 	}
 	text, _ := json.Marshal(overlay) // Strings cannot fail.
-	list := filepath.Join(binaries, "overlay.json")
+	list := filepath.Join(binaries, overlayFile)
 	if err := errors.Join(err, os.WriteFile(list, text, 0o644)); err != nil {
 		return err
 	}

@@ -20,6 +20,12 @@ func (c Client) Remove(ctx context.Context, name string) error {
 	return err
 }
 
+// Finalize begins to finalize the pending upgrade, if there is one.
+func (c Client) Finalize(ctx context.Context) error {
+	_, err := call[any](ctx, c, http.MethodPost, "upgrade/finalize", nil)
+	return err
+}
+
 // Recover says what the logs that have lost most of their replicas would go on without, and has them do so if that is confirmed.
 func (c Client) Recover(ctx context.Context, r apiv1.Recovery) ([]apiv1.Loss, error) {
 	return call[[]apiv1.Loss](ctx, c, http.MethodPost, "recover", r)

@@ -53,6 +53,7 @@ func Status(w io.Writer, s apiv1.Status, damage []string) {
 		moves(w, *s.Placement, len(damage) > 0)
 		zones(w, s)
 	}
+	Releases(w, s)
 	t := newTable(w)
 	defer t.Flush()
 	if s.Store != nil {

@@ -29,7 +29,7 @@ func (u *Uplink) Denied() error {
 		return errors.New(d.why)
 	}
 	if u.serversAreTooOld() {
-		return fmt.Errorf("it writes format %d, and the cluster is in %d; upgrade the servers first", format.Current, u.clusterFormat.Load())
+		return fmt.Errorf("it writes format %d, and the cluster is in %d; upgrade the servers first", format.OldestLive, u.clusterFormat.Load())
 	}
 	return nil
 }
@@ -58,5 +58,5 @@ func (u *Uplink) hearVerdicts(encoded [][]byte, verdicts []batch.Verdict) {
 
 func (u *Uplink) serversAreTooOld() bool {
 	theirs := u.clusterFormat.Load()
-	return theirs != 0 && theirs < format.Current
+	return theirs != 0 && theirs < format.OldestLive
 }

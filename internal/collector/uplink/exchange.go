@@ -186,7 +186,7 @@ func (r *route) call(ctx context.Context, s *server, path string, body []byte) (
 	if cluster, _ := r.allegiance.get(); cluster != "" {
 		req.Header[batch.ClusterHeader] = []string{cluster}
 	}
-	req.Header[format.Header] = []string{strconv.Itoa(format.Current)}
+	req.Header[format.Header] = []string{strconv.Itoa(format.OldestLive)}
 	r.counters.requests.Add(1)
 	sent := time.Now()
 	resp, err := r.client.Do(req)

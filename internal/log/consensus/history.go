@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"vouch/internal/log/placement"
+	"vouch/internal/wire/format"
 )
 
 // A History is one unbroken line of the logs' contents. Positions of two histories cannot be compared.
@@ -491,11 +492,25 @@ func (n *Node) setClusterMetadata(c clusterMetadata) {
 	}
 }
 
-func (n *Node) adoptEncodedPlacement(data []byte) {
+func (n *Node) adoptEncodedPlacement(data []byte) error {
 	var next placement.Map
-	if json.Unmarshal(data, &next) == nil && len(next.Streams) == len(n.streams) {
-		n.adoptPlacement(next)
+	if err := format.DecodeJSON(data, &next); err != nil {
+		return err
+	} else if len(next.Streams) != len(n.streams) {
+		return fmt.Errorf("it has %d streams in place of %d", len(next.Streams), len(n.streams))
 	}
+	n.adoptPlacement(next)
+	return nil
+}
+
+// decodeClusterMetadata returns nil for none. Members write down and pass on what they have read, so a field that one dropped would be lost.
+func decodeClusterMetadata(data []byte, whose string) (c *clusterMetadata, _ error) {
+	if len(data) == 0 {
+		return nil, nil
+	} else if err := format.DecodeJSON(data, &c); err != nil {
+		return nil, fmt.Errorf("cannot take the placement that %s has: %w", whose, format.Unknown(err))
+	}
+	return c, nil
 }
 
 // adoptPlacement takes a committed placement, if it is newer.

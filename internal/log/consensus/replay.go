@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"slices"
 )
@@ -117,7 +116,11 @@ func (r *replayed) drop(from, through uint64) {
 // load takes what the disk holds, and judges the disk.
 func (n *Node) load(saved *Replay) error {
 	c := clusterMetadata{Cluster: n.cfg.Cluster, Bases: n.cfg.Bases, Placement: n.cfg.Placement}
-	if was := new(clusterMetadata); json.Unmarshal(saved.last.clusterMetadata, was) == nil && was.id() != 0 {
+	was, err := decodeClusterMetadata(saved.last.clusterMetadata, "this server's folder")
+	if err != nil {
+		return err
+	}
+	if was != nil && was.id() != 0 {
 		if err := n.checkOwn(was); err != nil {
 			return err
 		}

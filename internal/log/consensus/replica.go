@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -8,6 +9,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"vouch/internal/wire/format"
 )
 
 // A replica is this member's part in the Raft group of one stream.
@@ -117,7 +120,9 @@ func (r *replica) drain() {
 				r.store(m)
 			case pb.MsgStorageApply:
 				for _, e := range m.Entries {
-					r.apply(e)
+					if r.mayApply(e) {
+						r.apply(e)
+					}
 				}
 				r.deliver(m.Responses...)
 			default:
@@ -222,6 +227,26 @@ func (r *replica) acksAgain(m *pb.Message) bool {
 	return r.acked == last
 }
 
+// mayApply takes up a placement, and stops the member at an entry that it does not know. Neither that
+// entry nor a later one counts as applied, so the member meets it again at each start.
+func (r *replica) mayApply(e *pb.Entry) bool {
+	n := r.node
+	if errors.Is(n.err, format.ErrNewer) {
+		return false
+	}
+	var unknown error
+	switch h := headerOf(e); {
+	case h.kind > Trim:
+		unknown = fmt.Errorf("it is of kind %d", h.kind)
+	case h.kind.takesPosition() && n.streams[r.stream] == PlacementStream:
+		unknown = n.adoptEncodedPlacement(e.Data[headerSize:])
+	}
+	if unknown != nil {
+		n.err = fmt.Errorf("cannot apply entry %d of %s: %w", e.GetIndex(), n.streams[r.stream], format.Unknown(unknown))
+	}
+	return unknown == nil
+}
+
 func (r *replica) apply(e *pb.Entry) {
 	r.Applied = e.GetIndex()
 	r.changed = true
@@ -240,8 +265,6 @@ func (r *replica) apply(e *pb.Entry) {
 		}
 		r.trim(r.point(base))
 		r.node.reportDue = true
-	case h.kind.takesPosition() && r.node.streams[r.stream] == PlacementStream:
-		r.node.adoptEncodedPlacement(e.Data[headerSize:])
 	}
 	for r.cached > maxCached && r.evicted < r.Applied {
 		r.evict(r.evicted + 1)

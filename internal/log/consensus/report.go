@@ -1,7 +1,7 @@
 package consensus
 
 import (
-	"encoding/json"
+	"cmp"
 	"iter"
 	"slices"
 )
@@ -108,8 +108,12 @@ func (n *Node) hear(name string, r *report, history uint64) {
 	p.report, p.history, p.silence = *r, history, 0
 	n.compareRuns(p)
 	news := history != n.clusterMetadata.id() || history == 0 || r.Version > n.Placement().Version
-	if theirs := new(clusterMetadata); news && json.Unmarshal(r.ClusterMetadata, theirs) == nil && len(theirs.Placement.Streams) == len(n.streams) {
-		p.clusterMetadata = theirs
+	if news {
+		theirs, err := decodeClusterMetadata(r.ClusterMetadata, name)
+		n.err = cmp.Or(n.err, err)
+		if theirs != nil && len(theirs.Placement.Streams) == len(n.streams) {
+			p.clusterMetadata = theirs
+		}
 	}
 	if p.clusterMetadata != nil && history != 0 && history == n.clusterMetadata.id() {
 		n.adoptPlacement(p.clusterMetadata.Placement)

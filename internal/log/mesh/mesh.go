@@ -31,9 +31,9 @@ import (
 	"vouch/internal/wire/format"
 )
 
-// greeting begins every connection. No HTTP request can, and it ends with the version of all that follows,
-// so servers that would apply a log by different rules never share one.
-var greeting = fmt.Sprintf("\x00vouch log %d\n", format.Current)
+// A greeting begins every connection, each way, and no HTTP request can. It ends with the format that its sender writes,
+// so a server never shares a log with one whose rules it does not know.
+func greeting(inUse int) string { return fmt.Sprintf("\x00vouch log %d\n", inUse) }
 
 const (
 	// MaxFrame is the size of the largest frame.
@@ -56,6 +56,7 @@ type Config struct {
 	Addr   string // Where the others reach it.
 	Listen string
 	TLS    *tls.Config // Optional.
+	InUse  *format.InUse
 	Logger *slog.Logger
 
 	Receive   func(from string, frame []byte) // It may keep the frame.
@@ -185,7 +186,7 @@ func (m *Mesh) receive(ctx context.Context, h hello, addr string, take func(from
 	defer abort(conn)
 	defer context.AfterFunc(ctx, func() { abort(conn) })()
 	line, _ := json.Marshal(h) // Strings cannot fail.
-	if _, err := fmt.Fprintf(conn, "%s%s\n", greeting, line); err != nil {
+	if _, err := fmt.Fprintf(conn, "%s%s\n", greeting(m.cfg.InUse.Format()), line); err != nil {
 		return err
 	}
 	r := bufio.NewReaderSize(&deadlineReader{Conn: conn}, 64<<10)
@@ -210,12 +211,16 @@ func (m *Mesh) receive(ctx context.Context, h hello, addr string, take func(from
 }
 
 func expectGreeting(r *bufio.Reader) error {
-	for i := range len(greeting) {
-		if b, err := r.ReadByte(); err != nil || b != greeting[i] {
-			return errors.Join(errors.New("the other end is no member of this version"), err)
+	known := []string{greeting(format.OldestLive), greeting(format.Current)}
+	for i := 0; ; i++ {
+		b, err := r.ReadByte()
+		known = slices.DeleteFunc(known, func(text string) bool { return text[i] != b })
+		if err != nil || len(known) == 0 {
+			return errors.Join(errors.New("the other end is no member in a format that this version serves in"), err)
+		} else if b == '\n' {
+			return nil
 		}
 	}
-	return nil
 }
 
 // abort closes a connection without the goodbye of TLS, which could wait for a frozen peer.

@@ -135,7 +135,7 @@ func (m *Mesh) serve(conn net.Conn) {
 		line, _ := r.ReadSlice('\n')
 		_ = json.Unmarshal(line, &h) // It is then to nobody.
 	}
-	l := &listener{conn: conn, wake: make(chan struct{}, 1), urgent: []byte(greeting)}
+	l := &listener{conn: conn, wake: make(chan struct{}, 1), urgent: []byte(greeting(m.cfg.InUse.Format()))}
 	if !m.admit(h, l) {
 		if h == (hello{To: m.cfg.Name}) {
 			l.queue(Urgent, func(dst []byte) []byte { return append(dst, m.cfg.Asked()...) })

@@ -251,3 +251,21 @@ func TestTheOnlyHeirOfALeavingMemberCannotLeave(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestAMemberIsWholeJustWhenItKeepsNoOtherFromStopping(t *testing.T) {
+	l := founded(3, 2)
+	h, lacking := l.allWell(), l.Members[0].Name
+	if !l.IsWhole(lacking, h) {
+		t.Error("it lacks nothing, and is not whole")
+	}
+	h.Whole[l.Streams[1].Name] = l.Names()[1:]
+	for _, name := range l.Names() {
+		if mayStop := l.Risk(name, h) == ""; l.IsWhole(name, h) == mayStop || mayStop != (name == lacking) {
+			t.Errorf("%s is whole: %t, and may stop: %t", name, l.IsWhole(name, h), mayStop)
+		}
+	}
+	l.Streams[1].To = lacking
+	if !l.IsWhole(lacking, h) {
+		t.Error("a replica that is still on its way counts")
+	}
+}

@@ -25,6 +25,13 @@ func (l Map) Risk(name string, h Health) string {
 	return ""
 }
 
+// IsWhole reports whether a member has all of each replica that others count on. One that is moving to it is not among them yet.
+func (l Map) IsWhole(name string, h Health) bool {
+	return !slices.ContainsFunc(l.Streams, func(s Stream) bool {
+		return slices.Contains(s.Owners, name) && s.To != name && !h.isWhole(s, name)
+	})
+}
+
 // ZoneRisk says why the cluster would not go on if it lost a zone now, or "" if it would.
 func (l Map) ZoneRisk(zone string, h Health) string {
 	if name := l.zoneless(); name != "" {

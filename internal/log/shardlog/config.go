@@ -13,6 +13,7 @@ import (
 	"vouch/internal/clock"
 	"vouch/internal/log/consensus"
 	"vouch/internal/log/placement"
+	"vouch/internal/wire/format"
 )
 
 // Member is one server of the cluster.
@@ -39,6 +40,7 @@ type Config struct {
 	Light   []string     // Those of Streams that are too small to count in the balance.
 	TLS     *tls.Config  // Optional. Both sides of every connection must then show a trusted certificate.
 	Clock   *clock.Clock // Optional.
+	InUse   *format.InUse
 	Logger  *slog.Logger
 
 	// Checkpointed are those of Streams whose readers save what they build. A recovery waits to hear of that: see SetCheckpoint.

@@ -144,7 +144,7 @@ func (l *Log) start() error {
 	}, saved)
 	if err == nil && !cfg.alone() {
 		l.mesh, err = mesh.Listen(mesh.Config{
-			Name: cfg.Name, Addr: cfg.self().Addr, Listen: cfg.Listen, TLS: cfg.TLS, Logger: cfg.Logger,
+			Name: cfg.Name, Addr: cfg.self().Addr, Listen: cfg.Listen, TLS: cfg.TLS, InUse: cfg.InUse, Logger: cfg.Logger,
 			Receive: l.receive, Lost: l.lost, Listening: l.greet, Asked: l.Standing,
 		})
 	}

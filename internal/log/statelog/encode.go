@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/klauspost/compress/zstd"
+
+	"vouch/internal/wire/format"
 )
 
 // maxDecoded bounds what a record may expand to, and a snapshot that is written now.
@@ -51,16 +53,44 @@ func tooLarge(data []byte) bool {
 	return h.Decode(data) == nil && h.FrameContentSize > maxDecoded
 }
 
-// Decode reads either encoding into v.
-func Decode(data []byte, v any) error { return decode(decompressor, data, v) }
+// Decode reads either encoding into v, as far as v has the fields.
+func Decode(data []byte, v any) error { return decode(decompressor, data, v, json.Unmarshal) }
 
 // DecodeSnapshot is Decode for a state, which is all that is left of its records, and so is read whatever its size.
-func DecodeSnapshot(data []byte, v any) error { return decode(snapshots, data, v) }
+func DecodeSnapshot(data []byte, v any) error { return decode(snapshots, data, v, json.Unmarshal) }
 
-func decode(decompressor *zstd.Decoder, data []byte, v any) error {
+// ReadRecord is Decode for a record that is to be applied, so v must have all of it. Every error is a format.ErrNewer.
+func ReadRecord(data []byte, v any) error {
+	return unknown(decode(decompressor, data, v, unmarshalWhole))
+}
+
+// ReadSnapshot is the same for a state that is to be followed on from.
+func ReadSnapshot(data []byte, v any) error {
+	return unknown(decode(snapshots, data, v, unmarshalWhole))
+}
+
+func unknown(err error) error {
+	if err == nil {
+		return nil
+	}
+	return format.Unknown(err)
+}
+
+// unmarshalWhole excuses an unknown field only before format 8, where it is one that has been given up since.
+func unmarshalWhole(text []byte, v any) error {
+	const firstStrict = 8
+	err := format.DecodeJSON(text, v)
+	var stamped struct{ Format int }
+	if err != nil && json.Unmarshal(text, &stamped) == nil && stamped.Format < firstStrict {
+		return json.Unmarshal(text, v)
+	}
+	return err
+}
+
+func decode(decompressor *zstd.Decoder, data []byte, v any, unmarshal func([]byte, any) error) error {
 	text, err := decompressor.DecodeAll(data, nil)
 	if err != nil {
 		return fmt.Errorf("cannot decompress: %w", err)
 	}
-	return json.Unmarshal(text, v)
+	return unmarshal(text, v)
 }

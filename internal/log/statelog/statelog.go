@@ -3,6 +3,7 @@
 // snapshot, so that what came before can be trimmed.
 //
 // A record is a JSON object, compressed with zstd. Its field Part, if it has one, is a piece of a snapshot.
+// Any other has a format.Stamp as its field Format, and a snapshot has the highest of its records'.
 package statelog
 
 import (
@@ -16,6 +17,7 @@ import (
 
 	"vouch/internal/log/shardlog"
 	"vouch/internal/sched/pause"
+	"vouch/internal/wire/format"
 )
 
 const (
@@ -57,7 +59,7 @@ type partRecord struct{ Part *Part }
 // A Machine is what follows a stream.
 type Machine struct {
 	Position func() uint64 // of the last record in its state, which its snapshots have as their field Position
-	Apply    func([]shardlog.Entry)
+	Apply    func([]shardlog.Entry) error
 	Load     func(snapshot []byte) error // replaces the state, whose next record has been trimmed
 }
 
@@ -86,19 +88,21 @@ func Barrier(ctx context.Context, write func() (uint64, error), found func(posit
 	}
 }
 
-// Follow feeds m until ctx ends. It outlasts failures of the log.
-func (s Stream) Follow(ctx context.Context, m Machine, logger *slog.Logger) {
+// Follow feeds m until ctx ends. It outlasts failures of the log, and fails only at a record or a snapshot that m does not know.
+func (s Stream) Follow(ctx context.Context, m Machine, logger *slog.Logger) error {
 	for failing := false; ; {
 		err := s.advance(ctx, m, logger)
-		if ctx.Err() != nil {
-			return
+		if errors.Is(err, format.ErrNewer) {
+			return fmt.Errorf("cannot follow the %s log beyond record %d: %w", s.Name, m.Position(), err)
+		} else if ctx.Err() != nil {
+			return nil
 		}
 		if err != nil && !failing {
 			logger.Warn("cannot follow a log; retrying; if this lasts, see `vouch status`", "stream", s.Name, "err", err)
 		}
 		failing = err != nil
 		if failing && !pause.For(ctx, retryAfter) {
-			return
+			return nil
 		}
 	}
 }
@@ -106,7 +110,7 @@ func (s Stream) Follow(ctx context.Context, m Machine, logger *slog.Logger) {
 func (s Stream) advance(ctx context.Context, m Machine, logger *slog.Logger) error {
 	entries, err := s.Log.Read(ctx, s.Name, m.Position()+1)
 	if err == nil {
-		m.Apply(entries)
+		return m.Apply(entries)
 	}
 	if !errors.Is(err, shardlog.ErrTrimmed) {
 		return err
@@ -172,9 +176,14 @@ func (s Stream) findSnapshot(ctx context.Context, logger *slog.Logger) ([]byte, 
 				return Encode(struct{ Position uint64 }{first - 1}), nil
 			}
 			next = entry.Position + 1
-			blanked = blanked || len(entry.Data) == 0
+			if len(entry.Data) == 0 {
+				blanked = true
+				continue
+			}
 			var r partRecord
-			if Decode(entry.Data, &r) != nil || r.Part == nil {
+			if err := Decode(entry.Data, &r); err != nil { // It may be the snapshot.
+				return nil, format.Unknown(err)
+			} else if r.Part == nil {
 				continue
 			}
 			// Parts are written one after another, so one out of order is a copy.

@@ -18,6 +18,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/pause"
 	"vouch/internal/team"
+	"vouch/internal/wire/format"
 )
 
 // Stream is the name of the log's stream that this package keeps to itself.
@@ -32,6 +33,7 @@ type Config struct {
 	OnPlan func(*plan.Plan)
 	// OverBudget, if not nil, returns a function that says why some shard has given a view up, or "".
 	OverBudget func(context.Context) (func(view plan.ID) string, error)
+	InUse      *format.InUse // may be nil
 	Clock      *clock.Clock
 	Logger     *slog.Logger
 }
@@ -76,15 +78,17 @@ func New(cfg Config) *Control {
 	return c
 }
 
-// Run follows the stream and learns queries until ctx ends. It outlasts failures of the log.
-func (c *Control) Run(ctx context.Context) {
+// Run follows the stream and learns queries until ctx ends. It fails as statelog's Follow does, and the plan is then of no further use.
+func (c *Control) Run(ctx context.Context) error {
 	var wg sync.WaitGroup
+	defer wg.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	wg.Go(func() {
 		statelog.Barrier(ctx, func() (uint64, error) { return c.append(ctx, record{}) }, c.barrier.Store)
 	})
-	wg.Go(func() { c.follow(ctx) })
 	wg.Go(func() { c.upkeep(ctx) })
-	wg.Wait()
+	return c.follow(ctx)
 }
 
 // Ready reports whether Plan and Sets reflect everything that was done before Run.
@@ -151,6 +155,6 @@ func (c *Control) Saw(key string, q plan.Query) {
 }
 
 func (c *Control) append(ctx context.Context, r record) (uint64, error) {
-	r.Time = c.cfg.Clock.Now().UnixMilli()
+	r.Format, r.Time = format.Stamp(c.cfg.InUse.Format()), c.cfg.Clock.Now().UnixMilli()
 	return c.stream.Append(ctx, statelog.Encode(&r))
 }

@@ -78,7 +78,6 @@ func TestPutAndDelete(t *testing.T) {
 	if _, ok := errors.AsType[Invalid](err); !ok || !strings.Contains(err.Error(), "sum(oops") {
 		t.Errorf("bad PromQL: %v", err)
 	}
-	must(log.Append(ctx, Stream, []byte("not a record")))
 	if v := must(c.Put(ctx, "b", []plan.Query{sum(1)})); v != 1 {
 		t.Errorf("the same content became version %d", v)
 	}

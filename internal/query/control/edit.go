@@ -16,6 +16,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/meter"
 	"vouch/internal/wire/access"
+	"vouch/internal/wire/format"
 )
 
 const (
@@ -151,7 +152,7 @@ func (c *Control) attempt(ctx context.Context, e edit) outcome {
 		delete(c.waiters, e.ID)
 	}()
 
-	data := statelog.Encode(&record{Edit: &e})
+	data := statelog.Encode(&record{Format: format.Stamp(c.cfg.InUse.Format()), Edit: &e})
 	if len(data) > shardlog.MaxEntry {
 		return outcome{err: invalid("the set takes %d MiB when compressed, and the limit is %d MiB; split it into several",
 			len(data)>>20, shardlog.MaxEntry>>20)}

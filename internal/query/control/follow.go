@@ -18,12 +18,12 @@ const restPerQuery, manyLearned, atOnce = 500 * time.Microsecond, 64, 1 << 20
 const smallPlan = 200
 
 // follow applies the stream. It is the only writer of c.state, and so reads it without the lock.
-func (c *Control) follow(ctx context.Context) {
+func (c *Control) follow(ctx context.Context) error {
 	position := func() uint64 { return c.state.Position }
-	c.stream.Follow(ctx, statelog.Machine{Position: position, Apply: c.apply, Load: c.load}, c.cfg.Logger)
+	return c.stream.Follow(ctx, statelog.Machine{Position: position, Apply: c.apply, Load: c.load}, c.cfg.Logger)
 }
 
-func (c *Control) apply(entries []shardlog.Entry) {
+func (c *Control) apply(entries []shardlog.Entry) error {
 	var (
 		answers   = map[chan<- outcome]outcome{}
 		anyEdited bool
@@ -33,10 +33,8 @@ func (c *Control) apply(entries []shardlog.Entry) {
 		var r record
 		if len(entry.Data) == 0 {
 			c.cfg.Logger.Warn("the plan's log may have lost records with a disk; compare `vouch plan show` with what you declared", "position", entry.Position)
-		} else if err := statelog.Decode(entry.Data, &r); err != nil {
-			// Every node passes over the same entry, so they still agree.
-			c.cfg.Logger.Error("skipping an unreadable record of the plan's log; compare `vouch plan show` with what you declared, and report this as a bug", "position", entry.Position, "err", err)
-			r = record{}
+		} else if err := statelog.ReadRecord(entry.Data, &r); err != nil {
+			return err
 		}
 		c.mu.Lock()
 		c.state.Doubt.Note(entry.Data, r.Time)
@@ -63,6 +61,7 @@ func (c *Control) apply(entries []shardlog.Entry) {
 	for waiter, o := range answers {
 		waiter <- o
 	}
+	return nil
 }
 
 // publish builds the plan of the current state, if that is due. Versions met while catching up are never built.

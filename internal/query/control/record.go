@@ -6,15 +6,17 @@ import (
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/plan"
 	"vouch/internal/team"
+	"vouch/internal/wire/format"
 )
 
 // A record is an entry of the control stream. It has at most one of Edit, Learn and Part.
 // With none, it is a barrier, which only lets log time pass.
 type record struct {
-	Time  int64          `json:",omitempty"` // when it was sent, by the cluster's clock
-	Edit  *edit          `json:",omitempty"`
-	Learn *learn         `json:",omitempty"`
-	Part  *statelog.Part `json:",omitempty"`
+	Format format.Stamp   `json:",omitempty"`
+	Time   int64          `json:",omitempty"` // when it was sent, by the cluster's clock
+	Edit   *edit          `json:",omitempty"`
+	Learn  *learn         `json:",omitempty"`
+	Part   *statelog.Part `json:",omitempty"`
 }
 
 // An edit puts or deletes a set, or changes the policy.

@@ -7,13 +7,15 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/roster/quota"
 	"vouch/internal/team"
+	"vouch/internal/wire/format"
 )
 
 // state is a pure function of the control stream. Its exported fields are a snapshot.
 type state struct {
-	Position uint64 // of the last record applied
-	Now      int64  // log time, which here never goes back
-	Swept    int64  // when learned queries were last checked for expiry
+	Format   format.Stamp `json:",omitempty"` // the highest of its records, whose rules it goes by
+	Position uint64       // of the last record applied
+	Now      int64        // log time, which here never goes back
+	Swept    int64        // when learned queries were last checked for expiry
 	Version  uint64
 	Doubt    statelog.Doubt `json:",omitempty"`
 
@@ -46,7 +48,7 @@ func newState() *state {
 // restore rebuilds a state from its encoding.
 func restore(snapshot []byte) (*state, error) {
 	s := newState()
-	if err := statelog.DecodeSnapshot(snapshot, s); err != nil {
+	if err := statelog.ReadSnapshot(snapshot, s); err != nil {
 		return nil, err
 	}
 	for _, set := range s.Sets {
@@ -64,7 +66,7 @@ func restore(snapshot []byte) (*state, error) {
 // clone copies the fields of a snapshot.
 func (s *state) clone() *state {
 	return &state{
-		Position: s.Position, Now: s.Now, Swept: s.Swept, Version: s.Version, Doubt: s.Doubt,
+		Format: s.Format, Position: s.Position, Now: s.Now, Swept: s.Swept, Version: s.Version, Doubt: s.Doubt,
 		Sets: maps.Clone(s.Sets), Deleted: s.Deleted, Learned: maps.Clone(s.Learned), Policy: s.Policy, PolicyWritten: s.PolicyWritten, Stamps: s.Stamps,
 	}
 }
@@ -72,6 +74,7 @@ func (s *state) clone() *state {
 // apply takes in the next record, and reports whether it was an edit that took effect.
 func (s *state) apply(position uint64, logTime int64, r record) (edited bool) {
 	s.Position = position
+	s.Format = max(s.Format, r.Format)
 	s.Now = max(s.Now, logTime)
 	s.Stamps.Known = max(s.Stamps.Known+1, logTime)
 	s.before = map[plan.Query]bool{}

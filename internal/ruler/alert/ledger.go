@@ -10,6 +10,7 @@ import (
 	"vouch/internal/log/statelog"
 	"vouch/internal/query/recording/pinned"
 	"vouch/internal/ruler/rule"
+	"vouch/internal/wire/format"
 )
 
 const (
@@ -113,7 +114,8 @@ type Ledger struct {
 
 	Members Members `json:",omitzero"`
 
-	Doubt statelog.Doubt `json:",omitempty"` // The follower notes this, as it has no record.
+	Doubt  statelog.Doubt `json:",omitempty"` // The follower notes this, as it has no record.
+	Format format.Stamp   `json:",omitempty"` // And this, the highest of its records, whose rules it goes by.
 
 	rules      *rule.Set
 	endedBytes int

@@ -43,13 +43,14 @@ type Config struct {
 	Registry   *prometheus.Registry
 	Files      *filestore.Store
 	Port       access.Port
-	ReplyBytes int64                 // that clients have yet to read; zero for the most
-	BodyBytes  int64                 // of one role's requests; likewise
-	Flags      []string              // the tuning that servers take over when they join
-	SeriesOf   func(team string) int // that have not ended
-	Founder    bool                  // this server did not join
-	Founding   *shardlog.Founding    // takes the orders of `vouch init`
-	Witnessed  *atomic.Bool          // as in dispatch.Config
+	ReplyBytes int64                  // that clients have yet to read; zero for the most
+	BodyBytes  int64                  // of one role's requests; likewise
+	Flags      []string               // the tuning that servers take over when they join
+	SeriesOf   func(team string) int  // that have not ended
+	Founder    bool                   // this server did not join
+	Founding   *shardlog.Founding     // takes the orders of `vouch init`
+	Consent    func(format int) error // to finalizing an upgrade
+	Witnessed  *atomic.Bool           // as in dispatch.Config
 }
 
 // An API is an http.Handler.
@@ -72,7 +73,7 @@ func New(cfg Config) *API {
 	ruleapi.Register(mux, d)
 	teamapi.Register(mux, d, cfg.SeriesOf)
 	fleetapi.Register(mux, d, cfg.Defaults)
-	clusterapi.Register(mux, d, clusterapi.Terms{Flags: cfg.Flags, Founder: cfg.Founder}, cfg.Founding)
+	clusterapi.Register(mux, d, clusterapi.Terms{Flags: cfg.Flags, Founder: cfg.Founder}, cfg.Founding, cfg.Consent)
 	all := collectorapi.Register(mux, d, cfg.Port, cfg.Registry)
 	a.Handler = guard(cfg.Port, cfg.BodyBytes, mux, all)
 	for pattern, page := range web.Routes() {

@@ -17,6 +17,7 @@ import (
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // Raw is the store of raw samples.
@@ -49,6 +50,7 @@ type Shard struct {
 	OnEffect func(evidence.Effect)
 
 	label     string
+	format    int
 	roster    *roster.Roster
 	raw       rawSamples
 	summaries *slabs.Summaries
@@ -77,7 +79,7 @@ func Restore(producerLabel string, raw Raw, checkpoint []byte) (*Shard, error) {
 }
 
 func open(label string, raw Raw, r *roster.Roster) *Shard {
-	s := &Shard{label: label, roster: r, raw: rawSamples{store: raw}}
+	s := &Shard{label: label, format: format.OldestLive, roster: r, raw: rawSamples{store: raw}}
 	r.Attach(&s.raw, s.apply)
 	if db, ok := raw.(*rawstore.DB); ok {
 		db.SetForgotten(r.Forgotten)
@@ -107,6 +109,12 @@ func (s *Shard) Roster() *rosterview.View { return s.roster.View() }
 
 // WorkingRoster returns the roster as the log is being applied to it.
 func (s *Shard) WorkingRoster() *roster.Roster { return s.roster }
+
+// Format is the one whose rules the shard goes by: the highest of its records. A checkpoint must keep it.
+func (s *Shard) Format() int { return s.format }
+
+// RaiseFormat takes that of the current record, or of the checkpoint.
+func (s *Shard) RaiseFormat(to int) { s.format = max(s.format, to) }
 
 // Checkpoint encodes what Restore needs. It must follow Publish.
 func (s *Shard) Checkpoint() []byte { return s.roster.Checkpoint() }

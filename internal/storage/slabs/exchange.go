@@ -17,6 +17,9 @@ import (
 //	request  dialect, plan version, kind, then for each need: view, first step, last step, work
 //	reply    dialect, slab
 
+// Dialect is the same in the processes that can use each other's summaries.
+func Dialect() string { return dialect }
+
 // maxReply is about the most that one reply holds. The rest is asked for again.
 const maxReply = 2 << 20
 

@@ -8,6 +8,7 @@ import (
 
 	"vouch/internal/log/placement"
 	"vouch/internal/sched/pause"
+	"vouch/internal/storage/slabs"
 	"vouch/internal/storage/store/inventory"
 )
 
@@ -43,7 +44,7 @@ func (s *Store) hearInventory(data []byte) {
 // takeInventory tells the others what this store has, and works out from theirs whom to ask, until ctx ends.
 func (s *Store) takeInventory(ctx context.Context) {
 	for running := true; running; running = pause.Beat(ctx, inventory.Every) {
-		own := inventory.Inventory{Store: s.cfg.Name, Replicas: map[int]inventory.ReplicaInfo{}, Closed: map[int]inventory.ClosedReplica{}, Retention: s.retention.Own(), Lost: s.unsavedLosses.all()}
+		own := inventory.Inventory{Store: s.cfg.Name, Dialect: slabs.Dialect(), Replicas: map[int]inventory.ReplicaInfo{}, Closed: map[int]inventory.ClosedReplica{}, Retention: s.retention.Own(), Lost: s.unsavedLosses.all()}
 		own.Horizon = s.Horizon()
 		for i, t := range s.handles {
 			t.replica.tellLog()

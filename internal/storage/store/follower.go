@@ -152,12 +152,11 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 	return f.checkpointer.startIfDue()
 }
 
-// applyRecord skips what it cannot decode. Every node does the same, so they stay in step.
-// What a build with other rules wrote is different: the others apply it, so this replica must stop.
+// applyRecord stops the replica at a record that it cannot decode, since the others may be applying it. An empty entry is no record.
 func (f *follower) applyRecord(e shardlog.Entry) error {
 	r := &f.record
 	err := r.Decode(e.Data)
-	if errors.Is(err, format.ErrNewer) || errors.Is(err, logrecord.ErrUnreleased) {
+	if err != nil && len(e.Data) > 0 {
 		return err
 	}
 	if err == nil && (r.OlderFormat != 0 || r.Has(logrecord.IsConversion)) && !f.converting {
@@ -180,12 +179,10 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 	}
 	f.core.Begin(e.Position, listened)
 	f.afterEmpty = len(e.Data) == 0 && !f.followsBlanks()
-	if err != nil {
-		if len(e.Data) > 0 {
-			f.logger.Warn("skipping a log record that cannot be decoded, as every replica does; report this as a bug", "position", e.Position, "err", err)
-		}
+	if len(e.Data) == 0 {
 		return nil
 	}
+	f.core.RaiseFormat(r.NewerFormat)
 	if r.Has(logrecord.IsDeletion) {
 		f.checkpointer.due = 0 // The raw store lets go of the labels at a checkpoint.
 		return applyDeletion(f.core, r.Deletion)

@@ -88,7 +88,7 @@ func newReplica(t *handle) *replica {
 	}
 	cfg := &r.store.cfg
 	r.writer = logwriter.New(logwriter.Config{
-		Name: cfg.Name, Stream: r.stream, Log: cfg.Log, Clock: cfg.Clock, Logger: r.logger, GroupCommit: &r.store.groupCommit,
+		Name: cfg.Name, Stream: r.stream, Log: cfg.Log, InUse: cfg.InUse, Clock: cfg.Clock, Logger: r.logger, GroupCommit: &r.store.groupCommit,
 		BarrierReads: cfg.BarrierReads, Absent: r.absent, KeptUp: r.peers.keptUp,
 		Limits: cfg.Limits, Keep: r.keep, FullHosts: r.store.fullHosts, Pressure: cfg.Pressure, Quotas: cfg.Quotas, Isolated: cfg.Isolated, HoldUps: cfg.HoldUps,
 	})
@@ -161,7 +161,11 @@ func (r *replica) run(ctx context.Context) {
 		if now()-opened > compactEvery+r.store.cfg.CheckpointEvery {
 			backoff = minReopenBackoff
 		}
-		r.logger.Error("shard failed and will be reopened from its checkpoint; if this recurs, check that the disk is sound and has room", "err", err, "in", backoff)
+		if errors.Is(err, format.ErrNewer) {
+			r.logger.Error("this replica has stopped at something that it does not know; run the newest of the releases that `vouch status` shows", "err", err)
+		} else {
+			r.logger.Error("shard failed and will be reopened from its checkpoint; if this recurs, check that the disk is sound and has room", "err", err, "in", backoff)
+		}
 		r.setState(apiv1.ShardFailed, err)
 		r.hasFailed = true
 		if !pause.For(ctx, backoff) {
@@ -264,7 +268,11 @@ func (r *replica) open(convert bool) (*rawstore.DB, *shard.Shard, error) {
 		core.Summaries().SetBudget(cfg.Budget)
 		return db, core, nil
 	}
-	if saved.Format < format.Current && !convert {
+	if saved.Format > format.Current {
+		err := format.Unknown(fmt.Errorf("it has format %d, and the newest known is %d", saved.Format, format.Current))
+		return nil, nil, errors.Join(fmt.Errorf("cannot open the checkpoint: %w", err), db.Close())
+	}
+	if saved.Format < format.OldestLive && !convert {
 		return nil, nil, errors.Join(errUnconverted, db.Close())
 	}
 	core, err := shard.Restore(cfg.ProducerLabel, db, saved.Data)
@@ -273,6 +281,7 @@ func (r *replica) open(convert bool) (*rawstore.DB, *shard.Shard, error) {
 		err = fmt.Errorf("cannot restore the roster; delete %s to fetch it from a peer: %w", r.dir, err)
 		return nil, nil, errors.Join(err, db.Close())
 	}
+	core.RaiseFormat(saved.Format)
 	core.Summaries().SetBudget(cfg.Budget)
 	return db, core, nil
 }

@@ -8,7 +8,7 @@ import (
 	"vouch/internal/storage/store/inventory"
 )
 
-// A replica that was frozen or cut off has the log again before it has the summaries that were computed meanwhile. If it
+// A replica that was stopped, frozen or cut off has the log again before it has the summaries that were computed meanwhile. If it
 // counted as whole then, it would at once be the writer and get queries, which would wait for it. See journal/decisions/replication/zones.md.
 
 const (
@@ -21,12 +21,15 @@ const (
 // A comeback follows one replica.
 type comeback struct {
 	underWay bool
+	opening  bool          // it is the first, which does not wait for the views that clients keep bringing
 	behindAt time.Duration // when it was last seen to lack the log
 }
 
 // review compares the replica with a whole one elsewhere. If that is zero, there is nobody better.
 func (c *comeback) review(own, whole inventory.ReplicaInfo, now time.Duration) {
-	summarized := !own.Status.Backfilling && own.Status.Summarized >= whole.Status.Summarized
+	c.opening = c.opening && c.underWay
+	lacksHistory := own.Status.Warming || (own.Status.Backfilling && !c.opening)
+	summarized := !lacksHistory && own.Status.Summarized >= whole.Status.Summarized
 	switch since := now - c.behindAt; {
 	case !whole.Whole():
 		c.underWay = false
@@ -40,8 +43,9 @@ func (c *comeback) review(own, whole inventory.ReplicaInfo, now time.Duration) {
 
 func (s *summarizer) watchReturns(ctx context.Context) {
 	defer s.returning.Store(false)
-	var c comeback
-	for pause.Beat(ctx, inventory.Every) {
+	// One that has just opened has no gap to notice, and lacks nothing if there are no views.
+	c := comeback{underWay: len(s.store.plan.Load().Entries) > 0, opening: true, behindAt: now() - shortestReturn}
+	for running := true; running; running = pause.Beat(ctx, inventory.Every) {
 		own := inventory.ReplicaInfo{Serving: s.serving()}
 		if own.Serving && !c.underWay {
 			continue

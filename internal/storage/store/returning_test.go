@@ -7,6 +7,22 @@ import (
 	"vouch/internal/storage/store/inventory"
 )
 
+func TestAReplicaThatOpensWaitsForTheNewestStepsAndNotForViewsThatAreLearnedMeanwhile(t *testing.T) {
+	whole := inventory.ReplicaInfo{Serving: true, Filled: true}
+	whole.Status.Summarized = 100
+	for _, c := range []struct {
+		summarized     int64
+		warming, waits bool
+	}{{85, false, true}, {100, true, true}, {100, false, false}} {
+		own, opening := whole, comeback{underWay: true, opening: true}
+		own.Status.Summarized, own.Status.Warming, own.Status.Backfilling = c.summarized, c.warming, true
+		opening.review(own, whole, shortestReturn)
+		if opening.underWay != c.waits {
+			t.Errorf("%+v: under way is %t", c, opening.underWay)
+		}
+	}
+}
+
 func TestAReplicaIsBackOnceItHasTheSummariesToo(t *testing.T) {
 	at := func(summarized int64, backfilling bool) inventory.ReplicaInfo {
 		c := inventory.ReplicaInfo{Serving: true, Filled: true}

@@ -38,6 +38,7 @@ import (
 	"vouch/internal/storage/store/retention"
 	"vouch/internal/storage/store/uptime"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 	"vouch/internal/wire/holdup"
 )
 
@@ -91,6 +92,7 @@ type Config struct {
 	// BarrierReads makes each query wait for a round trip through the log, and hold no lease.
 	BarrierReads bool
 
+	InUse  *format.InUse // may be nil
 	Logger *slog.Logger
 	Clock  *clock.Clock
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -69,11 +70,7 @@ func TestOneNode(t *testing.T) {
 		}
 	})
 
-	// Nonsense in the log is skipped, and a restart needs none of the log that was trimmed.
-	for _, stream := range Streams(n.cfg.Shards) {
-		_, err := n.cfg.Log.Append(t.Context(), stream, append([]byte{format.Current}, "nonsense"...))
-		must(t, err)
-	}
+	// A restart needs none of the log that was trimmed.
 	saved = append(saved, n.save("later-", 8)...)
 	n.awaitTrimmed(n.store.Load().Status())
 	n.stop()
@@ -303,12 +300,15 @@ func TestACopyThatWasBeingDeletedIsGoneAfterARestart(t *testing.T) {
 
 func TestAReplicaStopsAtWhatALaterBuildWrote(t *testing.T) {
 	t.Parallel()
-	n := startCluster(t, 1, func(cfg *Config) { cfg.Shards = 2 })[0]
+	n := startCluster(t, 1, func(cfg *Config) { cfg.Shards = 5 })[0]
 	newerRecord, newerBatch := (&logrecord.Record{}).Encode(), batch.Probe("a")
 	newerRecord[0]++
 	newerBatch[0] = 99
-	for shard, data := range [][]byte{newerRecord, (&logrecord.Record{Batches: [][]byte{newerBatch}}).Encode()} {
-		_, err := n.cfg.Log.Append(t.Context(), Streams(2)[shard], data)
+	newerFlag := (&logrecord.Record{Flags: 1 << 15}).Encode()
+	newerLimit := bytes.Replace((&logrecord.Record{Flags: logrecord.IsTick}).Encode(), []byte("Retire"), []byte("Future"), 1)
+	newerLayout := append([]byte{format.Current}, "nonsense"...)
+	for shard, data := range [][]byte{newerRecord, (&logrecord.Record{Batches: [][]byte{newerBatch}}).Encode(), newerFlag, newerLimit, newerLayout} {
+		_, err := n.cfg.Log.Append(t.Context(), Streams(5)[shard], data)
 		must(t, err)
 		eventually(t, "the replica says why it has stopped", func() bool {
 			return strings.Contains(n.store.Load().Status().Shards[shard].Error, "upgrade the older side")

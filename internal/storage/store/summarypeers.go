@@ -34,9 +34,10 @@ type refusedConnection struct {
 	at   time.Duration
 }
 
-// order lists this replica and the others that are in touch, with the writer first.
+// order lists this replica and the others that are in touch, with the writer first. Releases that cannot use
+// each other's summaries each have a writer of their own.
 func (s *summarizer) order() []string {
-	names := s.store.likelyWriters(s.handle.index, s.store.cfg.Name)
+	names := slices.DeleteFunc(s.store.likelyWriters(s.handle.index, s.store.cfg.Name), s.store.directory.HasOtherDialect)
 	if dead := s.refusedBy.Load(); dead != nil && now()-dead.at < silentAfter {
 		slices.SortStableFunc(names, func(a, b string) int { return trueFirst(a != dead.name, b != dead.name) })
 	}

@@ -2,6 +2,8 @@
 package apiv1
 
 import (
+	"strings"
+
 	"vouch/internal/clock"
 )
 
@@ -41,7 +43,8 @@ type Status struct {
 	Turnover int            `json:"-"` // no newer than Servers
 	Outages  Outages        `json:"outages,omitempty"`
 
-	WaitsFor string `json:"waits_for,omitempty"` // why Self is in no cluster yet
+	WaitsFor string   `json:"waits_for,omitempty"` // why Self is in no cluster yet
+	Upgrade  *Upgrade `json:"upgrade,omitempty"`   // while one is pending
 
 	Placement *Placement `json:"placement,omitempty"` // once Self has started
 	History   string     `json:"history,omitempty"`   // likewise: that of the log, as cluster/id
@@ -74,7 +77,7 @@ type ServerStatus struct {
 	State State  `json:"state"`
 	Zone  string `json:"zone,omitempty"`
 
-	NewestFormat int `json:"newest_format,omitempty"` // if it can be reached
+	Formats // if it can be reached
 
 	Joining bool `json:"joining,omitempty"`
 	Leaving bool `json:"leaving,omitempty"`
@@ -151,8 +154,21 @@ type Move struct {
 // PositionHeader comes with the pieces of a backup that are not a shard's. A shard's holds its position itself.
 const PositionHeader = "Vouch-Position"
 
-// Formats is what a server says of its format. The two differ only in a server of 0.3 or before, which could write two.
+// Formats is what a server says of its build. The numbers differ only during an upgrade.
 type Formats struct {
-	Format int `json:"format"`
-	Newest int `json:"newest_format"`
+	Format    int    `json:"format,omitempty"`           // that it writes
+	Consented int    `json:"consented_format,omitempty"` // no release that lacks this one opens its folder
+	Newest    int    `json:"newest_format,omitempty"`
+	Release   string `json:"release,omitempty"`
 }
+
+// An Upgrade is pending from when the first server knows a newer format until the last writes it.
+type Upgrade struct {
+	From       int      `json:"from"`
+	To         int      `json:"to"`
+	Finalizing bool     `json:"finalizing"`          // some server has consented, and so cannot go back
+	WaitsFor   []string `json:"waits_for,omitempty"` // a clause for each member that keeps it from being finalized
+}
+
+// Obstacles joins those clauses.
+func (u Upgrade) Obstacles() string { return strings.Join(u.WaitsFor, ", and ") }

@@ -1,26 +1,34 @@
 // Package format numbers all that Vouch's processes exchange and keep.
 //
 // One number, the format, stands for every encoding that crosses a process or a restart, and for the rules by
-// which a shard applies its log. A build writes one format, [Current], and has one set of rules. It reads older
-// formats, so that stored data opens and collectors can be upgraded at any pace.
+// which the logs are applied. A build serves in two formats at most, [OldestLive] and [Current]. It reads older
+// ones, so that stored data opens and collectors can be upgraded at any pace.
 //
 // # An example
 //
-// Three servers and their collectors run a build of format 7.
+// Three servers run a release that knows format 8. The next knows 8 and 9.
 //
-//	server-0 is upgraded   it finds older servers running, so it waits, and leaves its folder as it is
-//	the other two are      all three mark their folders as format 8, which the old build refuses from then on
-//	each shard             is converted by one replica, and the other two copy that (see package store)
-//	the collectors         go on writing format 7, which the servers read, until their own turn
+//	each is upgraded        it goes on writing format 8, by the rules of 8, so the old release can take its place again
+//	the operator finalizes  one server consents, by marking its folder as format 9, which the old release refuses
+//	the others hear that    and consent too
+//	all have consented      each server that sees so writes format 9, as does each that hears of one which does
+//	each log                goes by the rules of 9 from its first record of that format, and its checkpoints say so
+//
+// A cluster in a format before OldestLive is converted instead, after a restart of all servers (see package store).
 //
 // # What must hold
 //
-//  1. Servers of different formats never share a log: the greeting in package mesh keeps them apart.
-//  2. A process that meets a format that it does not know stops or refuses, and discards nothing. Above
-//     all, a replica never skips a record that its peers can apply: see [ErrNewer].
+//  1. No server writes a format before every member has consented to it, and a consent is never withdrawn.
+//  2. The rules for a record depend on its log alone, and never on what the server that applies it has heard.
+//  3. A process that meets a format, a record or a flag that it does not know stops or refuses, and discards
+//     nothing. Above all, a replica never skips a record that its peers can apply: see [ErrNewer].
 //
-// # Changing an encoding, or a shard's rules
+// # Changing an encoding, or a log's rules
 //
-// Raise Current, if the last release already had it. Give the encoding a new version, and keep the reader for the old
-// one. Add what the last release wrote to the fixtures in tools/upgrades.
+// If the last release had Current, set OldestLive to that, raise Current, and delete the old gates. A gate is a constant here
+// that names one change, with Current as its value. An encoding compares it with [InUse], and keeps the reader for the old
+// one. A rule compares it with the format of its shard, plan or ledger. Collectors write OldestLive, so their encodings
+// change a release after servers can read them. tools/upgrades/testdata/next-release.patch is an example.
+//
+// Add what the last release wrote to the fixtures in tools/upgrades.
 package format

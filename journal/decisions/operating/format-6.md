@@ -2,6 +2,8 @@
 
 > Current. One set of rules, entered by one restart.
 
+That holds for the upgrades into formats 6 to 8. [Later ones roll](rolling-upgrades.md).
+
 [Rolling upgrades](upgrades.md) need every build to apply a log exactly as the build before did, until all servers have been replaced.
 So 154 conditions in 44 files chose between the rules of formats 4 and 5. To avoid a new format, an epoch had come to mean "confined", a sequence number "partial", and the end of a text "fails elsewhere".
 Format 6 replaces most of the roster, and would have had to carry all of the old one, frozen, for a release.

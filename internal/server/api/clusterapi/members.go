@@ -1,6 +1,7 @@
 package clusterapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -9,7 +10,6 @@ import (
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/wire/apiv1"
-	"vouch/internal/wire/format"
 	"vouch/internal/wire/refusal"
 )
 
@@ -18,10 +18,11 @@ const JoinPath = "/internal/v1/join"
 
 // A Joiner is a server that asks to become a member.
 type Joiner struct {
-	Format  int    `json:"format"` // the newest that it knows
-	Name    string `json:"name"`
-	LogAddr string `json:"log_addr"`
-	Zone    string `json:"zone,omitempty"`
+	Format     int    `json:"format"`                // the newest that it knows
+	OldestLive int    `json:"oldest_live,omitempty"` // the first that it can serve in; missing before format 8
+	Name       string `json:"name"`
+	LogAddr    string `json:"log_addr"`
+	Zone       string `json:"zone,omitempty"`
 }
 
 // A JoinReply is all that a new server needs to know of its cluster.
@@ -75,8 +76,9 @@ func (a *handler) join(ctx context.Context, c *call.Call, b *dispatch.Backend) e
 	if err := c.Decode(&j); err != nil {
 		return err
 	}
-	if j.Format != format.Current {
-		return call.BadRequest("the cluster has format %d, and the new server %d; run the same version of Vouch on all servers", format.Current, j.Format)
+	// Once this server has consented to a format, it admits nobody who could not.
+	if own := a.Node.Status().Formats; j.Format < own.Consented || cmp.Or(j.OldestLive, j.Format) > own.Format {
+		return call.BadRequest("the cluster has format %d, and the new server %d; run the same version of Vouch on all servers", own.Consented, j.Format)
 	}
 	joined, err := b.Log.Join(ctx, placement.Member{Name: j.Name, Addr: j.LogAddr, Zone: j.Zone})
 	if err != nil {

@@ -16,17 +16,19 @@ type handler struct {
 	*dispatch.Dispatcher
 	Terms
 	founding *shardlog.Founding
+	consent  func(format int) error
 }
 
 // Register adds the package's routes.
-func Register(mux dispatch.Routes, d *dispatch.Dispatcher, terms Terms, founding *shardlog.Founding) {
-	a := &handler{Dispatcher: d, Terms: terms, founding: founding}
+func Register(mux dispatch.Routes, d *dispatch.Dispatcher, terms Terms, founding *shardlog.Founding, consent func(format int) error) {
+	a := &handler{Dispatcher: d, Terms: terms, founding: founding, consent: consent}
 	mux.Handle("GET /api/v1/status/cluster", call.Handle(a.status))
 	mux.Handle("GET /api/v1/status/servers", call.Handle(a.serverStatuses))
 	mux.Handle("POST /api/v1/servers/{name}/drain", a.Once(a.drain))
 	mux.Handle("DELETE /api/v1/servers/{name}", a.Once(a.remove))
 	mux.Handle("POST /api/v1/init", call.Handle(a.found))
 	mux.Handle("POST /api/v1/recover", call.Handle(a.recover))
+	mux.Handle("POST /api/v1/upgrade/finalize", a.Once(a.finalize))
 	mux.Handle(BackupRoute, call.Handle(a.backup))
 	mux.Handle("GET "+JoinPath, call.Handle(a.joinTerms))
 	mux.Handle("POST "+JoinPath, a.Once(a.join))

@@ -23,6 +23,7 @@ func (a *handler) status(c *call.Call) error {
 		status.ArchiveFilesMissing = b.Ruler.ArchiveFilesMissing()
 		status.LostEdits = slices.Concat(a.lostEdits("rules", b.Ruler.Doubt()), a.lostEdits("declared queries", b.Control.Doubt()))
 	}
+	status.Upgrade = upgradeOf(status.Servers)
 	status.RefusedLately = a.QueryLog.RefusedLately()
 	status.WrongClocks = a.Clock.Faults()
 	status.Leaps = a.Clock.Read().Leaps

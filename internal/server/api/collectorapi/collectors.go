@@ -30,7 +30,7 @@ func (a *handler) batches(c *call.Call) error {
 	if err != nil {
 		return call.BadRequest("cannot read the batches: %v", err)
 	}
-	written, err := a.checkFormat(c)
+	written, err := a.checkFormat(c, b)
 	if err != nil {
 		return refusal.New(refusal.Unavailable, "%v", err)
 	}
@@ -143,19 +143,20 @@ func (a *handler) forOwnCluster(next http.Handler) http.Handler {
 }
 
 // checkFormat returns the format that a collector writes. It fails a request whole, so that the collector keeps its samples.
-func (a *handler) checkFormat(c *call.Call) (written int, _ error) {
-	tellFormat(c)
+func (a *handler) checkFormat(c *call.Call, b *dispatch.Backend) (written int, _ error) {
+	inUse := b.InUse.Format()
+	tellFormat(c, inUse)
 	written, err := strconv.Atoi(c.R.Header.Get(format.Header))
 	if err != nil {
-		return format.Current, nil
+		return format.OldestLive, nil
 	}
-	if written < format.Current {
+	if written < format.OldestLive {
 		a.oldFormat.Inc()
 	}
-	return written, format.CheckWriter(written)
+	return written, format.CheckWriter(written, inUse)
 }
 
-func tellFormat(c *call.Call) { c.W.Header()[format.Header] = []string{strconv.Itoa(format.Current)} }
+func tellFormat(c *call.Call, inUse int) { c.W.Header()[format.Header] = []string{strconv.Itoa(inUse)} }
 
 // submitPermitted refuses a request whole if its sender may submit none of it, so that a collector
 // with the wrong token keeps its spool. Otherwise one foreign batch must not hold up the rest.

@@ -58,7 +58,7 @@ func (a *handler) directory(c *call.Call) error {
 		a.judgeReceipt(c.R, b)
 	}
 	a.tellTime(c)
-	tellFormat(c)
+	tellFormat(c, status.Format)
 	return c.SendJSON(d)
 }
 

@@ -12,6 +12,7 @@ import (
 	"vouch/internal/server/api/call"
 	"vouch/internal/storage/store"
 	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/format"
 	"vouch/internal/wire/holdup"
 	"vouch/internal/wire/refusal"
 )
@@ -36,6 +37,7 @@ type Backend struct {
 	Keepers shardlog.StateMachines
 	Ruler   *ruler.Ruler
 	Clock   *clock.Clock
+	InUse   *format.InUse
 	HoldUps holdup.Set
 }
 

@@ -178,6 +178,14 @@ func (d *Directory) RaiseHorizon(to int64) {
 	}
 }
 
+// HasOtherDialect reports whether a store has last said that its summaries are of no use to this one.
+func (d *Directory) HasOtherDialect(name string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	l := d.stores[name]
+	return l != nil && l.Dialect != slabs.Dialect()
+}
+
 // RetentionOf returns what a store has last said, however long ago, or nil.
 func (d *Directory) RetentionOf(name string) *retention.Flags {
 	d.mu.Lock()

@@ -32,6 +32,7 @@ type Inventory struct {
 	Replicas map[int]ReplicaInfo   `json:"replicas"` // those that are open, by shard
 	Closed   map[int]ClosedReplica `json:"closed,omitempty"`
 
+	Dialect   string               `json:"dialect,omitempty"` // of its summaries
 	Retention *retention.Flags     `json:"retention,omitempty"`
 	Horizon   int64                `json:"horizon,omitempty"` // also of the replicas that are closed
 	Lost      map[int][]batch.Span `json:"lost,omitempty"`    // see unsavedLosses

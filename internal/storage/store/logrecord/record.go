@@ -26,6 +26,7 @@ import (
 // Records of formats 4 and 5 have one byte of flags.
 type Record struct {
 	OlderFormat      int // if not 0, it was written in that format, and first applied by its rules
+	NewerFormat      int // if not 0, it was written in that format after an upgrade was finalized, and the shard goes by those rules from here on
 	Flags            RecordFlags
 	Nonce            uint64 // by it a writer knows its own records. It counts up from a random number; see Run
 	Time             int64  // when it was sent, by the cluster's clock
@@ -53,6 +54,8 @@ const (
 	IsExpiry      // the retention hides the samples before a time
 	EndsGathering // see AdmitGathered
 	PausesAbsence // the tick's writer knows that senders were turned away, and not which
+
+	firstUnknownFlag
 )
 
 const (
@@ -64,7 +67,7 @@ const (
 	HeaderRoom         = 4 << 10 // what a record leaves free for all that precedes its batches
 )
 
-var errBadRecord = errors.New("not a record of this version")
+var errBadRecord = format.Unknown(errors.New("it is laid out like no known record"))
 
 func (r *Record) Has(flag RecordFlags) bool { return r.Flags&flag != 0 }
 
@@ -91,7 +94,7 @@ func IsOverQuota(src []byte) bool {
 
 // AppendHeader appends all but the batches, each of which follows as a codec.AppendField.
 func (r *Record) AppendHeader(dst []byte) []byte {
-	version := cmp.Or(r.OlderFormat, format.Current) // Only tests write older ones.
+	version := cmp.Or(r.OlderFormat, r.NewerFormat, format.OldestLive) // Only tests write older ones.
 	if version == 4 {
 		version = versionOfFormat4
 	}
@@ -122,7 +125,7 @@ func (r *Record) AppendHeader(dst []byte) []byte {
 // ErrUnreleased stops a replica, since to skip such a record would lose its samples.
 var ErrUnreleased = errors.New("an unreleased build wrote it; keep to that build")
 
-// Decode reuses r's memory. The batches alias src.
+// Decode reuses r's memory. The batches alias src. It fails unless it knows all of the record.
 func (r *Record) Decode(src []byte) error {
 	*r = Record{Batches: r.Batches[:0]}
 	if len(src) == 0 {
@@ -131,13 +134,15 @@ func (r *Record) Decode(src []byte) error {
 	version := int(src[0])
 	switch {
 	case version > format.Current:
-		return fmt.Errorf("it has version %d and this program reads %d; %w", version, format.Current, format.ErrNewer)
+		return format.Unknown(fmt.Errorf("it has format %d, and the newest known is %d", version, format.Current))
 	case version == versionOfFormat4:
 		r.OlderFormat = 4
 	case version <= 4:
 		return ErrUnreleased
-	case version < format.Current:
+	case version < format.OldestLive:
 		r.OlderFormat = version
+	case version > format.OldestLive:
+		r.NewerFormat = version
 	}
 	if len(src) < fixedHeader {
 		return errBadRecord
@@ -148,13 +153,21 @@ func (r *Record) Decode(src []byte) error {
 	if version >= firstWithMoreFlags {
 		r.Flags |= RecordFlags(d.Byte()) << 8
 	}
+	if r.Flags >= firstUnknownFlag {
+		return format.Unknown(fmt.Errorf("it has the flags %#x", r.Flags&^(firstUnknownFlag-1)))
+	}
 	r.Writer = d.Text()
+	unmarshal := format.DecodeJSON
+	if r.OlderFormat != 0 { // It may have fields that have been given up since.
+		unmarshal = json.Unmarshal
+	}
+	var err error
 	if r.Has(IsTick) {
-		d.Require(json.Unmarshal(d.Bytes(), &r.Limits) == nil)
+		err = unmarshal(d.Bytes(), &r.Limits)
 	} else if r.Has(IsDeletion) {
-		d.Require(json.Unmarshal(d.Bytes(), &r.Deletion) == nil)
+		err = unmarshal(d.Bytes(), &r.Deletion)
 	} else if r.Has(IsLoss) {
-		d.Require(json.Unmarshal(d.Bytes(), &r.Lost) == nil)
+		err = unmarshal(d.Bytes(), &r.Lost)
 	} else if r.Has(IsDistrust) {
 		r.Distrusted = d.Text()
 	} else if r.Has(IsExpiry) {
@@ -166,6 +179,8 @@ func (r *Record) Decode(src []byte) error {
 	}
 	if d.Err() != nil {
 		return errBadRecord
+	} else if err != nil {
+		return format.Unknown(err)
 	}
 	return nil
 }

@@ -21,6 +21,7 @@ import (
 	"vouch/internal/storage/store/logrecord"
 	"vouch/internal/storage/store/uptime"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 	"vouch/internal/wire/holdup"
 )
 
@@ -77,6 +78,7 @@ type Config struct {
 	Name         string // the server's
 	Stream       string
 	Log          *shardlog.Log
+	InUse        *format.InUse
 	Clock        *clock.Clock
 	Logger       *slog.Logger
 	GroupCommit  *GroupCommit // shared by all of a server's writers
@@ -272,6 +274,7 @@ func (w *Writer) next() (p *RecordInFlight, wait time.Duration) {
 	}
 	w.nonce = cmp.Or(w.nonce, rand.Uint64()) + 1
 	p = &RecordInFlight{done: make(chan struct{}), Header: logrecord.Record{Nonce: w.nonce, Time: w.cfg.Clock.Now().UnixMilli(), Writer: w.cfg.Name, Limits: w.cfg.Limits}}
+	p.Header.NewerFormat = w.cfg.InUse.Format()
 	ticks := t >= w.nextTick() && !w.tickInFlight()
 	if ticks && t >= w.nextList && w.cfg.Quotas != nil {
 		p.Header.Limits.Quotas = w.cfg.Quotas()

@@ -102,7 +102,8 @@ spec:
   serviceName: {{ .Release.Name }}-server
   replicas: {{ $count }}
   podManagementPolicy: Parallel # No founder is ready until all have started, and init.yaml has run.
-  # `vouch status --wait` knows when the next server may stop, and Kubernetes does not.
+  # Readiness covers the pod that has restarted, but only `vouch status --wait` covers moves, and the upgrade from 0.5 cannot roll.
+  # The chart never runs `vouch upgrade finalize`, since that ends the way back.
   updateStrategy: {type: OnDelete}
   selector: {matchLabels: {{ $own }}}
   template:

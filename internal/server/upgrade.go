@@ -1,0 +1,98 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"vouch/internal/sched/pause"
+	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/format"
+)
+
+// Finalizing an upgrade needs neither a leader nor a log, since both of a server's numbers only rise. Each server saves
+// them in its identity before it tells them in its probes, and takes the next step from what its peers tell. So the first consent
+// is the whole order, and the rest follows after any kill. See package format, and journal/decisions/operating/rolling-upgrades.md.
+
+// formats is how far a server has come with an upgrade.
+type formats struct {
+	saving    sync.Mutex // orders the writes of the identity
+	consented atomic.Int64
+	inUse     format.InUse
+}
+
+// resume takes up the formats of the server's folder, or else that of its backup.
+func (s *server) resume(was identity) {
+	if was.Format == 0 && s.restore != nil {
+		was.Format, was.InUse = s.restore.Format, s.restore.Format
+	}
+	s.formats.consented.Store(int64(max(was.Format, format.OldestLive)))
+	s.formats.inUse.Raise(was.InUse)
+}
+
+func (s *server) ownFormats() apiv1.Formats {
+	inUse := s.formats.inUse.Format() // It is read first, so that it is never beyond the consent.
+	return apiv1.Formats{Format: inUse, Consented: int(s.formats.consented.Load()), Newest: format.Current, Release: s.cfg.Release}
+}
+
+// markFolder makes the identity durable, with formats that are at least those given. It must precede any data.
+func (s *server) markFolder(consented, inUse int) error {
+	s.formats.saving.Lock()
+	defer s.formats.saving.Unlock()
+	own, id := s.ownFormats(), s.cfg.identity()
+	id.Format, id.InUse = max(own.Consented, consented), max(own.Format, inUse)
+	if err := writeJSON(s.cfg.identityFile(), id); err != nil {
+		return fmt.Errorf("cannot write to --dir: %w", err)
+	}
+	s.formats.consented.Store(int64(id.Format))
+	s.formats.inUse.Raise(id.InUse)
+	if id.Format > own.Consented {
+		s.log.Info("consented to finalizing the upgrade; no earlier release opens this folder any more", "format", id.Format)
+	}
+	if id.InUse > own.Format {
+		s.log.Info("the upgrade is finalized", "format", id.InUse)
+	}
+	return nil
+}
+
+// followUpgrade returns once the server writes its newest format.
+func (s *server) followUpgrade(ctx context.Context) {
+	for failing := false; s.formats.inUse.Format() < format.Current && pause.For(ctx, probeEvery); {
+		b := s.Backend()
+		if b == nil { // It may not know all the members yet.
+			continue
+		}
+		var others []apiv1.Formats
+		for _, p := range s.members.others() {
+			others = append(others, p.seen.Load().ofOurHistory())
+		}
+		own := s.ownFormats()
+		next := nextFormats(own, others, format.Founded(b.Log.History().Cluster))
+		if next == own {
+			continue
+		}
+		err := s.markFolder(next.Consented, next.Format)
+		if err != nil && !failing {
+			s.log.Error("cannot go on with finalizing the upgrade; still trying; check that the disk is sound and has room", "err", err)
+		}
+		failing = err != nil
+	}
+}
+
+// nextFormats is a server's next step. A member that is not heard has zeros. A cluster has no way back beyond
+// the format in which it was founded, so that counts as an order.
+func nextFormats(own apiv1.Formats, others []apiv1.Formats, founded int) apiv1.Formats {
+	ordered := max(own.Consented, founded)
+	for _, other := range others {
+		ordered = max(ordered, other.Consented)
+	}
+	own.Consented = min(ordered, own.Newest)
+	byAll := own.Consented
+	for _, other := range others {
+		byAll = min(byAll, other.Consented)
+		own.Format = max(own.Format, other.Format)
+	}
+	own.Format = max(own.Format, byAll)
+	return own
+}
