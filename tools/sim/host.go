@@ -30,6 +30,7 @@ type host struct {
 	link  link
 	skew  int64 // of its timestamps, which nothing corrects
 	split int64 // a pusher sends each scrape's second half this much later
+	piece int   // if not 0, the most samples in a pusher's request
 
 	requests float64
 	job      int  // the label of a series that churns
@@ -114,6 +115,9 @@ func (h *host) push(samples []stream.Sample) {
 	n := len(h.backlog)
 	if n > 20 {
 		n = min(n, int(h.between(10, 200)))
+	}
+	if h.piece > 0 {
+		n = min(n, h.piece)
 	}
 	h.pushing = true
 	h.send(encode(h.id, batch.Push, h.backlog[:n]), h.link, func(verdicts []batch.Verdict) {

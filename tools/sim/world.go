@@ -5,6 +5,7 @@
 //	go test ./tools/sim -run Seeds -seeds 10000
 //	go test ./tools/sim -run Seeds -first 417 -seeds 1 -v     one seed again, with its story
 //	go test ./tools/sim -run OnRaft -seeds 4000              a quarter as many, on the real log
+//	go test ./tools/sim -run TestReturns -seeds 1000         a fifth as many, of hosts that return with backlogs
 //	go test ./tools/sim -run Scripts -rewrite
 //	go test ./tools/sim -run Fleets -fleets 1000                troubled producers, held to all that they produced
 //
