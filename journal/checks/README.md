@@ -42,6 +42,7 @@
 - [The eighth independent check of the promises, after the last fixes](promise-check-8.md): The check after the last fixes, on 12 seeds, with two known issues and one breach that is still open.
 - [The ninth independent check of the promises, as the roster's write side was replaced](promise-check-9.md): The check as the roster's write side was replaced, on 14 seeds and with pairs under load, with what still fails.
 - [Power loss and partitions on separate machines](real-machines.md): Power loss and partitions on separate machines.
+- [Checks for returning hosts, and a second rush](returning-hosts.md): Three checks, written before backlogs and undeclared panels are rebuilt, and what they do not see.
 - [What more seeds found](seeds.md): What forty times as many seeds found once the rewritten parts met.
 - [The limits of 0.2 that took back a promise](small-print.md): The limits of 0.2 that took back a promise, and what became of each.
 - [What became of the suspicions about answers](suspicions.md): What became of the things about answers that were only suspected.

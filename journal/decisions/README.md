@@ -148,6 +148,7 @@
 
 ## summaries
 
+- [A backlog's way from the log to a reader](summaries/a-backlogs-way.md): Current. How today's code repairs summaries for a returning host, and where adding that host once would cut in.
 - [Auditing collectors' partials](summaries/audits.md): Current. Catching a collector whose partials are not those of its samples.
 - [The canary checks what was really sent](summaries/canary.md): Current. Checking what a running server really sent.
 - [Selected series stay in memory between steps](summaries/columns-in-memory.md): Replaced by flat-programs. What a step keeps for the next, so that it reads only new samples.
