@@ -70,6 +70,7 @@
 - [Format 7](operating/format-7.md): Current. Why 0.5 takes one restart of all servers.
 - [A killed server's tail is applied by its own rules](operating/frozen-rules.md): Current. Why `roster/format7` keeps the old merging of senders, and when it goes.
 - [A guide that a test follows](operating/moving-over.md): Current. The order of the guide's steps, and a test that follows them.
+- [Upgrades that roll, and roll back until they are finalized](operating/rolling-upgrades.md): Current. Two releases serve together from format 8 on.
 - [Upgrading a fleet one process at a time](operating/upgrades.md): Replaced by format-6. One format for the cluster, so that two builds can run side by side.
 - [Saying what a metric costs and feeds, and dropping it](operating/usage.md): Current. What a metric costs and feeds, where a drop acts, and the log of queries.
 - [The web page](operating/web.md): Current. The web page.
@@ -151,6 +152,7 @@
 
 ## summaries
 
+- [A backlog's way from the log to a reader](summaries/a-backlogs-way.md): Current. How today's code repairs summaries for a returning host, and where adding that host once would cut in.
 - [Auditing collectors' partials](summaries/audits.md): Current. Catching a collector whose partials are not those of its samples.
 - [The canary checks what was really sent](summaries/canary.md): Current. Checking what a running server really sent.
 - [Selected series stay in memory between steps](summaries/columns-in-memory.md): Replaced by flat-programs. What a step keeps for the next, so that it reads only new samples.
