@@ -40,7 +40,7 @@ The audit makes the published series agree with its owner. What a rival has besi
 | A backlog reopened settled time only if a series began or ended in it. | Any sample does, from its sender's newest before that. |
 | A new target's first gap passed for its interval, though a rival had shown a shorter one. | `publish/firstgaps.go` names it. |
 
-Three more were plain slips. A verdict was not worked out again after a waiting turn, or once an interval was learned. A late piece after a restart made one target pass for two.
+The rest were plain slips. A verdict was not worked out again after a waiting turn, a rival's late scrape or a withheld marker, or once an interval was learned. That is the audit's weak spot: it holds only if it is run. A late piece after a restart made one target pass for two.
 A late marker in deleted time gave the next 15 minutes of a series to the wrong `__sender__`.
 
 ## The numbers
@@ -54,7 +54,10 @@ A late marker in deleted time gave the next 15 minutes of a series to the wrong 
 
 I did not measure the audit apart from those first rules. With them, a test of 2,800 pairs that disagree went from 13 wrong to none, unchanged. I had not seen it.
 
-New seeds then found 15 worlds in about 40,000, and 6 in about 24,000. SEEDS
+**No new seed was clean at the first try.** In those kinds, outside dated series and imports, the seeds 78, 31337, 424242 and 909090 found 15 worlds of about 40,000, and then 5, 6 and 1 of about 24,000 each. All are mended but two:
+
+- `collector:ld,lag=25 collector:lr,phase=7,joins=1` lacks a series. The first collector dies before it has sent its new labels, and the second has ended its series by hearsay.
+- `replica:lro replica:lro,phase=3 via=1 count=1` shows a Pushgateway's value past its turn. I have not traced it.
 
 **Needless naming.** In a sample of 150 of each family it was 53 worlds before the audit and 56 after. Two of the new ones were right to name: the `up` was really missing.
 The oracle does not count naming where series change. Of about 600 such worlds of my own, with one crash or restart, 146 named a host before and 173 after. In most of the new ones the replicas do disagree.
