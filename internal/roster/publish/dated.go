@@ -22,7 +22,8 @@ import (
 // spokenBy returns the parts of a span in which a lane speaks for the dated series.
 func (t *target) spokenBy(lane Lane, span batch.Span) (spoken Spans) {
 	for place := max(t.placeOf(span.From), 0); place < len(t.terms) && t.terms[place].first-dated.Oldest <= span.To; place++ {
-		if term := t.spanOf(place); t.terms[place].lane == lane {
+		term := t.spanOf(place)
+		if t.terms[place].lane == lane {
 			spoken = spoken.With(batch.Span{From: term.From + 1 - dated.Oldest, To: term.To})
 		}
 	}

@@ -254,7 +254,8 @@ func (o *Offering) learnDating(c *contender, at int64) {
 func (o *Offering) lacksUp(c *contender, t int64) bool {
 	upLast := o.witnessOf(c).Last
 	if pace := (contender{interval: o.targetOf(o.column).intervalOf(nobody)}); pace.interval != 0 {
-		if pace.phase = upLast; !pace.isOffTurn(t) { // A backlog's ups may come in any order.
+		pace.phase = upLast
+		if !pace.isOffTurn(t) { // A backlog's ups may come in any order.
 			return false
 		}
 	}
