@@ -597,6 +597,7 @@
 - [A standby's backlog changes a clean answer at a long interval, or if its host has two jobs](pairs/the-seal-misses-some-stand-ins.md)
 - [One sender a turn broke imports, and closed the hole of a damaged spool](pairs/turns-broke-imports-and-damaged-spools.md)
 - [Where two senders met, a counter seemed to be reset, and a clean rate was thousands of times too high](pairs/two-senders-faked-a-counter-reset.md)
+- [Two senders of one target that are in trouble got a wrong clean answer](pairs/two-senders-in-trouble-get-wrong-answers.md)
 - [Two senders could keep a dead host from being named](pairs/two-senders-pause-absence.md)
 - [Two worlds with a second sender are clean and empty](pairs/two-worlds-are-clean-and-empty.md)
 - [Untyped gauges hid whole scrapes at a failover](pairs/untyped-gauges-hid-whole-scrapes.md)
