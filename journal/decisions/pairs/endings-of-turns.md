@@ -59,6 +59,12 @@ I did not measure the audit apart from those first rules. With them, a test of 2
 - `collector:ld,lag=25 collector:lr,phase=7,joins=1` lacks a series. The first collector dies before it has sent its new labels, and the second has ended its series by hearsay.
 - `replica:lro replica:lro,phase=3 via=1 count=1` shows a Pushgateway's value past its turn. I have not traced it.
 
+Another's runs found three more that lack a series, and are open too:
+
+- `collector:od,lag=25 collector:fr,phase=7,joins=1` is like the first: hearsay ends a silent collector's series, and the other then removes the target.
+- `replica:doo,lag=25 replica:efo,phase=3 beside=3 both=1 count=1`. While the owner fails with no series left, one that the rival only lacks is not named.
+- `collector:de replica:fo,phase=7 delete=85 upto=45`. A seam's overtime begins an interval after the last scrape, but the rival's turn that is passed over comes before that.
+
 **Needless naming.** In a sample of 150 of each family it was 53 worlds before the audit and 56 after. Two of the new ones were right to name: the `up` was really missing.
 The oracle does not count naming where series change. Of about 600 such worlds of my own, with one crash or restart, 146 named a host before and 173 after. In most of the new ones the replicas do disagree.
 But **a series that comes back in the very turn in which the owner crashes is named for that seam's overtime.** The oracle demands it where the owner's request was lost, and nothing tells that from a crash.
