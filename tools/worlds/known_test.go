@@ -13,18 +13,15 @@ import (
 // Any other failure of theirs counts. A run with -family excuses none.
 var knownWorlds = map[string]map[string][]check.Kind{
 	"two-senders-in-several-troubles": {
-		"collector:oo,lag=25 collector:ff,phase=3,joins=1":                                   {check.NamedWhole},
-		"import:flr,lag=30 replica:rfo,phase=7":                                              {check.Surplus},
-		"pusher:oo,uplag=-25 collector:or,phase=7 wide=3 spread=5":                           {check.NamedWhole},
-		"replica:oo,uplag=-25 collector:or,phase=7 wide=3 spread=5":                          {check.NamedWhole},
-		"replica:led,every=60,lag=70 replica:rdo,every=60,phase=20 wide=2 count=1 spread=5":  {check.SlowTakeover},
-		"replica:dl pusher:ro,phase=3 tail=400":                                              {check.SlowTakeover},
-		"replica:ooo,lag=25 replica:ddl,phase=3":                                             {check.SlowTakeover},
-		"replica:dpfddd,stall=25 replica:oooooo,phase=7,lag=25 wide=2 pause=3 cycle=15":      {check.NamedWhole},
-		"replica:fffo,uplag=4 replica:oooo,phase=7,lag=25 dated=1 wide=3 counter=1 count=1":  {check.NamedWhole},
-		"replica:uuoo,uplag=4 replica:oooo,phase=3,lag=25 dated=1 wide=3 counter=1 count=1":  {check.NamedWhole},
-		"replica:oofd,lag=25 replica:fodo,phase=7,lag=25 dated=1 wide=3 counter=1 spread=5":  {check.Changed},
-		"replica:dudo,uplag=4 replica:uodo,phase=7,lag=25 dated=1 wide=3 counter=1 spread=5": {check.Outdated},
+		"collector:oo,lag=25 collector:ff,phase=3,joins=1":                                  {check.NamedWhole},
+		"pusher:oo,uplag=-25 collector:or,phase=7 wide=3 spread=5":                          {check.NamedWhole},
+		"replica:oo,uplag=-25 collector:or,phase=7 wide=3 spread=5":                         {check.NamedWhole},
+		"replica:led,every=60,lag=70 replica:rdo,every=60,phase=20 wide=2 count=1 spread=5": {check.SlowTakeover},
+		"replica:dl pusher:ro,phase=3 tail=400":                                             {check.SlowTakeover},
+		"replica:ooo,lag=25 replica:ddl,phase=3":                                            {check.SlowTakeover},
+		"replica:dpfddd,stall=25 replica:oooooo,phase=7,lag=25 wide=2 pause=3 cycle=15":     {check.NamedWhole},
+		"replica:fffo,uplag=4 replica:oooo,phase=7,lag=25 dated=1 wide=3 counter=1 count=1": {check.NamedWhole},
+		"replica:uuoo,uplag=4 replica:oooo,phase=3,lag=25 dated=1 wide=3 counter=1 count=1": {check.NamedWhole},
 	},
 	"a-leaders-marker-outlasts-a-backlog": {
 		"replica:of replica:oo,lag=25,phase=7 noup=1": {check.NamedWhole},

@@ -318,7 +318,8 @@ func (c *copier) end(t int64) {
 // movedMarker returns the time at which to publish a stale marker that the lane has sent.
 func (c *copier) movedMarker(t int64) int64 {
 	followsFirst := c.standing.Last == t && c.standing.Gaps[1] == 0 && c.round.contender(c.lane).interval == 0
-	if followsFirst && !c.begins && !c.isFreeAt(c.column, t) { // A rival's longer interval was taken for this lane's, so clean answers have its only value.
+	mayChangeAnswers := c.source.Sender(c.lane).Imports
+	if followsFirst && !c.begins && !mayChangeAnswers && !c.isFreeAt(c.column, t) { // A rival's longer interval was taken for this lane's, so clean answers have its only value.
 		c.source.Name(c.column, batch.Span{From: t - 1, To: c.round.answered()}, absence.Plain)
 		return c.round.answered() + 1
 	}

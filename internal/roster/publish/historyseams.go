@@ -23,6 +23,11 @@ func (v *Verdict) nameTroubledSeams(t *target, after int64, found *absence.Build
 		if m.beside {
 			seam.From = m.first - interval
 		}
+		for _, same := range v.siblingsOf(t) { // The live sender may have begun sooner under other labels.
+			if first := same.term(0).first; same != t && m.last-3*interval < first {
+				seam.From = min(seam.From, first-1)
+			}
+		}
 		isNear := next.first-m.last <= apart // Otherwise the import has ended, or its lane names the rest.
 		if !isNear || seam.To <= after || !m.beside && !v.isTroubled(t, place, seam) {
 			continue
