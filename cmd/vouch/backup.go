@@ -39,6 +39,9 @@ tools find them, such as AWS_ACCESS_KEY_ID, AWS_REGION and AWS_ENDPOINT_URL.`,
 	// This finds a damaged backup before it is needed. It is off because it then makes none. Use it on a backup that has been copied or has lain
 	// for long. Nothing was measured: journal/bugs/fixed/storage/damaged-backup-called-whole.md.
 	check := f.Bool("check", false, "make no backup, but read the one in DIR, or the newest there, and fail unless it is whole")
+	// A restore of such a backup loses nothing and names nothing. It is off because the cluster takes no samples from then on.
+	// Give it to move to more shards: journal/decisions/storage/final-backups.md.
+	final := f.Bool("final", false, "first halt the cluster, so that a restore loses nothing; it takes no more samples until vouch resume")
 	// A series copies only what is new. It is off because it deletes old backups, and because none of its backups can be moved by itself.
 	// Turn it on for any backup that you repeat: journal/decisions/storage/incremental-backups.md.
 	keep := f.Int("keep", 0, "add an incremental backup to the series in DIR, and then delete all but this `many` of this cluster's")
@@ -48,8 +51,10 @@ tools find them, such as AWS_ACCESS_KEY_ID, AWS_REGION and AWS_ENDPOINT_URL.`,
 	durationVar(f, &schedule.every, "every", "with --keep: keep running, and take a backup this often")
 	f.StringVar(&schedule.status, "status", "", "with --every: `host:port` at which anybody may read /metrics, for the alert VouchBackupOverdue")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		job := backupJob{cmd, r, &backupServers{given: r.Client}, args[0]}
+		job := backupJob{cmd, r, &backupServers{given: r.Client}, args[0], *final}
 		switch {
+		case *final && (*check || f.Changed("every")):
+			return errors.New("--final takes one last backup, so it goes with neither --check nor --every")
 		case *check && (f.Changed("keep") || f.Changed("every")):
 			return errors.New("--check makes no backup, so it takes neither --keep nor --every")
 		case *keep < 1 && (f.Changed("keep") || f.Changed("every")):
@@ -75,6 +80,7 @@ type backupJob struct {
 	remote  *remote
 	servers *backupServers
 	dir     string
+	final   bool
 }
 
 func (j backupJob) takeSingle() error {
@@ -87,7 +93,7 @@ func (j backupJob) takeSingle() error {
 	if err != nil {
 		return err
 	}
-	b, sent, err := copyCluster(j.cmd, server, status, began, w)
+	b, sent, err := j.copy(server, status, began, w)
 	if err != nil {
 		return fmt.Errorf("%w; %s is not a backup, so delete it", err, j.dir)
 	}
@@ -111,7 +117,7 @@ func (j backupJob) addToSeries(keep int) error {
 	if err != nil {
 		return err
 	}
-	b, sent, err := copyCluster(j.cmd, server, status, began, w)
+	b, sent, err := j.copy(server, status, began, w)
 	if err != nil {
 		j.discard(w)
 		return fmt.Errorf("%w; the earlier backups in %s are as they were", err, j.dir)
@@ -210,6 +216,9 @@ func (j backupJob) report(b *backup.Backup, checked int64) error {
 			fmt.Fprintf(w, ", except for %s that the cluster had already lost; see %s in the runbook", strings.Join(except, " and "), strings.Join(entries, " and "))
 		}
 		fmt.Fprintln(w, ".")
+		if b.IsFinal() {
+			fmt.Fprintln(w, "It is final: its cluster takes no more samples. Stop that and restore the backup, or run `vouch resume`.")
+		}
 		if lacksBefore > 0 {
 			fmt.Fprintf(w, "It comes from servers that had dropped samples from before %s. If one that keeps more is down, take another backup once that is back.\n", time.UnixMilli(lacksBefore).UTC().Format(time.RFC3339))
 		}

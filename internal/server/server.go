@@ -358,6 +358,7 @@ func (s *server) openLog(ctx context.Context) (_ *shardlog.Log, err error) {
 	}
 	if s.restore != nil {
 		cfg.Cluster, _, _ = strings.Cut(s.restore.History, "/")
+		cfg.Final = s.restore.IsFinal()
 	}
 	if s.cfg.alone() {
 		cfg.Members = []shardlog.Member{{Name: s.cfg.Name, Zone: s.cfg.Zone}}

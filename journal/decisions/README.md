@@ -140,6 +140,7 @@
 - [Backup and restore](storage/backup.md): Current. Backup and restore.
 - [Checkpoints are folders of hard links](storage/checkpoints.md): Replaced by raw-store. Trimming the log, and how checkpoints were made with the TSDB.
 - [Deleting series](storage/deletion.md): Current. Deleting series, when every cache assumes that samples are only added.
+- [A final backup loses nothing and names nothing](storage/final-backups.md): Current. Halting a cluster for the backup that moves it to more shards.
 - [Backups in a bucket, which share their segments](storage/incremental-backups.md): Current. Backups in a bucket, which share their segments and run on a schedule.
 - [Long windows from stored aggregates](storage/long-windows.md): Current. Weeks of samples from stored aggregates, with the same bits.
 - [Lost spans, backups and readiness](storage/lost-spans.md): Current. Damage that is no loss, and a loss that must not keep a restore from being ready.

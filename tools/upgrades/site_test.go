@@ -27,6 +27,8 @@ type site struct {
 	port    int
 	ahead   time.Duration // of the true time
 	servers [3]*harness.Program
+
+	collector *harness.Program // if it has traffic
 }
 
 func newSite(t *testing.T, binary string) *site {

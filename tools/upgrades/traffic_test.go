@@ -38,8 +38,10 @@ const (
 // A sample's value is its time and a quarter, which the next release's gate takes off.
 type traffic struct {
 	*site
-	first, next int64 // the seconds that are acknowledged, and the one after. The pusher has next until it is stopped
+	first, next int64           // the seconds that are acknowledged, and the one after. The pusher has next until it is stopped
+	ctx         context.Context // ends at stop
 	stop        func()
+	running     sync.WaitGroup
 
 	mu      sync.Mutex // guards the rest
 	took    []time.Duration
@@ -49,23 +51,28 @@ type traffic struct {
 
 func panel(i int) string { return fmt.Sprintf("sum(floor(max_over_time(parcels[%ds])))", 10+i) }
 
-func (s *site) startTraffic() *traffic {
-	s.startCollector("")
+// startPushing gives the gateway a configuration too.
+func (s *site) startPushing(config string) *traffic {
+	s.collector = s.startCollector(config)
 	tr := &traffic{site: s, first: time.Now().Unix() - pushedPast}
 	tr.next = tr.first
 	harness.Eventually(s.t, func() error { return tr.push(s.t.Context()) })
+	ctx, cancel := context.WithCancel(s.t.Context())
+	tr.ctx, tr.stop = ctx, func() { cancel(); tr.running.Wait() }
+	s.t.Cleanup(tr.stop)
+	tr.running.Go(func() { tr.keepPushing(ctx) })
+	return tr
+}
+
+func (s *site) startTraffic() *traffic {
+	tr := s.startPushing("")
+	ctx, running := tr.ctx, &tr.running
 	var set apiv1.Set
 	for i := range *trafficPanels {
 		set.Queries = append(set.Queries, apiv1.Declared{Expr: panel(i), Step: apiv1.Duration(panelStep * time.Second), Range: apiv1.Duration(2 * panelRange * time.Second)})
 	}
 	_, err := client.New(s.url(0), nil).PutSet(s.t.Context(), "panels", set)
 	harness.Must(s.t, err)
-
-	ctx, cancel := context.WithCancel(s.t.Context())
-	var running sync.WaitGroup
-	tr.stop = func() { cancel(); running.Wait() }
-	s.t.Cleanup(tr.stop)
-	running.Go(func() { tr.keepPushing(ctx) })
 	for i := range s.servers {
 		harness.Eventually(s.t, func() error {
 			rollout, err := client.New(s.url(i), nil).Rollout(ctx)
@@ -163,5 +170,10 @@ func (tr *traffic) judge(t *testing.T) {
 	if 1000*len(tr.failed) >= asked || errors.Is(errors.Join(tr.failed...), errWrong) {
 		t.Errorf("under 0.1%% may fail, and none be wrong; the first were:\n%v", errors.Join(tr.failed[:min(len(tr.failed), 10)]...))
 	}
+	tr.wantAllPushed()
+}
+
+func (tr *traffic) wantAllPushed() {
+	tr.stop()
 	tr.await(float64(tr.next-tr.first)*float64(*trafficHosts*linesOfHost), tr.next-1, "sum(count_over_time(parcels[1h]))")
 }

@@ -26,6 +26,18 @@ func (c Client) Finalize(ctx context.Context) error {
 	return err
 }
 
+// Halt has every shard take no more samples, until Resume is given the same name.
+func (c Client) Halt(ctx context.Context, name string) error {
+	_, err := call[any](ctx, c, http.MethodPost, "halt", apiv1.Halt{Name: name})
+	return err
+}
+
+// Resume ends a halt. Its backup must no longer claim to be final.
+func (c Client) Resume(ctx context.Context, name string) error {
+	_, err := call[any](ctx, c, http.MethodPost, "resume", apiv1.Halt{Name: name})
+	return err
+}
+
 // Recover says what the logs that have lost most of their replicas would go on without, and has them do so if that is confirmed.
 func (c Client) Recover(ctx context.Context, r apiv1.Recovery) ([]apiv1.Loss, error) {
 	return call[[]apiv1.Loss](ctx, c, http.MethodPost, "recover", r)

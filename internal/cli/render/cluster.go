@@ -57,6 +57,9 @@ func Status(w io.Writer, s apiv1.Status, damage []string) {
 	t := newTable(w)
 	defer t.Flush()
 	if s.Store != nil {
+		for _, halt := range s.Store.Halts {
+			t.row("Warning: the cluster is halted for the final backup in %s, and takes no samples. Restore that once it is whole, or run `vouch resume`.", apiv1.BackupOf(halt))
+		}
 		for _, shard := range s.Store.Shards {
 			if shard.State != apiv1.ShardServing && shard.State != apiv1.ShardMirrored && shard.State != apiv1.ShardNoMajority {
 				t.row("Shard %d of %s is %s. %s", shard.Shard, s.Self, shard.State, shard.Error)

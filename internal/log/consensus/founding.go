@@ -117,7 +117,7 @@ func (n *Node) found() {
 	for _, p := range n.peers {
 		if len(c.Bases) == 0 && p.clusterMetadata != nil {
 			c.Cluster = p.clusterMetadata.Cluster
-			c.Bases = p.clusterMetadata.Bases
+			c.Bases, c.Final = p.clusterMetadata.Bases, p.clusterMetadata.Final
 		}
 	}
 	c.Placement = unzoned.Zoned(zonesOf(founders))

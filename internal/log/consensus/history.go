@@ -25,6 +25,7 @@ type clusterMetadata struct {
 	Cluster   string            `json:",omitempty"`
 	Born      int64             `json:",omitempty"` // Unix ms.
 	Bases     map[string]uint64 `json:",omitempty"`
+	Final     bool              `json:",omitempty"` // As in the Config of the first founder, so that all go by one word.
 	Steps     []step            // The founding, and then each recovery. None until the member has a history.
 	Placement placement.Map
 	// Left has the rival histories that this member has left unused, each with the one that it came from.
@@ -183,6 +184,17 @@ func (n *Node) Breaks(stream string) (positions []uint64) {
 		}
 	}
 	return positions
+}
+
+// Base is the position of a stream in the backup that the cluster began with, or zero.
+func (n *Node) Base(stream string) uint64 { return n.clusterMetadata.Bases[stream] }
+
+// FollowsFinal reports whether a stream follows on from a final backup, and no recovery has gone back to that.
+func (n *Node) FollowsFinal(stream string) bool {
+	return n.clusterMetadata.Final && !slices.ContainsFunc(n.clusterMetadata.Steps, func(s step) bool {
+		f, forked := s.Forks[stream]
+		return forked && f.Last <= n.Base(stream)
+	})
 }
 
 // Blanks returns the positions of a stream after which a recovery has emptied damaged entries. Whatever comes from there

@@ -29,6 +29,8 @@ type Config struct {
 	Placement placement.Map
 	// Bases, for a cluster that begins with a backup, is the position that each stream follows on from.
 	Bases map[string]uint64
+	// Final says that the backup's cluster has taken no samples since.
+	Final bool
 	// Cluster is the one that the backup was made of, if it says.
 	Cluster string
 	// RedialTime is how long a living cluster's call may take to get through to a member that has just started.

@@ -115,7 +115,7 @@ func (r *replayed) drop(from, through uint64) {
 
 // load takes what the disk holds, and judges the disk.
 func (n *Node) load(saved *Replay) error {
-	c := clusterMetadata{Cluster: n.cfg.Cluster, Bases: n.cfg.Bases, Placement: n.cfg.Placement}
+	c := clusterMetadata{Cluster: n.cfg.Cluster, Bases: n.cfg.Bases, Final: n.cfg.Final, Placement: n.cfg.Placement}
 	was, err := decodeClusterMetadata(saved.last.clusterMetadata, "this server's folder")
 	if err != nil {
 		return err

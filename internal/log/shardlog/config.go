@@ -34,6 +34,8 @@ type Config struct {
 	OnPlacement func(placement.Map)
 	// Bases, for a cluster that begins with a backup, is the position that each stream follows on from.
 	Bases map[string]uint64
+	// Final says that the backup's cluster has taken no samples since.
+	Final bool
 	// Cluster is the one that the backup was made of, if it says. A cluster that is founded without it gets a new name.
 	Cluster string
 	Streams []string

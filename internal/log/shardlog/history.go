@@ -89,6 +89,20 @@ func (l *Log) Breaks(stream string) []uint64 {
 	return l.node.Breaks(stream)
 }
 
+// Base is [consensus.Node.Base].
+func (l *Log) Base(stream string) uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.node.Base(stream)
+}
+
+// FollowsFinal is [consensus.Node.FollowsFinal].
+func (l *Log) FollowsFinal(stream string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.node.FollowsFinal(stream)
+}
+
 // Blanks returns the positions of a stream after which a recovery has emptied damaged entries, each with the time,
 // in Unix ms, until which what follows may lack something.
 func (l *Log) Blanks(stream string) map[uint64]int64 {

@@ -138,7 +138,7 @@ func (l *Log) start() error {
 	}
 	l.wal, l.sleep = files, newSleepWatch(clock.Machine(), cfg.Clock)
 	l.node, err = consensus.New(consensus.Config{
-		Name: cfg.Name, Placement: first, Bases: cfg.Bases, Cluster: cfg.Cluster, RedialTime: cfg.redialTime(), Consent: cfg.ConsentToRecovery, Trusting: cfg.UnsafeNoSync,
+		Name: cfg.Name, Placement: first, Bases: cfg.Bases, Final: cfg.Final, Cluster: cfg.Cluster, RedialTime: cfg.redialTime(), Consent: cfg.ConsentToRecovery, Trusting: cfg.UnsafeNoSync,
 		Started: l.now(), Rand: rand.Uint64, Read: files.Read, Logger: cfg.Logger,
 		TrustVolume: cfg.TrustVolume, Checkpointed: cfg.Checkpointed,
 	}, saved)

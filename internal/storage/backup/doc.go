@@ -4,6 +4,7 @@
 //	shard-N       a shard's checkpoint, as package rawstore sends it to a peer
 //	control       the plan's sets and learned queries
 //	alerts        the rule files, the state of their alerts, and the archives of recording rules
+//	final.json    in a final backup: the halt that it was taken in, and whether that has been ended
 //	backup.json   the Manifest; written last, so a folder without it is not a backup
 //
 // Most of a checkpoint is segments, which never change. The backups of a [Series] share those, so each

@@ -31,7 +31,8 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // A manifest describes a checkpoint.
 type manifest struct {
 	Position   uint64
-	Format     int // as in State
+	Format     int // as in State, like the next
+	Halt       string
 	Horizon    int64
 	Floor      int64
 	WholeFrom  int64

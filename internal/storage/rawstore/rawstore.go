@@ -54,6 +54,7 @@ type Config struct {
 type State struct {
 	Position uint64 // the last log record that the checkpoint covers
 	Format   int    // of the rules that made it, or 0 before format 6
+	Halt     string // that the shard is in, if any
 	Data     []byte
 }
 
@@ -147,7 +148,7 @@ func (db *DB) restore() (State, error) {
 	}
 	db.names.Store(n)
 	db.saved = hold(db.files())
-	return State{Position: m.Position, Format: m.Format, Data: m.data}, sweep(dir, m.Files)
+	return State{Position: m.Position, Format: m.Format, Halt: m.Halt, Data: m.data}, sweep(dir, m.Files)
 }
 
 // enter reports whether the DB is open, and if so keeps it open until users.Done.

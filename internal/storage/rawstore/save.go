@@ -95,7 +95,7 @@ func (m *Mark) save(state State) error {
 	}
 	db.mu.RLock()
 	segments := hold(slices.DeleteFunc(db.files(), func(s *stored) bool { return s.spill > m.head }))
-	next := manifest{Position: state.Position, Format: state.Format, Horizon: db.Horizon(), Floor: m.floor, WholeFrom: m.wholeFrom,
+	next := manifest{Position: state.Position, Format: state.Format, Halt: state.Halt, Horizon: db.Horizon(), Floor: m.floor, WholeFrom: m.wholeFrom,
 		Thinned: db.thinned, Dropped: []int64{m.names.dropped}, Tombstones: m.tombstones.forManifest(segments), data: state.Data}
 	db.mu.RUnlock()
 	// If the commit fails, either manifest may be the one that lasts, so the files of both must.

@@ -55,6 +55,7 @@ type Shard struct {
 	raw       rawSamples
 	summaries *slabs.Summaries
 	position  atomic.Uint64
+	halt      atomic.Value // a string
 	err       error
 
 	batch       batch.Batch // see Decode
@@ -115,6 +116,15 @@ func (s *Shard) Format() int { return s.format }
 
 // RaiseFormat takes that of the current record, or of the checkpoint.
 func (s *Shard) RaiseFormat(to int) { s.format = max(s.format, to) }
+
+// Halt names the halt that the shard is in, or is empty. Any goroutine may ask.
+func (s *Shard) Halt() string {
+	name, _ := s.halt.Load().(string)
+	return name
+}
+
+// SetHalt only notes that. The caller must then give the shard no batch and no time, and keep the name in its checkpoints.
+func (s *Shard) SetHalt(name string) { s.halt.Store(name) }
 
 // Checkpoint encodes what Restore needs. It must follow Publish.
 func (s *Shard) Checkpoint() []byte { return s.roster.Checkpoint() }

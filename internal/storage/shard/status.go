@@ -12,13 +12,14 @@ import (
 // Status is how far a shard has come with the plan, and how far back it reaches.
 type Status struct {
 	slabs.Status
-	CollectorsBehind int   // live, and on an older plan; it may be some seconds old
-	Horizon          int64 // before which retention may have dropped samples; zero if it has dropped none
+	CollectorsBehind int    // live, and on an older plan; it may be some seconds old
+	Horizon          int64  // before which retention may have dropped samples; zero if it has dropped none
+	Halt             string `json:",omitempty"`
 }
 
 // Status may be called from any goroutine, like the next three.
 func (s *Shard) Status() Status {
-	return Status{s.summaries.Status(), int(s.collectors.behind.Load()), max(0, s.raw.store.Horizon())}
+	return Status{s.summaries.Status(), int(s.collectors.behind.Load()), max(0, s.raw.store.Horizon()), s.Halt()}
 }
 
 // Budget returns that of the shard's summaries.

@@ -91,7 +91,7 @@ func (c *checkpointer) start() error {
 	draft, late := working.DraftCheckpoint(), working.AppendLate(nil, c.replica.trimmed.Load())
 	late = working.AppendSilences(late, c.replica.silences.all())
 	late = working.View().Prelude().AppendTo(late)
-	state := rawstore.State{Position: c.core.Position(), Format: c.core.Format()}
+	state := rawstore.State{Position: c.core.Position(), Format: c.core.Format(), Halt: c.core.Halt()}
 	saving := make(chan error, 1)
 	go func() {
 		c.summaries.save(c.replica, c.core.Summaries())

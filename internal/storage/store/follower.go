@@ -29,6 +29,7 @@ type follower struct {
 	*replica
 	core         *shard.Shard
 	checkpointer checkpointer
+	base         uint64           // the position of the backup that the cluster began with, if any
 	breaks       []uint64         // the positions after which a restore or a recovery may have lost records
 	blanks       map[uint64]int64 // those after which a recovery has emptied some, and until when
 
@@ -54,7 +55,8 @@ type applied struct {
 }
 
 func newFollower(r *replica, db *rawstore.DB, core *shard.Shard) *follower {
-	return &follower{replica: r, core: core, checkpointer: newCheckpointer(r, db, core), breaks: r.store.cfg.Log.Breaks(r.stream), blanks: r.store.cfg.Log.Blanks(r.stream)}
+	return &follower{replica: r, core: core, checkpointer: newCheckpointer(r, db, core),
+		base: r.store.cfg.Log.Base(r.stream), breaks: r.store.cfg.Log.Breaks(r.stream), blanks: r.store.cfg.Log.Blanks(r.stream)}
 }
 
 // run returns nil when ctx ends. After an error, the core is of no further use.
@@ -168,13 +170,13 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 	if until, blanked := f.blanks[e.Position-1]; blanked {
 		f.core.Restored(until)
 	}
-	if slices.Contains(f.breaks, e.Position-1) {
+	if lossless := f.leaveBackup(e.Position); !lossless && slices.Contains(f.breaks, e.Position-1) {
 		f.core.Restored(r.Time)
 	} else if f.afterEmpty && len(e.Data) > 0 {
 		f.core.Doubt(r.Time)
 	}
 	listened := r.Time
-	if err != nil || r.Has(logrecord.FromMirror) {
+	if err != nil || r.Has(logrecord.FromMirror) || f.core.Halt() != "" {
 		listened = 0 // It does not show that anyone was there to hear producers, so their timers stand still.
 	}
 	if err == nil {
@@ -198,6 +200,10 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 	}
 	if r.Has(logrecord.IsExpiry) {
 		f.core.Expire(r.Floor, r.WholeFrom)
+		return nil
+	}
+	if r.Has(logrecord.BeginsHalt | logrecord.EndsHalt) {
+		f.applyHalt(r)
 		return nil
 	}
 	if r.Has(logrecord.IsLoss) {
@@ -247,6 +253,8 @@ func (f *follower) admit(b *batch.Batch, undecoded error) (d logwriter.Decision,
 		return d, undecoded
 	} else if undecoded != nil {
 		return logwriter.Decision{Verdict: invalid(undecoded)}, nil
+	} else if f.core.Halt() != "" {
+		return logwriter.Decision{Verdict: batch.Verdict{Outcome: batch.Busy}}, nil
 	}
 	if f.converting {
 		f.lists.complete(b)

@@ -153,6 +153,10 @@ func (r *replica) lossAfterRecovery(named []batch.Span, shown receipt) (lost bat
 	if own := r.store.letterhead; shown.history == own.history || shown.founded > own.founded || len(named) == 0 {
 		return lost
 	}
+	// What an earlier cluster took before its final backup is here. What it took after that lies in a silence.
+	if shown.founded < r.store.letterhead.founded && r.store.cfg.Log.FollowsFinal(r.stream) {
+		return lost
+	}
 	log, until := r.store.cfg.Log, slices.MaxFunc(named, func(a, b batch.Span) int { return cmp.Compare(a.To, b.To) }).To
 	theirs := shardlog.History{Cluster: log.History().Cluster, ID: fmt.Sprintf("%016x", shown.history)}
 	if shown.span.To <= until || log.Inherits(theirs, r.stream, math.MaxUint64) {

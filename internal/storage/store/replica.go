@@ -282,6 +282,7 @@ func (r *replica) open(convert bool) (*rawstore.DB, *shard.Shard, error) {
 		return nil, nil, errors.Join(err, db.Close())
 	}
 	core.RaiseFormat(saved.Format)
+	core.SetHalt(saved.Halt)
 	core.Summaries().SetBudget(cfg.Budget)
 	return db, core, nil
 }

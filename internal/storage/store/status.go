@@ -16,7 +16,7 @@ func (s *Store) Ready() bool {
 
 // Status never waits for the log or the disk.
 func (s *Store) Status() apiv1.StoreStatus {
-	status := apiv1.StoreStatus{Ready: s.Ready()}
+	status := apiv1.StoreStatus{Ready: s.Ready(), Halts: s.Halts()}
 	for _, t := range s.handles {
 		status.Shards = append(status.Shards, t.status())
 	}

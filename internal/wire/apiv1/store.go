@@ -1,5 +1,7 @@
 package apiv1
 
+import "strings"
+
 // ShardState says what a node's replica of a shard is doing.
 type ShardState string
 
@@ -21,6 +23,21 @@ const (
 type StoreStatus struct {
 	Ready  bool          `json:"ready"`
 	Shards []ShardStatus `json:"shards"`
+	Halts  []string      `json:"halts,omitempty"` // of the whole cluster, each as a HaltName
+}
+
+// A Halt is the body of /api/v1/halt and /api/v1/resume.
+type Halt struct {
+	Name string `json:"name"`
+}
+
+// HaltName names a halt after its final backup.
+func HaltName(id, location string) string { return id + " " + location }
+
+// BackupOf returns the location in a HaltName.
+func BackupOf(halt string) string {
+	_, location, _ := strings.Cut(halt, " ")
+	return location
 }
 
 // ShardStatus describes a node's replica of one shard.

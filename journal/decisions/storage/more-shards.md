@@ -17,6 +17,8 @@ Everything that a checkpoint says by position or of a whole shard, such as outag
 A server divides one shard at a time, in a folder that is swept at each start. So it needs room for one old shard more, and a crash cannot leave a whole old shard as a new one, which would count its producers twice.
 Each part reads its whole piece of the backup. The time that this takes for a large shard was not measured.
 
+With [a final backup](final-backups.md), the restore names no loss.
+
 The stand-in for producers that were refused for lack of room stands for nobody knows whom, so every part keeps it.
 
 ## Splitting a live shard

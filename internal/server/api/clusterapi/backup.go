@@ -43,6 +43,23 @@ func (a *handler) backup(c *call.Call) error {
 	}
 }
 
+// changeHalt serves the beginning or the end of a halt.
+func (a *handler) changeHalt(change func(*store.Store, context.Context, string) error) func(context.Context, *call.Call, *dispatch.Backend) error {
+	const longestName = 2000 // Every inventory repeats it.
+	return func(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
+		var halt apiv1.Halt
+		if err := c.Decode(&halt); err != nil {
+			return err
+		} else if halt.Name == "" || len(halt.Name) > longestName {
+			return call.BadRequest("a halt needs a name of at most %d bytes", longestName)
+		}
+		if err := change(b.Store, ctx, halt.Name); err != nil {
+			return refusal.New(refusal.Unavailable, "%v; see `vouch status`", err)
+		}
+		return a.status(c)
+	}
+}
+
 func sendState(c *call.Call, export func(context.Context) (uint64, []byte, error)) error {
 	ctx, cancel := context.WithTimeout(c.R.Context(), dispatch.ChangeTimeout)
 	defer cancel()

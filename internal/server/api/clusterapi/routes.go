@@ -4,6 +4,7 @@ import (
 	"vouch/internal/log/shardlog"
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
+	"vouch/internal/storage/store"
 )
 
 // Terms are what a server tells those that join.
@@ -29,6 +30,8 @@ func Register(mux dispatch.Routes, d *dispatch.Dispatcher, terms Terms, founding
 	mux.Handle("POST /api/v1/init", call.Handle(a.found))
 	mux.Handle("POST /api/v1/recover", call.Handle(a.recover))
 	mux.Handle("POST /api/v1/upgrade/finalize", a.Once(a.finalize))
+	mux.Handle("POST /api/v1/halt", a.Once(a.changeHalt((*store.Store).Halt)))
+	mux.Handle("POST /api/v1/resume", a.Once(a.changeHalt((*store.Store).Resume)))
 	mux.Handle(BackupRoute, call.Handle(a.backup))
 	mux.Handle("GET "+JoinPath, call.Handle(a.joinTerms))
 	mux.Handle("POST "+JoinPath, a.Once(a.join))

@@ -35,6 +35,7 @@ type Record struct {
 	Deletion         Selection
 	Lost             batch.Span
 	Distrusted       string // a producer
+	Halt             string // its name
 	Floor, WholeFrom int64  // of an expiry
 	Batches          [][]byte
 }
@@ -54,6 +55,8 @@ const (
 	IsExpiry      // the retention hides the samples before a time
 	EndsGathering // see AdmitGathered
 	PausesAbsence // the tick's writer knows that senders were turned away, and not which
+	BeginsHalt    // see the store's halt.go
+	EndsHalt
 
 	firstUnknownFlag
 )
@@ -116,6 +119,8 @@ func (r *Record) AppendHeader(dst []byte) []byte {
 		dst = codec.AppendField(dst, lost)
 	} else if r.Has(IsDistrust) {
 		dst = codec.AppendField(dst, []byte(r.Distrusted))
+	} else if r.Has(BeginsHalt | EndsHalt) {
+		dst = codec.AppendField(dst, []byte(r.Halt))
 	} else if r.Has(IsExpiry) {
 		dst = binary.AppendVarint(binary.AppendVarint(dst, r.Floor), r.WholeFrom)
 	}
@@ -170,6 +175,8 @@ func (r *Record) Decode(src []byte) error {
 		err = unmarshal(d.Bytes(), &r.Lost)
 	} else if r.Has(IsDistrust) {
 		r.Distrusted = d.Text()
+	} else if r.Has(BeginsHalt | EndsHalt) {
+		r.Halt = d.Text()
 	} else if r.Has(IsExpiry) {
 		r.Floor = d.Varint64()
 		r.WholeFrom = d.Varint64()

@@ -11,6 +11,7 @@ import (
 
 var sampleRecords = []Record{
 	{Nonce: 1, Writer: "barrier"},
+	{Flags: BeginsHalt | FromMirror, Halt: "1 /backup"},
 	{OlderFormat: 4, Flags: FromMirror, Writer: "four"},
 	{OlderFormat: 5, Flags: FromMirror, Writer: "five"},
 	{OlderFormat: 6, Flags: IsExpiry, Writer: "six", Floor: 7, WholeFrom: 8},

@@ -1,0 +1,69 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"vouch/internal/storage/backup/place"
+)
+
+// claimFile says that the backup's cluster has taken no samples since. It is written before the halt begins, and made void before
+// that ends. It is apart from the manifest, so that a backup which is still being written cannot undo the voiding.
+const claimFile = "final.json"
+
+type claim struct {
+	Halt string `json:"halt"`
+	Void bool   `json:"void"`
+}
+
+func (c claim) put(at place.Place) error {
+	return at.Put(claimFile, func(f io.Writer) error { return json.NewEncoder(f).Encode(c) })
+}
+
+func readClaim(at place.Place) (c claim, _ error) {
+	text, err := readFile(at, claimFile)
+	if err == nil {
+		err = json.Unmarshal(text, &c)
+	}
+	return c, err
+}
+
+// Location is where the backup will be.
+func (w *Writer) Location() string { return w.at.String() }
+
+// ClaimFinal must precede the halt, and that every piece.
+func (w *Writer) ClaimFinal(halt string) error { return claim{Halt: halt}.put(w.at) }
+
+// IsFinal is false in case of doubt, since a restore then only names a loss that may not be one.
+func (b *Backup) IsFinal() bool {
+	c, err := readClaim(b.at)
+	return err == nil && c.Halt != "" && !c.Void
+}
+
+// LacksManifest reports whether it is sure that a location has no whole backup.
+func LacksManifest(ctx context.Context, location string) bool {
+	at, err := place.Of(ctx, location)
+	if err == nil {
+		_, err = readFile(at, manifestFile)
+	}
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// VoidClaim makes an ordinary backup of the one that was begun for a halt, whole or not.
+func VoidClaim(ctx context.Context, location, halt string) error {
+	at, err := place.Of(ctx, location)
+	if err != nil {
+		return err
+	}
+	c, err := readClaim(at)
+	if err != nil {
+		return fmt.Errorf("cannot read %s in %s: %w", claimFile, at, err)
+	} else if c.Halt != halt {
+		return fmt.Errorf("the backup in %s was taken in another halt", at)
+	}
+	return claim{Halt: halt, Void: true}.put(at)
+}
