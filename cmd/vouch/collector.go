@@ -14,7 +14,7 @@ import (
 )
 
 func collectorCommand() *cobra.Command {
-	var cfg collector.Config
+	cfg := collector.Config{Release: releaseName()}
 	var spoolMiB int64
 	var logs *logging
 	cmd := &cobra.Command{

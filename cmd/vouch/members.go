@@ -75,7 +75,7 @@ func leaveCommand(leave func(client.Client, context.Context, string) error, cmd 
 		if err != nil {
 			return err
 		}
-		return show(cmd, r, status, func(w io.Writer, s apiv1.Status) { render.Status(w, s, damageOf(cmd, r, s)) })
+		return show(cmd, r, status, func(w io.Writer, s apiv1.Status) { render.Status(w, s, render.Damage(withOthers(cmd, r, s))) })
 	}
 	return cmd
 }

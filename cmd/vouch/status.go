@@ -19,6 +19,7 @@ type overview struct {
 
 	RefusedLately map[string]int `json:"refused_lately,omitempty"` // by all servers
 	Damage        []string       `json:"damage,omitempty"`         // that any server knows of, and cannot repair
+	Limits        render.Limits  `json:"limits"`
 }
 
 func writeOverview(w io.Writer, o overview) {
@@ -29,18 +30,20 @@ func writeOverview(w io.Writer, o overview) {
 	if o.Fleet != nil {
 		render.Fleet(w, *o.Fleet)
 	}
+	render.WriteLimits(w, o.Limits)
 	render.Refusals(w, o.RefusedLately)
 }
 
-func damageOf(cmd *cobra.Command, r *remote, status apiv1.Status) []string {
+// withOthers adds the servers' own accounts to that of one.
+func withOthers(cmd *cobra.Command, r *remote, status apiv1.Status) []apiv1.Status {
 	others, _ := r.Statuses(cmd.Context()) // Without them, one server's word must do.
-	return render.Damage(append(others, status))
+	return append(others, status)
 }
 
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "status", Args: arguments(0, 0),
-		Short: "Show the servers and their shards, the plan and the producers that are missing",
+		Short: "Show the servers and their shards, what they and the teams use of their limits, the plan and the producers that are missing",
 		Example: `  vouch status --server http://10.0.0.1:9090
   vouch status --wait 30m && ssh server-2 systemctl restart vouch-server`,
 	}
@@ -58,7 +61,8 @@ func statusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		o := overview{Cluster: status, Damage: damageOf(cmd, r, status)}
+		all := withOthers(cmd, r, status)
+		o := overview{Cluster: status, Damage: render.Damage(all), Limits: render.LimitsOf(all)}
 		if queries, err := r.Queries(cmd.Context(), 1); err == nil { // An older server has no such list.
 			o.RefusedLately = queries.Data.RefusedLately
 		}

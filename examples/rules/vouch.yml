@@ -1,4 +1,4 @@
-# Vouch's own health. VouchRulesUnknown, VouchSummaryWrong and the alerts on clocks are built in, since they must work when rules do not.
+# Vouch's own health. VouchRulesUnknown, VouchSummaryWrong and the alerts on clocks, disks, memory, cores and teams are built in, since they must work when rules do not.
 groups:
   - name: vouch
     rules:
@@ -29,14 +29,6 @@ groups:
         annotations:
           summary: "{{ $labels.server }} is much slower than the others, which do its work. `vouch status` says in what."
           runbook_url: "{{ $externalURL }}/runbook/VouchServerSlow"
-
-      - alert: VouchMemoryHigh
-        expr: vouch_memory_pressure > 0
-        for: 15m
-        labels: {severity: ticket}
-        annotations:
-          summary: "{{ $labels.instance }} is running out of memory, and will then refuse new series. Raise its --memory, or drop series."
-          runbook_url: "{{ $externalURL }}/runbook/VouchMemoryHigh"
 
       - alert: VouchCredentialsExpiring
         expr: |

@@ -25,6 +25,7 @@ import (
 	"vouch/internal/collector/receive"
 	"vouch/internal/collector/uplink"
 	"vouch/internal/wire/access"
+	"vouch/internal/wire/format"
 )
 
 // Config says what a collector does. It needs Listen, ConfigFile or both.
@@ -39,6 +40,7 @@ type Config struct {
 	SpoolLimit int64        // in bytes; 0 means DefaultSpoolLimit
 	Port       access.Port  // its credentials are also those for the servers
 	Client     *http.Client // for reaching the servers; nil means one with the port's credentials
+	Release    string       // of this build
 	Logger     *slog.Logger
 
 	Linger time.Duration // how long it may go on scraping once it is told to stop, while samples wait in the spool
@@ -98,6 +100,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	status := newStatus(link, &targets{cfg: cfg})
+	status.registry.MustRegister(format.BuildInfo(cfg.Release))
 	cfg.Port.Credentials.Export(status.registry)
 	wg.Go(func() { status.targets.reloadOnSignal(ctx) })
 	if cfg.Listen != "" {

@@ -27,7 +27,19 @@ func (r *Ruler) ownAlerts() []alert.Alert {
 	if excused := r.excused.Load(); excused != nil {
 		all = append(all, *excused...)
 	}
+	if r.cfg.ServerAlerts != nil {
+		all = append(all, r.cfg.ServerAlerts(r.cfg.ExternalURL)...)
+	}
 	return all
+}
+
+// SamplesRefused returns what the alert of that name says, or "" unless it fires.
+func (r *Ruler) SamplesRefused() string {
+	a := r.refused.Load()
+	if a == nil {
+		return ""
+	}
+	return a.Annotations.Get("summary") + " " + a.Annotations.Get("description")
 }
 
 func (r *Ruler) watchRefusals(ctx context.Context) {

@@ -54,6 +54,8 @@ type Config struct {
 	BarrierReads bool // queries hold no lease on the rules
 	// GoneGateways, if not nil, lists those that have stopped reporting to this server.
 	GoneGateways func() []holdup.Gateway
+	// ServerAlerts, if not nil, returns those that the server raises about itself and its teams.
+	ServerAlerts func(externalURL string) []alert.Alert
 	// Awake, if not nil, says after when a lease must have begun, for no pause of this machine to have ended it.
 	Awake func(ctx context.Context, term time.Duration) time.Time
 	// Pressed, if not nil, reports whether late samples are waiting for cores.

@@ -75,3 +75,16 @@ func (r *Ruler) outdated(rules *rule.Set) map[string]*team.Team {
 	}
 	return teams
 }
+
+// RulesByTeam counts the rules that each team has loaded. Like Ledger, it may be behind.
+func (r *Ruler) RulesByTeam() map[string]int {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	counts := map[string]int{}
+	for _, f := range r.ledger.Files {
+		for _, g := range f.Groups {
+			counts[f.Team] += len(g.Rules)
+		}
+	}
+	return counts
+}

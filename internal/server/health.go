@@ -27,6 +27,7 @@ const (
 type checkup struct {
 	signs   vitals.Signs
 	room    int      // for how many more shards
+	stored  int64    // bytes of those that it has, on disk
 	overdue []string // the peers that should be replaced
 }
 
@@ -47,7 +48,8 @@ func (s *server) watchHealth(ctx context.Context, logs *shardlog.Log) {
 		found.signs = vitals.Signs{vitals.Processor: p.processor.Close(), vitals.Disk: p.disk.Close(), vitals.Link: p.link()}
 		found.overdue = p.vigil.Pass(checkEvery, s.cfg.ReplaceAfter, logs.Placement(), away) // Time in which it was frozen does not count.
 		if check%checksPerRoom == 0 {
-			found.room = p.room()
+			found.stored = sizeOf(filepath.Join(p.cfg.Dir, "store"))
+			found.room = p.room(found.stored)
 		}
 		s.checkup.Store(new(found))
 		p.handOver(ctx, found.signs, peers, away)
@@ -93,7 +95,7 @@ func (p *physician) link() time.Duration {
 }
 
 // room estimates how many more shards fit in memory and on the disk, by those that the server has.
-func (p *physician) room() int {
+func (p *physician) room(stored int64) int {
 	var held int64
 	for _, s := range p.logs.Placement().Streams {
 		if !s.Light && s.To != p.cfg.Name && slices.Contains(s.Owners, p.cfg.Name) {
@@ -102,7 +104,7 @@ func (p *physician) room() int {
 	}
 	return usage{
 		shards: held, kept: p.memory.Pressing(), mayKeep: p.cfg.Memory.SoftLimit(),
-		stored: sizeOf(filepath.Join(p.cfg.Dir, "store")), free: p.cfg.reserve().free(),
+		stored: stored, free: p.cfg.reserve().free(),
 	}.room()
 }
 

@@ -82,8 +82,22 @@ func (s *server) outageOf(log placement.Stream) apiv1.Outage {
 		if p := s.members.peer(name); p != nil {
 			state = p.seen.Load().state
 		}
-		return state == apiv1.Unreachable || state == apiv1.Starting && b != nil
+		isHeldBack := state == apiv1.Starting && b != nil
+		return state == apiv1.Unreachable || isHeldBack || state.IsOfDisk()
 	})
+}
+
+// besideDisks leaves out the outages that are all for full or failing disks. Those servers need no bringing back.
+func besideDisks(all apiv1.Outages, servers []apiv1.ServerStatus) (left apiv1.Outages) {
+	isGone := func(name string) bool {
+		return !slices.ContainsFunc(servers, func(s apiv1.ServerStatus) bool { return s.Name == name && s.State.IsOfDisk() })
+	}
+	for _, o := range all {
+		if slices.ContainsFunc(o.Missing, isGone) {
+			left = append(left, o)
+		}
+	}
+	return left
 }
 
 func judgeOutage(log placement.Stream, stream consensus.Status, away func(server string) bool) (o apiv1.Outage) {

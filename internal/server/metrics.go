@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sys/unix"
 
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/wire/apiv1"
@@ -36,6 +35,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	r.gauge("vouch_memory_kept_bytes", "What its series, summaries and caches take.", float64(g.memory.Kept()))
 	r.gauge("vouch_memory_pressure", "1 while ended series are forgotten early to save memory, and 2 while new ones are refused.", float64(g.pressure()))
 	r.disk(g.cfg.Dir)
+	r.uses(g.lastLimits().uses)
 	r.clock(g.clock)
 	if b := g.Backend(); b != nil {
 		r.shards(b)
@@ -47,7 +47,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 
 type reading chan<- prometheus.Metric
 
-// add takes the name and the value of one label, or neither.
+// add takes the names of some labels, and then their values.
 func (r reading) add(kind prometheus.ValueType, name, help string, v float64, label []string) {
 	half := len(label) / 2
 	r <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, label[:half], nil), kind, v, label[half:]...)
@@ -152,10 +152,27 @@ func (r reading) disk(dir string) {
 	for _, folder := range []string{"store", "log"} {
 		r.gauge("vouch_disk_used_bytes", "Files under --dir: raw samples in store, and the log.", float64(sizeOf(filepath.Join(dir, folder))), "folder", folder)
 	}
-	var volume unix.Statfs_t
-	if unix.Statfs(dir, &volume) == nil {
+	if volume := diskOf(dir); volume.Blocks > 0 {
 		r.gauge("vouch_disk_free_bytes", "Room that is left on the file system of --dir.", float64(volume.Bavail)*float64(volume.Bsize))
 		r.gauge("vouch_disk_size_bytes", "The size of that file system.", float64(volume.Blocks)*float64(volume.Bsize))
+	}
+}
+
+func (r reading) uses(all []apiv1.ResourceUse) {
+	for _, u := range all {
+		resource := string(u.Resource)
+		if u.Team == "" {
+			r.gauge("vouch_server_usage", "This server's memory for series and its disk, in bytes, and its busy cores.", u.Used, "limit", resource)
+			r.gauge("vouch_server_limit", "What vouch_server_usage may reach.", u.Limit, "limit", resource)
+			continue
+		}
+		if u.Resource == apiv1.TeamSeries {
+			r.gauge("vouch_team_series", "A team's series that have not ended. Every server counts them all.", u.Used, "team", u.Team)
+		}
+		r.gauge("vouch_team_usage", "What a team uses of each limit, as this server sees it.", u.Used, "team", "limit", u.Team, resource)
+		if u.Limit > 0 {
+			r.gauge("vouch_team_limit", "What vouch_team_usage may reach, if there is a limit.", u.Limit, "team", "limit", u.Team, resource)
+		}
 	}
 }
 

@@ -29,7 +29,9 @@ func (s *server) state() apiv1.State {
 	case b == nil:
 		return apiv1.Starting
 	case !b.Log.Votes() || !b.Store.Ready() || !b.Control.Ready() || !b.Ruler.HasArchives():
-		if s.outages() != nil {
+		if state := s.diskState(); state != "" {
+			return state
+		} else if s.outages() != nil {
 			return apiv1.NoMajority
 		}
 		return apiv1.CatchingUp
@@ -126,8 +128,9 @@ func (s *server) Status() apiv1.Status {
 		})
 	}
 	if slices.ContainsFunc(status.Servers, func(s apiv1.ServerStatus) bool { return s.State != apiv1.Ready }) {
-		status.Outages = s.outages() // Every probe comes here, and this goes through every log.
+		status.Outages = besideDisks(s.outages(), status.Servers) // Every probe comes here, and this goes through every log.
 	}
+	status.Uses = s.lastLimits().uses
 	return status
 }
 

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"os"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"vouch/internal/sched/pause"
@@ -24,8 +23,7 @@ type reserve struct {
 
 func (c Config) reserve() reserve {
 	return reserve{filepath.Join(c.Dir, "reserve"), func() int64 {
-		var disk syscall.Statfs_t
-		_ = syscall.Statfs(c.Dir, &disk) // The next write complains of the disk.
+		disk := diskOf(c.Dir)
 		return int64(disk.Bavail) * int64(disk.Bsize)
 	}}
 }

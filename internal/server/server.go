@@ -68,6 +68,7 @@ type server struct {
 	backfilled atomic.Bool
 	calm       atomic.Bool // see note
 	checkup    atomic.Pointer[checkup]
+	limits     atomic.Pointer[limits]
 
 	recentOutages recentOutages
 }
@@ -153,6 +154,7 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 	})
 	group.Go(func() error { return s.watchMembers(ctx) })
 	group.Go(func() error { s.watchSelf(ctx); return nil })
+	group.Go(func() error { s.watchLimits(ctx); return nil })
 	group.Go(func() error { s.steerClock(ctx); return nil })
 	group.Go(func() error { s.saveClock(ctx); return nil })
 	group.Go(func() error { cfg.reserve().keep(ctx); return nil })
@@ -201,7 +203,7 @@ func (s *server) meetPeers(ctx context.Context, folderFormat int) error {
 }
 
 func (s *server) serve(ctx context.Context, listener net.Listener) error {
-	s.registry.MustRegister(gauges{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	s.registry.MustRegister(gauges{s}, format.BuildInfo(s.cfg.Release), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	s.cfg.Port.Credentials.Export(s.registry)
 	handler := api.New(api.Config{Node: s, Clock: s.clock, Defaults: s.cfg.Defaults, Timeout: s.cfg.QueryTimeout, Registry: s.registry, Port: s.cfg.Port, Flags: s.cfg.Flags, Founder: s.cfg.Joined == nil,
 		Consent: func(to int) error { return s.markFolder(to, 0) }, Founding: &s.founding, Witnessed: &s.witnessed, Files: s.archives, SeriesOf: s.capacity.SeriesOf, SlowQuery: s.cfg.SlowQuery, Logger: s.log, ReplyBytes: s.cfg.Memory.Replies(), BodyBytes: s.cfg.Memory.Bodies()})
@@ -281,7 +283,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	promauto.With(s.registry).NewCounterFunc(prometheus.CounterOpts{Name: "vouch_query_prefetches_total", Help: "Times that a query's new steps were fetched before a client asked for them."},
 		func() float64 { return float64(b.Engine.Prefetched()) })
 	b.Ruler, err = ruler.New(ruler.Config{
-		Pressed:  b.Store.IsPressed,
+		Pressed: b.Store.IsPressed, ServerAlerts: s.limitAlerts,
 		Settings: cfg.Alerting, Name: cfg.Name, Log: b.Log, Control: b.Control,
 		Members: s.members.voters, Peers: s.members.otherNames, Ask: s.members.probeSoon, BarrierReads: cfg.BarrierReads, Awake: b.Store.Awake, ArchiveFiles: s.archives,
 		Engine: b.Engine, Options: cfg.Defaults, Overdue: cfg.Limits.Overdue, Late: cfg.Limits.Late, Retention: b.Store.Retention, Horizon: b.Store.Horizon,
@@ -290,6 +292,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	b.Teams.Cores = cfg.cores
 	b.Keepers = stateMachines{s, b.Store, store.Streams(cfg.Shards)}
 	keepGateways := rememberGateways(cfg.Dir, &b.HoldUps)
 	s.backend.Store(b)

@@ -29,6 +29,7 @@ type share struct {
 	team       *Team
 	any, exact line
 	samples    Rate
+	pushed     peak
 }
 
 // A line lets so many requests through at once, in order.

@@ -17,9 +17,13 @@ func TestTheClusterTabsHeadlineTellsTheWorstTrouble(t *testing.T) {
 		archives  = `other.archive_files_missing = 3;`
 		unsettled = `cluster.placement.unsettled = 'a replica is moving';`
 		refused   = `other.refused_lately = {stale: 1};`
+		near      = `other.uses = [{resource: 'memory', used: 8, limit: 10, level: 'near', warning: 'w'}];`
+		full      = `other.uses = [{resource: 'memory', used: 11, limit: 10, level: 'full', warning: 'w'}];`
 	)
 	for _, tc := range []struct{ troubles, tone, title string }{
 		{"", "good", "All 2 servers are ready"},
+		{near, "warn", "A limit is near"},
+		{full + unready + refused, "bad", "Memory is full on 1 server"},
 		{refused, "warn", "Queries were refused in the last minute"},
 		{refused + unsettled, "warn", "The cluster is settling"},
 		{refused + unsettled + archives, "bad", "Files of archives are lost"},
@@ -39,6 +43,7 @@ func TestTheClusterTabsHeadlineTellsTheWorstTrouble(t *testing.T) {
 			reports.push({server: 'other', data: other});
 			cluster.placement = {servers: [], moves: []};
 			own.refused_lately = other.refused_lately = {};
+			own.uses = other.uses = [];
 			%s
 			const played = {'api/v1/status/cluster?': cluster, 'api/v1/status/servers?': reports};
 			window.fetch = async (path, options) => (played[path] ? Response.json({data: played[path]}) : real(path, options));

@@ -38,7 +38,8 @@ func TestTheExamplePrometheusFillsTheExampleDashboard(t *testing.T) {
 	if len(dashboard.Queries) < 12 {
 		t.Fatalf("the dashboard has %d queries", len(dashboard.Queries))
 	}
-	c.Ask(0, "unplanned", "source", "summary") // One panel is of refusals.
+	succeeds(t, c, []string{"teams", "set", "some", `{team="some"}`, "--credentials", filepath.Join(c.Credentials, "admin")}) // One panel is of teams.
+	c.Ask(0, "unplanned", "source", "summary")                                                                                // One panel is of refusals.
 	for _, q := range dashboard.Queries {
 		harness.Eventually(t, func() error {
 			reply, err := c.Ask(0, q.Expr)

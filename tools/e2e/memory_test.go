@@ -38,6 +38,10 @@ func TestAFloodOfNewSeriesStopsShortOfTheMemoryFlag(t *testing.T) {
 		refused = harness.Write(t.Context(), c.Push[0], samples...)
 	}
 	harness.Must(t, lacks(refused.Error(), "memory is full", "--memory"))
+	harness.Eventually(t, func() error {
+		status, _ := c.Vouch("status")
+		return lacks(status, "Warning: the memory of server-0 is full", "Samples of these producers were refused")
+	})
 
 	harness.Eventually(t, func() error {
 		harness.Must(t, known(2))

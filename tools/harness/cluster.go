@@ -48,6 +48,11 @@ func Up(t testing.TB, flags ...string) *Cluster {
 // Renew starts a cluster in a new folder and on the same ports, once the last one has ended.
 func (c *Cluster) Renew(flags ...string) {
 	c.t.Helper()
+	c.newFolder()
+	c.ResumeWith(flags...)
+}
+
+func (c *Cluster) newFolder() {
 	dir := c.t.TempDir()
 	c.t.Cleanup(func() {
 		logs, _ := filepath.Glob(filepath.Join(dir, "*.log"))
@@ -56,7 +61,6 @@ func (c *Cluster) Renew(flags ...string) {
 		}
 	})
 	c.Dir = dir
-	c.ResumeWith(flags...)
 }
 
 // ResumeWith is Resume with other flags.
@@ -183,6 +187,11 @@ type Sample struct {
 
 // Write sends samples to a gateway by remote write 1.0. No error means that they are acknowledged.
 func Write(ctx context.Context, gateway string, samples ...Sample) error {
+	return WriteWith(ctx, gateway, nil, samples...)
+}
+
+// WriteWith is Write with further headers, as for Do.
+func WriteWith(ctx context.Context, gateway string, headers []string, samples ...Sample) error {
 	var write prompb.WriteRequest
 	for _, s := range samples {
 		write.Timeseries = append(write.Timeseries, prompb.TimeSeries{
@@ -194,7 +203,7 @@ func Write(ctx context.Context, gateway string, samples ...Sample) error {
 		return err
 	}
 	reply, err := Do(ctx, http.MethodPost, gateway+"/api/v1/write", snappy.Encode(nil, body),
-		"Content-Type", "application/x-protobuf", "Content-Encoding", "snappy")
+		append([]string{"Content-Type", "application/x-protobuf", "Content-Encoding", "snappy"}, headers...)...)
 	if err == nil && reply.StatusCode/100 != 2 {
 		err = fmt.Errorf("HTTP %d: %s", reply.StatusCode, reply.Text)
 	}

@@ -45,6 +45,9 @@ func Status(w io.Writer, s apiv1.Status, damage []string) {
 	if s.WaitsFor != "" {
 		fmt.Fprintf(w, "%s.\n\n", s.WaitsFor)
 	}
+	if disks := s.DiskTrouble(); disks != "" {
+		fmt.Fprintf(w, "T%s.\n\n", disks[1:])
+	}
 	if s.Outages != nil {
 		fmt.Fprintf(w, "%s\nIf they are running, mend the network to %s. If their disks are gone, see /runbook/unavailable.\n\n", s.Outages.Sentence(), s.Self)
 	}
@@ -61,7 +64,9 @@ func Status(w io.Writer, s apiv1.Status, damage []string) {
 			t.row("Warning: the cluster is halted for the final backup in %s, and takes no samples. Restore that once it is whole, or run `vouch resume`.", apiv1.BackupOf(halt))
 		}
 		for _, shard := range s.Store.Shards {
-			if shard.State != apiv1.ShardServing && shard.State != apiv1.ShardMirrored && shard.State != apiv1.ShardNoMajority {
+			isWell := shard.State == apiv1.ShardServing || shard.State == apiv1.ShardMirrored
+			isExplained := shard.State == apiv1.ShardNoMajority || shard.State == apiv1.ShardUnwritable // by the first lines
+			if !isWell && !isExplained {
 				t.row("Shard %d of %s is %s. %s", shard.Shard, s.Self, shard.State, shard.Error)
 			}
 		}
@@ -188,6 +193,9 @@ func oneLine(expr string) string { return strings.Join(strings.Fields(expr), " "
 func Bytes(bytes int64) string {
 	if bytes < 1<<20 {
 		return fmt.Sprintf("%.0f KiB", float64(bytes)/(1<<10))
+	}
+	if bytes >= 1<<30 {
+		return fmt.Sprintf("%.1f GiB", float64(bytes)/(1<<30))
 	}
 	return fmt.Sprintf("%.1f MiB", float64(bytes)/(1<<20))
 }

@@ -40,10 +40,12 @@ func servers(w io.Writer, s apiv1.Status) {
 }
 
 // byNumberedName puts server-2 before server-10.
-func byNumberedName(a, b apiv1.ServerStatus) int {
-	stemA := strings.TrimRight(a.Name, "0123456789")
-	stemB := strings.TrimRight(b.Name, "0123456789")
-	return cmp.Or(strings.Compare(stemA, stemB), len(a.Name)-len(b.Name), strings.Compare(a.Name, b.Name))
+func byNumberedName(a, b apiv1.ServerStatus) int { return byNumber(a.Name, b.Name) }
+
+func byNumber(a, b string) int {
+	stemA := strings.TrimRight(a, "0123456789")
+	stemB := strings.TrimRight(b, "0123456789")
+	return cmp.Or(strings.Compare(stemA, stemB), len(a)-len(b), strings.Compare(a, b))
 }
 
 func safety(s apiv1.ServerPlacement) string {

@@ -66,7 +66,7 @@ type throttlingCluster struct {
 func (c *throttlingCluster) Serves(origin, _ uint32) { c.served.Store(origin) }
 func (c *throttlingCluster) HeldUp(s holdup.Sender)  { c.held.Store(s.Origin) }
 
-func (*throttlingCluster) Teams(context.Context) ([]apiv1.Team, error) {
+func (*throttlingCluster) Teams(context.Context, map[string]float64) ([]apiv1.Team, error) {
 	team := apiv1.Team{Name: "a", Selector: `{team="a"}`}
 	team.MaxSamples = 1
 	return []apiv1.Team{team}, nil

@@ -1,8 +1,10 @@
 package receive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"sync"
@@ -23,7 +25,8 @@ const (
 
 // A TeamLister is a Cluster that has teams. With any other, their tokens are refused.
 type TeamLister interface {
-	Teams(context.Context) ([]apiv1.Team, error)
+	// Teams tells a server how many samples a second some teams push here, so that it can warn them.
+	Teams(ctx context.Context, pushed map[string]float64) ([]apiv1.Team, error)
 }
 
 // knownTeams are the cluster's. They are fetched only while some team's token pushes.
@@ -78,7 +81,7 @@ func (r *receiver) refreshTeams(ctx context.Context) {
 	if !ok || time.Since(k.fetched) < teamsLife {
 		return
 	}
-	all, err := lister.Teams(ctx)
+	all, err := lister.Teams(ctx, k.pushed(time.Now()))
 	k.fetched = time.Now()
 	if err != nil {
 		return
@@ -96,6 +99,26 @@ func (r *receiver) refreshTeams(ctx context.Context) {
 			k.byName.Delete(name)
 		}
 	}
+}
+
+// pushed returns the rates of the teams that are closest to their limits.
+func (k *knownTeams) pushed(now time.Time) map[string]float64 {
+	const most = 60 // With the longest names, they fit in a URL of 8 KiB.
+	var teams []*pushingTeam
+	rates := map[string]float64{}
+	for _, found := range k.byName.Range {
+		t := found.(*pushingTeam)
+		if rate := t.samples.Lately(now); rate > 0 {
+			teams = append(teams, t)
+			rates[t.Name] = rate
+		}
+	}
+	share := func(t *pushingTeam) float64 { return rates[t.Name] / float64(cmp.Or(t.MaxSamples, math.MaxInt)) }
+	slices.SortFunc(teams, func(a, b *pushingTeam) int { return cmp.Compare(share(b), share(a)) })
+	for _, t := range teams[min(most, len(teams)):] {
+		delete(rates, t.Name)
+	}
+	return rates
 }
 
 // confineToTeam refuses the series that are not the team's. It reads the labels only of pieces that it has not seen before.

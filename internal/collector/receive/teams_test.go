@@ -12,7 +12,7 @@ import (
 
 type clusterWithTeam struct{ *shardtest.Cluster }
 
-func (clusterWithTeam) Teams(context.Context) ([]apiv1.Team, error) {
+func (clusterWithTeam) Teams(context.Context, map[string]float64) ([]apiv1.Team, error) {
 	return []apiv1.Team{{Name: "ours", Selector: `{k="v"}`}}, nil
 }
 

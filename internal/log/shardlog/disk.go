@@ -56,11 +56,13 @@ func (l *Log) writeNext(sentinel bool) bool {
 		}
 		if err == nil {
 			if failing {
+				l.writeError.Store(nil)
 				l.cfg.Logger.Info("the log's disk takes writes again")
 			}
 			l.do(func() { l.node.Written(at) })
 			break
 		}
+		l.writeError.Store(new(err))
 		if !failing {
 			l.cfg.Logger.Error("the log's disk takes no writes, so this server saves nothing; check that the disk is sound and has room", "err", err)
 		}
@@ -69,6 +71,14 @@ func (l *Log) writeNext(sentinel bool) bool {
 		}
 	}
 	return true
+}
+
+// WriteError says why the disk takes no writes, while that is so.
+func (l *Log) WriteError() error {
+	if err := l.writeError.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 // tend keeps the sentinel file fresh, and reads the entries over and over, so that damage is found while the peers can repair it.

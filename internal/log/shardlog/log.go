@@ -55,6 +55,7 @@ type Log struct {
 	gossip    gossip
 
 	writeTimer stopwatch
+	writeError atomic.Pointer[error] // Nil unless the last write has failed.
 
 	mu        sync.Mutex // Guards the node and the rest of this group. Release it with unlock.
 	node      *consensus.Node

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -66,7 +65,6 @@ func New(cfg Config) *API {
 	queryLog := querylog.New(cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)), cfg.SlowQuery)
 	d := dispatch.New(dispatch.Config{Node: cfg.Node, Clock: cfg.Clock, Timeout: cfg.Timeout, QueryLog: queryLog, Witnessed: cfg.Witnessed}, cfg.Port, cfg.Registry)
 	mux := &router{dispatcher: d, forTeams: map[string]bool{}}
-	mux.teamLimiter.Cores = runtime.GOMAXPROCS(0)
 	a := &API{Config: cfg, router: mux}
 	promapi.Register(mux, d, cfg.Defaults, cfg.Registry)
 	planapi.Register(mux, d)

@@ -18,10 +18,9 @@ import (
 // A router knows which of its routes keep a team to its own. Every other route refuses a team's token, so a
 // new route cannot leak by being forgotten.
 type router struct {
-	dispatcher  *dispatch.Dispatcher
-	teamLimiter team.Limiter
-	mux         http.ServeMux
-	forTeams    map[string]bool // by every pattern
+	dispatcher *dispatch.Dispatcher
+	mux        http.ServeMux
+	forTeams   map[string]bool // by every pattern
 }
 
 func (routes *router) Handle(pattern string, h http.Handler) {
@@ -66,7 +65,7 @@ func (routes *router) HandleForTeams(pattern string, h http.Handler) {
 		ctx := team.With(r.Context(), t)
 		if err == nil && isRead {
 			var visit *team.Visit
-			if visit, err = routes.teamLimiter.Enter(ctx, t); err == nil {
+			if visit, err = routes.dispatcher.Node.Backend().Teams.Enter(ctx, t); err == nil {
 				defer visit.Leave()
 				ctx = &exact.PayerContext{Context: ctx, Payer: visit}
 				w = visitWriter{w, visit}

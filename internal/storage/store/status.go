@@ -43,7 +43,11 @@ func (t *handle) status() (status apiv1.ShardStatus) {
 	} else {
 		status = t.mirrorStatus()
 	}
-	if status.State == apiv1.ShardCatchingUp && t.lacksMajority() {
+	switch {
+	case status.State != apiv1.ShardCatchingUp:
+	case t.store.cfg.Log.WriteError() != nil:
+		status.State = apiv1.ShardUnwritable
+	case t.lacksMajority():
 		status.State = apiv1.ShardNoMajority
 	}
 	return status

@@ -28,6 +28,8 @@ const (
 	Unreachable State = "unreachable"
 	Starting    State = "starting"
 	NoMajority  State = "waiting for a majority" // it is well itself, but others are gone
+	DiskFull    State = "disk full"
+	DiskFailing State = "disk failing"
 	CatchingUp  State = "catching up"
 	Backfilling State = "backfilling"
 	Ready       State = "ready"
@@ -62,6 +64,9 @@ type Status struct {
 
 	RefusedLately       map[string]int `json:"refused_lately,omitempty"`        // as in Queries
 	ArchiveFilesMissing int            `json:"archive_files_missing,omitempty"` // that no server could give it
+
+	Uses           []ResourceUse `json:"uses,omitempty"`            // its own, and the teams'
+	SamplesRefused string        `json:"samples_refused,omitempty"` // what VouchSamplesRefused says, while that fires
 }
 
 // Founded is the reply to /api/v1/init, once there is a cluster.

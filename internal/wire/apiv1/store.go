@@ -13,6 +13,7 @@ const (
 	ShardUnconverted ShardState = "awaiting conversion"    // by another replica, or the copy of what that has made
 	ShardCatchingUp  ShardState = "catching up"            // with the log, or cut off from it
 	ShardNoMajority  ShardState = "waiting for a majority" // of its servers, which are gone
+	ShardUnwritable  ShardState = "waiting for the disk"   // which is full or failing
 	ShardServing     ShardState = "serving"
 	ShardMirrored    ShardState = "mirrored" // this node has no replica, and serves it from those of others
 	ShardFailed      ShardState = "failed"   // and about to be reopened

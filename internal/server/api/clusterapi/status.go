@@ -20,6 +20,7 @@ func (a *handler) status(c *call.Call) error {
 		status.Placement, status.History = placementOf(b, status), b.Log.History().String()
 		status.Store, status.Log = new(b.Store.Status()), new(b.Log.Status())
 		status.Exact, status.MuteServers = new(b.Engine.ExactUsage()), b.Ruler.MuteServers()
+		status.SamplesRefused = b.Ruler.SamplesRefused()
 		status.ArchiveFilesMissing = b.Ruler.ArchiveFilesMissing()
 		status.LostEdits = slices.Concat(a.lostEdits("rules", b.Ruler.Doubt()), a.lostEdits("declared queries", b.Control.Doubt()))
 	}

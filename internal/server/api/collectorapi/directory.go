@@ -1,6 +1,9 @@
 package collectorapi
 
 import (
+	"strconv"
+	"time"
+
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/storage/store"
@@ -62,11 +65,18 @@ func (a *handler) directory(c *call.Call) error {
 	return c.SendJSON(d)
 }
 
-// teamsForGateway confirms nothing, since gateways ask all the time.
+// teamsForGateway confirms nothing, since gateways ask all the time. Their parameters say how many samples a second some teams push.
 func (a *handler) teamsForGateway(c *call.Call) error {
 	b := a.Node.Backend()
 	if b == nil || !b.Control.Ready() {
 		return call.ErrStarting
 	}
-	return c.SendJSON(b.Control.Policy().Definitions())
+	policy := b.Control.Policy()
+	for name, values := range c.R.URL.Query() {
+		perSecond, err := strconv.ParseUint(values[0], 10, 63)
+		if t := policy.Team(name); t != nil && err == nil {
+			b.Teams.NotePushed(t, float64(perSecond), time.Now())
+		}
+	}
+	return c.SendJSON(policy.Definitions())
 }

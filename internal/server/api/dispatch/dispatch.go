@@ -41,9 +41,10 @@ type Config struct {
 // A Dispatcher serves calls on its Node, or passes them to a peer.
 type Dispatcher struct {
 	Config
-	peers     http.RoundTripper
-	failures  *prometheus.CounterVec
-	forwarded prometheus.Counter
+	peers        http.RoundTripper
+	failures     *prometheus.CounterVec
+	teamRefusals *prometheus.CounterVec
+	forwarded    prometheus.Counter
 }
 
 // New returns a Dispatcher that calls peers with the port's credentials.
@@ -55,6 +56,9 @@ func New(cfg Config, port access.Port, registry prometheus.Registerer) *Dispatch
 		failures: with.NewCounterVec(prometheus.CounterOpts{
 			Name: "vouch_query_failures_total", Help: "Queries not answered, by reason of refusal or type of error.",
 		}, []string{"reason"}),
+		teamRefusals: with.NewCounterVec(prometheus.CounterOpts{
+			Name: "vouch_team_refused_queries_total", Help: "Queries of a team that were refused, by reason. Its own limits give overloaded.",
+		}, []string{"team", "reason"}),
 		forwarded: with.NewCounter(prometheus.CounterOpts{
 			Name: "vouch_forwarded_requests_total", Help: "Requests that a peer answered in this server's place.",
 		}),

@@ -2,24 +2,35 @@ package dispatch
 
 import (
 	"context"
+	"strings"
 
 	"vouch/internal/query/unconfirmed"
 	"vouch/internal/server/api/call"
+	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/refusal"
 )
 
-// Explain puts first, in the refusal of a server that is unavailable, the lost majority that no retry will mend.
+// Explain puts first, in the refusal of a server that is unavailable, what no retry will mend: full disks, or a lost majority.
 func (d *Dispatcher) Explain(err error) error {
 	if err == nil || call.Classify(err).Refused != refusal.Unavailable {
 		return err
 	}
-	switch status := d.Node.Status(); {
-	case status.WaitsFor != "":
+	status := d.Node.Status()
+	if status.WaitsFor != "" {
 		return refusal.New(refusal.Unavailable, "%s", status.WaitsFor)
-	case status.Outages != nil:
-		return refusal.New(refusal.Unavailable, "%s. Until then, %v", status.Outages, err)
 	}
-	return err
+	var causes []string
+	// One peer's full disk does not stop this server, which then has some other trouble.
+	if own, disks := OwnState(status), status.DiskTrouble(); disks != "" && (own.IsOfDisk() || own == apiv1.NoMajority) {
+		causes = append(causes, disks)
+	}
+	if status.Outages != nil {
+		causes = append(causes, status.Outages.String())
+	}
+	if causes == nil {
+		return err
+	}
+	return refusal.New(refusal.Unavailable, "%s. Until then, %v", strings.Join(causes, "; "), err)
 }
 
 // Allowing returns the context for a call's reads, under which they may be unconfirmed if its client allows that.

@@ -11,6 +11,7 @@ import (
 	"vouch/internal/ruler"
 	"vouch/internal/server/api/call"
 	"vouch/internal/storage/store"
+	"vouch/internal/team"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/format"
 	"vouch/internal/wire/holdup"
@@ -39,6 +40,7 @@ type Backend struct {
 	Clock   *clock.Clock
 	InUse   *format.InUse
 	HoldUps holdup.Set
+	Teams   team.Limiter
 }
 
 // ConfirmPlan comes before the plan is shown. No lease covers it, and a client that has changed it through one server asks another next.

@@ -12,6 +12,9 @@ import (
 func (d *Dispatcher) Fail(c *call.Call, f *call.Failure, cert certificate.Certificate) {
 	cert.Refused = f.Refused
 	d.failures.WithLabelValues(cmp.Or(string(f.Refused), f.Kind)).Inc()
+	if t := c.Team(); t != nil && f.Refused != "" {
+		d.teamRefusals.WithLabelValues(t.Name, string(f.Refused)).Inc()
+	}
 	d.logFailure(c, f)
 	f.Send(c, &cert)
 }

@@ -2,9 +2,10 @@
 import { get } from '../lib/api.js';
 import { h } from '../lib/dom.js';
 import { bytes, count, number, percent, sentence, whole } from '../lib/format.js';
+import { limitHeadlines, limitsOf, limitTables } from '../parts/limits.js';
 import { badge, card, headline, live, meter, table } from '../parts/widgets.js';
 
-const tones = { ready: 'good', serving: 'good', unreachable: 'bad', failed: 'bad', stopped: 'bad' };
+const tones = { ready: 'good', serving: 'good', unreachable: 'bad', failed: 'bad', stopped: 'bad', 'disk full': 'bad', 'disk failing': 'bad' };
 const toneOf = state => tones[state] ?? 'warn';
 const nothing = () => h('span.muted', '–');
 const records = lag => (Number.isNaN(lag) ? h('span.muted', 'unknown') : count(lag, 'record'));
@@ -17,8 +18,9 @@ export function clusterPage(route, signal) {
     render([{ data: cluster }, { data: reports }]) {
       const servers = cluster.servers.map(server => describeServer(server, reports, cluster.placement));
       const shards = Array.from({ length: cluster.shards }, (_, index) => describeShard(index, servers));
+      const limits = limitsOf(reports);
       return [[
-        summary(cluster, servers, shards), serverTable(servers, shards, cluster.self),
+        summary(cluster, servers, shards, limits), serverTable(servers, shards, cluster.self), ...limitTables(limits),
         cluster.placement?.moves.length > 0 && moves(cluster.placement), budgets(servers), shardTable(shards),
       ]];
     },
@@ -56,17 +58,20 @@ function describeShard(index, servers) {
   return { index, replicas, leader: servers.find(server => streamOf(server)?.leading)?.name };
 }
 
-function summary({ replicas, placement, self, outages }, servers, shards) {
+function summary({ replicas, placement, self, outages }, servers, shards, limits) {
   if (outages) {
     const advice = ({ logs, missing, needed, recovered }) => `For ${logs.join(', ')}: bring back ${recovered ? 'or replace ' : ''}${needed} of ${missing.join(', ')}. `;
     return headline('bad', 'A majority is lost', outages.map(advice), `If they are running, mend the network to ${self}. `, h('a', { href: 'runbook/unavailable' }, 'If their disks are gone'));
   }
+  const { disks, refusing, nearing } = limitHeadlines(limits);
+  if (disks) return disks;
   const unready = servers.filter(server => server.state !== 'ready');
   const unserved = shards.filter(shard => !shard.replicas.some(copy => copy.state === 'serving')).length;
   const who = unready.map(server => `${server.name} is ${server.state}. `);
   if (unserved) return headline('bad', `${whole(unserved)} of ${count(shards.length, 'shard')} cannot be read`, who, `If ${self} is the one that is cut off, the others may be well. Collectors keep what they cannot send.`);
   const damaged = shards.filter(shard => shard.replicas.some(copy => copy.lost)).length;
   if (damaged) return headline('bad', `Samples of ${count(damaged, 'shard')} are lost`, who, 'They are damaged on every replica. ', h('a', { href: 'runbook/VouchDataLost' }, 'What to do'));
+  if (refusing) return refusing;
   if (unready.length) return headline('warn', `${whole(unready.length)} of ${count(servers.length, 'server')} ${unready.length === 1 ? 'is' : 'are'} not ready`, who, 'Every shard is still served.');
   if (servers.some(server => server.lacksArchives)) return headline('bad', 'Files of archives are lost', h('a', { href: 'runbook/VouchArchiveFailing' }, 'What to do'));
   if (placement?.unsettled) return headline('warn', 'The cluster is settling', `Every shard is served, but ${placement.unsettled}.`);
@@ -75,6 +80,7 @@ function summary({ replicas, placement, self, outages }, servers, shards) {
     return headline('warn', 'Queries were refused in the last minute', 'Every server is ready. They were refused as ',
       [...reasons].map((reason, i) => [i > 0 && ', ', reason === 'timeout' ? reason : h('a', { href: `runbook/${reason}` }, reason)]), ', and ', h('code', 'vouch queries'), ' lists them.');
   }
+  if (nearing) return nearing;
   return headline('good', servers.length === 1 ? 'The server is ready' : `All ${servers.length} servers are ready`,
     replicas === 1 ? 'It keeps one replica: losing its disk loses the data.' : `The log keeps ${replicas} replicas of every saved sample.`);
 }
