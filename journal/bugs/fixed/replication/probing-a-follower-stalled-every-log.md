@@ -11,3 +11,4 @@ The acknowledgement that would have ended it was behind them, and the healthy fo
 **Fix.** Such a probe has one entry. The rest follows its acknowledgement, as before. Making a read cheaper would only have moved the load at which this begins, and a cold disk would still reach it.
 
 **Test.** `TestALeaderReadsWhatASlowFollowerLacksAboutOnce`. For some 1,050 entries, the leaders had made 12,853 to 22,936 reads.
+The test on real processes then passed 14 times of 14, seven at a time on those cores, and its latest page took 12.3 s.
