@@ -97,3 +97,27 @@ func TestWhatARivalHasIsNamedInTime(t *testing.T) {
 		"replica:do,lag=2000 replica:rr,phase=7",                                    // Its series had lapsed on the other's word.
 	)
 }
+
+func TestARivalsWordEndsASilentSendersSeriesOnlyWhileSomebodyScrapes(t *testing.T) {
+	wantRight(t,
+		"collector:ld,lag=25 collector:lr,phase=7,joins=1",
+		"collector:od,lag=25 collector:fr,phase=7,joins=1",
+	)
+}
+
+func TestNothingIsShownGoneWhileTheUpThatIsShownHasFailed(t *testing.T) {
+	wantRight(t,
+		"replica:doo,lag=25 replica:efo,phase=3 beside=3 both=1 count=1", // The owner had no series left.
+		"collector:de replica:fo,phase=7 delete=85 upto=45",              // Its scrape is beside another's.
+		"replica:lgf,uplag=-4 replica:glr,phase=3",                       // It has the failure from a rival, and goes on failing under other labels.
+	)
+}
+
+func TestAValueThatOutstaysItsTurnWithinOneTermIsNamed(t *testing.T) {
+	wantRight(t,
+		"replica:lro replica:lro,phase=3 via=1 count=1", // A removal's marker passed for a failure's.
+		"replica:lro replica:lrr,phase=3 via=1 count=1",
+		"replica:oo,lag=25 replica:or,phase=7 delete=85 upto=200",                          // The value has filled deleted time.
+		"replica:dodo,joins=1,lag=25 replica:fdfd,phase=7,joins=1 count=1 wide=3 spread=5", // The term has grown over a turn that was passed over.
+	)
+}

@@ -45,7 +45,18 @@ func (v *Verdict) isUneventful(t *target, after int64) bool {
 	beganFailing := slices.ContainsFunc(t.ups, func(up int32) bool { return v.source.Stored(up).From < m.first-1 })
 	hasChangedHands := (len(t.terms) > 1 || beganFailing) && m.first+engine.Lookback.Milliseconds() > after
 	isRecent := func(a *absence.Absence) bool { return a.Cause != absence.Delayed && a.To > after && a.From < m.last }
-	return !hasChangedHands && !m.beside && !slices.ContainsFunc(v.claims.of(m.lane).Absences, isRecent)
+	from := after - engine.Lookback.Milliseconds()
+	return !hasChangedHands && !m.beside && !t.hasDeletionAfter(from) && !v.hasComeBack(t, m, from) && !slices.ContainsFunc(v.claims.of(m.lane).Absences, isRecent)
+}
+
+// hasComeBack reports whether an owner's witness has begun anew within its term, since a time. A marker before that may have passed for a failure's.
+func (v *Verdict) hasComeBack(t *target, m term, since int64) bool {
+	owner := t.contender(m.lane)
+	if owner == nil || owner.witness < 0 {
+		return false
+	}
+	isRecent := func(away batch.Span) bool { return away.To > since }
+	return v.witnessOf(owner).First > max(m.first, since) || slices.ContainsFunc(v.claims.of(m.lane).Away[owner.witness], isRecent)
 }
 
 // isOnlyInTurns reports whether all of a series' samples are of scrapes, and have their times.
@@ -75,7 +86,7 @@ func (v *Verdict) audit(t *target, i int32, after int64) Spans {
 		shown = shown.With(batch.Span{From: s.T - 1, To: stepEnd(next)}) // How long a value may stand is for its lane to say.
 		step := batch.Span{From: s.T - 1, To: min(next.T-1, s.T+engine.Lookback.Milliseconds())}
 		if next.T > s.T+widestGap(interval) {
-			outdated = outdated.WithAll(v.overdueIn(t, i, step, interval))
+			outdated = outdated.WithAll(v.overdueIn(t, i, owners.At(s.T), step, interval)).WithAll(v.passedOverIn(t, i, step))
 		} else if next.IsMarker() && v.isInOwnTerm(t, owners.At(s.T), step) {
 			continue // A lane that has found an ending without a marker dates that earlier than the marker which it asks for.
 		}
@@ -113,10 +124,12 @@ func (v *Verdict) isInOwnTerm(t *target, sender string, span batch.Span) bool {
 }
 
 // overdueIn returns the parts of a value's long step in which it is overdue, and no lane speaks for its age. That is so for a report
-// beside another lane's failed scrapes, and for any value that outlasts the next term's first scrape, as when that one's was deleted.
-func (v *Verdict) overdueIn(t *target, i int32, step batch.Span, interval int64) (parts Spans) {
+// beside another lane's failed scrapes, for a value that has filled deleted time in another's term, and for any that outlasts the next term's first scrape.
+func (v *Verdict) overdueIn(t *target, i int32, sender string, step batch.Span, interval int64) (parts Spans) {
 	overdue := batch.Span{From: absence.ShortOf(step.From+1, interval), To: step.To}
-	if v.columns[i].role != exposed {
+	if owner := t.term(t.placeOf(step.From + 1)).lane; owner != nobody && sender != v.name(owner) && v.isVacated(i, step.From+1) {
+		return Spans{step}.Without(batch.Span{From: step.From, To: step.From + interval*3/2}) // It stands as in a seam.
+	} else if v.columns[i].role != exposed {
 		parts = t.besides(overdue)
 	}
 	next := t.term(t.placeOf(step.From+1) + 1)
@@ -129,6 +142,19 @@ func (v *Verdict) overdueIn(t *target, i int32, step batch.Span, interval int64)
 		parts = parts.With(overdue)
 	}
 	return parts
+}
+
+// passedOverIn returns the rest of a long step from a value that its owner has sent, and that is not published. A term has then grown over
+// a turn that was passed over, while its lane's interval seemed longer.
+func (v *Verdict) passedOverIn(t *target, i int32, step batch.Span) Spans {
+	m := t.term(t.placeOf(step.From + 1))
+	body := batch.Span{From: step.From + 1, To: min(step.To, m.last)}
+	if m.lane == nobody || body.From >= body.To || (m.beside && v.columns[i].role != exposed) {
+		return nil
+	} else if hidden := valuesOf(v.source.Read(i, v.name(m.lane), body)); len(hidden) > 0 {
+		return Spans{{From: hidden[0].T - 1, To: step.To}}
+	}
+	return nil
 }
 
 // isUnbroken reports whether a series has had nothing but values since a time, and each owner has spoken for it. That needs no read.
@@ -148,7 +174,8 @@ func (v *Verdict) isUnbroken(t *target, i int32, spoken Spans, from int64) bool 
 	}
 	isWhole := len(spoken) == 1 && spoken[0].From == max(v.source.Stored(i).From, t.spanOf(max(t.placeOf(from), 0)).From) && spoken[0].To == batch.Forever
 	isBeside := v.columns[i].role != exposed && t.besides(batch.Span{From: max(from, v.source.Stored(i).From), To: batch.Forever}) != nil
-	return isWhole && !isBeside && !slices.ContainsFunc(t.contenders, hasBreak)
+	mayBeRefilled := v.columns[i].deleted && t.hasDeletionAfter(from)
+	return isWhole && !isBeside && !mayBeRefilled && !slices.ContainsFunc(t.contenders, hasBreak)
 }
 
 // dueOf returns the steps for which the terms from a time on are to show a series. In the unjudged ones the series is named, or no lane speaks for it.

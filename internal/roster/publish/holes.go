@@ -71,6 +71,8 @@ func (f *holeFinder) inTerm(place int) (named Spans) {
 	holes := f.had.Within(span).WithoutAll(shown)
 	if holes == nil {
 		return named
+	} else if m.beside { // The up that is shown says that the scrape has failed, so nothing shows a series to be gone.
+		return named.WithAll(holes)
 	}
 	for _, dispute := range f.lasting(f.upheld.WithoutAll(spoken).Within(batch.Span{From: batch.Never, To: span.To})) { // It may have begun in an earlier term.
 		mayBeForgotten := dispute.To <= f.source.Forgotten().To+f.grace && f.standingOf(m.lane, f.column).First > dispute.To // by the owner, and back by a backlog

@@ -157,7 +157,7 @@ func (s *Splice) settlePushes() {
 			points = append(points, Point{p.column, r.added[k]})
 		}
 	}
-	isInTurns := func(p Point) bool { return p.IsMarker() && s.targetOf(p.Column) != nil }
+	isInTurns := func(p Point) bool { return s.targetOf(p.Column) != nil && (p.IsMarker() || s.isVacated(p.Column, p.T)) }
 	if points != nil {
 		s.source.Publish(points)
 		s.changed = s.changed || slices.ContainsFunc(points, isInTurns) // The audit must see it.

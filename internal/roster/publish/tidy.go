@@ -73,6 +73,10 @@ func (s *Splice) isVacated(i int32, at int64) bool {
 	return s.columns[i].deleted && s.targetOf(i).deleted.Has(at)
 }
 
+func (t *target) hasDeletionAfter(at int64) bool {
+	return len(t.deleted) > 0 && t.deleted[len(t.deleted)-1].To > at
+}
+
 // Surplus returns a time through which some target's terms must be settled, since they are too many or from before a time. It is batch.Never if none need be.
 func (s *Splice) Surplus(before int64) (through int64) {
 	through = batch.Never

@@ -134,8 +134,8 @@ func (v *Verdict) unspoken(t *target, owner Lane, i int32, parts Spans) Spans {
 		unscraped := parts
 		for _, up := range t.ups {
 			unscraped = unscraped.WithoutAll(claim.Lives(up))
-			for _, away := range claim.Away[i] { // It has ended the series by a scrape, though that left it none.
-				unspoken = unspoken.WithoutAll(claim.Cover(up).Within(away))
+			for _, away := range claim.Away[i] { // It has ended the series by a good scrape, though that left it none.
+				unspoken = unspoken.WithoutAll(claim.Cover(up).Within(away).WithoutAll(claim.Failures(up)))
 			}
 		}
 		unspoken = unspoken.WithAll(unscraped)
@@ -150,6 +150,7 @@ func (v *Verdict) Unshown(after int64) []*absence.Absence {
 	for _, t := range v.targets {
 		v.nameTwins(t, after, &found)
 		v.nameUncounted(t, &found)
+		v.nameUnheard(t, after, &found)
 		v.nameTroubledSeams(t, after, &found)
 		if len(t.contenders) == 1 && len(t.waiting) == 0 && !slices.ContainsFunc(t.terms, func(m term) bool { return m.isNamedAt(batch.Forever - 1) }) {
 			continue

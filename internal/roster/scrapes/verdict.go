@@ -278,7 +278,7 @@ func (d *derivation) follow(place int32, by tie) {
 			d.name(Failure, d.At, after)
 		}
 	case t.up == elsewhere && was == OK && !onTurn:
-	case owed, next == Failed, next == forgotten, was == Failed && t.up == elsewhere:
+	case owed, next == Failed, next == forgotten, was == Failed && (t.up == elsewhere || d.Inherited): // An inherited break has another sender's time.
 		d.walk(place, d.At, after)
 	}
 }
