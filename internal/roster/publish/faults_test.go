@@ -220,5 +220,5 @@ func TestAPairThatKeepsCrashingNeverPagesForAReplacedSeries(t *testing.T) {
 }
 
 func TestAPairCountsAReplacedSeriesOnceBesideATornScrape(t *testing.T) {
-	testkit.KnownIssue(t, "a-pair-that-keeps-crashing-can-page", playCrashes(315))
+	testkit.KnownIssue(t, "a-pair-that-keeps-crashing-can-page", playCrashes(327))
 }

@@ -1,6 +1,6 @@
 # A pair that keeps crashing can miscount a replaced series (open)
 
-**How it shows.** Both replicas are killed, cut off or paused every few scrapes, and a series is replaced meanwhile. A count that can page has both series, or neither. That was so for 3 of 1,200 such pairs.
+**How it shows.** Both replicas are killed, cut off or paused every few scrapes, and a series is replaced meanwhile. A count that can page has both series, or neither. That was so for 2 of 1,200 such pairs.
 
 **Found by.** `TestAPairThatKeepsCrashingNeverPagesForAReplacedSeries`, with `-fault-seeds 1200`.
 
