@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -30,6 +31,14 @@ func portFlags(f *pflag.FlagSet, port *access.Port) {
 	// measured. It is off because whoever reaches the port is then its admin. Turn it on only if you trust all who can: journal/decisions/access/access.md.
 	f.BoolVar(&port.Open, "open", false, "listen beyond loopback without credentials, for whoever can reach the port")
 	f.StringSliceVar(&port.Hosts, "allowed-hosts", nil, "without credentials: public DNS `names` by which clients reach this node, such as vouch.example.com or *.example.com")
+	// This lets a dashboard that runs in the browser call the API. Nothing was measured. It is off because such a page can read whatever its
+	// visitor can reach. Turn it on for pages that you serve yourself: journal/decisions/queries/federation.md.
+	f.Func("allowed-origins", "`origins` whose web pages may read the API (CORS), such as https://dash.example.com", func(list string) (err error) {
+		for origin := range strings.SplitSeq(list, ",") {
+			err = cmp.Or(err, port.AllowOrigin(strings.TrimSpace(origin)))
+		}
+		return err
+	})
 }
 
 // durationVar defines a flag in Prometheus's units, which include days, with *d as its default.

@@ -126,7 +126,7 @@ func withAPI(cfg Config, api, own http.Handler) http.Handler {
 			own.ServeHTTP(w, r)
 		case isGuarded && proxy.DeletesData(r):
 			proxy.Refuse(w, http.StatusForbidden, errNoDeletion)
-		case isGuarded && !cfg.AllowChanges && !proxy.IsRead(r):
+		case isGuarded && !cfg.AllowChanges && !access.IsRead(r):
 			proxy.Refuse(w, http.StatusForbidden, errNoChange)
 		default:
 			r.Header[batch.ReplicaLabelHeader] = cfg.ReplicaLabels
@@ -162,7 +162,7 @@ func guard(cfg Config, handler http.Handler) http.Handler {
 			return access.Anyone
 		case path == "/" || strings.HasPrefix(path, "/ui/") || strings.HasPrefix(path, "/runbook/"):
 			return access.Anyone
-		case cfg.passesOn(r) && proxy.IsRead(r): // The server checks the same token again.
+		case cfg.passesOn(r) && access.IsRead(r): // The server checks the same token again.
 			return access.TeamRead
 		case cfg.passesOn(r):
 			return access.TeamAdmin

@@ -96,12 +96,13 @@ func (r *Ruler) reloadFiles(ctx context.Context) error {
 	if err == nil {
 		err = r.noteDisk(ctx, version)
 	}
-	r.metrics.filesRefused.Set(0)
-	if _, refused := errors.AsType[Invalid](err); refused {
-		r.metrics.filesRefused.Set(1)
-	}
+	_, refused := errors.AsType[Invalid](err)
+	r.filesRefused.Store(refused)
 	return err
 }
+
+// RefusesFiles reports whether the files of --rules have a mistake, so that the old rules run.
+func (r *Ruler) RefusesFiles() bool { return r.filesRefused.Load() }
 
 func difference(old *rule.Set, files map[string]rule.File) alert.Edit {
 	e := alert.Edit{Put: map[string]rule.File{}}

@@ -8,7 +8,6 @@ import (
 type metrics struct {
 	delay                                prometheus.Histogram
 	decided, skipped, exact, corrections prometheus.Counter
-	filesRefused                         prometheus.Gauge
 }
 
 func newMetrics(r *Ruler) metrics {
@@ -31,6 +30,13 @@ func newMetrics(r *Ruler) metrics {
 			}
 			return n
 		})
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "vouch_rule_files_refused", Help: "1 while the files of --rules have a mistake, and the old rules run."},
+		func() float64 {
+			if r.RefusesFiles() {
+				return 1
+			}
+			return 0
+		})
 	return metrics{
 		delay: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "vouch_rule_decision_seconds", Help: "Time from a step being complete until this server's decision on it is committed.",
@@ -40,9 +46,6 @@ func newMetrics(r *Ruler) metrics {
 		skipped:     counter("vouch_rule_steps_skipped_total", "Steps that were missed, and whose samples were no longer retained."),
 		exact:       counter("vouch_rule_exact_evaluations_total", "Times that summaries could not decide a live step on this server."),
 		corrections: counter("vouch_rule_corrections_total", "Times that late samples have contradicted decisions."),
-		filesRefused: with.NewGauge(prometheus.GaugeOpts{
-			Name: "vouch_rule_files_refused", Help: "1 while the files of --rules have a mistake, and the old rules run.",
-		}),
 	}
 }
 

@@ -51,6 +51,9 @@ func (r *Ruler) Reload(ctx context.Context) error {
 	return err
 }
 
+// Alertmanagers returns the URLs of those that this server notifies.
+func (r *Ruler) Alertmanagers() []string { return r.notifier.URLs() }
+
 // MuteServers has a sentence for each live server that cannot notify, unless none is meant to.
 func (r *Ruler) MuteServers() (all []string) {
 	r.mu.RLock()

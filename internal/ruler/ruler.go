@@ -100,7 +100,8 @@ type Ruler struct {
 	share     atomic.Pointer[[]*slot]   // the rules that it owns
 	stoodIn   atomic.Pointer[time.Time] // when it last logged that it stands in for another
 
-	refused atomic.Pointer[alert.Alert] // nil unless samples were refused lately
+	refused      atomic.Pointer[alert.Alert] // nil unless samples were refused lately
+	filesRefused atomic.Bool
 
 	excused                    atomic.Pointer[[]alert.Alert] // see noteExcused
 	serversAway, hostsReplaced streak                        // only for that

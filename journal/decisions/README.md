@@ -95,6 +95,7 @@
 - [Correctly rounded sums, without a fork of Prometheus's engine](queries/engine.md): Current. Getting those from Prometheus's engine without a fork.
 - [Who gets the exact path](queries/exact-budget.md): Current. Who gets the exact path.
 - [The exact path: on other servers, and faster](queries/exact-path.md): Current. Reading raw samples on other servers, and faster.
+- [Federation, CORS and the rest of Prometheus's routes](queries/federation.md): Current. `/federate` fails when a count of its series would be refused, and otherwise names what it lacks in series of its own. CORS is for reads from listed origins.
 - [A server that is not ready](queries/forwarding.md): Current. What a server does until it is ready.
 - [Native histograms are inside a query's budget](queries/histograms-in-the-budget.md): Current. Where histograms take memory in a query, and how each place is charged without slowing floats.
 - [Every server answers everything](queries/home-servers.md): Replaced in part by prefetching. Every server answering everything, or each expression at one.

@@ -18,11 +18,11 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 
-	"vouch/internal/collector/proxy"
 	"vouch/internal/collector/receive"
 	"vouch/internal/sched/memory"
 	"vouch/internal/server/api"
 	"vouch/internal/storage/remoteraw"
+	"vouch/internal/wire/access"
 	"vouch/tools/harness"
 )
 
@@ -138,7 +138,7 @@ func TestNoRouteTakesMoreMemoryThanARequestMay(t *testing.T) {
 		if routes[pattern] {
 			try("a team", c.as(t, "teams/ours/admin"), c.Query[0], method, path, inputs)
 		}
-		if kind := fmt.Sprint(method, proxy.IsRead(httptest.NewRequest(method, path, nil))); !proxied[kind] && routes[pattern] { // A gateway tells no more apart.
+		if kind := fmt.Sprint(method, access.IsRead(httptest.NewRequest(method, path, nil))); !proxied[kind] && routes[pattern] { // A gateway tells no more apart.
 			proxied[kind] = true
 			for _, holder := range []string{"admin", "teams/ours/admin"} {
 				try(holder, c.as(t, holder), c.Push[0], method, path, inputs)

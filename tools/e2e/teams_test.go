@@ -166,8 +166,9 @@ func teamProbes() map[string][]probe {
 	return map[string][]probe{
 		"query": instants, "query_range": ranges, "query_exemplars": {{params: "query=common", shows: "ours"}}, "format_query": {{params: "query=up"}},
 		"series": {all}, "labels": {plain[0], all}, "label/{name}/values": {plain[0], all}, "read": reads,
-		"gaps":     {{params: "match=dead", shows: "ours-dead"}},
-		"metadata": plain, "status/cardinality": plain, "status/buildinfo": {{}}, "targets": plain, "fleet": plain, "teams": plain,
+		"/federate": {{params: all.params + "&match[]=total:common&match[]=ALERTS&min_coverage=0", shows: "ours-dead"}},
+		"gaps":      {{params: "match=dead", shows: "ours-dead"}},
+		"metadata":  plain, "status/cardinality": plain, "status/buildinfo": {{}}, "targets": plain, "fleet": plain, "teams": plain,
 		"status/config": {{}}, "status/flags": {{}}, "status/tsdb": plain,
 		"rules/diff": {{body: `{"delete":[{"name":"alerts.yml"},{"name":"@zebra/alerts.yml"}]}`, shows: "ours_alert"}},
 		"usage":      plain, "queries": plain, "drops/effect": {{params: "match=common", shows: "ours_alert"}},

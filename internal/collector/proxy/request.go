@@ -23,7 +23,7 @@ import (
 
 // Only these headers are passed on, so a client cannot pose as a server that forwards.
 var (
-	requestHeaders = []string{"Authorization", "Content-Type", "Accept-Encoding", batch.ClusterHeader, batch.ReplicaLabelHeader, apiv1.TeamHeader, access.TenantKey,
+	requestHeaders = []string{"Authorization", "Content-Type", "Accept", "Accept-Encoding", batch.ClusterHeader, batch.ReplicaLabelHeader, apiv1.TeamHeader, access.TenantKey,
 		apiv1.AddressHeader, apiv1.AgentHeader, apiv1.UserHeader, apiv1.DashboardHeader, apiv1.PanelHeader}
 	replyHeaders = []string{"Content-Type", "Content-Encoding", "Content-Length", "Vary", "Retry-After", "Www-Authenticate", apiv1.CertificateHeader, apiv1.RefusedHeader}
 )
@@ -32,21 +32,11 @@ var errNoRoom = errors.New("this gateway holds too many large requests and repli
 
 // Serves reports whether a request is for the servers. A backup is too long to hold, and is one server's.
 func Serves(r *http.Request) bool {
+	if r.URL.Path == access.FederatePath {
+		return true
+	}
 	route, ok := strings.CutPrefix(r.URL.Path, "/api/v1/")
 	return ok && !slices.Contains(access.PushPaths, r.URL.Path) && !strings.HasPrefix(route, "backup/")
-}
-
-// IsRead reports whether a request is known to change nothing, so that it may be sent twice.
-func IsRead(r *http.Request) bool {
-	if r.Method != http.MethodPost || r.URL.Path != path.Clean(r.URL.Path) {
-		return r.Method == http.MethodGet || r.Method == http.MethodHead || r.Method == http.MethodOptions
-	}
-	switch route := strings.TrimPrefix(r.URL.Path, "/api/v1/"); route {
-	case "query", "query_range", "query_exemplars", "format_query", "series", "labels", "plan/explain", "rules/diff", "read", "gaps":
-		return true
-	default:
-		return strings.HasPrefix(route, "label/")
-	}
 }
 
 // DeletesData reports whether a request may give up samples, or the servers that have them.
@@ -67,7 +57,7 @@ type request struct {
 }
 
 func newRequest(r *http.Request) *request {
-	q := &request{method: r.Method, uri: r.URL.RequestURI(), header: make(http.Header, 4), read: IsRead(r)}
+	q := &request{method: r.Method, uri: r.URL.RequestURI(), header: make(http.Header, 4), read: access.IsRead(r)}
 	q.mayStream = r.URL.Path == "/api/v1/read" && readstream.CanBreak(r)
 	copyHeaders(q.header, r.Header, requestHeaders)
 	if q.header[apiv1.AddressHeader] == nil { // for the servers' log of queries

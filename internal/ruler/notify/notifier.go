@@ -210,3 +210,12 @@ func (n *Notifier) Report(heartbeat *alert.Record) {
 		}
 	})
 }
+
+// URLs returns those to which alerts are posted, sorted.
+func (n *Notifier) URLs() (all []string) {
+	for _, l := range *n.links.Load() {
+		all = append(all, l.to.url.Redacted())
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
+}

@@ -28,13 +28,13 @@ func roleFor(pattern string) access.Role {
 		return access.Host
 	case "POST " + holdup.Path, "GET " + apiv1.TeamsPath, "GET " + apiv1.ImportGapsPath, "POST " + apiv1.ImportGapsPath, "POST " + apiv1.ImportProbePath:
 		return access.Write
-	case "/api/v1/write", "/v1/metrics", "": // They only say that there is nothing here.
+	case access.RemoteWritePath, access.OTLPPath, access.PrometheusOTLPPath, "": // They only say that there is nothing here.
 		return access.Anyone
 	case "GET " + clusterapi.JoinPath, "POST " + clusterapi.JoinPath, store.PathPrefix, remoteraw.PathPrefix, filestore.PathPrefix:
 		return access.Member
 	case clusterapi.BackupRoute:
 		return access.Admin
-	case "GET /metrics", "POST /api/v1/query", "POST /api/v1/query_range", "POST /api/v1/query_exemplars", "POST /api/v1/format_query",
+	case "GET /metrics", "GET " + access.FederatePath, "POST /api/v1/query", "POST /api/v1/query_range", "POST /api/v1/query_exemplars", "POST /api/v1/format_query", "POST /api/v1/parse_query",
 		"POST /api/v1/series", "POST /api/v1/labels", "POST /api/v1/label/{name}/values", "POST /api/v1/plan/explain", "POST /api/v1/rules/diff", "POST /api/v1/read", "POST /api/v1/gaps":
 		return access.Read
 	}

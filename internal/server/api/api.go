@@ -84,7 +84,7 @@ func New(cfg Config) *API {
 	mux.Handle(filestore.PathPrefix, cfg.Files)
 	mux.HandleFunc(store.PathPrefix, a.store)
 	mux.HandleFunc(remoteraw.PathPrefix, a.rawReads)
-	for _, path := range []string{"/api/v1/write", "/v1/metrics"} {
+	for _, path := range access.PushPaths {
 		mux.Handle(path, call.Handle(func(*call.Call) error {
 			return call.NotFound("this is a server, which takes no pushes; send them to a gateway (vouch collector)")
 		}))

@@ -21,11 +21,11 @@ var privateDomains = []string{"*.localhost", "*.local", "*.localdomain", "*.inte
 
 var (
 	crossOrigin    = http.NewCrossOriginProtection()
-	errCrossOrigin = errors.New("a web page of another origin may not call this port")
+	errCrossOrigin = errors.New("a web page of another origin may not call this port; --allowed-origins lets one read the API")
 	hostname       = sync.OnceValues(os.Hostname)
 )
 
-// RefuseWebPages lets through only requests that no other site's page can have made. Serve does this itself.
+// RefuseWebPages lets through only requests that no other site's page can have made, and the reads of allowed origins. Serve does this itself.
 func (p Port) RefuseWebPages(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch name := (&url.URL{Host: r.Host}).Hostname(); {
@@ -33,6 +33,8 @@ func (p Port) RefuseWebPages(next http.Handler) http.Handler {
 			withoutBody(w, r)
 			http.Error(w, fmt.Sprintf("this node has no credentials, and does not answer to the name %.255q; "+
 				"use its address, or add the name to its --allowed-hosts", name), http.StatusMisdirectedRequest)
+		case p.mayRead(r):
+			serveOtherOrigin(w, r, next)
 		case crossOrigin.Check(r) != nil || isEmbedded(r):
 			withoutBody(w, r)
 			http.Error(w, errCrossOrigin.Error(), http.StatusForbidden)

@@ -25,6 +25,8 @@ type Port struct {
 	Hosts       []string // further names that it answers to without TLS; a leading * stands for anything
 	// ConnectionBytes is the memory for open connections. If it is zero, only the limit on open files bounds them.
 	ConnectionBytes int64
+
+	origins []string // see AllowOrigin
 }
 
 // Secure reports whether the port speaks TLS, without which nobody can show it a token.

@@ -36,3 +36,4 @@ They are reasoned, and not measured on a fleet.
 No counter has a team's refused samples. A verdict counts them by batch, which may hold several teams' series and several reasons, so the roster would have to count them. `VouchTeamNearLimit` has the label to route by instead.
 
 `TestDisksThatFillAreAnnouncedWithNoRules` and `TestTheClusterTabShowsLimitsBeforeAndAfterTheyRefuse` give three real servers a tmpfs each.
+In one flood of 10 MB of new labels a second into a server of 512 MiB, the page warned at push 177, said that memory was full at 207, and the first push was refused at 225. The alert's minute is too slow for a flood like that.

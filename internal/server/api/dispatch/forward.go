@@ -79,7 +79,7 @@ func (d *Dispatcher) forwardTo(ctx context.Context, c *call.Call, peer Peer, nee
 		req.Header.Set(apiv1.TeamHeader, t.Name)
 	}
 	req.Header.Set(apiv1.AddressHeader, c.R.RemoteAddr)
-	for _, name := range []string{"Content-Type", batch.ReplicaLabelHeader, apiv1.AddressHeader, apiv1.AgentHeader, apiv1.DashboardHeader} {
+	for _, name := range []string{"Accept", "Content-Type", batch.ReplicaLabelHeader, apiv1.AddressHeader, apiv1.AgentHeader, apiv1.DashboardHeader} {
 		if value, ok := c.R.Header[name]; ok {
 			req.Header[name] = value
 		}

@@ -3,6 +3,8 @@ package promapi
 import (
 	"cmp"
 	"context"
+	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -28,12 +30,16 @@ func statusConfig(_ context.Context, c *call.Call, b *dispatch.Backend) error {
 
 // statusFlags gives those of Prometheus's flags that mean something here.
 func (a *handler) statusFlags(_ context.Context, c *call.Call, b *dispatch.Backend) error {
-	const forever = 100 * 365 * 24 * time.Hour // To Prometheus, 0 is 15 days.
 	return c.SendData(map[string]model.Duration{
-		"storage.tsdb.retention.time": model.Duration(cmp.Or(b.Store.Retention(), forever)),
+		"storage.tsdb.retention.time": retentionOf(b),
 		"query.lookback-delta":        model.Duration(engine.Lookback),
 		"query.timeout":               model.Duration(a.Timeout),
 	})
+}
+
+func retentionOf(b *dispatch.Backend) model.Duration {
+	const forever = 100 * 365 * 24 * time.Hour // To Prometheus, 0 is 15 days.
+	return model.Duration(cmp.Or(b.Store.Retention(), forever))
 }
 
 type statistic struct {
@@ -78,4 +84,57 @@ func (a *handler) statusTSDB(ctx context.Context, c *call.Call, b *dispatch.Back
 		"memoryInBytesByLabelName":    top(bytes),
 		"seriesCountByLabelValuePair": top(pairs),
 	})
+}
+
+// alertmanagers lists those that this server notifies. It keeps none that relabelling has dropped.
+func alertmanagers(_ context.Context, c *call.Call, b *dispatch.Backend) error {
+	active := []map[string]string{}
+	for _, url := range b.Ruler.Alertmanagers() {
+		active = append(active, map[string]string{"url": url})
+	}
+	return c.SendData(map[string]any{"activeAlertmanagers": active, "droppedAlertmanagers": []struct{}{}})
+}
+
+// runtimeInfo is that of the server which answers, with those of Prometheus's fields that mean something here.
+func (a *handler) runtimeInfo(_ context.Context, c *call.Call, b *dispatch.Backend) error {
+	now := a.Clock.Now().UTC()
+	damaged := 0
+	for _, shard := range b.Store.Status().Shards {
+		damaged += shard.Damaged + int(shard.Repaired)
+	}
+	return c.SendData(map[string]any{
+		"startTime": now.Add(-time.Since(a.started)), "serverTime": now, "hostname": a.Node.Status().Self,
+		"reloadConfigSuccess": !b.Ruler.RefusesFiles(), "corruptionCount": damaged, "storageRetention": retentionOf(b),
+		"goroutineCount": runtime.NumGoroutine(), "GOMAXPROCS": runtime.GOMAXPROCS(0), "GOMEMLIMIT": debug.SetMemoryLimit(-1),
+	})
+}
+
+// lacking has the routes of Prometheus that Vouch does not serve, and what to use in their place.
+var lacking = map[string]string{
+	"GET parse_query":           "format_query checks a query's syntax",
+	"POST parse_query":          "format_query checks a query's syntax",
+	"GET targets/metadata":      "descriptions are kept by metric and not by target, in /api/v1/metadata",
+	"GET targets/relabel_steps": "only a target's collector relabels it; see that one's /api/v1/targets",
+	"GET scrape_pools":          "/api/v1/label/job/values lists the jobs",
+	"GET scrape_pools/config":   "only collectors have the configuration of scrapes",
+	"GET status/tsdb/blocks":    "there are no blocks; `vouch usage` shows what takes the disk",
+	"GET status/walreplay":      "/-/ready and `vouch status` say how far a start has come",
+	"GET status/self_metrics":   "a server's own metrics are at /metrics",
+	"GET features":              "docs/differences.md says what differs",
+	"GET notifications":         "`vouch status` has the warnings",
+	"GET notifications/live":    "`vouch status` has the warnings",
+	"GET search/metric_names":   "use /api/v1/label/__name__/values, with match[]",
+	"GET search/label_names":    "use /api/v1/labels, with match[]",
+	"GET search/label_values":   "use /api/v1/label/NAME/values, with match[]",
+	"POST admin/tsdb/snapshot":  "use `vouch backup`, or `vouch export` for Prometheus's blocks",
+	"PUT admin/tsdb/snapshot":   "use `vouch backup`, or `vouch export` for Prometheus's blocks",
+}
+
+func registerLacking(mux dispatch.Routes) {
+	for route, instead := range lacking {
+		method, path, _ := strings.Cut(route, " ")
+		mux.Handle(method+" /api/v1/"+path, call.Handle(func(*call.Call) error {
+			return call.NotFound("Vouch does not serve Prometheus's %s: %s", path, instead)
+		}))
+	}
 }
