@@ -109,7 +109,9 @@ func TestNothingIsShownGoneWhileTheUpThatIsShownHasFailed(t *testing.T) {
 	wantRight(t,
 		"replica:doo,lag=25 replica:efo,phase=3 beside=3 both=1 count=1", // The owner had no series left.
 		"collector:de replica:fo,phase=7 delete=85 upto=45",              // Its scrape is beside another's.
-		"replica:lgf,uplag=-4 replica:glr,phase=3",                       // It has the failure from a rival, and goes on failing under other labels.
+		"collector:de replica:fo,phase=7 delete=65 upto=200",
+		"collector:de replica:fl,phase=7 delete=105 upto=45 counter=1",
+		"replica:lgf,uplag=-4 replica:glr,phase=3", // It has the failure from a rival, and goes on failing under other labels.
 	)
 }
 
@@ -120,4 +122,16 @@ func TestAValueThatOutstaysItsTurnWithinOneTermIsNamed(t *testing.T) {
 		"replica:oo,lag=25 replica:or,phase=7 delete=85 upto=200",                          // The value has filled deleted time.
 		"replica:dodo,joins=1,lag=25 replica:fdfd,phase=7,joins=1 count=1 wide=3 spread=5", // The term has grown over a turn that was passed over.
 	)
+}
+
+func TestALateEndingOrARefilledValueChangesNoCleanAnswer(t *testing.T) {
+	wantRight(t,
+		"replica:fr,every=30 replica:or,every=10,phase=3,joins=1", // A newcomer's only scrape was beside a failed one.
+		"replica:eo,lag=25 replica:el,phase=7 delete=85 upto=200", // The owner's marker is deleted.
+		"replica:lo,lag=25 replica:el,phase=7 delete=85 upto=200 counter=1",
+	)
+}
+
+func TestABacklogFillsANewOwnersOnlyGap(t *testing.T) {
+	wantRight(t, "replica:oooo,joins=1,lag=25 replica:oddo,phase=7,joins=1")
 }

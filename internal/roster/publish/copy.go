@@ -111,8 +111,10 @@ func (c *copier) copy() {
 	if len(samples) == 0 && !changesHands {
 		return
 	}
+	endsLater := false
 	if n := len(samples) - 1; n >= 0 && samples[n].IsMarker() {
 		if moved := c.movedMarker(samples[n].T); moved != samples[n].T {
+			endsLater = moved > samples[n].T
 			defer c.end(moved)
 			samples = samples[:n:n]
 		}
@@ -125,7 +127,7 @@ func (c *copier) copy() {
 		c.added = samples
 	} else {
 		c.published(batch.Span{From: first - engine.Lookback.Milliseconds() - 1, To: c.span.To + 2*c.interval})
-		if changesHands {
+		if hasOnlyEnding := endsLater && len(samples) == 0; changesHands && !hasOnlyEnding {
 			c.takeOver(len(samples) > 0 && samples[0].T == first && !c.standing.Dated)
 		}
 		for _, s := range samples {
@@ -319,7 +321,8 @@ func (c *copier) end(t int64) {
 func (c *copier) movedMarker(t int64) int64 {
 	followsFirst := c.standing.Last == t && c.standing.Gaps[1] == 0 && c.round.contender(c.lane).interval == 0
 	mayChangeAnswers := c.source.Sender(c.lane).Imports
-	if followsFirst && !c.begins && !mayChangeAnswers && !c.isFreeAt(c.column, t) { // A rival's longer interval was taken for this lane's, so clean answers have its only value.
+	followsOwnTurn := !c.begins || (c.prev.lane == c.lane && c.prev.beside)
+	if followsFirst && followsOwnTurn && !mayChangeAnswers && !c.isFreeAt(c.column, t) { // A rival's longer interval was taken for this lane's, so clean answers have its only value.
 		c.source.Name(c.column, batch.Span{From: t - 1, To: c.round.answered()}, absence.Plain)
 		return c.round.answered() + 1
 	}

@@ -261,12 +261,22 @@ func (r *pushReader) decideScraped(p push, sample Sample, own Standing) {
 	if taken || (!own.Dated && !r.hasRoom(p.lane, p.t, shorter(interval, r.interval(Standing{})))) {
 		return
 	}
-	if own.Dated || (r.fits(p.lane, sample, interval) && !r.isOfOtherView(p, interval)) {
-		_, after := neighbours(near, p.t)
+	_, after := neighbours(near, p.t)
+	if own.Dated || (r.fits(p.lane, sample, interval) && !r.isOfOtherView(p, interval) && !r.wouldLinger(p, after, interval)) {
 		r.put(p.lane, sample, min(after.T, p.t+2*interval+1))
 	} else {
 		r.source.Name(p.column, batch.Span{From: p.t - 1, To: p.t + interval}, absence.Plain)
 	}
+}
+
+// wouldLinger reports whether nothing would follow a value in a rival's term, since that one has ended the series, and its marker is deleted.
+func (r *pushReader) wouldLinger(p push, after Sample, interval int64) bool {
+	t := r.targetOf(p.column)
+	if t == nil || after.T != batch.Forever {
+		return false
+	}
+	m := t.term(t.placeOf(p.t))
+	return m.lane != nobody && m.lane != p.lane && p.t < m.last && !r.claims.of(m.lane).Lives(p.column).Has(p.t+2*interval)
 }
 
 // isOfOtherView reports whether a rival has had a value's target around its time, but not its series. It may have that under other labels.

@@ -158,6 +158,9 @@ func (r *round) decide(c turn, forced bool) (due int64) {
 	}
 	o, found := r.openingFor(c)
 	if !found {
+		if due := r.secondGapDue(c); due > r.now() && !forced {
+			return due
+		}
 		r.completeScrape(c)
 		return done
 	}

@@ -25,6 +25,20 @@ func (r *round) intervalDue(o opening, c turn) int64 {
 	return c.arrived + cmp.Or(2*r.intervalOf(c.lane), longestFirstGap)
 }
 
+// secondGapDue is until when a rival's turn waits in a named time that is a new owner's only gap. That one's lane finds a hole there with its next scrape.
+func (r *round) secondGapDue(c turn) int64 {
+	owner := r.contender(r.term(r.placeOf(c.t)).lane)
+	if owner == nil || owner.lane == c.lane || !r.isInHole(c) {
+		return done
+	}
+	witness, step := r.witnessOf(owner), r.shortestStep(r.target)
+	isOnlyGap := witness.Gaps[1] == 0 && witness.First < c.t && c.t < witness.Last
+	if !isOnlyGap || witness.Interval <= widestGap(step) {
+		return done
+	}
+	return min(witness.Last+witness.Delay, c.arrived) + step + TurnWait
+}
+
 // ownersTurn returns the owner's waiting turn for the same scrape as a rival's, or for an earlier one.
 func (r *round) ownersTurn(o opening, c turn, interval int64) (_ turn, found bool) {
 	return r.firstReported(r.target, o.prev.lane, batch.Span{From: o.prev.last, To: min(o.latestFor(c, interval), o.next.first)})
