@@ -54,22 +54,31 @@ A late marker in deleted time gave the next 15 minutes of a series to the wrong 
 
 I did not measure the audit apart from those first rules. With them, a test of 2,800 pairs that disagree went from 13 wrong to none, unchanged. I had not seen it.
 
-**No new seed was clean at the first try.** In those kinds, outside dated series and imports, the seeds 78, 31337, 424242 and 909090 found 15 worlds of about 40,000, and then 5, 6 and 1 of about 24,000 each. All are mended but two:
-
-- `collector:ld,lag=25 collector:lr,phase=7,joins=1` lacks a series. The first collector dies before it has sent its new labels, and the second has ended its series by hearsay.
-- `replica:lro replica:lro,phase=3 via=1 count=1` shows a Pushgateway's value past its turn. I have not traced it.
-
-Another's runs found three more that lack a series, and are open too:
-
-- `collector:od,lag=25 collector:fr,phase=7,joins=1` is like the first: hearsay ends a silent collector's series, and the other then removes the target.
-- `replica:doo,lag=25 replica:efo,phase=3 beside=3 both=1 count=1`. While the owner fails with no series left, one that the rival only lacks is not named.
-- `collector:de replica:fo,phase=7 delete=85 upto=45`. A seam's overtime begins an interval after the last scrape, but the rival's turn that is passed over comes before that.
+**No new seed was clean at the first try.** In those kinds, outside dated series and imports, the seeds 78, 31337, 424242 and 909090 found 15 worlds of about 40,000, and then 5, 6 and 1 of about 24,000 each. All are mended.
 
 **Needless naming.** In a sample of 150 of each family it was 53 worlds before the audit and 56 after. Two of the new ones were right to name: the `up` was really missing.
 The oracle does not count naming where series change. Of about 600 such worlds of my own, with one crash or restart, 146 named a host before and 173 after. In most of the new ones the replicas do disagree.
 But **a series that comes back in the very turn in which the owner crashes is named for that seam's overtime.** The oracle demands it where the owner's request was lost, and nothing tells that from a crash.
 
 **Cost.** `BenchmarkAdmit*`, three alternating runs on a busy machine, with the audit but before `firstgaps.go`. The ranges overlap in every row: a failover took 7,240 to 10,000 ns for each sample before, and 6,842 to 8,228 after. None of those has churn, which is what the audit reads for.
+
+## The last few of each seed
+
+Later seeds had one to five wrong worlds each. Most showed where the audit was not run, or trusted a term.
+
+| cause | the rule now |
+| --- | --- |
+| A rival's word ended a silent collector's series, and the rival then removed the target. Only the `up` stayed named. | The series of its last scrape are named with that, while nobody else has the target (`publish/unheard.go`). |
+| The owner failed with no series left, or its scrape stood beside another's failed `up`. | Neither shows a series to be gone. |
+| A lane took a failure over at a rival's time, and lost it when its target went on failing under other labels. | Such a break follows the failed scrapes that it lies among. |
+| A removal's marker passed for a failure's, and was published a turn late. The term looked uneventful. | A target that has come back within a term is audited. |
+| A term grew over a turn that had been passed over, while its interval seemed twice as long. | The audit looks for the owner's hidden values in each long step. |
+| A rival's value filled deleted time, and the sample that would have followed it was deleted. | It is named after an interval and a half, and left out if the owner has ended the series. |
+| A newcomer's only scrape stood beside a failed one, and its marker came for a time that was clean. | The marker goes after the answers, as it already did within one term. |
+| A new owner's only gap hid a hole, so a backlog was passed over. | That turn waits for the owner's next scrape. |
+
+To name a refilled value after one interval was a wrong guess: that named a pair of which one replica had everything.
+What these rules cost in time was not measured. `collector:eo,lag=25 replica:rl,phase=7 delete=75 upto=45 counter=1` still leaves a named hole unfilled, and I have not traced it.
 
 ## What the oracle now excuses
 
