@@ -90,7 +90,11 @@ func (v *Verdict) audit(t *target, i int32, after int64) Spans {
 		} else if next.IsMarker() && v.isInOwnTerm(t, owners.At(s.T), step) {
 			continue // A lane that has found an ending without a marker dates that earlier than the marker which it asks for.
 		}
-		wrong = wrong.WithAll(Spans{step}.WithoutAll(due))
+		undue := Spans{step}.WithoutAll(due)
+		if undue != nil && v.precedesScrapes(t, owners.At(s.T), s.T) { // No term is to show the value, and its own lane says for how long it stands.
+			undue = undue.Without(batch.Span{From: batch.Never, To: t.term(0).first - 1})
+		}
+		wrong = wrong.WithAll(undue)
 	}
 	for _, span := range t.deleted {
 		_, next := neighbours(published, span.To)
@@ -115,6 +119,14 @@ func stepEnd(next Sample) int64 {
 		return batch.Forever
 	}
 	return next.T - 1
+}
+
+// precedesScrapes reports whether a sender has pushed a value before the target's first term, and before any up of its own.
+func (v *Verdict) precedesScrapes(t *target, sender string, at int64) bool {
+	return at < t.term(0).first && slices.ContainsFunc(t.contenders, func(c contender) bool {
+		hasBegun := func(up int32) bool { return v.standingOf(c.lane, up).First <= at }
+		return v.name(c.lane) == sender && v.hasUp(&c) && !slices.ContainsFunc(t.ups, hasBegun)
+	})
 }
 
 // isInOwnTerm reports whether a sender has one term for all of a span.
