@@ -40,7 +40,7 @@ func (v *Verdict) nameFirstGaps(t *target, after int64, found *absence.Builder) 
 			continue
 		}
 		for _, i := range t.columns {
-			for _, span := range v.overdueBy(step, owner, i).Within(t.spanOf(place)) {
+			for _, span := range v.overdueBy(step, owner, i).Within(v.unrelieved(t, place, i, step)) {
 				unnamed := v.claims.of(owner.lane).Cover(i)
 				if t.terms[place].closed {
 					unnamed = v.claims.of(owner.lane).Lives(i)
@@ -52,6 +52,16 @@ func (v *Verdict) nameFirstGaps(t *target, after int64, found *absence.Builder) 
 			}
 		}
 	}
+}
+
+// unrelieved returns a term's body and tail, less a closed tail that is one step from a series' value to the next term. A value stands for a whole interval.
+func (v *Verdict) unrelieved(t *target, place int, i int32, step int64) batch.Span {
+	m, span := t.terms[place], t.spanOf(place)
+	isOneStep := m.closed && span.To <= m.last+step+wobble(step)
+	if isOneStep && v.standingOf(m.lane, i).Last == m.last {
+		span.To = m.last
+	}
+	return span
 }
 
 // overdueBy returns the times that a step leaves bare, if a contender has at most two samples of a series.
