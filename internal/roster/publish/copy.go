@@ -326,6 +326,9 @@ func (c *copier) movedMarker(t int64) int64 {
 		c.source.Name(c.column, batch.Span{From: t - 1, To: c.round.answered()}, absence.Plain)
 		return c.round.answered() + 1
 	}
+	if c.source.Sender(c.lane).Collects && len(c.round.ups) == 0 && !c.isLackedBy(c.lane, t) {
+		return t // A target without an up seems to fail when its last series ends. But a collector says which scrapes have failed.
+	}
 	return c.markerTime(t)
 }
 
