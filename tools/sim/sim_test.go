@@ -172,7 +172,7 @@ func TestADisturbedHostIsNamedOnlyForWhatItLacks(t *testing.T) {
 	t.Parallel()
 	const needless = "is said to have a gap, but lacks nothing"
 	for seed, symptom := range map[uint64]string{
-		40000036: needless, 40000096: needless, 40000339: needless, 40000688: needless,
+		40000036: needless, 40000096: needless, 40000339: needless,
 	} {
 		_, err := runSeed(t, seed)
 		if err != nil {
@@ -193,7 +193,7 @@ func TestADisturbedHostThatLacksNothingIsNotNamed(t *testing.T) {
 }
 
 // These once failed. They tell other stories since more answers are refused, so their passing shows no fix.
-func TestSeedsThatHaveDiverged(t *testing.T) { passes(t, 7700901, 16005350) }
+func TestSeedsThatHaveDiverged(t *testing.T) { passes(t, 7700901, 16005350, 40000688) }
 
 func TestAStraySampleInALaterGapNamesNobody(t *testing.T) { passes(t, 17700090) }
 

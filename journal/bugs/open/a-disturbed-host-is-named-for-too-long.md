@@ -26,3 +26,4 @@ In five the oracle was wrong, as in the first answer of 7700841. It now allows j
 **Fix.** None was tried for the seven. The first four need a conflict to be taken back, which must not hide a second host that has fallen silent.
 
 **Test.** `TestADisturbedHostIsNamedOnlyForWhatItLacks` in `tools/sim`, which is expected to fail. `TestTheOracleAllowsForRefusedSamplesAndRetiredCollectors` has the five.
+Since pairs have one sender a turn, 40000688 has the same faults and asks other queries. Its passing shows no fix, so it is in `TestSeedsThatHaveDiverged`.
