@@ -570,6 +570,7 @@
 - [A replica's backlog of over 15 minutes was not held to one view](pairs/an-old-backlog-was-not-compared.md)
 - [A reset from before a replica's start let a false one through](pairs/an-old-reset-explained-a-false-one.md)
 - [Answers did not wait for a replica whose `up` was far ahead of its series](pairs/an-up-far-ahead-of-its-series.md)
+- [A collector's host was named for nothing after a pusher had copied its scrapes (fixed)](pairs/copies-of-a-collectors-scrapes-were-named.md)
 - [A deleted series came back from the standby of a pair](pairs/deleted-series-returns-from-standby.md)
 - [A pair's deleted time could not be filled](pairs/deleted-time-of-a-pair.md)
 - [A target that a pair could not scrape was a clean zero](pairs/failure-in-a-pair.md)
