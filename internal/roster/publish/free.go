@@ -109,7 +109,8 @@ func (s *Splice) markerTime(i int32, lane Lane, at int64, all *claims) int64 {
 		return at
 	}
 	isInStep := func(rival contender) bool { // Replicas evaluate a rule in the same millisecond.
-		return rival.lane != lane && rival.newest < at && rival.turnAfter(at-1) == at
+		mayCome := rival.lane != lane && !s.source.Sender(rival.lane).Imports
+		return mayCome && rival.newest < at && rival.turnAfter(at-1) == at
 	}
 	if slices.ContainsFunc(t.contenders, isInStep) && !all.viewOf(s, t, lane).shown.Has(at) {
 		s.source.Name(i, batch.Span{From: at - 2, To: at - 1}, absence.Plain) // The seal may well stop there.

@@ -29,7 +29,7 @@ func (v *Verdict) nameTroubledSeams(t *target, after int64, found *absence.Build
 			}
 		}
 		isNear := next.first-m.last <= apart // Otherwise the import has ended, or its lane names the rest.
-		if !isNear || seam.To <= after || !m.beside && !v.isTroubled(t, place, seam) {
+		if !isNear || seam.To <= after || !v.isTroubled(t, place, seam) {
 			continue
 		}
 		for _, same := range v.siblingsOf(t) {
@@ -40,7 +40,7 @@ func (v *Verdict) nameTroubledSeams(t *target, after int64, found *absence.Build
 	}
 }
 
-// isTroubled reports whether a target changes its labels around a seam, or the live sender has lacked something just after that.
+// isTroubled reports whether a target changes its labels around a seam, or the live sender has missed its second scrape.
 func (v *Verdict) isTroubled(t *target, place int, seam batch.Span) bool {
 	live := t.terms[place+1]
 	begun := batch.Span{From: live.first - 1, To: min(seam.To, t.spanOf(place+1).To)}
@@ -51,8 +51,8 @@ func (v *Verdict) isTroubled(t *target, place int, seam batch.Span) bool {
 	isRelabelled := !isOnlyUp && slices.ContainsFunc(siblings, func(same *target) bool {
 		return slices.ContainsFunc(same.ups, func(up int32) bool { return v.comesOrGoes(same, up, seam) })
 	})
-	lacks := func(k kind) bool { return k.lacks.Within(begun) != nil }
-	return isRelabelled || hasOnlyALongGap || slices.ContainsFunc(v.claims.viewOf(v.Splice, t, live.lane).kinds, lacks)
+	missesSecond := own.First == live.first && v.claims.of(live.lane).Lacks(t.contender(live.lane).witness).Within(begun) != nil
+	return isRelabelled || hasOnlyALongGap || missesSecond
 }
 
 // comesOrGoes reports whether a target's up is there for just a part of a seam.

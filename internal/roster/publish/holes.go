@@ -204,6 +204,9 @@ func (f *holeFinder) outstayed(m, next term, late batch.Span) Spans {
 	if !sawItEnd && !f.spokenBy(next.lane).Has(next.first) {
 		return Spans{late} // The series has ended, and no sender has seen when.
 	}
+	if successor.Lacks(f.column).Has(next.first) && f.source.Sender(m.lane).Imports {
+		return Spans{late} // A term that began alone does not know that its first scrape has failed.
+	}
 	if own := f.standingOf(m.lane, f.column); own.Last == m.last && !own.Marker && f.spokenBy(next.lane).Has(next.first) {
 		return nil // The owner has only fallen silent, and its lane has given the series up.
 	}

@@ -104,12 +104,12 @@ func TestTheRosterIsTheSameWhetherOrNotTheRetentionHasDroppedWhatIsRepeated(t *t
 
 func TestADeletionTakesTheSamplesThatAreHeldForAFailover(t *testing.T) {
 	r := openReplica(t)
-	followed, standby := pointsOf(2, promql.FPoint{T: start - 80_000}, promql.FPoint{T: start - 50_000}, promql.FPoint{T: start - 20_000}), pointsOf(2, promql.FPoint{T: start})
+	followed, standby := pointsOf(2, promql.FPoint{T: start - 80_000}, promql.FPoint{T: start - 50_000}, promql.FPoint{T: start - 20_000}), pointsOf(2, promql.FPoint{T: start + 1000})
 	followed.HAReplica, standby.HAReplica = 1, 2
 	r.takeOne(t, start, followed)
-	r.takeOne(t, start, standby)
+	r.takeOne(t, start, standby) // Its clock is fast. A first scrape is not shown for a time that clean answers have covered.
 	r.Begin(r.Position()+1, start)
-	if err := r.Delete([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "x0")}, batch.Span{From: batch.Never, To: start}); err != nil || r.Publish() != nil {
+	if err := r.Delete([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "x0")}, batch.Span{From: batch.Never, To: start + 1000}); err != nil || r.Publish() != nil {
 		t.Fatal(err)
 	}
 	for now := int64(start); now < start+60_000; now += 1000 {

@@ -69,8 +69,8 @@ func TestAFailoverIsTheSameAfterAnyCheckpoint(t *testing.T) {
 }
 
 // The folders were saved by e4d012a and 58391f9b, after replica a had sent x at 0, 10 and 20 s, and b at 7, 17 and 27 s.
-// Those versions had dropped b's first two, and held its last in the checkpoint alone.
-func TestASampleThatAnOlderVersionHeldIsStoredAndPublished(t *testing.T) {
+// Those versions had dropped b's first two, and held its last in the checkpoint alone. Their clean answers had covered its time, so it is not shown.
+func TestASampleThatAnOlderVersionHeldIsStoredUnderItsSender(t *testing.T) {
 	for _, folder := range []string{"held-in-format-4", "held-in-format-5"} {
 		r := &replica{dir: t.TempDir()}
 		must(0, os.CopyFS(r.dir, os.DirFS("testdata/"+folder)))
@@ -83,7 +83,7 @@ func TestASampleThatAnOlderVersionHeldIsStoredAndPublished(t *testing.T) {
 			}
 			must(0, r.Publish())
 		}
-		if got, want := r.secondsOf(t, ""), []int64{0, 10, 20, 27, 37, 47, 57}; !slices.Equal(got, want) {
+		if got, want := r.secondsOf(t, ""), []int64{0, 10, 20, 37, 47, 57}; !slices.Equal(got, want) {
 			t.Errorf("%s: published %v, want %v", folder, got, want)
 		}
 		if got, want := r.secondsOf(t, "b"), []int64{27, 37, 47, 57}; !slices.Equal(got, want) {
