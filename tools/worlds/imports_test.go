@@ -15,6 +15,7 @@ func TestAnImportMeetsATroubledLiveSender(t *testing.T) {
 		"import:dfo,lag=0 replica:flo,phase=7,joins=1",
 		"import:flr,lag=0 pusher:olo,phase=3,joins=1",
 		"import:flr,lag=30 replica:rfo,phase=7",
+		"import:oor,lag=0 replica:fdo,phase=7,joins=1",
 		"import:olr,lag=30 collector:dfl,phase=7", // The import's marker belongs to its own time.
 	}, check.NamedCovered)
 }

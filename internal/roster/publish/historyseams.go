@@ -43,15 +43,16 @@ func (v *Verdict) nameTroubledSeams(t *target, after int64, found *absence.Build
 // isTroubled reports whether a target changes its labels around a seam, or the live sender has missed its second scrape.
 func (v *Verdict) isTroubled(t *target, place int, seam batch.Span) bool {
 	live := t.terms[place+1]
-	begun := batch.Span{From: live.first - 1, To: min(seam.To, t.spanOf(place+1).To)}
+	begun := batch.Span{From: seam.From, To: min(seam.To, t.spanOf(place+1).To)}
 	own := v.standingOf(live.lane, t.contender(live.lane).witness)
-	hasOnlyALongGap := own.First == live.first && own.Last-own.First == own.Interval && isLonger(own.Interval, t.intervalOf(t.terms[place].lane))
+	isNew := own.First > seam.From
+	hasOnlyALongGap := isNew && own.Last-own.First == own.Interval && isLonger(own.Interval, t.intervalOf(t.terms[place].lane))
 	siblings := v.siblingsOf(t)
 	isOnlyUp := len(siblings) == 1 && len(t.ups) == 1
 	isRelabelled := !isOnlyUp && slices.ContainsFunc(siblings, func(same *target) bool {
 		return slices.ContainsFunc(same.ups, func(up int32) bool { return v.comesOrGoes(same, up, seam) })
 	})
-	missesSecond := own.First == live.first && v.claims.of(live.lane).Lacks(t.contender(live.lane).witness).Within(begun) != nil
+	missesSecond := isNew && v.claims.of(live.lane).Lacks(t.contender(live.lane).witness).Within(begun) != nil
 	return isRelabelled || hasOnlyALongGap || missesSecond
 }
 
