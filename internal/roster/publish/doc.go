@@ -36,8 +36,9 @@
 //	turns.go      rule 2. shortfall.go says how bad a scrape is, and waits.go how long another is waited for
 //	free.go       rule 3, by the times in ledger.go; beside.go keeps a failed scrape's up
 //	hold.go       rule 4
-//	seam.go       rule 5, with resets.go; order.go applies it to a whole scrape
+//	seam.go       rule 5, with resets.go; order.go applies it to a whole scrape, and overlaps.go to the series that fall all the same
 //	verdict.go    rule 6, with holes.go and firstgaps.go; audit.go names whatever is published otherwise than that assumes
+//	troubles.go   names the series that begin or stop while all senders are in trouble
 //	copy.go       publishes a turn that has waited, and ends the series that a new owner lacks
 //	history.go    what an import adds to the scrapes that are shown
 //	pushes.go     samples that are of no turn; conflict.go names two sources that write one series

@@ -1,6 +1,7 @@
 package publish_test
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -13,7 +14,10 @@ import (
 	"vouch/tools/testkit"
 )
 
-var faultSeeds = flag.Int("fault-seeds", 60, "how many pairs with random faults to try")
+var (
+	faultSeeds     = flag.Int("fault-seeds", 60, "how many pairs with random faults to try")
+	firstFaultSeed = flag.Uint64("first-fault-seed", 0, "the first of those that keep crashing")
+)
 
 // A fault is what is wrong with a replica for some time.
 type fault struct {
@@ -209,7 +213,11 @@ func playCrashes(seed uint64) (err error) {
 }
 
 func TestAPairThatKeepsCrashingNeverPagesForAReplacedSeries(t *testing.T) {
+	seeds := []uint64{315, 327, 865, 1321, 1757, 1811, 1993, 2016, 2297, 2340, 2397, 2971} // These once failed.
 	for seed := range uint64(*faultSeeds) {
+		seeds = append(seeds, *firstFaultSeed+seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if err := playCrashes(seed); err != nil {
@@ -219,6 +227,29 @@ func TestAPairThatKeepsCrashingNeverPagesForAReplacedSeries(t *testing.T) {
 	}
 }
 
-func TestAPairCountsAReplacedSeriesOnceBesideATornScrape(t *testing.T) {
-	testkit.KnownIssue(t, "a-pair-that-keeps-crashing-can-page", playCrashes(327))
+// In each, a thaw or a lost up makes the series seem dated, and it is replaced while its only sender is down.
+func TestASeriesThatOnlySeemedDatedEndsWhenItsSenderIsBack(t *testing.T) {
+	for seed, lane := range map[uint64]publish.Lane{26: 1, 59: 0, 70: 0, 76: 0, 95: 0, 110: 1, 254: 1, 1321: 0} {
+		p := playCrashesAlone(seed, lane, func(*faultyPair) {})
+		for at := int64(30 * second); at < p.now; at += second {
+			if err := p.countReplaced(firstChurn, at); err != nil {
+				t.Errorf("seed %d: %v", seed, err)
+				break
+			}
+		}
+	}
+}
+
+func TestASenderThatKeepsCrashingNeverPagesForAReplacedSeries(t *testing.T) {
+	var symptom error
+	playCrashesAlone(160, 0, func(p *faultyPair) { symptom = cmp.Or(symptom, p.countReplaced(firstChurn, 100*second)) })
+	testkit.KnownIssue(t, "a-series-of-one-scrape-outlasts-a-crash", symptom)
+}
+
+func playCrashesAlone(seed uint64, lane publish.Lane, afterRecord func(*faultyPair)) *faultyPair {
+	p := newFaultyPair(seed)
+	p.afterRecord = func() { afterRecord(p) }
+	both := [][]message{p.messagesWith(0, p.crashes()), p.messagesWith(1, p.crashes())}
+	p.play(both[lane])
+	return p
 }

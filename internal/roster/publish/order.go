@@ -10,6 +10,10 @@ import (
 // nothing of types beside its samples, and among a real target's gauges some always look like counters that fall at the seam.
 // So the sure counters speak for the scrape: one that has risen, while none has fallen, shows the order.
 // Where those do not, the untyped series that keep rising speak for the rest.
+// But two scrapes can overlap, and read some series in the other order; see overlaps.go.
+
+// leastRises is how often an untyped series must have risen to count as a counter.
+const leastRises = 4
 
 // An order is what the counters of a turn have shown.
 type order struct {
@@ -28,7 +32,7 @@ func (r *round) fitsAll(c turn) bool {
 	r.flush()
 	interval := r.paceOf(r.term(r.placeOf(c.t)).lane, c.lane)
 	shown := order{batch.Never, batch.Forever}
-	var untyped, doubtful []int32
+	var untyped, doubtful, falling []int32
 	for _, i := range r.target.columns {
 		series, found := r.candidateOf(c, i, interval)
 		if !found {
@@ -48,6 +52,8 @@ func (r *round) fitsAll(c turn) bool {
 	byType := shown
 	for _, i := range untyped {
 		switch series, _ := r.candidateOf(c, i, interval); {
+		case byType.covers(series) && series.falls():
+			falling = append(falling, i)
 		case byType.covers(series):
 		case !series.keepsRising(interval):
 			doubtful = append(doubtful, i)
@@ -58,18 +64,26 @@ func (r *round) fitsAll(c turn) bool {
 		}
 	}
 	for _, i := range doubtful {
-		if series, _ := r.candidateOf(c, i, interval); !shown.covers(series) && !series.fits(c.lane, series.sample, interval) {
+		switch series, _ := r.candidateOf(c, i, interval); {
+		case !shown.covers(series) && !series.fits(c.lane, series.sample, interval):
 			return false
+		case series.falls():
+			falling = append(falling, i)
 		}
 	}
-	return true
+	return r.admitsFalls(c, falling, interval)
 }
 
 // keepsRising reports whether an untyped series has risen at many more of its published steps than a wandering gauge would.
 func (series candidate) keepsRising(interval int64) bool {
-	const leastRises, risesPerFall = 4, 3
-	falls, rises := countSteps(valuesOf(series.published(around(series.sample.T, max(gaugeSamples*interval, series.doubt(interval))))), batch.Never)
+	const risesPerFall = 3
+	falls, rises := series.steps(interval)
 	return rises >= leastRises+risesPerFall*falls
+}
+
+// steps counts those of the published series around a candidate.
+func (series candidate) steps(interval int64) (falls, rises int) {
+	return countSteps(valuesOf(series.published(around(series.sample.T, max(gaugeSamples*interval, series.doubt(interval))))), batch.Never)
 }
 
 // candidateOf reports false if a turn has no value of a series that could be out of order.

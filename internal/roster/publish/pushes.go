@@ -53,6 +53,9 @@ func (o *Offering) offerPushed(at int64, marker bool) (straight bool) {
 func (s *Splice) settleDoubts() {
 	all := claims{source: s.source}
 	s.doubted = slices.DeleteFunc(s.doubted, func(e push) bool {
+		if !e.ends {
+			return s.settleFall(e)
+		}
 		t := s.targetOf(e.column)
 		m := t.term(t.placeOf(e.t))
 		isTaken := m.lane != e.lane || (m.closed && e.t > m.last)

@@ -22,7 +22,7 @@ type Splice struct {
 	scrapers laneSet             // the lanes whose series have all been given targets
 
 	pushes  []push // see pushes.go
-	doubted []push // endings that hold only if their lanes come to say so
+	doubted []push // endings that hold only if their lanes come to say so, and the falls of overlaps.go
 	endings []push // those that lanes have found without a stale marker
 
 	due     int64 // no wait runs out before this

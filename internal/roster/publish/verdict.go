@@ -147,6 +147,7 @@ func (v *Verdict) unspoken(t *target, owner Lane, i int32, parts Spans) Spans {
 // The other is the series that only a rival has, after a time, from its second scrape of them.
 func (v *Verdict) Unshown(after int64) []*absence.Absence {
 	var found absence.Builder
+	v.nameFalls(&found)
 	for _, t := range v.targets {
 		v.nameTwins(t, after, &found)
 		v.nameUncounted(t, &found)
@@ -156,6 +157,7 @@ func (v *Verdict) Unshown(after int64) []*absence.Absence {
 			continue
 		}
 		v.nameFirstGaps(t, after, &found)
+		v.nameChangesInTrouble(t, after, &found)
 		var tails, holes Spans
 		undecided := t.undecided()
 		example := int32(-1)

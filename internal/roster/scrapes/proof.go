@@ -142,7 +142,8 @@ func (j *Judge) Lacks(c Column, last int64, wasBeside func(Column) bool) (lack L
 			lack.At = at
 			lack.Outcome, _ = turns.at(at)
 		}
-		lack.Dated = lack.Dated && !turns.has(last) && !turns.hasLost(last)
+		wasInScrape := turns.has(last) || turns.has(j.src.Life(c).Last) // A thaw can have had it counted as a dated one.
+		lack.Dated = lack.Dated && !wasInScrape && !turns.hasLost(last)
 	}
 	return lack, true
 }

@@ -311,5 +311,20 @@ func (l timeline[V]) hasLost(t int64) bool {
 	last := l.before(t + 1)
 	step := l.stepBefore(last)
 	onSchedule := (t-last+jitter(step))%step <= 2*jitter(step)
-	return onSchedule && l.hasMissedTurn(t) && l.after(t)-t > step/2
+	return onSchedule && l.hasMissedTurn(t) && l.after(t)-t > step/2 || l.hasLostByEarlierRun(t)
+}
+
+// hasLostByEarlierRun is hasLost for a sender that keeps crashing. Its last steps are holes, or follow a thaw, and show no schedule.
+func (l timeline[V]) hasLostByEarlierRun(t int64) bool {
+	const lately = 5 * 60_000
+	for i := min(l.search(t), len(l)-1); i >= 0 && l[i].last > t-lately; i-- {
+		if r := l[i]; r.gaps > 1 && r.last < t {
+			onSchedule := (t-r.last+r.tolerance())%r.step() <= 2*r.tolerance()
+			isInHole := t-l.before(t) > r.tolerance() && l.after(t)-t > r.step()/2 && l.after(t)-l.before(t) > r.step()+jitter(r.step())
+			if onSchedule && isInHole {
+				return true
+			}
+		}
+	}
+	return false
 }

@@ -552,6 +552,7 @@
 - [A pair that differed in its labels, and also faltered, could be miscounted for an interval](pairs/a-pair-that-differs-and-falters.md)
 - [A pair that federated from a pair was a lasting conflict](pairs/a-pair-that-federates-a-pair.md)
 - [A pair that is behind by itself keeps changing its leader](pairs/a-pair-that-is-behind-by-itself-is-dear.md)
+- [A pair that keeps crashing can miscount a replaced series](pairs/a-pair-that-keeps-crashing-can-page.md)
 - [A pair is counted twice while a change of labels has reached only one of the two](pairs/a-pair-whose-labels-differ.md)
 - [A pair's dropped series left a gap](pairs/a-pairs-dropped-series-leaves-a-gap.md)
 - [A new series of a pair's second scrape can wait, though both replicas have sent it](pairs/a-pairs-new-series-waits.md)
@@ -581,6 +582,7 @@
 - [A series that one of a pair had ended stayed a clean zero if the other was behind, or restarted](pairs/one-of-a-pair-was-behind-the-others-ending.md)
 - [A collector that federated a pair counted it twice](pairs/one-source-counts-twice.md)
 - [The Prometheus Operator's shards passed for a pair](pairs/operator-shards-passed-for-a-pair.md)
+- [Overlapping scrapes faked a reset of an untyped counter](pairs/overlapping-scrapes-faked-a-reset.md)
 - [A pair's backlog was counted twice for ten scrapes after its interval was raised](pairs/pair-backlog-doubled-after-a-longer-interval.md)
 - [A pair whose interval was raised was counted twice from then on](pairs/pair-doubled-by-a-longer-interval.md)
 - [A sample that was held for a failover was dropped if nothing followed it](pairs/pair-drops-held-samples.md)
