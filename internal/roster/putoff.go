@@ -87,8 +87,7 @@ func (r *Roster) putOff(p *Producer) bool {
 		r.coverUnjudged(p, exposed)
 	}
 	if p.splice != nil {
-		hold, _ := p.splice.Hold()
-		p.complete = min(p.complete, hold)
+		p.complete, _ = p.splice.Hold(p.complete, batch.Never)
 	}
 	return true
 }

@@ -199,8 +199,7 @@ func (p *Producer) moveSeal() {
 		p.untimed = p.untimed && g.Untimed
 	}
 	if p.splice != nil {
-		hold, lateHold := p.splice.Hold()
-		complete, p.lateSeal = min(complete, hold), min(p.lateSeal, lateHold)
+		complete, p.lateSeal = p.splice.Hold(complete, p.lateSeal)
 	}
 	if p.former != nil {
 		complete = min(complete, p.former.Hold())

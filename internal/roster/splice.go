@@ -86,6 +86,10 @@ func (s spliceSource) Claim(number publish.Lane) *publish.Claim {
 	return s.producer.senders[number].claim().says
 }
 
+func (s spliceSource) Failures(number publish.Lane, up int32) []batch.Span {
+	return s.lane(number).Failures(up)
+}
+
 func (s spliceSource) Stored(column int32) batch.Span {
 	stored := s.producer.columns.bounds.At(column)
 	return batch.Span{From: stored.first - 1, To: stored.last}

@@ -129,20 +129,21 @@ func (r *round) openTurn(m term, owner *contender) (until, due int64) {
 	return until, due
 }
 
-// Hold returns the times beyond which the producer must not be sealed: for all requests, and for those that wait for delayed series.
-func (s *Splice) Hold() (hold, lateHold int64) {
-	hold, lateHold = batch.Forever, batch.Forever
+// Hold lowers a producer's two seals to where they are held: that for all requests, and that for those which wait for delayed series.
+func (s *Splice) Hold(seal, lateSeal int64) (held, lateHeld int64) {
+	for _, p := range s.pushes {
+		seal = min(seal, p.t-1)
+	}
 	for _, t := range s.targets {
-		if s.isDelayed(t, Standing.goesOn) {
-			lateHold = min(lateHold, t.hold)
-		} else {
-			hold = min(hold, t.hold)
+		switch {
+		case t.hold >= max(seal, lateSeal): // It lowers neither, and to ask which one it holds may take a pass over its series.
+		case s.isDelayed(t, Standing.goesOn):
+			lateSeal = min(lateSeal, t.hold)
+		default:
+			seal = min(seal, t.hold)
 		}
 	}
-	for _, p := range s.pushes {
-		hold = min(hold, p.t-1)
-	}
-	return hold, lateHold
+	return seal, lateSeal
 }
 
 // isDelayed reports whether all of some series that a target's owner sends are delayed.

@@ -212,7 +212,7 @@ func (r *pushReader) decideEnding(p push) (due int64) {
 			return done
 		}
 		before := t.term(t.placeOf(at - 1))
-		followsHole := before.isNamedAt(at-1) || r.hasUp(c) && Spans(r.claims.of(p.lane).Failures(c.witness)).Has(at-1)
+		followsHole := before.isNamedAt(at-1) || r.hasUp(c) && Spans(r.source.Failures(p.lane, c.witness)).Has(at-1)
 		if followsHole && r.isFreeAt(p.column, at-1) {
 			at--
 		} else if due := at + r.witnessOf(c).Delay + TurnWait; due > r.now() {
