@@ -25,7 +25,7 @@ Two Prometheus 2.42 servers with three queues each scraped eight targets and a P
 
 | faults | runs | one sender a turn | the rule before, `c15b754c` |
 | --- | --- | --- | --- |
-| a rolling restart; in four runs also crashes, failed scrapes and cuts, of one replica at a time | 8 | Nothing was wrong or paged. The Pushgateway's `up` stayed clean. | In one run, 23 torn points and 11 false alerts. |
+| a rolling restart; in four runs also crashes, failed scrapes and cuts, of one replica at a time | 8 | Nothing was wrong or paged. The Pushgateway's `up` stayed clean. | In one run, 24 torn points and 11 false alerts. |
 | pauses of 3 to 9 s, of one replica at a time | 6 | Two early runs named a healthy host for 100 s or more, also for the time before. That is gone on `6c9fa250`, where **a Pushgateway's group was torn in a clean answer.** The three later runs had neither. | In one run, 47 torn points and a false alert. |
 | a new label reaches one replica after the other | 1 | Named while they differed. | not run |
 | both replicas at once; in two runs the servers too | 3 | `up == 0` paged in all, as the manual allows. A count of a replaced series paged falsely in one. Two hid scrapes. A clean empty answer changed in one, for an ended series that came back in a backlog. | not run |
@@ -47,7 +47,7 @@ Of the reproductions of earlier bugs, 42 were picked by names that suggest sende
 | rolling upgrade | `70f87aed` | The recorder, with each start on either of two releases, and `finalize` amid 87 faults | Seeds 190004 and 190005 held. |
 | | | `finalize` at once with a backup, and with a join or an emptied disk on the old release | In all eight, it or the joiner was refused or waited, and nothing was lost. |
 | strict logs | `704f7739` | About 370 rules, sets, drops, deletions and teams with invalid UTF-8, NUL, NaN and huge numbers | No server stopped, also after a kill and a restore. |
-| final backup | `9f978327` | Four moves from 4 shards to 12, and four killed backups with a resume, under load and faults | Nothing was lost or named. |
+| final backup | `667e9770`, before its rebase | Four moves from 4 shards to 12, and four killed backups with a resume, under load and faults | Nothing was lost or named. |
 | | `704f7739` | Ctrl-C, a second command, and two at once | No backup stayed final beside a cluster that took samples. **A deletion during the halt is acknowledged, and the backup lacks it.** The loser of two commands says that the cluster takes samples again, though the winner's halt stands. |
 
 Not tried: restores and archives in an export's gaps, a stream through a server that is not ready, and records near 1 GiB.
