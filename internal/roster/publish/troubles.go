@@ -33,13 +33,19 @@ func (v *Verdict) nameChangesInTrouble(t *target, after int64, found *absence.Bu
 // troublesOf returns the times around those, after one, near which each of several contenders has lacked some series by its own fault.
 // A torn scrape that is shown says that they did, though a backlog may since have made a rival whole.
 func (v *Verdict) troublesOf(t *target, after int64) (troubles Spans) {
-	if len(t.contenders) < 2 {
+	// A collector tells of its own scrapes, and history that stops is no trouble; see historyseams.go.
+	isExempt := func(c contender) bool { return v.source.Sender(c.lane).Imports || v.source.Sender(c.lane).Collects }
+	scrapers := t.contenders
+	if slices.ContainsFunc(scrapers, isExempt) {
+		scrapers = slices.DeleteFunc(slices.Clone(scrapers), isExempt)
+	}
+	if len(scrapers) < 2 {
 		return nil
 	}
 	reach := troubleTurns * min(cmp.Or(t.intervalOf(nobody), guessedInterval), guessedInterval)
 	var torn Spans
 	common := Spans{{From: after, To: absence.Unbounded}}
-	for _, c := range t.contenders {
+	for _, c := range scrapers {
 		var shared Spans
 		for _, a := range v.claims.of(c.lane).Absences {
 			isOwnFault := a.Cause != absence.Delayed && a.Cause != absence.Failing && !a.Untimed

@@ -16,7 +16,7 @@ A sample without its `up` passed for a dated one, which the audit skips. And a l
 | **That, and while a torn scrape is shown** | 0 |
 
 The next 1,200 had one more, whose replicas were in trouble one after the other. So their troubles need not overlap.
-The first draft also named the dated series of a kubelet with one healthy replica, which always seem to have stopped. So it did the buckets that an upgrade respells.
+The first draft also named the dated series of a kubelet with one healthy replica, which always seem to have stopped. So it did the buckets that an upgrade respells. It also took a dead collector or an import for a sender in trouble, which the simulated fleets caught. So the rule needs two senders that are neither.
 
 **The price.** Of 2,190 enumerated worlds (`-family all -several -sample 60 -seed 8431`), 34 name a host needlessly, and 18 without the rule. None is wrong either way. A further 1,200 pairs passed at the first try.
 
