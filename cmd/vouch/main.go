@@ -50,7 +50,7 @@ answered from summaries, and every answer says how fresh, complete and accurate 
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})
 	root.AddGroup(&cobra.Group{ID: "run", Title: "Run Vouch:"}, &cobra.Group{ID: "ask", Title: "Ask a cluster:"})
-	root.AddCommand(upCommand(), serverCommand(), initCommand(), collectorCommand(), certsCommand(), checkCommand(), queryCommand(), verifyCommand(), statusCommand(), drainCommand(), removeCommand(), recoverCommand(), planCommand(), rulesCommand(), backupCommand(), importCommand(), exportCommand())
+	root.AddCommand(upCommand(), serverCommand(), initCommand(), collectorCommand(), certsCommand(), checkCommand(), queryCommand(), verifyCommand(), compareCommand(), statusCommand(), drainCommand(), removeCommand(), recoverCommand(), planCommand(), rulesCommand(), backupCommand(), importCommand(), exportCommand())
 	root.AddCommand(teamsCommand(), usageCommand(), dropSeriesCommand(), queriesCommand(), upgradeCommand(), resumeCommand())
 	completeFlags(root)
 	return root

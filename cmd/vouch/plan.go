@@ -38,12 +38,13 @@ type reader struct {
 
 func newReader(cmd *cobra.Command) *reader {
 	in := &reader{}
-	cmd.Flags().StringArrayVar(&in.variables, "var", nil, "`name=value` for a dashboard's variable; repeat it to plan for several values")
+	cmd.Flags().StringArrayVar(&in.variables, "var", nil, "`name=value` for a dashboard's variable; repeat it for several values")
 	durationVar(cmd.Flags(), &in.options.Range, "range", "the time range that dashboards are viewed at, if not their saved one")
 	return in
 }
 
-func (in *reader) read(cmd *cobra.Command, files []string) ([]apiv1.Declared, error) {
+// each reads the files one by one.
+func (in *reader) each(cmd *cobra.Command, files []string) ([]planfile.Found, error) {
 	in.options.Variables = map[string][]string{}
 	for _, v := range in.variables {
 		name, value, ok := strings.Cut(v, "=")
@@ -52,23 +53,31 @@ func (in *reader) read(cmd *cobra.Command, files []string) ([]apiv1.Declared, er
 		}
 		in.options.Variables[name] = append(in.options.Variables[name], value)
 	}
-	var found planfile.Found
-	for _, file := range files {
+	all := make([]planfile.Found, len(files))
+	queries := 0
+	for i, file := range files {
 		content, err := os.ReadFile(file)
 		if err != nil {
 			return nil, err
 		}
-		if err := found.Add(content, in.options); err != nil {
+		if err := all[i].Add(content, in.options); err != nil {
 			return nil, fmt.Errorf("%s: %w", file, err)
 		}
+		for _, why := range all[i].Skipped {
+			cmd.PrintErrln("Skipped", why)
+		}
+		queries += len(all[i].Queries)
 	}
-	for _, why := range found.Skipped {
-		cmd.PrintErrln("Skipped", why)
-	}
-	if len(files) > 0 && len(found.Queries) == 0 {
+	if len(files) > 0 && queries == 0 {
 		return nil, errors.New("found no query; give Grafana dashboards, Prometheus rule files or a set's JSON")
 	}
-	return found.Queries, nil
+	return all, nil
+}
+
+// read returns the queries of all the files, each only once.
+func (in *reader) read(cmd *cobra.Command, files []string) ([]apiv1.Declared, error) {
+	all, err := in.each(cmd, files)
+	return planfile.Queries(all), err
 }
 
 func applyCommand(r *remote) *cobra.Command {

@@ -22,6 +22,12 @@ type progress struct {
 }
 
 func startProgress(cmd *cobra.Command, verb string, pieces int) *progress {
+	return startTelling(cmd, func(p *progress) {
+		p.say("%s %d of %d pieces, %s.", verb, p.done.Load(), pieces, render.Bytes(p.bytes.Load()))
+	})
+}
+
+func startTelling(cmd *cobra.Command, tell func(*progress)) *progress {
 	ctx, cancel := context.WithCancel(cmd.Context())
 	var telling sync.WaitGroup
 	p := &progress{
@@ -30,7 +36,7 @@ func startProgress(cmd *cobra.Command, verb string, pieces int) *progress {
 	}
 	telling.Go(func() {
 		for pause.For(ctx, progressEvery) {
-			p.say("%s %d of %d pieces, %s.", verb, p.done.Load(), pieces, render.Bytes(p.bytes.Load()))
+			tell(p)
 		}
 	})
 	return p

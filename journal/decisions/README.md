@@ -66,6 +66,7 @@
 
 - [Announcing trouble](operating/announcing-trouble.md): Current. Each server judges its own memory, disk and cores and its teams' use, and the status, the page, the metrics and built-in alerts show that one judgement.
 - [What somebody sees who is paged for a dark zone](operating/at-night.md): Current. What refusals, the status and a page's links tell somebody who is paged.
+- [Proving a move: `vouch compare`](operating/comparing.md): Current. Both sides get the same query at the same steps. Episodes are replayed, and a point that differs by the luck of timing is asked again.
 - [A way out: streamed remote read, and an export that is its client](operating/export.md): Current. Remote read streams in pages that matchers bound, and `vouch export` writes its chunks into Prometheus's blocks.
 - [Format 6: one set of rules, entered by one restart](operating/format-6.md): Current. One set of rules, entered by one restart.
 - [Format 7](operating/format-7.md): Current. Why 0.5 takes one restart of all servers.

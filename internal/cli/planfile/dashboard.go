@@ -108,22 +108,24 @@ func (f *Found) addDashboard(d *dashboard, o Options) {
 				inRow = outer.repeating(p.Repeat)
 			}
 			vars := inRow.repeating(cmp.Or(placed.Repeat, p.Repeat))
+			asks := Panel{Title: p.Title}
 			for _, t := range p.Targets {
 				source := cmp.Or(t.Datasource, p.Datasource)
 				if t.Hide || t.Expr == "" || cmp.Or(source.kind, p.Datasource.kind) == "loki" {
 					continue
 				}
-				if err := f.addTarget(p, t, vars, filtersFor(source, d.Templating.List), o.StandIns, cmp.Or(duration(p.TimeFrom), span)); err != nil {
+				if err := asks.addTarget(p, t, vars, filtersFor(source, d.Templating.List), o.StandIns, cmp.Or(duration(p.TimeFrom), span)); err != nil {
 					f.Skipped = append(f.Skipped, fmt.Sprintf("panel %q: %v", p.Title, err))
 				}
 			}
+			f.addPanel(asks)
 			walk(p.Panels, vars)
 		}
 	}
 	walk(slices.Concat(d.Panels, d.Rows), chosen(d.Templating.List, o.Variables, span).with(d.constants()))
 }
 
-func (f *Found) addTarget(p panel, t target, vars variables, filters []filter, standIns bool, span time.Duration) error {
+func (asks *Panel) addTarget(p panel, t target, vars variables, filters []filter, standIns bool, span time.Duration) error {
 	least := scrapeInterval
 	if texts, err := vars.expand(cmp.Or(t.Interval, p.Interval), false); err == nil {
 		least = cmp.Or(duration(texts[0]), least)
@@ -142,10 +144,10 @@ func (f *Found) addTarget(p panel, t target, vars variables, filters []filter, s
 			return err
 		}
 		if t.Instant {
-			f.add(apiv1.Declared{Expr: expr})
+			asks.Queries = append(asks.Queries, apiv1.Declared{Expr: expr})
 		}
 		if t.Range || !t.Instant {
-			f.add(apiv1.Declared{Expr: expr, Step: apiv1.Duration(step), Range: apiv1.Duration(span)})
+			asks.Queries = append(asks.Queries, apiv1.Declared{Expr: expr, Step: apiv1.Duration(step), Range: apiv1.Duration(span)})
 		}
 	}
 	return nil

@@ -24,12 +24,22 @@ type Options struct {
 	Range time.Duration
 	// StandIns makes up values for the variables that have none. Such queries can be explained, but nobody will ask them.
 	StandIns bool
+	// Rules is for the groups of a rule file that have no interval.
+	Rules rule.Defaults
+}
+
+// A Panel is what one panel asks, with all its copies. The queries of a set are a panel without a title.
+type Panel struct {
+	Title   string
+	Queries []apiv1.Declared
 }
 
 // Found is what files held.
 type Found struct {
 	Queries []apiv1.Declared // each only once
 	Skipped []string         // which queries were left out, and why
+	Panels  []Panel
+	Groups  []rule.Group
 
 	seen map[apiv1.Declared]bool
 }
@@ -59,15 +69,22 @@ func (f *Found) Add(content []byte, o Options) error {
 	case file.Panels != nil || file.Rows != nil || file.Elements != nil:
 		f.addDashboard(&file.dashboard, o)
 	case file.Groups != nil || file.Kind != "":
-		return f.addRules(content)
+		return f.addRules(content, o)
 	case file.Queries != nil:
-		for _, q := range file.Queries {
-			f.add(q)
-		}
+		f.addPanel(Panel{Queries: file.Queries})
 	default:
 		return errors.New(`it has neither a dashboard's "panels" nor a set's "queries"`)
 	}
 	return nil
+}
+
+// Queries returns those of several files, each only once.
+func Queries(files []Found) []apiv1.Declared {
+	var all Found
+	for _, f := range files {
+		all.addPanel(Panel{Queries: f.Queries})
+	}
+	return all.Queries
 }
 
 // IsDashboardResource reports whether a file in YAML or JSON is a dashboard with a kind and a spec.
@@ -77,13 +94,22 @@ func IsDashboardResource(content []byte) bool {
 
 func (f *Found) addYAML(content []byte, o Options) error {
 	if !IsDashboardResource(content) {
-		return f.addRules(content)
+		return f.addRules(content, o)
 	}
 	asJSON, err := yaml.ToJSON(content)
 	if err != nil {
 		return fmt.Errorf("cannot read the dashboard: %w", err)
 	}
 	return f.Add(asJSON, o)
+}
+
+func (f *Found) addPanel(p Panel) {
+	if len(p.Queries) > 0 {
+		f.Panels = append(f.Panels, p)
+	}
+	for _, q := range p.Queries {
+		f.add(q)
+	}
 }
 
 func (f *Found) add(q apiv1.Declared) {
@@ -96,11 +122,12 @@ func (f *Found) add(q apiv1.Declared) {
 	}
 }
 
-func (f *Found) addRules(content []byte) error {
-	file, err := rule.Parse(content)
+func (f *Found) addRules(content []byte, o Options) error {
+	file, err := o.Rules.Parse(content)
 	if err != nil {
 		return fmt.Errorf("cannot read it as a Prometheus rule file: %w", err)
 	}
+	f.Groups = append(f.Groups, file.Groups...)
 	for _, group := range file.Groups {
 		step := time.Duration(group.Interval) * time.Millisecond
 		for _, r := range group.Rules {

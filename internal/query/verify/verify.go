@@ -25,6 +25,9 @@ type Verification struct {
 	Differences []Difference            `json:"differences"`
 }
 
+// Missing stands in a Difference for the value that an answer lacks.
+const Missing = "missing"
+
 // A Difference is a point that is beyond the certificate's bound, or that one answer lacks.
 type Difference struct {
 	Series  string     `json:"series"`
@@ -120,7 +123,7 @@ func pointsOf(s *model.SampleStream) map[model.Time]fmt.Stringer {
 
 func shown(v fmt.Stringer) string {
 	if v == nil {
-		return "missing"
+		return Missing
 	}
 	return v.String()
 }

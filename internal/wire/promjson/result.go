@@ -35,17 +35,23 @@ func (r *Result) UnmarshalJSON(text []byte) error {
 	case model.ValVector:
 		var vector model.Vector
 		err = json.Unmarshal(data.Result, &vector)
-		for _, s := range vector {
-			series := &model.SampleStream{Metric: s.Metric}
-			if s.Histogram != nil {
-				series.Histograms = []model.SampleHistogramPair{{Timestamp: s.Timestamp, Histogram: s.Histogram}}
-			} else {
-				series.Values = []model.SamplePair{{Timestamp: s.Timestamp, Value: s.Value}}
-			}
-			r.Series = append(r.Series, series)
-		}
+		r.Series = AsMatrix(vector)
 	default:
 		err = json.Unmarshal(data.Result, &r.Series)
 	}
 	return err
+}
+
+// AsMatrix gives each sample a series of its own.
+func AsMatrix(vector model.Vector) (all model.Matrix) {
+	for _, s := range vector {
+		series := &model.SampleStream{Metric: s.Metric}
+		if s.Histogram != nil {
+			series.Histograms = []model.SampleHistogramPair{{Timestamp: s.Timestamp, Histogram: s.Histogram}}
+		} else {
+			series.Values = []model.SamplePair{{Timestamp: s.Timestamp, Value: s.Value}}
+		}
+		all = append(all, series)
+	}
+	return all
 }
