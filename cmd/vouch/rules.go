@@ -31,7 +31,7 @@ func rulesCommand() *cobra.Command {
 		}
 		return show(cmd, r, groups, render.Rules)
 	}
-	var replace bool
+	var replace, shadow bool
 	apply := &cobra.Command{
 		Use: "apply FILE...", Args: arguments(1, -1),
 		Short:   "Load all the files or none, each under its base name, or its path if two share one; rules that stay keep their alerts",
@@ -54,18 +54,24 @@ func rulesCommand() *cobra.Command {
 				names = append(names, f.name)
 				contents[f.name] = f.content
 			}
-			if err := r.PutRuleFiles(cmd.Context(), contents); err != nil {
+			put, verb := r.PutRuleFiles, "Loaded"
+			if shadow {
+				put, verb = r.PutInShadow, "Loaded into the shadow:"
+			}
+			if err := put(cmd.Context(), contents); err != nil {
 				return fmt.Errorf("%w\nThe files are loaded all together or not at all", err)
 			}
 			if after, err := r.Rules(cmd.Context()); err == nil {
 				defer warnOfDropped(cmd.ErrOrStderr(), names, before, byFile(after))
 			}
-			return showFiles(cmd, r, "Loaded", names)
+			return showFiles(cmd, r, verb, names)
 		},
 	}
 	// This lets one command rename or remove most of a file's rules. It is off because another team's file of the same name would
 	// then remove them, and their pages. Turn it on when you mean them to go. Nothing was measured: journal/bugs/fixed/access/apply-replaced-rules-in-silence.md.
 	apply.Flags().BoolVar(&replace, "replace", false, "replace a file of the same name even if most of its rules would go")
+	// The shadow is for trying rules on real samples. It is off because a loaded rule is expected to page. Nothing was measured: journal/decisions/operating/shadow.md.
+	apply.Flags().BoolVar(&shadow, "shadow", false, "decide their alerts, but notify nobody")
 	cmd.AddCommand(apply, diffRulesCommand(r), syncRulesCommand(r), &cobra.Command{
 		Use: "delete NAME", Args: arguments(1, 1),
 		Short:   "Remove a file's rules, and resolve their alerts",

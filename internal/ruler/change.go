@@ -3,6 +3,7 @@ package ruler
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 
 	"vouch/internal/ruler/alert"
@@ -14,6 +15,21 @@ import (
 // file records. Between two edits that name could be missing, and an empty result would resolve alerts or be archived.
 // For the same reason it can remove files too. If the context has a team, the files are that team's.
 func (r *Ruler) PutAll(ctx context.Context, contents map[string][]byte, remove ...string) error {
+	return r.put(ctx, contents, remove, func(rule.File) bool { return false })
+}
+
+// PutInShadow is PutAll for files whose alerts notify nobody. It refuses to silence a file that does.
+func (r *Ruler) PutInShadow(ctx context.Context, contents map[string][]byte, remove ...string) error {
+	return r.put(ctx, contents, remove, func(rule.File) bool { return true })
+}
+
+// PutAgain is PutAll for files that are read anew, and stay in the shadow or out of it.
+func (r *Ruler) PutAgain(ctx context.Context, contents map[string][]byte) error {
+	return r.put(ctx, contents, nil, func(loaded rule.File) bool { return loaded.Shadow })
+}
+
+// put asks inShadow about each file, with the one that it replaces.
+func (r *Ruler) put(ctx context.Context, contents map[string][]byte, remove []string, inShadow func(loaded rule.File) bool) error {
 	if t := team.Of(ctx); t != nil { // Its selector may have changed while the files were on their way.
 		ctx = team.With(ctx, cmp.Or(r.cfg.Control.Policy().Team(t.Name), t))
 	}
@@ -24,7 +40,21 @@ func (r *Ruler) PutAll(ctx context.Context, contents map[string][]byte, remove .
 	if err := r.checkTeamsRoom(team.Of(ctx), files, remove); err != nil {
 		return Invalid{err}
 	}
-	return r.editWithinRoom(ctx, func(*rule.Set) alert.Edit { return alert.Edit{Put: files, Remove: remove} })
+	change := func(old *rule.Set) alert.Edit {
+		for name, f := range files {
+			f.Shadow = inShadow(old.Files[name])
+			files[name] = f
+		}
+		return alert.Edit{Put: files, Remove: remove}
+	}
+	return r.editIf(ctx, change, func(ctx context.Context, before *alert.Ledger, after *rule.Set) error {
+		for _, each := range before.Rules().Rules {
+			if notifies := !each.Records && !each.Shadow; notifies && after.Files[each.File].Shadow {
+				return Invalid{fmt.Errorf("%s is loaded and notifies, which it would no longer do in the shadow; try your copy under another name, or delete that file first", each.File)}
+			}
+		}
+		return r.checkRoom(ctx, before, after)
+	})
 }
 
 // checkTeamsRoom lets edits that race pass the limit a little.

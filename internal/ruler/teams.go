@@ -58,6 +58,7 @@ func (r *Ruler) followTeams(ctx context.Context) error {
 				r.cfg.Logger.Error("a rule file does not fit its team's new selector, and its rules are stopped; correct it and load it again", "file", name, "err", err)
 				file = rule.File{Team: t.Name, Source: source}
 			}
+			file.Shadow = old.Files[name].Shadow
 			e.Put[name] = file
 		}
 		return e

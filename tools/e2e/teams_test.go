@@ -286,7 +286,11 @@ func (c shared) testLimits(t *testing.T) {
 func (c shared) testNewSelector(t *testing.T) {
 	harness.Must(t, lacks(c.vouch(t, "admin", "teams", "set", "ours", `{team=~"ours|zebra"}`), "could match both"))
 	harness.Must(t, lacks(c.vouch(t, "admin", "teams", "set", "ours", `{team=~"ours|more"}`), "alerts.yml", "keep that label"))
+	tried := harness.File(t, "tried.yml", "groups: [{name: g, rules: [{alert: Tried, expr: tried}]}]")
+	harness.Must(t, lacks(c.vouch(t, "teams/ours/admin", "rules", "apply", "--shadow", tried), noError))
 	harness.Must(t, lacks(c.vouch(t, "admin", "teams", "set", "ours", `{team="renamed"}`), noError))
+	c.as(t, "teams/ours/read").gets(200, "GET", c.Push[0]+"/api/v1/rules?file[]=tried.yml", nil, `tried{team=\"renamed\"}`, `"shadow":true`)
+	harness.Must(t, lacks(c.vouch(t, "teams/ours/admin", "rules", "delete", "tried.yml"), noError))
 	c.as(t, "teams/ours/read").gets(200, "GET", c.Push[0]+"/api/v1/rules", nil, `sum(common{team=\"renamed\"})`)
 	harness.Must(t, lacks(c.vouch(t, "admin", "teams", "delete", "ours"), "still has"))
 	harness.Must(t, lacks(c.vouch(t, "teams/ours/admin", "rules", "delete", "alerts.yml"), noError))

@@ -19,14 +19,23 @@ func (c Client) PutRules(ctx context.Context, name string, content []byte) error
 
 // PutRuleFiles is PutRules for several files, by their names: all or none.
 func (c Client) PutRuleFiles(ctx context.Context, contents map[string][]byte) error {
-	var all apiv1.RuleChange
+	files := listed(contents)
+	if len(files) == 1 {
+		return c.PutRules(ctx, files[0].Name, files[0].Content)
+	}
+	return c.ChangeRules(ctx, apiv1.RuleChange{Files: files})
+}
+
+// PutInShadow is PutRuleFiles for files whose alerts notify nobody. A server that has no shadow refuses the field.
+func (c Client) PutInShadow(ctx context.Context, contents map[string][]byte) error {
+	return c.ChangeRules(ctx, apiv1.RuleChange{Files: listed(contents), Shadow: true})
+}
+
+func listed(contents map[string][]byte) (files []apiv1.RuleFileContent) {
 	for _, name := range slices.Sorted(maps.Keys(contents)) {
-		all.Files = append(all.Files, apiv1.RuleFileContent{Name: name, Content: contents[name]})
+		files = append(files, apiv1.RuleFileContent{Name: name, Content: contents[name]})
 	}
-	if len(all.Files) == 1 {
-		return c.PutRules(ctx, all.Files[0].Name, all.Files[0].Content)
-	}
-	return c.ChangeRules(ctx, all)
+	return files
 }
 
 // DiffRules says what ChangeRules would do.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 
 	"vouch/internal/wire/apiv1"
 )
@@ -14,7 +15,11 @@ func Rules(w io.Writer, groups []apiv1.RuleGroup) {
 		fmt.Fprintln(w, "There are no rules. Load some with `vouch rules apply FILE`.")
 	}
 	for _, g := range groups {
-		fmt.Fprintf(w, "%s, group %s: %s every %gs\n", g.File, g.Name, Count(len(g.Rules), "rule"), g.Interval)
+		fmt.Fprintf(w, "%s, group %s: %s every %gs", g.File, g.Name, Count(len(g.Rules), "rule"), g.Interval)
+		if slices.ContainsFunc(g.Rules, func(r apiv1.Rule) bool { return r.Alerting != nil && r.Shadow }) {
+			fmt.Fprint(w, ", in the shadow, so nobody is notified")
+		}
+		fmt.Fprintln(w)
 		for _, r := range g.Rules {
 			if r.Alerting == nil {
 				continue

@@ -119,6 +119,8 @@ type Alert struct {
 	FiredAt  int64 `json:",omitempty"` // 0 while it is pending
 	// Held is set if it fired at a step that was long past, until its rule has caught up. Nobody is paged for history.
 	Held bool `json:",omitempty"`
+	// Shadow is set if it fired in the shadow, until its rule's first step outside. If it ends before, nobody ever hears of it.
+	Shadow bool `json:",omitempty"`
 	// Raised is the position at which the episode entered the Outbox, or 0 if it has not.
 	Raised uint64 `json:",omitempty"`
 
@@ -129,7 +131,7 @@ type Alert struct {
 }
 
 // Pages reports whether Alertmanager is told of the alert.
-func (a *Alert) Pages() bool { return a.FiredAt != 0 && !a.Held }
+func (a *Alert) Pages() bool { return a.FiredAt != 0 && !a.Held && !a.Shadow }
 
 // IsRipe reports whether the alert is pending, and has waited for as long as its rule's `for` by a step.
 func (a *Alert) IsRipe(step, wait int64) bool {
@@ -212,7 +214,10 @@ func (s *State) next(r *rule.Rule, d *Decision, now int64, position uint64) (_ *
 	keep := func(a Alert) {
 		if a.TrueSince != 0 && a.IsRipe(d.Step, r.For) {
 			a.FiredAt = d.Step
-			a.Held = true
+			a.Held, a.Shadow = !r.Shadow, r.Shadow
+		}
+		if a.Shadow && !r.Shadow {
+			a.Held, a.Shadow = true, false
 		}
 		if a.Held && recent {
 			a.Held = false

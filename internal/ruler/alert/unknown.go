@@ -56,7 +56,7 @@ type UnknownRules struct {
 func (l *Ledger) UnknownRules(now int64) (b UnknownRules) {
 	const examples = 10
 	for _, r := range l.rules.Rules {
-		if r.Records {
+		if r.Records || r.Shadow { // A rule in the shadow keeps no page from anybody.
 			continue
 		}
 		cause, since := l.States[r.ID].longUnknown(r, now)

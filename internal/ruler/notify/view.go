@@ -76,7 +76,7 @@ func (v *view) takeAlerts(l *alert.Ledger, plain bool) {
 	v.labellings = l.Labellings
 	v.mismatch = l.Mismatch
 	for _, e := range l.Ended {
-		if e.FiredAt == 0 {
+		if e.FiredAt == 0 || e.Shadow {
 			continue
 		}
 		sentAt, sent := l.Outbox.Receipts.SentAt(e.Raised)

@@ -45,6 +45,9 @@ func without(all, some []string) []string {
 	return slices.DeleteFunc(slices.Clone(all), func(s string) bool { return slices.Contains(some, s) })
 }
 
+// shadowField is the one field that is not written in the file.
+const shadowField = "shadow: true"
+
 // fields writes all that affects a rule, its group's settings included.
 func (r *Rule) fields() []string {
 	fields := []string{"expr: " + strings.TrimSpace(r.Expr)}
@@ -58,6 +61,9 @@ func (r *Rule) fields() []string {
 	duration("for", r.For)
 	duration("keep_firing_for", r.KeepFiringFor)
 	duration("vouch_retention", r.Retention)
+	if r.Shadow {
+		fields = append(fields, shadowField)
+	}
 	if r.Group.Limit != 0 {
 		fields = append(fields, fmt.Sprint("limit: ", r.Group.Limit))
 	}

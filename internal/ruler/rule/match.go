@@ -67,7 +67,7 @@ func (r *Rule) unstampedLabels() labels.Labels {
 
 // likenesses are what namesakes may have in common, from the most to the least.
 var likenesses = []func(*Rule) string{
-	func(r *Rule) string { return fmt.Sprintf("%q", r.fields()) },
+	func(r *Rule) string { return fmt.Sprintf("%q", without(r.fields(), []string{shadowField})) },
 	func(r *Rule) string { return fmt.Sprint(r.For, " ", r.Expr) },
 	func(r *Rule) string { return r.Expr },
 	func(r *Rule) string {

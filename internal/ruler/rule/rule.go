@@ -29,6 +29,8 @@ type File struct {
 	Groups []Group
 	// Local is set if it came from a server's disk, and goes when it is no longer there.
 	Local bool `json:",omitempty"`
+	// Shadow is set if its alerts are decided, and nobody is notified of them.
+	Shadow bool `json:",omitempty"`
 	// Team, unless empty, has loaded it. Its Source is then kept, to be read again if the team's selector changes.
 	Team   string `json:",omitempty"`
 	Source []byte `json:",omitempty"`

@@ -21,6 +21,8 @@ type Rule struct {
 	Group *Group
 	// Home picks an alerting rule's server. It is the same for the rules of a small family, and else the ID.
 	Home ID
+	// Shadow is its file's, if it is an alerting rule.
+	Shadow bool
 
 	hash   ID // its ID, unless another rule has taken that
 	family ID
@@ -86,6 +88,7 @@ func rulesOf(name string, file File) (all []*Rule) {
 			if !r.Records {
 				r.hash = ID(xxhash.Sum64(fmt.Appendf(nil, "%q %q %q %s", name, g.Name, r.Name, r.Labels)))
 				r.family = familyOf(r.Expr)
+				r.Shadow = file.Shadow
 			}
 			all = append(all, r)
 		}

@@ -35,7 +35,7 @@ type Rule struct {
 	*Alerting
 }
 
-// Alerting is what only an alerting rule has. Its last three fields are Vouch's own.
+// Alerting is what only an alerting rule has. Its last four fields are Vouch's own.
 type Alerting struct {
 	State         string        `json:"state"`
 	Duration      float64       `json:"duration"`
@@ -46,6 +46,7 @@ type Alerting struct {
 	Server       string    `json:"server"`
 	UnknownSince time.Time `json:"unknownSince,omitzero"`
 	LostSteps    Steps     `json:"lostSteps,omitzero"` // the last that were missed, and lay beyond the retention
+	Shadow       bool      `json:"shadow,omitempty"`   // nobody is notified
 }
 
 // Steps are a rule's from one to another, both included.
@@ -89,6 +90,7 @@ type RuleFile struct {
 type RuleChange struct {
 	Files  []RuleFileContent `json:"files"`
 	Delete []RuleFileName    `json:"delete,omitempty"`
+	Shadow bool              `json:"shadow,omitempty"` // the files' alerts notify nobody
 }
 
 // A RuleFileName is a file that a RuleChange removes.

@@ -14,45 +14,56 @@ import (
 // maxRuleFiles is the most in one request.
 const maxRuleFiles = 100_000
 
-// ruleChange reads an apiv1.RuleChange, and returns the cluster's names for its files.
-func ruleChange(c *call.Call) (contents map[string][]byte, remove []string, _ error) {
+// A ruleChange is an apiv1.RuleChange with the cluster's names for its files.
+type ruleChange struct {
+	contents map[string][]byte
+	remove   []string
+	shadow   bool
+}
+
+func readRuleChange(c *call.Call) (*ruleChange, error) {
 	var counted struct{ Files, Delete call.ItemCount }
 	if err := c.Count(&counted); err != nil {
-		return nil, nil, err
+		return nil, err
 	} else if files := counted.Files + counted.Delete; files == 0 || files > maxRuleFiles {
-		return nil, nil, call.BadRequest(`the body must be like {"files": [{"name": "alerts.yml", "content": "<base64>"}]}, with 1 to %d files`, maxRuleFiles)
+		return nil, call.BadRequest(`the body must be like {"files": [{"name": "alerts.yml", "content": "<base64>"}]}, with 1 to %d files`, maxRuleFiles)
 	}
 	var change apiv1.RuleChange
 	if err := c.Decode(&change); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	contents = map[string][]byte{}
+	contents := map[string][]byte{}
+	var remove []string
 	for i, f := range change.Files {
 		name := c.Team().Prefix() + f.Name
 		if _, twice := contents[name]; twice || f.Name == "" || f.Content == nil { // Any could drop rules by a slip.
-			return nil, nil, call.BadRequest("file %d needs a name of its own and a content", i+1)
+			return nil, call.BadRequest("file %d needs a name of its own and a content", i+1)
 		}
 		contents[name] = f.Content
 	}
 	for _, f := range change.Delete {
 		name := c.Team().Prefix() + f.Name
 		if contents[name] != nil {
-			return nil, nil, call.BadRequest("%.256q is both given and deleted; choose one", f.Name)
+			return nil, call.BadRequest("%.256q is both given and deleted; choose one", f.Name)
 		}
 		remove = append(remove, name)
 	}
-	return contents, remove, nil
+	return &ruleChange{contents, remove, change.Shadow}, nil
 }
 
 func putRuleFiles(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
-	contents, remove, err := ruleChange(c)
+	change, err := readRuleChange(c)
 	if err != nil {
 		return err
 	}
-	if err := chargeYAML(ctx, contents); err != nil {
+	if err := chargeYAML(ctx, change.contents); err != nil {
 		return err
 	}
-	return RulesChanged(c, b.Ruler.PutAll(ctx, contents, remove...))
+	put := b.Ruler.PutAll
+	if change.shadow {
+		put = b.Ruler.PutInShadow
+	}
+	return RulesChanged(c, put(ctx, change.contents, change.remove...))
 }
 
 func chargeYAML(ctx context.Context, contents map[string][]byte) error {
@@ -74,7 +85,7 @@ func yamlCost(contents map[string][]byte) (cost meter.Cost) {
 
 // diffRuleFiles says what putRuleFiles would do. Any reader may ask, so it is metered.
 func diffRuleFiles(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
-	contents, remove, err := ruleChange(c)
+	change, err := readRuleChange(c)
 	if err != nil {
 		return err
 	}
@@ -82,17 +93,21 @@ func diffRuleFiles(ctx context.Context, c *call.Call, b *dispatch.Backend) error
 	if err != nil {
 		return err
 	}
-	cost := yamlCost(contents)
+	cost := yamlCost(change.contents)
 	if err := meter.Of(ctx).Admit(ctx, cost.Work); err != nil {
 		return err
 	} else if err := meter.Charge(ctx, cost); err != nil {
 		return err
 	}
-	files, err := b.Ruler.ParseAll(ctx, contents)
+	files, err := b.Ruler.ParseAll(ctx, change.contents)
 	if err != nil {
 		return RulesChanged(c, err)
 	}
-	diffs := rule.Diff(l.Rules(), l.Rules().With(files, remove))
+	for name, f := range files {
+		f.Shadow = change.shadow
+		files[name] = f
+	}
+	diffs := rule.Diff(l.Rules(), l.Rules().With(files, change.remove))
 	for i := range diffs {
 		diffs[i].File = c.ShownName(diffs[i].File)
 	}

@@ -88,7 +88,7 @@ func describeRule(r *rule.Rule, l *alert.Ledger, servers []string, bare bool) ap
 	described.Alerting = &apiv1.Alerting{
 		State: "inactive", Duration: certificate.Seconds(r.For), KeepFiringFor: certificate.Seconds(r.KeepFiringFor),
 		Annotations: r.Annotations, Alerts: []apiv1.Alert{}, Server: alert.Owner(r.Home, servers), UnknownSince: when(s.UnknownSince),
-		LostSteps: apiv1.Steps{From: when(s.Lost.From), To: when(s.Lost.To)},
+		LostSteps: apiv1.Steps{From: when(s.Lost.From), To: when(s.Lost.To)}, Shadow: r.Shadow,
 	}
 	if !s.Decided {
 		described.Health = "unknown"

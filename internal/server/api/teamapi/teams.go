@@ -51,7 +51,7 @@ func putTeam(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 		return call.ChangeFailed(err)
 	}
 	if len(outdated) > 0 { // If this fails, sending the request again finds the same files.
-		err = b.Ruler.PutAll(asTeam, outdated)
+		err = b.Ruler.PutAgain(asTeam, outdated)
 	}
 	return ruleapi.RulesChanged(c, err)
 }

@@ -55,7 +55,7 @@ function rules({ rules, rule_count: size }, route, refresh) {
 function rule(r) {
   return h('article.card', { key: `${r.group} ${r.name}` },
     h('div.actions', ruleBadge(r.state), h('h2', r.name),
-      h('span.muted', [r.group, r.duration && `for ${duration(r.duration)}`, r.alert_count && count(r.alert_count, 'alert')].filter(Boolean).join(' · '))),
+      h('span.muted', [r.group, r.shadow && 'in the shadow: notifies nobody', r.duration && `for ${duration(r.duration)}`, r.alert_count && count(r.alert_count, 'alert')].filter(Boolean).join(' · '))),
     h('a.expr', { href: link('query', { expr: r.query.trim(), range: 900 }) }, h('code', r.query)),
     (r.cause || r.health === 'unknown') && h('p.unknown.tinted', whyUnknown(r)),
     r.alerts.length > 0 && alerts(r));
