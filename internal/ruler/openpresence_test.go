@@ -144,8 +144,8 @@ func TestAnAlertOfADarkHostOutlastsAQuarterOfAnHour(t *testing.T) {
 			s.until(60, 5, hostUp+"\n"+dark)
 			s.until(1100, 5, hostUp)
 			wantTold(t, s.heard[5:], "resolved Fleet at 965") // It has a host left to go by.
-			s.until(1105, 5, hostUp+"\n"+ending)              // On its schedule. After a scrape out of turn, the next on it is waited for.
-			s.until(1110, 5, hostUp)
+			s.until(1101, 1, ending)
+			s.until(1115, 5, hostUp) // That was out of turn, so its next scrape on schedule is waited for until it is overdue.
 			if len(s.heard) != 10 {
 				t.Errorf("told %q", s.heard)
 			}

@@ -1,6 +1,10 @@
 package publish
 
-import "vouch/internal/wire/batch"
+import (
+	"cmp"
+
+	"vouch/internal/wire/batch"
+)
 
 // An import may have the very scrapes that its Prometheus has sent live, with series that remote write left out. They are of the
 // same scrape, so it stays one sender's when they are added.
@@ -60,4 +64,15 @@ func (s *Splice) completed(c contender, i int32) (shown Spans) {
 // leadsUpToOwnScrape reports whether a turn is an import's, and the next term begins with one of its own scrapes. No rival is near it then.
 func (r *round) leadsUpToOwnScrape(o opening, c turn) bool {
 	return r.hasScrapeOf(c.lane, o.next.first) && (o.prev.lane == c.lane || o.prev.lane == nobody)
+}
+
+// copyLatePiece is for more samples of a turn that has been given. An import may bring those for a day of turns at once, so they make one run.
+func (r *round) copyLatePiece(c turn, place int) {
+	m, span := r.term(place), batch.Span{From: c.t - 1, To: c.t}
+	step := widestGap(cmp.Or(r.intervalOf(c.lane), guessedInterval))
+	isNextTurn := max(m.first, c.t-step) <= r.run.span.To && r.run.span.To < c.t
+	if r.run.lane == c.lane && isNextTurn && r.source.Sender(c.lane).Imports {
+		span.From = r.run.span.To
+	}
+	r.copyLater(run{lane: c.lane, span: span, beside: m.beside, prev: r.term(place - 1), next: r.term(place + 1)})
 }

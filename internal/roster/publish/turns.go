@@ -144,7 +144,7 @@ func (r *round) openingFor(c turn) (o opening, found bool) {
 // decide publishes a turn, or passes it over, or returns when to look at it again.
 func (r *round) decide(c turn, forced bool) (due int64) {
 	if place := r.placeOf(c.t); r.term(place).lane == c.lane && c.t <= r.term(place).last { // It is a late piece.
-		r.copyLater(run{lane: c.lane, span: batch.Span{From: c.t - 1, To: c.t}, beside: r.term(place).beside, prev: r.term(place - 1), next: r.term(place + 1)})
+		r.copyLatePiece(c, place)
 		return done
 	}
 	hasTime := func(up int32) bool { return len(r.Sent(c.lane, up, around(c.t, 0))) > 0 }

@@ -86,6 +86,10 @@ func TestASampleThatAnOlderVersionHeldIsStoredUnderItsSender(t *testing.T) {
 		if got, want := r.secondsOf(t, ""), []int64{0, 10, 20, 37, 47, 57}; !slices.Equal(got, want) {
 			t.Errorf("%s: published %v, want %v", folder, got, want)
 		}
+		namesHole := func(a *rosterview.Absence) bool { return a.From < start+30_000 && a.To >= start+36_999 }
+		if !slices.ContainsFunc(r.Roster().Catalog("h").Absences(), namesHole) {
+			t.Errorf("%s: the turn at 30 s is not named", folder)
+		}
 		if got, want := r.secondsOf(t, "b"), []int64{27, 37, 47, 57}; !slices.Equal(got, want) {
 			t.Errorf("%s: b has %v, want %v", folder, got, want)
 		}
