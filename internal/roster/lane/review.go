@@ -80,6 +80,9 @@ func (v *review) timeliness(s *series, due int64, live bool) (timely, late bool)
 
 func (v *review) weigh(i int32) {
 	s := v.at(i)
+	if hasBorrowedPace := s.gaps[0] == 0 && s.former != 0; hasBorrowedPace && s.last < v.newest && s.status != overdue {
+		v.takeTargetsPace(i) // What it has borrowed may be the holes between two crashes.
+	}
 	_, due := v.expectOf(i)
 	timely, late := v.timeliness(s, due, v.state == Live)
 	if late && v.endWithResource(i) || (late || v.isPassedOver(s)) && s.last < v.newest && (v.endOnProof(i) || v.endIfMarkerWasLost(i)) {
@@ -327,6 +330,9 @@ func (v *review) seal(accompanied bool) {
 		switch {
 		case late && wasLive && v.awaitMarkers(i, mark, due):
 		case late:
+			if s.status != overdue && s.last < v.newest { // It may be late only by the interval that this review has found.
+				v.takeTargetsPace(i)
+			}
 			l.setStatus(s, overdue)
 		default:
 			v.await(s, l.waitFor(i, mark, due), mark, due)

@@ -51,7 +51,7 @@ func (l *Lane) scrapeIntervalAt(i int32, at int64) int64 {
 		if l.at(up).gaps[1] == 0 { // Its only gap may be a hole.
 			return l.formerLabelsPace(up)
 		}
-		return l.at(up).scrapeInterval()
+		return l.at(up).paceBesideThaw()
 	}
 	heard := l.scrapes.Heard()
 	for n := 1; n < len(heard); n++ {
@@ -60,4 +60,14 @@ func (l *Lane) scrapeIntervalAt(i int32, at int64) int64 {
 		}
 	}
 	return 0
+}
+
+// paceBesideThaw is an up's scrapeInterval, unless that is only the step from a thawed sender's scrape to its next turn.
+func (s *series) paceBesideThaw() int64 {
+	for _, interval := range [...]int64{s.scrapeInterval(), s.interval()} {
+		if interval >= oneRound {
+			return interval
+		}
+	}
+	return int64(max(s.gaps[0], s.gaps[1]))
 }

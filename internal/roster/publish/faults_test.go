@@ -1,7 +1,6 @@
 package publish_test
 
 import (
-	"cmp"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -240,10 +239,26 @@ func TestASeriesThatOnlySeemedDatedEndsWhenItsSenderIsBack(t *testing.T) {
 	}
 }
 
+// pageAlone is playCrashes for one of the replicas.
+func pageAlone(seed uint64, lane publish.Lane) (err error) {
+	playCrashesAlone(seed, lane, func(p *faultyPair) {
+		for at := max(30, p.now/second-60) * second; at < p.now && err == nil; at += second {
+			err = p.countReplaced(firstChurn, at)
+		}
+	})
+	return err
+}
+
+func TestASeriesOfOneScrapeTakesThePaceOfItsUpThoughItsSenderKeepsCrashing(t *testing.T) {
+	for seed, lane := range map[uint64]publish.Lane{27: 0, 137: 0, 138: 1, 160: 0, 209: 1, 460: 1, 515: 0, 524: 0, 669: 1, 1145: 0} {
+		if err := pageAlone(seed, lane); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
 func TestASenderThatKeepsCrashingNeverPagesForAReplacedSeries(t *testing.T) {
-	var symptom error
-	playCrashesAlone(160, 0, func(p *faultyPair) { symptom = cmp.Or(symptom, p.countReplaced(firstChurn, 100*second)) })
-	testkit.KnownIssue(t, "a-series-of-one-scrape-outlasts-a-crash", symptom)
+	testkit.KnownIssue(t, "a-series-of-one-scrape-outlasts-a-crash", pageAlone(1230, 1))
 }
 
 func playCrashesAlone(seed uint64, lane publish.Lane, afterRecord func(*faultyPair)) *faultyPair {
