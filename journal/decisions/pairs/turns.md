@@ -1,23 +1,41 @@
-# One sender a turn: built, and not yet in the product
+# One sender a turn
 
-> Current. Why pairs still follow the old rule, where the new one stands, and how to go on with it.
+> Current. Why each scrape of a target is shown from one sender, what the first build got wrong, and what it took to mend that.
 
 ## The decision
 
-The design is built, in commit `f818b404`, which is in this history but whose changes are not in the tree. `git diff 092e55a0 f818b404 | git apply -3` brings them back. All that follows this section describes that commit. The figures are from just before it: it adds an unverified repair of point 5.
+It is in the product. The first build, `f818b404`, was kept out: 235 of 23,434 enumerated worlds had a wrong answer, and the old rule had 203 of those right. It also named a healthy Pushgateway. [The tester's runs](../../checks/promise-check-15.md) have that.
 
-It gives about an eighth of the old rule's wrong answers, and tears no scrape on real processes. It stayed out, because it trades those for wrong answers of its own, and names a healthy fleet that the old rule leaves clean:
+Two invariants took most of those away, each checked in one place. Before, every copy and every wait had to foresee its consequences.
 
-1. **After a rolling restart of a real pair, a Pushgateway's `up` is hidden for three scrapes, and keeps being named.** That was so in two of three healthy runs, and never in 0.5.
-2. **Of 23,434 enumerated worlds, 235 get a wrong answer, and the old rule has 203 of those right.** It gets 1,763 wrong itself. Most of the new ones lack a series, or show an outdated value.
-3. **Four of nine runs of the recorder hid scrapes,** though they named them. One was a plain failover to a standby that had just restarted.
-4. One clean answer changed, for an ended series that came back while one replica failed and the other was cut off.
-5. A count of a replaced series paged falsely for 5 of 180 fuzzed pairs, and for 4 under the old rule.
+| what was added | what it holds | entry |
+| --- | --- | --- |
+| The ledger | Each target records the times that a clean answer has covered, and no rival gets one. | [What a backlog may fill](seal-of-turns.md) |
+| The audit | What is published is read, and named wherever the owner alone would show something else. | [Where turns end](endings-of-turns.md) |
+| Speakers for dated series, and a named seam after a troubled import | | [Dated series and imports](dated-series-in-turns.md) |
 
-[The tester's runs](../../checks/promise-check-15.md) have those. Mend them in that order. The commit has never run under the race detector or the judge, and a few changes to its oracles have had no second reader. Several of its tests allow more than those in the tree, and the tests of `publish` for conflicts, history and endings are gone from it, so compare them.
+The rest went one cause at a time. These are seeds that nothing had been tuned for, each at its first try, of 24,654 worlds. They have two new families, for kubelets on plain days and for targets that are new to both replicas.
 
-A killed server of format 7 leaves a tail, and the new rule changed the past of 43 of 400 hosts when it applied that. So the commit also has the old rule frozen in `roster/format7`, about 4,450 lines, with which none differs.
-If format 8 is released with the old rule, its tails will need the same.
+| seed | commit | a wrong answer | only a named hole that stays unfilled | named needlessly |
+| --- | --- | --- | --- | --- |
+| 9001 | just before `3edc582b` | 1 | 0 | 263 |
+| 9002 | `111dfab4` | 2 | 1 | 232 |
+| 9003 | `111dfab4` | 2 | 4 | 287 |
+| 9004 | `7aaf1df2` | 0 | 0 | 266 |
+SEED9005
+
+The oracle gained excuses on the way, each with a second reader. The widest is that a hole need not be filled if a clean answer has covered it: 53 worlds of one seed pass only by that.
+
+What was missed:
+
+- **The recorder still finds hidden scrapes,** in 9 of 20 new seeds. Their times are named. [The tester's check](../../checks/promise-check-16.md) has the kinds.
+- **It is larger, and dearer in trouble.** A punctual pair costs under half of what it did, but a failover 1.6 times as much: see [the figures](cost-of-turns.md). The whole fleet with pairs has not been timed.
+- A killed server of format 7 leaves a tail, and the new rule changed the past of 43 of 400 hosts when it applied that. So the old rule is frozen in `roster/format7`, about 4,450 lines, with which none differs.
+
+The first full run of the tests after the merge found what its authors had not run: eleven pinned seeds of the simulation, a pass over a producer's series for each piece, and an import beside a live Prometheus that took 13 minutes under the race detector.
+Each of that import's turns read every series of its target again. As one run, the same day of two hosts takes 3 s in place of 36, without the detector.
+
+All that follows describes the first build.
 
 ## The problem
 
@@ -102,7 +120,7 @@ These are the same 23,434 worlds under the same oracle (`-family all -several -s
 | a host is named needlessly | 464 | 282 |
 | of those, though one sender had everything | 39 | 76 |
 
-So the aim, that all pass, was missed. The rule before passes 203 of the 235, which are a known issue.
+So the aim, that all pass, was missed. The rule before passes 203 of the 235.
 All 1,104 worlds of calm, rolling restarts, crashes, failed scrapes, restarts of the target and cuts pass, and name nobody. Of 300 random pairs in `tools/pairs`, 15 changed a clean answer before, and none does now.
 Of 600 new seeds of the simulation, 13 fail where 12 did. Each of the 13 names a host needlessly or by the wrong state, and none was traced to its end. Three of the 12 had a wrong or hidden sample.
 
