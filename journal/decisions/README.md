@@ -88,7 +88,7 @@
 - [Publishing one series out of several senders](pairs/publishing.md): Replaced in part by turns. One series out of several senders, with no faked reset, and each sender readable alone.
 - [Counting a pair of Prometheus servers once](pairs/replicas.md): Replaced by publishing. Counting a pair of Prometheus servers once.
 - [What a backlog may fill: a ledger of clean times](pairs/seal-of-turns.md): Current. Why each target records which times a clean answer has covered, what that costs, and which holes stay.
-- [One sender a turn: built, and not yet in the product](pairs/turns.md): Current. Why pairs still follow the old rule, where the new one stands, and how to go on with it.
+- [One sender a turn](pairs/turns.md): Current. Why each scrape of a target is shown from one sender, what the first build got wrong, and what it took to mend that.
 
 ## queries
 

@@ -1,20 +1,12 @@
-# Two senders that are in several troubles at once can still give a wrong answer (open)
+# Two senders that are both in trouble can be named needlessly, or be slow to take over (open)
 
-**How it showed.** Once each turn went to one sender, 235 of 23,434 [enumerated worlds](../../decisions/testing/worlds.md#one-sender-a-turn) still had a wrong answer, where 1,763 had before. The rule before passes 203 of those 235. None is a calm pair, a rolling restart, a crash or one replica's failed scrape.
+**How it shows.** Of 24,654 [enumerated worlds](../../decisions/pairs/turns.md), about 450 name a host though one sender had the time, and about 90 take over later than 10 s after a whole scrape.
+A few in 50,000 leave a named hole unfilled, such as `collector:eo,lag=25 replica:rl,phase=7 delete=75 upto=45 counter=1`.
+
+No world is known to get a wrong answer, and the last two new seeds had none. The three before them had one or two each, so a further seed may well find another.
 
 **Found by.** The enumeration of worlds.
 
-**Cause.** There are several, and most are not traced. In nearly every world, both senders are in trouble within two or three intervals.
-
-| what else happens | what goes wrong |
-| --- | --- |
-| The senders relabel or remove the target at different times, and one is late or failing. | For under an interval, a clean answer lacks a series, has an old value, or changes when the backlog comes. |
-| The target dates its series. | A clean answer has the measurement before the newest, or gains that later. The host is named though one replica has everything. |
-| A deletion or an import covers the time of a change of hands. | A backlog changes a clean answer, or an `up` is there under both its old and its new labels. |
-| One sender is over 15 minutes late, and the other has ended the series or removed the target. | A clean answer lacks what only the late one has. |
-| One sender takes over with a scrape that lacks a series. | The old value stands until that scrape, or the series is named an interval late. |
-| A collector or a third sender is involved. | A backlog leaves a named turn unfilled, or a takeover waits for over 10 s. |
-
-**Fix.** None yet.
+**Cause.** There are several, and most are not traced. Over half of the needless naming is of dated series whose lane does not trust its count.
 
 **Test.** `TestTheWorldsOfKnownIssues` is expected to fail. It lists each such world that the tests play, with its kinds of failure.

@@ -22,7 +22,7 @@ The rest went one cause at a time. These are seeds that nothing had been tuned f
 | 9002 | `111dfab4` | 2 | 1 | 232 |
 | 9003 | `111dfab4` | 2 | 4 | 287 |
 | 9004 | `7aaf1df2` | 0 | 0 | 266 |
-SEED9005
+| 9005 | `833bf0b2` | 0 | 0 | 451 |
 
 The oracle gained excuses on the way, each with a second reader. The widest is that a hole need not be filled if a clean answer has covered it: 53 worlds of one seed pass only by that.
 
