@@ -34,3 +34,8 @@ None of these options was timed. They were weighed by what they would hide:
 
 Ties in `topk`, a difference of sums that cancels to rounding noise, Prometheus 2's subqueries, and recorded history under a name that only Vouch has loaded.
 With `--sender`, a join that has `__sender__` on one side only matches nothing, as with an external label.
+
+## What it takes
+
+One run, with Prometheus 2.42, one server and the command on the same three cores: 20 panels with 2.75 million points, and 10 alerting rules with 6,729 episodes, over 5 hours of 300 hosts, took 10.4 s. All were the same.
+The command itself took 13 s of processor time, and holds both answers to a query whole. A fleet of 40,000 hosts was not tried.
