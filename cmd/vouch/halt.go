@@ -43,24 +43,41 @@ func (j backupJob) copy(server client.Client, status apiv1.Status, began time.Ti
 	}
 	if err == nil {
 		return b, sent, nil
-	} else if unended := j.endHalt(location, halt); unended != nil {
-		return nil, 0, fmt.Errorf("%w; the cluster may still be halted (%v), so see `vouch status`, and run `vouch resume` first", err, unended)
 	}
-	return nil, 0, fmt.Errorf("%w; the cluster takes samples again", err)
+	others, unended := j.endHalt(location, halt)
+	return nil, 0, fmt.Errorf("%w; %s", err, afterFailure(others, unended))
 }
 
-func (j backupJob) endHalt(location, halt string) error {
+// afterFailure says how a final backup that has failed leaves its cluster.
+func afterFailure(others []string, unended error) string {
+	if unended != nil {
+		return fmt.Sprintf("the cluster may still be halted (%v), so see `vouch status`, and run `vouch resume` first", unended)
+	} else if len(others) > 0 {
+		return fmt.Sprintf("the cluster is still halted for another final backup, in %s, and takes no samples until that fails or you run `vouch resume`", apiv1.BackupOf(others[0]))
+	}
+	return "the cluster takes samples again"
+}
+
+// endHalt returns the halts of other commands, which stand.
+func (j backupJob) endHalt(location, halt string) (others []string, _ error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(j.cmd.Context()), dispatch.ChangeTimeout)
 	defer cancel()
 	// The reply to the last write may be all that was lost. Without a claim, or without a manifest, no restore counts on the halt.
 	if err := backup.VoidClaim(ctx, location, halt); err != nil && !backup.LacksManifest(ctx, location) {
-		return err
+		return nil, err
 	}
 	server, _, err := j.servers.find(ctx)
-	if err != nil {
-		return err
+	if err == nil {
+		err = server.Resume(ctx, halt)
 	}
-	return server.Resume(ctx, halt)
+	if err != nil {
+		return nil, err
+	}
+	status, err := server.Status(ctx)
+	if err != nil || status.Store == nil {
+		return nil, cmp.Or(err, errors.New(status.Self+" is not ready"))
+	}
+	return status.Store.Halts, nil
 }
 
 func resumeCommand() *cobra.Command {

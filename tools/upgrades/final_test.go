@@ -3,6 +3,7 @@ package upgrades_test
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -59,16 +60,36 @@ func (s *site) wantNoAcknowledgement() {
 	}
 }
 
+// wantNoChange tries a change of each kind on every server.
+func (s *site) wantNoChange() {
+	s.t.Helper()
+	for server := range s.servers {
+		for _, request := range []string{
+			"POST /api/v1/admin/tsdb/delete_series?match[]=parcels", "POST /api/v1/producers/retire?producer=host-0", "POST /-/reload",
+			"DELETE /api/v1/rules/files/a", "PUT /api/v1/plan/sets/a", "PUT /api/v1/drops", "PUT /api/v1/teams/a", "POST /api/v1/import/gaps",
+		} {
+			method, path, _ := strings.Cut(request, " ")
+			reply, err := harness.Do(s.t.Context(), method, s.url(server)+path, nil)
+			harness.Must(s.t, err)
+			if err := lacks(reply.Text, "nothing was changed", "vouch resume"); err != nil {
+				s.t.Fatalf("%s: %v", request, err)
+			}
+		}
+	}
+}
+
 func TestAFinalBackupRestoresIntoMoreShardsWithNothingLostOrNamed(t *testing.T) {
 	s, tr, backup := startMoving(t)
 	began := time.Now().Unix() - 1
 	s.vouch("backup", backup, "--final")
 	s.wantRefused([]string{s.binary, "backup", t.TempDir(), "--final", "--server", s.url(0)}, "halted already")
+	s.wantNoChange()
 	s.wantNoAcknowledgement()
 	s.killServers()
 	s.startServers()
 	s.vouch("status", "--wait", "1m")
 	s.awaitStatus("halted for the final backup in " + backup)
+	s.wantNoChange()
 	s.wantNoAcknowledgement()
 
 	s.killServers()
@@ -87,6 +108,9 @@ func TestAFinalBackupNamesALossOnceItsClusterHasResumed(t *testing.T) {
 	s.vouch("resume", backup+".moved")
 	resumed := s.awaitSamplesAfter(time.Now())
 	s.awaitWarning(false, began, resumed)
+	if reply, err := harness.Do(t.Context(), "PUT", s.url(0)+"/api/v1/teams/a", []byte(`{"selector": "{team=\"a\"}"}`)); err != nil || reply.StatusCode != http.StatusOK {
+		t.Fatalf("a change after the resume: %v %s", err, reply.Text)
+	}
 	tr.wantAllPushed()
 
 	s.collector.Stop(syscall.SIGKILL) // Its receipts would show the loss too.

@@ -2,10 +2,13 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"vouch/internal/sched/pause"
+	"vouch/internal/storage/lease"
+	"vouch/internal/storage/store/inventory"
 	"vouch/internal/storage/store/logrecord"
 )
 
@@ -13,9 +16,17 @@ import (
 // samples, and nobody is called absent. A checkpoint keeps the halt. If the log of a restored cluster follows on from a backup that
 // is final, nothing can have been acknowledged in between, and no loss is named. See journal/decisions/storage/final-backups.md.
 
-// Halt returns once every shard has the halt of that name. It fails if one has another, and any number may have this one then.
+// Halt returns once every shard has the halt of that name, and every server can know. It fails if one has another, and any number may have this one then.
 func (s *Store) Halt(ctx context.Context, name string) error {
-	return s.changeHalt(ctx, logrecord.BeginsHalt, name)
+	if err := s.changeHalt(ctx, logrecord.BeginsHalt, name); err != nil {
+		return err
+	}
+	// A replica that serves after this wait has applied a tick that follows the halt, and has said so. So a change
+	// that AwaitHalts still lets be acknowledged was made before the backup's first piece is taken.
+	if !pause.For(ctx, lease.Term+lease.Margin+inventory.Every) {
+		return ctx.Err()
+	}
+	return nil
 }
 
 // Resume ends a halt in each shard that has it. The name keeps an attempt that was held up from ending a later one.
@@ -47,6 +58,19 @@ func (s *Store) Halts() (names []string) {
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
+}
+
+// AwaitHalts is Halts for a caller who acts on there being none. It fails unless it hears of a serving replica, which any halt has reached.
+func (s *Store) AwaitHalts(ctx context.Context) ([]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, lease.Term)
+	defer cancel()
+	isServed := func(t *handle) bool { return len(s.directory.Replicas(t.index)) > 0 }
+	for !slices.ContainsFunc(s.handles, isServed) {
+		if !pause.For(ctx, checkpointPoll) {
+			return nil, errors.New("no shard is served, so this server cannot tell whether the cluster is halted")
+		}
+	}
+	return s.Halts(), nil
 }
 
 func (s *Store) haltsOf(shard int) (names []string) {

@@ -23,6 +23,14 @@ Only the chosen options were built.
 A claim can outlive its truth: in a copy of the backup, or when the same backup is restored a second time, after the new cluster has taken samples. Collectors' receipts then show the loss, as after a rollback of all volumes.
 They also nearly showed a false one. A cluster that names an earlier loss took any receipt of another history for proof that this had gone on, so the receipts of the cluster before a final backup are now judged by the log's silences alone.
 
+## Other changes
+
+At first a halt stopped only samples. [A tester](../../checks/promise-check-16.md) had a deletion acknowledged during one, and the restore revived its series in silence. The rule is now that whatever is acknowledged is in the backup.
+So the dispatcher refuses each change, unless it is to the members, the format or the halt. It asks before the change, and again before it acknowledges that, since a halt may begin in between.
+
+Servers learn of a halt from inventories, so the halt waits out a lease, 6 s, before the first piece is taken. That rests on inventories being fresh. A server that hears of no serving replica refuses changes.
+A halt record in the logs of the plan and the rules would need no clock, but takes two more encodings, and was not built. A barrier in a shard's log for each change would stop edits whenever that shard is down.
+
 ## Checked
 
 `tools/upgrades` runs three servers with one collector that scrapes and takes pushes. It halts them, kills and restarts them all, and restores from 2 shards into 6: every acknowledged sample is there, and the answer over the whole time is clean.
@@ -32,5 +40,5 @@ By hand, five servers with eight hosts were halted for 75 s. Nobody was absent, 
 
 ## What is not covered
 
-- Changes of rules, declared queries and teams, and deletions, are still taken during a halt, and are not in the backup. The alerts' log has its usual break, so some notifications come again.
+- Rules that a server reads from its own files, at a start or a signal, are still taken during a halt, and so are learned queries. The alerts' log has its usual break, so some notifications come again.
 - The time for a large cluster was not measured. The aim was ten minutes for a million series.

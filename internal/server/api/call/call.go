@@ -44,6 +44,9 @@ var (
 
 // A Call is one request being served. Its body is held whole, so that it can still be forwarded.
 type Call struct {
+	// BeforeSuccess, if not nil, may turn a successful reply into a failure.
+	BeforeSuccess func() error
+
 	W    http.ResponseWriter
 	R    *http.Request
 	Body []byte
@@ -182,6 +185,12 @@ func (c *Call) SendData(data any, warnings ...string) error {
 
 // Send replies with a length, so that nothing is chunked or copied again.
 func (c *Call) Send(status int, contentType []string, body []byte) {
+	if c.BeforeSuccess != nil && status < http.StatusMultipleChoices {
+		if err := c.BeforeSuccess(); err != nil {
+			Classify(err).Send(c, nil)
+			return
+		}
+	}
 	c.WorkDone() // A client that reads slowly must not keep its turn.
 	header := c.W.Header()
 	held := cap(body)

@@ -111,6 +111,11 @@ func (d *Dispatcher) Anywhere(serve func(context.Context, *call.Call, *Backend) 
 // Once serves a change, here or at a peer but never at both: an attempt that seemed to fail could
 // still take effect, after the client has been told of success and has made its next change.
 func (d *Dispatcher) Once(serve func(context.Context, *call.Call, *Backend) error) http.HandlerFunc {
+	return d.OnceEvenIfHalted(UnlessHalted(serve))
+}
+
+// OnceEvenIfHalted is Once for a change to the cluster itself, such as to its members, which no restore carries over.
+func (d *Dispatcher) OnceEvenIfHalted(serve func(context.Context, *call.Call, *Backend) error) http.HandlerFunc {
 	return call.Handle(func(c *call.Call) error {
 		ctx, err := c.BeginChange()
 		if err != nil {

@@ -111,7 +111,7 @@ func (a *handler) deleteSeries(ctx context.Context, c *call.Call, b *dispatch.Ba
 	if err := b.Ruler.NoteDeletion(ctx, selectors, span, erase); err != nil {
 		return refusal.New(refusal.Unavailable, "the series may be deleted in part: %v; send the request again", err)
 	}
-	c.W.WriteHeader(http.StatusNoContent)
+	c.Send(http.StatusNoContent, nil, nil)
 	return nil
 }
 

@@ -24,7 +24,7 @@ func Register(mux dispatch.Routes, d *dispatch.Dispatcher) {
 	mux.HandleForTeams("PUT /api/v1/rules/files/{name}", a.Once(putRuleFile))
 	mux.HandleForTeams("DELETE /api/v1/rules/files/{name}", a.Once(deleteRuleFile))
 	mux.Handle("GET "+apiv1.ImportGapsPath, a.Anywhere(listFixedSteps))
-	mux.Handle("POST "+apiv1.ImportGapsPath, a.Anywhere(nameGaps)) // Naming them twice changes nothing.
+	mux.Handle("POST "+apiv1.ImportGapsPath, a.Anywhere(dispatch.UnlessHalted(nameGaps))) // Naming them twice changes nothing.
 	mux.Handle("POST "+apiv1.ImportProbePath, a.Anywhere(probeImports))
 	mux.Handle("POST /-/reload", call.Handle(a.reloadRules))
 }

@@ -183,7 +183,9 @@ func (a *handler) reloadRules(c *call.Call) error {
 	ctx, cancel := context.WithTimeout(ctx, dispatch.ChangeTimeout)
 	defer cancel()
 	if b := a.Node.Backend(); b != nil {
-		return RulesChanged(c, b.Ruler.Reload(ctx))
+		return dispatch.UnlessHalted(func(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
+			return RulesChanged(c, b.Ruler.Reload(ctx))
+		})(ctx, c, b)
 	}
 	return call.ErrStarting
 }
