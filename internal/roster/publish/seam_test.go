@@ -258,3 +258,35 @@ func TestASureCounterShowsTheOrderOfScrapesForTheUntypedSeries(t *testing.T) {
 		}
 	}
 }
+
+// Lane 0 is a collector's first folder, and lane 1 the one that took its place for a while. Each sees a reset that the other misses.
+func TestACollectorThatGetsAnOlderFolderBackIsShown(t *testing.T) {
+	for _, last := range []int64{0, 330} { // the time of the second reset, if any
+		var all []message
+		for at := int64(100); at < 500; at += 5 {
+			lane, count := publish.Lane(0), at
+			if at >= 250 && at <= 320 {
+				lane = 1
+			}
+			if last != 0 && at > last {
+				count -= last
+			} else if last != 0 && at > 280 {
+				count -= 280
+			}
+			if at <= 320 || at >= 345 {
+				all = append(all, punctual(lane, 0, at, float64(count)))
+			}
+		}
+		p := newProducer(named("x_total"))
+		p.play(all)
+		var symptom error
+		if shown := len(p.published(0)); shown < len(all) {
+			symptom = fmt.Errorf("%d of %d scrapes are published", shown, len(all))
+		}
+		if last != 0 {
+			testkit.KnownIssue(t, "an-older-folder-hides-scrapes-after-a-reset", symptom)
+		} else if symptom != nil {
+			t.Error(symptom)
+		}
+	}
+}
