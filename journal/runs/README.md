@@ -2,6 +2,7 @@
 
 <!-- Do not edit this list, but run: go test ./docs -rewrite -->
 
+- [The bad day at half the fleet, before the work on serving](bad-day-at-half-before-serving.md): `7ea33814` and `45041b99` in turn: both fail the bad day, no checked answer is wrong, and the newer does worse under load.
 - [Baseline](baseline.md): The first version that ran end to end.
 - [Both targets on separate machines](both-targets.md): The fleet and the platform on separate machines.
 - [The figures that the manual gave before 0.4](figures-before-0.4.md): The peers, long histories and separate machines, on older builds.
