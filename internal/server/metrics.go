@@ -105,6 +105,8 @@ func (r reading) replica(s apiv1.ShardStatus, shard []string) {
 		{"partials_taken", "Collectors' partials that went into summaries.", s.Summaries.Accepted},
 		{"partials_rejected", "Collectors' partials that were not from exactly the saved samples.", s.Summaries.Rejected},
 		{"partials_repaired", "Times that this replica computed one view for one producer from raw samples.", s.Summaries.Evaluated},
+		{"producers_tried", "Times that a view's selectors were tried on a producer's series.", s.Summaries.Tried},
+		{"producers_matched", "Those in which they selected some. With under a tenth, the index does not suit the selectors.", s.Summaries.Fed},
 		{"summary_repairs", "Runs of steps in which only the producers with late samples were computed again.", s.Summaries.Repairs},
 		{"summary_rebuilds", "Runs for which that was tried, and all producers had to be computed.", s.Summaries.Rebuilds},
 		{"summary_computing_reads", "Reads that computed summaries for a query that the plan lacks.", s.Summaries.OnDemand},

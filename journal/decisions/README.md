@@ -167,6 +167,7 @@
 - [Distinct counts](summaries/distinct-counts.md): Current. Counting label values, exactly or by sketch.
 - [Evaluating a producer's partials](summaries/evaluating.md): Replaced by flat-programs. Computing a producer's partials: kernels, or Prometheus's engine.
 - [Exact sums](summaries/exact-sums.md): Current. Sums that do not depend on order.
+- [Finding a view's producers](summaries/finding-producers.md): Current. Why a plan of 54,000 views took over 14 minutes with a collector on each host, and an index that does not depend on luck.
 - [A flat program for each producer](summaries/flat-programs.md): Current. Evaluating a producer by one flat program, and when collectors' partials pay.
 - [Does learning work on what is really sent?](summaries/learning.md): Current. Whether learning works on what clients really send.
 - [Grafana's lists of values](summaries/lists.md): Current. Grafana's lists of values.

@@ -97,6 +97,7 @@ func hostsCommand(f *flag.FlagSet) func(context.Context) error {
 // crowdCommand prints the bytes sent so far at each SIGUSR1, and then turns the partials off, or on again.
 func crowdCommand(f *flag.FlagSet) func(context.Context) error {
 	run, config := hostFlags(f)
+	share := shareFlag(f)
 	return func(ctx context.Context) error {
 		crowd, turns := &host.Crowd{Config: config()}, make(chan os.Signal, 1)
 		signal.Notify(turns, syscall.SIGUSR1)
@@ -109,7 +110,7 @@ func crowdCommand(f *flag.FlagSet) func(context.Context) error {
 				fmt.Printf("%d: %d bytes; partials were on: %t\n", time.Now().Unix(), crowd.Bytes.Load(), !crowd.Bare.Swap(!crowd.Bare.Load()))
 			}
 		})
-		return crowd.Run(ctx, run.Fleet().Hosts(world.All), 15*time.Second)
+		return crowd.Run(ctx, run.Fleet().Hosts(*share), 15*time.Second)
 	}
 }
 

@@ -28,17 +28,22 @@ type shelf[T comparable] struct {
 func Demands(selector []*labels.Matcher) iter.Seq2[string, []string] {
 	return func(yield func(string, []string) bool) {
 		for _, m := range selector {
-			var values []string
-			if m.Type == labels.MatchEqual {
-				values = []string{m.Value}
-			} else if m.Type == labels.MatchRegexp {
-				values = m.SetMatches()
-			}
-			if len(values) > 0 && !yield(m.Name, values) {
+			if values := Demanded(m); values != nil && !yield(m.Name, values) {
 				return
 			}
 		}
 	}
+}
+
+// Demanded returns the only values that a matcher takes, or nil if they cannot be listed.
+func Demanded(m *labels.Matcher) []string {
+	if m.Type == labels.MatchEqual {
+		return []string{m.Value}
+	}
+	if values := m.SetMatches(); m.Type == labels.MatchRegexp && len(values) > 0 {
+		return values
+	}
+	return nil
 }
 
 // Add files an item under a selector.

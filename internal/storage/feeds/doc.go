@@ -3,7 +3,7 @@
 // # Who feeds a view?
 //
 // An [Input] is the series that a view selects, and a [Feeder] is one producer's part of them. A new input finds its producers by
-// the labels that all their series share, and from then on each new series finds its inputs. So neither is tried with all of the other.
+// the values of their labels, and from then on each new series finds its inputs. So neither is tried with all of the other.
 //
 // # What has changed?
 //

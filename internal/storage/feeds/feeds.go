@@ -54,7 +54,7 @@ type Feeds struct {
 	disputes    sync.Map       // a Dispute by producer
 	keeping     sync.Map       // its keys are the lineages of which something is kept
 	columnBytes atomic.Int64
-	counts      struct{ accepted, rejected, evaluated atomic.Uint64 }
+	counts      struct{ accepted, rejected, evaluated, tried, fed atomic.Uint64 }
 }
 
 // A Publication is a published position, and the log's time there.
@@ -68,6 +68,7 @@ func New(cfg Config, position uint64, clock int64) *Feeds {
 	began := time.Now()
 	f := &Feeds{Stopwatch: func() time.Duration { return time.Since(began) }, auditDraw: rand.ExpFloat64, cfg: cfg, opened: clock}
 	f.inputs.byID = map[plan.ID]*Input{}
+	f.index.byLabel = map[string]*postings{}
 	f.index.unsettled = map[*Input]bool{}
 	f.changeLog.start = position
 	f.roster.horizon = batch.Forever
@@ -100,6 +101,9 @@ func (f *Feeds) Clock() int64 { return f.now.Load().Clock }
 func (f *Feeds) Evaluations() (accepted, rejected, evaluated uint64) {
 	return f.counts.accepted.Load(), f.counts.rejected.Load(), f.counts.evaluated.Load()
 }
+
+// Searches counts how often a producer was tried with an input, and how often it had series for it.
+func (f *Feeds) Searches() (tried, fed uint64) { return f.counts.tried.Load(), f.counts.fed.Load() }
 
 // horizonMargin lets tasks that are under way read from a little before what the views need now.
 // Under churn, the labels of every series that has ended in that time stay in memory.

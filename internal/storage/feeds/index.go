@@ -3,7 +3,6 @@ package feeds
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,7 +17,7 @@ import (
 
 // A producerIndex brings inputs and producers together, so that neither has to be tried with all of the other.
 //
-// A new input finds its producers by the labels that all their series share. In an incident thousands of views are new,
+// A new input finds its producers by the values of their labels. In an incident thousands of views are new,
 // and most are about one depot or one host. From then on a new series finds the inputs that may select it, and gives them a notice.
 type producerIndex struct {
 	seen atomic.Int64 // of the producers' changes, all of which have been given notice of
@@ -38,12 +37,6 @@ type subscription struct {
 	joined  bool
 	left    bool           // for good
 	notices map[int32]bool // by the producer's index
-}
-
-// postings are the producers by their value of one label, with "" for those that have none or several. One may also be under a former value.
-type postings struct {
-	byValue map[string][]int32
-	size    int
 }
 
 // upToDate reports whether no producer has changed that may feed an input, since it last took its notices.
@@ -91,7 +84,7 @@ func (f *Feeds) unsettledInputs() (numbers numberSet, err error) {
 func (f *Feeds) join(in *Input) []*producer {
 	var all []int32
 	for _, selector := range in.selectors {
-		all = f.index.appendCandidates(all, selector)
+		all = f.index.appendCandidates(all, selector, in.Slow)
 	}
 	if !in.left {
 		for _, selector := range in.selectors {
@@ -169,27 +162,39 @@ func (ix *producerIndex) notify(p *producer, list *seriesList, from int) {
 	}
 }
 
-// appendCandidates appends at least the producers that have a series for a selector, as far as notice has been given. The caller holds the lock.
-func (ix *producerIndex) appendCandidates(found []int32, selector []*labels.Matcher) []int32 {
-	groups, fewest := [][]int32{ix.postingsOf(noLabel).byValue[""]}, math.MaxInt
-	for label, values := range plan.Demands(selector) {
-		if label == model.MetricNameLabel {
-			continue
+// appendCandidates appends at least the producers that have a series for a selector, as far as notice has been given. It goes by
+// the matcher that leaves the fewest. A regular expression is tried on the label's values, unless it may be slow. The caller holds the lock.
+func (ix *producerIndex) appendCandidates(found []int32, selector []*labels.Matcher, mayBeSlow bool) []int32 {
+	const mostAsked = 8 // A label's first use reads every series.
+	lists, fewest := ix.postingsOf(noLabel).passing(nil, []string{""})
+	asked := 0
+	ask := func(m *labels.Matcher, demanded []string) {
+		if m.Name == model.MetricNameLabel || asked == mostAsked || fewest <= 1 {
+			return
 		}
-		byValue := ix.postingsOf(label).byValue
-		some, size := [][]int32{byValue[""]}, len(byValue[""])
-		for _, v := range values {
-			some = append(some, byValue[v])
-			size += len(byValue[v])
+		asked++
+		p := ix.postingsOf(m.Name)
+		// Trying a value takes about a tenth of the time of trying a producer.
+		if worthTrying := demanded != nil || len(p.byValue) < 4*fewest; !worthTrying {
+			return
 		}
-		if size < fewest {
-			groups = some
-			fewest = size
+		if some, size := p.passing(m, demanded); size < fewest {
+			lists, fewest = some, size
+		}
+	}
+	for _, m := range selector {
+		if demanded := plan.Demanded(m); demanded != nil {
+			ask(m, demanded)
+		}
+	}
+	for _, m := range selector {
+		if !mayBeSlow && plan.Demanded(m) == nil && !m.Matches("") {
+			ask(m, nil)
 		}
 	}
 	metric := shape.OneMetric(engine.MetricName(selector))
-	for _, group := range groups {
-		for _, producer := range group {
+	for _, list := range lists {
+		for _, producer := range list {
 			if ix.metrics[producer].Meets(metric) {
 				found = append(found, producer)
 			}
@@ -203,40 +208,33 @@ const noLabel = ""
 
 // postingsOf makes them when they are first needed. The caller holds the lock.
 func (ix *producerIndex) postingsOf(label string) *postings {
-	const mostLabels = 64
-	if known := ix.byLabel[label]; known != nil {
-		return known
+	const mostLabels = 128
+	if ix.byLabel[label] == nil {
+		for other := range ix.byLabel {
+			if len(ix.byLabel) < mostLabels {
+				break
+			}
+			delete(ix.byLabel, other)
+		}
+		ix.byLabel[label] = newPostings(label, ix.lists)
 	}
-	made := &postings{byValue: map[string][]int32{}}
-	for producer, list := range ix.lists {
-		made.add(int32(producer), list, label)
-	}
-	if ix.byLabel == nil || len(ix.byLabel) > mostLabels {
-		ix.byLabel = map[string]*postings{}
-	}
-	ix.byLabel[label] = made
-	return made
-}
-
-// add leaves out a producer without series. Under churn, most have gone.
-func (p *postings) add(producer int32, list *seriesList, label string) {
-	if list != nil && list.names.Len() > 0 {
-		value := list.common.Get(label)
-		p.byValue[value] = append(p.byValue[value], producer)
-		p.size++
-	}
+	return ix.byLabel[label]
 }
 
 // file lets new inputs find a producer's list, of whose series so many are known.
 func (ix *producerIndex) file(producer int32, list *seriesList, known int) {
-	if known == 0 { // Otherwise it has the common labels that it had.
-		ix.metrics[producer] = shape.Metrics{}
-		for label, p := range ix.byLabel {
-			p.add(producer, list, label)
-			if halfOutdated := p.size > 2*len(ix.lists); halfOutdated {
-				delete(ix.byLabel, label)
-			}
+	added := list.names.Slice(known, list.names.Len())
+	for label, p := range ix.byLabel {
+		if old := ix.lists[producer]; known == 0 && old != nil && old.names.Len() > 0 {
+			p.restart(producer)
 		}
+		p.add(producer, valuesOf(added, label))
+		if halfOutdated := p.refiled > len(ix.lists); halfOutdated {
+			delete(ix.byLabel, label)
+		}
+	}
+	if known == 0 {
+		ix.metrics[producer] = shape.Metrics{}
 	}
 	ix.metrics[producer].Add(list.names, known)
 	ix.lists[producer] = list

@@ -131,6 +131,11 @@ func (f *Feeds) refeed(in *Input, changed []*producer) error {
 	_, horizon, _ := f.roster.since(-1)
 	feeders := in.feeders
 	shared := true
+	var tried, fed uint64
+	defer func() {
+		f.counts.tried.Add(tried)
+		f.counts.fed.Add(fed)
+	}()
 	for _, p := range changed {
 		if p == nil {
 			continue
@@ -143,6 +148,8 @@ func (f *Feeds) refeed(in *Input, changed []*producer) error {
 		if in.Slow && in.matching.overrun() {
 			return ErrSlowMatch
 		}
+		tried++
+		fed += uint64(min(1, feeder.Series))
 		at, was := find(feeders, p.index)
 		if was && feeders[at] == feeder || !was && feeder.Series == 0 {
 			continue

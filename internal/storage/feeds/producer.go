@@ -326,7 +326,13 @@ func (s *seriesList) extend(old *seriesList) {
 func (s *seriesList) keepNumbers(old *seriesList) {
 	if s.names.Extends(old.names) {
 		s.lineage = old.lineage
-	} else if names, alike := old.names.Union(s.names); alike && names.Len() <= s.names.Len()+s.names.Len()/8 {
+		return
+	}
+	// A union has only the old common labels. A collector's first list is empty, and has none: it would never share its shapes with other hosts.
+	if len(old.names.CommonLabels()) < len(s.names.CommonLabels()) {
+		return
+	}
+	if names, alike := old.names.Union(s.names); alike && names.Len() <= s.names.Len()+s.names.Len()/8 {
 		s.names = names
 		s.lineage = old.lineage
 		s.reordered = true

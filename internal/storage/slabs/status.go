@@ -18,7 +18,8 @@ type counts struct{ repairs, rebuilds, onDemand, copied, loaded atomic.Uint64 }
 func (s *Summaries) Counts() Counts {
 	c := &s.counts
 	accepted, rejected, evaluated := s.Evaluations()
-	return Counts{Accepted: accepted, Rejected: rejected, Evaluated: evaluated, Repairs: c.repairs.Load(),
+	tried, fed := s.Searches()
+	return Counts{Accepted: accepted, Rejected: rejected, Evaluated: evaluated, Tried: tried, Fed: fed, Repairs: c.repairs.Load(),
 		Rebuilds: c.rebuilds.Load(), OnDemand: c.onDemand.Load(), Copied: c.copied.Load(), Loaded: c.loaded.Load()}
 }
 

@@ -120,6 +120,8 @@ type SummaryCounts struct {
 	Accepted  uint64 `json:"accepted"`  // collectors' partials that were merged
 	Rejected  uint64 `json:"rejected"`  // those that were not
 	Evaluated uint64 `json:"evaluated"` // times that one view was computed from one producer's raw samples
+	Tried     uint64 `json:"tried"`     // times that a view's selectors were tried on a producer's series
+	Fed       uint64 `json:"fed"`       // those in which they selected some
 	Repairs   uint64 `json:"repairs"`   // runs in which only the producers with late samples were computed again
 	Rebuilds  uint64 `json:"rebuilds"`  // runs for which that was tried, and all producers had to be
 	OnDemand  uint64 `json:"on_demand"` // reads that computed what they lacked

@@ -121,7 +121,7 @@ func (s Server) metrics(ctx context.Context) map[string]float64 {
 	}
 	metrics := map[string]float64{}
 	for line := range strings.Lines(string(text)) {
-		if name, value, _ := strings.Cut(strings.TrimSpace(line), " "); strings.HasPrefix(name, "vouch_rule") || strings.HasPrefix(name, "vouch_shard_partials") {
+		if name, value, _ := strings.Cut(strings.TrimSpace(line), " "); strings.HasPrefix(name, "vouch_rule") || strings.HasPrefix(name, "vouch_shard_p") {
 			name, _, _ = strings.Cut(name, "{shard=")
 			v, _ := strconv.ParseFloat(value, 64)
 			metrics[name] += v

@@ -20,6 +20,8 @@ const (
 	// grace is how long after a fault the p99 may take to come back, and slow is what it must come back under.
 	grace = time.Minute
 	slow  = 0.1
+	// mostTried is how many producers a view may be tried with, for each that feeds it.
+	mostTried = 10
 )
 
 // A Report is a record with the checker's verdict on it.
@@ -34,6 +36,9 @@ type Report struct {
 func New(r *record.Record, marks ...record.Mark) *Report {
 	rep := &Report{Record: r, Verdict: check.Answers(r), servers: serversOf(r), whole: record.Span{To: r.TickOf(r.End())}}
 	rep.Verdict.Broken = append(rep.Verdict.Broken, r.Broken...)
+	if tried, matched := rep.servers.searches(); tried > mostTried*matched {
+		rep.Verdict.Broken = append(rep.Verdict.Broken, fmt.Sprintf("index: views were tried with %.0f producers, of which %.0f fed them", tried, matched))
+	}
 	r.Marks = slices.Concat(r.Marks, marks, rep.servers.outages(r.End()))
 	event := func(name string, at, lasts time.Duration) {
 		if at > 0 {
@@ -187,6 +192,8 @@ func (r *Report) costs(t table) {
 	t.row("the same, steady", "%.2f, and %.2f", s.rate(cpu, began, ended), s.rate(machineCPU, began, ended))
 	taken := s.rate(metric("vouch_shard_partials_taken_total"), began, ended)
 	t.row("partials that came from collectors, steady", "%.1f%%", 100*taken/(taken+s.rate(metric("vouch_shard_partials_repaired_total"), began, ended)))
+	tried, matched := s.searches()
+	t.row("producers that views were tried with", "%.1f for each that fed them", tried/matched)
 	t.row("servers' resident memory, steady", "%s", s.peakText(resident, began, ended))
 	t.row("their peak resident memory", "%s", s.peakText(resident, from, to))
 	t.row("less mapped files", "%s", s.peakText(private, from, to))

@@ -98,6 +98,20 @@ func (s servers) shared(g gauge, from, to time.Time) (rate float64) {
 	return rate
 }
 
+// searches counts how often a view was tried with a producer since the servers started, and how often that fed it.
+func (s servers) searches() (tried, matched float64) {
+	for _, readings := range s {
+		for _, r := range slices.Backward(readings) {
+			if r.Metrics != nil {
+				tried += r.Metrics["vouch_shard_producers_tried_total"]
+				matched += r.Metrics["vouch_shard_producers_matched_total"]
+				break
+			}
+		}
+	}
+	return tried, matched
+}
+
 func metric(name string) gauge {
 	return func(r record.Reading) float64 {
 		if v, ok := r.Metrics[name]; ok {
