@@ -11,6 +11,7 @@ import (
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/slabs"
 )
 
 // These are in milliseconds.
@@ -48,7 +49,6 @@ func (a *question) limitWait(ctx context.Context) (_ context.Context, done func(
 
 // enter waits for the attempt's pass. m is its results cache, or nil.
 func (a *attempt) enter(ctx context.Context, m *resultsCache) error {
-	const fewSteps = 16
 	if !a.req.isClients() {
 		return nil
 	}
@@ -57,7 +57,7 @@ func (a *attempt) enter(ctx context.Context, m *resultsCache) error {
 	if m != nil { // Others may have opened the same expression with another range.
 		open = &m.open
 	}
-	needsWholeGraph := (m == nil || m.Grid().Len() <= 1) && a.req.Grid.Len() > fewSteps
+	needsWholeGraph := (m == nil || m.Grid().Len() <= 1) && a.req.Grid.Len() > slabs.FewSteps
 	if needsWholeGraph || a.firstTime() {
 		kind = admission.FirstLoad
 	}

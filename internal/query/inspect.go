@@ -157,7 +157,11 @@ func (a *attempt) alignInstant(ctx context.Context) (step int64) {
 		if h.Nested() || len(entries) == 0 {
 			continue
 		}
-		on := max(0, slices.IndexFunc(entries, func(e plan.Entry) bool { return t%e.Def.Step == 0 }))
+		// A declared grid comes first. Somebody's zooming may have had a finer view learned, which has yet to be filled.
+		on := slices.IndexFunc(entries, func(e plan.Entry) bool { return !e.Learned && a.req.Grid.End%e.Def.Step == 0 })
+		if on < 0 {
+			on = max(0, slices.IndexFunc(entries, func(e plan.Entry) bool { return t%e.Def.Step == 0 }))
+		}
 		step = step / gcd(step, entries[on].Def.Step) * entries[on].Def.Step
 	}
 	last := partial.Floor(t, step)

@@ -12,6 +12,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/cells"
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
 	"vouch/internal/query/forms"
 	"vouch/internal/query/recording/tile"
 	"vouch/internal/query/results"
@@ -60,6 +61,9 @@ func (a *attempt) resultsCache(of *forms.Variant) *resultsCache {
 		return nil
 	}
 	key := cacheKey{of, g.Step, g.Start % max(g.Step, 1), int64(g.Len())}
+	if isZoomedInstant(g) { // It may have to wait for its value, and the viewers of the declared panel would wait for its lock.
+		key.phase = finest.Milliseconds()
+	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for other, m := range q.caches {
@@ -74,6 +78,11 @@ func (a *attempt) resultsCache(of *forms.Variant) *resultsCache {
 	}
 	q.caches[key] = &resultsCache{turn: make(chan struct{}, 1)}
 	return q.caches[key]
+}
+
+// isZoomedInstant reports whether a grid is an instant that has been rounded to a finer step than the usual one.
+func isZoomedInstant(g engine.Grid) bool {
+	return g.Step == 0 && g.End%finest.Milliseconds() == 0 && g.End%plan.BaseStep.Milliseconds() != 0
 }
 
 func (q *Prepared) dropResults() {

@@ -15,6 +15,7 @@ const (
 	// hedgeDelay is how long an owner may say nothing to anyone before another is asked as well.
 	hedgeDelay = 30 * time.Millisecond
 	readWait   = 3 * time.Second
+	mostReads  = 3 // in each line
 )
 
 // A Client reads summaries from the servers that hold them. It is safe for concurrent use.
@@ -30,7 +31,7 @@ type Client struct {
 func (c *Client) peer(name string) *peer {
 	p, ok := c.peers.Load(name)
 	if !ok {
-		p, _ = c.peers.LoadOrStore(name, &peer{name: name, exchange: c.Exchange})
+		p, _ = c.peers.LoadOrStore(name, &peer{name: name, exchange: c.Exchange, wait: readWait, steps: line{most: mostReads}, graphs: line{most: mostReads}})
 	}
 	return p.(*peer)
 }
@@ -136,6 +137,7 @@ func (r *read) dispatch(retry bool) {
 	}
 	for _, c := range r.waiting[first:] {
 		c.question = encodeQuestion(c.places, r.requests)
+		c.graph = slices.ContainsFunc(r.requests, slabs.ReadRequest.IsGraph)
 		c.peer.send(c)
 	}
 }

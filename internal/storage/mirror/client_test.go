@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync"
@@ -200,7 +201,7 @@ func TestABusyHolderGetsFewRequestsAndNoRival(t *testing.T) {
 			})
 		}
 		wg.Wait()
-		if requests["a"] > 1000/maxCalls+2*maxRequests || requests["b"] > 0 {
+		if requests["a"] > 1000/maxCalls+2*mostReads || requests["b"] > 0 {
 			t.Errorf("a thousand reads took %v requests", requests)
 		}
 	})
@@ -223,6 +224,31 @@ func FuzzExchange(f *testing.F) {
 				_ = m.Add(b, nil)
 			}
 			_, _ = m.Block()
+		}
+	})
+}
+
+func TestARefreshDoesNotQueueBehindGraphs(t *testing.T) {
+	f := newFleet(t)
+	synctest.Test(t, func(t *testing.T) {
+		graph := *f
+		graph.requests = []slabs.ReadRequest{{View: f.requests[0].View, Grid: engine.Grid{Start: now - 3600_000, End: now, Step: 15_000}}}
+		graphQuestion := encodeQuestion(graph.places, graph.requests)
+		c := &Client{Owners: func(int) []string { return []string{"a"} }, Exchange: func(ctx context.Context, _ string, request []byte) ([]byte, error) {
+			if bytes.Contains(request, graphQuestion) {
+				time.Sleep(time.Second)
+			}
+			return f.owner().Reply(ctx, nil, request)
+		}}
+		var loads sync.WaitGroup
+		defer loads.Wait()
+		for range 10 {
+			loads.Go(func() { _ = c.Read(t.Context(), graph.places, graph.requests, make([]slabs.ReadResponse, 1)) })
+			synctest.Wait()
+		}
+		began := time.Now()
+		if sum, err := f.sum(t.Context(), c); sum != 111 || err != nil || time.Since(began) > 0 {
+			t.Errorf("got %v and %v after %s", sum, err, time.Since(began))
 		}
 	})
 }

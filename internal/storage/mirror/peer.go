@@ -12,13 +12,19 @@ import (
 )
 
 const (
-	// maxRequests to one peer are under way at once. The calls that come meanwhile go together in
-	// the next, so the busier a server is, the less each costs.
-	maxRequests = 3
-	maxCalls    = 64 // in a request
+	maxCalls = 64 // in a request
 	// unhealthyFor is how long an owner that has failed is the last to be asked.
 	unhealthyFor = 2 * time.Second
 )
+
+// A line has the calls to one server for a few steps, or else those for whole graphs. A request's calls are answered
+// together, so a refresh that went with a graph would take as long.
+type line struct {
+	// most requests are under way at once. The calls that come meanwhile go together in the next, so the busier a
+	// server is, the less each costs.
+	most, requests int
+	queue          []*call
+}
 
 // A call is one question to one owner.
 type call struct {
@@ -26,18 +32,19 @@ type call struct {
 	peer     *peer
 	places   []shard.Place
 	question []byte
+	graph    bool   // it is for more than a few steps
 	answer   []byte // empty if there is none
 	done     chan<- *call
 }
 
-// A peer is the queue of calls to one server.
+// A peer has the calls to one server.
 type peer struct {
 	name     string
 	exchange func(ctx context.Context, server string, request []byte) ([]byte, error)
+	wait     time.Duration // for a reply
 
 	mu             sync.Mutex // guards the rest
-	queue          []*call
-	requests       int
+	steps, graphs  line
 	owing          time.Time // since when it has had a request and given no reply
 	unhealthyUntil time.Time
 }
@@ -46,8 +53,11 @@ type peer struct {
 func (p *peer) silent() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.requests > 0 && time.Since(p.owing) >= hedgeDelay
+	return !p.isIdle() && time.Since(p.owing) >= hedgeDelay
 }
+
+// isIdle needs the lock.
+func (p *peer) isIdle() bool { return p.steps.requests+p.graphs.requests == 0 }
 
 func (p *peer) markUnhealthy() {
 	p.mu.Lock()
@@ -64,35 +74,39 @@ func (p *peer) unhealthy() bool {
 func (p *peer) send(c *call) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.queue = append(p.queue, c)
-	if p.requests == 0 {
+	l := &p.steps
+	if c.graph {
+		l = &p.graphs
+	}
+	l.queue = append(l.queue, c)
+	if p.isIdle() {
 		p.owing = time.Now()
 	}
-	if p.requests < maxRequests {
-		p.requests++
-		go p.drain() // It ends with the queue, at most readWait after the last call.
+	if l.requests < l.most {
+		l.requests++
+		go p.drain(l) // It ends with the queue, at most one wait after the last call.
 	}
 }
 
-func (p *peer) drain() {
-	for calls := p.take(false); len(calls) > 0; {
-		calls = p.take(p.request(calls))
+func (p *peer) drain(l *line) {
+	for calls := p.take(l, false); len(calls) > 0; {
+		calls = p.take(l, p.request(calls))
 	}
 }
 
 // take returns the next calls that are still wanted, or gives up the caller's turn.
-func (p *peer) take(heard bool) []*call {
+func (p *peer) take(l *line, heard bool) []*call {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if heard {
 		p.owing = time.Now()
 	}
-	p.queue = slices.DeleteFunc(p.queue, func(c *call) bool { return c.ctx.Err() != nil })
-	n := min(len(p.queue), maxCalls)
-	calls := p.queue[:n:n]
-	p.queue = p.queue[n:]
+	l.queue = slices.DeleteFunc(l.queue, func(c *call) bool { return c.ctx.Err() != nil })
+	n := min(len(l.queue), maxCalls)
+	calls := l.queue[:n:n]
+	l.queue = l.queue[n:]
 	if n == 0 {
-		p.requests--
+		l.requests--
 	}
 	return calls
 }
@@ -102,7 +116,7 @@ func (p *peer) request(calls []*call) (heard bool) {
 	for _, c := range calls {
 		request = append(binary.AppendUvarint(request, uint64(len(c.question))), c.question...)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), readWait)
+	ctx, cancel := context.WithTimeout(context.Background(), p.wait)
 	defer cancel()
 	reply, err := p.exchange(ctx, p.name, request)
 	d := codec.NewDecoder(reply)

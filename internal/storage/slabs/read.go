@@ -21,6 +21,12 @@ type ReadRequest struct {
 	MayDefer int64
 }
 
+// FewSteps is the most that a refresh asks for. More are a graph.
+const FewSteps = 16
+
+// IsGraph reports whether it is for more than FewSteps.
+func (r ReadRequest) IsGraph() bool { return r.Grid.Len() > FewSteps }
+
 // A Delay says whether it is worth asking again for steps that a read could not have. Of several, the highest counts.
 type Delay uint8
 
