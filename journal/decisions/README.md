@@ -53,6 +53,7 @@
 - [A full server refuses whoever has grown, and not everybody](ingest/full-servers.md): Current. Whose new series a full server refuses, and how a deletion frees room.
 - [A gateway that keeps nothing](ingest/gateway.md): Replaced in part by two-libraries. Taking pushes while keeping nothing.
 - [Importing a Prometheus's history](ingest/import.md): Current. A Prometheus's history as marked pushes, and dashboards without their variables.
+- [Keeping connections when acks are slow](ingest/keeping-connections.md): Current. A request that has lost a race lingers until its reply, where we had meant to use HTTP/2.
 - [Scrapes that come in pieces](ingest/pieces.md): Current. Admitting scrapes that a Prometheus has split, in work, memory and cache misses.
 - [The defaults of real senders and files](ingest/real-senders.md): Current. Right numbers under the defaults of Prometheus, its Operator, OpenTelemetry and Grafana.
 - [Coming back from an outage](ingest/recovery.md): Current. Draining a whole fleet's backlog after an outage.

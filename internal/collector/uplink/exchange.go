@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"slices"
@@ -36,8 +35,6 @@ const (
 	againAfter = 2500 * time.Millisecond
 	// giveUpAfter leaves room for an election in the log, during which no server can answer.
 	giveUpAfter = 20 * time.Second
-
-	maxReplyBytes = 64 << 20
 )
 
 // A request posts a body, or gets its path if there is none.
@@ -189,12 +186,11 @@ func (r *route) call(ctx context.Context, s *server, path string, body []byte) (
 	req.Header[format.Header] = []string{strconv.Itoa(format.OldestLive)}
 	r.counters.requests.Add(1)
 	sent := time.Now()
-	resp, err := r.client.Do(req)
-	if err != nil {
+	resp := r.fetch(req)
+	reply, err := resp.body, resp.err
+	if resp.Response == nil {
 		return nil, err
 	}
-	defer resp.Body.Close()
-	reply, err := io.ReadAll(io.LimitReader(resp.Body, maxReplyBytes))
 	if err := r.hearCluster(s.url, clusterOf(resp.Header, path, reply)); err != nil {
 		return nil, err
 	}

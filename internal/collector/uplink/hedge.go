@@ -2,7 +2,6 @@ package uplink
 
 import (
 	"context"
-	"io"
 	"net/http"
 	"slices"
 	"sync"
@@ -65,13 +64,7 @@ func (u *Uplink) probe(ctx context.Context, s *server) {
 	if err != nil {
 		return
 	}
-	resp, err := u.client.Do(req)
-	if err != nil {
-		return
-	}
-	defer resp.Body.Close()
-	_, _ = io.Copy(io.Discard, resp.Body) // So that the connection is kept.
-	if resp.StatusCode == http.StatusOK {
+	if resp := u.fetch(req); resp.err == nil && resp.StatusCode == http.StatusOK {
 		s.lastReady.Store(new(time.Now()))
 	}
 }

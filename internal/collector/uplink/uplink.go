@@ -44,6 +44,7 @@ type Uplink struct {
 	heldUp  chan struct{}
 
 	client     *http.Client
+	lingering  chan struct{} // has a token for each request that does; see fetch
 	logger     *slog.Logger
 	servers    *servers
 	label      *label
@@ -91,7 +92,7 @@ func New(seeds []string, client *http.Client, logger *slog.Logger) (*Uplink, err
 	}
 	u := &Uplink{
 		heldUp: make(chan struct{}, 1), served: holdup.Set{KeptFor: holdup.ServedFor},
-		client: client, logger: logger, clock: clock.NewCollector(clock.Machine().ThroughSuspensions(clock.ReadUptime)), misdated: make(chan struct{}, 1),
+		client: client, lingering: make(chan struct{}, mostLingering), logger: logger, clock: clock.NewCollector(clock.Machine().ThroughSuspensions(clock.ReadUptime)), misdated: make(chan struct{}, 1),
 		servers: newServers(seeds), allegiance: newAllegiance(seeds), label: &label{known: make(chan struct{})},
 		opened: make(chan *route, 1), stopped: make(chan struct{}), started: time.Now(),
 	}

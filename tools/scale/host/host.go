@@ -143,6 +143,7 @@ func (n *network) run(ctx context.Context, h world.Host, cfg Config) error {
 
 func dial(h world.Host, cfg Config) (http.RoundTripper, error) {
 	base := http.DefaultTransport.(*http.Transport).Clone()
+	base.MaxIdleConnsPerHost = 128 // As a collector's own client has.
 	if cfg.Credentials == "" {
 		return base, nil
 	}
