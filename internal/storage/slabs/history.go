@@ -19,17 +19,47 @@ const askEvery = 500
 
 // History returns what the most valuable views lack of their older steps: backfills, and the repairs that are too old
 // for a round. One goroutine at a time may call it.
-func (s *Summaries) History() (w *Work) {
+func (s *Summaries) History() *Work {
 	const mostViews = 4096
-	behind := s.viewsBehind()
-	popular := slices.DeleteFunc(slices.Clone(behind), func(v *view) bool { return !v.popular() })
-	for _, views := range slices.AppendSeq([][]*view{popular}, slices.Chunk(behind, mostViews)) {
-		w = s.newWork(History, func(w *Work, x *validator) { w.findHistory(x, views) })
-		if !w.Empty() {
-			break
+	workFor := func(views []*view) *Work {
+		return s.newWork(History, func(w *Work, x *validator) { w.findHistory(x, views) })
+	}
+	byClass, popular := s.viewsBehind()
+	w := workFor(s.byFeeders(popular))
+	for i := 0; i < len(byClass) && w.Empty(); i++ {
+		for views := range slices.Chunk(s.byFeeders(byClass[i]), mostViews) {
+			if w = workFor(views); !w.Empty() {
+				break
+			}
 		}
 	}
 	return w
+}
+
+// byFeeders puts together the views that the same producers feed, as those of one depot or service do. A job has room for only
+// some views, and binds and reads each of its producers anew. So a producer should be in few jobs.
+func (s *Summaries) byFeeders(views []*view) []*view {
+	type keyed struct {
+		*view
+		feeders [3]int32 // how many, the first and the last, which few sets share
+	}
+	task := s.help.Load().taskFor(History)
+	defer task.Stop()
+	all := make([]keyed, len(views))
+	for i, v := range views {
+		task.Yield()
+		all[i].view = v
+		if feeders, _ := s.feedersOf(v); len(feeders) > 0 { // The validator meets the same error.
+			all[i].feeders = [3]int32{int32(len(feeders)), feeders[0].Producer, feeders[len(feeders)-1].Producer}
+		}
+	}
+	slices.SortFunc(all, func(a, b keyed) int {
+		return cmp.Or(slices.Compare(a.feeders[:], b.feeders[:]), cmp.Compare(a.rank, b.rank))
+	})
+	for i := range all {
+		views[i] = all[i].view
+	}
+	return views
 }
 
 // leavesToBackfill reports whether a read from a time on is to go without a view that has only some extents so far. A backfill shares
@@ -43,22 +73,28 @@ func (s *Summaries) leavesToBackfill(v *view, extents []extent, from int64) bool
 	return v.unfilled && v.class == declared && s.views.unfilled > manyUnfilled
 }
 
-func (s *Summaries) viewsBehind() (views []*view) {
+// viewsBehind lists the popular ones twice.
+func (s *Summaries) viewsBehind() (byClass [unplanned + 1][]*view, popular []*view) {
 	clock := s.Clock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.views.unfilled == 0 && clock < s.schedule.historyAt && s.tended.Load() {
-		return nil
+		return byClass, nil
 	}
+	found := false
 	for _, v := range s.views.inOrder() {
 		if v.behind && v.restUntil <= clock && (v.askAfter <= clock || !s.tended.Load()) && len(v.busy) == 0 {
-			views = append(views, v)
+			found = true
+			byClass[v.class] = append(byClass[v.class], v)
+			if v.popular() {
+				popular = append(popular, v)
+			}
 		}
 	}
-	if views == nil {
+	if !found {
 		s.schedule.historyAt = clock + 2*askEvery
 	}
-	return views
+	return byClass, popular
 }
 
 func (w *Work) findHistory(x *validator, views []*view) {
@@ -71,11 +107,6 @@ func (w *Work) findHistory(x *validator, views []*view) {
 		due := seals.dueStep(v.step, feeders)
 		w.look(x, span{v, batch.Never, due}, func(needs []need) []need { return w.keepHistory(v, due, needs) })
 	}
-	// A job has room for only some. Those that read the same metric of the same producers share their reads.
-	slices.SortStableFunc(w.needs, func(a, b need) int {
-		return cmp.Or(cmp.Compare(a.view.class, b.view.class), cmp.Compare(a.view.rank>>(64-metricBits), b.view.rank>>(64-metricBits)),
-			cmp.Compare(len(a.feeders), len(b.feeders)), cmp.Compare(a.feeders[0].Producer, b.feeders[0].Producer))
-	})
 }
 
 // keepHistory keeps the needs that no other kind of work sees to, and notes a view that is filled. The caller holds the lock.

@@ -35,3 +35,15 @@ Exactly one producer was tried for each that fed a view, so what is left of find
 
 A selector goes by its one best matcher, so `{depot="d7", service="api"}` is tried with all of the depot's hosts, or all of the service's.
 A new series finds its views through `plan.Sieve`, which files a view with only such a regular expression under its metric alone.
+
+## Filling by sets of producers
+
+History went by metric, so a host was bound and read anew in each of 73 jobs. Views are now sorted by how many feeders they have, the first and the last, which puts those of one depot or service together. Rules still go first.
+The prototype kept a hash of the feeders in each view. That would be stale for a plan that is declared before its samples, and the three numbers cost nothing to look up.
+
+| one run each, on cores that also ran tests | jobs that a host is in | filling, core-seconds | garbage, MiB |
+| --- | --- | --- | --- |
+| by metric | 72.6 | 28.0 | 3,498 |
+| by feeders | 10.9 | 16.3 | 1,338 |
+
+The designer's runs had 18.8 and 11.9 s, and with an hour of samples 45 and 34. On `fleet.yaml`, with its few shapes, they showed no clear gain.
