@@ -55,15 +55,13 @@ func (e *Engine) MeteredAtOnce(ctx context.Context) (_ context.Context, done fun
 
 type firstTimers exact.Budget
 
-func (b *firstTimers) Wait(ctx context.Context, work int64) (release func(), err error) {
+func (b *firstTimers) Wait(ctx context.Context, work int64) (meter.Turn, error) {
 	return (*exact.Budget)(b).Acquire(ctx, exact.Person, true, work)
 }
 
 // Wait makes an attempt the queue of its own meter.
-func (a *account) Wait(ctx context.Context, work int64) (release func(), err error) {
+func (a *account) Wait(ctx context.Context, work int64) (meter.Turn, error) {
 	a.pass.Leave()
-	ctx, done := a.limitWait(ctx)
-	defer done()
 	return a.cfg.Budget.Acquire(ctx, a.req.Class, a.firstTime(), work)
 }
 

@@ -41,8 +41,8 @@ func TestAFloodWaitsForNoPeerAndOtherQueriesForOne(t *testing.T) {
 			return nil, "", refusal.New(refusal.Unavailable, "there are none")
 		}})
 		e.Derive(rules)
-		release, _ := budget.Acquire(t.Context(), exact.Person, true, 1_000_000)
-		defer release()
+		slot, _ := budget.Acquire(t.Context(), exact.Person, true, 1_000_000)
+		defer slot.Release()
 		if _, err := budget.Acquire(t.Context(), exact.Person, true, 1_000_000); err == nil {
 			t.Fatal("two queries have one slot")
 		}
@@ -84,11 +84,11 @@ func TestSummariesAnswerANewTextInAFlood(t *testing.T) {
 			return err
 		}
 		for {
-			release, err := r.Budget.Acquire(t.Context(), exact.Person, true, 1_000_000)
+			slot, err := r.Budget.Acquire(t.Context(), exact.Person, true, 1_000_000)
 			if err != nil {
 				break
 			}
-			defer release()
+			defer slot.Release()
 		}
 		for r.Budget.Screen() == nil {
 		}

@@ -236,8 +236,9 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	cfg.Exact.Turns = turns.ForProcess()
 	gate := s.newGate()
 	cfg.Exact.FirstTimers = max(1, runtime.GOMAXPROCS(0)-1)
-	cfg.Exact.Busy = func() bool { return cores.Busy() || gate.Overloaded() }
+	cfg.Exact.Busy = cores.Busy
 	cfg.Exact.Overloaded = gate.Overloaded
+	cfg.Exact.Crowded = gate.HasCrowd
 	cfg.Exact.Idle = cores.Idle
 	if cfg.Exact.Slots == 0 {
 		cfg.Exact.IdleSlots = runtime.GOMAXPROCS(0) - 1

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"vouch/internal/sched/exact"
+	"vouch/internal/sched/meter"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 
 // Do does n jobs, and returns the first error, at which it cancels the rest. Those that other
 // servers do run side by side. This server's run one after another on the caller's own slot, and
-// beside that on what the helper, which may be nil, can spare.
+// beside that on what the helper, which may be nil, can spare. The caller has no slot while it waits for the others.
 func Do(ctx context.Context, n int, elsewhere func(int) bool, helper *exact.Budget, job func(context.Context, int) error) error {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -49,9 +50,10 @@ func Do(ctx context.Context, n int, elsewhere func(int) bool, helper *exact.Budg
 		return ok
 	}
 
-	var workers sync.WaitGroup
-	for range min(len(there), remoteJobs) {
-		workers.Go(func() {
+	var askers, workers sync.WaitGroup
+	asks := len(there)
+	for range min(asks, remoteJobs) {
+		askers.Go(func() {
 			for take(there) {
 			}
 		})
@@ -64,6 +66,9 @@ func Do(ctx context.Context, n int, elsewhere func(int) bool, helper *exact.Budg
 	}
 	close(allTaken)
 	workers.Wait()
+	if asks > 0 {
+		meter.Of(ctx).Aside(askers.Wait)
+	}
 	return context.Cause(ctx)
 }
 

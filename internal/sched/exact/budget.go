@@ -6,7 +6,7 @@
 // served in this order: alerts, people's recurring queries, people's first-time queries. The last
 // lane is nevertheless owed a quarter of the work. Within a lane cheap queries overtake costly
 // ones, but only those that came a few seconds before them. A query that would wait for more than a few
-// seconds, at the pace of the last ones, is refused as it arrives.
+// seconds, at the pace of the last ones, is refused as it arrives. One that waits for other servers has no slot meanwhile.
 package exact
 
 import (
@@ -41,6 +41,8 @@ const (
 	shortQueue = 40 // the panels of two dashboards
 
 	longestRest = 3 * time.Second
+	// crowdedWait is the longest wait that a person's query is accepted for in a crowd.
+	crowdedWait = 2 * time.Second
 )
 
 // Config sizes a Budget. A zero field takes its default.
@@ -71,6 +73,8 @@ type Config struct {
 	Idle func() int
 	// Overloaded, if not nil, reports whether more urgent work is short of cores. Costly first-time queries are then refused.
 	Overloaded func() bool
+	// Crowded, if not nil, reports whether so many queries are in the server that those which wait keep others from connecting.
+	Crowded func() bool
 }
 
 // A Budget decides when exact queries run. It is safe for concurrent use.
@@ -94,7 +98,7 @@ func NewBudget(c Config) *Budget {
 }
 
 // acquire is Acquire, once the work is paid for.
-func (b *Budget) acquire(ctx context.Context, class Class, firstTime bool, samples int64) (release func(), err error) {
+func (b *Budget) acquire(ctx context.Context, class Class, firstTime bool, samples int64) (*Slot, error) {
 	s := &b.scheduler
 	if limit := min(s.Samples, largestCost); samples > limit {
 		return nil, refusal.New(refusal.Overloaded,
@@ -105,7 +109,7 @@ func (b *Budget) acquire(ctx context.Context, class Class, firstTime bool, sampl
 		return b.acquireSpare(samples)
 	}
 	arrived := time.Now()
-	t := newWaiter(class, firstTime, samples, arrived, s.Wait)
+	t := s.newWaiter(class, firstTime, samples, arrived)
 	if t.lane == firstTimers && t.costly() && s.isOverloaded() { // Once it ran, nothing could make it give way.
 		return nil, refusal.New(refusal.Overloaded, "this server is behind, and this new query would read about %d raw samples; retry shortly, or narrow it", samples)
 	}
@@ -143,23 +147,12 @@ func (b *Budget) acquire(ctx context.Context, class Class, firstTime bool, sampl
 			s.running, s.waiting(), time.Since(arrived).Round(time.Millisecond))
 	}
 	began := time.Now()
-	return sync.OnceFunc(func() {
-		idle := s.hasIdleCores()
-		took := time.Since(began)
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		s.idle = idle
-		if t.lane == firstTimers && b.screenedUntil.After(began) { // Refusing the rest of such a flood takes a core too.
-			b.rest(firstTimers, min(took, longestRest))
-		}
-		s.measured(t, took)
-		s.finish(t)
-	}), nil
+	return &Slot{budget: b, waiter: t, began: began, since: began}, nil
 }
 
 func (c *Config) isOverloaded() bool { return c.Overloaded != nil && c.Overloaded() }
 
-func (c *Config) hasIdleCores() bool { return c.Idle != nil && c.Idle() >= 1 && !c.isOverloaded() }
+func (c *Config) hasIdleCores() bool { return c.Idle != nil && c.Idle() >= 1 }
 
 func (s *scheduler) noTurnSoon() error {
 	return refusal.New(refusal.Overloaded,
@@ -172,7 +165,7 @@ func (b *Budget) Foresee(firstTime bool) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	s, now := &b.scheduler, time.Now()
-	if s.waiting() == 0 || !s.hasNoHope(newWaiter(Person, firstTime, 0, now, s.Wait)) {
+	if s.waiting() == 0 || !s.hasNoHope(s.newWaiter(Person, firstTime, 0, now)) {
 		return nil
 	}
 	if firstTime {
@@ -219,10 +212,11 @@ func (b *Budget) rest(l lane, d time.Duration) {
 	})
 }
 
-func (b *Budget) acquireSpare(samples int64) (release func(), err error) {
+func (b *Budget) acquireSpare(samples int64) (*Slot, error) {
 	if samples <= spareCost {
-		if release, ok := b.takeIdle(); ok {
-			return release, nil
+		if t := b.takeIdle(); t != nil {
+			now := time.Now()
+			return &Slot{budget: b, waiter: t, began: now, since: now}, nil
 		}
 	}
 	return nil, refusal.New(refusal.Overloaded, "the exact path has no room to spare for %d samples; retry shortly", samples)
@@ -233,8 +227,8 @@ func (b *Budget) acquireSpare(samples int64) (release func(), err error) {
 func (b *Budget) Borrow() (release func(), ok bool) {
 	if busy := b.scheduler.Busy; busy != nil && busy() {
 		return nil, false
-	} else if release, ok = b.takeIdle(); ok {
-		return release, true
+	} else if t := b.takeIdle(); t != nil {
+		return (&Slot{budget: b, waiter: t}).Release, true
 	}
 	reserve := max(b.scheduler.Reserve, b.idleCores())
 	b.mu.Lock()
@@ -267,19 +261,15 @@ func (b *Budget) idleCores() int {
 	return idle - 1
 }
 
-// takeIdle never takes a slot that anyone is waiting for.
-func (b *Budget) takeIdle() (release func(), ok bool) {
+// takeIdle never takes a slot that anyone is waiting for. It returns nil if there is no other.
+func (b *Budget) takeIdle() *waiter {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	s := &b.scheduler
 	if s.waiting() > 0 || s.running >= s.Slots-1 {
-		return nil, false
+		return nil
 	}
-	t := &waiter{lane: firstTimers, cost: cheapCost + 1, decided: make(chan struct{})}
+	t := &waiter{lane: firstTimers, cost: cheapCost + 1, inIdleSlot: true, decided: make(chan struct{})}
 	s.start(t)
-	return func() {
-		b.mu.Lock()
-		defer b.mu.Unlock()
-		s.finish(t)
-	}, true
+	return t
 }

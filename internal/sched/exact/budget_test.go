@@ -45,7 +45,7 @@ func newRig(c Config) *rig {
 func (r *rig) send(t *testing.T, q request) {
 	r.wg.Go(func() {
 		sent := time.Now()
-		release, err := r.Acquire(t.Context(), q.class, q.firstTime, q.samples)
+		slot, err := r.Acquire(t.Context(), q.class, q.firstTime, q.samples)
 		r.mu.Lock()
 		r.waited[q.name] = max(r.waited[q.name], time.Since(sent))
 		if err != nil {
@@ -57,8 +57,8 @@ func (r *rig) send(t *testing.T, q request) {
 		r.started = append(r.started, q.name)
 		r.mu.Unlock()
 		time.Sleep(time.Duration(q.samples) * sampleTime)
-		release()
-		release() // Must be harmless.
+		slot.Release()
+		slot.Release() // Must be harmless.
 	})
 	synctest.Wait()
 }
@@ -111,7 +111,7 @@ func TestRefusals(t *testing.T) {
 		_, err := b.Acquire(t.Context(), Alert, false, largestCost+1)
 		checkRefusal(t, err, true)
 
-		release, err := b.Acquire(t.Context(), Person, false, largestCost)
+		slot, err := b.Acquire(t.Context(), Person, false, largestCost)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -125,7 +125,7 @@ func TestRefusals(t *testing.T) {
 				t.Errorf("refused after %s, want %s", time.Since(sent), want)
 			}
 		}
-		release()
+		slot.Release()
 		if _, err := b.Acquire(t.Context(), Person, false, largestCost); err != nil {
 			t.Errorf("those who gave up still hold the budget: %v", err)
 		}
@@ -168,8 +168,8 @@ func TestNewQueriesAreScreenedOnlyInAFlood(t *testing.T) {
 				t.Errorf("%d of 5,000 passed, want %d to %d", passed, least, most)
 			}
 		}
-		release, _ := b.Acquire(t.Context(), Person, true, small)
-		defer release()
+		slot, _ := b.Acquire(t.Context(), Person, true, small)
+		defer slot.Release()
 		f(5000, 5000)
 		if _, err := b.Acquire(t.Context(), Person, true, small); err == nil {
 			t.Fatal("two queries have one slot")
@@ -248,7 +248,7 @@ func FuzzSchedulerKeepsItsLimits(f *testing.F) {
 		for step := range 2000 {
 			if len(open) == 0 || rng.IntN(5) < 3 {
 				samples := rng.Int64N(s.Samples) >> rng.IntN(8)
-				open = append(open, newWaiter(Class(rng.IntN(2)), rng.IntN(2) == 0, samples, time.UnixMilli(int64(step)), s.Wait))
+				open = append(open, s.newWaiter(Class(rng.IntN(2)), rng.IntN(2) == 0, samples, time.UnixMilli(int64(step))))
 				s.arrive(open[len(open)-1])
 			} else if i := rng.IntN(len(open)); open[i].started {
 				s.finish(open[i])
@@ -309,7 +309,7 @@ func TestCheapQueriesHaveMoreSlotsWhileCoresAreIdle(t *testing.T) {
 	}{
 		"idle":       {idle: 3, samples: small, want: 4},
 		"busy":       {idle: 0, samples: small, want: 2},
-		"overloaded": {idle: 3, samples: small, overloaded: true, want: 2},
+		"overloaded": {idle: 3, samples: small, overloaded: true, want: 4},
 		"costly":     {idle: 3, samples: costly, want: 1},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -324,4 +324,46 @@ func TestCheapQueriesHaveMoreSlotsWhileCoresAreIdle(t *testing.T) {
 			time.Sleep(longestRest)
 		})
 	}
+}
+
+func TestAQueryHasNoSlotWhileItWaitsForOtherServers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(Config{Slots: 1})
+		slot, _ := r.Acquire(t.Context(), Person, true, costly)
+		r.send(t, request{name: "next", samples: costly})
+		slot.Aside(func() {
+			synctest.Wait()
+			if usage := r.Usage(); r.count("next") != 1 || usage.Running != 1 || usage.Samples != 2*costly {
+				t.Errorf("%v have started, and the usage is %+v", r.started, usage)
+			}
+		})
+		if running := r.Usage().Running; running != 2 {
+			t.Errorf("%d run once it is back", running)
+		}
+		slot.Aside(slot.Release) // As when another of its goroutines finds that it needs a longer turn.
+		r.wg.Wait()
+		if usage := r.Usage(); usage.Running != 0 || usage.Samples != 0 {
+			t.Errorf("all have ended, and the usage is %+v", usage)
+		}
+	})
+}
+
+func TestInACrowdAQueryIsRefusedAtOnceOrAnsweredSoon(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(Config{Slots: 2, Crowded: func() bool { return true }})
+		for range 5 { // The budget learns its pace.
+			r.send(t, request{name: "first", samples: costly})
+			r.wg.Wait()
+		}
+		for range 400 {
+			r.send(t, request{name: "flood", samples: small})
+		}
+		r.mu.Lock()
+		atOnce := r.refused["flood"]
+		r.mu.Unlock()
+		r.wg.Wait()
+		if r.count("flood") < 120 || r.refused["flood"] != atOnce || r.waited["flood"] > crowdedWait*11/10 {
+			t.Errorf("%d were refused at once, %d in all, and the longest wait was %s", atOnce, r.refused["flood"], r.waited["flood"])
+		}
+	})
 }

@@ -38,9 +38,9 @@ func IsFlooding(ctx context.Context) bool {
 	return payer != nil && payer.IsFlooding()
 }
 
-// Acquire waits until a query that reads about this many samples may run. The caller calls release
+// Acquire waits until a query that reads about this many samples may run. The caller releases the slot
 // when it has ended. Any error is a *refusal.Error.
-func (b *Budget) Acquire(ctx context.Context, class Class, firstTime bool, samples int64) (release func(), err error) {
+func (b *Budget) Acquire(ctx context.Context, class Class, firstTime bool, samples int64) (*Slot, error) {
 	payer := PayerOf(ctx)
 	if payer == nil || class != Person {
 		return b.acquire(ctx, class, firstTime, samples)
@@ -49,13 +49,11 @@ func (b *Budget) Acquire(ctx context.Context, class Class, firstTime bool, sampl
 	if err != nil {
 		return nil, err
 	}
-	releaseSlot, err := b.acquire(ctx, class, firstTime, samples)
+	slot, err := b.acquire(ctx, class, firstTime, samples)
 	if err != nil {
 		settle(false)
 		return nil, err
 	}
-	return func() {
-		releaseSlot()
-		settle(true)
-	}, nil
+	slot.settle = settle
+	return slot, nil
 }

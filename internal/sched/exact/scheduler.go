@@ -22,13 +22,19 @@ type waiter struct {
 	cost int64
 	due  time.Time // a lane is served in this order
 
+	longestWait time.Duration // that it is accepted for
+	inIdleSlot  bool          // it has not waited, and its cost is no estimate
+
 	decided          chan struct{} // closed once it is started, or pushed out of a full lane
 	started          bool
-	refusedOnArrival bool // it was refused on arrival
+	refusedOnArrival bool
 }
 
-func newWaiter(class Class, firstTime bool, samples int64, now time.Time, wait time.Duration) *waiter {
-	t := &waiter{lane: recurring, cost: max(samples, leastCost), decided: make(chan struct{})}
+func (c *Config) newWaiter(class Class, firstTime bool, samples int64, now time.Time) *waiter {
+	t := &waiter{lane: recurring, cost: max(samples, leastCost), longestWait: c.Wait / 2, decided: make(chan struct{})}
+	if class == Person && c.Crowded != nil && c.Crowded() {
+		t.longestWait = min(t.longestWait, crowdedWait)
+	}
 	switch {
 	case class == Alert:
 		t.lane = alerts
@@ -36,7 +42,7 @@ func newWaiter(class Class, firstTime bool, samples int64, now time.Time, wait t
 		t.lane = firstTimers
 	}
 	// The handicap grows with the cost, but stays below half the wait, so that nobody starves.
-	work, most := 4*(time.Duration(t.cost)*sampleTime).Seconds(), wait.Seconds()/2
+	work, most := 4*(time.Duration(t.cost)*sampleTime).Seconds(), c.Wait.Seconds()/2
 	t.due = now.Add(time.Duration(float64(time.Second) * most * work / (most + work)))
 	return t
 }
@@ -66,7 +72,7 @@ func (s *scheduler) arrive(t *waiter) {
 	s.lanes[t.lane] = slices.Insert(queue, at, t)
 	s.dispatch()
 
-	t.refusedOnArrival = !t.started && s.waitFor(t) > s.Wait/2
+	t.refusedOnArrival = !t.started && s.waitFor(t) > t.longestWait
 	if t.refusedOnArrival {
 		s.withdraw(t)
 		close(t.decided)
@@ -114,7 +120,7 @@ func (s *scheduler) timeFor(samples int64) time.Duration {
 func (s *scheduler) hasNoHope(t *waiter) bool {
 	queue := s.lanes[t.lane]
 	isLastOfFullLane := len(queue) >= s.Queue && !queue[len(queue)-1].due.After(t.due) && s.running >= s.Slots
-	return isLastOfFullLane || s.waitFor(t) > s.Wait/2
+	return isLastOfFullLane || s.waitFor(t) > t.longestWait
 }
 
 // measured takes the time that a query has run. Each counts by its cost.
@@ -131,15 +137,28 @@ func (s *scheduler) withdraw(t *waiter) {
 }
 
 func (s *scheduler) finish(t *waiter) {
-	s.running--
-	if t.cheapAndNew() {
-		s.newRunning--
-	}
 	if t.costly() {
-		s.costlyRunning--
 		s.costlySamples -= t.cost
 	}
+	s.pause(t)
+}
+
+// pause frees the slot of a query that has started. Its samples are still in flight.
+func (s *scheduler) pause(t *waiter) {
+	s.count(t, -1)
 	s.dispatch()
+}
+
+func (s *scheduler) resume(t *waiter) { s.count(t, 1) }
+
+func (s *scheduler) count(t *waiter, change int) {
+	s.running += change
+	if t.cheapAndNew() {
+		s.newRunning += change
+	}
+	if t.costly() {
+		s.costlyRunning += change
+	}
 }
 
 func (s *scheduler) waiting() (n int) {
@@ -209,12 +228,8 @@ func (s *scheduler) start(t *waiter) {
 	}
 	s.remove(t)
 
-	s.running++
-	if t.cheapAndNew() {
-		s.newRunning++
-	}
+	s.resume(t)
 	if t.costly() {
-		s.costlyRunning++
 		s.costlySamples += t.cost
 	}
 	t.started = true

@@ -61,7 +61,13 @@ func IsStopped(err error) bool {
 
 // A Queue makes a request wait for a core, for about so much work.
 type Queue interface {
-	Wait(ctx context.Context, work int64) (release func(), err error)
+	Wait(ctx context.Context, work int64) (Turn, error)
+}
+
+// A Turn is what a Queue gives. It is safe for concurrent use.
+type Turn interface {
+	Aside(wait func()) // lets others have the core meanwhile
+	Release()
 }
 
 // A Meter is one request's account. Set its fields before the first charge, and call Close at the
@@ -75,8 +81,8 @@ type Meter struct {
 	spent    Cost
 	claim    share.Claim
 	claimed  int64
-	admitted int64  // the work that its turn is for
-	release  func() // ends that turn
+	turn     Turn  // or nil
+	admitted int64 // the work that it is for
 }
 
 // Charge takes a cost, or returns a *refusal.Error and takes nothing.
@@ -95,7 +101,7 @@ func (m *Meter) Charge(ctx context.Context, c Cost) error {
 		return err
 	}
 	// Waiting comes first, so that those who wait hold no room.
-	if m.Queue != nil && (m.release == nil && total.Work > freeWork || m.admitted < longWork/2 && total.Work > longWork) {
+	if m.Queue != nil && (m.turn == nil && total.Work > freeWork || m.admitted < longWork/2 && total.Work > longWork) {
 		if err := m.wait(ctx, min(total.Work, longestTurn)); err != nil {
 			return err
 		}
@@ -128,26 +134,39 @@ func Charge(ctx context.Context, c Cost) error { return Of(ctx).Charge(ctx, c) }
 func (m *Meter) Admit(ctx context.Context, work int64) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.Queue == nil || m.release != nil && work <= m.admitted {
+	if m.Queue == nil || m.turn != nil && work <= m.admitted {
 		return nil
 	}
 	return m.wait(ctx, work)
 }
 
 // wait gives up any turn that was for less, so that a costly query cannot keep a cheap one's slot.
-func (m *Meter) wait(ctx context.Context, work int64) (err error) {
+func (m *Meter) wait(ctx context.Context, work int64) error {
 	m.endTurn()
-	if m.release, err = m.Queue.Wait(ctx, work); err == nil {
-		m.admitted = work
+	turn, err := m.Queue.Wait(ctx, work)
+	if err == nil {
+		m.turn, m.admitted = turn, work
 	}
 	return err
 }
 
-func (m *Meter) endTurn() {
-	if m.release != nil {
-		m.release()
+// Aside is for a request that has nothing to do but wait for other servers. Its turn, if it has one, goes to others meanwhile.
+func (m *Meter) Aside(wait func()) {
+	m.mu.Lock()
+	turn := m.turn
+	m.mu.Unlock()
+	if turn == nil {
+		wait()
+	} else {
+		turn.Aside(wait)
 	}
-	m.release = nil
+}
+
+func (m *Meter) endTurn() {
+	if m.turn != nil {
+		m.turn.Release()
+	}
+	m.turn = nil
 	m.admitted = 0
 }
 

@@ -34,10 +34,15 @@ func TestLargeRequestsShareARoomAndLeaveSomeForSmallOnes(t *testing.T) {
 // turns notes each wait, and its release as the negative.
 type turns []int64
 
-func (q *turns) Wait(_ context.Context, work int64) (func(), error) {
+func (q *turns) Wait(_ context.Context, work int64) (Turn, error) {
 	*q = append(*q, work)
-	return func() { *q = append(*q, -work) }, nil
+	return turn(func() { *q = append(*q, -work) }), nil
 }
+
+type turn func()
+
+func (t turn) Release()        { t() }
+func (turn) Aside(wait func()) { wait() }
 
 func TestARequestWaitsOnceItIsCostlyAndHoldsOneTurn(t *testing.T) {
 	var q turns

@@ -28,13 +28,13 @@ func TestAQueryIsListedWhileItRunsAndThenIfItWasSlow(t *testing.T) {
 		var quick, slow Query
 		l.Begin(t.Context(), &quick, request, "x\x1b")
 		ctx := l.Begin(t.Context(), &slow, request, "x\x1b")
-		release, _ := exact.NewBudget(exact.Config{}).Acquire(ctx, exact.Person, true, 700)
+		slot, _ := exact.NewBudget(exact.Config{}).Acquire(ctx, exact.Person, true, 700)
 		l.End(&quick)
 		time.Sleep(2 * time.Second)
 		if all := l.Queries(); len(all.Running) != 1 || all.Running[0].Seconds != 2 || all.Slow != nil {
 			t.Errorf("while it runs: %+v", all)
 		}
-		release()
+		slot.Release()
 		l.End(&slow)
 		if all := l.Queries(); all.Running != nil || len(all.Slow) != 1 || all.Slow[0].Samples != 700 || all.Slow[0].Expr != "x " {
 			t.Errorf("afterwards: %+v", all)

@@ -160,7 +160,7 @@ type seriesSet struct {
 }
 
 func (s *seriesSet) Next() bool {
-	<-s.arrived
+	s.await()
 	if len(s.rest) == 0 {
 		return false
 	}
@@ -171,8 +171,16 @@ func (s *seriesSet) Next() bool {
 }
 
 func (s *seriesSet) Err() error {
-	<-s.arrived
+	s.await()
 	return s.err
+}
+
+func (s *seriesSet) await() {
+	select {
+	case <-s.arrived:
+	default:
+		meter.Of(s.ctx).Aside(func() { <-s.arrived })
+	}
 }
 
 func (s *seriesSet) At() storage.Series              { return s.at }

@@ -111,11 +111,11 @@ func TestAFailingHolderCostsUnderASecondAndNoSample(t *testing.T) {
 
 // occupy takes one of a handler's slots.
 func occupy(t *testing.T, h http.Handler) (release func()) {
-	release, err := remoteraw.BudgetOf(h).Acquire(t.Context(), exact.Person, false, 0)
+	slot, err := remoteraw.BudgetOf(h).Acquire(t.Context(), exact.Person, false, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return release
+	return slot.Release
 }
 
 func TestABusyHolderIsWaitedForAndServesAlertsFirst(t *testing.T) {
@@ -138,9 +138,9 @@ func TestABusyHolderIsWaitedForAndServesAlertsFirst(t *testing.T) {
 		// This takes the turn after the first alert, and keeps it, so that the order shows.
 		var wedge sync.WaitGroup
 		wedge.Go(func() {
-			release, _ := remoteraw.BudgetOf(busy).Acquire(t.Context(), exact.Alert, false, 0)
+			slot, _ := remoteraw.BudgetOf(busy).Acquire(t.Context(), exact.Alert, false, 0)
 			time.Sleep(time.Second)
-			release()
+			slot.Release()
 		})
 		synctest.Wait()
 		if len(done) > 0 {

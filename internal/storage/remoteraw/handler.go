@@ -25,8 +25,8 @@ import (
 
 type handler struct {
 	open func(ctx context.Context, shard int, position uint64) (*shard.Shard, error)
-	// budget is not the one of this server's own queries. Those keep their slot while they wait for
-	// other servers, so two servers with one budget each could wait for each other.
+	// budget is not the one of this server's own queries. The --exact-* flags may make that
+	// so small that the reads of one query would crowd each other out.
 	budget  *exact.Budget
 	hanging func() bool
 
@@ -65,13 +65,13 @@ func (h *handler) serve(ctx context.Context, op operation, req *request, out *re
 	if err != nil {
 		return refusal.New(refusal.Unavailable, "%v", err)
 	}
-	release, err := h.budget.Acquire(ctx, req.Claim.Class, req.Claim.FirstTime, req.Claim.Samples)
+	slot, err := h.budget.Acquire(ctx, req.Claim.Class, req.Claim.FirstTime, req.Claim.Samples)
 	if refused, ok := errors.AsType[*refusal.Error](err); ok && !refused.Final && h.hanging() { // That is no overload, so another owner may be asked.
 		return refusal.New(refusal.Unavailable, "reads of its disk hang")
 	} else if err != nil {
 		return err
 	}
-	defer release()
+	defer slot.Release()
 	if op == opEvaluate {
 		text := string(req.Expr)
 		price := func() (meter.Cost, error) { return engine.ParseCost(text) }
