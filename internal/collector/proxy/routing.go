@@ -21,34 +21,51 @@ type routing struct {
 	pending []*server // those that have yet to reply
 	replies chan *reply
 	best    *reply // so far
+
+	follower func() // looks after it beside its first attempt
 }
 
 // pass returns the first final reply. Failing that, it returns a server's refusal, an error, or nil.
 //
-// Nearly every request is settled by its first server, before that could be found silent. So the first attempt is made
-// on the caller's goroutine, and another looks after the request only if that attempt takes a while.
+// Nearly every request is settled by its first server, however long that takes. So the first attempt is made on the
+// caller's goroutine, and another looks after the request only if that server is found to be in trouble.
 func (p *Proxy) pass(ctx context.Context, q *request) *reply {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	a := &routing{request: q, key: q.key(), replies: make(chan *reply)}
+	followed := make(chan struct{})
+	a.follower = func() {
+		defer close(followed)
+		defer cancel()
+		p.follow(ctx, a)
+	}
 	first := p.begin(a)
 	if first == nil {
 		return nil
 	}
-	followed := make(chan struct{})
-	follower := time.AfterFunc(probeAfter, func() {
-		defer close(followed)
-		defer cancel()
-		p.follow(ctx, a)
-	})
 	got := p.attempt(ctx, q, first)
-	if !follower.Stop() {
+	p.mu.Lock()
+	_, isAlone := first.unfollowed[a]
+	delete(first.unfollowed, a)
+	p.mu.Unlock()
+	if !isAlone {
 		a.deliver(ctx, got)
 		<-followed
 	} else if !a.settledBy(got) {
 		p.follow(ctx, a)
 	}
 	return a.best
+}
+
+// startFollowers is for a server in trouble. A request that has only just gone to it is left a moment, since
+// it found none better. The caller holds the proxy's mutex.
+func (s *server) startFollowers(now time.Time) {
+	for a, began := range s.unfollowed {
+		if now.Sub(began) >= probeAfter {
+			delete(s.unfollowed, a)
+			go a.follower()
+		}
+	}
 }
 
 // begin chooses the first server, or nil if all are gone.
@@ -68,6 +85,7 @@ func (p *Proxy) begin(a *routing) *server {
 	}
 	p.retries.earn()
 	a.ask(first, p.first)
+	first.unfollowed[a] = now
 	return first
 }
 

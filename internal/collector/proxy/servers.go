@@ -26,6 +26,8 @@ type server struct {
 	// The proxy's mutex guards the rest.
 	member bool // if not, it is a seed that has left, or is another name for a member
 	state  state
+	// unfollowed are the requests in their first attempts, with when those began, for which nothing else is being done.
+	unfollowed map[*routing]time.Time
 	health
 }
 
@@ -57,7 +59,7 @@ func (p *Proxy) relist() {
 		if known := slices.IndexFunc(p.servers, func(s *server) bool { return s.url == url }); known >= 0 {
 			servers[i] = p.servers[known]
 		} else {
-			servers[i] = &server{url: url, hash: apiv1.Hash(url)}
+			servers[i] = &server{url: url, hash: apiv1.Hash(url), unfollowed: map[*routing]time.Time{}}
 		}
 		servers[i].member = i < members
 	}
@@ -101,6 +103,9 @@ func (p *Proxy) watch(ctx context.Context, probes *sync.WaitGroup) (rest time.Du
 		}
 		was := s.state
 		s.state = s.judge(now)
+		if s.state != answering {
+			s.startFollowers(now)
+		}
 		changed = changed || s.state != was
 		reading = reading || s.waiting > 0
 		rest = min(rest, s.restFor(now))
