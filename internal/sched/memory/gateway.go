@@ -16,6 +16,9 @@ import (
 func SpaceCollections(ctx context.Context) {
 	const every, mostSpare = 10 * time.Second, 256 << 20
 	const leastLimit = 400 << 20 // within the 512 MiB that the chart asks for
+	// A push is cheap to collect beside, and a connection is dear: its goroutines' stacks and buffers are all scanned.
+	// With thousands open, as in an incident, collections in that little room took a quarter of a gateway.
+	const sparePerStack = 4
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(samples)
 	var limit int64
@@ -23,10 +26,12 @@ func SpaceCollections(ctx context.Context) {
 		metrics.Read(samples)
 		allocated := samples[0].Value.Uint64()
 		live := max(1, samples[1].Value.Uint64())
-		spare := min((allocated-before)*uint64(every/time.Second), mostSpare, 6*live)
+		stacks := samples[2].Value.Uint64()
+		forConnections := sparePerStack * stacks
+		spare := min((allocated-before)*uint64(every/time.Second), mostSpare+forConnections, 6*live)
 		before = allocated
 		if os.Getenv("GOMEMLIMIT") == "" { // It rises with what is rightly held, or all the time would go to collecting.
-			if wanted := max(leastLimit, int64(live*3/2+samples[2].Value.Uint64())); wanted != limit {
+			if wanted := max(leastLimit, int64(live*3/2+stacks+forConnections)); wanted != limit {
 				debug.SetMemoryLimit(wanted)
 				limit = wanted
 			}

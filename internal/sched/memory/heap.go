@@ -23,10 +23,10 @@ const (
 	spareShare     = 0.25 // of the live heap
 	leastSpareHeap = 64 << 20
 	lookEvery      = 100 * time.Millisecond
-	// While garbage comes faster than that room lasts for collectEvery, it may grow to the size of the live heap.
-	// Collecting more often would take the cores just when they are short.
-	collectEvery  = 4 * time.Second
-	mostSpareHeap = 1536 << 20
+	// A collection takes about a core-second for each GiB that is live, and takes it just when cores are short. So the
+	// larger the heap, the longer the pause before the next. Meanwhile garbage may grow to the size of the live heap.
+	pauseForGiB              = 6 * time.Second
+	leastPause, longestPause = 4 * time.Second, 15 * time.Second
 
 	looksInStep = 6
 )
@@ -78,7 +78,7 @@ func (k *HeapMonitor) Run(ctx context.Context, step time.Duration) {
 	}
 	var kept [looksInStep]int64
 	var peak requestPeak
-	pacer := pacer{percent: 100}
+	pacer := pacer{percent: 100, mostGarbage: float64(k.Size.Garbage())}
 	for began := time.Now(); pause.Beat(ctx, lookEvery); {
 		h := readHeap()
 		look := time.Since(began) / (step / looksInStep) % looksInStep
@@ -105,19 +105,21 @@ func readHeap() heap {
 }
 
 type pacer struct {
-	percent   int
-	collected time.Time
+	mostGarbage float64
+	percent     int
+	collected   time.Time
 }
 
 func (p *pacer) pace(h heap) {
 	spare := max(leastSpareHeap, h.live*spareShare)
-	most := max(spare, min(h.live, mostSpareHeap))
+	most := max(spare, min(h.live, p.mostGarbage))
 	if percent := int(min(400, 100*(most+spare)/h.live)); percent > p.percent+10 || percent < p.percent-10 { // Setting it stops the world.
 		debug.SetGCPercent(percent)
 		p.percent = percent
 	}
 	garbage := h.used - h.live
-	if garbage < spare || garbage < most && time.Since(p.collected) < collectEvery {
+	isEarly := time.Since(p.collected) < min(max(leastPause, time.Duration(h.live/(1<<30)*float64(pauseForGiB))), longestPause)
+	if garbage < spare || (garbage < most && isEarly) {
 		return
 	}
 	// Left alone, the runtime takes a minute to give back what a backfill has used. But doing so keeps a core

@@ -76,6 +76,9 @@ func (s Size) Rules() int64 { return s.heap() / 100 * 30 }
 // Exemplars is their share, in all shards together. A query may go through all of it.
 func (s Size) Exemplars() int64 { return min(s.heap()/100, 128<<20) }
 
+// Garbage is the most that is left to grow, so that collections may be rare.
+func (s Size) Garbage() int64 { return s.heap() / 4 }
+
 // SoftLimit is how much may be kept before ended series are forgotten early.
 func (s Size) SoftLimit() int64 { return s.heap() / 100 * 45 }
 
