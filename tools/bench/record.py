@@ -3,7 +3,8 @@
     python3 tools/bench/record.py FOLDER PORT
 
 It writes the machine's counters each second, the process's metrics every 5 s, and its goroutines and a CPU profile
-every 10 s. Files and lines carry the Unix time at which they began. With a PORT of 0 it records the machine alone.
+every 10 s, and its heap each minute. Files and lines carry the Unix time at which they began. With a PORT of 0 it
+records the machine alone.
 """
 
 import gzip
@@ -56,6 +57,10 @@ def goroutines(now):
     (folder / f"goroutines-{now:.0f}.txt.gz").write_bytes(gzip.compress(get("/debug/pprof/goroutine?debug=1")))
 
 
+def heap(now):
+    (folder / f"heap-{now:.0f}.pprof").write_bytes(get("/debug/pprof/heap"))
+
+
 def profile(now):
     (folder / f"cpu-{now:.0f}.pprof").write_bytes(get(f"/debug/pprof/profile?seconds={PROFILE_SECONDS}"))
 
@@ -72,6 +77,6 @@ def repeat(record, every):
 
 folder.mkdir(parents=True, exist_ok=True)
 if port:
-    for job in (metrics, 5), (goroutines, PROFILE_SECONDS), (profile, PROFILE_SECONDS):
+    for job in (metrics, 5), (goroutines, PROFILE_SECONDS), (profile, PROFILE_SECONDS), (heap, 60):
         threading.Thread(target=repeat, args=job, daemon=True).start()
 repeat(machine, 1)

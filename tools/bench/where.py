@@ -1,0 +1,170 @@
+"""Says where the time went in a run on separate machines, as tables in Markdown.
+
+    python3 tools/bench/where.py RUN [NAME:FROM:TO...]
+
+RUN has a folder of record.py for each machine, named server-*, gateway-* or judge. The last also has the judge's
+report.json, and `zero`, the Unix time at which it began to measure. The phases are those of bad-day.yaml, unless given.
+"""
+
+import collections
+import gzip
+import json
+import pathlib
+import re
+import subprocess
+import sys
+
+NEVER = 1e9  # as the judge writes it
+BAD_DAY = ["calm:-10:20", "dark:20:45", "opening:45:70", "rush:70:140", "backlog:140:180", "after:180:230"]
+
+# A stack counts for the first kind that any of its functions matches.
+WORK = {
+    "garbage": r"gcBgMarkWorker|gcAssistAlloc|bgsweep|bgscavenge|runtime\.GC$",
+    "summaries": r"slabs\.\(\*(crew|Job|Work)\)|\(\*summarizer\)",
+    "rules": r"/ruler",
+    "exact": r"evaluateRaw|remoteraw\.",
+    "queries": r"/query\.|promapi\.|collector/proxy\.",
+    "for peers": r"storage/mirror\.|\(\*Store\)\.ServeHTTP",
+    "ingest": r"\(\*follower\)|collectorapi\.\(\*handler\)\.[a-z]+$|logwriter|rawstore|/roster|collector/(receive|uplink)",
+    "log": r"/internal/log/",
+    "HTTP": r"net/http|wire/trunk",
+    "waking": r"runtime\.(mcall|schedule)$",
+    "other": r"",
+}
+WAITS = {
+    "a repair": r"awaitRepairs",
+    "another viewer": r"query\.\S*\.lock\+",
+    "the gate": r"admission\.\S*await",
+    "an exact slot": r"exact\.\S*acquire",
+    "a peer": r"mirror\.|remoteraw\.|dispatch\.\S*[fF]orward",
+    "a lease": r"contact\.",
+    "a step": r"pause\.",
+    "a core": r"",
+}
+
+run = pathlib.Path(sys.argv[1])
+zero = int((run / "judge/zero").read_text())
+phases = [(name, int(start), int(end)) for name, start, end in (phase.split(":") for phase in sys.argv[2:] or BAD_DAY)]
+
+
+def lines_of(path):
+    return [json.loads(line) for line in path.read_text().splitlines()]
+
+
+def change(rows, start, end):
+    """Returns a function that sums how fast the counters that match a pattern rose."""
+    first, last = (min(rows, key=lambda row: abs(row["at"] - zero - t)) for t in (start, end))
+    seconds = max(1, last["at"] - first["at"])
+    return lambda pattern: sum(value - first.get(name, 0) for name, value in last.items() if re.fullmatch(pattern, name)) / seconds
+
+
+def dated(role, kind, start, end):
+    return [path for path in run.glob(f"{role}-*/{kind}-*") if start <= int(re.search(r"\d+", path.name)[0]) - zero + 5 < end]
+
+
+def kind_of(stack, kinds):
+    return next(kind for kind, pattern in kinds.items() if re.search(pattern, stack, re.MULTILINE))
+
+
+def figure(value):
+    if value >= NEVER:
+        return "fails"
+    return f"{value:.1f}" if value < 100 else f"{value:,.0f}"
+
+
+def table(title, columns):
+    names = list(dict.fromkeys(name for column in columns for name in column))
+    print(f"\n| {title} | " + " | ".join(f"{name}, {start} s" for name, start, _ in phases) + " |")
+    print("| --- " * (len(phases) + 1) + "|")
+    for name in names:
+        values = [column.get(name, 0) for column in columns]
+        if max(values) >= 0.05:
+            print(f"| {name} | " + " | ".join(figure(v) for v in values) + " |")
+
+
+def machines(role, start, end):
+    total = collections.Counter()
+    folders = list(run.glob(f"{role}-*"))
+    for folder in folders:
+        rate, process = (change(lines_of(folder / name), start, end) for name in ("machine.jsonl", "metrics.jsonl"))
+        busy, ours = rate("user|nice|system|irq|softirq") / 100, process("process_cpu_seconds_total")
+        total.update({
+            "cores: Vouch": ours, "cores: the rest, mostly the network": busy - ours, "cores: taken by the host": rate("steal") / 100,
+            "cores: idle, with a disk busy": rate("iowait") / 100, "cores: idle": rate("idle") / 100,
+            "MB/s sent": rate("sent") / 1e6, "MB/s written": rate("written") / 1e6, "a disk was busy, %": rate("disk_busy_ms") / 10 / len(folders),
+        })
+    return total
+
+
+def work(role, start, end):
+    files = [path for path in dated(role, "cpu", start, end) if path.stat().st_size]
+    traces = subprocess.run(["go", "tool", "pprof", "-traces", "-unit=ms", *files], capture_output=True, text=True).stdout
+    spent = dict.fromkeys(WORK, 0.0)
+    for milliseconds, stack in re.findall(r"([\d.]+)ms +(.*?)\n-{11}", traces.partition("-" * 11)[2], re.DOTALL):
+        spent[kind_of(stack, WORK)] += float(milliseconds)
+    cores = machines(role, start, end)["cores: Vouch"]
+    return {kind: cores * share / max(1, sum(spent.values())) for kind, share in spent.items()}
+
+
+def waits(start, end):
+    files = dated("server", "goroutines", start, end)
+    waiting = dict.fromkeys(WAITS, 0.0)
+    for path in files:
+        for stack in gzip.decompress(path.read_bytes()).decode().partition("\n")[2].split("\n\n"):
+            if "promapi." in stack:
+                waiting[kind_of(stack, WAITS)] += int(stack.split()[0]) / len(files)
+    return waiting
+
+
+def last_busy(folder, pattern, above, start, end):
+    """Returns when a server's counter last rose faster than that, from the start of a stretch of time."""
+    rows = [row for row in lines_of(folder / "metrics.jsonl") if start <= row["at"] - zero <= end]
+    if not rows or rows[-1]["at"] - zero < end - 10:  # It was killed.
+        return None
+    times = [row["at"] - zero for row in rows]
+    busy = [b for a, b in zip(times, times[1:]) if change(rows, a, b)(pattern) > above]
+    return "never" if busy and busy[-1] == times[-1] else round(max(busy, default=start) - start)
+
+
+def tails():
+    overloaded = r'vouch_query_failures_total\{reason="(overloaded|stale)"\}'
+    print("\n| seconds until a server | half | 90% | the last | which was last |\n| --- | --- | --- | --- | --- |")
+    for what, pattern, above, start, end in [
+        ("stopped refusing the rush, from 45 s", overloaded, 2, 45, 140),
+        ("had saved the backlog, from 140 s", r"vouch_shard_samples_total.*", None, 140, 350),
+        ("stopped refusing, from 140 s", overloaded, 2, 140, 350),
+    ]:
+        ends = {}
+        for folder in run.glob("server-*"):
+            usual = change(lines_of(folder / "metrics.jsonl"), -10, 20)(pattern)
+            if (seconds := last_busy(folder, pattern, above or 1.2 * usual, start, end)) is not None:
+                ends[folder.name] = seconds
+        order = sorted(ends, key=lambda name: float("inf") if ends[name] == "never" else ends[name])
+        half, most = order[(len(order) - 1) // 2], order[int(0.9 * len(order)) - 1]
+        print(f"| {what} | {ends[half]} | {ends[most]} | {ends[order[-1]]} | {order[-1]} |")
+
+
+def dashboards(start, end):
+    timeline = json.loads((run / "judge/report.json").read_text())["stages"][0]["timeline"]
+    buckets = [bucket for bucket in timeline if start <= bucket["from_s"] + 5 < end]
+    total = max(1, sum(bucket["dashboards"] for bucket in buckets))
+    return {
+        "failed, %": 100 * sum(bucket["failed"] for bucket in buckets) / total,
+        "rightly incomplete, %": 100 * sum(bucket["excused"] for bucket in buckets) / total,
+        "p50 in the worst 10 s, ms": max(bucket["dashboard_p50_ms"] for bucket in buckets),
+        "p99 of those open all along, ms": max(bucket["dashboard_p99_ms"] for bucket in buckets),
+        "p99 of all, ms": max(bucket["all_dashboard_p99_ms"] for bucket in buckets),
+        "scrapes not yet acknowledged, thousands": max(bucket["scrapes_owed"] for bucket in buckets) / 1000,
+    }
+
+
+def by_phase(function, *args):
+    return [function(*args, start, end) for _, start, end in phases]
+
+
+table("dashboards", by_phase(dashboards))
+for role in "server", "gateway":
+    table(f"all {role}s", by_phase(machines, role))
+    table(f"the {role}s' cores, by work", by_phase(work, role))
+table("queries on a server that wait for", by_phase(waits))
+tails()
