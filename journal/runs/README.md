@@ -12,6 +12,7 @@
 - [Five times the series, and pods that come and go](platform.md): Five times the series, giant producers, and pods that come and go.
 - [Showing the fleet on real machines](scale.md): Showing the fleet on real machines.
 - [Upgrading from 0.5](upgrade-from-0.5.md): Whether format 8 gives the same past: real Prometheus servers, generated worlds, and old backups.
+- [Where the bad day's time goes](where-the-bad-days-time-goes.md): The whole fleet's bad day on separate machines, before and after the work on serving: each phase beside its limit.
 - [Getting the whole fleet to start](whole-fleet-start.md): Why the whole fleet could not catch up, though calm had become cheap.
 - [The whole fleet through gateways](whole-fleet.md): 40,000 pushers through gateways, when we first held them.
 - [The whole fleet, with 400 shapes and TLS](wide-fleet.md): The whole fleet with 400 shapes and TLS, and what collapsed.
