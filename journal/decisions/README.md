@@ -153,6 +153,7 @@
 - [A series in tens of bytes, and one flag that bounds a server](storage/memory-bound.md): Current. A series in tens of bytes, and one flag that bounds a server.
 - [Memory](storage/memory.md): Replaced by memory-bound. Where it went, with the TSDB.
 - [A backup restores into more shards](storage/more-shards.md): Current. Restoring a backup into more shards.
+- [Rarer collections of garbage](storage/rarer-collections.md): Current. How often a server and a gateway collect, when their heaps or their connections are many.
 - [A raw store of our own](storage/raw-store.md): Current. The store that replaced Prometheus's TSDB.
 - [The retention goes through the log](storage/retention-in-the-log.md): Current. Making replicas and summaries agree on what has gone.
 - [Repairing damage by content](storage/scrubbing.md): Current. Repairing a damaged file from replicas whose files are all different.

@@ -116,32 +116,36 @@ def waits(start, end):
     return waiting
 
 
-def last_busy(folder, pattern, above, start, end):
-    """Returns when a server's counter last rose faster than that, from the start of a stretch of time."""
-    rows = [row for row in lines_of(folder / "metrics.jsonl") if start <= row["at"] - zero <= end]
-    if not rows or rows[-1]["at"] - zero < end - 10:  # It was killed.
-        return None
-    times = [row["at"] - zero for row in rows]
-    busy = [b for a, b in zip(times, times[1:]) if change(rows, a, b)(pattern) > above]
-    return "never" if busy and busy[-1] == times[-1] else round(max(busy, default=start) - start)
+def until_quiet(pattern, start, end, above):
+    """Returns a function that says for how long a server's counter rose faster than above(its rate in calm)."""
+    def seconds(rows):
+        limit = above(change(rows, -10, 20)(pattern))
+        times = [row["at"] - zero for row in rows if start <= row["at"] - zero <= end]
+        if not times or times[-1] < end - 10:  # It was killed.
+            return None
+        busy = [b for a, b in zip(times, times[1:]) if change(rows, a, b)(pattern) > limit]
+        return NEVER if times[-1] in busy else max(busy, default=start) - start
+    return seconds
+
+
+def building_the_plan(rows):
+    times = [row["at"] for row in rows if row["at"] < zero and row.get("vouch_plan_backfilling")]
+    return times[-1] - times[0] + 5 if times else 0
 
 
 def tails():
-    overloaded = r'vouch_query_failures_total\{reason="(overloaded|stale)"\}'
-    print("\n| seconds until a server | half | 90% | the last | which was last |\n| --- | --- | --- | --- | --- |")
-    for what, pattern, above, start, end in [
-        ("stopped refusing the rush, from 45 s", overloaded, 2, 45, 140),
-        ("had saved the backlog, from 140 s", r"vouch_shard_samples_total.*", None, 140, 350),
-        ("stopped refusing, from 140 s", overloaded, 2, 140, 350),
-    ]:
-        ends = {}
-        for folder in run.glob("server-*"):
-            usual = change(lines_of(folder / "metrics.jsonl"), -10, 20)(pattern)
-            if (seconds := last_busy(folder, pattern, above or 1.2 * usual, start, end)) is not None:
-                ends[folder.name] = seconds
-        order = sorted(ends, key=lambda name: float("inf") if ends[name] == "never" else ends[name])
-        half, most = order[(len(order) - 1) // 2], order[int(0.9 * len(order)) - 1]
-        print(f"| {what} | {ends[half]} | {ends[most]} | {ends[order[-1]]} | {order[-1]} |")
+    refused = r'vouch_query_failures_total\{reason="(overloaded|stale)"\}'
+    print("\n| seconds until a server, to 5 s | half | 90% | the last | which was last |\n| --- | --- | --- | --- | --- |")
+    for what, seconds in {
+        "had built the plan": building_the_plan,
+        "stopped refusing the rush, from 45 s": until_quiet(refused, 45, 140, lambda _: 2),
+        "took no more samples than in calm, from 140 s": until_quiet(r"vouch_shard_samples_total.*", 140, 350, lambda calm: 1.2 * calm),
+        "stopped refusing, from 140 s": until_quiet(refused, 140, 350, lambda _: 2),
+    }.items():
+        ends = [(seconds(lines_of(folder / "metrics.jsonl")), folder.name) for folder in run.glob("server-*")]
+        ends = sorted(end for end in ends if end[0] is not None)
+        marks = [ends[(len(ends) - 1) // 2], ends[int(0.9 * len(ends)) - 1], ends[-1]]
+        print(f"| {what} | " + " | ".join("never" if end >= NEVER else f"{end:.0f}" for end, _ in marks) + f" | {ends[-1][1]} |")
 
 
 def dashboards(start, end):
