@@ -51,6 +51,47 @@ func (o *ruleOrders) await(s shard.Reader, at shard.Place) (position uint64, rep
 	return 0, false
 }
 
+// stepWait bounds a rule's sleep until its step is there. Asking also tells a shard of a step that it has missed.
+const stepWait = 10 * time.Second
+
+// Arrive is Complete, and notes where the shards were when that first held.
+func (v *Vigil) Arrive(shards []shard.Reader, step int64) bool {
+	if v.arrived == nil && v.Complete(shards, step) {
+		v.arrived, v.since = PositionsOf(shards), time.Now()
+	}
+	return v.arrived != nil
+}
+
+// Computed follows Arrive. It returns the cut at which the shards' writers have computed the step, or nil if they are yet to.
+func (v *Vigil) Computed(shards []shard.Reader, step int64) (positions []uint64) {
+	lacksStep := func(i int) bool {
+		return v.query.need.Includes(i, len(shards)) && !shards[i].Stepped().Has(step, v.arrived[i])
+	}
+	for i := range shards {
+		if lacksStep(i) && time.Since(v.since) < stepWait {
+			return nil
+		}
+	}
+	for i, s := range shards {
+		positions = append(positions, max(v.arrived[i], s.Stepped().Position))
+	}
+	return positions
+}
+
+// AwaitsWriters reports whether the query is to wait for Computed. It is not if it reads no views, or if
+// they are so few that a writer computes one as soon as it is asked for.
+func (w *Watch) AwaitsWriters() bool {
+	q, p := w.Query(), w.engine.cfg.Plan()
+	return len(p.Entries) >= manyViews && (q.rules != nil || q.IsIn(p, certificate.NoError))
+}
+
+// CutAt has the requests for a step leave out the revisions after some positions, which may be nil, unless an earlier one has chosen its own.
+func (w *Watch) CutAt(step int64, positions []uint64) {
+	if positions != nil && (w.arrival.steps.Start != step || !w.arrival.late) {
+		w.arrival = arrival{steps: engine.Grid{Start: step, End: step}, positions: positions}
+	}
+}
+
 // isWatched reports whether the request is for the first reading of a rule's next step, or of the next few.
 func (r *Request) isWatched() bool { return r.Watch != nil && r.Class == exact.Alert && r.Cut == "" }
 

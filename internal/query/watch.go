@@ -121,6 +121,9 @@ type Vigil struct {
 	staleness int64
 	scopes    []*rosterview.Scope
 	laggard   int // the shard that was last found incomplete
+
+	arrived []uint64  // the shards' positions when it was first found complete, or nil
+	since   time.Time // that moment
 }
 
 // Vigil returns one that also holds for the other watches of the same scope.
@@ -142,9 +145,6 @@ func (v *Vigil) Complete(shards []shard.Reader, step int64) bool {
 	}
 	return !v.query.lacks(shards)
 }
-
-// Summarized returns the time up to which all shards have computed their steps, but for those that wait for late producers.
-func Summarized(shards []shard.Reader) int64 { return summarized(shards, batch.Forever) }
 
 // FirstRevised returns the first time that the revisions after a position of each shard can have changed
 // the query's answer for, or batch.Forever. It may leave out what bears only on steps before the oldest.

@@ -19,12 +19,17 @@ type awaited struct {
 	scope query.WatchedScope
 	step  int64
 	shift int64 // the producers are to reach the step less this
+
+	awaitsWriters bool // as in [query.Watch]
 }
 
 // A party is the slots that wait for the same.
 type party struct {
 	vigil *query.Vigil
 	slots []*slot
+
+	completed     int64 // when the producers were found to have reached the step, or 0
+	beingComputed bool  // they have, and the summaries lack it
 }
 
 // rest keeps a slot until it is due.
@@ -43,7 +48,7 @@ func (a *agenda) wait(s *slot, step int64) {
 	if a.waiting == nil {
 		a.waiting = map[awaited]*party{}
 	}
-	key := awaited{s.task.Watch.Scope(), step, s.task.Watch.Shift}
+	key := awaited{s.task.Watch.Scope(), step, s.task.Watch.Shift, s.task.Watch.AwaitsWriters()}
 	p := a.waiting[key]
 	if p == nil {
 		p = &party{vigil: s.task.Watch.Vigil()}
@@ -52,14 +57,17 @@ func (a *agenda) wait(s *slot, step int64) {
 	p.slots = append(p.slots, s)
 }
 
-// stopWaiting has each waiting slot looked at afresh.
-func (a *agenda) stopWaiting() {
-	for _, p := range a.waiting {
+// stopWaiting has the slots of some parties looked at afresh.
+func (a *agenda) stopWaiting(of func(*party) bool) {
+	for key, p := range a.waiting {
+		if !of(p) {
+			continue
+		}
 		for _, s := range p.slots {
 			a.rest(s)
 		}
+		delete(a.waiting, key)
 	}
-	a.waiting = nil
 }
 
 // restingSlots is a heap with the one that is due first on top.

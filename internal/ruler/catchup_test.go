@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
@@ -47,21 +46,6 @@ func (d *desk) live(minutes int, each func()) {
 }
 
 func TestRulesLeaveTheCoresToWhatTheyWaitFor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		for pressed, want := range map[bool]time.Duration{false: 0, true: 30 * time.Millisecond} {
-			r, began := &Ruler{cfg: Config{Pressed: func() bool { return pressed }}}, time.Now()
-			r.leaveCoresToBacklog(t.Context(), 10*time.Millisecond)
-			if time.Since(began) != want {
-				t.Errorf("pressed: %v; a worker rests for %s, want %s", pressed, time.Since(began), want)
-			}
-			if rest := r.restAfterPoll(10 * time.Millisecond); (rest > longestPoll) != pressed {
-				t.Errorf("pressed: %v; the scheduler rests for %s", pressed, rest)
-			}
-			if s := new(slot); r.awaitsBacklog(s, epoch) != pressed || r.awaitsBacklog(s, epoch+60_000) {
-				t.Errorf("pressed: %v; a rule that is catching up waits without cause, or for too long", pressed)
-			}
-		}
-	})
 	tries := 1
 	for waited := time.Duration(0); waited < time.Minute; tries++ {
 		waited += restAfterTries(tries, true)

@@ -21,7 +21,7 @@
 //
 // # The goroutines
 //
-//	schedule   waits until each of this server's rules is complete up to its next step, once for all that have the same producers
+//	schedule   waits until each of this server's rules is complete up to its next step and that is computed, once for all with the same producers
 //	evaluate   decides the step (package evaluate). If its summaries are late, the rule goes back and waits without a worker
 //	catch up   does so for many steps at once, after an outage
 //	commit     appends the decisions to the log, with this server's heartbeat

@@ -6,8 +6,8 @@ import (
 )
 
 type metrics struct {
-	delay                                prometheus.Histogram
-	decided, skipped, exact, corrections prometheus.Counter
+	delay                                         prometheus.Histogram
+	decided, skipped, exact, retries, corrections prometheus.Counter
 }
 
 func newMetrics(r *Ruler) metrics {
@@ -45,6 +45,7 @@ func newMetrics(r *Ruler) metrics {
 		decided:     counter("vouch_rule_steps_decided_total", "Steps that any server has decided."),
 		skipped:     counter("vouch_rule_steps_skipped_total", "Steps that were missed, and whose samples were no longer retained."),
 		exact:       counter("vouch_rule_exact_evaluations_total", "Times that summaries could not decide a live step on this server."),
+		retries:     counter("vouch_rule_retries_total", "Times that this server tried a step and had to put it off."),
 		corrections: counter("vouch_rule_corrections_total", "Times that late samples have contradicted decisions."),
 	}
 }

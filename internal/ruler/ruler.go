@@ -57,9 +57,7 @@ type Config struct {
 	// ServerAlerts, if not nil, returns those that the server raises about itself and its teams.
 	ServerAlerts func(externalURL string) []alert.Alert
 	// Awake, if not nil, says after when a lease must have begun, for no pause of this machine to have ended it.
-	Awake func(ctx context.Context, term time.Duration) time.Time
-	// Pressed, if not nil, reports whether late samples are waiting for cores.
-	Pressed      func() bool
+	Awake        func(ctx context.Context, term time.Duration) time.Time
 	Log          statelog.Log
 	ArchiveFiles *filestore.Store
 	Control      *control.Control
@@ -113,9 +111,8 @@ type Ruler struct {
 	watched    sync.Map // likewise, the shards' positions up to which this server has reported its revisions
 
 	queues
-	askedTooEarly atomic.Int64 // the step that a worker last could not take
-	released      tray
-	freed         chan struct{} // that has a slot
+	released tray
+	freed    chan struct{} // that has a slot
 
 	position atomic.Uint64 // the ledger's, for queries that are not to wait for the lock
 

@@ -25,8 +25,6 @@ const (
 	pollRest                  = 100
 	// idleFor bounds the scheduler's sleep, and so the time to notice that a server has gone.
 	idleFor = 250 * time.Millisecond
-	// computedWithin is how long, in milliseconds, a complete step may be kept back until the shards have computed all their views.
-	computedWithin = 200
 	// regroupEvery bounds the time for which a rule waits for a step that another server has decided.
 	regroupEvery = 5 * time.Second
 )
@@ -44,7 +42,6 @@ type slot struct {
 	excused    time.Time // when a stand-in last saw a reason not to take the next
 	completed  int64     // when its step was first seen to be complete, or 0
 	tries      int       // at that step
-	gaveWay    int64     // when it began to wait for a backlog, if it is still catching up
 	task       evaluate.Task
 	dispatched time.Time // when it was last found ready
 	decisions  []alert.Decision
@@ -82,20 +79,11 @@ func (r *Ruler) schedule(ctx context.Context) {
 		c.wake(shards)
 		began := time.Now()
 		ready := c.poll(shards)
-		rest := r.restAfterPoll(time.Since(began))
+		rest := min(max(shortestPoll, pollRest*time.Since(began)), longestPoll)
 		c.handOut(ctx, ready, shards)
 		pause.For(ctx, rest)
 		pause.Until(ctx, r.freed, c.idleTime())
 	}
-}
-
-// restAfterPoll is longer in a backlog, whose every record makes the next round look at its producers again.
-func (r *Ruler) restAfterPoll(took time.Duration) time.Duration {
-	longest := longestPoll
-	if r.isPressed() {
-		longest = backlogPoll
-	}
-	return min(max(shortestPoll, pollRest*took), longest)
 }
 
 // idleTime is how long there will be nothing to do, unless a slot comes back.
@@ -121,7 +109,7 @@ func (c *scheduler) reshare() {
 	}
 	c.shared = rules
 	c.owners = able
-	c.stopWaiting() // An edit of the recording rules may have changed whom any rule waits for.
+	c.stopWaiting(func(*party) bool { return true }) // An edit of the recording rules may have changed whom any rule waits for.
 	former := c.slots
 	c.slots = make(map[rule.ID]*slot, len(former))
 	var share []*slot
@@ -172,7 +160,7 @@ func (s *slot) equip(watch *whatif.Watch) {
 func (c *scheduler) wake(shards []shard.Reader) {
 	if time.Since(c.regrouped) > regroupEvery {
 		c.regrouped = time.Now()
-		c.stopWaiting()
+		c.stopWaiting(func(p *party) bool { return !p.beingComputed }) // Those would lose their cut, and wait only briefly.
 	}
 	now := c.now()
 	for _, s := range append(c.released.takeAll(), c.due(now)...) {
@@ -192,22 +180,27 @@ func (c *scheduler) wake(shards []shard.Reader) {
 	}
 }
 
-// poll takes out the waiting slots whose producers have reached their step.
+// poll takes out the waiting slots whose producers have reached their step, once the summaries have it.
 func (c *scheduler) poll(shards []shard.Reader) (ready []*slot) {
 	now := c.now()
-	summarized := query.Summarized(shards)
 	for key, p := range c.waiting {
 		asked := key.step - key.shift
-		if !p.vigil.Complete(shards, asked) {
+		if !p.vigil.Arrive(shards, asked) {
 			continue
 		}
-		// Once one rule has asked too early, the others need not find that out for themselves.
-		beingComputed := summarized < asked && c.askedTooEarly.Load() == asked
+		p.completed = cmp.Or(p.completed, now)
+		var cut []uint64
+		if key.awaitsWriters {
+			cut = p.vigil.Computed(shards, asked)
+			if p.beingComputed = cut == nil; p.beingComputed {
+				continue
+			}
+		}
 		left := p.slots[:0]
 		for _, s := range p.slots {
-			s.completed = cmp.Or(s.completed, now)
-			tooEarly := beingComputed && now < s.completed+computedWithin
-			if !tooEarly && s.task.Watch.Repaired(shards, key.step) && c.inTurn(s, key.step) {
+			s.completed = cmp.Or(s.completed, p.completed)
+			if s.task.Watch.Repaired(shards, key.step) && c.inTurn(s, key.step) {
+				s.task.Watch.CutAt(asked, cut)
 				ready = append(ready, s)
 			} else {
 				left = append(left, s)

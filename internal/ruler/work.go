@@ -1,7 +1,6 @@
 package ruler
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"runtime"
@@ -16,12 +15,10 @@ import (
 )
 
 const (
-	// A slot rests after a step that could not be taken: briefly at first, as its summaries are mostly about to come.
+	// A slot rests after a step that could not be taken, for twice as long each time. One that is live pages late by as much.
 	firstRetry, retryAfter = 50 * time.Millisecond, 400 * time.Millisecond
 	longestRetry           = 10 * time.Second
 	evalTimeout            = 2 * time.Minute
-	// See awaitsBacklog.
-	backlogPoll, longestGivingWay = 2 * time.Second, time.Minute
 	// farWorkers mostly wait for other servers, and what they ask of one at the same time goes in one request.
 	farWorkers = 96
 	// exactWorkers wait in the exact path's budget, which decides how many of them run.
@@ -80,9 +77,7 @@ func (r *Ruler) work(ctx context.Context) {
 		for range workers {
 			wg.Go(func() {
 				for s, done := takeSlot(ctx, one, other); s != nil; s, done = takeSlot(ctx, one, other) {
-					began := time.Now()
 					r.evaluate(ctx, s, source)
-					r.leaveCoresToBacklog(ctx, time.Since(began))
 					done()
 				}
 			})
@@ -107,25 +102,6 @@ func (r *Ruler) work(ctx context.Context) {
 	standInPool(exactStandInWorkers, r.standInSlow, certificate.Auto, r.exactIsWanted)
 }
 
-// leaveCoresToBacklog keeps a worker to a quarter of its time while late samples wait for cores. A step costs many times
-// as much while some of its hosts are behind, so the rules would otherwise keep them behind.
-func (r *Ruler) leaveCoresToBacklog(ctx context.Context, worked time.Duration) {
-	if r.isPressed() {
-		pause.For(ctx, min(3*worked, time.Second))
-	}
-}
-
-// awaitsBacklog has a rule that is catching up wait until the backlog has ended, which makes its steps cheap, but not for long.
-func (r *Ruler) awaitsBacklog(s *slot, now int64) bool {
-	if !r.isPressed() {
-		return false
-	}
-	s.gaveWay = cmp.Or(s.gaveWay, now)
-	return now < s.gaveWay+longestGivingWay.Milliseconds()
-}
-
-func (r *Ruler) isPressed() bool { return r.cfg.Pressed != nil && r.cfg.Pressed() }
-
 func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source) {
 	ctx, cancel := context.WithTimeout(ctx, evalTimeout)
 	defer cancel()
@@ -141,12 +117,6 @@ func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source
 	}
 	now := r.now()
 	late := evaluate.Behind(s.rule, state, now)
-	if !late {
-		s.gaveWay = 0
-	} else if r.awaitsBacklog(s, now) {
-		r.release(s, backlogPoll)
-		return
-	}
 	if _, builtin := watch.Builtin(); builtin {
 		source = certificate.Auto // It reads no raw samples.
 	}
@@ -168,7 +138,7 @@ func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source
 	case s.rank > 0: // What stops a stand-in has most likely stopped the owner too, which goes on trying.
 		r.release(s, standInAfter/3)
 	default:
-		r.askedTooEarly.Store(s.step() - watch.Shift)
+		r.metrics.retries.Inc()
 		s.tries++
 		r.release(s, restAfterTries(s.tries, late))
 	}
@@ -180,7 +150,7 @@ func restAfterTries(tries int, catchingUp bool) time.Duration {
 	if catchingUp {
 		return min(retryAfter<<min(tries-1, 8), longestRetry)
 	}
-	return min(time.Duration(tries)*firstRetry, retryAfter)
+	return min(firstRetry<<min(tries-1, 8), time.Second)
 }
 
 // prepare is a worker's job, since finding a rule's producers can take milliseconds.

@@ -284,8 +284,8 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	promauto.With(s.registry).NewCounterFunc(prometheus.CounterOpts{Name: "vouch_query_prefetches_total", Help: "Times that a query's new steps were fetched before a client asked for them."},
 		func() float64 { return float64(b.Engine.Prefetched()) })
 	b.Ruler, err = ruler.New(ruler.Config{
-		Pressed: b.Store.IsPressed, ServerAlerts: s.limitAlerts,
-		Settings: cfg.Alerting, Name: cfg.Name, Log: b.Log, Control: b.Control,
+		ServerAlerts: s.limitAlerts,
+		Settings:     cfg.Alerting, Name: cfg.Name, Log: b.Log, Control: b.Control,
 		Members: s.members.voters, Peers: s.members.otherNames, Ask: s.members.probeSoon, BarrierReads: cfg.BarrierReads, Awake: b.Store.Awake, ArchiveFiles: s.archives,
 		Engine: b.Engine, Options: cfg.Defaults, Overdue: cfg.Limits.Overdue, Late: cfg.Limits.Late, Retention: b.Store.Retention, Horizon: b.Store.Horizon,
 		Able: s.ableForRules, GoneGateways: b.HoldUps.Gone, InUse: b.InUse, Clock: s.clock, Registry: s.registry, Logger: s.log,

@@ -3,40 +3,47 @@ package mirror
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"time"
 
+	"github.com/prometheus/prometheus/tsdb/encoding"
+
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/slabs"
+	"vouch/internal/wire/codec"
 )
 
 // feedEvery is how far a mirror's watermark may lag. What acks are waiting for goes at once.
 const feedEvery = 100 * time.Millisecond
 
 // Feed writes a roster's deltas after a position, each behind its length, until ctx ends or a write fails. A length of zero
-// is followed by the shard's served position. awaited returns a channel that is closed when an ack next waits.
+// is followed by how far the summaries have come. awaited returns a channel that is closed when an ack next waits.
 func Feed(ctx context.Context, w io.Writer, s *shard.Shard, after uint64, awaited func() <-chan struct{}) error {
 	var deltas []rosterview.Delta
 	var buffer []byte
 	var told uint64
+	var toldStepped slabs.Stepped
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
 		urgent := awaited()
-		repaired, served := s.NextServed(), s.Served() // Before the deltas, which then reach it.
+		repaired, served, stepped := s.NextServed(), s.Served(), s.Stepped() // Before the deltas, which then reach them.
 		deltas, after = s.Roster().Deltas(deltas[:0], after)
 		for _, d := range deltas {
 			buffer = append(binary.AppendUvarint(buffer, uint64(len(d))), d...)
 		}
 		clear(deltas)
 		revision := s.Roster().LastRevision()
-		if served > told && (len(buffer) > 0 || told < revision) {
-			buffer = binary.AppendUvarint(append(buffer, 0), served)
-			told = served
+		isAwaited := served > told && told < revision || stepped.Position != toldStepped.Position
+		if isAwaited || len(buffer) > 0 {
+			buffer = appendProgress(buffer, served, stepped)
+			told, toldStepped = served, stepped
 		}
 		if told >= revision { // No query waits for the next.
 			repaired = nil
@@ -67,7 +74,7 @@ func (s *Shard) Follow(feed io.Reader, applied func()) error {
 	for {
 		size, err := binary.ReadUvarint(r)
 		if err == nil && size == 0 {
-			err = s.readServed(r)
+			err = s.readProgress(r)
 		} else if err == nil {
 			err = s.readDelta(r, size)
 		}
@@ -80,13 +87,32 @@ func (s *Shard) Follow(feed io.Reader, applied func()) error {
 	}
 }
 
-func (s *Shard) readServed(r *bufio.Reader) error {
-	served, err := binary.ReadUvarint(r)
-	if err == nil && served > s.Served() {
+// appendProgress appends a zero, and then the two behind their length.
+func appendProgress(dst []byte, served uint64, stepped slabs.Stepped) []byte {
+	e := encoding.Encbuf{B: append(dst, 0, 0)}
+	e.PutUvarint64(served)
+	stepped.Encode(&e)
+	e.B[len(dst)+1] = byte(e.Len() - len(dst) - 2)
+	return e.Get()
+}
+
+func (s *Shard) readProgress(r *bufio.Reader) error {
+	size, err := r.ReadByte()
+	message := make([]byte, size)
+	if err == nil {
+		_, err = io.ReadFull(r, message)
+	}
+	d := codec.NewDecoder(message)
+	served, stepped := d.Uvarint64(), slabs.DecodeStepped(&d)
+	if err = cmp.Or(err, d.End()); err != nil {
+		return err
+	}
+	s.stepped.Store(&stepped)
+	if served > s.Served() {
 		s.served.Store(served)
 		s.servedMoved.Raise()
 	}
-	return err
+	return nil
 }
 
 func (s *Shard) readDelta(r io.Reader, size uint64) error {

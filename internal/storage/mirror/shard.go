@@ -41,6 +41,7 @@ type Shard struct {
 	position atomic.Uint64
 
 	served      atomic.Uint64
+	stepped     atomic.Pointer[slabs.Stepped] // nil until it has been fed one
 	servedMoved pause.Signal
 }
 
@@ -75,6 +76,14 @@ func (s *Shard) Budget() slabs.Budget     { return s.cfg.Budget }
 // Served is that of the owner that feeds it.
 func (s *Shard) Served() uint64              { return s.served.Load() }
 func (s *Shard) NextServed() <-chan struct{} { return s.servedMoved.Next() }
+
+// Stepped is likewise that owner's.
+func (s *Shard) Stepped() slabs.Stepped {
+	if p := s.stepped.Load(); p != nil {
+		return *p
+	}
+	return slabs.Stepped{}
+}
 
 // Weigh counts nothing, as this server keeps none of the shard's summaries.
 func (s *Shard) Weigh(plan.ID) (bytes int64, overBudget string) { return 0, "" }

@@ -17,10 +17,11 @@ import (
 )
 
 // A Reader is a shard as queries see it: a *Shard, or a mirror of one that other servers hold. The
-// first seven methods are always local. Any goroutine may call them all.
+// first eight methods are always local. Any goroutine may call them all.
 type Reader interface {
 	Position() uint64
-	Served() uint64 // as in package slabs, like the next
+	Served() uint64 // as in package slabs, like the next two
+	Stepped() slabs.Stepped
 	NextServed() <-chan struct{}
 	Roster() *rosterview.View
 	Status() Status
@@ -33,6 +34,7 @@ type Reader interface {
 }
 
 func (s *Shard) Served() uint64              { return s.summaries.Served() }
+func (s *Shard) Stepped() slabs.Stepped      { return s.summaries.Stepped() }
 func (s *Shard) NextServed() <-chan struct{} { return s.summaries.NextServed() }
 
 // A Place is one shard of a cut.

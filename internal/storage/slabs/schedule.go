@@ -105,12 +105,13 @@ func (w *Work) findNewSteps(*validator) {
 	seals := gather(s.Feeds, w.now.Clock)
 	pending := w.takePending(seals.limit)
 	w.needs = make([]need, 0, len(pending))
+	w.stepped = Stepped{Whole: seals.limit, Through: seals.limit, Position: w.now.Position}
 	for views := range slices.Chunk(pending, 256) {
 		w.task.Yield()
 		w.findSteps(views, &seals)
 	}
 	if w.Empty() {
-		w.noteSummarized(seals.limit)
+		w.noteStepped()
 	}
 }
 
@@ -126,7 +127,7 @@ func (w *Work) anyDue() bool {
 		s.schedule.pending = nil
 		return false
 	}
-	awaitsBaseStep := cells.Floor(w.now.Clock, plan.BaseStep.Milliseconds()) > s.summarized.Load()
+	awaitsBaseStep := cells.Floor(w.now.Clock, plan.BaseStep.Milliseconds()) > s.Stepped().Through
 	due := len(s.schedule.pending) > 0 || awaitsBaseStep || w.now.Clock >= s.schedule.lookedAt+1000
 	for step := range s.views.byGrid() {
 		due = due || cells.Floor(w.now.Clock, step) > s.schedule.limit.Load()
@@ -174,6 +175,7 @@ func (w *Work) findSteps(views []*view, seals *seals) {
 			continue
 		}
 		due := seals.dueStep(v.step, feeders)
+		w.stepped.Whole = min(w.stepped.Whole, due+v.step-1)
 		w.needs = append(w.needs, need{view: v, feeders: feeders, grid: v.steps(due, due)})
 	}
 	s.mu.Lock()
@@ -205,11 +207,4 @@ func (w *Work) findSteps(views []*view, seals *seals) {
 func (v *view) isNew(n need, clock int64) bool {
 	fellBehind := v.class < learned && len(v.extents) > 0 && n.grid.Start >= clock-newFor
 	return n.missing() && n.grid.Start > v.newest() && (fellBehind || n.grid.Len() <= mostNew)
-}
-
-func (w *Work) noteSummarized(through int64) {
-	step := plan.BaseStep.Milliseconds()
-	if before := w.s.summarized.Swap(through); before/step != through/step {
-		w.s.announce()
-	}
 }

@@ -15,7 +15,7 @@ import (
 // So they need not work out what is due. Each asks for what follows the last that it had:
 //
 //	request  dialect, incarnation, number of the next slab, learned views that have been read...
-//	reply    dialect, incarnation, number of the first slab, served, summarized,
+//	reply    dialect, incarnation, number of the first slab, served, stepped,
 //	         a bit for each producer whose partials were enough, slabs...
 
 // A replica that falls further behind than this, in milliseconds or in bytes, asks for what it lacks, view by view.
@@ -71,7 +71,7 @@ func (o *outbox) from(number uint64) (first uint64, posts []post, all bool) {
 	return first, slices.Clone(posts[:n]), n == len(posts)
 }
 
-// announce has the other replicas told at once of what has been served and summarized.
+// announce has the other replicas told at once of what has been served and stepped.
 func (s *Summaries) announce() {
 	var w slabWriter
 	w.begin(s.Served(), false)
@@ -102,18 +102,18 @@ func (s *Summaries) Stream(dst, request []byte, wait func(news <-chan struct{}))
 		wait(news)
 	}
 
-	served, summarized := s.Served(), s.summarized.Load() // Before the posts, which then include all that these stand for.
+	served, stepped := s.Served(), s.Stepped() // Before the posts, which then include all that these stand for.
 	first, posts, all := s.outbox.from(next)
 	if !all {
 		served = 0
-		summarized = 0
+		stepped = Stepped{}
 	}
 	e := encoding.Encbuf{B: dst}
 	e.PutUvarintStr(dialect)
 	e.PutBE64(s.outbox.incarnation)
 	e.PutUvarint64(first)
 	e.PutUvarint64(served)
-	e.PutVarint64(summarized)
+	stepped.Encode(&e)
 	var helped []byte
 	if slices.ContainsFunc(posts, func(p post) bool { return p.first }) {
 		helped = s.Helped()
@@ -158,7 +158,7 @@ func (sub *Subscription) Take(reply []byte, await func(position uint64)) error {
 	incarnation := d.Be64()
 	first := d.Uvarint64()
 	position := d.Uvarint64()
-	summarized := d.Varint64()
+	stepped := DecodeStepped(&d)
 	helped := d.Bytes()
 	if d.Err() != nil {
 		return d.Err()
@@ -178,9 +178,9 @@ func (sub *Subscription) Take(reply []byte, await func(position uint64)) error {
 		}
 		return reached
 	})
-	if err == nil && reached && s.reach(position, await) {
+	if err == nil && reached && s.reach(max(position, stepped.Position), await) {
+		s.takeStepped(stepped)
 		sub.serve(position)
-		s.summarized.Store(max(s.summarized.Load(), summarized))
 	}
 	return err
 }

@@ -17,21 +17,21 @@ type Summaries struct {
 	*feeds.Feeds
 	roster *rosterview.View
 
-	version    atomic.Uint64 // of the plan
-	summarized atomic.Int64  // see Status
-	copying    atomic.Bool   // another replica is the writer
-	tended     atomic.Bool   // somebody keeps asking for work
-	resuming   atomic.Bool   // see Resuming
-	help       atomic.Pointer[Help]
-	counts     counts
+	version  atomic.Uint64 // of the plan
+	copying  atomic.Bool   // another replica is the writer
+	tended   atomic.Bool   // somebody keeps asking for work
+	resuming atomic.Bool   // see Resuming
+	help     atomic.Pointer[Help]
+	counts   counts
 
-	served      atomic.Uint64
-	servedMoved pause.Signal
-	woken       [kinds]chan struct{}
-	wants       wants
-	orders      orders
-	outbox      outbox
-	doingAll    sync.Mutex
+	served   atomic.Uint64
+	stepped  atomic.Pointer[Stepped]
+	progress pause.Signal // of those two
+	woken    [kinds]chan struct{}
+	wants    wants
+	orders   orders
+	outbox   outbox
+	doingAll sync.Mutex
 
 	checked atomic.Uint64 // only the editor moves it, once it has pinned what does not hold there
 	editor  editor        // its lock is taken before the next
@@ -54,6 +54,7 @@ func New(cfg feeds.Config, position uint64, clock int64) *Summaries {
 	s.wants.listed = map[span]bool{}
 	s.outbox.incarnation = rand.Uint64()
 	s.help.Store(new(Help))
+	s.stepped.Store(new(Stepped))
 	for kind := range s.woken {
 		s.woken[kind] = make(chan struct{}, 1)
 	}

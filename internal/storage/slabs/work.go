@@ -69,6 +69,7 @@ type Work struct {
 	find    func(*Work, *validator) // appends to needs
 	needs   []need
 	started bool
+	stepped Stepped          // that new steps will have reached
 	order   *Order           // that it fills, or nil
 	answers map[plan.ID]mark // of the replica that was last asked
 }
@@ -112,12 +113,15 @@ func (w *Work) look(x *validator, at span, narrow func([]need) []need) {
 // Empty reports whether there is nothing to do.
 func (w *Work) Empty() bool { return len(w.needs) == 0 }
 
-// Done follows the last job of a round or an order, or comes at once if that needs none. It tells readers of the position.
+// Done follows the last job of new steps, a round or an order, or comes at once if that needs none. It tells readers of the position.
 func (w *Work) Done() {
 	if w.order != nil {
 		w.order.position = w.now.Position
 		close(w.order.done)
 		w.order = nil
+	}
+	if w.kind == NewSteps && w.started {
+		w.noteStepped()
 	}
 	if w.kind != Repairs {
 		return

@@ -168,6 +168,9 @@ func TestAReplicaThatCopiesComputesNothingEvenAfterAGapInTheStream(t *testing.T)
 	}
 	follow()
 	other.expectRight(`sum(x)`)
+	if got, want := other.summaries().Stepped(), writer.summaries().Stepped(); got != want || got.Whole < writer.Now()-step {
+		t.Errorf("its new steps have come to %+v, and the writer's to %+v", got, want)
+	}
 	if c := other.summaries().Counts(); c.Evaluated != 0 || other.summaries().Served() != writer.Shards[0].Position() {
 		t.Errorf("it has served %d, with %+v", other.summaries().Served(), c)
 	}

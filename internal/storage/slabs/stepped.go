@@ -1,0 +1,67 @@
+package slabs
+
+import (
+	"github.com/prometheus/prometheus/tsdb/encoding"
+
+	"vouch/internal/promql/plan"
+	"vouch/internal/wire/codec"
+)
+
+// Stepped says how far a shard's writer has come with its new steps, so that a rule need not ask in order to find out.
+// Like Served it is advice, and a Read does not rely on it.
+type Stepped struct {
+	// The steps up to Whole are there. So are those up to Through, for each view whose producers had reached them at Position.
+	Whole, Through int64
+	// Position is where the newest were computed. No late sample has to be added to them at that cut.
+	Position uint64
+}
+
+// Has reports whether a step is there, for a view whose producers had reached it at a position.
+func (p Stepped) Has(step int64, reached uint64) bool {
+	return step <= p.Whole || step <= p.Through && reached <= p.Position
+}
+
+// Encode is undone by DecodeStepped.
+func (p Stepped) Encode(e *encoding.Encbuf) {
+	e.PutVarint64(p.Whole)
+	e.PutVarint64(p.Through)
+	e.PutUvarint64(p.Position)
+}
+
+// DecodeStepped leaves any error in the decoder.
+func DecodeStepped(d *codec.Decoder) Stepped {
+	return Stepped{Whole: d.Varint64(), Through: d.Varint64(), Position: d.Uvarint64()}
+}
+
+// Stepped is this replica's, which may be a moment behind the writer's.
+func (s *Summaries) Stepped() Stepped { return *s.stepped.Load() }
+
+// takeStepped is for a replica that has all the slabs behind it. What a new writer says may be older than what the last one did.
+func (s *Summaries) takeStepped(p Stepped) {
+	was := s.Stepped()
+	if p == was || p.Through < was.Through {
+		return
+	}
+	s.stepped.Store(&p)
+	if p.isNewsAfter(was) {
+		s.progress.Raise()
+	}
+}
+
+// isNewsAfter is false if only time has passed, in which no usual step fell due.
+func (p Stepped) isNewsAfter(was Stepped) bool {
+	step := plan.BaseStep.Milliseconds()
+	return p.Position != was.Position || p.Through/step != was.Through/step
+}
+
+// noteStepped follows a look for new steps, and their jobs.
+func (w *Work) noteStepped() {
+	s, was := w.s, w.s.Stepped()
+	if isWaiting := w.stepped.Whole < w.stepped.Through; !w.started && !isWaiting {
+		w.stepped.Position = was.Position
+	}
+	s.takeStepped(w.stepped)
+	if w.stepped.isNewsAfter(was) {
+		s.announce()
+	}
+}
