@@ -42,6 +42,7 @@ type cutState struct {
 	carriedFrom  int64     // see holdForRules; 0 unless the query reads the cluster's own state
 	narrowed     bool      // the completeness report is for the attempt's grid
 	topOnes      coverage.TopOnes
+	foreseen     *foresight // or nil
 }
 
 // scratch is the memory that an attempt borrows.
@@ -83,6 +84,7 @@ func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 		a.scratch = scratches.Get().(*scratch)
 		a.completeness = &a.scratch.completeness
 	}
+	a.foreseen = nil
 	a.completeness.Reset()
 	a.completeness.Pay = a.payForCoverage
 	a.scratch.matched = a.scratch.matched[:0]
@@ -226,6 +228,7 @@ func (a *cutState) setWatermark(t int64) {
 	if g.Step != 0 && g.End > g.Start {
 		g.End -= (g.End - g.Start) % g.Step
 	}
+	a.forgetForesight()
 	a.grid = g
 	a.evidence.Watermark = t
 	a.narrowed = false

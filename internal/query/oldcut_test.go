@@ -10,7 +10,6 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/refusal"
-	"vouch/tools/testkit"
 )
 
 // anOldCut returns an answer from summaries, after which a late sample has changed the sum.
@@ -68,8 +67,7 @@ func TestACutFromSummariesOutlastsLargeRepairs(t *testing.T) {
 		}
 	}
 	a, err := refresh(r, `sum(x)`, querytest.At(epoch), certificate.Summary, first.Certificate.Cut)
-	if err == nil && string(a.Data) != string(first.Data) {
-		t.Fatalf("got %s, want %s", a.Data, first.Data)
+	if err != nil || string(a.Data) != string(first.Data) {
+		t.Fatalf("got %s, %v, want %s", a.Data, err, first.Data)
 	}
-	testkit.KnownIssue(t, "late-samples-end-some-cuts", onlyRefusedAs(t, refusal.CutExpired, err))
 }

@@ -35,6 +35,7 @@ type resultsCache struct {
 	turn      chan struct{}              // a lock for the rest, that a request can cease to wait for
 	positions []uint64                   // the cut at which its points were last known to hold; nil if they are not to be kept
 	taken     int64                      // when that cut was
+	spared    int64                      // the first step at which it has a withheld group that is out of date, or batch.Forever
 	annos     map[cells.Annotation]int64 // on the views that they came from, with the last step that had each
 
 	results.Points
@@ -76,7 +77,7 @@ func (a *attempt) resultsCache(of *forms.Variant) *resultsCache {
 		q.caches = map[cacheKey]*resultsCache{}
 		q.own().countWithoutResults()
 	}
-	q.caches[key] = &resultsCache{turn: make(chan struct{}, 1)}
+	q.caches[key] = &resultsCache{turn: make(chan struct{}, 1), spared: batch.Forever}
 	return q.caches[key]
 }
 
@@ -219,6 +220,7 @@ func (a *attempt) answerWith(m *resultsCache, r results.Result) {
 	var unkept annotations.Annotations
 	if a.fresh.Len() > 0 {
 		m.Extend(a.fresh, r)
+		m.spared = a.firstSpared()
 		if len(r.Annotations) > 0 && r.ByStep == nil {
 			m.positions, unkept = nil, r.Annotations
 		}
@@ -263,7 +265,7 @@ func (a *cutState) validSteps(m *resultsCache, proof *certificate.Cached) int {
 		return 0
 	}
 	readsAfter := func() int64 { return a.reads(m.Grid()).From }
-	stable := batch.Forever
+	stable := m.spared
 	if a.query.rules != nil {
 		stable = m.sameBefore
 	}

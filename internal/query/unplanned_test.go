@@ -49,7 +49,7 @@ func TestTheScanThatAnswersANewQueryIsItsBackfill(t *testing.T) {
 	expectRight("at the refresh", hosts)
 
 	r.Push(querytest.Series(t, epoch+100*step+1000, time.Second, `x_total{instance="h3",n="0"} 0`)...)
-	expectRight("after a late sample", hosts+2) // Its producer is taken out, and put in again.
+	expectRight("after a late sample", hosts) // The reader mends it.
 
 	r.SetPlan(plan.Query{Expr: expr, Step: millis(step), Range: time.Hour, Learned: true})
 	expectRight("once it is learned", hosts+2)

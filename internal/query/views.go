@@ -23,6 +23,7 @@ const cellBytes = 48
 func (a *attempt) readViews(ctx context.Context, candidates [][]plan.Entry, mayDefer int64) (annos []cells.Annotation, deferred int64, err error) {
 	s := a.scratch
 	s.requests, s.responses = s.requests[:0], s.responsesFor(len(candidates))
+	spared := a.foresee()
 	for i, h := range a.variant.Placeholders {
 		g := h.Grid(a.fresh)
 		cells := int64(min(g.Len(), math.MaxInt32)) * int64(len(a.shards))
@@ -30,6 +31,9 @@ func (a *attempt) readViews(ctx context.Context, candidates [][]plan.Entry, mayD
 			return nil, 0, err
 		}
 		s.requests = append(s.requests, slabs.ReadRequest{View: candidates[i][0].ID, Grid: g, MayDefer: mayDefer})
+		if !h.Nested() { // Otherwise its steps are not the answer's.
+			s.requests[i].Withheld = spared
+		}
 	}
 	if err := a.askUntilFound(ctx, candidates); err != nil {
 		return nil, 0, err

@@ -11,6 +11,7 @@ import (
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/results"
 	"vouch/internal/query/wording"
+	"vouch/internal/wire/batch"
 	"vouch/internal/wire/promjson"
 )
 
@@ -26,11 +27,21 @@ func (a *attempt) decideCoverage() (blank bool) {
 	if a.evidence.Missing == 0 || a.req.MinCoverage == 0 {
 		return false
 	}
-	if rule := a.coverageRule(); rule != nil {
-		a.withheld, blank = rule.Withhold(&a.query.selectorState.Coverage, a.completeness, a.req.MinCoverage, a.grid, a.topOnes)
-	}
+	a.withheld, blank = a.withholdByRoster()
 	a.withheld = append(a.withheld, a.byValue...)
 	return blank || len(a.byValue) > 0
+}
+
+// withholdByRoster is the part of decideCoverage that needs no values.
+func (a *attempt) withholdByRoster() (_ []coverage.Withheld, blank bool) {
+	if a.foreseen != nil {
+		return a.foreseen.withheld, a.foreseen.blank
+	}
+	a.narrow()
+	if rule := a.coverageRule(); rule != nil && a.evidence.Missing > 0 {
+		return rule.Withhold(&a.query.selectorState.Coverage, a.completeness, a.req.MinCoverage, a.grid, a.topOnes)
+	}
+	return nil, false
 }
 
 // fallingShort returns the groups of a reading that lack too many producers.
@@ -65,7 +76,7 @@ func (a *question) coverageRule() *coverage.Rule {
 // finish withholds from a value, and delivers what is left unless that is a refusal.
 func (a *attempt) finish(value parser.Value) {
 	blank := a.decideCoverage()
-	if blank && a.req.isClients() {
+	if blank && a.req.isClients() && a.firstSpared() == batch.Forever {
 		a.quoted = wording.Quote(value)
 	}
 	value, rest := a.withheld.From(value, a.grid)

@@ -134,6 +134,8 @@ func (e *Evaluator) Evaluate(producer int32) {
 
 func (e *Evaluator) turnTo(p *producer) {
 	e.producer = p
+	e.bases = e.bases[:0]
+	e.turn++
 	clear(e.offers.left)
 	e.only = nil
 	e.offers.accepted = 0
@@ -143,8 +145,6 @@ func (e *Evaluator) turnTo(p *producer) {
 func (e *Evaluator) listUnits() []unit {
 	t := e.task
 	e.units = e.units[:0]
-	e.bases = e.bases[:0]
-	e.turn++
 	e.fed.mu.RLock()
 	defer e.fed.mu.RUnlock()
 	for u := range t.unitsOf(e.fed.of(e.producer.index)) {
@@ -263,12 +263,17 @@ func (e *Evaluator) evaluateLineage(units []unit, l *lineage) (evaluated int) {
 
 // prepare turns to a lineage whose lock is held, and returns the list that its program is then bound to.
 func (e *Evaluator) prepare(units []unit, l *lineage) *seriesList {
+	list := e.turnToLineage(l)
+	e.use(l)
+	e.bind(units, list)
+	return list
+}
+
+func (e *Evaluator) turnToLineage(l *lineage) *seriesList {
 	list := l.latest.Load()
 	l.refs = append(l.refs, make([]storage.SeriesRef, list.names.Len()-len(l.refs))...)
 	e.lineage = l
 	e.refs = l.refs
-	e.use(l)
-	e.bind(units, list)
 	return list
 }
 

@@ -54,7 +54,7 @@ type Feeds struct {
 	disputes    sync.Map       // a Dispute by producer
 	keeping     sync.Map       // its keys are the lineages of which something is kept
 	columnBytes atomic.Int64
-	counts      struct{ accepted, rejected, evaluated, tried, fed atomic.Uint64 }
+	counts      struct{ accepted, rejected, evaluated, mended, tried, fed atomic.Uint64 }
 }
 
 // A Publication is a published position, and the log's time there.
@@ -104,6 +104,9 @@ func (f *Feeds) Evaluations() (accepted, rejected, evaluated uint64) {
 
 // Searches counts how often a producer was tried with an input, and how often it had series for it.
 func (f *Feeds) Searches() (tried, fed uint64) { return f.counts.tried.Load(), f.counts.fed.Load() }
+
+// Mended counts how often a reader has evaluated one view from a producer's samples.
+func (f *Feeds) Mended() uint64 { return f.counts.mended.Load() }
 
 // horizonMargin lets tasks that are under way read from a little before what the views need now.
 // Under churn, the labels of every series that has ended in that time stay in memory.

@@ -1,10 +1,12 @@
 package feeds
 
 import (
+	"iter"
 	"slices"
 
 	"vouch/internal/promql/cells"
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
 	"vouch/internal/promql/program"
 	"vouch/internal/promql/shape"
 	"vouch/internal/wire/batch"
@@ -59,17 +61,7 @@ func (e *Evaluator) findRepair(t *Target) bool {
 	if t.Repair == nil {
 		return true
 	}
-	steps := engine.Grid{Start: batch.Forever, End: batch.Never, Step: t.Grid.Step}
-	for _, s := range t.Repair {
-		change, changed := s.Changes.of(e.producer.index)
-		if !changed {
-			continue
-		}
-		if read := t.stepsReading(s, change); read.Start <= read.End {
-			steps.Start = min(steps.Start, read.Start)
-			steps.End = max(steps.End, read.End)
-		}
-	}
+	steps := t.Repair.changedBy(e.producer.index, t.View.Def, t.Grid)
 	if steps.Start > steps.End {
 		return false
 	}
@@ -82,17 +74,46 @@ func (e *Evaluator) findRepair(t *Target) bool {
 	return true
 }
 
-// stepsReading returns those of a stretch that a change can have altered.
-func (t *Target) stepsReading(s Stretch, c Change) engine.Grid {
-	return StepsReading(t.View.Def, s.within(t.Grid), c.First, c.Last)
+// stepsReading returns the stretch's steps in a grid that a change can have altered.
+func (s Stretch) stepsReading(def *plan.Definition, g engine.Grid, c Change) engine.Grid {
+	return StepsReading(def, s.within(g), c.First, c.Last)
 }
 
-// addChanged adds the producers that its repair has to evaluate.
-func (t *Target) addChanged(producers *numberSet) {
-	for _, s := range t.Repair {
-		for c := range s.Changes.Among(t.Feeders) {
-			if read := t.stepsReading(s, c); read.Start <= read.End {
+// changedBy returns a grid's steps from the first to the last that a producer can have altered.
+func (all Stretches) changedBy(producer int32, def *plan.Definition, g engine.Grid) engine.Grid {
+	steps := engine.Grid{Start: batch.Forever, End: batch.Never, Step: g.Step}
+	for _, s := range all {
+		change, changed := s.Changes.of(producer)
+		if !changed {
+			continue
+		}
+		if read := s.stepsReading(def, g, change); read.Start <= read.End {
+			steps.Start = min(steps.Start, read.Start)
+			steps.End = max(steps.End, read.End)
+		}
+	}
+	return steps
+}
+
+// addChanged adds the feeders that a repair has to evaluate.
+func (all Stretches) addChanged(producers *numberSet, def *plan.Definition, g engine.Grid, feeders []Feeder) {
+	for _, s := range all {
+		for c := range s.Changes.Among(feeders) {
+			if read := s.stepsReading(def, g, c); read.Start <= read.End {
 				producers.add(c.Producer)
+			}
+		}
+	}
+}
+
+// Changed yields those feeders, each with the steps at which it will be evaluated.
+func (all Stretches) Changed(def *plan.Definition, g engine.Grid, feeders []Feeder) iter.Seq2[Feeder, engine.Grid] {
+	return func(yield func(Feeder, engine.Grid) bool) {
+		var changed numberSet
+		all.addChanged(&changed, def, g, feeders)
+		for _, producer := range changed.appendTo(nil) {
+			if at, _ := find(feeders, producer); !yield(feeders[at], all.changedBy(producer, def, g)) {
+				return
 			}
 		}
 	}

@@ -68,7 +68,7 @@ func (f *Feeds) Prepare(t *Task) (producers []int32) {
 		t.anyProbe = t.anyProbe || target.Probe
 		t.byInput[target.Input.Number] = int32(i + 1)
 		if target.Repair != nil {
-			target.addChanged(&all)
+			target.Repair.addChanged(&all, target.View.Def, target.Grid, target.Feeders)
 			continue
 		}
 		for _, feeder := range target.Feeders {

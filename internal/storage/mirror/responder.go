@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/promql/cells"
 	"vouch/internal/promql/engine"
+	"vouch/internal/storage/feeds"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/storage/slabs/block"
@@ -20,10 +21,10 @@ import (
 // their lengths. An empty answer means that this owner cannot give one now.
 //
 //	question  places...  requests...
-//	answer    for each request: flags, delay, shards, over budget, lacking, stale, deferred, notes..., blocks...
+//	answer    for each request: flags, delay, shards, over budget, lacking, stale, deferred, spared, notes..., blocks...
 //
-// Questions travel many to a request, and are answered in turn. None takes long, since a read computes nothing.
-const readFormat = 5
+// Questions travel many to a request, and are answered in turn. None takes long, since what a read may mend is bounded.
+const readFormat = 6
 
 // maxSteps is far more than any table holds.
 const maxSteps = 1 << 22
@@ -48,6 +49,7 @@ func encodeQuestion(places []shard.Place, requests []slabs.ReadRequest) []byte {
 		for _, n := range []int64{g.Start, g.End - g.Start, g.Step, requests[i].MayDefer} {
 			e.PutVarint64(n)
 		}
+		requests[i].Withheld.Encode(&e)
 	}
 	return e.Get()
 }
@@ -105,6 +107,7 @@ func (h *Responder) respond(d codec.Decoder) bool {
 		var req slabs.ReadRequest
 		copy(req.View[:], d.Bytes())
 		req.Grid, req.MayDefer = decodeGrid(&d), d.Varint64()
+		req.Withheld = feeds.DecodeWithheld(&d)
 		h.response.Reset()
 		for i, s := range shards {
 			if d.Err() != nil || s.Summaries().Read(&req, places[i].Position, &h.response) != nil {
@@ -131,7 +134,7 @@ func (h *Responder) putResponse(g engine.Grid) error {
 	e.PutByte(byte(x.Delay))
 	e.PutUvarint(x.Shards)
 	e.PutUvarintStr(x.OverBudget)
-	for _, step := range []int64{x.Lacking, x.Stale, x.Deferred} {
+	for _, step := range []int64{x.Lacking, x.Stale, x.Deferred, x.Spared} {
 		e.PutVarint64(batch.Forever - step)
 	}
 	e.PutUvarint(len(x.Annotations))
@@ -161,7 +164,7 @@ func lags(answer []byte, requests int) bool {
 	for range requests {
 		flags := d.Byte()
 		delay := slabs.Delay(d.Byte())
-		_, overBudget, _, _, _ := d.Uvarint(), d.Bytes(), d.Varint64(), d.Varint64(), d.Varint64()
+		_, overBudget, _, _, _, _ := d.Uvarint(), d.Bytes(), d.Varint64(), d.Varint64(), d.Varint64(), d.Varint64()
 		if delay == slabs.Distant && flags&shed == 0 && len(overBudget) == 0 {
 			return true
 		}
@@ -179,7 +182,7 @@ func addAnswer(answer []byte, responses []slabs.ReadResponse) error {
 		flags := d.Byte()
 		x := slabs.ReadResponse{Dropped: flags&dropped != 0, Failed: flags&failed != 0, Shed: flags&shed != 0,
 			Delay: slabs.Delay(d.Byte()), Shards: d.Uvarint(), OverBudget: d.Text()}
-		for _, step := range []*int64{&x.Lacking, &x.Stale, &x.Deferred} {
+		for _, step := range []*int64{&x.Lacking, &x.Stale, &x.Deferred, &x.Spared} {
 			*step = batch.Forever - d.Varint64()
 		}
 		for range d.Count() {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"vouch/internal/promql/cells"
 	"vouch/internal/promql/plan"
 	"vouch/internal/storage/feeds"
 )
@@ -58,6 +59,10 @@ func (b Budget) limits() feeds.Limits {
 	const leastForEvaluation = 64 << 20
 	return feeds.Limits{ProducerSeries: b.ProducerSeries, ProducerSamples: b.ProducerSamples,
 		EvaluationBytes: max(leastForEvaluation, 2*b.ShardBytes), ColumnBytes: b.ShardBytes / 2}
+}
+
+func (b Budget) cellLimits(room cells.Room) cells.Limits {
+	return cells.Limits{Room: room, StepBytes: b.workBytes(), PatchBytes: b.ViewBytes, SheetBytes: 2 * b.ShardBytes}
 }
 
 // CheckView says how a view of this size in one shard is over budget, if it is.

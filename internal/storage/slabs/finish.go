@@ -71,33 +71,37 @@ func (j *Job) finishSlab(n int) {
 	}
 }
 
-// blockOf adds up what the cores have for the i-th need. It looks for deletions after the last read, since one is announced before any sample goes.
+// blockOf adds up what the cores have for the i-th need.
 func (j *Job) blockOf(i int, f *finisher) (block.Block, error) {
-	s, n, target := j.work.s, &j.needs[i], &j.task.Targets[i]
-	fresh := j.evaluators[0].Fresh.Patches()[i]
+	view := j.task.Targets[i].View
+	fresh, old := j.evaluators[0].Fresh.Of(view), j.evaluators[0].Old.Of(view)
 	for _, e := range j.evaluators[1:] {
-		fresh.Include(e.Fresh.Patches()[i])
+		fresh.Include(e.Fresh.Of(view))
+		if old != nil {
+			old.Include(e.Old.Of(view))
+		}
 	}
+	if old != nil && !fresh.Failed() {
+		j.work.s.counts.repairs.Add(1)
+	}
+	return f.blockOf(j.work.s, &j.needs[i], j.task.Position, fresh, old)
+}
+
+// blockOf returns a need's steps as of a position. old is nil unless they are repaired.
+// It looks for deletions after the last read, since one is announced before any sample goes.
+func (f *finisher) blockOf(s *Summaries, n *need, position uint64, fresh, old *cells.Patch) (block.Block, error) {
 	switch {
 	case fresh.Failed():
 		return block.Block{}, fresh.Err()
-	case s.deleted(n.view, n.grid, j.task.Position):
+	case s.deleted(n.view, n.grid, position):
 		return block.Block{}, rosterview.ErrExpired
-	case target.Repair == nil:
+	case old == nil:
 		return f.encoder.Encode(fresh), nil
-	}
-
-	old := j.evaluators[0].Old.Of(target.View)
-	for _, e := range j.evaluators[1:] {
-		old.Include(e.Old.Of(target.View))
-	}
-	if old.Err() == cells.ErrTooWide {
+	case old.Err() == cells.ErrTooWide:
 		return block.Block{}, old.Err()
-	}
-	if old.Failed() || old.Failure != nil || old.Fragile || s.deleted(n.view, n.grid, n.base) {
+	case old.Failed(), old.Failure != nil, old.Fragile, s.deleted(n.view, n.grid, n.base):
 		return block.Block{}, errNoRepair
 	}
-	s.counts.repairs.Add(1)
 	f.stale = f.stale[:0]
 	for _, r := range overlapping(n.stale, n.grid.Start, n.grid.End) {
 		b, err := r.load()

@@ -88,21 +88,15 @@ func (j *Job) takeNeeds() {
 func (j *Job) findChanges() {
 	x := j.work.s.validatorForMany(j.task.Position)
 	for i := range j.task.Targets {
-		target := &j.task.Targets[i]
-		for n, s := range target.Repair {
-			changes, known := x.changesSince(s.Base, min(s.Last, target.Grid.End)-target.View.Def.Lag)
-			if !known {
-				target.Repair = nil
-				break
-			}
-			target.Repair[n].Changes = changes
+		x.view = j.needs[i].view
+		if target := &j.task.Targets[i]; !x.findChanges(target.Repair, target.Grid) {
+			target.Repair = nil
 		}
 	}
 }
 
 func (j *Job) newEvaluator(core int) *feeds.Evaluator {
-	limits := cells.Limits{Room: &j.reserved[core], StepBytes: j.budget.workBytes(), PatchBytes: j.budget.ViewBytes, SheetBytes: 2 * j.budget.ShardBytes}
-	return j.work.s.NewEvaluator(&j.task, limits)
+	return j.work.s.NewEvaluator(&j.task, j.budget.cellLimits(&j.reserved[core]))
 }
 
 // Step does one producer's work, or stores the results and reports that there is no more. It is Run in pieces, on one goroutine.

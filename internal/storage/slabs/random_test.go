@@ -169,7 +169,7 @@ func TestASaveAppendsOnlyWhatIsNewAndARestartComputesNothing(t *testing.T) {
 	}
 }
 
-func TestAnOldCutIsSuppliedFromTheLateProducersAlone(t *testing.T) {
+func TestAnOldCutIsMendedFromTheLateProducersAlone(t *testing.T) {
 	f := newFleet(t, panel(`sum(x)`))
 	g := engine.Grid{Start: f.Now() - 5*step, End: f.Now() - step, Step: step}
 	ask := func(cut string) (querytest.Numbers, certificate.Certificate) {
@@ -187,9 +187,9 @@ func TestAnOldCutIsSuppliedFromTheLateProducersAlone(t *testing.T) {
 	f.Backfill()
 	f.scrape()
 	f.Backfill()
-	before := f.summaries().Counts().Evaluated
+	before := f.summaries().Counts().Mended
 	got, second := ask(first.Cut)
-	if n := f.summaries().Counts().Evaluated - before; !maps.Equal(got, want) || n != 2 || second.Source != certificate.Summary {
+	if n := f.summaries().Counts().Mended - before; !maps.Equal(got, want) || n != 1 || second.Source != certificate.Summary {
 		t.Errorf("after %d evaluations it has %v from %s, want %v", n, got, second.Source, want)
 	}
 	if f.expectRight(`sum(x)`) != 0 {

@@ -19,6 +19,8 @@ type ReadRequest struct {
 	Grid engine.Grid
 	// MayDefer is the first step that a shard may leave out because it is about to have it anyway.
 	MayDefer int64
+	// Withheld are the series whose groups may be out of date at some steps.
+	Withheld feeds.Withheld
 }
 
 // FewSteps is the most that a refresh asks for. More are a graph.
@@ -49,6 +51,8 @@ type ReadResponse struct {
 	// Each is batch.Forever if there is none.
 	Lacking, Stale, Deferred int64
 	Delay                    Delay // for the first two
+	// Spared is the first step at which a group that is withheld is out of date, or batch.Forever.
+	Spared int64
 	// Work is what Supply would take, in samples, if no plan has the view or the steps are Superseded.
 	Work int64
 	Shed bool // one of them has no time to keep the view up to date
@@ -68,7 +72,7 @@ func (x *ReadResponse) Reset() {
 	last := &x.validator
 	clear(last.sound)
 	clear(last.extents)
-	*x = ReadResponse{Lacking: batch.Forever, Stale: batch.Forever, Deferred: batch.Forever, Blocks: x.Blocks[:0],
+	*x = ReadResponse{Lacking: batch.Forever, Stale: batch.Forever, Deferred: batch.Forever, Spared: batch.Forever, Blocks: x.Blocks[:0],
 		validator: validator{sound: last.sound[:0], extents: last.extents[:0]}}
 }
 
@@ -78,6 +82,7 @@ func (x *ReadResponse) Add(o *ReadResponse) {
 	x.Delay = max(x.Delay, o.Delay)
 	x.Dropped, x.Failed, x.Shed = x.Dropped || o.Dropped, x.Failed || o.Failed, x.Shed || o.Shed
 	x.Lacking, x.Stale, x.Deferred = min(x.Lacking, o.Lacking), min(x.Stale, o.Stale), min(x.Deferred, o.Deferred)
+	x.Spared = min(x.Spared, o.Spared)
 	if o.OverBudget != "" {
 		x.OverBudget = o.OverBudget
 	}
@@ -100,7 +105,7 @@ func (x *ReadResponse) note(n cells.Note) {
 	}
 }
 
-// Read adds this shard, as it was at a published position, to a response. It computes nothing, and waits for nothing. The steps
+// Read adds this shard, as it was at a published position, to a response. It mends stale steps, but waits for no writer. The steps
 // must not be later than the log's time there. An error means that the producers' series could not be listed.
 func (s *Summaries) Read(req *ReadRequest, position uint64, x *ReadResponse) error {
 	x.Shards++
@@ -123,7 +128,7 @@ func (s *Summaries) Read(req *ReadRequest, position uint64, x *ReadResponse) err
 		return nil
 	}
 	sorter.sortForReader(g)
-	sorter.trail.Drop()
+	defer sorter.trail.Drop()
 	switch err := sorter.err; {
 	case err == feeds.ErrSlowMatch: // The view has been closed.
 		s.noteDropped(req.View, x)
@@ -132,7 +137,13 @@ func (s *Summaries) Read(req *ReadRequest, position uint64, x *ReadResponse) err
 	case s.deleted(v, g, position): // If its series are gone, it has no feeders, and so seems to need nothing.
 		x.Stale = min(x.Stale, g.Start)
 		x.Delay = max(x.Delay, Superseded)
-	case len(sorter.needs) > 0:
+	case slices.ContainsFunc(sorter.needs, need.missing):
+		s.fallShort(v, req, position, sorter.unmendable(req), x)
+	case len(sorter.needs) > 0 && !x.Whole(): // Nobody would merge what it mends.
+		if needs := sorter.unmendable(req); len(needs) > 0 {
+			s.fallShort(v, req, position, needs, x)
+		}
+	case len(sorter.needs) > 0 && !sorter.mend(req, x):
 		s.fallShort(v, req, position, sorter.needs, x)
 	default:
 		for i := range sorter.sound {

@@ -20,7 +20,7 @@ func (s *Summaries) Counts() Counts {
 	accepted, rejected, evaluated := s.Evaluations()
 	tried, fed := s.Searches()
 	return Counts{Accepted: accepted, Rejected: rejected, Evaluated: evaluated, Tried: tried, Fed: fed, Repairs: c.repairs.Load(),
-		Rebuilds: c.rebuilds.Load(), OnDemand: c.onDemand.Load(), Copied: c.copied.Load(), Loaded: c.loaded.Load()}
+		Rebuilds: c.rebuilds.Load(), Mended: s.Mended(), OnDemand: c.onDemand.Load(), Copied: c.copied.Load(), Loaded: c.loaded.Load()}
 }
 
 // Status is how far the views have come with the plan.

@@ -127,6 +127,16 @@ func (x *validator) changesSince(base uint64, through int64) (changes feeds.Chan
 	return changes, known
 }
 
+// findChanges gives each of the view's stretches those that bear on a grid. It reports whether the change log has them all.
+func (x *validator) findChanges(stretches feeds.Stretches, g engine.Grid) (known bool) {
+	for i, s := range stretches {
+		if stretches[i].Changes, known = x.changesSince(s.Base, min(s.Last, g.End)-x.view.Def.Lag); !known {
+			return false
+		}
+	}
+	return true
+}
+
 func between(one, other uint64, through int64) feeds.Search {
 	return feeds.Search{After: min(one, other), Last: max(one, other), Through: through}
 }

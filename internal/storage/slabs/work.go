@@ -24,6 +24,7 @@ const (
 	AwaitedByRules
 	kinds
 	forReader // see Supply
+	forMend
 )
 
 // Woken returns a channel that gets a value when there is reason to look for a kind of work.
@@ -50,7 +51,7 @@ func (h *Help) taskFor(kind Kind) *turns.Task {
 		return h.Turns.Task(turns.NewSteps)
 	case Repairs:
 		return h.Turns.Task(turns.Repairs)
-	case Awaited, AwaitedByRules:
+	case Awaited, AwaitedByRules, forMend:
 		return h.Turns.Task(turns.Awaited)
 	case History:
 		return h.Turns.Task(turns.History)

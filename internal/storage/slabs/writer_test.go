@@ -9,7 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
@@ -79,7 +78,7 @@ func TestARoundCostsTheSameForAnyNumberOfBatchesAndReads(t *testing.T) {
 	before := f.summaries().Counts().Evaluated
 	for i := range int64(50) {
 		f.pushLate(1, 3*step+1000-i)
-		if x := read(t, f.summaries(), `sum(x)`, f.Now()-3*step, f.Shards[0].Position()); x.Delay != slabs.Late || x.Whole() {
+		if x := read(t, f.summaries(), `sum(x)`, f.Now()-3*step, f.Shards[0].Position()); !x.Whole() {
 			t.Fatalf("before the round, a read got %+v", x)
 		}
 	}
@@ -119,12 +118,8 @@ func TestAQueryWaitsForTheWriterAndThenGets429AndNoRawSamples(t *testing.T) {
 		Shards: func(context.Context) ([]shard.Reader, error) { return f.Readers(), nil },
 		Now:    func() time.Time { return time.UnixMilli(f.Now()) }})
 	f.expectRight(`sum(x{instance="h2"})`)
-	a, err := f.Ask(`sum(x)`, querytest.At(f.Now()-step))
-	if err != nil || a.Certificate.Watermark >= certificate.Seconds(f.Now()-3*step) {
-		t.Fatalf("it should have stopped short of the revised steps, and got %v, %+v", err, a.Certificate)
-	}
 	f.pushLate(1, 6*step+1000)
-	a, err = f.Ask(`sum(x)`, engine.Grid{Start: f.Now() - 7*step, End: f.Now() - step, Step: step})
+	a, err := f.Ask(`sum(x)`, engine.Grid{Start: f.Now() - 7*step, End: f.Now() - step, Step: step})
 	if a.Certificate.Refused != refusal.Overloaded || f.summaries().Counts() != before {
 		t.Fatalf("without a writer it got %v, and took the counts from %+v to %+v", err, before, f.summaries().Counts())
 	}

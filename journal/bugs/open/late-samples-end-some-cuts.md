@@ -4,8 +4,8 @@
 
 **Found by.** An independent comparison of the promises of two releases.
 
-**Cause.** A mask hides what was added since a cut, and cannot show what has gone. A made-up sample that is refuted goes by a deletion, a summary's old steps go 10 s after their repair once they take over 1/256 of `--plan-shard-bytes`, and the oldest catalogs go when there are too many.
+**Cause.** A mask hides what was added since a cut, and cannot show what has gone. A made-up sample that is refuted goes by a deletion, a summary's old steps go 10 s after their repair once they take over 1/256 of `--plan-shard-bytes` (a reader now mends them backwards, up to four million samples), and the oldest catalogs go when there are too many.
 
 **Fix.** None yet. A mask would have to keep retracted samples, and each of its readers merge them in.
 
-**Test.** `TestACutOutlastsTheRetractionOfAStartZero` and `TestACutFromSummariesOutlastsLargeRepairs` in `internal/query` are expected to fail.
+**Test.** `TestACutOutlastsTheRetractionOfAStartZero` in `internal/query` is expected to fail.

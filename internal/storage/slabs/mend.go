@@ -1,0 +1,150 @@
+package slabs
+
+import (
+	"slices"
+
+	"vouch/internal/promql/cells"
+	"vouch/internal/storage/feeds"
+)
+
+// A reader does not wait for a round. If its steps are stale, it mends a copy of them: it takes the producers that have
+// changed out as they were, and puts them in as they are at its own position. It passes over those of which it will show nothing.
+// Nothing is stored, so a mend takes no lock of the shard, and any replica can make one. See journal/decisions/summaries/mending.md.
+
+// These are in samples, as a need's work is.
+const (
+	// smallMend takes about a millisecond. A larger one takes turns with the server's other long work.
+	smallMend = 100_000
+	// largestMend is for one view in one shard. Beyond it, the reader waits for the writer, whose work all readers share.
+	largestMend = 4_000_000
+)
+
+// A mend is what a reader has to do for one need.
+type mend struct {
+	need
+	stretches feeds.Stretches // nil if the steps are computed afresh
+	shown     []feeds.Feeder  // those that have to be evaluated
+	spares    bool            // some others would have to be, but are withheld
+}
+
+// planMends returns none if that would be too much work.
+func (x *validator) planMends(stale []need, withheld feeds.Withheld) (mends []mend, work int64) {
+	for _, n := range joinRepairs(x.s.Feeds, slices.Clone(stale)) {
+		m := mend{need: n, stretches: slices.Clone(n.stretches())}
+		if !x.findChanges(m.stretches, n.grid) {
+			return nil, 0
+		}
+		m.chooseChanged(x.s.Feeds, withheld)
+		if len(m.shown) > 0 && !(m.repairable() && m.retractable(x.s.Feeds, x.position)) {
+			m.chooseAll(x.s.Feeds, withheld)
+		}
+		if work += m.work(x.s.Feeds); work > largestMend {
+			return nil, 0
+		}
+		mends = append(mends, m)
+	}
+	return mends, work
+}
+
+// chooseChanged plans to evaluate the producers that have changed a step which is shown.
+func (m *mend) chooseChanged(f *feeds.Feeds, withheld feeds.Withheld) {
+	m.changed, m.changedSeries = 0, 0
+	for feeder, steps := range m.stretches.Changed(m.view.Def, m.grid, m.feeders) {
+		if f.IsWithheld(withheld, m.view.input, feeder.Producer, steps) {
+			m.spares = true
+			continue
+		}
+		m.shown = append(m.shown, feeder)
+		m.changed++
+		m.changedSeries += int64(feeder.Series)
+	}
+}
+
+// chooseAll plans to compute the steps afresh.
+func (m *mend) chooseAll(f *feeds.Feeds, withheld feeds.Withheld) {
+	m.shown = slices.DeleteFunc(slices.Clone(m.feeders), func(feeder feeds.Feeder) bool {
+		return f.IsWithheld(withheld, m.view.input, feeder.Producer, m.grid)
+	})
+	m.spares = m.spares || len(m.shown) < len(m.feeders)
+	m.feeders, m.stale, m.stretches = m.shown, nil, nil
+}
+
+// unmendable returns the validator's needs, less the stale ones if those could be mended.
+func (x *validator) unmendable(req *ReadRequest) []need {
+	stale := slices.DeleteFunc(slices.Clone(x.needs), need.missing)
+	if mends, _ := x.planMends(stale, req.Withheld); mends == nil {
+		return x.needs
+	}
+	return slices.DeleteFunc(x.needs, func(n need) bool { return !n.missing() })
+}
+
+// mend reports whether it has added the steps of the validator's needs to a response. None of those may be missing.
+func (x *validator) mend(req *ReadRequest, to *ReadResponse) bool {
+	mends, work := x.planMends(x.needs, req.Withheld)
+	if mends == nil {
+		return false
+	}
+	yield := func() {}
+	if work > smallMend {
+		task := x.s.help.Load().taskFor(forMend)
+		defer task.Stop()
+		yield = task.Yield
+	}
+	var mended []extent
+	for i := range mends {
+		m := &mends[i]
+		extents, err := x.runMend(m, yield)
+		if err == errNoRepair {
+			m.chooseAll(x.s.Feeds, req.Withheld)
+			if work += m.work(x.s.Feeds); work <= largestMend {
+				extents, err = x.runMend(m, yield)
+			}
+		}
+		if err != nil {
+			return false
+		}
+		if m.spares {
+			to.Spared = min(to.Spared, m.grid.Start)
+		}
+		mended = append(mended, extents...)
+	}
+	x.sound = append(x.sound, mended...)
+	if work > 0 {
+		x.s.noteMended(x.view, x.needs)
+	}
+	return true
+}
+
+// runMend returns extents that have the need's steps.
+func (x *validator) runMend(m *mend, yield func()) ([]extent, error) {
+	if len(m.shown) == 0 && !m.missing() {
+		return m.stale, nil
+	}
+	s, v, budget := x.s, m.view, x.s.Budget()
+	target := feeds.Target{View: &cells.View{View: v.View}, Input: v.input, Grid: m.grid, Repair: m.stretches}
+	room := reservation{most: budget.jobBytes()}
+	e := s.NewEvaluator(&feeds.Task{Position: x.position, Limits: budget.limits(), Targets: []feeds.Target{target}}, budget.cellLimits(&room))
+	defer e.Release()
+	for _, feeder := range m.shown {
+		yield()
+		e.EvaluateAlone(feeder)
+	}
+	f := finishers.Get().(*finisher)
+	defer finishers.Put(f)
+	b, err := f.blockOf(s, &m.need, x.position, e.Fresh.Of(target.View), e.Old.Of(target.View))
+	if err != nil {
+		return nil, err
+	}
+	return []extent{{Block: b.Clone()}}, nil
+}
+
+// noteMended has the writer repair the steps that no round will, so that they are not mended for each reader.
+func (s *Summaries) noteMended(v *view, needs []need) {
+	clock := s.Clock()
+	v.mu.Lock()
+	owed := v.class == unplanned || !slices.ContainsFunc(needs, func(n need) bool { return !v.owes(n, clock) })
+	v.mu.Unlock()
+	if !owed {
+		s.want(v, needs)
+	}
+}
