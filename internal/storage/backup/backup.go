@@ -84,7 +84,11 @@ func (f file) String() string { return f.at.At(f.name).String() }
 func (b *Backup) files(p Piece) []file {
 	files := []file{{b.at, path.Base(p.Stream), p.Bytes, p.SHA256}}
 	for _, s := range p.Segments {
-		files = append(files, file{b.at.At("..").At(segmentsDir), path.Base(s.Name), s.Bytes, s.SHA256})
+		at := b.at.At("..").At(segmentsDir)
+		if s.Beside {
+			at = b.at
+		}
+		files = append(files, file{at, path.Base(s.Name), s.Bytes, s.SHA256})
 	}
 	return files
 }

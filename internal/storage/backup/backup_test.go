@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
 	"time"
+
+	"vouch/internal/storage/backup/place"
 )
 
 func TestNoFlippedBitChangesWhatAManifestSays(t *testing.T) {
@@ -52,5 +55,51 @@ func TestAURLIsNotTakenForAFolder(t *testing.T) {
 	}
 	if _, err := Create(t.Context(), "monday-03:15"); err != nil {
 		t.Error(err)
+	}
+}
+
+// A cramped place refuses a large file, as a bucket does.
+type cramped struct{ place.Place }
+
+func (cramped) MostBytes() int64 { return 16_000 }
+
+func (c cramped) Put(name string, fill func(io.Writer) error) error {
+	var size counter
+	err := c.Place.Put(name, func(w io.Writer) error { return fill(io.MultiWriter(w, &size)) })
+	if int64(size) > c.MostBytes() {
+		return fmt.Errorf("%s has %d bytes", name, size)
+	}
+	return err
+}
+
+func TestAShardMayBeLargerThanAnyFile(t *testing.T) {
+	dir := t.TempDir()
+	w, err := Create(t.Context(), dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.at = cramped{w.at}
+	want := []byte("manifest")
+	piece, unadded := w.Add("shard-0", func(to *PieceWriter) (uint64, error) {
+		_, err := to.Write(want)
+		for id := range uint64(50) {
+			segment := bytes.Repeat([]byte{byte(id)}, 900)
+			want = append(want, segment...)
+			err = errors.Join(err, to.Segment(id, func(w io.Writer) error { _, err := w.Write(segment); return err }))
+		}
+		return 7, err
+	})
+	_, unfinished := w.Finish(Manifest{Shards: 1, Pieces: []Piece{piece}})
+	moved := filepath.Join(t.TempDir(), "copy")
+	if err := errors.Join(unadded, unfinished, os.Rename(dir, moved)); err != nil {
+		t.Fatal(err)
+	}
+	b, err := Open(t.Context(), moved)
+	var got []byte
+	if err == nil {
+		err = b.Read(b.Piece("shard-0"), func(r io.Reader) (err error) { got, err = io.ReadAll(r); return err })
+	}
+	if err != nil || !bytes.Equal(got, want) || b.Bytes() != int64(len(want)) {
+		t.Fatalf("it reads %d bytes of %d: %v", len(got), len(want), err)
 	}
 }

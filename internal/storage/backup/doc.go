@@ -2,6 +2,7 @@
 // holds that stream's state at one position.
 //
 //	shard-N       a shard's checkpoint, as package rawstore sends it to a peer
+//	shard-N-ID    the segments that would make that too large for a bucket
 //	control       the plan's sets and learned queries
 //	alerts        the rule files, the state of their alerts, and the archives of recording rules
 //	final.json    in a final backup: the halt that it was taken in, and whether that has been ended

@@ -43,7 +43,7 @@ type Piece struct {
 	Position uint64 `json:"position"` // of the last record that it covers
 	Bytes    int64  `json:"bytes"`
 	SHA256   string `json:"sha256"`
-	// Segments follow the file, in a backup of a [Series].
+	// Segments follow the file, in a backup of a [Series], or if they would make it too large.
 	Segments []Segment `json:"segments,omitempty"`
 }
 
@@ -53,6 +53,7 @@ type Segment struct {
 	Name   string `json:"name"`      // in the series' folder of segments
 	Bytes  int64  `json:"bytes"`
 	SHA256 string `json:"sha256"`
+	Beside bool   `json:"beside,omitempty"` // it is in its backup's own folder instead
 }
 
 // Bytes is the size of all pieces, with their segments.

@@ -13,6 +13,9 @@ import (
 	"vouch/internal/storage/backup/place"
 )
 
+// A piece's file takes no more segments once only this fraction of its room is left. In a bucket that is 9 GiB, and a segment has about 1.
+const fileMargin = 16
+
 // A Writer makes a backup.
 type Writer struct {
 	at place.Place
@@ -42,7 +45,8 @@ func (w *Writer) Add(stream string, fill func(*PieceWriter) (uint64, error)) (Pi
 	p := &Piece{Stream: stream}
 	var err error
 	p.Bytes, p.SHA256, err = put(w.at, stream, func(file io.Writer) (err error) {
-		p.Position, err = fill(&PieceWriter{file, w, p})
+		var size counter
+		p.Position, err = fill(&PieceWriter{io.MultiWriter(file, &size), &size, w, p})
 		return err
 	})
 	return *p, err
@@ -51,6 +55,7 @@ func (w *Writer) Add(stream string, fill func(*PieceWriter) (uint64, error)) (Pi
 // A PieceWriter takes a piece: first what is written to it, and then its segments.
 type PieceWriter struct {
 	io.Writer
+	size   *counter // of the piece's own file
 	backup *Writer
 	piece  *Piece
 }
@@ -62,11 +67,15 @@ func (w *PieceWriter) Has() []uint64 {
 
 // Segment adds the piece's next segment. It calls receive for the contents, unless Has lists the segment.
 func (w *PieceWriter) Segment(id uint64, receive func(io.Writer) error) (err error) {
-	if w.backup.segments == nil {
+	isAlone, most := w.backup.segments == nil, w.backup.at.MostBytes()
+	if isAlone && int64(*w.size) < most-most/fileMargin {
 		return receive(w.Writer)
 	}
 	s, saved := w.backup.reusable[w.piece.Stream][id]
-	if !saved {
+	if isAlone {
+		s = Segment{ID: id, Name: fmt.Sprintf("%s-%016x", w.piece.Stream, id), Beside: true}
+		s.Bytes, s.SHA256, err = put(w.backup.at, s.Name, receive)
+	} else if !saved {
 		s = Segment{ID: id, Name: fmt.Sprintf("%s-%s-%016x", w.backup.name, w.piece.Stream, id)}
 		s.Bytes, s.SHA256, err = put(w.backup.segments, s.Name, receive)
 	}

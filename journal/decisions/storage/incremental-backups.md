@@ -41,3 +41,11 @@ It reads the time of the newest backup when it starts, so that restarts neither 
 
 AWS's own SDK, whose core was already linked for service discovery. It finds a pod's role without any code of ours. The binary grew from 107 to 115 MB.
 The test starts SeaweedFS, and asks the same of a folder and of the bucket. One trap: a source that breaks off fails with `io.EOF`, which an uploader takes for the file's end.
+
+## Large shards, and broken downloads
+
+A backup that stands alone had one object for each shard, and S3 takes 10,000 parts: at 16 MiB each, it failed after uploading 156 GiB. Now a shard's file takes no more segments from 146 GiB on, and the rest lie beside it, one to a file.
+Smaller backups, and all in folders, are as they were, so the last release still restores them. Parts that grow lost: the uploader holds six in memory, and some stores want them all alike.
+It was tested with a place that takes 16,000 bytes a file, and not at 156 GiB.
+
+The SDK repeats a request only until its reply begins, so one dropped connection ended a restore. A download now asks for the rest, under the same ETag, and gives up after a minute without a byte.

@@ -24,13 +24,15 @@ const (
 	bucketScheme = "s3://"
 	// silence is how long a bucket may send nothing before a request fails.
 	silence = 5 * time.Minute
-	// partBytes allows for a file of 160 GB, in S3's 10,000 parts.
-	partBytes = 16 << 20
+	// An upload holds a few parts in memory, and S3 takes only so many.
+	partBytes, mostParts = 16 << 20, 10_000
 	// abortWait is how long an upload that was interrupted may take to discard its parts.
 	abortWait = 5 * time.Second
 
 	credentialsAdvice = "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE, or give this machine a role"
 )
+
+var errReplaced = errors.New("the object has been replaced meanwhile")
 
 type bucket struct {
 	ctx    context.Context
@@ -67,6 +69,8 @@ func (b bucket) At(relative string) Place {
 	return b
 }
 
+func (bucket) MostBytes() int64 { return partBytes * mostParts }
+
 func (b bucket) key(name string) *string { return new(path.Join(b.dir, name)[1:]) }
 
 func (b bucket) Put(name string, fill func(io.Writer) error) error {
@@ -96,7 +100,10 @@ func (b bucket) Open(name string) (io.ReadCloser, error) {
 	if err != nil {
 		return nil, b.explain(err)
 	}
-	return object.Body, nil
+	if object.ContentLength == nil {
+		return object.Body, nil
+	}
+	return &download{bucket: b, file: name, version: object.ETag, size: *object.ContentLength, body: object.Body}, nil
 }
 
 func (b bucket) List() (map[string]int64, error) {
@@ -138,6 +145,8 @@ func (b bucket) explain(err error) error {
 		return fmt.Errorf("there is no bucket called %s; make it first", b.name)
 	case reply.HTTPStatusCode() == http.StatusForbidden || reply.HTTPStatusCode() == http.StatusUnauthorized:
 		return fmt.Errorf("%s refuses these credentials (%s: %s); %s", b, refusal.ErrorCode(), refusal.ErrorMessage(), credentialsAdvice)
+	case reply.HTTPStatusCode() == http.StatusPreconditionFailed:
+		return errReplaced
 	case reply.HTTPStatusCode() == http.StatusMovedPermanently:
 		return fmt.Errorf("the bucket %s is not in %s; set AWS_REGION", b.name, b.client.Options().Region)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path"
 	"path/filepath"
@@ -18,6 +19,8 @@ type folder string
 func (f folder) String() string { return string(f) }
 
 func (f folder) At(path string) Place { return folder(f.file(path)) }
+
+func (folder) MostBytes() int64 { return math.MaxInt64 }
 
 func (f folder) file(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
 

@@ -14,6 +14,9 @@ import (
 type Place interface {
 	// Put durably saves what fill writes. If fill or the saving fails, any earlier file of that name stays.
 	Put(name string, fill func(io.Writer) error) error
+	// MostBytes is the size of the largest file that Put can save.
+	MostBytes() int64
+	// Open resumes a download that breaks off.
 	Open(name string) (io.ReadCloser, error)
 	// List gives the size of every file, at any depth.
 	List() (map[string]int64, error)
