@@ -114,7 +114,9 @@ func (a *attempt) lackIn(start, end int64) error {
 		missing.AbsentCount++
 		missing.Absent = append(missing.Absent, entry)[:a.listed(missing.AbsentCount)]
 	}
-	overlaps := func(m rosterview.Missing) bool { return m.From < end && end <= m.To }
+	overlaps := func(m rosterview.Missing) bool {
+		return slices.ContainsFunc(m.AppendCounted(nil), func(s batch.Span) bool { return s.From < end && end <= s.To })
+	}
 	a.narrow()
 	noneIsLeft := a.evidence.Missing > 0 && a.lacksAsOne(1, engine.Grid{Start: start, End: end, Step: end - start})
 	for p := range a.completeness.Absent {

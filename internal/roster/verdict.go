@@ -263,7 +263,8 @@ func (c claim) marksAt(column int32, t int64) bool {
 func isNamedByOther(part batch.Span, column int32, a *Absence, own claim, others []claim) bool {
 	for _, other := range others {
 		for _, b := range other.beside {
-			if b.From > part.From || b.To < part.To || !b.Series.Has(column) {
+			countsLess := b.Respites != a.Respites && b.Respites.Spare(part)
+			if isWithin := b.From <= part.From && part.To <= b.To; !isWithin || !b.Series.Has(column) || countsLess {
 				continue
 			}
 			if cmp.Or(cmp.Compare(weightOf(b), weightOf(a)), cmp.Compare(b.From, a.From), cmp.Compare(other.number, own.number)) > 0 {

@@ -36,6 +36,7 @@
 - [The cluster's own trouble is no host's fault](completeness/own-trouble.md): Current. Why no host pages for the cluster's outage, refusal or lost shard.
 - [Readings that cost what has changed](completeness/readings.md): Current. Why a query costs no more when thousands of its producers are absent.
 - [How long a refused sample is missing](completeness/refused-samples.md): Current. How long a refused sample is missing, samples out of turn, and what naming a producer costs its acks.
+- [A merged absence keeps the times between its parts](completeness/respites.md): Current. Why one failed scrape a day no longer withholds most of a year.
 - [Sources that nothing tells apart](completeness/sources.md): Current. Hosts that all scrape `localhost`, senders without a replica label, and OTLP scopes.
 - [Nothing missing goes unnamed](completeness/streams.md): Current. Why each series is judged on its own, and how whatever is missing stays named.
 - [Waiting for a pod's stale markers](completeness/waiting-for-markers.md): Current. What clean answers cost in age, while pods come and go.

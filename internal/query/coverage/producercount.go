@@ -610,7 +610,11 @@ func (t *producerCount) trace(c *class, lacks []lack, feeds batch.Span, away []b
 func (o *operand) appendMissing(steps []batch.Span, lacks []lack) []batch.Span {
 	for _, l := range lacks {
 		for i := range o.sources {
-			steps = append(steps, o.sources[i].steps(l.Span))
+			first := len(steps)
+			steps = l.AppendCounted(steps)
+			for n := first; n < len(steps); n++ {
+				steps[n] = o.sources[i].steps(steps[n])
+			}
 		}
 	}
 	return steps

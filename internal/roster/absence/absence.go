@@ -72,6 +72,7 @@ type Extent struct {
 	Tentative    bool  // its series' next samples will confirm it or take it back; see rhythm.go
 	Followed     bool  // its refused series have each had a stale marker just after it, or a sample that was taken
 	Reason       Reason
+	Respites     Respites // if it is Merged
 }
 
 // Open reports whether the series are still missing.
@@ -83,7 +84,7 @@ func (e Extent) AwaitsUp() bool { return e.Unproven && e.Cause == Failing }
 // IsBlindGap reports whether it is a gap that no sample makes good, since nobody knows when one was due.
 func (e Extent) IsBlindGap() bool { return e.Cause == Gap && e.Interval == 0 && !e.Untimed }
 
-// Counted returns the times at which it counts against coverage.
+// Counted returns the times at which it counts against coverage, but for its respites.
 func (e Extent) Counted(down int64) batch.Span {
 	since := e.From
 	if e.Cause == Overdue { // Being down is counted from the last sample.
@@ -101,10 +102,14 @@ func (e Extent) Counted(down int64) batch.Span {
 func (e Extent) Overlaps(s batch.Span) bool { return e.From < s.To && e.To > s.From }
 
 func (e Extent) Hull(o Extent) Extent {
+	var respites Respites
+	if e.Respites != "" || o.Respites != "" {
+		respites = RespitesBetween(e, o)
+	}
 	markers := e != o && e.AwaitsUp() && o.AwaitsUp() // They can still be taken back, but only all together.
 	return Extent{min(e.Cause, o.Cause), batch.Span{From: min(e.From, o.From), To: max(e.To, o.To)}, min(e.Interval, o.Interval),
 		e.Untimed && o.Untimed, e.Unproven && e == o || markers, e.OnlyImported && o.OnlyImported, e.Merged || o.Merged || markers, e.Ahead && o.Ahead, e.Tentative && o.Tentative, e.Followed && o.Followed,
-		e.Reason.and(o.Reason)}
+		e.Reason.and(o.Reason), respites}
 }
 
 // IsSilence reports whether nothing more is known of the sender than that its samples are not there.

@@ -100,8 +100,9 @@ func (n Builder) AddedTo(closed []*Absence, clock int64) []*Absence {
 func Bounded(all []*Absence, clock int64) []*Absence {
 	for len(all) > MaxClosed {
 		i, j := mostAlike(all, clock)
+		respites := RespitesBetween(all[i].Extent, all[j].Extent)
 		all[i] = all[i].Merge(all[j])
-		all[i].Merged = true
+		all[i].Merged, all[i].Respites = true, respites
 		all = slices.Delete(all, j, j+1)
 	}
 	return all

@@ -11,6 +11,9 @@ import (
 	"vouch/internal/wire/codec"
 )
 
+// respitesFollow is a bit beside an absence's reason.
+const respitesFollow = 1 << 6
+
 // AppendAll gives each absence as its place, from 1, among those that the reader has, or in full after a 0.
 func AppendAll(e *encoding.Encbuf, all, known []*Absence) {
 	e.PutUvarint(len(all))
@@ -25,11 +28,14 @@ func AppendAll(e *encoding.Encbuf, all, known []*Absence) {
 		e.PutByte(bit(a.Unproven)<<7 | bit(a.OnlyImported)<<6 | bit(a.Merged)<<5 | cause<<2 | bit(a.Untimed)<<1 | bit(a.Unlisted != nil))
 		e.PutVarint64(a.From)
 		e.PutVarint64(a.To)
-		if a.Reason == Plain {
+		if a.Reason == Plain && a.Respites == "" {
 			e.PutVarint64(a.Interval)
 		} else { // No interval is negative, so that says that a reason follows.
 			e.PutVarint64(^a.Interval)
-			e.PutByte(byte(a.Reason))
+			e.PutByte(byte(a.Reason) | bit(a.Respites != "")*respitesFollow)
+		}
+		if a.Respites != "" {
+			e.PutUvarintStr(string(a.Respites))
 		}
 		e.PutUvarint(len(a.Series))
 		for _, word := range a.Series {
@@ -107,10 +113,14 @@ func ReadAll(d *codec.Decoder, known []*Absence, series int) (all []*Absence) {
 
 func readAbsence(d *codec.Decoder, known []*Absence) *Absence {
 	head := d.Byte()
-	a := &Absence{Extent: Extent{Cause(head >> 2 & 7), batch.Span{From: d.Varint64(), To: d.Varint64()}, d.Varint64(), head&2 != 0, head>>7 != 0, head&64 != 0, head&32 != 0, false, false, false, Plain}}
+	a := &Absence{Extent: Extent{Cause(head >> 2 & 7), batch.Span{From: d.Varint64(), To: d.Varint64()}, d.Varint64(), head&2 != 0, head>>7 != 0, head&64 != 0, head&32 != 0, false, false, false, Plain, ""}}
 	if a.Interval < 0 {
 		a.Interval = ^a.Interval
-		a.Reason = Reason(d.UpTo(uint64(Guessed)))
+		reason := d.Byte()
+		a.Reason = Reason(reason &^ respitesFollow)
+		if d.Require(a.Reason <= Guessed) && reason&respitesFollow != 0 {
+			a.Respites = Respites(d.Text())
+		}
 	}
 	switch a.Cause {
 	case Gap + 1:

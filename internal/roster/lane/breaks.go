@@ -400,7 +400,7 @@ func (l *Lane) derivedAbsences() []*absence.Absence {
 	slices.SortStableFunc(all, func(a, b *absence.Absence) int { return cmp.Compare(a.To, b.To) })
 	for ; len(all) > maxDerived; all = all[1:] {
 		hull := batch.Span{From: min(all[0].From, all[1].From), To: all[1].To}
-		all[1].Extent = absence.Extent{Cause: absence.Failing, Span: hull, Merged: true}
+		all[1].Extent = absence.Extent{Cause: absence.Failing, Span: hull, Merged: true, Respites: absence.RespitesBetween(all[0].Extent, all[1].Extent)}
 		all[1].Series = all[1].Series.Union(all[0].Series)
 	}
 	l.derived = all

@@ -167,6 +167,14 @@ type Missing struct {
 	Of         *Absence // nil if it is about all of the producer's active series, from now on
 }
 
+// AppendCounted appends the parts of its span that count against coverage. That is all of it, unless absences have been merged.
+func (m Missing) AppendCounted(spans []batch.Span) []batch.Span {
+	if m.Of == nil {
+		return append(spans, m.Span)
+	}
+	return m.Of.Respites.AppendOutside(spans, m.Span)
+}
+
 // Unexcused reports whether something is missing only because its sender leaves it out, and returns it as it would count otherwise.
 func (a *Absentee) Unexcused(m Missing) (_ Missing, excused bool) {
 	if m.Of == nil || m.Of.Reason != absence.Excused {
