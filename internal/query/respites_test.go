@@ -16,7 +16,8 @@ func TestAFailedScrapeEachDayCountsAgainstCoverageOnlyThen(t *testing.T) {
 	for way, sender := range map[string]batch.Batch{"imported at once": {Imported: true}, "pushed day by day": {}} {
 		r := querytest.New(t, 1, start)
 		for n := range int64(days) {
-			if r.Jump(max(r.Now(), start+(n+1)*day-turn)); sender.Imported {
+			r.Jump(max(r.Now(), start+(n+1)*day-turn))
+			if sender.Imported {
 				r.Jump(querytest.Epoch)
 			}
 			b := sender
