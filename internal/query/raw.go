@@ -161,33 +161,37 @@ func (a *attempt) sources(reads batch.Span) (all sources) {
 	return all
 }
 
-// refine corrects a large estimate. A roster knows only which series there have lately been, and a replica
-// knows when each was alive. Shards are alike, so those that are elsewhere are corrected in proportion.
+// refine corrects a large estimate. A roster knows only which series there have lately been, and a replica knows when each
+// was alive. Counting that costs as much as selecting. Shards are alike, so the largest here is counted, and the others are corrected in proportion.
 func (a *attempt) refine(all sources, expr parser.Expr) {
-	if all.cost() < scatterCost || engine.CallsInfo(expr) {
+	if all.cost() < refineCost || engine.CallsInfo(expr) {
 		return
 	}
-	var before, after float64
-	for i := range all {
-		s := &all[i]
-		if here, ok := s.Reader.(*shard.Shard); ok && here.CountSeries(&a.metered) != nil {
-			before += float64(s.samples + s.points)
-			in := engine.Input{Lookback: a.req.Lookback, EverySample: a.req.EverySample}
-			s.samples, s.points = engine.Work(expr, a.evaluated(), in, here.CountSeries(&a.metered), s.interval)
-			after += float64(s.samples + s.points)
+	var largest source
+	var count engine.SeriesCounter
+	for _, s := range all {
+		if here, ok := s.Reader.(*shard.Shard); ok && s.cost() > largest.cost() {
+			largest, count = s, here.CountSeries(&a.metered)
 		}
 	}
+	if count == nil {
+		return
+	}
+	samples, points := engine.Work(expr, a.evaluated(), engine.Input{Lookback: a.req.Lookback, EverySample: a.req.EverySample}, count, largest.interval)
 	for i := range all {
-		if s := &all[i]; s.elsewhere && before > 0 {
-			s.samples = int64(float64(s.samples) * after / before)
-			s.points = int64(float64(s.points) * after / before)
-		}
+		share := float64(all[i].cost()) / float64(largest.cost())
+		all[i].samples, all[i].points = int64(share*float64(samples)), int64(share*float64(points))
 	}
 }
 
+// refineCost is the estimate, in samples, below which a better one would change little.
+const refineCost = 1_000_000
+
+func (s source) cost() int64 { return s.samples + s.points }
+
 func (all sources) cost() (samples int64) {
 	for _, s := range all {
-		samples += s.samples + s.points
+		samples += s.cost()
 	}
 	return samples
 }

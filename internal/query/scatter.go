@@ -56,7 +56,7 @@ func (a *attempt) evaluateOn(ctx context.Context, expr parser.Expr, from sources
 		in.Placeholders = a.aggregations
 		return a.view.Evaluate(ctx, expr, a.evaluated(), in) // It yields to nobody, as its steps are evaluated by other tasks.
 	}
-	if a.query.Split != nil && (from.cost() >= a.scatterCost || from.anyElsewhere()) {
+	if a.query.Split != nil && (a.isWorthCores(from) || from.anyElsewhere()) {
 		rest := engine.Clone(expr)
 		pieces := plan.Scatter(&rest, a.cfg.ProducerLabel)
 		if !from.anyElsewhere() || shipsLess(pieces, from) {
@@ -70,6 +70,14 @@ func (a *attempt) evaluateOn(ctx context.Context, expr parser.Expr, from sources
 	defer task.Stop()
 	in.Yield = task.Yield
 	return engine.Eval(ctx, expr, a.evaluated(), in)
+}
+
+// isWorthCores reports whether to evaluate the shards side by side. Somebody who waits gains by that from about a millisecond of work on.
+func (a *attempt) isWorthCores(from sources) bool {
+	if a.req.isClients() && !a.inReading() && len(from) > 1 {
+		return from.cost() >= a.scatterCost/10
+	}
+	return from.cost() >= a.scatterCost
 }
 
 // shipsLess guesses whether the pieces' results are smaller than the samples that they read. Only
@@ -101,7 +109,7 @@ func (a *attempt) scatter(ctx context.Context, pieces []plan.Piece, rest parser.
 		if p.Condense { // Its operand is gone before the others' results have come.
 			most = max(most, in.MaxSamples/8)
 		}
-		ctx = exact.WithClaim(ctx, a.claim((s.samples+s.points)/int64(len(pieces))))
+		ctx = exact.WithClaim(ctx, a.claim(s.cost()/int64(len(pieces))))
 		results[i], err = evaluate(ctx, s.index, shard.Evaluation{
 			Position: s.position, Through: a.evidence.Watermark, Expr: p.Expr, Condense: p.Condense,
 			Grid: a.evaluated(), Lookback: in.Lookback, MaxSamples: most, EverySample: in.EverySample,

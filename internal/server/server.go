@@ -235,8 +235,8 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	cores := spare.New()
 	cfg.Exact.Turns = turns.ForProcess()
 	gate := s.newGate()
-	cfg.Exact.FirstTimers = max(1, runtime.GOMAXPROCS(0)-1)
-	cfg.Exact.Busy = cores.Busy
+	cfg.Exact.Cores = max(1, runtime.GOMAXPROCS(0)-1)
+	cfg.Exact.Busy = cfg.Exact.Turns.IsCrowded
 	cfg.Exact.Overloaded = gate.Overloaded
 	cfg.Exact.Crowded = gate.HasCrowd
 	cfg.Exact.Idle = cores.Idle

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/schema"
+	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/operator"
 	"vouch/internal/sched/meter"
@@ -29,7 +30,15 @@ func (ev *evaluation) binary(b *parser.BinaryExpr, g Grid) (promql.Matrix, error
 		if (*side).Type() != parser.ValueTypeVector {
 			continue
 		}
-		m, recycle, err := ev.matrix(*side, g)
+		var m promql.Matrix
+		var recycle func()
+		var err error
+		if side == &b.RHS {
+			m, recycle, err = ev.partners(b, operands[0], g)
+		}
+		if m == nil && err == nil {
+			m, recycle, err = ev.matrix(*side, g)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -60,7 +69,8 @@ func isPlainBinary(b *parser.BinaryExpr) bool {
 		return false
 	}
 	if b.LHS.Type() != b.RHS.Type() {
-		return numberOf(b.LHS) != nil || numberOf(b.RHS) != nil
+		_, ok := asWithNumber(b)
+		return ok
 	}
 	m := b.VectorMatching
 	if m == nil || b.Op.IsComparisonOperator() || m.Card == parser.CardOneToMany || m.FillValues.LHS != nil || m.FillValues.RHS != nil {
@@ -69,45 +79,144 @@ func isPlainBinary(b *parser.BinaryExpr) bool {
 	return !slices.ContainsFunc(m.MatchingLabels, schema.IsMetadataLabel) && !slices.ContainsFunc(m.Include, schema.IsMetadataLabel)
 }
 
-func numberOf(expr parser.Expr) *parser.NumberLiteral {
-	number, _ := Unwrap(expr).(*parser.NumberLiteral)
-	return number
+// numberOf returns the value of a number, or of arithmetic on numbers.
+func numberOf(expr parser.Expr) (_ float64, ok bool) {
+	switch n := Unwrap(expr).(type) {
+	case *parser.NumberLiteral:
+		return n.Val, true
+	case *parser.StepInvariantExpr:
+		return numberOf(n.Expr)
+	case *parser.BinaryExpr:
+		if left, ok := numberOf(n.LHS); ok && operator.Of(n) != nil {
+			if right, ok := numberOf(n.RHS); ok {
+				return operator.Of(n)(left, right)
+			}
+		}
+	}
+	return 0, false
+}
+
+// A withNumber is an operator between a vector and a number.
+type withNumber struct {
+	function      operator.Function
+	number        float64
+	numberIsFirst bool
+	filters       bool
+}
+
+func asWithNumber(b *parser.BinaryExpr) (_ withNumber, ok bool) {
+	o := withNumber{function: operator.Of(b), filters: operator.Filters(b), numberIsFirst: b.LHS.Type() == parser.ValueTypeScalar}
+	if o.function == nil || b.LHS.Type() == b.RHS.Type() {
+		return o, false
+	} else if o.numberIsFirst {
+		o.number, ok = numberOf(b.LHS)
+	} else {
+		o.number, ok = numberOf(b.RHS)
+	}
+	return o, ok
+}
+
+func (o withNumber) dropsName() bool { return !o.filters }
+
+// apply appends the results for some points, and may write over those.
+func (o withNumber) apply(dst, points []promql.FPoint) []promql.FPoint {
+	for _, p := range points {
+		left, right := p.F, o.number
+		if o.numberIsFirst {
+			left, right = right, left
+		}
+		value, kept := o.function(left, right)
+		if !o.filters {
+			p.F = value
+		}
+		if kept {
+			dst = append(dst, p)
+		}
+	}
+	return dst
+}
+
+// underNumbers returns the vector that an expression only works on with numbers, and those operators, the innermost first.
+func underNumbers(expr parser.Expr) (parser.Expr, []withNumber) {
+	b, isBinary := Unwrap(expr).(*parser.BinaryExpr)
+	if !isBinary {
+		return expr, nil
+	}
+	o, ok := asWithNumber(b)
+	if !ok {
+		return expr, nil
+	}
+	operand := b.LHS
+	if o.numberIsFirst {
+		operand = b.RHS
+	}
+	leaf, inner := underNumbers(operand)
+	return leaf, append(inner, o)
 }
 
 // combine returns nil if some series may clash.
 func (ev *evaluation) combine(b *parser.BinaryExpr, left, right promql.Matrix) (promql.Matrix, error) {
-	apply := operator.Of(b)
-	if number := numberOf(b.RHS); number != nil {
-		return ev.mapPoints(left, operator.Filters(b), func(f float64) (float64, bool) { return apply(f, number.Val) })
-	} else if number := numberOf(b.LHS); number != nil {
-		return ev.mapPoints(right, operator.Filters(b), func(f float64) (float64, bool) { return apply(number.Val, f) })
+	o, ok := asWithNumber(b)
+	if !ok {
+		return ev.join(b, left, right)
 	}
-	return ev.join(b, left, right)
-}
-
-func (ev *evaluation) mapPoints(operand promql.Matrix, onlyFilters bool, apply func(float64) (float64, bool)) (promql.Matrix, error) {
+	operand := left
+	if o.numberIsFirst {
+		operand = right
+	}
 	if err := ev.keep(Size(operand)); err != nil {
 		return nil, err
 	}
 	results := promql.Matrix{}
+	var points []promql.FPoint
 	for _, s := range operand {
-		result := promql.Series{Metric: s.Metric}
-		if !onlyFilters {
-			result = promql.Series{Metric: DropName(s.Metric), Floats: make([]promql.FPoint, 0, len(s.Floats))}
+		if points = o.apply(points[:0], s.Floats); len(points) == 0 {
+			continue
+		} else if o.dropsName() {
+			s.Metric = DropName(s.Metric)
 		}
-		for _, p := range s.Floats {
-			value, kept := apply(p.F)
-			if !onlyFilters {
-				result.Floats = append(result.Floats, promql.FPoint{T: p.T, F: value})
-			} else if kept {
-				result.Floats = append(result.Floats, p)
-			}
-		}
-		if !isEmpty(result) {
-			results = append(results, result)
-		}
+		results = append(results, promql.Series{Metric: s.Metric, Floats: slices.Clone(points)})
 	}
 	return results, nil
+}
+
+// partners evaluates the right side of a group_left, if that is a bare selector, without reading the series that nothing on the left
+// is paired with: a depot's hosts are often joined with the whole fleet's info. It returns nil if two series on the right have one
+// signature, since that is an error at any step which they share, paired or not.
+func (ev *evaluation) partners(b *parser.BinaryExpr, left promql.Matrix, g Grid) (m promql.Matrix, recycle func(), err error) {
+	_, isBare := Unwrap(b.RHS).(*parser.VectorSelector)
+	if !isBare || b.LHS.Type() != parser.ValueTypeVector || b.VectorMatching.Card != parser.CardManyToOne {
+		return nil, nil, nil
+	}
+	s := ev.newScan(b.RHS, g)
+	if s == nil {
+		return nil, nil, nil
+	}
+	const wanted, met = 1, 2
+	matching := operator.MatchingOf(b.VectorMatching)
+	signatures := map[string]uint8{}
+	var signature []byte
+	for _, series := range left {
+		if signature = matching.Signature(signature, series.Metric); signatures[string(signature)] == 0 {
+			signatures[string(signature)] = wanted
+		}
+	}
+	repeats := false
+	s.skips = func(series storage.Series) bool {
+		signature = matching.Signature(signature, series.Labels())
+		before := signatures[string(signature)]
+		signatures[string(signature)] = met
+		repeats = repeats || before == met
+		return repeats || before != wanted
+	}
+	kept := ev.kept
+	if m, err = s.run(ev); m == nil || repeats {
+		ev.dropTo(kept)
+		s.recycle()
+		return nil, nil, err
+	}
+	ev.annotations.Merge(s.annos)
+	return m, s.recycle, nil
 }
 
 func (ev *evaluation) join(b *parser.BinaryExpr, left, right promql.Matrix) (promql.Matrix, error) {

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/prometheus/prometheus/promql"
@@ -101,10 +102,53 @@ const mostSorted = 2_000_000
 // isSpecial is true of what cannot be interpolated, and of the zero whose place among the others depends on the way of sorting.
 func isSpecial(f float64) bool { return math.IsInf(f, 0) || f == 0 && math.Signbit(f) }
 
-// quantileOf interpolates between the two values nearest to a rank. It sorts them.
+// quantileOf interpolates between the two values nearest to a rank, where NaN is the least. It changes their order.
 func quantileOf(values []float64, rank float64) float64 {
-	slices.Sort(values)
-	below, share := math.Modf(rank * float64(len(values)-1))
-	above := min(int(below)+1, len(values)-1)
-	return values[int(below)]*(1-share) + values[above]*share
+	place, share := math.Modf(rank * float64(len(values)-1))
+	numbers := slices.DeleteFunc(values, math.IsNaN)
+	below := int(place) - (len(values) - len(numbers))
+	if below < 0 {
+		return math.NaN()
+	}
+	putInPlace(numbers, below)
+	above := numbers[below]
+	if below+1 < len(numbers) {
+		above = slices.Min(numbers[below+1:])
+	}
+	return numbers[below]*(1-share) + above*share
+}
+
+// putInPlace is Quickselect: it gives one place the number that sorting would, with none greater before it and none less after.
+func putInPlace(numbers []float64, place int) {
+	for tries := 2 * bits.Len(uint(len(numbers))); len(numbers) > 12 && tries > 0; tries-- {
+		a, b, c := numbers[0], numbers[len(numbers)/2], numbers[len(numbers)-1]
+		pivot := max(min(a, b), min(max(a, b), c))
+		less := moveToFront(numbers, pivot)
+		if place < less {
+			numbers = numbers[:less]
+			continue
+		}
+		upTo := less
+		if less < len(numbers)/8 { // Many may be equal to the pivot.
+			upTo += moveToFront(numbers[less:], math.Nextafter(pivot, math.Inf(1)))
+		}
+		if place < upTo {
+			return
+		}
+		numbers, place = numbers[upTo:], place-upTo
+	}
+	slices.Sort(numbers)
+}
+
+// moveToFront does that with the numbers below a limit, and counts them. It has no branch to mispredict.
+func moveToFront(numbers []float64, limit float64) (below int) {
+	for i, f := range numbers {
+		numbers[i], numbers[below] = numbers[below], f
+		step := 0
+		if f < limit {
+			step = 1
+		}
+		below += step
+	}
+	return below
 }

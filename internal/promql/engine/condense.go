@@ -45,7 +45,7 @@ func Condense(ctx context.Context, agg *parser.AggregateExpr, g Grid, in Input) 
 	} else if streamed {
 		for _, group := range groups {
 			e := expansion{labels: group.labels}
-			group.each(g, e.add)
+			group.each(e.add, e.addPlain)
 			condensed = e.appendTo(condensed, agg.Op)
 		}
 		return condensed, ev.annotations, ev.handOver(condensed)
@@ -92,15 +92,29 @@ func (e *expansion) appendTo(m promql.Matrix, op parser.ItemType) promql.Matrix 
 	return m
 }
 
+func (e *expansion) put(term int, t int64, f float64) {
+	if term == len(e.terms) {
+		e.terms = append(e.terms, promql.Series{Metric: e.labels})
+	}
+	e.terms[term].Floats = append(e.terms[term].Floats, promql.FPoint{T: t, F: f})
+}
+
+func (e *expansion) addPlain(t int64, sum twoFloats, members int) {
+	e.put(0, t, sum.high)
+	members--
+	if sum.low != 0 {
+		e.put(1, t, sum.low)
+		members--
+	}
+	e.others = append(e.others, promql.FPoint{T: t, F: float64(members)})
+}
+
 // add uses sum up.
 func (e *expansion) add(t int64, sum *summary.State) {
 	members := sum.Count()
 	terms := 0
 	emit := func(f float64) {
-		if terms == len(e.terms) {
-			e.terms = append(e.terms, promql.Series{Metric: e.labels})
-		}
-		e.terms[terms].Floats = append(e.terms[terms].Floats, promql.FPoint{T: t, F: f})
+		e.put(terms, t, f)
 		terms++
 	}
 	f := sum.Sum()

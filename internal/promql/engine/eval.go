@@ -106,6 +106,14 @@ func (ev *evaluation) keep(bytes int64) error {
 	return err
 }
 
+// yield offers the core to others, and then says whether to go on.
+func (ev *evaluation) yield() error {
+	if ev.in.Yield != nil {
+		ev.in.Yield()
+	}
+	return ev.ctx.Err()
+}
+
 // dropTo refunds all that was kept since kept was mark.
 func (ev *evaluation) dropTo(mark int64) {
 	ev.meter.Refund(ev.kept - mark)

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/schema"
 
 	"vouch/internal/promql/summary"
 )
@@ -231,6 +232,11 @@ func (g *grouper) place(member labels.Labels) int {
 		g.places[string(g.key)] = place
 	}
 	return place
+}
+
+// looksAt reports whether a label has a bearing on a series' group, or on whether its name can be dropped.
+func (g *grouper) looksAt(name string) bool {
+	return slices.Contains(g.names, name) != g.without || schema.IsMetadataLabel(name)
 }
 
 func (g *grouper) labelsOf(member labels.Labels) labels.Labels {

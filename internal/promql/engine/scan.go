@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
@@ -20,6 +21,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/promql/function"
+	labelset "vouch/internal/promql/shape"
 	"vouch/internal/promql/window"
 	"vouch/internal/sched/meter"
 )
@@ -31,6 +33,8 @@ const (
 	keptPoints = 1 << 20
 	// manySamples is the number of samples from which one series may take too long to wait for.
 	manySamples = 256
+	// yieldEvery is the number of samples and points after which a scan offers its core. A series counts for leastWork of them.
+	yieldEvery, leastWork = 4096, 64
 )
 
 // A scan evaluates a selector, or a function of a range selector, over floats. These are the leaves
@@ -51,12 +55,20 @@ type scan struct {
 	input     [1]promql.Series
 	annos     annotations.Annotations
 	windowed  int64 // samples that functions were given, and that are not charged yet
+	unyielded int   // how much more work it may do before it yields
 
 	windows    *window.Call
 	aggregated bool // windows has been started
 
-	checkedName string
-	rates       rateWindows
+	checkedName  string
+	checkedClass int
+	rates        rateWindows
+	look         shortLook
+
+	skips      func(storage.Series) bool // if not nil, says which series are not to be read
+	projection *labelset.Projection      // or nil
+	classes    []labels.Labels           // those of a member of each
+	class      int                       // of the series that is being scanned
 
 	samples    []promql.FPoint // of one series
 	points     []promql.FPoint // of all results, one after another
@@ -71,7 +83,7 @@ var scans = sync.Pool{New: func() any { return &scan{windows: new(window.Call)} 
 
 // newScan returns nil for a prepared expression that is not such a leaf.
 func (ev *evaluation) newScan(expr parser.Expr, g Grid) *scan {
-	leaf := scan{span: cmp.Or(ev.in.Lookback, Lookback).Milliseconds(), grid: g}
+	leaf := scan{span: cmp.Or(ev.in.Lookback, Lookback).Milliseconds(), grid: g, look: shortLook{reach: firstReach}, checkedClass: noClass}
 	switch n := Unwrap(expr).(type) {
 	case *parser.VectorSelector:
 		leaf.selector = n
@@ -86,6 +98,7 @@ func (ev *evaluation) newScan(expr parser.Expr, g Grid) *scan {
 	v.Offset = v.OriginalOffset // The functions read it.
 	s := scans.Get().(*scan)
 	leaf.points, leaf.samples, leaf.windows = s.points[:0], s.samples, s.windows
+	leaf.rates.times, leaf.rates.steps = s.rates.times[:0], s.rates.steps
 	*s = leaf
 	if !ev.in.EverySample {
 		s.startWindows()
@@ -133,8 +146,8 @@ func (s *scan) bind(call *parser.Call) {
 
 func (s *scan) recycle() {
 	s.peak.Release()
-	*s = (scan{points: s.points, samples: s.samples, windows: s.windows})
-	if cap(s.points)+cap(s.samples) <= keptPoints {
+	*s = (scan{points: s.points, samples: s.samples, windows: s.windows, rates: s.rates})
+	if cap(s.points)+cap(s.samples)+cap(s.rates.times) <= keptPoints {
 		scans.Put(s)
 	}
 }
@@ -197,27 +210,37 @@ func (s *scan) each(ev *evaluation, visit func(promql.Series) (more bool, _ erro
 	}
 	set := q.Select(ev.ctx, false, hints, s.selector.LabelMatchers...)
 	for it := chunkenc.Iterator(nil); set.Next(); {
-		if ev.in.Yield != nil {
-			ev.in.Yield()
+		if s.unyielded <= 0 {
+			if err := ev.yield(); err != nil {
+				return false, err
+			}
+			s.unyielded = yieldEvery
+		}
+		s.unyielded -= leastWork
+		series := set.At()
+		if s.skips != nil && s.skips(series) {
+			continue
 		}
 		s.makeRoom()
-		series, before := set.At(), len(s.points)
+		before := len(s.points)
 		var hidden func(int64) bool
 		if partly, is := series.(PartlyHidden); is {
 			hidden = partly.Hidden()
 		}
 		onlyFloats, err := s.add(ev.ctx, series, &it)
-		if err = cmp.Or(err, ev.ctx.Err()); err != nil || !onlyFloats {
+		if err != nil || !onlyFloats {
 			ev.unscannable = s.selector
 			return false, err
 		}
+		s.unyielded -= len(s.points) - before
 		if s.windowed > slowSeries {
+			s.unyielded = 0
 			if err := ev.meter.Charge(ev.ctx, meter.Cost{Work: s.windowed / windowShare}); err != nil {
 				return false, err
 			}
 			s.windowed = 0
 		}
-		result := promql.Series{Metric: series.Labels(), Floats: slices.Clip(s.points[before:]), Histograms: s.histograms}
+		result := promql.Series{Metric: s.input[0].Metric, Floats: slices.Clip(s.points[before:]), Histograms: s.histograms}
 		if hidden != nil {
 			result.Floats = slices.DeleteFunc(result.Floats, func(p promql.FPoint) bool { return hidden(p.T - offset) })
 			result.Histograms = slices.DeleteFunc(result.Histograms, func(p promql.HPoint) bool { return hidden(p.T - offset) })
@@ -251,27 +274,40 @@ func IsOfStorage(err error) bool {
 func (s *scan) add(ctx context.Context, series storage.Series, it *chunkenc.Iterator) (onlyFloats bool, err error) {
 	offset := s.selector.Offset.Milliseconds()
 	s.histograms = nil
+	column, _ := series.(Column)
+	s.identify(series, column)
 	if stored, can := series.(Aggregator); can && s.aggregated {
+		s.unyielded = 0 // Nothing tells how much it reads.
 		ok, err := stored.Aggregate(&s.windows.Series)
 		if s.unpaid != nil {
 			return false, s.unpaid
 		} else if ok || err != nil {
-			s.input[0].Metric = series.Labels()
 			s.points, s.histograms = s.windows.Slide(s.points, offset)
 			// Where the query needs no buckets, the stock engine finds a gauge's resets by its count alone.
 			return s.windows.Usable() && !(s.selector.SkipHistogramBuckets && s.windows.SeeksResetsOfGauges()), err
 		}
 	}
-	*it, s.input[0].Metric = series.Iterator(*it), series.Labels()
-	s.samples, onlyFloats = AppendFloats(s.samples[:0], *it)
-	if onlyFloats && s.aggregated {
-		s.windows.Rewind()
-		s.windows.AddPoints(s.samples)
-		s.points, _ = s.windows.Slide(s.points, offset)
-	} else if onlyFloats {
-		err = s.slide(ctx, s.samples)
+	var samples []promql.FPoint
+	if column != nil {
+		samples, onlyFloats, err = s.floatsOf(column)
+	} else {
+		*it = series.Iterator(*it)
+		s.samples, onlyFloats = AppendFloats(s.samples[:0], *it)
+		samples, err = s.samples, (*it).Err()
 	}
-	return onlyFloats, cmp.Or(err, (*it).Err())
+	s.unyielded -= len(samples)
+	switch {
+	case err != nil || !onlyFloats:
+	case s.aggregated:
+		s.windows.Rewind()
+		s.windows.AddPoints(samples)
+		s.points, _ = s.windows.Slide(s.points, offset)
+	case s.call == nil:
+		s.slideInstants(samples)
+	default:
+		err = s.slide(ctx, samples)
+	}
+	return onlyFloats, err
 }
 
 // Affords makes room for the histograms that the aggregates of one series have, and for a result at each step.
@@ -290,13 +326,12 @@ func (s *scan) makeRoom() {
 	}
 }
 
-// slide appends the results for the samples of one series.
+// slide appends the results of a function for the samples of one series.
 func (s *scan) slide(ctx context.Context, samples []promql.FPoint) error {
 	if s.per != 0 && s.slideRates(samples) {
 		return nil
-	} else if s.call != nil {
-		samples = slices.DeleteFunc(samples, isMarker)
 	}
+	samples = slices.DeleteFunc(samples, isMarker)
 	var slider window.Slider
 	first, end, reset, offset := 0, 0, 0, s.selector.Offset.Milliseconds()
 	for t, steps := s.grid.Start, s.grid.Len(); steps > 0 && first < len(samples); t, steps = t+s.grid.Step, steps-1 {
@@ -321,17 +356,40 @@ func (s *scan) slide(ctx context.Context, samples []promql.FPoint) error {
 			}
 			s.points = append(s.points, promql.FPoint{T: t, F: result})
 			s.windowed += int64(entered)
-		case s.call != nil:
+		default:
 			if end-first > manySamples && ctx.Err() != nil {
 				return ctx.Err()
 			}
 			s.apply(t, samples[first:end])
 			s.windowed += int64(end - first)
-		case !isMarker(samples[end-1]):
-			s.points = append(s.points, promql.FPoint{T: t, F: samples[end-1].F})
 		}
 	}
 	return nil
+}
+
+// slideInstants is slide for a bare selector.
+func (s *scan) slideInstants(samples []promql.FPoint) {
+	if len(samples) == 0 {
+		return
+	}
+	offset := s.selector.Offset.Milliseconds()
+	g, last := s.grid, 0
+	first := 0
+	if late := samples[0].T + offset - g.Start; late > 0 {
+		first = int((late-1)/max(1, g.Step) + 1)
+	}
+	points := s.points
+	for t, left := g.At(first), g.Len()-first; left > 0; t, left = t+g.Step, left-1 {
+		for last+1 < len(samples) && samples[last+1].T <= t-offset {
+			last++
+		}
+		if p := samples[last]; p.T > t-offset-s.span && !isMarker(p) {
+			points = append(points, promql.FPoint{T: t, F: p.F})
+		} else if last+1 == len(samples) {
+			break
+		}
+	}
+	s.points = points
 }
 
 func (s *scan) rise(points []promql.HPoint, counter bool, end int64) *histogram.FloatHistogram {
@@ -363,9 +421,11 @@ func (s *scan) apply(t int64, points []promql.FPoint) {
 
 // checkName makes the annotation on a result's name that the stock engine would.
 func (s *scan) checkName(result promql.Series) {
-	if s.per == 0 || len(result.Floats) == 0 {
+	isChecked := s.class != noClass && s.class == s.checkedClass
+	if s.per == 0 || len(result.Floats) == 0 || isChecked {
 		return
 	}
+	s.checkedClass = s.class
 	if name := result.Metric.Get(model.MetricNameLabel); name != s.checkedName {
 		s.checkedName = name
 		if DoubtfulCounter(name) {

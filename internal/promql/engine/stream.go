@@ -22,53 +22,63 @@ const (
 	fewStates, fewestMembers = 1 << 15, 4
 )
 
-// A streamedGroup has a state for each step.
 type streamedGroup struct {
 	labels labels.Labels
-	states []summary.State
-}
-
-// each visits the steps at which the group has members.
-func (s streamedGroup) each(g Grid, visit func(t int64, state *summary.State)) {
-	for i := range s.states {
-		if !s.states[i].Empty() {
-			visit(g.At(i), &s.states[i])
-		}
-	}
+	accumulator
 }
 
 // stream aggregates a prepared operand into groups, in the order of their first members. Their memory stays on the meter.
 // It reports false if the operand has to be evaluated by itself after all.
 func (ev *evaluation) stream(agg *parser.AggregateExpr, operand parser.Expr, kind summary.Kind, g Grid) (groups []streamedGroup, ok bool, _ error) {
-	s := ev.newScan(operand, g)
+	leaf, operators := underNumbers(operand)
+	s := ev.newScan(leaf, g)
 	if s == nil {
 		return nil, false, nil
 	}
 	defer s.recycle()
-	dropsName := s.call != nil && !s.keepsName
+	dropsName := s.call != nil && !s.keepsName || slices.ContainsFunc(operators, withNumber.dropsName)
 	if dropsName && (MetricName(s.selector.LabelMatchers) == "" || slices.ContainsFunc(agg.Grouping, schema.IsMetadataLabel)) {
 		return nil, false, nil
 	}
 	grouper := newGrouper(agg)
+	s.project(grouper.looksAt)
 	kept := ev.kept
 	members := 0
-	ok, err := s.each(ev, func(series promql.Series) (bool, error) {
-		mayClash := dropsName && (series.Metric.Has(model.MetricTypeLabel) || series.Metric.Has(model.MetricUnitLabel))
-		if mayClash || len(series.Histograms) > 0 {
-			return false, nil
+	groupOf := func(member labels.Labels) (_ int, ok bool, _ error) {
+		if dropsName && (member.Has(model.MetricTypeLabel) || member.Has(model.MetricUnitLabel)) { // It may clash with another.
+			return 0, false, nil
 		}
-		members++
-		i := grouper.place(series.Metric)
+		i := grouper.place(member)
 		if i == len(groups) {
 			if i*g.Len() > fewStates && members < i*fewestMembers {
-				return false, nil
+				return 0, false, nil
 			} else if err := ev.keepStates((i+1)*g.Len(), g.Len()); err != nil {
-				return false, err
+				return 0, false, err
 			}
-			groups = append(groups, streamedGroup{grouper.labelsOf(series.Metric), newStates(kind, g.Len())})
+			groups = append(groups, streamedGroup{grouper.labelsOf(member), newAccumulator(kind, g)})
 		}
-		addPoints(groups[i].states, series.Floats, g)
+		return i, true, nil
+	}
+	var byClass []int // the groups, from 1
+	ok, err := s.each(ev, func(series promql.Series) (ok bool, err error) {
 		s.points = s.points[:0]
+		for _, o := range operators {
+			series.Floats = o.apply(series.Floats[:0], series.Floats)
+		}
+		if len(series.Histograms) > 0 || len(series.Floats) == 0 {
+			return len(series.Histograms) == 0, nil
+		}
+		members++
+		byClass = append(byClass, make([]int, len(s.classes)-len(byClass))...)
+		var i int
+		if s.class != noClass && byClass[s.class] > 0 {
+			i = byClass[s.class] - 1
+		} else if i, ok, err = groupOf(series.Metric); !ok {
+			return false, err
+		} else if s.class != noClass {
+			byClass[s.class] = i + 1
+		}
+		groups[i].add(series.Floats)
 		return true, nil
 	})
 	if !ok {
@@ -86,24 +96,18 @@ func (ev *evaluation) keepStates(inAll, more int) error {
 	return ev.keep(stateBytes * int64(more+1))
 }
 
-func newStates(kind summary.Kind, steps int) []summary.State {
-	states := make([]summary.State, steps)
-	for i := range states {
-		states[i].Reset(kind)
-	}
-	return states
-}
-
-// addPoints spares a division for each point that follows the last.
-func addPoints(states []summary.State, points []promql.FPoint, g Grid) {
-	step := 0
-	for _, p := range points {
-		if g.At(step) != p.T {
-			step = g.index(p.T)
+func (a *accumulator) finish(op parser.ItemType) []promql.FPoint {
+	points := make([]promql.FPoint, 0, a.grid.Len())
+	var plain func(int64, twoFloats, int)
+	if op == parser.SUM {
+		plain = func(t int64, sum twoFloats, _ int) {
+			points = append(points, promql.FPoint{T: t, F: sum.high + sum.low})
 		}
-		states[step].Add(p.F)
-		step++
 	}
+	a.each(func(t int64, state *summary.State) {
+		points = append(points, promql.FPoint{T: t, F: Finish(op, state)})
+	}, plain)
+	return points
 }
 
 // aggregateStream is merge for an aggregation that can be streamed, which may also be a count. Otherwise it returns nil.
@@ -127,9 +131,7 @@ func (ev *evaluation) aggregateStream(expr parser.Expr, g Grid) (promql.Matrix, 
 	results := make(promql.Matrix, len(groups))
 	for i, group := range groups {
 		results[i].Metric = group.labels
-		group.each(g, func(t int64, state *summary.State) {
-			results[i].Floats = append(results[i].Floats, promql.FPoint{T: t, F: Finish(agg.Op, state)})
-		})
+		results[i].Floats = group.finish(agg.Op)
 	}
 	ev.dropTo(kept)
 	return results, ev.keep(Size(results))

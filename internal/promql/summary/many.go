@@ -44,3 +44,10 @@ func (t *Total) Remove(f float64) {
 
 // Over returns the sum divided by n, which is not 0, and rounded once.
 func (t *Total) Over(n uint64) float64 { return t.sum.quotient(n) }
+
+// AddSum adds n floats, whose exact sum is that of two others, to a Sum or a Count.
+func (s *State) AddSum(n uint64, high, low float64) {
+	s.floats += n
+	s.sum.add(high)
+	s.sum.add(low)
+}

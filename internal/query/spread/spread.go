@@ -60,7 +60,19 @@ func Do(ctx context.Context, n int, elsewhere func(int) bool, helper *exact.Budg
 	}
 	allTaken := make(chan struct{})
 	if helper != nil && len(here) > 1 && !exact.IsFlooding(ctx) {
-		workers.Go(func() { borrow(helper, here, allTaken, &workers, take) })
+		borrow(helper, len(here)-1, here, &workers, take)
+		again := time.NewTicker(borrowEvery)
+		defer again.Stop()
+		workers.Go(func() {
+			for {
+				select {
+				case <-allTaken:
+					return
+				case <-again.C:
+					borrow(helper, len(here), here, &workers, take)
+				}
+			}
+		})
 	}
 	for take(here) {
 	}
@@ -72,29 +84,22 @@ func Do(ctx context.Context, n int, elsewhere func(int) bool, helper *exact.Budg
 	return context.Cause(ctx)
 }
 
-// borrow starts a worker on each core that it can borrow. A worker gives its core back between jobs.
-func borrow(helper *exact.Budget, jobs chan int, allTaken <-chan struct{}, workers *sync.WaitGroup, take func(chan int) bool) {
-	for {
-		for range len(jobs) {
-			release, ok := helper.Borrow()
-			if !ok {
-				break
-			}
-			workers.Go(func() {
-				for ok {
-					more := take(jobs)
-					release()
-					if !more {
-						return
-					}
-					release, ok = helper.Borrow()
-				}
-			})
-		}
-		select {
-		case <-allTaken:
+// borrow starts a worker on each core that it can borrow, up to some. A worker gives its core back between jobs.
+func borrow(helper *exact.Budget, most int, jobs chan int, workers *sync.WaitGroup, take func(chan int) bool) {
+	for range most {
+		release, ok := helper.Borrow()
+		if !ok {
 			return
-		case <-time.After(borrowEvery):
 		}
+		workers.Go(func() {
+			for ok {
+				take(jobs)
+				release()
+				if len(jobs) == 0 {
+					return
+				}
+				release, ok = helper.Borrow()
+			}
+		})
 	}
 }

@@ -12,15 +12,26 @@ func TestABusyServerLendsNothing(t *testing.T) {
 	}
 }
 
-func TestAnIdleServerLendsAllButOneCore(t *testing.T) {
-	for idle, want := range map[int]int{1: 2, 3: 2, 7: 6} {
-		b := NewBudget(Config{Slots: 1, Reserve: 2, Idle: func() int { return idle }})
+func TestQueriesMayHaveAllButOneCoreBetweenThem(t *testing.T) {
+	for running, want := range map[int]int{1: 6, 3: 4, 7: 2} {
+		b := NewBudget(Config{Slots: running, Reserve: 2, Cores: 7})
+		for range running {
+			_, _ = b.Acquire(t.Context(), Person, false, 0)
+		}
 		lent := 0
 		for _, ok := b.Borrow(); ok; _, ok = b.Borrow() {
 			lent++
 		}
-		if lent != want || b.IsIdle() != (want > 2) {
-			t.Errorf("with %d idle cores it lends %d, and IsIdle is %t", idle, lent, b.IsIdle())
+		if lent != want {
+			t.Errorf("it lends %d cores to %d queries", lent, running)
+		}
+	}
+}
+
+func TestAServerIsIdleWithMoreCoresToSpareThanItsReserve(t *testing.T) {
+	for idle, want := range map[int]bool{1: false, 3: false, 7: true} {
+		if NewBudget(Config{Reserve: 2, Idle: func() int { return idle }}).IsIdle() != want {
+			t.Errorf("with %d idle cores, IsIdle is not %t", idle, want)
 		}
 	}
 }

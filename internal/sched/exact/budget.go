@@ -53,9 +53,9 @@ type Config struct {
 	// IdleSlots, if it is more, is how many run at once while the server has idle cores. The further ones are cheap queries,
 	// so that they have soon ended when more urgent work comes.
 	IdleSlots int
-	// FirstTimers, if not zero, limits the cheap first-time queries that run at once. It is for a server with no more
-	// cores than slots: Go looks at the network mostly when a core is idle, so a flood must leave one.
-	FirstTimers int
+	// Cores, if not zero, is one less than the server has: Go looks at the network mostly when a core is idle. While no query
+	// waits, those that run may borrow so many between them. A flood of cheap first-time queries gets no more slots than that.
+	Cores int
 	// Reserve is how many more cores queries may borrow, but only while the queue is short: a quarter.
 	Reserve int
 	// Samples limits the estimates of the costly queries in flight, added up: 250 million a slot,
@@ -67,9 +67,9 @@ type Config struct {
 	Wait time.Duration
 	// Turns, if not nil, shares the cores between the queries that run and the making of summaries.
 	Turns *turns.Queue
-	// Busy, if not nil, reports whether the server has no core to lend.
+	// Busy, if not nil, reports whether work has lately had to wait for cores. None is lent then.
 	Busy func() bool
-	// Idle, if not nil, counts the cores that nothing uses. While no query waits, those that run may borrow all but one.
+	// Idle, if not nil, counts the cores that nothing uses.
 	Idle func() int
 	// Overloaded, if not nil, reports whether more urgent work is short of cores. Costly first-time queries are then refused.
 	Overloaded func() bool
@@ -225,15 +225,17 @@ func (b *Budget) acquireSpare(samples int64) (*Slot, error) {
 // Borrow lends a core to a query that is running, for one piece of its work. It never waits. The
 // reserve gets a new dashboard done sooner, and is closed in a flood, which would never give it back.
 func (b *Budget) Borrow() (release func(), ok bool) {
-	if busy := b.scheduler.Busy; busy != nil && busy() {
+	s := &b.scheduler
+	if s.Busy != nil && s.Busy() {
 		return nil, false
 	} else if t := b.takeIdle(); t != nil {
 		return (&Slot{budget: b, waiter: t}).Release, true
 	}
-	reserve := max(b.scheduler.Reserve, b.idleCores())
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.lent >= reserve || b.scheduler.waiting() > shortQueue {
+	isUnused := s.waiting() == 0 && s.running+b.lent < s.Cores
+	isInReserve := s.waiting() <= shortQueue && b.lent < s.Reserve
+	if !isUnused && !isInReserve {
 		return nil, false
 	}
 	b.lent++
@@ -244,21 +246,15 @@ func (b *Budget) Borrow() (release func(), ok bool) {
 	}, true
 }
 
-// IsIdle reports whether no query waits, and the server has more cores to spare than its reserve.
-func (b *Budget) IsIdle() bool { return b.idleCores() > b.scheduler.Reserve }
-
-// idleCores leaves one for the network.
-func (b *Budget) idleCores() int {
-	if b.scheduler.Idle == nil {
-		return 0
+// IsIdle reports whether no query waits, and the server has more cores to spare than its reserve and one for the network.
+func (b *Budget) IsIdle() bool {
+	s := &b.scheduler
+	if s.Idle == nil || s.Idle()-1 <= s.Reserve {
+		return false
 	}
-	idle := b.scheduler.Idle()
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.scheduler.waiting() > 0 {
-		return 0
-	}
-	return idle - 1
+	return s.waiting() == 0
 }
 
 // takeIdle never takes a slot that anyone is waiting for. It returns nil if there is no other.

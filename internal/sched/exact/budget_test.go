@@ -96,7 +96,7 @@ func TestOrder(t *testing.T) {
 		request{name: "costly", samples: costly}, request{name: "cheap", samples: small})
 	f("costly ones leave a slot free", Config{Slots: 2}, "first cheap second",
 		request{name: "first", samples: costly}, request{name: "second", samples: costly}, request{name: "cheap", samples: small})
-	f("first-timers leave a core free", Config{Slots: 2, FirstTimers: 1}, "first person second",
+	f("first-timers leave a core free", Config{Slots: 2, Cores: 1}, "first person second",
 		request{"first", Person, true, small}, request{"second", Person, true, small}, request{name: "person", samples: small})
 	f("room is kept for one that waits for samples", Config{Slots: 8, Samples: 2 * costly}, "first cheap big later",
 		request{name: "first", samples: costly}, request{"big", Alert, false, 2 * costly},

@@ -106,7 +106,7 @@ func (s *scheduler) waitFor(t *waiter) time.Duration {
 		slots = max(1, s.Slots-1)
 		ahead += s.costlySamples / 2
 	} else if t.cheapAndNew() {
-		slots = min(slots, cmp.Or(s.FirstTimers, slots))
+		slots = min(slots, cmp.Or(s.Cores, slots))
 	}
 	return s.timeFor(ahead) / time.Duration(slots)
 }
@@ -208,7 +208,7 @@ func (s *scheduler) next() *waiter {
 			continue
 		}
 		for _, t := range s.lanes[l] {
-			if t.cheapAndNew() && s.FirstTimers > 0 && s.newRunning >= s.FirstTimers {
+			if t.cheapAndNew() && s.Cores > 0 && s.newRunning >= s.Cores {
 				break
 			} else if !t.costly() || !reserved && s.costlySamples+t.cost <= s.Samples {
 				return t

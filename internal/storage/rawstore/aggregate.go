@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/promql/engine"
 	"vouch/internal/promql/shape"
 	"vouch/internal/promql/window"
 	"vouch/internal/storage/rawstore/bundle"
@@ -23,6 +24,9 @@ type SeriesMask func() (through int64, spans []window.Pane, _ error)
 // A Series is what a querier selects.
 type Series interface {
 	storage.Series
+	engine.Column
+	// Producer returns the value of its producer label.
+	Producer() string
 	// AggregateBehind is engine.Aggregator's method, less what a hider hides.
 	AggregateBehind(SeriesMask, *window.Series) (ok bool, _ error)
 }

@@ -79,10 +79,11 @@ func (n *names) selectSeries(ctx context.Context, span bundle.Span, matchers []*
 	places := make(map[labels.Labels]int, len(all))
 	kept := all[:0]
 	for _, s := range all {
-		if i, seen := places[s.Labels]; seen {
+		l := s.Labels()
+		if i, seen := places[l]; seen {
 			kept[i].Span = kept[i].Span.Union(s.Span)
 		} else {
-			places[s.Labels], kept = len(kept), append(kept, s)
+			places[l], kept = len(kept), append(kept, s)
 		}
 	}
 	return kept, err

@@ -4,14 +4,17 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"math"
 	"slices"
 	"sync"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/prometheus/prometheus/util/annotations"
 
+	"vouch/internal/promql/shape"
 	"vouch/internal/promql/window"
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/rawstore/bundle"
@@ -46,6 +49,7 @@ type querier struct {
 	readBuffer *bundle.ReadBuffer // nil once closed
 	ahead      *seriesSet         // for which the read buffer was made
 	unused     bundle.Slots       // of the read buffer
+	from       int64              // no earlier sample is in that
 	aggregator *aggregator        // nil until it is needed
 	peak       meter.Peak         // pays for the histograms of one series
 	reading    context.Context    // of the set that is being read ahead in,
@@ -77,12 +81,12 @@ func (q *querier) Select(ctx context.Context, sorted bool, hints *storage.Select
 	if err != nil {
 		return storage.ErrSeriesSet(refuseIfDamaged(err))
 	}
-	if sorted {
-		slices.SortFunc(found, func(a, b catalog.Series) int { return labels.Compare(a.Labels, b.Labels) })
-	}
 	set := &seriesSet{querier: q, ctx: ctx, found: found, series: make([]series, len(found)), at: -1}
 	for i := range found {
-		set.series[i] = series{set, i}
+		set.series[i] = series{set: set, i: i}
+	}
+	if sorted {
+		set.sort()
 	}
 	return set
 }
@@ -103,26 +107,34 @@ func (q *querier) LabelValues(ctx context.Context, name string, _ *storage.Label
 func (q *querier) take(set *seriesSet, i int, p *bundle.Points) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	read, err := q.use(set, i, math.MinInt64)
+	if err == nil {
+		*p, *read = *read, *p
+	}
+	return err
+}
+
+// use returns a series' place in the read buffer, with its samples from a time on. The caller holds the lock, and may change them.
+func (q *querier) use(set *seriesSet, i int, from int64) (*bundle.Points, error) {
 	r := q.readBuffer
 	if r == nil {
-		return ErrClosed
+		return nil, ErrClosed
 	}
 	id, slot := bundle.Of(set.found[i].Ref)
-	if q.ahead != set || r.ID != id || !q.unused.Has(slot) {
+	isAhead := q.ahead == set && r.ID == id && q.from <= from
+	if !isAhead || !q.unused.Has(slot) {
 		q.ahead = nil
-		if err := q.readAhead(set.ctx, set.found[i:]); err != nil {
-			return err
+		if err := q.readAhead(set.ctx, set.found[i:], from); err != nil {
+			return nil, err
 		}
-		q.ahead = set
-		q.unused = r.Wanted
+		q.ahead, q.unused, q.from = set, r.Wanted, from
 	}
 	q.unused &^= 1 << slot
-	*p, r.Points[slot] = r.Points[slot], *p
-	return nil
+	return &r.Points[slot], nil
 }
 
 // readAhead reads the first of some series, and as many as fit of those that follow in its bundle.
-func (q *querier) readAhead(ctx context.Context, series []catalog.Series) error {
+func (q *querier) readAhead(ctx context.Context, series []catalog.Series, from int64) error {
 	r := q.readBuffer
 	id, first := bundle.Of(series[0].Ref)
 	r.Start(id)
@@ -131,7 +143,7 @@ func (q *querier) readAhead(ctx context.Context, series []catalog.Series) error 
 		if next != id {
 			break
 		}
-		r.Want(slot, s.Span)
+		r.Want(slot, bundle.Span{First: max(from, s.Span.First), Last: s.Span.Last})
 	}
 	q.reading, q.first = ctx, first
 	r.Checker = q
@@ -163,6 +175,20 @@ type seriesSet struct {
 	found   []catalog.Series
 	series  []series
 	at      int
+
+	classifier *catalog.Classifier // nil until it is needed
+}
+
+func (s *seriesSet) sort() {
+	for i := range s.series {
+		s.series[i].Labels()
+	}
+	slices.SortFunc(s.series, func(a, b series) int { return labels.Compare(a.labels, b.labels) })
+	found := make([]catalog.Series, len(s.found))
+	for i := range s.series {
+		found[i], s.series[i].i = s.found[s.series[i].i], i
+	}
+	s.found = found
 }
 
 func (s *seriesSet) Next() bool {
@@ -176,11 +202,38 @@ func (*seriesSet) Warnings() annotations.Annotations { return nil }
 
 // A series is read only when it is iterated.
 type series struct {
-	set *seriesSet
-	i   int
+	set    *seriesSet
+	i      int
+	labels labels.Labels // empty until they are asked for
 }
 
-func (s *series) Labels() labels.Labels { return s.set.found[s.i].Labels }
+func (s *series) Labels() labels.Labels {
+	if s.labels.IsEmpty() {
+		s.labels = s.set.found[s.i].Labels()
+	}
+	return s.labels
+}
+
+func (s *series) Producer() string { return s.set.found[s.i].Producer() }
+func (s *series) First() int64     { return s.set.found[s.i].Span.First }
+
+func (s *series) Class(p *shape.Projection) int {
+	if c := s.set.classifier; c == nil || c.Projection != p {
+		s.set.classifier = &catalog.Classifier{Projection: p}
+	}
+	return s.set.classifier.Class(&s.set.found[s.i])
+}
+
+func (s *series) Floats(from int64) (_ []promql.FPoint, all bool, _ error) {
+	q := s.set.querier
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	read, err := q.use(s.set, s.i, from)
+	if err != nil {
+		return nil, false, err
+	}
+	return read.Floats, len(read.Histograms) == 0, nil
+}
 
 func (s *series) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 	it, ok := reuse.(*iterator)

@@ -44,7 +44,7 @@ func (db *DB) Delete(matchers []*labels.Matcher, first, last int64, announce fun
 	names := make([]labels.Labels, len(found))
 	refs := make([]storage.SeriesRef, len(found))
 	for i, s := range found {
-		names[i], refs[i] = s.Labels, s.Ref
+		names[i], refs[i] = s.Labels(), s.Ref
 	}
 	announce(names)
 	db.bury(map[bundle.Span][]storage.SeriesRef{span: refs})
@@ -68,7 +68,7 @@ func (db *DB) DeleteSamples(series []labels.Labels, times []int64) error {
 			return err
 		}
 		for _, s := range found {
-			if labels.Equal(s.Labels, name) {
+			if labels.Equal(s.Labels(), name) {
 				refs[span] = append(refs[span], s.Ref)
 			}
 		}

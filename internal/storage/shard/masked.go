@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sort"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -13,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/shape"
 	"vouch/internal/promql/window"
 	"vouch/internal/roster"
 	"vouch/internal/roster/rosterview"
@@ -33,7 +33,7 @@ func (s *Shard) At(position uint64, through int64) storage.Queryable {
 			return nil, err
 		}
 		guard := s.roster.View().Guard(position, batch.Span{From: max(mint, batch.Never+1) - 1, To: min(maxt, through)})
-		return &maskedQuerier{q, s, position, through, guard, map[string]*roster.Mask{}}, nil
+		return &maskedQuerier{q, s, position, through, guard}, nil
 	})
 	return senders.Over(masked, s.roster)
 }
@@ -44,37 +44,76 @@ type maskedQuerier struct {
 	position uint64
 	through  int64
 	guard    *rosterview.Guard
-	masks    map[string]*roster.Mask
 }
 
 func (q *maskedQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
 	q.guard.Cover(matchers)
-	return &maskedSet{SeriesSet: q.Querier.Select(ctx, sorted, hints, matchers...), querier: q}
+	set := &maskedSet{SeriesSet: q.Querier.Select(ctx, sorted, hints, matchers...), querier: q, published: senders.SeesOnlyPublished(matchers)}
+	if sorted {
+		set.masks = map[string]*roster.Mask{}
+	}
+	return set
 }
 
 type maskedSet struct {
 	storage.SeriesSet
-	querier *maskedQuerier
-	current storage.Series
-	err     error
+	querier   *maskedQuerier
+	published bool // it has no sender's hidden series
+	current   storage.Series
+	err       error
+
+	producer string                  // of the current series
+	mask     *roster.Mask            // and its mask
+	masks    map[string]*roster.Mask // nil if a producer's series come together
+	slab     []maskedColumn          // room for the next series
 }
 
 func (s *maskedSet) Next() bool {
 	if s.err != nil || !s.SeriesSet.Next() {
 		return false
 	}
-	q, series := s.querier, s.SeriesSet.At()
-	producer := series.Labels().Get(q.shard.label)
-	mask := q.masks[producer]
-	if mask == nil {
-		mask, s.err = q.shard.roster.Mask(producer, q.position)
-		if s.err != nil {
-			return false
-		}
-		q.masks[producer], mask.Guard = mask, q.guard
+	series := s.SeriesSet.At()
+	stored, isStored := series.(rawstore.Series)
+	if isStored {
+		s.err = s.turnTo(stored.Producer())
+	} else {
+		s.err = s.turnTo(series.Labels().Get(s.querier.shard.label))
 	}
-	s.current = &maskedSeries{series, mask, min(q.through, mask.ThroughOf(series.Labels()))}
+	if s.err != nil {
+		return false
+	}
+	through := s.mask.Through
+	if !s.published {
+		through = s.mask.ThroughOf(series.Labels())
+	}
+	if len(s.slab) == cap(s.slab) {
+		s.slab = make([]maskedColumn, 0, min(4+2*cap(s.slab), 256))
+	}
+	s.slab = append(s.slab, maskedColumn{maskedSeries{series, s.mask, min(s.querier.through, through)}, stored})
+	masked := &s.slab[len(s.slab)-1]
+	if isStored {
+		s.current = masked
+	} else {
+		s.current = &masked.maskedSeries
+	}
 	return true
+}
+
+func (s *maskedSet) turnTo(producer string) (err error) {
+	if s.mask != nil && producer == s.producer {
+		return nil
+	}
+	if s.producer, s.mask = producer, s.masks[producer]; s.mask != nil {
+		return nil
+	}
+	if s.mask, err = s.querier.shard.roster.Mask(producer, s.querier.position); err != nil {
+		return err
+	}
+	s.mask.Guard = s.querier.guard
+	if s.masks != nil {
+		s.masks[producer] = s.mask
+	}
+	return nil
 }
 
 func (s *maskedSet) At() storage.Series { return s.current }
@@ -98,15 +137,42 @@ func (s *maskedSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 	return it
 }
 
-// Aggregate implements engine.Aggregator.
-func (s *maskedSeries) Aggregate(into *window.Series) (ok bool, _ error) {
-	if stored, can := s.Series.(rawstore.Series); can {
-		return stored.AggregateBehind(func() (int64, []window.Pane, error) {
-			hidden, err := panesOf(s.mask.Hidden(s.Labels()))
-			return s.through, hidden, err
-		}, into)
+// shown returns those of the series' floats that are not hidden, in their memory. They must have been read already.
+func (s *maskedSeries) shown(points []promql.FPoint) ([]promql.FPoint, error) {
+	if n := len(points); n > 0 && points[n-1].T > s.through {
+		points = points[:window.Count(points, s.through)]
 	}
-	return false, nil
+	if hides, err := s.mask.HidesAny(); !hides {
+		return points, err
+	}
+	hidden, err := s.mask.Hidden(s.Labels())
+	return slices.DeleteFunc(points, func(p promql.FPoint) bool { return hidden.Has(p.T) }), err
+}
+
+// A maskedColumn is a series of package rawstore. It is an engine.Column and an engine.Aggregator.
+type maskedColumn struct {
+	maskedSeries
+	stored rawstore.Series
+}
+
+func (s *maskedColumn) First() int64                  { return s.stored.First() }
+func (s *maskedColumn) Class(p *shape.Projection) int { return s.stored.Class(p) }
+
+func (s *maskedColumn) Floats(from int64) (points []promql.FPoint, all bool, err error) {
+	if points, all, err = s.stored.Floats(from); err == nil {
+		points, err = s.shown(points)
+	}
+	return points, all, err
+}
+
+func (s *maskedColumn) Aggregate(into *window.Series) (ok bool, _ error) {
+	return s.stored.AggregateBehind(func() (int64, []window.Pane, error) {
+		if hides, err := s.mask.HidesAny(); !hides {
+			return s.through, nil, err
+		}
+		hidden, err := panesOf(s.mask.Hidden(s.Labels()))
+		return s.through, hidden, err
+	}, into)
 }
 
 func panesOf(hidden roster.Hidden, err error) (panes []window.Pane, _ error) {
@@ -157,13 +223,8 @@ func (it *maskedIterator) skipHidden(kind chunkenc.ValueType) chunkenc.ValueType
 func (it *maskedIterator) AppendFloats(dst []promql.FPoint) (_ []promql.FPoint, all bool) {
 	start := len(dst)
 	dst, all = engine.AppendFloats(dst, it.Iterator)
-	points := dst[start:]
-	points = points[:sort.Search(len(points), func(i int) bool { return points[i].T > it.series.through })]
-	var hidden roster.Hidden
-	hidden, it.err = it.series.mask.Hidden(it.labels)
-	if len(hidden) > 0 {
-		points = slices.DeleteFunc(points, func(p promql.FPoint) bool { return hidden.Has(p.T) })
-	}
+	var points []promql.FPoint
+	points, it.err = it.series.shown(dst[start:])
 	return dst[:start+len(points)], all
 }
 

@@ -47,7 +47,7 @@ func FuzzDecodeNeverPanics(f *testing.F) {
 		}
 		found, _ := c.Select(t.Context(), bundle.Always, nil)
 		for _, s := range found {
-			c.Find(s.Labels)
+			c.Find(s.Labels())
 		}
 		c.Note([]bundle.Sample{{Ref: c.Add(labels.FromStrings("instance", "1", "new", "one"))}})
 		c.Snapshot(0, nil)
@@ -90,7 +90,7 @@ func TestTheLabelsListedAreThoseOfTheSeriesSelected(t *testing.T) {
 		selected, _ := c.Select(t.Context(), span, matchers)
 		want := map[string][]string{}
 		for _, s := range selected {
-			s.Labels.Range(func(l labels.Label) { want[l.Name] = append(want[l.Name], l.Value) })
+			s.Labels().Range(func(l labels.Label) { want[l.Name] = append(want[l.Name], l.Value) })
 		}
 		if got, _ := c.Names(t.Context(), span, matchers); !slices.Equal(got, slices.Sorted(maps.Keys(want))) {
 			t.Fatalf("the names of %v are %v", selected, got)

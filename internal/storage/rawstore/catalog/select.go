@@ -8,25 +8,26 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/prefetch"
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/rawstore/bundle"
 )
-
-// A Series is one that was selected.
-type Series struct {
-	Labels labels.Labels
-	Ref    storage.SeriesRef
-	Span   bundle.Span // within the selection's
-}
 
 // Select returns the series that match and whose samples begin before the end of a span and end
 // after its start. Those of a bundle come together.
 func (c *Catalog) Select(ctx context.Context, span bundle.Span, matchers []*labels.Matcher) ([]Series, error) {
 	var all []Series
-	var builder labels.ScratchBuilder
+	shapes := new(shapeList)
 	err := c.match(ctx, newSelection(ctx, span, matchers), func(s *selection) {
+		if shapes.len() != s.shapes.len() {
+			shapes = new(s.shapes)
+		}
+		of := &origin{s.producer, s.common, shapes}
+		if len(all)+len(s.hits) > cap(all) { // Append would grow a long slice by only a quarter at a time.
+			all = slices.Grow(all, len(all)+len(s.hits))
+		}
 		for _, h := range s.hits {
-			all = append(all, Series{s.shapes.join(&builder, h.shape, s.common), h.ref, h.span})
+			all = append(all, Series{h.ref, h.span, h.shape, of})
 		}
 	})
 	return all, err
@@ -45,7 +46,11 @@ func (c *Catalog) CountSeries(ctx context.Context, span bundle.Span, matchers []
 
 // match calls visit for each producer that has matching series.
 func (c *Catalog) match(ctx context.Context, s *selection, visit func(*selection)) error {
-	for _, p := range c.candidates(s.matchers) {
+	candidates := c.candidates(s.matchers)
+	for i, p := range candidates {
+		if i%producersAtOnce == 0 && len(candidates) > 1 {
+			c.prefetch(candidates[i:min(i+producersAtOnce, len(candidates))], s.metric)
+		}
 		s.search(c, p)
 		if err := s.timer.Err(); err != nil {
 			return err
@@ -60,15 +65,50 @@ func (c *Catalog) match(ctx context.Context, s *selection, visit func(*selection
 	return nil
 }
 
+// producersAtOnce are looked up one load deep at a time, so that their cache misses overlap.
+const producersAtOnce = 16
+
+// prefetch asks for what a search of some producers for a metric, or for any if that is zero, will need.
+func (c *Catalog) prefetch(producers []*producer, metric filter) {
+	const mostBundles = 8 // of one producer
+	for _, p := range producers {
+		prefetch.Of(p)
+	}
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for _, p := range producers {
+		prefetch.Slice(p.Common)
+		prefetch.Slice(p.Bundles)
+	}
+	for _, p := range producers {
+		for _, l := range p.Common {
+			prefetch.String(l.Name)
+			prefetch.String(l.Value)
+		}
+		for _, m := range p.Bundles[:min(len(p.Bundles), mostBundles)] {
+			prefetch.Of(m)
+		}
+	}
+	for _, p := range producers {
+		for _, m := range p.Bundles[:min(len(p.Bundles), mostBundles)] {
+			if m.metrics&metric == metric {
+				prefetch.Slice(m.Shapes)
+			}
+		}
+	}
+}
+
 // A selection goes from one producer to the next.
 type selection struct {
 	span        bundle.Span
 	matchers    []*labels.Matcher
+	metric      filter                 // of the one name that they allow, or zero
 	timer       *meter.Timer           // or nil
 	matchCaches map[string]*matchCache // by open
 	open        []byte                 // for each matcher, 1 if the producer's common labels do not settle it
 	onlyLabel   string                 // if set, nothing is wanted of the series but their values of this
 
+	producer  string
 	common    []labels.Label
 	cache     *matchCache
 	oneWillDo bool // onlyLabel is a common one
@@ -78,6 +118,9 @@ type selection struct {
 
 func newSelection(ctx context.Context, span bundle.Span, matchers []*labels.Matcher) *selection {
 	s := &selection{span: span, matchers: matchers, matchCaches: map[string]*matchCache{}}
+	for _, m := range matchers {
+		s.metric |= filterFor(m)
+	}
 	if meter.MayBeSlow(matchers) {
 		s.timer = meter.NewTimer(ctx)
 	}
@@ -93,7 +136,7 @@ type hit struct {
 // search tries no matcher while it holds the lock, since a regular expression would then hold up appends.
 func (s *selection) search(c *Catalog, p *producer) {
 	c.mu.RLock()
-	s.common = p.Common
+	s.producer, s.common = p.ID, p.Common
 	s.hits = s.hits[:0]
 	c.mu.RUnlock()
 	cache := s.matchCacheFor(s.common)
@@ -182,9 +225,15 @@ type matchCache struct {
 
 func (s *matchCache) add(m *labels.Matcher) {
 	s.matchers = append(s.matchers, m)
+	s.metric |= filterFor(m)
+}
+
+// filterFor returns what a bundle's filter must have, if some of its shapes are to pass a matcher.
+func filterFor(m *labels.Matcher) filter {
 	if m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual {
-		s.metric = filterOf(m.Value)
+		return filterOf(m.Value)
 	}
+	return 0
 }
 
 type verdict uint8

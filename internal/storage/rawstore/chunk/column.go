@@ -108,7 +108,12 @@ func (d *Decoder) column(r *codec.Decoder, values []int64) (rising bool) {
 		} else if cap(packed) < len(padded{}) {
 			packed = d.padded[:copy(d.padded[:], packed)]
 		}
-		v = unpack(group, (*padded)(packed[:cap(packed)]), v, least, width, shift)
+		bits := (*padded)(packed[:cap(packed)])
+		if len(group) == groupSize && width <= maxPacked/4 && shift == 0 {
+			v = unpackNarrow((*[groupSize]int64)(group), bits, v, least, width)
+		} else {
+			v = unpack(group, bits, v, least, width, shift)
+		}
 	}
 	return rising
 }
@@ -127,6 +132,30 @@ func unpack(group []int64, packed *padded, v, least int64, width uint, shift byt
 		start := int(uint8(at / 8))
 		v += least + int64(binary.LittleEndian.Uint64(packed[start:start+8])>>(at%8)&mask*scale)
 		group[i], at = v, at+width
+	}
+	return v
+}
+
+// unpackNarrow is unpack for the usual group, of which one load has four differences. It takes half the instructions.
+//
+//go:noinline
+func unpackNarrow(group *[groupSize]int64, packed *padded, v, least int64, width uint) int64 {
+	width &= 15
+	mask := uint64(1)<<width - 1
+	for i := uint(0); i <= groupSize-4; i += 4 {
+		start := int(uint8(i * width / 8))
+		word := binary.LittleEndian.Uint64(packed[start:start+8]) >> (i * width % 8)
+		v += least + int64(word&mask)
+		group[i] = v
+		word >>= width
+		v += least + int64(word&mask)
+		group[i+1] = v
+		word >>= width
+		v += least + int64(word&mask)
+		group[i+2] = v
+		word >>= width
+		v += least + int64(word&mask)
+		group[i+3] = v
 	}
 	return v
 }

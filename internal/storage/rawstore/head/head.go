@@ -36,7 +36,8 @@ type Head struct {
 	ordered   [bundle.Size]float64       // for addAsRow
 }
 
-type slabs []*[slabFloats]uint64
+// slabs are slices, since testing a pointer to an array for nil would load the start of a slab, which is seldom in the cache.
+type slabs [][]uint64
 
 // from returns the bits of the floats from a place to the end of its slab.
 func (s slabs) from(at uint32) []uint64 { return s[at/slabFloats][at%slabFloats:] }
@@ -169,7 +170,7 @@ func (h *Head) addRow(c *contents, row *bundle.Row) {
 func (h *Head) begin(c *contents, r run, floats int) *run {
 	if h.floats+floats > len(h.slabs)*slabFloats {
 		h.floats = len(h.slabs) * slabFloats
-		h.slabs = append(h.slabs, new([slabFloats]uint64))
+		h.slabs = append(h.slabs, make([]uint64, slabFloats))
 	}
 	r.at = uint32(h.floats)
 	h.floats += floats
@@ -229,6 +230,9 @@ func (h *Head) Read(r *bundle.ReadBuffer) error {
 	}
 	h.mu.RUnlock()
 
+	for i := range runs {
+		runs[i].prefetch(wanted, slabs)
+	}
 	for i := range runs {
 		runs[i].read(r, wanted, slabs)
 	}

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"vouch/internal/prefetch"
 	"vouch/internal/storage/rawstore/bundle"
 )
 
@@ -114,6 +115,21 @@ func (c *contents) companions(t int64, slots bundle.Slots) (all bundle.Slots) {
 		}
 	}
 	return all &^ placed
+}
+
+// prefetch asks for what read will need. A bundle's rows lie a whole scrape of the shard apart.
+func (r *run) prefetch(wanted bundle.Slots, all slabs) {
+	floats := all.from(r.at)
+	if r.interval > 0 {
+		prefetch.Slice(floats[:r.room])
+		return
+	}
+	if r.interval < 0 {
+		prefetch.Slice(floats[:min(len(floats), differenceHeader+r.slots.Len()/2)]) // That is a guess at its size.
+		floats = all.from(uint32(^r.interval))
+	}
+	own := uint64(wanted & r.slots)
+	prefetch.Slice(floats[r.room.Rank(bits.TrailingZeros64(own)):r.room.Rank(bits.Len64(own))])
 }
 
 func (r *run) read(into *bundle.ReadBuffer, wanted bundle.Slots, all slabs) {

@@ -117,7 +117,14 @@ func (s *Segment) Bundles() []bundle.ID {
 }
 
 func (s *Segment) find(id bundle.ID) (part int, found bool) {
-	return sort.Find(len(s.parts), func(i int) int { return cmp.Compare(id, s.parts[i].ID) })
+	n := len(s.parts)
+	if n == 0 || id < s.parts[0].ID || id > s.parts[n-1].ID {
+		return 0, false
+	}
+	// Few IDs are left out, so a bundle's distance from the first and from the last leaves few places.
+	from, to := max(0, n-1-int(s.parts[n-1].ID-id)), min(n, int(id-s.parts[0].ID)+1)
+	part, found = sort.Find(to-from, func(i int) int { return cmp.Compare(id, s.parts[from+i].ID) })
+	return from + part, found
 }
 
 // Read adds the wanted samples to a read buffer, and a lost span for each series that is damaged.

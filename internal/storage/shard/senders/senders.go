@@ -45,6 +45,9 @@ func onlyPublished(selector []*labels.Matcher) []*labels.Matcher {
 	return append(slices.Clip(selector), published)
 }
 
+// SeesOnlyPublished reports whether a selector that this package has passed on leaves out the hidden series.
+func SeesOnlyPublished(selector []*labels.Matcher) bool { return slices.Contains(selector, published) }
+
 // Over returns a raw store as queries are to see it.
 func Over(raw storage.Queryable, register Register) storage.Queryable {
 	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
