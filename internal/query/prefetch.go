@@ -90,6 +90,17 @@ func (a *attempt) leavesToPrefetcher(m *resultsCache, mayDefer int64) bool {
 	return a.now-r.askedAt.Load() <= recursWithin && a.fresh.Start >= max(r.next.Load(), mayDefer, a.now-prefetchWait)
 }
 
+// isBeingRevised reports whether a backlog is coming in for the query's producers. It would put prefetched steps out of date before a client came.
+func (a *attempt) isBeingRevised(ctx context.Context) bool {
+	for i, scope := range a.query.awaitedScopes(len(a.shards)) {
+		r, served := a.shards[i].Roster(), a.shards[i].Served()
+		if r.LastRevision() > served && (scope.Fill(ctx, r) != nil || r.FirstAdded(scope, served) < a.now-prefetchWait) {
+			return true
+		}
+	}
+	return false
+}
+
 // aside lets clients use a results cache while its next steps are being prefetched.
 func (a *attempt) aside(m *resultsCache, read func() error) error {
 	if m == nil || !a.req.prefetch {

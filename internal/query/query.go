@@ -37,10 +37,6 @@ type Config struct {
 	ShardsFor func(context.Context, shard.Need) (_ []shard.Reader, doubt string, _ error)
 	// Distant adds to each ask's read response the shards that Shards gave mirrors of.
 	Distant func(context.Context, []shard.Place, []slabs.ReadRequest, []slabs.ReadResponse) error
-	// Order, if not nil, asks a shard's writer to repair some views ahead of its next round.
-	Order func(shard.Place, []plan.ID) *shard.Repair
-	// RepairsRest, if not nil, is for how long no such repair will begin for a client.
-	RepairsRest func() time.Duration
 	// Former, if not nil, may have a reader for a position from before its shard moved.
 	Former func(shard.Place) shard.Reader
 	// Horizon, if not nil, covers the retention of all that has been read so far, here or from other servers.
@@ -216,8 +212,9 @@ func (a *attempt) answerRequest(ctx context.Context) (err error) {
 	a.plan = a.cfg.Plan() // A server that is starting may have read it during that wait.
 	a.answer.Certificate.Plan = a.plan.Version
 	a.showAllSent()
-	if err = a.awaitServed(ctx); err != nil {
-		return err
+	a.wait.fixed = a.wait.fixed || a.doubt.Reason() != ""
+	if a.req.prefetch && a.isBeingRevised(ctx) {
+		return errLate
 	}
 	if err = a.fromBestSource(ctx); err == nil && a.inReading() {
 		a.req.Assumption.End()

@@ -14,12 +14,12 @@ import (
 	"vouch/internal/wire/refusal"
 )
 
-// A query never computes a planned view, and never reads raw samples because one is late: either would take the cores
-// from the shard's writer, which is the only one that can end the delay. It waits for that writer instead, briefly.
+// A query never computes a planned view's missing steps, and never reads raw samples because those are late: either would take the cores from the
+// shard's writer, which is the only one that can end the delay. It waits for that writer instead, briefly. So it does for steps that are too stale to mend.
 const (
 	servedWait = 2 * time.Second
 	// freshWait is the part of that for which a query holds out for steps that its max_staleness could do without.
-	// It does so for repairs, and for a new step if the plan is so small that one takes no time.
+	// It does so only if the plan is so small that a new step takes no time.
 	freshWait = 200 * time.Millisecond
 	// firstRetry is the pause before a second attempt. Each further one is twice as long, up to longestRetry.
 	// An attempt costs as much as an answer, so those who wait must not take the cores from what they wait for.
@@ -39,16 +39,12 @@ type waitState struct {
 	// the replicas that it reads may be just behind the one that has told of it, and would be behind a newer one too.
 	retries int
 	sameCut bool
-	// repairedAt is when a repair that it had ordered was last done. lateViews are those that its last attempt could not read.
-	repairedAt time.Time
-	lateViews  []plan.ID
 }
 
 // A lateError ends an attempt whose summaries lack a step that they will soon have.
 type lateError struct {
 	step  int64
 	delay slabs.Delay
-	views []plan.ID
 }
 
 var errLate = refusal.New(refusal.Overloaded, "the summaries are still taking in late samples, or have fallen behind; retry shortly, or ask with source=exact")
@@ -74,17 +70,13 @@ func (e *Engine) attemptUntilServed(ctx context.Context, req Request) (*attempt,
 			a.wait.left = servedWait - time.Since(began)
 		}
 		a.wait.sameCut = late.delay == slabs.Late
-		a.wait.lateViews = late.views
-		if !a.wait.sameCut {
-			a.wait.repairedAt = time.Time{}
-		}
 		if a.wait.arrived == nil || a.wait.sameCut {
 			a.wait.arrived = a.cut.Positions
 		}
 		stopsShort := a.query.rules != nil && !a.req.Pins && late.step >= a.mayDefer(plan.BaseStep.Milliseconds()) && late.step <= a.grid.End
 		if stopsShort {
 			a.wait.stopBefore = late.step
-		} else if err := a.pause(ctx, nil, a.retryAfter()); err != nil {
+		} else if err := a.pause(ctx, a.retryAfter()); err != nil {
 			return a, err
 		}
 		wait = a.wait
@@ -97,7 +89,7 @@ func (a *question) mayWaitOn(ctx context.Context) bool {
 	return a.req.isClients() && a.cfg.Summarize == nil && a.cfg.Gate.MayWait(lease.Asked(ctx))
 }
 
-// retryAfter is longer in a crowd, whose retries would take more of the cores than the repairs that it waits for.
+// retryAfter is longer in a crowd, whose retries would take more of the cores than the work that it waits for.
 func (a *attempt) retryAfter() time.Duration {
 	after := min(firstRetry<<min(a.wait.retries, 8), longestRetry)
 	if a.req.isClients() && a.cfg.Gate.HasCrowd() {
@@ -106,15 +98,15 @@ func (a *attempt) retryAfter() time.Duration {
 	return after
 }
 
-// pause waits for a signal, which may be nil, for no longer than a limit.
-func (a *attempt) pause(ctx context.Context, signal <-chan struct{}, limit time.Duration) error {
+// pause comes between two attempts.
+func (a *attempt) pause(ctx context.Context, length time.Duration) error {
 	if a.cfg.Summarize != nil {
 		a.cfg.Summarize()
 		a.wait.left -= firstRetry
 		return nil
 	}
 	began := time.Now()
-	pause.Until(ctx, signal, limit)
+	pause.For(ctx, length)
 	a.wait.left -= time.Since(began)
 	return ctx.Err()
 }

@@ -52,7 +52,7 @@ func TestTheScanThatAnswersANewQueryIsItsBackfill(t *testing.T) {
 	expectRight("after a late sample", hosts) // The reader mends it.
 
 	r.SetPlan(plan.Query{Expr: expr, Step: millis(step), Range: time.Hour, Learned: true})
-	expectRight("once it is learned", hosts+2)
+	expectRight("once it is learned", hosts)
 
 	if a, err := r.Ask(`sum(x_total{instance="h1",n="1"})`, g); err != nil || a.Certificate.Source != certificate.Exact {
 		t.Errorf("a cheap query came from %q: %v", a.Certificate.Source, err)

@@ -75,11 +75,7 @@ func (a *attempt) checkDelay() error {
 	if !a.worthWaiting(delay) {
 		return nil
 	}
-	late := lateError{step: first, delay: delay}
-	for _, r := range a.scratch.requests {
-		late.views = append(late.views, r.View)
-	}
-	return late
+	return lateError{step: first, delay: delay}
 }
 
 // askUntilFound tries each view's candidates in turn, and stays with the last.

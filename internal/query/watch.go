@@ -21,7 +21,7 @@ import (
 // A Watch follows the producers of one query, far more cheaply than asking it would. It also keeps all that is known of the
 // query, for the requests that name it. So no rule is ever parsed or planned twice, or takes a dashboard's place in the cache.
 //
-// Repaired and those requests are for one goroutine at a time.
+// CutAt and those requests are for one goroutine at a time.
 type Watch struct {
 	// MaxStaleness is that of the requests to come, which says whom they wait for.
 	MaxStaleness time.Duration

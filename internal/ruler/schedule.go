@@ -199,7 +199,7 @@ func (c *scheduler) poll(shards []shard.Reader) (ready []*slot) {
 		left := p.slots[:0]
 		for _, s := range p.slots {
 			s.completed = cmp.Or(s.completed, p.completed)
-			if s.task.Watch.Repaired(shards, key.step) && c.inTurn(s, key.step) {
+			if c.inTurn(s, key.step) {
 				s.task.Watch.CutAt(asked, cut)
 				ready = append(ready, s)
 			} else {

@@ -176,7 +176,7 @@
 - [Grafana's lists of values](summaries/lists.md): Current. Grafana's lists of values.
 - [A reader mends stale steps, and waits for no repair](summaries/mending.md): Current. A read brings stale steps to its own cut, for only the hosts that it will show, and stores nothing.
 - [One writer for each summary, and repairs in rounds](summaries/one-writer.md): Current. One replica computes each summary and repairs in rounds, and readers only wait.
-- [A query orders the repair of its own views](summaries/ordered-repairs.md): Current. Under a backlog, a query has only its own views repaired.
+- [A query orders the repair of its own views](summaries/ordered-repairs.md): Replaced by mending. Under a backlog, a query has only its own views repaired.
 - [Partials that pay](summaries/partials-that-pay.md): Current. What collectors' partials save, for how many bytes, and why gateways do not merge them.
 - [A plan changes by differences](summaries/plans-by-differences.md): Current. A change of the plan that costs what it changes.
 - [A rank sketch that replicas agree on](summaries/rank-sketch.md): Current. Quantiles with a bound on the rank, on which replicas agree.
@@ -187,6 +187,7 @@
 - [Pushes are summarized at the store](summaries/summarizing-pushes.md): Current. At the store, or in the gateway.
 - [What a step of the summaries costs](summaries/the-cost-of-a-step.md): Replaced by flat-programs. What made a step of the summaries cheaper, and what it still spends.
 - [One query, several splits](summaries/variants.md): Current. One query, split in several ways.
+- [Who waits, and what goes first](summaries/who-waits.md): Current. A rule sleeps until its step is computed, no query waits for an order, and no work rests for a backlog.
 
 ## testing
 

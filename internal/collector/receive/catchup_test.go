@@ -2,6 +2,7 @@ package receive
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -17,8 +18,8 @@ import (
 )
 
 // catchUp has eight senders at one address begin about 45 s behind, at a gateway that has just started. Each of their queues has one push
-// under way, with 1.4 s of its samples. The first sender takes a further time for each. It returns how far behind each is in the end.
-func catchUp(t *testing.T, within, firstTakes time.Duration, cluster Cluster) (behind [8]time.Duration) {
+// under way, with 1.4 s of its samples. Each takes some time to reach the gateway. It returns how far behind each is in the end.
+func catchUp(t *testing.T, within time.Duration, takes func(sender int) time.Duration, cluster Cluster) (behind [8]time.Duration) {
 	const queues, carried = 16, 1400 * time.Millisecond
 	g := &gateway{T: t, handler: Handler(cluster, defaults)}
 	began := time.Now()
@@ -30,10 +31,10 @@ func catchUp(t *testing.T, within, firstTakes time.Duration, cluster Cluster) (b
 			at := began.Add(-45*time.Second - time.Duration(queue%5)*carried)
 			for ; time.Since(began) < within; at = at.Add(carried) {
 				time.Sleep(time.Until(at))
-				if sender == 0 {
-					time.Sleep(firstTakes)
-				}
-				g.write(http.StatusNoContent, "", piecesOf(sender, queue, at)...)
+				time.Sleep(takes(sender))
+				push := piecesOf(sender, queue, at)
+				push[0].Samples[0].Timestamp -= carried.Milliseconds() - 1
+				g.write(http.StatusNoContent, "", push...)
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -43,6 +44,8 @@ func catchUp(t *testing.T, within, firstTakes time.Duration, cluster Cluster) (b
 	all.Wait()
 	return behind
 }
+
+func noTime(int) time.Duration { return 0 }
 
 // piecesOf is a push with one queue's share of two hosts' scrapes.
 func piecesOf(sender, queue int, at time.Time) (push []prompb.TimeSeries) {
@@ -95,17 +98,30 @@ func TestSendersCatchUpTogetherOnAClusterThatIsOnlyFarAway(t *testing.T) {
 	})
 	for _, cluster := range []Cluster{farAway, &pressedCluster{clusterFunc: farAway}} {
 		synctest.Test(t, func(t *testing.T) {
-			if behind := catchUp(t, 3*time.Minute, 0, cluster); slices.Max(behind[:]) > 2*time.Second {
+			if behind := catchUp(t, 3*time.Minute, noTime, cluster); slices.Max(behind[:]) > 2*time.Second {
 				t.Errorf("with a %T, the senders are still %v behind", cluster, behind)
 			}
 		})
 	}
 }
 
+func TestSendersCatchUpThoughABusyGatewayScattersTheirQueues(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		slow := &pressedCluster{clusterFunc: func(encoded [][]byte) ([]batch.Verdict, error) {
+			time.Sleep(500 * time.Millisecond)
+			return saveAll(encoded)
+		}}
+		scattered := func(int) time.Duration { return time.Duration(rand.ExpFloat64() * float64(200*time.Millisecond)) }
+		if behind := catchUp(t, 150*time.Second, scattered, slow); slices.Max(behind[:]) > 10*time.Second {
+			t.Errorf("the senders are still %v behind", behind)
+		}
+	})
+}
+
 func TestSendersCatchUpWithinTwoMinutesThoughCoresAreShort(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := shortOfCores()
-		if behind := catchUp(t, 2*time.Minute, 0, cluster); slices.Max(behind[:]) > 2*time.Second {
+		if behind := catchUp(t, 2*time.Minute, noTime, cluster); slices.Max(behind[:]) > 2*time.Second {
 			t.Errorf("the senders are still %v behind", behind)
 		}
 		if !cluster.awaited.Load() {
@@ -116,7 +132,8 @@ func TestSendersCatchUpWithinTwoMinutesThoughCoresAreShort(t *testing.T) {
 
 func TestASenderThatCannotCatchUpHoldsBackNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if behind := catchUp(t, 2*time.Minute, 2*time.Second, shortOfCores()); slices.Max(behind[1:]) > 2*time.Second {
+		firstIsSlow := func(sender int) time.Duration { return map[int]time.Duration{0: 2 * time.Second}[sender] }
+		if behind := catchUp(t, 2*time.Minute, firstIsSlow, shortOfCores()); slices.Max(behind[1:]) > 2*time.Second {
 			t.Errorf("the senders are still %v behind", behind)
 		}
 	})

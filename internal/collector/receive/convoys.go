@@ -17,7 +17,8 @@ import (
 // a late one first, which costs it nearly as much as the whole scrape would. Servers that have cores enough for the usual traffic may
 // then have too few for the same traffic late, and it stays late. A shard does gather the late pieces that come in one record, though.
 //
-// So while late samples wait for cores, the late pushes of one sender go together, in one request at a time. No sender waits for
+// So while late samples wait for cores, the late pushes of one sender go together. A queue that is ahead waits for the others, which brings them
+// into step. But a sender gains only as fast as its hindmost queue, so that one waits just for a moment. No sender waits for
 // another. See journal/bugs/open/a-backlog-sustains-itself.md.
 
 const (
@@ -28,6 +29,8 @@ const (
 	// longestConvoy is for how long one that is under way keeps the next waiting. It outlasts a server's wait for
 	// verdicts, or convoys would break up just when the servers are slowest.
 	longestConvoy = 9 * time.Second
+	// That moment is this part of the time that verdicts take, and at least shortestGather.
+	gatherShare, shortestGather = 8, 10 * time.Millisecond
 )
 
 // A PressureTracker is a Cluster that can tell when its servers are short of cores.
@@ -49,9 +52,10 @@ type convoys struct {
 type lateSender struct {
 	number   int
 	waiting  []*passenger
-	underWay *convoy   // the latest, until it has its verdicts
-	expected int       // pushes that the next will have if every queue has more to send
-	until    time.Time // when it leaves in any case
+	underWay *convoy       // the latest, until it has its verdicts
+	expected int           // pushes that the next will have if every queue has more to send
+	until    time.Time     // when it leaves in any case
+	took     time.Duration // the last that had its verdicts
 }
 
 type passenger struct {
@@ -67,6 +71,8 @@ type passenger struct {
 
 type convoy struct {
 	passengers int
+	hindmost   int64 // the time that all its queues have reached with it
+	left       time.Time
 	encoded    [][]byte
 
 	done     chan struct{} // closed once the rest is set
@@ -122,7 +128,7 @@ func (c *convoys) senderOf(out *outgoing) (from *lateSender) {
 func (c *convoys) await(from *lateSender, p *passenger) (leads bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	from.waiting = append(from.waiting, p)
+	from.admit(p)
 	for p.convoy == nil {
 		if from.isReady() {
 			from.depart()
@@ -134,6 +140,24 @@ func (c *convoys) await(from *lateSender, p *passenger) (leads bool) {
 		c.mu.Lock()
 	}
 	return p.first == 0
+}
+
+// admit has the next convoy leave soon, if the sender would lose ground by a push's waiting for the one that is under way.
+func (s *lateSender) admit(p *passenger) {
+	s.waiting = append(s.waiting, p)
+	if s.underWay == nil {
+		return
+	}
+	took := max(s.took, time.Since(s.underWay.left))
+	isAhead := p.span.From+(p.span.To-p.span.From)/2 > s.underWay.hindmost
+	needsCheaperRequests := took.Milliseconds() > 2*(p.span.To-p.span.From) // Nothing else would let it gain.
+	if soon := gatheredBy(took); !isAhead && !needsCheaperRequests && soon.Before(s.until) {
+		s.until = soon
+	}
+}
+
+func gatheredBy(took time.Duration) time.Time {
+	return time.Now().Add(max(shortestGather, took/gatherShare))
 }
 
 func (s *lateSender) isReady() bool {
@@ -148,7 +172,7 @@ func (s *lateSender) isReady() bool {
 func (s *lateSender) depart() {
 	slices.SortStableFunc(s.waiting, func(a, b *passenger) int { return cmp.Compare(a.span.To, b.span.To) })
 	hindmost := s.waiting[0].span.To
-	next := &convoy{done: make(chan struct{})}
+	next := &convoy{hindmost: hindmost, left: time.Now(), done: make(chan struct{})}
 	s.waiting = slices.DeleteFunc(s.waiting, func(p *passenger) bool {
 		if p.span.From > hindmost && !p.passedOver {
 			p.passedOver = true
@@ -167,16 +191,16 @@ func (s *lateSender) depart() {
 // lead sends a convoy. The next then waits a little for the same queues.
 func (c *convoys) lead(ctx context.Context, from *lateSender, this *convoy) {
 	defer close(this.done)
-	began := time.Now()
 	this.verdicts, this.err = c.cluster.Send(uplink.AsBacklog(ctx), this.encoded)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	from.took = min(time.Since(this.left), longestConvoy)
 	if from.underWay != this {
 		return
 	}
 	from.underWay = nil
 	from.expected = this.passengers + len(from.waiting)
-	from.until = time.Now().Add(min(time.Since(began), longestConvoy) / 2)
+	from.until = gatheredBy(from.took)
 	for _, p := range from.waiting {
 		pause.Nudge(p.woken)
 	}

@@ -165,12 +165,12 @@ func TestSilentHostsAreReadOnceForManySteps(t *testing.T) {
 	}
 }
 
-func TestARuleWaitsOnlyForTheRepairsThatWereOwedWhenItAsked(t *testing.T) {
-	t.Run("live", func(t *testing.T) { waitsOnlyForOwedRepairs(t, 0) })
-	t.Run("behind", func(t *testing.T) { waitsOnlyForOwedRepairs(t, 120_000) })
+func TestARuleWaitsForNoRepair(t *testing.T) {
+	t.Run("live", func(t *testing.T) { waitsForNoRepair(t, 0) })
+	t.Run("behind", func(t *testing.T) { waitsForNoRepair(t, 120_000) })
 }
 
-func waitsOnlyForOwedRepairs(t *testing.T, behind int64) {
+func waitsForNoRepair(t *testing.T, behind int64) {
 	const expr = `sum(count_over_time(g[5m]))`
 	f, gone := newDarkFleet(t, 1, 1, 2, expr), reading.Reading{Kind: reading.Gone}
 	for range 12 {
@@ -178,17 +178,11 @@ func waitsOnlyForOwedRepairs(t *testing.T, behind int64) {
 	}
 	f.Backfill()
 	f.behind = behind
-	watch := f.watches[expr]
 	f.scrape(0, f.Now()-100_000)
-	if a, _ := f.read(expr, gone, watch, certificate.Summary); a.Certificate.Refused != refusal.Overloaded || watch.Repaired(f.Readers(), f.Now()-behind) {
-		t.Fatalf("before the repair, it has waited for %v", a.Value)
-	}
-	f.Backfill()
-	f.scrape(0, f.Now()-101_000)
-	if !watch.Repaired(f.Readers(), f.Now()-behind) {
-		t.Error("it waits for a later revision too")
-	}
-	if a, err := f.read(expr, gone, watch, certificate.Summary); err != nil || !strings.Contains(a.Value.String(), fmt.Sprintf("25 @[%d]", f.Now())) {
-		t.Errorf("after the repair it is %v (%v)", a.Value, err)
+	for i, when := range []string{"at first", "after a further revision"} { // A second try keeps the cut of the first.
+		if a, err := f.read(expr, gone, f.watches[expr], certificate.Summary); err != nil || !strings.Contains(a.Value.String(), fmt.Sprintf("25 @[%d]", f.Now())) {
+			t.Errorf("%s it is %v (%v)", when, a.Value, err)
+		}
+		f.scrape(0, f.Now()-101_000-int64(i))
 	}
 }

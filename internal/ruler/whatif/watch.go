@@ -39,11 +39,6 @@ func (w *Watch) Complete(shards []shard.Reader, step int64) bool {
 	return w.Watch.Complete(shards, step-w.Shift)
 }
 
-// Repaired reports whether it is worth asking for a step again, if its summaries were late.
-func (w *Watch) Repaired(shards []shard.Reader, step int64) bool {
-	return w.Watch.Repaired(shards, step-w.Shift)
-}
-
 // FirstRevised returns the first step that the revisions after a position of each shard can have changed; see [query.Watch.FirstRevised].
 func (w *Watch) FirstRevised(shards []shard.Reader, after []uint64, oldest int64) int64 {
 	first := w.Watch.FirstRevised(shards, after, oldest-w.Shift)

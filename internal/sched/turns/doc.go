@@ -12,10 +12,10 @@
 // waiting share the turns by weight, so an urgent class gets most of them and none starves. A class that has been idle goes next.
 //
 // Say that a server has four cores, and so three turns, which a backfill and two exact queries hold. A late sample arrives, and a
-// dashboard waits for its repair. Within 2 ms one of the three yields, and the repair runs. If the repair needs all three
-// turns for a while, it gets about three quarters of their time.
+// round is due. Within 2 ms one of the three yields, and the repair runs. If the repair needs all three
+// turns for a while, it gets about two thirds of their time.
 //
-// Applying logs and refreshing panels may need more than the core that is left, and other processes may have the machine's. So there are
+// Applying logs and refreshing panels may need more than the core that is left, and other processes may have the machine's. So all work but new steps has
 // fewer turns for as long as a task that offers its core has to wait to get it back, or the kernel keeps the process's threads waiting.
 //
 // # What must hold

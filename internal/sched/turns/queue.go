@@ -57,17 +57,18 @@ func (q *Queue) IsCrowded() bool { return q != nil && q.wasCrowded.Load() }
 func (q *Queue) CoresFor(t *Task) int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if t.class == Awaited && len(q.running) > q.afforded { // Nothing else would hold them back.
-		return 1
+	if t.class == NewSteps {
+		return q.usualFor(t)
 	}
-	return q.roomFor(t)
+	return min(q.usualFor(t), q.afforded)
 }
 
-func (q *Queue) roomFor(t *Task) int {
+// usualFor is how many of the turns a task's kind of work may have, if there is room for them all.
+func (q *Queue) usualFor(t *Task) int {
 	if t.class.leavesRoom() && !t.isLate() {
-		return min(q.usual, q.afforded)
+		return q.usual
 	}
-	return q.afforded
+	return q.most
 }
 
 // await ends a task's turn, if it has one, and waits for its next.
@@ -130,21 +131,19 @@ func (q *Queue) goesBefore(one, other Class) bool {
 	return q.spent[one] < q.spent[other] || q.spent[one] == q.spent[other] && one < other
 }
 
-// hasRoom holds awaited repairs back only for the most turns. A query waits for the slowest shard, so a server that writes for more shards needs more cores.
+// hasRoom lets new steps keep their turns when those of other work are taken away. Otherwise a rush of queries would delay every page.
 func (q *Queue) hasRoom(t *Task) bool {
-	if len(q.running) >= q.most || t.class == Awaited {
-		return len(q.running) < q.most
-	}
 	others, leavingRoom := 0, 0
 	for _, other := range q.running {
-		if other.class != Awaited {
+		if other.class != NewSteps {
 			others++
 		}
 		if other.class.leavesRoom() {
 			leavingRoom++
 		}
 	}
-	return others < q.afforded && (!t.class.leavesRoom() || leavingRoom < q.roomFor(t))
+	isAfforded := t.class == NewSteps || others < q.afforded
+	return len(q.running) < q.most && isAfforded && (!t.class.leavesRoom() || leavingRoom < q.usualFor(t))
 }
 
 // watch runs now and then while any task does.

@@ -45,14 +45,14 @@ func TestClassesShareTheTurnsByWeightAndSaveNothingUp(t *testing.T) {
 		q := turns.New(3, 3, nil)
 		expect(t, q, map[turns.Class]int64{turns.History: 3000})
 		expect(t, q, map[turns.Class]int64{turns.History: 2400, turns.OneOff: 600})
-		expect(t, q, map[turns.Class]int64{turns.Awaited: 2250, turns.Repairs: 375, turns.History: 375})
+		expect(t, q, map[turns.Class]int64{turns.NewSteps: 2250, turns.Repairs: 562, turns.History: 188})
 	})
 }
 
 func TestBurstsLeaveCoresFreeUntilNewStepsAreLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := turns.New(2, 4, nil)
-		expect(t, q, map[turns.Class]int64{turns.NewSteps: 1600, turns.History: 400})
+		expect(t, q, map[turns.Class]int64{turns.NewSteps: 1846, turns.History: 154})
 		expect(t, q, map[turns.Class]int64{turns.OneOff: 4000})
 
 		var millis atomic.Int64
@@ -77,8 +77,8 @@ func TestThereAreFewerTurnsWhileOtherProcessesHaveTheCores(t *testing.T) {
 		}
 		adjust(1)
 		expect(t, q, map[turns.Class]int64{turns.Recurring: 1000})
-		expect(t, q, map[turns.Class]int64{turns.Awaited: 4000})
-		expect(t, q, map[turns.Class]int64{turns.Awaited: 3000, turns.NewSteps: 1000})
+		expect(t, q, map[turns.Class]int64{turns.Awaited: 1000})
+		expect(t, q, map[turns.Class]int64{turns.Awaited: 1000, turns.NewSteps: 2000})
 		adjust(0)
 		expect(t, q, map[turns.Class]int64{turns.Recurring: 4000})
 	})
@@ -100,7 +100,7 @@ func TestAlertsKeepTheirShareInAFloodOfQueries(t *testing.T) {
 		q := turns.New(3, 3, nil)
 		defer flood(q, 100, turns.OneOff, turns.Recurring).Wait()
 		time.Sleep(time.Second)
-		expect(t, q, map[turns.Class]int64{turns.Alerts: 3000 * 8 / 13})
+		expect(t, q, map[turns.Class]int64{turns.Alerts: 3000 * 32 / 37})
 	})
 }
 

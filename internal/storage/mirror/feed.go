@@ -27,26 +27,20 @@ const feedEvery = 100 * time.Millisecond
 func Feed(ctx context.Context, w io.Writer, s *shard.Shard, after uint64, awaited func() <-chan struct{}) error {
 	var deltas []rosterview.Delta
 	var buffer []byte
-	var told uint64
 	var toldStepped slabs.Stepped
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
 		urgent := awaited()
-		repaired, served, stepped := s.NextServed(), s.Served(), s.Stepped() // Before the deltas, which then reach them.
+		served, stepped := s.Served(), s.Stepped() // Before the deltas, which then reach them.
 		deltas, after = s.Roster().Deltas(deltas[:0], after)
 		for _, d := range deltas {
 			buffer = append(binary.AppendUvarint(buffer, uint64(len(d))), d...)
 		}
 		clear(deltas)
-		revision := s.Roster().LastRevision()
-		isAwaited := served > told && told < revision || stepped.Position != toldStepped.Position
-		if isAwaited || len(buffer) > 0 {
+		if len(buffer) > 0 || stepped.Position != toldStepped.Position {
 			buffer = appendProgress(buffer, served, stepped)
-			told, toldStepped = served, stepped
-		}
-		if told >= revision { // No query waits for the next.
-			repaired = nil
+			toldStepped = stepped
 		}
 		if len(buffer) > 0 {
 			if _, err := w.Write(buffer); err != nil {
@@ -60,7 +54,6 @@ func Feed(ctx context.Context, w io.Writer, s *shard.Shard, after uint64, awaite
 		timer.Reset(pause.ToBeat(feedEvery))
 		select {
 		case <-urgent:
-		case <-repaired:
 		case <-timer.C:
 		case <-ctx.Done():
 			return ctx.Err()
@@ -108,10 +101,7 @@ func (s *Shard) readProgress(r *bufio.Reader) error {
 		return err
 	}
 	s.stepped.Store(&stepped)
-	if served > s.Served() {
-		s.served.Store(served)
-		s.servedMoved.Raise()
-	}
+	s.served.Store(max(served, s.Served()))
 	return nil
 }
 

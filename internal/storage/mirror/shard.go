@@ -18,7 +18,6 @@ import (
 
 	"vouch/internal/promql/plan"
 	"vouch/internal/roster/rosterview"
-	"vouch/internal/sched/pause"
 	"vouch/internal/storage/remoteraw"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
@@ -40,9 +39,8 @@ type Shard struct {
 	roster   atomic.Pointer[rosterview.View]
 	position atomic.Uint64
 
-	served      atomic.Uint64
-	stepped     atomic.Pointer[slabs.Stepped] // nil until it has been fed one
-	servedMoved pause.Signal
+	served  atomic.Uint64
+	stepped atomic.Pointer[slabs.Stepped] // nil until it has been fed one
 }
 
 // New returns a mirror at position 0, where it cannot be read.
@@ -74,8 +72,7 @@ func (s *Shard) Status() shard.Status     { return s.cfg.Status() }
 func (s *Shard) Budget() slabs.Budget     { return s.cfg.Budget }
 
 // Served is that of the owner that feeds it.
-func (s *Shard) Served() uint64              { return s.served.Load() }
-func (s *Shard) NextServed() <-chan struct{} { return s.servedMoved.Next() }
+func (s *Shard) Served() uint64 { return s.served.Load() }
 
 // Stepped is likewise that owner's.
 func (s *Shard) Stepped() slabs.Stepped {

@@ -54,7 +54,6 @@ func newOmitted() omitted {
 func (omitted) Position() uint64                     { return NoPosition }
 func (omitted) Served() uint64                       { return NoPosition }
 func (omitted) Stepped() slabs.Stepped               { return slabs.Stepped{} }
-func (omitted) NextServed() <-chan struct{}          { return nil }
 func (o omitted) Roster() *rosterview.View           { return o.roster }
 func (omitted) Status() Status                       { return Status{} }
 func (omitted) Budget() slabs.Budget                 { return slabs.DefaultBudget() }

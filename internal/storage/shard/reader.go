@@ -17,12 +17,11 @@ import (
 )
 
 // A Reader is a shard as queries see it: a *Shard, or a mirror of one that other servers hold. The
-// first eight methods are always local. Any goroutine may call them all.
+// first seven methods are always local. Any goroutine may call them all.
 type Reader interface {
 	Position() uint64
-	Served() uint64 // as in package slabs, like the next two
+	Served() uint64 // as in package slabs, like the next
 	Stepped() slabs.Stepped
-	NextServed() <-chan struct{}
 	Roster() *rosterview.View
 	Status() Status
 	Budget() slabs.Budget
@@ -33,31 +32,13 @@ type Reader interface {
 	Evaluate(context.Context, Evaluation) (promql.Matrix, annotations.Annotations, error)
 }
 
-func (s *Shard) Served() uint64              { return s.summaries.Served() }
-func (s *Shard) Stepped() slabs.Stepped      { return s.summaries.Stepped() }
-func (s *Shard) NextServed() <-chan struct{} { return s.summaries.NextServed() }
+func (s *Shard) Served() uint64         { return s.summaries.Served() }
+func (s *Shard) Stepped() slabs.Stepped { return s.summaries.Stepped() }
 
 // A Place is one shard of a cut.
 type Place struct {
 	Shard    int
 	Position uint64
-}
-
-// A Repair is one that a query has ordered from a shard's writer. The rest may be read once Done is closed.
-type Repair struct {
-	Done <-chan struct{}
-	// Position is where to cut, or 0 if no writer was found. A cut from LastRevision on is as good.
-	Position, LastRevision uint64
-}
-
-// HasEnded reports whether Done is closed.
-func (r *Repair) HasEnded() bool {
-	select {
-	case <-r.Done:
-		return true
-	default:
-		return false
-	}
 }
 
 // An Evaluation is an expression to run on one shard's raw samples, as At gives them.

@@ -31,8 +31,7 @@
 //
 // # What follows
 //
-//   - The writer has six kinds of Work: NewSteps, a Round of repairs, the repairs that were ordered because they are Awaited or AwaitedByRules,
-//     the few missing steps that they have Wanted, and History.
+//   - The writer has four kinds of Work: NewSteps, a Round of repairs, the few missing steps that readers have Wanted, and History.
 //     A Job is the one way to make slabs for any of them, on as many cores as it can use.
 //   - A Read locks only its own view, and mends a copy of the steps that are stale. If it cannot have its steps, it says whether they are worth waiting for.
 //   - A slab from another replica of the same log is as good as our own, and so is one from disk. If the writer dies, nothing has to be handed over.

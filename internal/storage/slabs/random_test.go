@@ -64,7 +64,7 @@ func TestJobsOnSeveralCoresGiveWhatTheSamplesDo(t *testing.T) {
 	}
 }
 
-// Each view is ordered now and then, and new steps come in between. So its stale steps hold at many positions.
+// Late samples and new steps come in turn, with no round in between. So a view's stale steps hold at many positions.
 func TestOneJobRepairsStepsOfManyPositions(t *testing.T) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -77,8 +77,10 @@ func TestOneJobRepairsStepsOfManyPositions(t *testing.T) {
 				f.scrapeRandomly(rng)
 				err := f.summaries().NewSteps().Do()
 				f.pushRandomly(rng, 1+rng.IntN(20), f.Now()-(1+rng.Int64N(4))*step-1000+turn)
-				f.summaries().Order([]plan.ID{requestFor(everyKind[rng.IntN(len(everyKind))], 0).View})
-				if err = errors.Join(err, f.summaries().Awaited().Do()); err != nil {
+				if turn%8 == 7 { // At the other checks, the readers mend.
+					err = errors.Join(err, f.summaries().Round().Do())
+				}
+				if err != nil {
 					t.Fatal(err)
 				}
 				for i := 0; turn%4 == 3 && i < len(everyKind); i++ {
@@ -99,9 +101,10 @@ func TestALateProducerIsEvaluatedAfreshOnceHoweverManyPositionsItsStepsHave(t *t
 			t.Fatal(err)
 		}
 	}
-	if n := f.expectRight(expr); n != 1+3 {
+	if n := f.round(); n != 1+3 {
 		t.Errorf("it took %d evaluations, want one as it is and one for each of three positions", n)
 	}
+	f.expectRight(expr)
 }
 
 // Between two saves, views leave the plan and come back, and samples come late or are deleted, with or without a repair.

@@ -9,14 +9,9 @@ const repairedFor = 70 * 60_000
 // and a Read does not rely on it.
 func (s *Summaries) Served() uint64 { return s.served.Load() }
 
-// NextServed returns a channel that is closed when Served or Stepped has moved.
-func (s *Summaries) NextServed() <-chan struct{} { return s.progress.Next() }
-
 func (s *Summaries) serve(position uint64) {
-	for was := s.Served(); was < position; was = s.Served() {
-		if s.served.CompareAndSwap(was, position) {
-			s.progress.Raise()
-		}
+	for was := s.Served(); was < position && !s.served.CompareAndSwap(was, position); {
+		was = s.Served()
 	}
 }
 

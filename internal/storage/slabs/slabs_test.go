@@ -141,12 +141,21 @@ func TestALateSampleCostsOnlyItsProducer(t *testing.T) {
 	f := newFleet(t, panel(`sum(x)`), panel(`max(x)`), panel(`sum(x{instance="h2"})`))
 	f.Push(querytest.Series(t, f.Now()-3*step-1000, time.Second, `x{instance="h9",n="9"} 0`)...)
 	// Its producer is taken out and put in, once for all three steps that read it. It lowers what was the maximum, which cannot be taken back.
-	// The first query has no late producer, and so does not wait for the round. The second does, and the third finds it done.
-	for i, expr := range []string{`sum(x{instance="h2"})`, `sum(x)`, `max(x)`} {
-		if got, want := f.expectRight(expr), []int{0, 2 + 2 + 10, 0}[i]; got != want {
-			t.Errorf("%s took %d evaluations, want %d", expr, got, want)
-		}
+	if got := f.round(); got != 2+2+10 {
+		t.Errorf("the round took %d evaluations, want 14", got)
 	}
+	for _, expr := range []string{`sum(x{instance="h2"})`, `sum(x)`, `max(x)`} {
+		f.expectRight(expr)
+	}
+}
+
+// round returns how many evaluations one takes.
+func (f fleet) round() (evaluated uint64) {
+	before := f.summaries().Counts().Evaluated
+	if err := f.summaries().Round().Do(); err != nil {
+		f.t.Fatal(err)
+	}
+	return f.summaries().Counts().Evaluated - before
 }
 
 func TestALateSampleCostsEachViewOnlyItsProducer(t *testing.T) {

@@ -38,13 +38,8 @@ func (s *Summaries) Stepped() Stepped { return *s.stepped.Load() }
 
 // takeStepped is for a replica that has all the slabs behind it. What a new writer says may be older than what the last one did.
 func (s *Summaries) takeStepped(p Stepped) {
-	was := s.Stepped()
-	if p == was || p.Through < was.Through {
-		return
-	}
-	s.stepped.Store(&p)
-	if p.isNewsAfter(was) {
-		s.progress.Raise()
+	if was := s.Stepped(); p != was && p.Through >= was.Through {
+		s.stepped.Store(&p)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"vouch/internal/promql/plan"
 	"vouch/internal/roster/rosterview"
-	"vouch/internal/sched/pause"
 	"vouch/internal/storage/feeds"
 	"vouch/internal/wire/batch"
 )
@@ -26,10 +25,8 @@ type Summaries struct {
 
 	served   atomic.Uint64
 	stepped  atomic.Pointer[Stepped]
-	progress pause.Signal // of those two
 	woken    [kinds]chan struct{}
 	wants    wants
-	orders   orders
 	outbox   outbox
 	doingAll sync.Mutex
 

@@ -20,8 +20,6 @@ const (
 	Repairs
 	Wanted
 	History
-	Awaited
-	AwaitedByRules
 	kinds
 	forReader // see Supply
 	forMend
@@ -51,7 +49,7 @@ func (h *Help) taskFor(kind Kind) *turns.Task {
 		return h.Turns.Task(turns.NewSteps)
 	case Repairs:
 		return h.Turns.Task(turns.Repairs)
-	case Awaited, AwaitedByRules, forMend:
+	case forMend:
 		return h.Turns.Task(turns.Awaited)
 	case History:
 		return h.Turns.Task(turns.History)
@@ -71,7 +69,6 @@ type Work struct {
 	needs   []need
 	started bool
 	stepped Stepped          // that new steps will have reached
-	order   *Order           // that it fills, or nil
 	answers map[plan.ID]mark // of the replica that was last asked
 }
 
@@ -114,13 +111,8 @@ func (w *Work) look(x *validator, at span, narrow func([]need) []need) {
 // Empty reports whether there is nothing to do.
 func (w *Work) Empty() bool { return len(w.needs) == 0 }
 
-// Done follows the last job of new steps, a round or an order, or comes at once if that needs none. It tells readers of the position.
+// Done follows the last job of new steps or of a round, or comes at once if that needs none. It tells readers of the position.
 func (w *Work) Done() {
-	if w.order != nil {
-		w.order.position = w.now.Position
-		close(w.order.done)
-		w.order = nil
-	}
 	if w.kind == NewSteps && w.started {
 		w.noteStepped()
 	}

@@ -29,7 +29,7 @@ func (r *Workroom) partFor(kind Kind) *semaphore.Weighted {
 	switch kind {
 	case NewSteps:
 		return r.parts[0]
-	case Repairs, Awaited, AwaitedByRules:
+	case Repairs:
 		return r.parts[1]
 	case History:
 		return r.parts[2]

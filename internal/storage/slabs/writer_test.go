@@ -181,22 +181,3 @@ func TestSamplesOnBothSidesOfAnOffsetWindowLeaveItsStepAlone(t *testing.T) {
 		t.Errorf("the read got %+v", x)
 	}
 }
-
-func TestARulesRepairWaitsForNoDashboards(t *testing.T) {
-	rule := panel("sum(x)")
-	rule.Urgent = true
-	f := newFleet(t, rule, panel("max(x)"))
-	f.Push(querytest.Series(t, f.Now()-3*step-1000, time.Second, `x{instance="h9",n="9"} 0`)...)
-	s := f.summaries()
-	forPanel, forRule := s.Order([]plan.ID{requestFor("max(x)", 0).View}), s.Order([]plan.ID{requestFor(rule.Expr, 0).View})
-	before := s.Counts().Evaluated
-	s.DeclineOrders()
-	if err := s.AwaitedByRules().Do(); err != nil {
-		t.Fatal(err)
-	}
-	<-forPanel.Done()
-	<-forRule.Done()
-	if evaluated := s.Counts().Evaluated - before; forPanel.Position() != 0 || forRule.Position() == 0 || evaluated != 2 {
-		t.Errorf("the panel was repaired at %d, and the rule at %d, by %d evaluations", forPanel.Position(), forRule.Position(), evaluated)
-	}
-}

@@ -29,7 +29,6 @@ func (s *Store) connect() {
 	s.responses = &mirror.Client{Owners: s.route, Exchange: func(ctx context.Context, name string, request []byte) ([]byte, error) {
 		return s.exchange(ctx, name, http.MethodPost, "summaries", request)
 	}}
-	s.orderer = &mirror.Orderer{Writers: func(shard int) []string { return s.routes.Load().writers[shard] }, Exchange: s.sendOrders}
 	s.raw = &remoteraw.Client{HTTP: s.client, MaxHeld: s.cfg.RemoteBytes, Owners: func(shard int) (urls []string) {
 		r := s.routes.Load()
 		for _, name := range r.reads[shard] {

@@ -45,7 +45,6 @@ func (s *Store) newMux() *http.ServeMux {
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/views", s.ofShard(serveViews))
 	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/exemplars", s.ofShard(serveExemplars))
 	mux.HandleFunc("POST "+PathPrefix+"summaries", exchanges(s.serveReads))
-	mux.HandleFunc("POST "+PathPrefix+"orders", exchanges(s.fillOrders))
 	mux.HandleFunc("POST "+PathPrefix+"batches", s.serveBatches)
 	mux.HandleFunc("POST "+PathPrefix+"batches/refusing", s.serveBatchesWhileRefusing)
 	mux.Handle(remoteraw.PathPrefix, remoteraw.NewHandler(func(ctx context.Context, index int, position uint64) (*shard.Shard, error) {

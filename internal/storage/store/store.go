@@ -119,7 +119,7 @@ type Store struct {
 	plan               atomic.Pointer[plan.Plan]
 	workroom           *slabs.Workroom
 	overQuotaTurns     chan struct{} // held while a record with over-quota batches is applied
-	rightOfWay         rightOfWay
+	pressure           pressure
 	delegated          chan struct{} // has one for each job that is being done for another server
 	relays, prefetches atomic.Int32  // under way
 	unrelayed          share.Crowd   // the hosts for which there were too many relays
@@ -145,7 +145,6 @@ type Store struct {
 	routes      atomic.Pointer[routes]
 	client      *http.Client
 	responses   *mirror.Client
-	orderer     *mirror.Orderer
 	raw         *remoteraw.Client
 	rawReads    rawstore.ReadWatch // of all replicas, which share a disk
 	groupCommit logwriter.GroupCommit

@@ -41,7 +41,7 @@ func (s *summarizer) run(ctx context.Context) {
 	s.summaries.Resuming(true)
 	var others sync.WaitGroup
 	defer others.Wait()
-	for _, keep := range []func(context.Context){s.followWriter, s.keepNewSteps, s.keepRounds, s.keepAwaited, s.keepAwaitedByRules, s.keepWanted, s.keepHistory, s.watchReturns} {
+	for _, keep := range []func(context.Context){s.followWriter, s.keepNewSteps, s.keepRounds, s.keepWanted, s.keepHistory, s.watchReturns} {
 		others.Go(func() { keep(ctx) })
 	}
 	for pause.Until(ctx, s.planChanged, pause.ToBeat(longestRest)) {
@@ -56,13 +56,12 @@ func (s *summarizer) run(ctx context.Context) {
 // keepNewSteps rests for longer if looking through the views takes time, which must stay a small part of a core.
 func (s *summarizer) keepNewSteps(ctx context.Context) {
 	for ctx.Err() == nil {
-		s.giveWay(ctx, slabs.NewSteps)
 		began, work := now(), s.summaries.NewSteps()
 		rest := min(max(lookEvery, 8*(now()-began)), longestRest)
 		if s.summaries.Copying() {
 			rest = longestRest
 		} else if !work.Empty() {
-			s.compute(ctx, slabs.NewSteps, work.Run)
+			s.warnOf(work.Run(ctx))
 			rest = lookEvery
 		}
 		pause.Until(ctx, s.summaries.Woken(slabs.NewSteps), rest-lookEvery+pause.ToBeat(lookEvery))
@@ -70,7 +69,7 @@ func (s *summarizer) keepNewSteps(ctx context.Context) {
 }
 
 // restAfter returns the pause after a round that took a time. What comes meanwhile shares the next, so the more is late,
-// the less each batch costs. Dashboards do not wait for a long round, since they order their own repairs.
+// the less each batch costs. Dashboards do not wait for a long round, since they mend what they read.
 func restAfter(took time.Duration) time.Duration {
 	const shortest, prompt, longest = 5 * time.Millisecond, 20 * time.Millisecond, 4 * time.Second
 	return min(max(shortest, 4*(took-prompt)), longest)
@@ -82,9 +81,8 @@ func (s *summarizer) keepRounds(ctx context.Context) {
 			pause.Until(ctx, s.summaries.Woken(slabs.Repairs), time.Minute)
 			continue
 		}
-		s.giveWay(ctx, slabs.Repairs)
 		revised, began := s.revised.Next(), now()
-		s.compute(ctx, slabs.Repairs, s.summaries.Round().Run)
+		s.warnOf(s.summaries.Round().Run(ctx))
 		pause.For(ctx, restAfter(now()-began))
 		select {
 		case <-revised:
@@ -95,37 +93,19 @@ func (s *summarizer) keepRounds(ctx context.Context) {
 	}
 }
 
-func (s *summarizer) keepAwaited(ctx context.Context) {
-	for pause.Until(ctx, s.summaries.Woken(slabs.Awaited), time.Minute) {
-		if s.giveWay(ctx, slabs.Awaited) > longestRest { // Most of their queries have given up. The others order again.
-			s.summaries.DeclineOrders()
-		}
-		s.compute(ctx, slabs.Awaited, s.summaries.Awaited().Run)
-	}
-}
-
-func (s *summarizer) keepAwaitedByRules(ctx context.Context) {
-	for pause.Until(ctx, s.summaries.Woken(slabs.AwaitedByRules), time.Minute) {
-		s.giveWay(ctx, slabs.AwaitedByRules)
-		s.compute(ctx, slabs.AwaitedByRules, s.summaries.AwaitedByRules().Run)
-	}
-}
-
 func (s *summarizer) keepWanted(ctx context.Context) {
 	for pause.Until(ctx, s.summaries.Woken(slabs.Wanted), time.Minute) {
-		s.giveWay(ctx, slabs.Wanted)
 		work := s.summaries.Wanted()
 		if s.summaries.Copying() && !work.Empty() {
 			s.askWriter(ctx, work)
 		}
-		s.compute(ctx, slabs.Wanted, work.Run)
+		s.warnOf(work.Run(ctx))
 	}
 }
 
 // keepHistory fills views' older steps.
 func (s *summarizer) keepHistory(ctx context.Context) {
 	for ctx.Err() == nil {
-		s.giveWay(ctx, slabs.History)
 		work := s.summaries.History()
 		if !s.summaries.Status().Warming && !s.filled.Swap(true) {
 			s.summaries.Resuming(false)
@@ -141,7 +121,7 @@ func (s *summarizer) keepHistory(ctx context.Context) {
 		}
 		began := now()
 		for !work.Empty() && now() < began+longestRest { // The rest comes up again, behind whatever is more urgent by then.
-			s.compute(ctx, slabs.History, work.Start().Run)
+			s.warnOf(work.Start().Run(ctx))
 		}
 	}
 }

@@ -1,6 +1,6 @@
 # A query orders the repair of its own views
 
-> Current. Under a backlog, a query has only its own views repaired.
+> Replaced by [mending](mending.md). Under a backlog, a query has only its own views repaired.
 
 ## The problem
 

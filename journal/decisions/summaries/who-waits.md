@@ -1,0 +1,50 @@
+# Who waits, and what goes first
+
+> Current. A rule sleeps until its step is computed, no query waits for an order, and no work rests for a backlog.
+
+## The problem
+
+On [the whole fleet's bad day](../../runs/where-the-bad-days-time-goes.md), pages took a minute and a half, and 760 queries on each server slept until a repair. Cores were idle meanwhile.
+Three mechanisms each kept somebody waiting for somebody else.
+
+- **Rules polled.** A rule was tried once its hosts were complete. Its step was computed up to 4 s later, so it was refused three to seven times for each decision, and each try asked other servers.
+- **Queries [ordered repairs](ordered-repairs.md),** and slept until every shard had filled the order.
+- **Everything rested for a backlog.** While late samples waited for cores, new steps and rules ran for a quarter of the time, and repairs for a tenth.
+
+## Rules sleep
+
+A writer publishes how far its new steps have come, as `slabs.Stepped`. That goes to the other replicas in the stream of slabs, and to mirrors in their feed, so the scheduler reads it locally.
+The rules that wait for the same hosts and step share one look at it. They then cut where the step was computed, or where their hosts became complete if that is later. So a backlog that arrives meanwhile costs them nothing.
+
+| choice | why |
+| --- | --- |
+| It has a position as well as a time | If much of a shard is late, a view is held back until its own hosts have come. A time alone would wake those rules too early |
+| Rules of a plan with under 1,000 views do not sleep | Such a writer computes a step as soon as it is asked for. They would otherwise wait up to 4 s for other rules' hosts |
+| A rule asks after 10 s in any case | Asking is how a replica learns that it has missed a step |
+| A step that fails all the same is tried again, ever more rarely | An exact query can be refused, and an owner can be a moment behind the one that feeds the mirror. `vouch_rule_retries_total` counts these |
+
+## No orders, and no rests
+
+Now that [a reader mends](mending.md), it cuts at the newest position and reads. Orders, the wait for them, refusing at once and all the rests are gone, with two of the writer's six kinds of work.
+Only a reader with too much to mend still waits for a round. Prefetching leaves out the queries whose hosts are sending a backlog, since it would mend for nobody.
+
+New steps have the greatest weight in [the one queue](../queries/one-queue.md), and keep their turns when crowded cores take those of other work away. Before, a rush of queries could halve them.
+Rounds have as much as the large mends together, since each round spares many.
+
+## Convoys
+
+We meant to pace a backlog in its [convoys](../../bugs/open/a-backlog-sustains-itself.md). The run at full size showed the opposite need. The gateways carried 150 to 280 pushes a second where the fleet made 375,
+with half of the pushes waiting for a convoy, while applying them took half a core of each server. A sender's queue has one push in flight, so each wait lowers its rate.
+
+A model showed why: eight senders of 16 queues, 50 s behind, with 1.4 s of samples in a push. Each push takes a random time to reach the gateway. These are the seconds that they were behind after 40 s, in one run each.
+
+| verdicts take | mean delay on the way | no convoys | wait for the last convoy, then half as long | **now** | a quarter, not an eighth |
+| --- | --- | --- | --- | --- | --- |
+| 0.5 s | 50 ms | 0 | 15 | **5** | 8 |
+| 0.5 s | 200 ms | 17 | 48 | **31** | 35 |
+| 0.9 s | 200 ms | 43 | 63 | **51** | 54 |
+| as long as short cores need | none | 60 | 0 | **0** | 0 |
+| the same | 200 ms | 60 | 27 | **30** | 27 |
+
+A push now waits for the convoy under way only if it is ahead of that, or if verdicts are so slow that only cheaper requests can help. Otherwise it waits for an eighth of their time.
+Convoys still cost a sender something where cores are not the limit, so servers still say when they are `pressed`. That word now only starts convoys, stops hedges, exempts late pieces from their quota, and has answers wait for a sender that is held back.
