@@ -169,8 +169,10 @@ func (x *validator) meetFrom(extents []extent) {
 		first := len(x.needs)
 		x.sort(extents, n.grid.Start, n.grid.End)
 		for i := first; i < len(x.needs); i++ {
-			n.grid = x.needs[i].grid
-			x.needs[i] = n
+			rest := n
+			rest.grid = x.needs[i].grid
+			rest.stale = appendWithin(nil, n.stale, rest.grid.Start, rest.grid.End) // A mend may show them as they are.
+			x.needs[i] = rest
 		}
 	}
 }
