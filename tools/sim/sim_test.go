@@ -197,6 +197,8 @@ func TestSeedsThatHaveDiverged(t *testing.T) { passes(t, 7700901, 16005350, 4000
 
 func TestAStraySampleInALaterGapNamesNobody(t *testing.T) { passes(t, 17700090) }
 
+func TestTheTimeSinceAStrayIsNoInterval(t *testing.T) { passes(t, 1449, 2091) }
+
 func TestAPartOfAScrapeEndsNoSeriesOfARetiredCollector(t *testing.T) { passes(t, 51000918) }
 
 func TestTheOracleAllowsForSecondSenders(t *testing.T) {
@@ -210,9 +212,8 @@ func TestWhatIsForgottenLaterChangesNoAnswerAtACut(t *testing.T) { passes(t, 770
 // The oracle knows what happened, and the cluster only what was sent. So these seeds end at a limit of docs/known-issues.md, and at nothing else.
 func TestSeedsThatEndAtALimit(t *testing.T) {
 	for seed, symptom := range map[uint64]string{
-		16001244: "at 4:49.760: host-3 is said to have a gap",           // a stray sample halves a first gap
-		29000091: `instance="host-1"} 1800000315000}: shown is false`,   // likewise
-		1449:     "at 2:53.588: first is required, but has sealed only", // a pause passes for an interval
+		16001244: "at 4:49.760: host-3 is said to have a gap",         // a stray sample halves a first gap
+		29000091: `instance="host-1"} 1800000315000}: shown is false`, // likewise
 	} {
 		_, err := runSeed(t, seed)
 		endsWith(t, seed, err, symptom)

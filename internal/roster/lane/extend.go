@@ -95,7 +95,7 @@ func (in *Intake) judgeGap(sample *Sample, first bool) {
 	if s.gaps[0] == 0 {
 		in.continueHistory(s)
 	}
-	if hasRoom(gap, in.interval) {
+	if intervalMayBeHoles := in.missingUntil > s.last-2*in.interval; intervalMayBeHoles || hasRoom(gap, in.interval) {
 		in.takeTargetsPace(sample.Series)
 	}
 	if s.gaps[0] == 0 && s.has(isUp) && !s.has(stale) && in.isRemoteWrite() {
@@ -135,6 +135,7 @@ func (in *Intake) learnFrom(sample *Sample, first bool) {
 	export := in.Sender.Kind == evidence.Export
 	switch {
 	case s.has(stale), s.status == failing: // It was away, which says nothing of its interval.
+	case first && in.wereStrays.Has(sample.Series) && hasRoom(gap, cmp.Or(in.interval, FirstInterval)): // Nor does the time since a stray.
 	case export && !first && gap < oneRound: // OTLP gives target_info the first and the last time of an export.
 	case (scraped || in.isRemoteWrite() && s.former != 0) && !s.has(early) && s.returnsToSchedule(gap):
 		s.gaps = [2]int32{s.gaps[1], s.gaps[0]}

@@ -92,23 +92,24 @@ type Intake struct {
 	Unsure  bool     // replicas may differ on that number
 	Events  []Event  // after Take
 
-	batch     *batch.Batch
-	columns   []int32      // of the batch's series; -1 for one that was refused
-	notes     []batch.Note // by series, then time
-	stamped   absence.Set  // the series that have notes on their scrapes
-	datedBack absence.Set  // those that are dated far back, and have missed no scrape
-	carried   int          // the samples that were steady
-	starts    bool         // some sample is a Start
-	early     bool         // a sample has come out of turn
-	filled    bool         // a sample has shrunk an absence
-	news      bool         // a sample is the newest of its series
-	strayNews bool         // so is a stray
-	failsAnew bool         // so is a failed scrape whose up is not saved
-	urgent    bool         // one has shown its series where it seemed to be away
-	eventful  bool         // one has done more than carry its series on
-	newcomer  bool         // see noteNewcomer
-	turned    bool         // a target has not simply gone on as it was
-	reopened  bool         // late samples have changed how a series is judged
+	batch      *batch.Batch
+	columns    []int32      // of the batch's series; -1 for one that was refused
+	notes      []batch.Note // by series, then time
+	stamped    absence.Set  // the series that have notes on their scrapes
+	datedBack  absence.Set  // those that are dated far back, and have missed no scrape
+	wereStrays absence.Set  // those whose earlier samples are all strays that have shown no schedule
+	carried    int          // the samples that were steady
+	starts     bool         // some sample is a Start
+	early      bool         // a sample has come out of turn
+	filled     bool         // a sample has shrunk an absence
+	news       bool         // a sample is the newest of its series
+	strayNews  bool         // so is a stray
+	failsAnew  bool         // so is a failed scrape whose up is not saved
+	urgent     bool         // one has shown its series where it seemed to be away
+	eventful   bool         // one has done more than carry its series on
+	newcomer   bool         // see noteNewcomer
+	turned     bool         // a target has not simply gone on as it was
+	reopened   bool         // late samples have changed how a series is judged
 
 	ownerOf      map[int32]*Lane            // by series, of those that the batch has strays of
 	proven       map[int32]provenPace       // by series

@@ -107,6 +107,9 @@ func (v *review) endOnProof(i int32) bool {
 	if c != nil && !s.has(stamped) && s.last > c.since { // It has had the series in this run and lost nothing since, so it would have sent a marker.
 		return false
 	}
+	if c == nil && !lack.Dated && v.missingUntil > s.last { // Its sender's trouble made it seem dated, so no scrape may have skipped it.
+		v.dropCount(i)
+	}
 	v.noteMissedBefore(i, lack.At)
 	switch {
 	case s.has(stamped) && lack.Outcome == scrapes.Failed:

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"slices"
 	"sync"
 
 	"vouch/internal/roster/absence"
@@ -80,8 +81,9 @@ func (v *review) timeliness(s *series, due int64, live bool) (timely, late bool)
 
 func (v *review) weigh(i int32) {
 	s := v.at(i)
-	if hasBorrowedPace := s.gaps[0] == 0 && s.former != 0; hasBorrowedPace && s.last < v.newest && s.status != overdue {
-		v.takeTargetsPace(i) // What it has borrowed may be the holes between two crashes.
+	if s.last < v.newest && (s.former != 0 || v.upInDoubt) { // What it is awaited by may be the holes between two crashes.
+		v.takeTargetsPace(i)
+		v.keepTargetsPace(i)
 	}
 	_, due := v.expectOf(i)
 	timely, late := v.timeliness(s, due, v.state == Live)
@@ -145,6 +147,7 @@ type review struct {
 	now, overdue  int64
 	punctualAfter int64 // a steady series that is due after this is well in time
 	hasPlain      bool  // see isPlain
+	upInDoubt     bool  // some up is held to a former interval
 
 	timely, late bool  // some series is well in time; one that was waited for has become overdue
 	waiting      int   // series that were waited for
@@ -183,6 +186,7 @@ func (l *Lane) Review(news, accompanied bool) {
 	if l.state == Live && v.hasPlain {
 		v.punctualAfter = v.now - v.overdue*3/4
 	}
+	v.upInDoubt = slices.ContainsFunc(l.upList, func(up int32) bool { return l.peek(up).former != 0 })
 	v.judged = l.judge()
 	v.lapsed = batch.Never
 	v.proves = l.Clock/proofEvery != l.reviewed/proofEvery || l.Shared && l.Changed && (l.isSilent() || l.Sender.Kind == evidence.Import)

@@ -30,6 +30,7 @@ func (in *Intake) FindStrays() {
 				if owner == nil { // Its strays have shown no schedule.
 					s.gaps = [2]int32{}
 					s.flags &^= regular
+					in.wereStrays.Add(s.column)
 				}
 				in.noteAway(s.column, s.first, s.last-s.interval(), 0)
 				in.setStatus(s, overdue)

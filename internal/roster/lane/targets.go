@@ -44,10 +44,27 @@ func (l *Lane) takeTargetsPace(i int32) {
 	}
 }
 
+// keepTargetsPace is the same for a series that began while its up was held to a former interval. Its own gaps may all be holes.
+func (l *Lane) keepTargetsPace(i int32) {
+	s := l.at(i)
+	if s.gaps[0] == 0 || s.former != 0 || !s.remoteWritten() || s.has(isUp|stale|stray|regular|early) || s.status > overdue {
+		return
+	}
+	j := l.judge()
+	up, found := j.NearestUp(i)
+	if !found || !l.hadTurn(up, s.last) {
+		return
+	}
+	if pace := int64(l.at(up).former); pace >= oneRound && s.interval() > pace+jitter(pace) {
+		s.gaps[0] = int32(pace)
+		l.Changed = true
+	}
+}
+
 // scrapeIntervalAt returns the interval of a series' target if that was scraped at just some time, or else 0. It may be another producer's.
 func (l *Lane) scrapeIntervalAt(i int32, at int64) int64 {
 	j := l.judge()
-	if up, found := j.NearestUp(i); found && l.scrapes.ScrapedIn(up, batch.Span{From: at - 1, To: at}) {
+	if up, found := j.NearestUp(i); found && l.hadTurn(up, at) {
 		if l.at(up).gaps[1] == 0 { // Its only gap may be a hole.
 			return l.formerLabelsPace(up)
 		}
@@ -60,6 +77,13 @@ func (l *Lane) scrapeIntervalAt(i int32, at int64) int64 {
 		}
 	}
 	return 0
+}
+
+// hadTurn reports whether a target was scraped at just some time, or its up has lost the turn of that time.
+// A sender that crashes in mid-scrape loses what some of its queues held.
+func (l *Lane) hadTurn(up int32, at int64) bool {
+	isPast := l.at(up).last > at || l.at(up).status == overdue
+	return l.scrapes.ScrapedIn(up, batch.Span{From: at - 1, To: at}) || isPast && l.scrapes.HasLost(up, at)
 }
 
 // paceBesideThaw is an up's scrapeInterval, unless that is only the step from a thawed sender's scrape to its next turn.

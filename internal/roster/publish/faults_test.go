@@ -1,6 +1,7 @@
 package publish_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -10,7 +11,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/roster/publish"
-	"vouch/tools/testkit"
 )
 
 var (
@@ -258,7 +258,18 @@ func TestASeriesOfOneScrapeTakesThePaceOfItsUpThoughItsSenderKeepsCrashing(t *te
 }
 
 func TestASenderThatKeepsCrashingNeverPagesForAReplacedSeries(t *testing.T) {
-	testkit.KnownIssue(t, "a-series-of-one-scrape-outlasts-a-crash", pageAlone(1230, 1))
+	seeds := []uint64{1149, 1230, 1434, 2043, 4200, 4605, 6634, 13572, 14021, 22894, 24264, 25343, 27530, 37282, 38020, 38993, 42364, 44926, 106272, 108503, 116782, 121806} // These once failed.
+	for seed := range uint64(*faultSeeds) {
+		seeds = append(seeds, *firstFaultSeed+seed)
+	}
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if err := errors.Join(pageAlone(seed, 0), pageAlone(seed, 1)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
 }
 
 func playCrashesAlone(seed uint64, lane publish.Lane, afterRecord func(*faultyPair)) *faultyPair {

@@ -240,6 +240,12 @@ func (l *Lane) ScrapedIn(up Column, span batch.Span) bool {
 	return known && l.targets[i].turns.after(span.From) <= span.To
 }
 
+// HasLost reports whether a time is on an up's schedule, and the up has no turn near it.
+func (l *Lane) HasLost(up Column, at int64) bool {
+	i, known := l.find(up)
+	return known && l.targets[i].turns.hasLost(at)
+}
+
 // Failures returns the steps at which an up's newest turn has failed.
 func (l *Lane) Failures(up Column) (all []batch.Span) {
 	i, known := l.find(up)

@@ -142,8 +142,9 @@ func (j *Judge) Lacks(c Column, last int64, wasBeside func(Column) bool) (lack L
 			lack.At = at
 			lack.Outcome, _ = turns.at(at)
 		}
-		wasInScrape := turns.has(last) || turns.has(j.src.Life(c).Last) // A thaw can have had it counted as a dated one.
-		lack.Dated = lack.Dated && !wasInScrape && !turns.hasLost(last)
+		for _, t := range [...]int64{last, j.src.Life(c).Last} { // A thaw can have had it counted as a dated one.
+			lack.Dated = lack.Dated && !turns.has(t) && !turns.hasLost(t)
+		}
 	}
 	return lack, true
 }

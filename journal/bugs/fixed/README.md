@@ -316,6 +316,7 @@
 - [The time after a scraped series' first sample was judged by a guess](completeness/a-scraped-series-first-gap-was-guessed-at.md)
 - [A series that only a collector's delayed request had was named for five minutes](completeness/a-series-in-a-delayed-request.md)
 - [A series that goes just after a scrape was saved in part can be named for five minutes](completeness/a-series-in-a-part-of-a-scrape.md)
+- [A series of one scrape outlasted its sender's crash](completeness/a-series-of-one-scrape-outlasts-a-crash.md)
 - [A series that OTLP exports had in bursts passed for a slow one, and its losses were clean](completeness/a-series-that-came-in-bursts-passed-for-a-slow-one.md)
 - [A series that comes back makes good an outage from the time when it was away](completeness/a-series-that-comes-back-makes-an-outage-good.md)
 - [A series that went just after its collector had lost its sample ended too early](completeness/a-series-that-goes-after-a-lost-sample.md)
@@ -419,6 +420,7 @@
 - [The ledger did not know the marker that a shard had written for a dated series](completeness/the-ledger-lacked-a-shards-marker.md)
 - [A dark host on the left of `or ignoring` withheld nothing](completeness/the-left-of-or-fed-no-group.md)
 - [The shard marked a series stale that its target still had](completeness/the-shard-marked-a-series-that-was-alive.md)
+- [The time since a stray passed for a pusher's interval](completeness/the-time-since-a-stray-passed-for-an-interval.md)
 - [A series whose timestamps went back ended, and one dated ahead kept others from ending](completeness/timestamps-that-go-back-ended-a-series.md)
 - [A silent host that had two collectors with copies of one folder can be withheld a step early](completeness/two-collectors-with-one-folder-withhold-early.md)
 - [Under honor_labels, a second failure was clean if the recovery before it arrived late](completeness/two-failures-passed-for-one.md)

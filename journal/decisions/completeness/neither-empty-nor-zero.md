@@ -45,4 +45,4 @@ Only a `k` that is a number is known to be 1. A query with an `offset` names a h
 `FuzzWhatIsMissingIsNeitherEmptyNorZero` in `ruler` asks 27 forms of random fleets, of saved and recorded series, from both sources. `FuzzAHostThatWentLaterIsNotNamed` is in `query`. Both fail on the code before.
 The naive twin of `coverage`, the simulation's oracle, the ledger of what was produced and the judge follow.
 The simulation draws no numbers after a refusal, so seeds with a new refusal tell another story from there on.
-That is why 7700901 and 16005350 pass now, and nothing was fixed for them. Seed 1449 holds the latter's limit, that a pause can pass for an interval.
+That is why 7700901 and 16005350 pass now, and nothing was fixed for them. Seed 1449 was taken for the latter's limit, that a pause can pass for an interval, but [was a bug](../../bugs/fixed/completeness/the-time-since-a-stray-passed-for-an-interval.md).
