@@ -15,6 +15,7 @@ import (
 	"vouch/internal/query/ownseries"
 	"vouch/internal/query/spread"
 	"vouch/internal/sched/exact"
+	"vouch/internal/sched/meter"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
@@ -75,6 +76,9 @@ func (a *attempt) evaluateRaw(ctx context.Context) error {
 		from, to := engine.Span(expr, a.evaluated(), a.req.Lookback)
 		sources := a.sources(batch.Span{From: from - 1, To: min(to, a.evidence.Watermark)})
 		a.refine(sources, expr)
+		if err := sources.checkPoints(expr); err != nil {
+			return err
+		}
 		isPage := a.req.Class == exact.Alert && a.query.onlyBuiltin() // That of a dead host waits for nobody's slot.
 		cost := sources.cost() + a.view.Samples()*int64(a.evaluated().Len())/int64(a.grid.Len())
 		if isLight := a.onlyTiles && cost < scatterCost; !isPage && !isLight {
@@ -194,6 +198,20 @@ func (all sources) cost() (samples int64) {
 		samples += s.cost()
 	}
 	return samples
+}
+
+// checkPoints refuses at once what would fail only after it had filled memory on every server. Pieces hold twice MaxExactSamples
+// between them, and the estimate may be twice too high.
+func (all sources) checkPoints(expr parser.Expr) error {
+	var points int64
+	for _, s := range all {
+		points += s.points
+	}
+	if points <= 4*MaxExactSamples || !engine.HoldsAllPoints(expr) {
+		return nil
+	}
+	return meter.Exceeded("this query would hold about %d points at once, and the limit is %d; add label matchers, coarsen its step, "+
+		"or declare it in a plan set so that summaries answer it", points, MaxExactSamples)
 }
 
 func (all sources) anyElsewhere() bool {

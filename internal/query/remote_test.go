@@ -151,8 +151,14 @@ func TestAnExactAnswerIsTheSameWhereverItsShardsAre(t *testing.T) {
 
 func TestExactAnswersStayRightWhileWritesGoOnAndOwnersFail(t *testing.T) {
 	t.Parallel()
+	t.Run("a call for each shard", func(t *testing.T) { checkWhileOwnersFail(t, 4) })
+	t.Run("shards share calls", func(t *testing.T) { checkWhileOwnersFail(t, 7) })
+}
+
+func checkWhileOwnersFail(t *testing.T, shards int) {
+	t.Parallel()
 	const start, end = querytest.Epoch, querytest.Epoch + 6*60_000
-	rng, r := rand.New(rand.NewPCG(5, 0)), newSpreadRig(t, 4, end)
+	rng, r := rand.New(rand.NewPCG(5, 0)), newSpreadRig(t, shards, end)
 	r.pushHosts(rng, 8, end-60_000, end)
 	var sound, faults atomic.Int64
 	meddle := func(owner int, w http.ResponseWriter, req *http.Request) http.ResponseWriter {
@@ -224,9 +230,20 @@ func TestShardsThatAreElsewhereAreAskedTogether(t *testing.T) {
 		},
 	} {
 		var arrived atomic.Int64
+		calls := int64(shards - 1)
+		if name == "pieces" { // Small ones share a call to each owner.
+			calls = owners
+		}
 		all := make(chan struct{})
 		meddle := func(_ int, w http.ResponseWriter, _ *http.Request) http.ResponseWriter {
-			if arrived.Add(1) == shards-1 {
+			if arrived.Add(1) == calls {
+				for tries := 0; r.spread.ExactUsage().Running > 0; tries++ {
+					time.Sleep(time.Millisecond)
+					if tries == 5000 {
+						t.Errorf("%s keep their slot while they wait for other servers", name)
+						break
+					}
+				}
 				close(all)
 			}
 			select { // One shard alone has too few owners to get past this.
@@ -240,6 +257,16 @@ func TestShardsThatAreElsewhereAreAskedTogether(t *testing.T) {
 		if ask() == 0 {
 			t.Errorf("%s gave nothing", name)
 		}
+	}
+}
+
+func TestSmallShardsOfOneOwnerShareACall(t *testing.T) {
+	t.Parallel()
+	const shards, end = 10, querytest.Epoch
+	r := newSpreadRig(t, shards, end)
+	r.pushHosts(rand.New(rand.NewPCG(6, 0)), 60, end-60_000, end)
+	if n := r.compare(t, "sum(load)", querytest.At(end)); n != 1 || r.requests.Load() >= shards-1 {
+		t.Errorf("it has %d numbers after %d calls", n, r.requests.Load())
 	}
 }
 

@@ -96,22 +96,23 @@ func shipsLess(pieces []plan.Piece, from sources) bool {
 // scatter has each shard evaluate each piece where its samples are, and then evaluates the rest.
 // It is how a new dashboard gets its first answer before it has summaries.
 func (a *attempt) scatter(ctx context.Context, pieces []plan.Piece, rest parser.Expr, from sources, in engine.Input) (parser.Value, annotations.Annotations, error) {
-	results := make([]PieceResult, len(pieces)*len(from))
-	sourceOf := func(i int) source { return from[i%len(from)] }
 	evaluate, err := a.pieceEvaluator(from)
 	if err != nil {
 		return nil, nil, err
 	}
+	calls := a.callsFor(from)
+	results := make([]PieceResult, len(pieces)*len(calls))
 	var held atomic.Int64
-	err = spread.Do(ctx, len(results), func(i int) bool { return sourceOf(i).elsewhere }, a.helperFor(from.cost()), func(ctx context.Context, i int) (err error) {
-		s, p := sourceOf(i), pieces[i/len(from)]
-		most := min(in.MaxSamples, 2*in.MaxSamples/len(results))
+	isElsewhere := func(i int) bool { return calls[i%len(calls)][0].elsewhere }
+	err = spread.Do(ctx, len(results), isElsewhere, a.helperFor(from.cost()), func(ctx context.Context, i int) (err error) {
+		call, p := calls[i%len(calls)], pieces[i/len(calls)]
+		most := min(in.MaxSamples, 2*in.MaxSamples/(len(pieces)*len(from)))
 		if p.Condense { // Its operand is gone before the others' results have come.
 			most = max(most, in.MaxSamples/8)
 		}
-		ctx = exact.WithClaim(ctx, a.claim(s.cost()/int64(len(pieces))))
-		results[i], err = evaluate(ctx, s.index, shard.Evaluation{
-			Position: s.position, Through: a.evidence.Watermark, Expr: p.Expr, Condense: p.Condense,
+		ctx = exact.WithClaim(ctx, a.claim(call.cost()/int64(len(pieces))))
+		results[i], err = call.evaluate(ctx, evaluate, shard.Evaluation{
+			Through: a.evidence.Watermark, Expr: p.Expr, Condense: p.Condense,
 			Grid: a.evaluated(), Lookback: in.Lookback, MaxSamples: most, EverySample: in.EverySample,
 		})
 		if held.Add(int64(results[i].Matrix.TotalSamples())) > 2*int64(in.MaxSamples) {
@@ -125,12 +126,9 @@ func (a *attempt) scatter(ctx context.Context, pieces []plan.Piece, rest parser.
 	var annos annotations.Annotations
 	in.Placeholders = map[string]promql.Matrix{}
 	for i := range pieces {
-		var all promql.Matrix
-		for _, r := range results[i*len(from):][:len(from)] {
-			all = append(all, r.Matrix...)
-			annos.Merge(r.Annotations)
-		}
-		in.Placeholders[strconv.Itoa(i)] = all
+		all := joinResults(results[i*len(calls):][:len(calls)])
+		in.Placeholders[strconv.Itoa(i)] = all.Matrix
+		annos.Merge(all.Annotations)
 	}
 	value, more, err := engine.Eval(ctx, rest, a.evaluated(), in)
 	return value, annos.Merge(more), err

@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
+	"vouch/internal/sched/meter"
 )
 
 // Had each of these series lived through the whole window, there would be billions of samples.
@@ -34,6 +36,22 @@ func TestAQuerysCostIsThatOfTheSeriesThatWereAlive(t *testing.T) {
 	samples, points := engine.Work(expr, querytest.At(epoch), engine.Input{}, r.Shards[0].CountSeries(t.Context()), 100)
 	if samples < 35_000 || samples > 37_000 || points > 12_000 {
 		t.Errorf("the estimate is %d samples and %d points, and there are 36,000 and 12,000", samples, points)
+	}
+}
+
+func TestAQueryThatCouldNeverHoldItsPointsIsRefusedByItsEstimate(t *testing.T) {
+	g := engine.Grid{Start: epoch - 10_015_000, End: epoch - 15_000, Step: 1000}
+	r := querytest.New(t, 1, epoch)
+	var all []promql.Series
+	for i := range 12_000 {
+		all = append(all, promql.Series{Metric: labels.FromStrings("__name__", "x", "instance", "a", "n", fmt.Sprint(i)), Floats: []promql.FPoint{{T: g.Start, F: 1}, {T: epoch, F: 1}}})
+	}
+	r.Push(all...)
+	for expr, refused := range map[string]bool{"quantile(0.5, x)": true, "max(x)": false} {
+		_, err := r.Ask(expr, g, querytest.From(certificate.Exact), querytest.MinCoverage(0))
+		if errors.Is(err, meter.ErrLimit) != refused || !refused && err != nil {
+			t.Errorf("%s: %v", expr, err)
+		}
 	}
 }
 

@@ -98,3 +98,22 @@ func StepWork(expr parser.Expr) (work int64) {
 	})
 	return 1 + work
 }
+
+// HoldsAllPoints reports whether an expression has one selector, whose results at all steps are sure to be in memory at once, as those of
+// a quantile are. Those of a sum are not.
+func HoldsAllPoints(expr parser.Expr) bool {
+	selectors, mayStream := 0, false
+	parser.Inspect(expr, func(node parser.Node, _ []parser.Node) error {
+		switch n := node.(type) {
+		case *parser.VectorSelector:
+			selectors++
+		case *parser.AggregateExpr:
+			mayStream = mayStream || !dependsOnOrder(n.Op)
+		case *parser.SubqueryExpr:
+			mayStream = true
+		}
+		mayStream = mayStream || function.Collapses.In(node)
+		return nil
+	})
+	return selectors == 1 && !mayStream
+}

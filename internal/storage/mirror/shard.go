@@ -94,3 +94,6 @@ func (s *Shard) Latest() storage.Queryable { return s.cfg.Raw.Latest(s.cfg.Index
 func (s *Shard) Evaluate(ctx context.Context, e shard.Evaluation) (promql.Matrix, annotations.Annotations, error) {
 	return s.cfg.Raw.Evaluate(ctx, s.cfg.Index, e)
 }
+
+// Raw returns the client through which its raw samples are read. A mirror in a test may have none.
+func (s *Shard) Raw() *remoteraw.Client { return s.cfg.Raw }

@@ -28,11 +28,14 @@ type outcome struct {
 	err   error
 }
 
-// ask returns the first whole reply from any of the shard's owners.
+// ask returns the first whole reply from any of the shard's owners. A request for several shards goes to the best owner alone.
 func (c *Client) ask(ctx context.Context, op operation, req request, room *room) (*reply, error) {
 	req.Claim = exact.ClaimOf(ctx)
 	body, _ := json.Marshal(req) // Plain values cannot fail.
-	owners := c.Owners(req.Shard)
+	owners, mostSilence := c.Owners(req.Shard), giveUpTicks
+	if len(req.With) > 0 {
+		owners, mostSilence = owners[:min(1, len(owners))], suspectTicks
+	}
 
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -55,7 +58,7 @@ func (c *Client) ask(ctx context.Context, op operation, req request, room *room)
 			})
 			asked++
 			silence = 0
-		} else if idle || silence >= giveUpTicks {
+		} else if idle || silence >= mostSilence {
 			return nil, failed.verdict(req.Shard, len(owners))
 		}
 		select {

@@ -41,17 +41,30 @@ func (c *Client) Latest(shard int, position uint64) storage.Queryable {
 	return c.queryable(request{Shard: shard, Position: position, Latest: true})
 }
 
+// Owner returns the one that a read of a shard goes to first, or "".
+func (c *Client) Owner(shard int) string {
+	if owners := c.Owners(shard); len(owners) > 0 {
+		return owners[0]
+	}
+	return ""
+}
+
 // Evaluate has one of a shard's owners evaluate an expression that has no holes.
-func (c *Client) Evaluate(ctx context.Context, shard int, e shard.Evaluation) (promql.Matrix, annotations.Annotations, error) {
+//
+// Further shards with the same Owner may come along, since a call costs more than a few hosts do. Their results follow, as if from
+// calls of their own. If ErrApart is returned, each must have those after all.
+func (c *Client) Evaluate(ctx context.Context, shard int, e shard.Evaluation, with ...shard.Place) (promql.Matrix, annotations.Annotations, error) {
 	// The space keeps every node from position 0, where the engine puts a note that has no place.
 	text := " " + engine.Print(e.Expr)
 	room := &room{client: c}
 	defer room.vacate()
 	r, err := c.ask(ctx, opEvaluate, request{
 		Shard: shard, Position: e.Position, Through: e.Through, Expr: []byte(text), Condense: e.Condense, EverySample: e.EverySample,
-		Grid: e.Grid, Lookback: e.Lookback, MaxSamples: e.MaxSamples,
+		Grid: e.Grid, Lookback: e.Lookback, MaxSamples: e.MaxSamples, With: with,
 	}, room)
-	if err != nil {
+	if err != nil && len(with) > 0 && !isFinal(err) && ctx.Err() == nil {
+		return nil, nil, ErrApart
+	} else if err != nil {
 		return nil, nil, err
 	}
 	m := make(promql.Matrix, len(r.series))

@@ -12,6 +12,9 @@ import (
 
 var errMalformed = errors.New("the request is malformed; run one version on all servers")
 
+// ErrApart means that one owner has not answered for several shards together. Their others may.
+var ErrApart = errors.New("the shards must be asked one by one")
+
 // A failure is an owner's error on the wire. With no other field set, it is just its message.
 type failure struct {
 	Message []byte
@@ -53,13 +56,17 @@ func (e ownerError) Error() string { return string(e) }
 // failures is what the owners that were asked have said so far.
 type failures []error
 
-// add reports whether an error is the query's own, so that no other owner need be asked. An
+// isFinal reports whether an error is the query's own, so that no other owner need be asked. An
 // overload counts: passing the work on would only spread it.
+func isFinal(err error) bool {
+	refused, _ := errors.AsType[*refusal.Error](err)
+	_, isTooMany := errors.AsType[promql.ErrTooManySamples](err)
+	return isTooMany || refused != nil && refused.Reason != refusal.Unavailable
+}
+
+// add reports whether an error is final, as that of the engine is once two owners have given it.
 func (f *failures) add(err error) (final bool) {
-	if refused, ok := errors.AsType[*refusal.Error](err); ok && refused.Reason != refusal.Unavailable {
-		return true
-	}
-	if _, ok := errors.AsType[promql.ErrTooManySamples](err); ok {
+	if isFinal(err) {
 		return true
 	}
 	if said, ok := errors.AsType[ownerError](err); ok && errors.Is(errors.Join(*f...), said) {

@@ -61,9 +61,13 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (h *handler) serve(ctx context.Context, op operation, req *request, out *replyWriter) error {
-	s, err := h.open(ctx, req.Shard, req.Position)
-	if err != nil {
-		return refusal.New(refusal.Unavailable, "%v", err)
+	places := append([]shard.Place{{Shard: req.Shard, Position: req.Position}}, req.With...)
+	shards := make([]*shard.Shard, len(places))
+	for i, p := range places {
+		var err error
+		if shards[i], err = h.open(ctx, p.Shard, p.Position); err != nil {
+			return refusal.New(refusal.Unavailable, "%v", err)
+		}
 	}
 	slot, err := h.budget.Acquire(ctx, req.Claim.Class, req.Claim.FirstTime, req.Claim.Samples)
 	if refused, ok := errors.AsType[*refusal.Error](err); ok && !refused.Final && h.hanging() { // That is no overload, so another owner may be asked.
@@ -77,12 +81,18 @@ func (h *handler) serve(ctx context.Context, op operation, req *request, out *re
 		price := func() (meter.Cost, error) { return engine.ParseCost(text) }
 		parse := func() (parser.Expr, error) { return engine.Parse(text) }
 		return h.exprs.use(ctx, text, price, parse, func(expr parser.Expr) error {
-			return evaluate(h.budget.InTurns(ctx, req.Claim), s, req, expr, out)
+			ctx := h.budget.InTurns(ctx, req.Claim)
+			for i, s := range shards {
+				if err := evaluate(ctx, s, places[i].Position, req, expr, out); err != nil {
+					return err
+				}
+			}
+			return nil
 		})
 	}
-	raw := s.At(req.Position, req.Through)
+	raw := shards[0].At(req.Position, req.Through)
 	if req.Latest {
-		raw = s.Latest()
+		raw = shards[0].Latest()
 	}
 	text := textOf(req.Matchers)
 	price := func() (meter.Cost, error) { return engine.CompileCost(len(text)), nil }
@@ -92,9 +102,9 @@ func (h *handler) serve(ctx context.Context, op operation, req *request, out *re
 	})
 }
 
-func evaluate(ctx context.Context, s *shard.Shard, req *request, expr parser.Expr, out *replyWriter) error {
+func evaluate(ctx context.Context, s *shard.Shard, position uint64, req *request, expr parser.Expr, out *replyWriter) error {
 	m, annos, err := s.Evaluate(ctx, shard.Evaluation{
-		Position: req.Position, Through: req.Through, Expr: expr, Condense: req.Condense, EverySample: req.EverySample,
+		Position: position, Through: req.Through, Expr: expr, Condense: req.Condense, EverySample: req.EverySample,
 		Grid: req.Grid, Lookback: req.Lookback, MaxSamples: req.MaxSamples,
 	})
 	for i := 0; i < len(m) && err == nil; i++ {

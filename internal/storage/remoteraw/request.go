@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/sched/exact"
+	"vouch/internal/storage/shard"
 )
 
 // PathPrefix is where a server mounts the handler. An operation's name follows it.
@@ -48,6 +49,7 @@ type request struct {
 	MaxSamples  int           `json:",omitzero"`
 	EverySample bool          `json:",omitzero"`
 	Condense    bool          `json:",omitzero"`
+	With        []shard.Place `json:",omitzero"` // further shards to evaluate, whose results follow
 }
 
 type matcher struct {
