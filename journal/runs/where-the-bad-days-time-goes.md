@@ -120,3 +120,7 @@ They use the costs of bare kernels on one core: 67 ns for a gateway to read a sa
 - **Queries waited for repairs, the gate and each other,** and hardly ever for a core.
 
 So the work is to remove repairs, learning and garbage, and to change who waits for whom. Nothing here calls for moving work between machines.
+
+## With held views and sleeping rules
+
+The question: once the writers build the rush's panels, what do first loads wait for across machines, and do the senders still fall behind?
