@@ -89,6 +89,20 @@ func rulesCommand() *cobra.Command {
 			return showFiles(cmd, r, "Deleted", names)
 		},
 	}, &cobra.Command{
+		Use: "get NAME", Args: arguments(1, 1),
+		Short:   "Print a loaded file's rules, as a file that can be applied",
+		Example: "  vouch rules get fleet.yml",
+		RunE: func(cmd *cobra.Command, names []string) error {
+			content, err := r.RuleFile(cmd.Context(), names[0])
+			if err != nil {
+				return err
+			}
+			return show(cmd, r, string(content), func(w io.Writer, text string) {
+				// A terminal is kept from control characters, which would spell out the line ends of Windows.
+				fmt.Fprint(w, strings.ReplaceAll(text, "\r\n", "\n"))
+			})
+		},
+	}, &cobra.Command{
 		Use: "corrections", Args: arguments(0, 0),
 		Short:   "List the decisions that late samples have contradicted",
 		Example: "  vouch rules corrections --json",

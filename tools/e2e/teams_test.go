@@ -122,8 +122,11 @@ func TestTeamsShareACluster(t *testing.T) {
 	t.Run("rules sync", c.testSync)
 	t.Run("gRPC", c.testGRPC)
 	t.Run("X-Scope-OrgID", c.testTenants)
+	t.Run("Mimir's paths", c.testMimirsPaths)
+	t.Run("Mimir's ruler", c.testMimirsRuler)
 	t.Run("limits", c.testLimits)
 	t.Run("a new selector", c.testNewSelector)
+	t.Run("retiring", c.testRetiring)
 }
 
 // The rule fails for want of one series on the right, and its error quotes both teams'.
@@ -146,7 +149,14 @@ func (c shared) testSharedFailure(t *testing.T) {
 }
 
 // A probe is a request that would show zebra to a reader of the whole cluster, if the route has anything to show.
-type probe struct{ params, body, shows string }
+type probe struct {
+	params, body, shows string
+	status              int // if not 200
+}
+
+func idleGroup(team string) string {
+	return "{name: x, rules: [{alert: " + team + "_idle, expr: common < 0}]}"
+}
 
 func teamProbes() map[string][]probe {
 	var instants, ranges []probe
@@ -177,12 +187,20 @@ func teamProbes() map[string][]probe {
 		"GET plan/sets/{name}": plain, "PUT plan/sets/{name}": {{body: `{"queries":[]}`}}, "DELETE plan/sets/{name}": {{}},
 		"rules": plain, "alerts": {{shows: "ours-host"}}, "alerts/overview": plain, "rules/basis": {{}}, "GET rules/files": {{shows: "alerts.yml"}},
 		"POST rules/files": {{body: `{"files":[{"name":"empty","content":""}]}`}}, "PUT rules/files/{name}": {{}}, "DELETE rules/files/{name}": {{}},
+		"GET rules/files/{name}": plain, "config/rules": plain, "GET config/rules/{namespace}": plain, "GET config/rules/{namespace}/{group}": plain,
+		"POST config/rules/{namespace}":   {{body: idleGroup("ours"), status: 202}},
+		"DELETE config/rules/{namespace}": {{status: 404}}, "DELETE config/rules/{namespace}/{group}": {{status: 404}},
 	}
 }
 
 func (c shared) testEveryRoute(t *testing.T) {
 	routes, probes := api.New(api.Config{Registry: prometheus.NewRegistry()}).Routes(), teamProbes()
 	ours, nobody := c.as(t, "teams/ours/admin"), anonymous(t, c.Cluster)
+	for _, team := range []string{"ours", "zebra"} {
+		own := c.as(t, "teams/"+team+"/admin")
+		own.gets(202, "POST", c.Push[0]+"/prometheus/config/v1/rules/x", []byte(idleGroup(team)))
+		defer own.gets(202, "DELETE", c.Push[0]+"/prometheus/config/v1/rules/x/x", nil)
+	}
 	for _, pattern := range slices.Sorted(maps.Keys(routes)) {
 		method, path, hasMethod := strings.Cut(pattern, " ")
 		if !hasMethod {
@@ -233,7 +251,7 @@ func (c shared) tryAsOurs(t *testing.T, method, path string, p probe) {
 				if strings.Contains(reply, "zebra") {
 					t.Fatalf("%s %s?%s as %s shows another team: %s", method, path, p.params, holder, reply)
 				}
-				if status != 200 && status != 422 || !strings.Contains(reply, p.shows) {
+				if status != cmp.Or(p.status, 200) && status != 422 || !strings.Contains(reply, p.shows) {
 					return fmt.Errorf("%s %s?%s as %s: %d %.500s", method, path, p.params, holder, status, reply)
 				}
 				return nil

@@ -60,6 +60,15 @@ func (c Client) DeleteRules(ctx context.Context, name string) error {
 	return err
 }
 
+// RuleFile returns a loaded file, in YAML.
+func (c Client) RuleFile(ctx context.Context, name string) ([]byte, error) {
+	status, body, err := c.send(ctx, http.MethodGet, "rules/files/"+url.PathEscape(name), "application/json", nil)
+	if err == nil && status != http.StatusOK {
+		return nil, c.failure(status, body)
+	}
+	return body, err
+}
+
 // RuleFiles lists the loaded files, including those that have no rules.
 func (c Client) RuleFiles(ctx context.Context) ([]apiv1.RuleFile, error) {
 	return list[apiv1.RuleFile](ctx, c, "rules/files", "files")

@@ -43,9 +43,11 @@ func (d Defaults) read(ctx context.Context, content []byte) (File, error) {
 		roots = []*yaml.Node{{}} // It is empty, or Prometheus says what is wrong.
 	}
 	r := fileReader{Defaults: d, named: map[string]bool{}, objects: map[string]string{}}
-	documents, err := ruleDocuments(roots, r.objects)
+	documents, err := r.ruleDocuments(roots)
 	if err != nil {
 		return File{}, err
+	} else if r.file.Namespace != "" {
+		r.file.Source = content
 	}
 	for _, root := range documents {
 		if root == roots[0] { // Prometheus reads this one from the file itself, and so knows its lines.

@@ -1,9 +1,9 @@
 package rule
 
 import (
+	"cmp"
 	"fmt"
 	"path"
-	"slices"
 
 	"go.yaml.in/yaml/v3"
 
@@ -26,12 +26,16 @@ func KindOf(content []byte) string {
 }
 
 // ruleDocuments returns the specs of PrometheusRule objects in their places, also out of the lists that kubectl prints.
-// named has the groups so far, each with its Object.
-func ruleDocuments(roots []*yaml.Node, named map[string]string) (documents []*yaml.Node, _ error) {
+func (r *fileReader) ruleDocuments(roots []*yaml.Node) (documents []*yaml.Node, _ error) {
 	for _, root := range roots {
 		var o object
 		if fieldOf(root, "kind") < 0 {
-			documents = append(documents, root)
+			document, namespace, err := asPrometheusWould(root, r.objects)
+			if err != nil {
+				return nil, err
+			}
+			r.file.Namespace = cmp.Or(r.file.Namespace, namespace)
+			documents = append(documents, document)
 			continue
 		} else if err := root.Decode(&o); err != nil {
 			return nil, err
@@ -41,11 +45,14 @@ func ruleDocuments(roots []*yaml.Node, named map[string]string) (documents []*ya
 			if o.Spec.Kind != yaml.MappingNode {
 				return nil, fmt.Errorf("%sthe PrometheusRule has no spec", at(root))
 			}
-			o.adaptGroups(named)
+			if _, err := translateGroups(&o.Spec); err != nil {
+				return nil, err
+			}
+			tellGroupsApart(&o.Spec, path.Join(o.Metadata.Namespace, o.Metadata.Name)+"/", r.objects)
 			documents = append(documents, &o.Spec)
 		case "List", "PrometheusRuleList":
 			for i := range o.Items {
-				inside, err := ruleDocuments([]*yaml.Node{&o.Items[i]}, named)
+				inside, err := r.ruleDocuments([]*yaml.Node{&o.Items[i]})
 				if err != nil {
 					return nil, err
 				}
@@ -56,31 +63,6 @@ func ruleDocuments(roots []*yaml.Node, named map[string]string) (documents []*ya
 		}
 	}
 	return documents, nil
-}
-
-// adaptGroups drops the field that is for Thanos. A group with the name of an earlier object's gets its own object's in front.
-func (o *object) adaptGroups(named map[string]string) {
-	groups := fieldOf(&o.Spec, "groups")
-	if groups < 0 {
-		return
-	}
-	var own []string
-	prefix := path.Join(o.Metadata.Namespace, o.Metadata.Name) + "/"
-	for _, group := range o.Spec.Content[groups+1].Content {
-		if i := fieldOf(group, "partial_response_strategy"); i >= 0 {
-			group.Content = slices.Delete(group.Content, i, i+2)
-		}
-		if i := fieldOf(group, "name"); i >= 0 {
-			name := group.Content[i+1]
-			if named[name.Value] != "" {
-				name.Value = prefix + name.Value
-			}
-			own = append(own, name.Value)
-		}
-	}
-	for _, name := range own {
-		named[name] = prefix
-	}
 }
 
 // fieldOf returns the place of a key in a mapping's content, or -1.

@@ -34,6 +34,8 @@ type File struct {
 	// Team, unless empty, has loaded it. Its Source is then kept, to be read again if the team's selector changes.
 	Team   string `json:",omitempty"`
 	Source []byte `json:",omitempty"`
+	// Namespace is the first that a file for Mimir's ruler names. Its Source is kept too, as Mimir's clients compare it with theirs.
+	Namespace string `json:",omitempty"`
 }
 
 // TextBytes is the length of its rules' texts, with each alias and each label of a group written out.
@@ -51,7 +53,7 @@ func (f File) TextBytes() (n int) {
 // A Group is rules with one interval. They do not wait for each other.
 type Group struct {
 	Name     string
-	Object   string `json:",omitempty"` // "NAMESPACE/NAME/" of its PrometheusRule
+	Object   string `json:",omitempty"` // "NAMESPACE/NAME/" of its PrometheusRule, or "NAMESPACE/" in a file for Mimir
 	Interval int64
 	Offset   int64 `json:",omitempty"` // how long after its time a step is evaluated, at the earliest
 	Limit    int   `json:",omitempty"`

@@ -20,7 +20,7 @@ type connectionKey struct{}
 // The handler must come from Guard, or every connection stays anonymous.
 func (p Port) Serve(ctx context.Context, handler http.Handler, listener net.Listener, log *slog.Logger) error {
 	server := &http.Server{
-		Handler: p.RefuseWebPages(handler), ReadHeaderTimeout: headTimeout, IdleTimeout: 5 * time.Minute,
+		Handler: underOurPaths(p.RefuseWebPages(handler)), ReadHeaderTimeout: headTimeout, IdleTimeout: 5 * time.Minute,
 		ErrorLog:  slog.NewLogLogger(&rateLimitedLog{Handler: log.Handler()}, slog.LevelWarn),
 		ConnState: func(conn net.Conn, state http.ConnState) { connectionOf(conn).note(state) },
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {

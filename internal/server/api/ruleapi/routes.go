@@ -3,6 +3,7 @@ package ruleapi
 import (
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
+	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
 )
 
@@ -21,8 +22,15 @@ func Register(mux dispatch.Routes, d *dispatch.Dispatcher) {
 	mux.HandleForTeams("GET /api/v1/rules/files", a.Anywhere(withLedger(listRuleFiles)))
 	mux.HandleForTeams("POST /api/v1/rules/diff", a.Anywhere(diffRuleFiles))
 	mux.HandleForTeams("POST /api/v1/rules/files", a.Once(putRuleFiles))
+	mux.HandleForTeams("GET /api/v1/rules/files/{name}", a.Anywhere(getRuleFile))
 	mux.HandleForTeams("PUT /api/v1/rules/files/{name}", a.Once(putRuleFile))
 	mux.HandleForTeams("DELETE /api/v1/rules/files/{name}", a.Once(deleteRuleFile))
+	mux.HandleForTeams("GET "+access.RuleGroupsPath, a.Anywhere(getGroups))
+	mux.HandleForTeams("POST "+access.RuleGroupsPath+"/{namespace}", a.Once(putGroup))
+	for _, path := range []string{access.RuleGroupsPath + "/{namespace}", access.RuleGroupsPath + "/{namespace}/{group}"} {
+		mux.HandleForTeams("GET "+path, a.Anywhere(getGroups))
+		mux.HandleForTeams("DELETE "+path, a.Once(deleteGroups))
+	}
 	mux.Handle("GET "+apiv1.ImportGapsPath, a.Anywhere(listFixedSteps))
 	mux.Handle("POST "+apiv1.ImportGapsPath, a.Anywhere(dispatch.UnlessHalted(nameGaps))) // Naming them twice changes nothing.
 	mux.Handle("POST "+apiv1.ImportProbePath, a.Anywhere(probeImports))

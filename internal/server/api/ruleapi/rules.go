@@ -3,6 +3,7 @@ package ruleapi
 import (
 	"context"
 	"maps"
+	"net/http"
 	"slices"
 	"strconv"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"vouch/internal/ruler"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
+	"vouch/internal/sched/meter"
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/wire/apiv1"
@@ -161,6 +163,26 @@ func listRuleFiles(c *call.Call, l *alert.Ledger) error {
 		all = append(all, f)
 	}
 	return c.SendData(map[string]any{"files": all})
+}
+
+func getRuleFile(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
+	l, err := b.Ruler.Current(ctx)
+	if err != nil {
+		return err
+	}
+	f, found := l.Files[c.StoredName()]
+	if !found || !f.IsSeenBy(c.Team()) {
+		return call.NotFound("no rule file is named %.256q; `vouch rules --json` gives each group's file", c.R.PathValue("name"))
+	}
+	const copies = 20 // as nodes, and as text
+	if err := meter.Charge(ctx, meter.Cost{Bytes: copies * int64(f.TextBytes())}); err != nil {
+		return err
+	}
+	text, err := f.Written()
+	if err == nil {
+		c.Send(http.StatusOK, yamlType, text)
+	}
+	return err
 }
 
 func putRuleFile(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
