@@ -72,6 +72,7 @@
 - [A way out: streamed remote read, and an export that is its client](operating/export.md): Current. Remote read streams in pages that matchers bound, and `vouch export` writes its chunks into Prometheus's blocks.
 - [Format 6: one set of rules, entered by one restart](operating/format-6.md): Current. One set of rules, entered by one restart.
 - [Format 7](operating/format-7.md): Current. Why 0.5 takes one restart of all servers.
+- [A path from Mimir and Thanos](operating/from-mimir.md): Current. Their paths, rule files and ruler API, reading a rule file back, and retiring by a selector.
 - [A killed server's tail is applied by its own rules](operating/frozen-rules.md): Current. Why `roster/format7` keeps the old merging of senders, and when it goes.
 - [A guide that a test follows](operating/moving-over.md): Current. The order of the guide's steps, and a test that follows them.
 - [Upgrades that roll, and roll back until they are finalized](operating/rolling-upgrades.md): Current. Two releases serve together from format 8 on.
