@@ -40,7 +40,10 @@ def append(name, now, values):
 def machine(now):
     disks = [row for row in rows("/proc/diskstats") if DISK.fullmatch(row[2])]
     links = [row for row in rows("/proc/net/dev")[2:] if row[0] != "lo"]
+    tcp = dict(zip(*[row[1:] for row in rows("/proc/net/snmp") if row[0] == "Tcp"]))
     append("machine.jsonl", now, {
+        "resent": int(tcp["RetransSegs"]),
+        "dropped": sum(int(row[4]) + int(row[12]) for row in links),
         **dict(zip(TICKS, map(int, rows("/proc/stat")[0][1:]))),
         "written": sum(int(row[9]) for row in disks) * 512,
         "disk_busy_ms": max((int(row[12]) for row in disks), default=0),

@@ -91,7 +91,7 @@ def machines(role, start, end):
         total.update({
             "cores: Vouch": ours, "cores: the rest, mostly the network": busy - ours, "cores: taken by the host": rate("steal") / 100,
             "cores: idle, with a disk busy": rate("iowait") / 100, "cores: idle": rate("idle") / 100,
-            "MB/s sent": rate("sent") / 1e6, "MB/s written": rate("written") / 1e6, "a disk was busy, %": rate("disk_busy_ms") / 10 / len(folders),
+            "MB/s sent": rate("sent") / 1e6, "packets sent again, a second": rate("resent"), "MB/s written": rate("written") / 1e6, "a disk was busy, %": rate("disk_busy_ms") / 10 / len(folders),
         })
     return total
 

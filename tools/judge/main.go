@@ -73,6 +73,7 @@ func main() {
 	// Prometheus that has them. The journal has no entry on it, and docs/performance.md has the figures.
 	flag.BoolVar(&o.Recorded, "recorded", false, "query those rules' series instead")
 	jsonPath := flag.String("json", "", "also write the report to this `file` (- for only JSON, on stdout)")
+	flag.Func("pprof", "serve the judge's own profiles at this `host:port`, to see whether it holds up the run", serveProfiles)
 	flag.Parse()
 	if !oneOf(o.Oracle, "engine self") || flag.NArg() > 0 || *workload == "" || o.Alertmanager != "" && !o.Ruler {
 		flag.Usage()
