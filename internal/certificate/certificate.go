@@ -76,7 +76,7 @@ type Absent struct {
 	Through float64 `json:"through"`
 	// State is "absent" or "down" while its samples are not waited for. It is "failing", "limited" or "gap"
 	// if the query reads a time at which its scrapes failed, a limit refused its samples, or some never came.
-	// It is "conflict" if two sources wrote its series by turns then.
+	// It is "conflict" if two sources wrote its series by turns then, and "catching_up" if it is back, and summaries have yet to take its backlog.
 	State string `json:"state"`
 	// Labels, unless empty, say that only its series with these labels are meant.
 	Labels labels.Labels `json:"labels,omitzero"`

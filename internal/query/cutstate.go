@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -77,6 +78,7 @@ func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 	if err := a.fixCut(ctx); err != nil {
 		return err
 	}
+	a.fixServed(source)
 	if err := a.fixOwn(); err != nil {
 		return err
 	}
@@ -101,6 +103,7 @@ func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 		if err := scope.Fill(ctx, a.shards[i].Roster()); err != nil {
 			return err
 		}
+		demand.Served = a.cut.ServedOf(i)
 		matched, err := a.shards[i].Roster().Read(scope, a.cut.Positions[i], demand, a.completeness)
 		if err != nil {
 			return a.expired(err)
@@ -189,13 +192,13 @@ func (a *attempt) fixCut(ctx context.Context) (err error) {
 		}
 	}
 	for i, position := range a.cut.Positions {
-		if a.cfg.Former != nil && !a.shards[i].Roster().Keeps(position) {
+		if a.cfg.Former != nil && !a.shards[i].Roster().Keeps(cmp.Or(a.cut.ServedOf(i), position)) {
 			if former := a.cfg.Former(shard.Place{Shard: i, Position: position}); former != nil {
 				a.shards = slices.Clone(a.shards)
 				a.shards[i] = former
 			}
 		}
-		a.lacksCut = a.lacksCut || a.shards[i] != shard.Omitted && !a.shards[i].Roster().Keeps(position)
+		a.lacksCut = a.lacksCut || a.shards[i] != shard.Omitted && !a.shards[i].Roster().Keeps(cmp.Or(a.cut.ServedOf(i), position))
 	}
 	return nil
 }

@@ -67,6 +67,8 @@ type Config struct {
 	Memory memory.Size
 	// MostRecalled, if not nil, lowers package recall's bound, so that a small fleet can reach it.
 	MostRecalled func() int64
+	// ManyReturning, if not nil, lowers that of the rosters, so that a small fleet can reach it.
+	ManyReturning func() int
 	// Summarize, if not nil, is called in place of waiting for the shards' writers, where time is simulated.
 	Summarize func()
 	// Now is time.Now, unless time is simulated.

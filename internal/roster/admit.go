@@ -136,7 +136,7 @@ func (r *Roster) take(p *Producer, b *batch.Batch, acknowledged bool) batch.Verd
 
 // mayBeNamed reports whether a certificate may give the producer's newest sample.
 func (p *Producer) mayBeNamed() bool {
-	return p.slow() || len(p.verdict)+len(p.absences)+len(p.refused) > 0
+	return p.slow() || p.Clock < p.catchesUpUntil || len(p.verdict)+len(p.absences)+len(p.refused) > 0
 }
 
 // takeResolved takes what resolve has returned.

@@ -34,7 +34,7 @@ const (
 // numbers lists the fields that a checkpoint keeps as plain numbers.
 func (p *Producer) numbers() []*int64 {
 	return []*int64{&p.seal, &p.complete, &p.lateSeal, &p.Through, &p.earliest, &p.heard, &p.Arrived, &p.Returned,
-		&p.interval, &p.Foreign, &p.Forgotten, &p.excusedUntil, &p.shownUntil, &p.refusedUntil, &p.importedFrom, &p.importCut}
+		&p.interval, &p.Foreign, &p.Forgotten, &p.excusedUntil, &p.shownUntil, &p.refusedUntil, &p.importedFrom, &p.importCut, &p.catchesUpUntil}
 }
 
 func (l *Limits) durations() []*time.Duration {

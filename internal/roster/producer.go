@@ -35,11 +35,12 @@ type Producer struct {
 	heard    int64 // the log time of its last news
 	interval int64 // the shortest usual interval among its series
 
-	refusedUntil  int64        // see sealRetired
-	shownUntil    int64        // what was unshown up to here is among its absences
-	excusedFrom   int64        // from then until
-	excusedUntil  int64        // its silence may be a server's doing; see trouble.go
-	lastCollector batch.Stream // the collector that sent its last sealed batch
+	catchesUpUntil int64        // answers may name it for its return until then
+	refusedUntil   int64        // see sealRetired
+	shownUntil     int64        // what was unshown up to here is among its absences
+	excusedFrom    int64        // from then until
+	excusedUntil   int64        // its silence may be a server's doing; see trouble.go
+	lastCollector  batch.Stream // the collector that sent its last sealed batch
 
 	columns columnTable
 	senders []*sender   // by the numbers of their lanes; nil where one has been released

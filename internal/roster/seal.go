@@ -138,6 +138,9 @@ func (r *Roster) addUpLanes(p *Producer) {
 		r.change.revises = true
 		p.Arrived = min(p.Arrived, r.clock-1)
 		p.Returned = r.clock
+		if r.view.HasSamples(&p.trail) {
+			p.catchesUpUntil = r.clock + rosterview.LongestCatchUp
+		}
 	}
 	r.setState(p, p.stateOfLanes())
 	r.addUp(p)

@@ -6,18 +6,21 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"slices"
 
 	"vouch/internal/wire/codec"
 )
 
-const format = 3
+const format = 4
 
 // A Cut fixes one position for every producer.
 type Cut struct {
 	History   uint64   // a digest of the name of the one that the positions are in
 	Positions []uint64 // by shard
-	Rules     uint64   // a position in the alerts' log, which has the rules, the alerts and the heartbeats
-	Taken     int64
+	// Served is nil, or has for each shard 0 or an earlier position. Producers that were absent there are named as catching up.
+	Served []uint64
+	Rules  uint64 // a position in the alerts' log, which has the rules, the alerts and the heartbeats
+	Taken  int64
 	// Ceiling is the watermark of the answer that the cut came with. Summaries may hold it back to
 	// their grid, and the same request must mean the same time when it is put to exact data.
 	Ceiling int64
@@ -28,10 +31,19 @@ func (c Cut) String() string {
 	b = binary.AppendVarint(binary.BigEndian.AppendUint64(append(b, format), c.History), c.Taken)
 	b = binary.AppendVarint(b, c.Taken-c.Ceiling)
 	b = binary.AppendUvarint(b, c.Rules)
-	for _, p := range c.Positions {
+	b = binary.AppendUvarint(b, uint64(len(c.Served)))
+	for _, p := range slices.Concat(c.Served, c.Positions) {
 		b = binary.AppendUvarint(b, p)
 	}
 	return base64.RawURLEncoding.EncodeToString(binary.LittleEndian.AppendUint32(b, crc32.ChecksumIEEE(b)))
+}
+
+// ServedOf returns one shard's.
+func (c Cut) ServedOf(shard int) uint64 {
+	if c.Served == nil {
+		return 0
+	}
+	return c.Served[shard]
 }
 
 var errForeign = errors.New("the cut is not one of this cluster's; copy it whole from a certificate")
@@ -63,9 +75,13 @@ func ParseAny(text string) (c Cut, err error) {
 	}
 	c.Taken, c.Ceiling = times[0], times[0]-times[1]
 	c.Rules = d.Uvarint64()
+	for range d.Count() {
+		c.Served = append(c.Served, d.Uvarint64())
+	}
 	for d.Len() > 0 && d.Err() == nil {
 		c.Positions = append(c.Positions, d.Uvarint64())
 	}
+	d.Require(c.Served == nil || slices.EqualFunc(c.Served, c.Positions, func(served, position uint64) bool { return served <= position }))
 	if d.End() != nil {
 		return c, errForeign
 	}

@@ -63,7 +63,7 @@ func predicate(state string) string {
 	if state == "gap" || state == "conflict" {
 		return "have a " + state
 	}
-	return "are " + state
+	return "are " + strings.ReplaceAll(state, "_", " ")
 }
 
 func since(ms, now int64) string {

@@ -31,6 +31,7 @@ type Absentee struct {
 	producer         int32
 	clock, retired   int64
 	waited, repaired bool
+	catchingUp       bool
 	interval         int64 // the shortest among its series
 	excuse           Excuse
 	trailing         trailing
@@ -89,16 +90,28 @@ func absenteeOf(producer int, c *Catalog, p *Progress) *Absentee {
 	} else if !p.Waited {
 		a.State = Absent
 		a.Gone = p.Through + down
-		from := max(p.Seal, c.Born-1) // A collector may die before it has sealed anything.
-		if p.Untimed {
-			from = p.Through + c.times.FirstWait()
-		}
-		if c.times.Finished {
-			from = a.Gone
-		}
-		a.Missing = append(a.Missing, Missing{Span: batch.Span{From: from, To: a.Gone}})
+		a.Missing = append(a.Missing, Missing{Span: batch.Span{From: c.silentFrom(p), To: a.Gone}})
 	}
 	return a.shared()
+}
+
+// silentFrom returns the time after which a producer that is not waited for counts against coverage.
+func (c *Catalog) silentFrom(p *Progress) int64 {
+	switch {
+	case c.times.Finished:
+		return p.Through + c.times.Down.Milliseconds()
+	case p.Untimed:
+		return p.Through + c.times.FirstWait()
+	}
+	return max(p.Seal, c.Born-1) // A collector may die before it has sealed anything.
+}
+
+// orComplete returns a copy of the producer's absentee, or if that is nil, one that lacks nothing.
+func (p *Row) orComplete(a *Absentee, c *Catalog, g *Progress) Absentee {
+	if a != nil {
+		return *a
+	}
+	return Absentee{Catalog: c, State: Live, Gone: batch.Forever, producer: int32(p.Producer.Index), retired: batch.Forever, waited: g.Waited, repaired: g.Repaired}
 }
 
 // shared returns a copy that is fit to be shared, with all that follows from Missing worked out.
@@ -228,6 +241,8 @@ func (a *Absentee) describeWithin() (state string, only labels.Labels) {
 	conflict := false
 	for i, m := range a.Missing {
 		switch {
+		case m.Of == nil && a.catchingUp && !slices.ContainsFunc(a.Missing[:i], Missing.absent):
+			return CatchingUp, labels.Labels{}
 		case m.Of == nil:
 			return states[0], labels.Labels{}
 		case m.absent() && a.clock <= m.To:

@@ -18,6 +18,8 @@ type Demand struct {
 	Time      int64      // that it is for, or the cut's if that is earlier
 	Staleness int64      // how far behind that the watermark may be
 	Taken     int64      // when the cut was, or 0
+	// Served, unless it is 0, is an earlier position of the shard. Producers that were absent there are still catching up.
+	Served uint64
 }
 
 // Read adds the scope's producers, as they were at a position, to a completeness report. matched is false if no

@@ -17,6 +17,7 @@ import (
 // to the next by the roster's log of transitions, so reading it costs nothing for a member that only carries on.
 type sharedScope struct {
 	producers []int32 // in order
+	served    uint64  // as in Demand
 
 	mu             sync.Mutex    // taken before the roster's lock
 	position       uint64        // that the rest is for
@@ -34,6 +35,8 @@ type sharedScope struct {
 
 	trailing *sharedScope // for earlier positions; nil unless one has been read lately
 	trailed  int64        // when that was, by the log
+	catching *sharedScope // for demands that have a Served; likewise
+	caught   int64
 }
 
 // trailFor is how long a trailing scope outlasts its last use, in milliseconds.
@@ -107,6 +110,14 @@ func (c *sharedScope) read(r *View, position uint64, maxDelay int64, d *Demand) 
 		return scopeState{seal: batch.Forever, decisions: decisions{seal: batch.Forever}, list: emptyList}, now.Clock, nil
 	}
 	newest := r.publications[len(r.publications)-1].Clock
+	if d != nil && d.Served != 0 {
+		if d.Served < r.oldest {
+			return scopeState{}, 0, ErrExpired
+		}
+		c = c.forServed(d.Served, newest)
+	} else if newest > c.caught+trailFor {
+		c.catching = nil
+	}
 	if c.isPast(position, maxDelay) {
 		c.trailed = newest
 		c = c.trail()
@@ -135,7 +146,7 @@ func (c *sharedScope) isPast(position uint64, maxDelay int64) bool {
 // cut a moment behind the position that rules watch. The first of the two then only moves forward.
 func (c *sharedScope) trail() *sharedScope {
 	if c.trailing == nil {
-		c.trailing = &sharedScope{producers: c.producers}
+		c.trailing = &sharedScope{producers: c.producers, served: c.served}
 	}
 	return c.trailing
 }
@@ -222,7 +233,9 @@ func (c *sharedScope) recount(r *View, place int, edit *listEdit) {
 	was, now := c.memberStates[place], memberState{slow: absentee != nil && absentee.delayed || progress.Waited && progress.Delay.Millis() > c.maxDelay}
 	now.required = progress.Waited
 	now.repaired = progress.Waited && progress.Repaired
-	if !now.slow {
+	if !now.slow && c.served != 0 && p.transitionAt > c.served {
+		now.absentee = p.catchingUp(c.served, &progress, catalog, absentee)
+	} else if !now.slow {
 		now.absentee = absentee
 	} else if was.slow {
 		now.decided = was.decided

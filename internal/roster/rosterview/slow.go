@@ -57,11 +57,7 @@ func (p *Row) absenteeBy(d decision, position uint64) *Absentee {
 		return last.absentee
 	}
 	progress, catalog, a := p.absenteeAt(position)
-	if a == nil {
-		a = &Absentee{Catalog: catalog, State: Live, Gone: batch.Forever, producer: int32(p.Producer.Index), retired: batch.Forever,
-			waited: progress.Waited, repaired: progress.Repaired}
-	}
-	a = d.apply(*a, &progress)
+	a = d.apply(p.orComplete(a, catalog, &progress), &progress)
 	p.Producer.decided.Store(&decided{d, a})
 	return a
 }

@@ -27,7 +27,8 @@ type View struct {
 	bornAt         atomic.Uint64
 	deletedAt      atomic.Uint64 // the position of the last deletion, published or not
 	deletionsNoted atomic.Uint64 // rises with each deletion, and again when that is published
-	feeds          via.Feeds     // these two have locks of their own
+	returnCount    atomic.Pointer[returnCount]
+	feeds          via.Feeds // these two have locks of their own
 	listeners      via.Listeners
 
 	// These belong to the goroutine that publishes.

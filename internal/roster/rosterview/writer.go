@@ -19,6 +19,11 @@ func (r *View) CatalogOf(p *Trail) *Catalog {
 	return r.published[p.Index].Catalog
 }
 
+// HasSamples reports whether a producer had any at the last published position.
+func (r *View) HasSamples(p *Trail) bool {
+	return isPublished(r.published, p) && r.published[p.Index].Through != batch.Never
+}
+
 // Stage adds a producer to the next publication, unless readers would learn nothing from it. New producers must come in order.
 func (r *View) Stage(item *Row) {
 	if p := item.Producer; !isPublished(r.published, p) || !item.repeats(&r.published[p.Index]) {

@@ -25,6 +25,7 @@ func (s *Summaries) fallShort(v *view, req *ReadRequest, position uint64, needs 
 	missing := slices.ContainsFunc(needs, need.missing)
 	awaitsRound := !missing && len(extras) == 0 && position > s.Served()
 	if awaitsRound {
+		s.roundAwaited.Store(true)
 		s.wake(Repairs)
 	}
 

@@ -15,12 +15,22 @@ func (s *Summaries) serve(position uint64) {
 	}
 }
 
+// RoundIsDue is false while many hosts' backlogs are coming in. Each has changed again by the end of any round, so they are
+// left to one round now and then, and to one at the end. Readers meanwhile name them as catching up, or mend.
+func (s *Summaries) RoundIsDue() bool {
+	// These are in milliseconds. longest leaves a round about ten seconds before its hosts may be named no longer.
+	const lull, longest = 1500, 15_000
+	draining, age := s.roster.IsDraining(s.Served(), lull)
+	return !draining || age >= longest || s.roundAwaited.Load()
+}
+
 // Round returns the repairs for all samples that have come since the last one. Its cost follows the producers that
 // have sent some for steps that were already computed. One goroutine at a time may call it, and must finish the work.
 func (s *Summaries) Round() *Work { return s.newWork(Repairs, (*Work).findRepairs) }
 
 func (w *Work) findRepairs(x *validator) {
 	s := w.s
+	s.roundAwaited.Store(false)
 	s.editor.sweep(w.now.Position, w.task)
 	for _, pinned := range w.takeStale() {
 		w.look(x, pinned, func(needs []need) []need {

@@ -81,6 +81,10 @@ func (s *summarizer) keepRounds(ctx context.Context) {
 			pause.Until(ctx, s.summaries.Woken(slabs.Repairs), time.Minute)
 			continue
 		}
+		if !s.summaries.RoundIsDue() {
+			pause.For(ctx, pause.ToBeat(roundEvery))
+			continue
+		}
 		revised, began := s.revised.Next(), now()
 		s.warnOf(s.summaries.Round().Run(ctx))
 		pause.For(ctx, restAfter(now()-began))

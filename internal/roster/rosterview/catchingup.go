@@ -1,0 +1,132 @@
+package rosterview
+
+import (
+	"slices"
+	"sort"
+
+	"vouch/internal/wire/batch"
+)
+
+// When many absent producers send their backlogs at once, the summaries take those in together, now and then. Until they have, a query
+// may go on counting the producers as missing from where they were at the position that the summaries have served. It then
+// withholds what it would otherwise have to mend. That position is part of its cut, so the roster itself has no such state.
+// See journal/decisions/summaries/returning-hosts.md.
+
+// These are in milliseconds.
+const (
+	// LongestCatchUp is for how long after its backlog came a producer may be named.
+	LongestCatchUp = 30_000
+	// oldestServed leaves the rest of that for an answer to be on its way. servedGrain lets the queries of a moment share their lists.
+	oldestServed, servedGrain = 26_000, 2000
+)
+
+// CatchingUp is the state that a certificate gives a producer which lacks nothing but its place in the summaries.
+const CatchingUp = "catching_up"
+
+// ManyReturning is how many producers are worth that. The backlogs of fewer are mended and repaired as they come.
+func (r *View) ManyReturning() int {
+	const least, share, most = 8, 32, 128
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return min(max(least, len(r.published)/share), most)
+}
+
+// A returnCount is the last one that ServedFor has made.
+type returnCount struct {
+	served, revision uint64
+	many             int
+	reached          bool
+}
+
+// ServedFor returns the Served for the demands of a cut that is taken at a time, or 0 unless so many producers have returned since a position.
+func (r *View) ServedFor(served uint64, taken int64, many int) uint64 {
+	revision := r.LastRevision()
+	if revision <= served {
+		return 0
+	}
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	served = r.keptSince(served, (taken-oldestServed)/servedGrain*servedGrain+servedGrain)
+	last := r.returnCount.Load()
+	stillHolds := last != nil && last.served == served && last.many == many && (last.reached || last.revision == revision)
+	if !stillHolds {
+		last = &returnCount{served, revision, many, r.haveReturned(many, served, served)}
+		r.returnCount.Store(last)
+	}
+	if !last.reached {
+		return 0
+	}
+	return served
+}
+
+// IsDraining reports whether many producers that were absent at a position have sent late samples in the last so many
+// milliseconds. It also returns the age of that position.
+func (r *View) IsDraining(served uint64, lately int64) (draining bool, age int64) {
+	many := r.ManyReturning()
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	served = r.keptSince(served, batch.Never)
+	clock := r.publications[len(r.publications)-1].Clock
+	return r.haveReturned(many, served, r.keptSince(served, clock-lately)), clock - r.clockAt(served)
+}
+
+// keptSince returns the first position that can be read, from one position and one time on, or else the newest. The caller holds the lock.
+func (r *View) keptSince(position uint64, clock int64) uint64 {
+	all := r.publications
+	position = max(position, r.oldest)
+	return all[sort.Search(len(all)-1, func(i int) bool { return all[i].Position >= position && all[i].Clock >= clock })].Position
+}
+
+// haveReturned reports whether so many producers that were absent at one position have a revision after another. The caller holds the lock.
+func (r *View) haveReturned(many int, served, after uint64) bool {
+	revisions := r.revisionsAfter(after)
+	if len(revisions) < many {
+		return false
+	}
+	seen := make([]bool, len(r.published))
+	for _, v := range slices.Backward(revisions) {
+		if seen[v.Producer] {
+			continue
+		}
+		seen[v.Producer] = true
+		if then, known := r.published[v.Producer].at(served); known && then.isAway() {
+			if many--; many == 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isAway reports whether a producer that has had samples is absent as a whole.
+func (g *Progress) isAway() bool { return !g.Waited && g.State == Absent && g.Through != batch.Never }
+
+// catchingUp returns a producer's absentee, which may be nil, as one that also lacks all that has come since it was away at a position.
+func (p *Row) catchingUp(served uint64, now *Progress, c *Catalog, a *Absentee) *Absentee {
+	then, known := p.at(served)
+	hasReturned := now.Waited || (now.isAway() && now.Through > then.Through)
+	if !known || !then.isAway() || !hasReturned {
+		return a
+	} else if now.Waited && now.Delay.Millis() > LeastDelay { // Whether it is slow depends on the requests so far, and a cut must not.
+		return a
+	}
+	named := p.orComplete(a, c, now)
+	named.Missing = slices.Clone(named.Missing)
+	from := c.silentFrom(&then)
+	if now.Waited {
+		named.catchingUp = true
+		named.Missing = append(named.Missing, Missing{Span: batch.Span{From: from, To: batch.Forever}})
+	} else if silence := &named.Missing[len(named.Missing)-1]; from < silence.From {
+		silence.From = from
+	}
+	return named.shared()
+}
+
+// forServed returns a second shared scope of the same members, under the same lock, in which they catch up from a position.
+func (c *sharedScope) forServed(served uint64, clock int64) *sharedScope {
+	if c.catching == nil || c.catching.served != served {
+		c.catching = &sharedScope{producers: c.producers, served: served}
+	}
+	c.caught = clock
+	return c.catching
+}
