@@ -39,6 +39,7 @@ type Certificate struct {
 
 type Absent struct {
 	ID      string
+	State   string
 	Through float64
 }
 
@@ -158,6 +159,9 @@ func (f *Fleet) checkCertified(a *Answer) Verdict {
 	for _, absent := range c.Producers.Absent {
 		if h := f.byName[absent.ID]; h != nil {
 			through[h] = fromSeconds(absent.Through)
+			if _, may := f.catchesUpFrom(h, a.Sent, a.Done); absent.State == catchingUp && !may {
+				return wrong("named without cause", "%s is catching up, but has had no backlog acknowledged for %s", h.name(), longestCatchUp)
+			}
 		}
 	}
 	end := min(s.to, watermark)
@@ -356,6 +360,9 @@ func (f *Fleet) checkCoverage(a *Answer, q Query, got Result, s scope, through m
 				whole = min(whole, stop)
 				if h.feeds != nil {
 					whole = min(whole, f.timeOf(h, h.ackedBy(a.Sent)-1))
+				}
+				if from, may := f.catchesUpFrom(h, a.Sent, a.Done); may {
+					whole = min(whole, f.timeOf(h, from-1))
 				}
 			} else if f.scrapedBy(h, s.to) == f.dueBy(h, s.to) {
 				sound++

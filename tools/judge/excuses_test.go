@@ -105,3 +105,45 @@ func TestTheExcusesForCoverageHideNoShortGroup(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostMayCatchUpForThirtySecondsAndOnlyIfItWasAbsent(t *testing.T) {
+	const ackedAt = minute + 2_000
+	for name, c := range map[string]struct {
+		late, since     Millis // its backlog was acknowledged so late, and the query is sent so long after that
+		named, withheld string
+		refused         cause
+	}{
+		"its backlog has just come": {100_000, 29_000, right, right, inBacklog},
+		"that is too long ago":      {100_000, 31_000, "WRONG: named without cause", "WRONG: withheld without cause", nobodyMissing},
+		"it has only straggled":     {9_000, 1_000, "WRONG: named without cause", "WRONG: withheld without cause", nobodyMissing},
+	} {
+		w, err := parseWorkload([]byte(coverageWorkload), 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		f, _ := newFleet(w, minute)
+		h, sent := f.hosts[0], ackedAt+c.since
+		h.preloaded, h.feeds = f.dueBy(h, ackedAt-c.late), nil
+		h.holds = [][2]Millis{{ackedAt - c.late, ackedAt}}
+		for n := h.preloaded; n < f.dueBy(h, sent); n++ {
+			h.acked = append(h.acked, max(ackedAt, f.timeOf(h, n)).Time())
+		}
+		h.sent = h.acked
+		through, step := f.timeOf(h, f.dueBy(h, sent)-1), minute-90_000
+		q := Query{Expr: fmt.Sprintf("sum(x{instance=%q})", h.name()), Start: step - 15_000, End: step, Step: 15_000}
+		a := &Answer{Query: q, Sent: sent.Time(), Done: sent.Time(), Reply: Reply{Data: []byte(`{"resultType":"matrix","result":[]}`), Certificate: &Certificate{Watermark: through.Seconds()}}}
+		a.Certificate.Error.Kind = "none"
+		a.Certificate.Producers.Absent = []Absent{{h.name(), catchingUp, through.Seconds()}}
+		if v := f.checkCertified(a); (v.Name == "WRONG: named without cause") != (c.named != right) {
+			t.Errorf("%s: %s %s, want %s", name, v.Name, v.Detail, c.named)
+		}
+		s, _ := f.scope(q)
+		a.Certificate.Withheld = []Withheld{{nil, step.Seconds(), step.Seconds()}}
+		if v := f.checkCoverage(a, q, newResult(), s, map[*Host]Millis{h: through}); v.Name != c.withheld {
+			t.Errorf("%s: %s %s, want %s", name, v.Name, v.Detail, c.withheld)
+		}
+		if why := f.causeAmong(refusal{nil, q, a.Sent, a.Done, true}, []*Host{h}, nil); why != c.refused {
+			t.Errorf("%s: a refusal is %s, want %s", name, why, c.refused)
+		}
+	}
+}

@@ -59,6 +59,7 @@ type refusal struct {
 	*refresh
 	Query
 	sent, done time.Time
+	catchingUp bool // its certificate may name some host so
 }
 
 // Timeline collects what happened when in a measured phase. Things count at the time that they were due.
@@ -129,7 +130,7 @@ func (tl *Timeline) addAnswer(r *refresh, a *Answer) {
 		}
 		b.FailedQueries++
 		if a.Failure == "refused incomplete" {
-			tl.refusals = append(tl.refusals, refusal{r, a.Query, a.Sent, a.Done})
+			tl.refusals = append(tl.refusals, refusal{r, a.Query, a.Sent, a.Done, a.Certificate.mayNameCatchingUp()})
 		} else {
 			r.failed = true
 		}
@@ -416,15 +417,21 @@ func (f *Fleet) causeAmong(r refusal, hosts []*Host, outages [][2]Millis) cause 
 		}
 		firstStep := min(max(r.Start, f.timeOf(h, h.first))+r.Step, r.End)
 		all++
-		if acked >= f.dueBy(h, min(done, firstStep+f.interval)) {
+		due := f.dueBy(h, min(done, firstStep+f.interval))
+		from, catchesUp := f.catchesUpFrom(h, r.sent, r.done)
+		catchesUp = catchesUp && r.catchingUp && from < due
+		if acked >= due && !catchesUp {
 			continue
 		}
-		switch until, oldest := h.excusedUntil(done, outages), f.timeOf(h, acked); {
-		case acked == int(h.end.Load()):
+		until, oldest := h.excusedUntil(done, outages), f.timeOf(h, acked)
+		awaitsFlush := h.feeds != nil && oldest > max(until, sent-h.feeds[0].Flush) // It has caught up otherwise.
+		switch {
+		case acked < due && acked == int(h.end.Load()):
 			behind[heldBack]++
-		case h.feeds != nil && oldest > max(until, sent-h.feeds[0].Flush): // It has caught up, and only waits for a flush.
-		default:
+		case acked < due && !awaitsFlush:
 			behind[causeAfter(until, sent)]++
+		case catchesUp:
+			behind[max(inBacklog, causeAfter(until, sent-Millis(longestCatchUp.Milliseconds())))]++
 		}
 	}
 	missing, least := 0, r.param("min_coverage", 0.9)

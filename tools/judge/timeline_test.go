@@ -97,7 +97,7 @@ func TestOnlyFaultsExcuseRefusals(t *testing.T) {
 		if c.outageTo != never {
 			outages = [][2]Millis{{minute - 180_000, minute + c.outageTo}}
 		}
-		r := refusal{nil, Query{Expr: c.expr, Start: minute - c.over, End: minute, Step: min(c.over, 15_000)}, minute.Time(), minute.Time()}
+		r := refusal{nil, Query{Expr: c.expr, Start: minute - c.over, End: minute, Step: min(c.over, 15_000)}, minute.Time(), minute.Time(), false}
 		if got := f.causeOf(r, f.operands(c.expr, minute), outages); got != c.want {
 			t.Errorf("%+v: %s", c, got)
 		}
@@ -161,7 +161,7 @@ func TestAStallExcusesOnlyItself(t *testing.T) {
 		for _, h := range hosts {
 			h.preloaded = f.dueBy(h, minute-behind)
 		}
-		r := refusal{nil, Query{Expr: expr, Start: minute, End: minute}, minute.Time(), minute.Time()}
+		r := refusal{nil, Query{Expr: expr, Start: minute, End: minute}, minute.Time(), minute.Time(), false}
 		if got := f.causeOf(r, f.operands(expr, minute), nil); got != want {
 			t.Errorf("%s s behind: %s", behind, got)
 		}
