@@ -6,7 +6,7 @@ All runs had three cores of a busy machine. From 23:38 to 23:50 a sync of its di
 
 ## The recorder
 
-[This patch](recorder-0.6.patch) makes it follow the new sentences of the interface. Every change is stricter, and the lead has read it.
+[This patch](recorder-0.6.patch) makes it follow the new sentences of the interface. Every change is stricter, and the lead has read it. The 30 s of `catching_up` were added later.
 Founders must wait for `vouch init`. A pair's clean answer never changes, and a scrape is one replica's in every metric. A group whose producers are all absent or down is not shown. At one cut, `topk(1, …)` and an empty answer go as `max` does.
 On `5e8337f0`, before the fixes, the last three broke.
 

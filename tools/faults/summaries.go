@@ -16,7 +16,7 @@ var ofSummaries = []scenario{
 	{name: "summarizer-pause", about: "likewise frozen", script: loseSummarizers(frozen), shards: 3, demands: oneServerLost},
 	{name: "summarizer-cut-off", about: "likewise cut off from all, or from the others' summaries alone", script: loseSummarizers(cutOff), shards: 3, demands: oneServerLost, needsRoot: true},
 	{name: "many-summarizers", about: "summarizer-pause, on five", script: loseSummarizers(frozen), servers: 5, shards: 5, demands: oneOfManyLost},
-	{name: "returns", about: "a depot and lone producers go dark, flap and return, and writers are killed around that", script: returns, shards: 3, needsRoot: true, seconds: 120},
+	{name: "returns", about: "a depot and lone producers go dark, flap and return, and writers are killed around that", script: returns, short: true, shards: 3, needsRoot: true, seconds: 120},
 	{name: "summaries-files", about: "servers restart with summaries that are old, another's, damaged, or newer than their disk", script: summariesFiles, shards: 3, demands: healthyFleet},
 }
 

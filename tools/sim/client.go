@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -18,6 +19,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
+	"vouch/internal/query/cut"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/refusal"
 	"vouch/tools/sim/oracle"
@@ -41,6 +43,12 @@ func (x exchange) String() string {
 	g := x.Grid
 	return fmt.Sprintf("%s from %s to %s by %s, min_coverage %v, source %s, at positions %v: %s", x.Expr, clock(g.Start), clock(g.End),
 		duration(g.Step), x.MinCoverage, x.Options.Source, x.Positions, x.summary())
+}
+
+// cut is empty if the certificate has none.
+func (x exchange) cut() cut.Cut {
+	c, _ := cut.ParseAny(x.Answer.Cut)
+	return c
 }
 
 // summary is the certificate, in short.
@@ -82,6 +90,7 @@ func (s *server) query(req query.Request) exchange {
 		s.fail("%s on %s: %v", req.Expr, s.name, err)
 	}
 	x := exchange{req, oracle.Answer{Positions: s.positions(), Certificate: answer.Certificate, Values: oracle.ValuesOf(answer.Value)}, s.now, s.history}
+	x.CatchesUp = x.cut().Served != nil
 	if err == nil && req.Encode != nil {
 		x.Values, err = decode(answer.Data)
 		s.must(err)
@@ -163,7 +172,7 @@ func (s *server) again(x exchange, source certificate.Source) exchange {
 	}
 	expired := s.now-x.at > rosterview.CutLife.Milliseconds()
 	for i, r := range s.replicas {
-		expired = expired || r.opened > x.Positions[i]
+		expired = expired || r.opened > cmp.Or(x.cut().ServedOf(i), x.Positions[i])
 	}
 	if expired && y.Refused == refusal.CutExpired {
 		s.reached["cuts expired"]++

@@ -32,6 +32,9 @@ type homecoming struct {
 
 func newHomecoming(seed uint64, dir string) *homecoming {
 	s := setup{seed: seed, shards: 1 + int(seed%2), servers: 2 + int(seed/2%2), limits: roster.DefaultLimits(), realStore: seed%realShare == 1, dir: dir}
+	if seed%4 != 3 { // So few would never be named as catching up.
+		s.manyReturning = func() int { return 1 }
+	}
 	if seed%5 == 4 {
 		s.limits.Down = time.Minute
 	}
@@ -41,6 +44,7 @@ func newHomecoming(seed uint64, dir string) *homecoming {
 func (c *homecoming) happen() {
 	c.settleIn()
 	c.every(5*second, 3*second+c.between(0, 999), c.visit)
+	c.after(0, c.serveLater)
 	c.run(minute)
 	c.every(turnEvery/2, turnEvery, c.watch)
 	for range 3 {
@@ -70,9 +74,17 @@ func (c *homecoming) settleIn() {
 	c.aim()
 }
 
+// serveLater has a server finish a round now and then. Some come too late to end a catching up, which must then end by itself.
+func (c *homecoming) serveLater() {
+	if s := c.anyServer(); s.up() && s.replicas[0].plan != nil {
+		s.serveReaders()
+	}
+	c.after(pick(c.world, second, 3*second, 3*second, 20*second), c.serveLater)
+}
+
 func (c *homecoming) aim() {
 	c.watched, c.tally, c.last = c.anyServer(), pick(c.world, c.panels[:len(tallies)]...), exchange{}
-	c.minCoverage = pick(c.world, 0, 0, 0.5, 0.9)
+	c.minCoverage = pick(c.world, 0, 0.5, 0.9, 0.9)
 }
 
 // goAndReturn ends when every backlog has had time to arrive.
@@ -200,6 +212,9 @@ func (c *homecoming) noteEnd(before exchange) {
 	c.tell("%s named %v, and now names %v", c.watched.name, before.away(), c.last.away())
 	if before.isFromSummaries() && c.last.isFromSummaries() && c.now-before.at <= second {
 		c.reached["ends between two summary answers"]++
+		if before.CatchesUp {
+			c.reached["ends of a catching up"]++
+		}
 	}
 	for _, s := range c.world.servers {
 		if before.Refused == "" && s.reaches(before) {

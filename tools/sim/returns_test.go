@@ -34,7 +34,7 @@ func TestReturns(t *testing.T) {
 	t.Log(reached)
 	for _, name := range []string{"ends between two summary answers", "backlogs shown in part at min_coverage 0", "backlogs shown in part at min_coverage 0.9",
 		"flaps", "kills around a return", "kills with all others", "kills in a repair", "kills as an absence ends",
-		"groups withheld", "named as down", "steps copied", "steps loaded"} {
+		"mends", "named as catching_up", "ends of a catching up", "groups withheld", "named as down", "steps copied", "steps loaded"} {
 		if reached[name] == 0 && *seeds >= defaultSeeds {
 			t.Errorf("no seed reached %q", name)
 		}

@@ -120,7 +120,7 @@ func (s *server) start() {
 	s.engine = query.New(query.Config{ProducerLabel: producerLabel, Shards: s.shards, History: fmt.Sprint(s.history),
 		Distant: mirrortest.Client(func(i int) *shard.Shard { return s.replicas[i].holder() }).Read, Plan: func() *plan.Plan { return s.plan },
 		Saw: func(string, plan.Query) {}, Budget: exact.NewBudget(exact.Config{}),
-		Now: s.clock.Now, Summarize: s.serveReaders})
+		Now: s.clock.Now, Summarize: s.serveReaders, ManyReturning: s.manyReturning})
 }
 
 func (s *server) stop() {

@@ -98,7 +98,7 @@ func (r *replica) loadSummaries() {
 
 func (s *server) count(c slabs.Counts) {
 	for name, n := range map[string]uint64{"partials accepted": c.Accepted, "partials rejected": c.Rejected, "repairs": c.Repairs,
-		"rebuilds": c.Rebuilds, "steps copied": c.Copied, "steps loaded": c.Loaded} {
+		"rebuilds": c.Rebuilds, "mends": c.Mended, "steps copied": c.Copied, "steps loaded": c.Loaded} {
 		s.reached[name] += int(n)
 	}
 }

@@ -41,8 +41,9 @@ type setup struct {
 	seed            uint64
 	shards, servers int
 	limits          shard.Limits
-	realStore       bool   // the last server keeps its samples in the real raw store
-	dir             string // for that, and for spools
+	realStore       bool       // the last server keeps its samples in the real raw store
+	dir             string     // for that, and for spools
+	manyReturning   func() int // as in query.Config
 }
 
 // A world is a cluster, its producers and its clients.

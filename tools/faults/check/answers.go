@@ -48,7 +48,7 @@ func (a *answer) param(name string, otherwise float64) float64 {
 }
 
 func (c *checker) answers() {
-	var checked, repeated, withAbsent, withWithheld int
+	var checked, repeated, withAbsent, withWithheld, withCatchingUp int
 	for _, q := range c.Queries {
 		reply := q.Reply()
 		if q.Class == record.Dump || q.Class == record.Restored || q.Class == record.BySender {
@@ -71,8 +71,12 @@ func (c *checker) answers() {
 		repeated += min(1, int(a.Repeats))
 		withAbsent += min(1, len(a.through))
 		withWithheld += min(1, len(a.Withheld))
+		if slices.ContainsFunc(a.Producers.Absent, func(p record.Absent) bool { return p.State == record.CatchingUp }) {
+			withCatchingUp++
+		}
 	}
-	c.figure("answers checked: %d, of which %d at an old cut, %d with absent producers, %d with withheld groups", checked, repeated, withAbsent, withWithheld)
+	c.figure("answers checked: %d, of which %d at an old cut, %d with absent producers, %d with withheld groups, %d with some catching up",
+		checked, repeated, withAbsent, withWithheld, withCatchingUp)
 	if checked == 0 {
 		c.broke(Recovers, c.end, "nothing was answered")
 	}

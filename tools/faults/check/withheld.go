@@ -65,14 +65,31 @@ func (c *checker) withheld(a *answer) {
 func (c *checker) mayLack(a *answer, p *history, t int64) bool {
 	complete := a.through[p.ID]
 	for through, when := range p.named {
-		if a.asked.Sub(when) < overdue {
+		if a.asked.Sub(when) < overdue+longestCatchUp {
 			complete = min(complete, through)
 		}
+	}
+	if from, returned := p.returnedFrom(a); returned {
+		complete = min(complete, from-workload.Interval)
 	}
 	_, soonAtRisk := c.since(record.AtRisk, record.Started, p.ID, time.UnixMilli(t).Add(inHand))
 	_, atRisk := c.since(record.AtRisk, record.Started, p.ID, time.UnixMilli(t).Add(-interval))
 	isAfterLast := complete < t+workload.Interval || c.isBeforeHandover(a, p, t)
 	return isAfterLast || soonAtRisk || atRisk || p.lacks(t, t) || c.recoveredAround(t, t)
+}
+
+// longestCatchUp is how long a producer that was absent may count against coverage, once its backlog has been acknowledged.
+const longestCatchUp = 30 * time.Second
+
+// returnedFrom returns the time of a pusher's first write that was overdue, and was acknowledged within that time of an answer.
+func (p *history) returnedFrom(a *answer) (t int64, returned bool) {
+	for _, w := range p.writes {
+		due := time.UnixMilli(w.t).Add(overdue)
+		if p.Pushes && due.Before(a.returned) && !w.ackedBy(due) && !w.ackedBy(a.asked.Add(-longestCatchUp)) {
+			return w.t, true
+		}
+	}
+	return 0, false
 }
 
 // isBeforeHandover is for a host whose newest sample is a second collector's, and hides that the first still has scrapes in hand.

@@ -56,6 +56,9 @@ type Absent struct {
 // Gap is the state of a producer that is back, but lost samples that the query would have read.
 const Gap = "gap"
 
+// CatchingUp is the state of a producer that was absent, and whose backlog summaries have yet to take.
+const CatchingUp = "catching_up"
+
 // Failing is the state of one whose scrapes failed at a time that the query reads.
 const Failing = "failing"
 

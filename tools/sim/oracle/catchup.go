@@ -30,3 +30,31 @@ func (v *view) progress() int64 {
 	}
 	return min(v.through, sealed)
 }
+
+// namedFor is how long after its backlog has come a producer that was absent may still be named.
+const namedFor = 30_000
+
+// returnedFrom returns how far the producer was surely complete before that, if it may have been absent within namedFor of a time.
+func (v *view) returnedFrom(now int64) (complete int64, returned bool) {
+	for _, a := range v.heard {
+		if !a.news || v.log[a.position].clock < now-namedFor {
+			continue
+		}
+		if then := v.producer.viewAt(v.log[:a.position], v.limits, v.selectors); len(then.saved) > 0 && !then.punctual() {
+			return then.surelyComplete(), true
+		}
+	}
+	return 0, false
+}
+
+// findReturned notes the named producers that the answer's cut may count as catching up.
+func (c *check) findReturned() {
+	c.returned = map[string]int64{}
+	for _, v := range c.views {
+		if _, named := c.named[v.id]; named && c.CatchesUp {
+			if complete, returned := v.returnedFrom(c.Now); returned {
+				c.returned[v.id] = complete
+			}
+		}
+	}
+}

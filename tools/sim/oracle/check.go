@@ -40,6 +40,7 @@ type Query struct {
 // An Answer is what the client got.
 type Answer struct {
 	Positions []uint64 // of each shard on the server that answered
+	CatchesUp bool     // its cut lets it name producers that have returned
 	Values    Values
 	certificate.Certificate
 }
@@ -54,6 +55,7 @@ type check struct {
 	reach     int64
 	windows   batch.Span
 	named     map[string]certificate.Absent
+	returned  map[string]int64 // see findReturned
 	caution   error
 }
 
@@ -74,6 +76,7 @@ func (o *Oracle) Check(q Query, a Answer) (caution, wrong error) {
 	for _, p := range a.Producers.Absent {
 		c.named[p.ID] = p
 	}
+	c.findReturned()
 	wrong = c.checkAll(o)
 	return c.caution, wrong
 }
@@ -95,7 +98,9 @@ func (c *check) checkAll(o *Oracle) error {
 	return errors.Join(c.checkAcknowledged(), c.checkWatermark(), c.checkValues())
 }
 
-func isAway(a certificate.Absent) bool { return a.State == "absent" || a.State == "down" }
+func isAway(a certificate.Absent) bool {
+	return a.State == "absent" || a.State == "down" || a.State == "catching_up"
+}
 
 func millis(seconds float64) int64 { return int64(math.Round(seconds * 1000)) }
 
@@ -142,6 +147,7 @@ func (c *check) checkProducers() error {
 	for _, v := range c.views {
 		a, named := c.named[v.id]
 		away := named && isAway(a)
+		_, returned := c.returned[v.id]
 		switch {
 		case named && !away && v.mayLack(labels.EmptyLabels(), c.windows) && (len(v.matching) == 0 || v.mustBeRetired()):
 			continue // What it missed before it was retired stays named, and so does a series that was never taken.
@@ -158,6 +164,10 @@ func (c *check) checkProducers() error {
 			return fmt.Errorf("%s is called down, %d ms after its last sample", v.id, v.now().clock-v.through)
 		case !away && v.known() && v.overdue() && (named || c.watermark < c.End): // Otherwise checkWatermark holds it to the watermark.
 			return fmt.Errorf("%s has been silent for %d ms, and is not called absent", v.id, v.silence())
+		case a.State == "catching_up":
+			if !returned {
+				c.tooCautious("%s is called catching up, but has not returned lately", v.id)
+			}
 		case away && v.punctual() && !v.justRestored() && v.delay() <= c.Query.MaxStaleness:
 			c.tooCautious("%s is called %s, but is on time", v.id, a.State)
 		case a.State == "absent" && v.now().clock > v.shownThrough+v.limits.Down && v.delay() <= v.limits.Overdue/2:
@@ -272,6 +282,9 @@ func (c *check) checkCoverage(group labels.Labels, t int64, shown bool) error {
 		}
 		a, named := c.named[v.id]
 		isComplete, isMissing := v.standing(t, group, named && isAway(a))
+		if from, returned := c.returned[v.id]; returned && t > from {
+			isMissing = true
+		}
 		isMissing = isMissing || v.mayClash(group, batch.Span{From: t - c.reach, To: t})
 		sure = sure && v.known()
 		surely, perhaps := v.joined(group)

@@ -31,24 +31,29 @@ type view struct {
 func (o *Oracle) views(cut []uint64, selectors [][]*labels.Matcher) (all []*view) {
 	for _, id := range slices.Sorted(maps.Keys(o.producers)) {
 		p := o.producers[id]
-		v := &view{producer: p, limits: o.limits, selectors: selectors, log: o.logs[p.shard][:cut[p.shard]+1], through: batch.Never, shownThrough: batch.Never, sealed: batch.Never}
-		for _, s := range p.series {
-			v.add(s, selectors)
-		}
-		if slices.ContainsFunc(v.saved, func(s series) bool { return s.last().pushed && s.untimed() }) {
-			v.rhythm = max(v.rhythm, min(p.longestGap(), firstRhythm)) // A new series is taken to be like the others.
-		}
-		for _, a := range p.arrivals {
-			if a.position <= v.position() {
-				v.heard = append(v.heard, a)
-				if a.kind == batch.Sequenced {
-					v.sealed = max(v.sealed, a.seal)
-				}
-			}
-		}
-		all = append(all, v)
+		all = append(all, p.viewAt(o.logs[p.shard][:cut[p.shard]+1], o.limits, selectors))
 	}
 	return all
+}
+
+// viewAt returns the producer at the end of a log.
+func (p *producer) viewAt(log []moment, limits Limits, selectors [][]*labels.Matcher) *view {
+	v := &view{producer: p, limits: limits, selectors: selectors, log: log, through: batch.Never, shownThrough: batch.Never, sealed: batch.Never}
+	for _, s := range p.series {
+		v.add(s, selectors)
+	}
+	if slices.ContainsFunc(v.saved, func(s series) bool { return s.last().pushed && s.untimed() }) {
+		v.rhythm = max(v.rhythm, min(p.longestGap(), firstRhythm)) // A new series is taken to be like the others.
+	}
+	for _, a := range p.arrivals {
+		if a.position <= v.position() {
+			v.heard = append(v.heard, a)
+			if a.kind == batch.Sequenced {
+				v.sealed = max(v.sealed, a.seal)
+			}
+		}
+	}
+	return v
 }
 
 func (v *view) add(s *series, selectors [][]*labels.Matcher) {

@@ -1,0 +1,180 @@
+package query_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
+	"vouch/internal/query"
+	"vouch/internal/query/querytest"
+)
+
+// A darkRegion is two shards with 20 hosts in the region lit, and 40 in dark, which have been silent for two minutes.
+type darkRegion struct {
+	*querytest.Rig
+	t        *testing.T
+	darkFrom int64 // its next scrape
+}
+
+const litHosts, darkHosts = 20, 40
+
+func newDarkRegion(t *testing.T, exprs ...string) *darkRegion {
+	t.Parallel()
+	r := &darkRegion{Rig: querytest.New(t, 2, epoch), t: t}
+	var queries []plan.Query
+	for _, expr := range exprs {
+		queries = append(queries, plan.Query{Expr: expr, Step: millis(step), Range: 10 * time.Minute})
+	}
+	r.Declare(queries...)
+	for i := range 12 {
+		if i < 4 {
+			r.scrape("dark", darkHosts, r.Now())
+			r.darkFrom = r.Now() + step
+		}
+		r.carryOn()
+		r.Backfill()
+	}
+	r.WhileWaiting = func() {}
+	return r
+}
+
+func (r *darkRegion) scrape(region string, hosts int, at int64) {
+	var text strings.Builder
+	for i := range 2 * hosts {
+		fmt.Fprintf(&text, "x{instance=\"%s%d\",region=%q,n=\"%d\"} %d\n", region, i/2, region, i%2, int64(i)+(at-epoch)/1000)
+	}
+	r.Push(querytest.Series(r.t, at, time.Second, text.String())...)
+}
+
+func (r *darkRegion) carryOn() {
+	r.scrape("lit", litHosts, r.Now())
+	r.Advance(millis(step))
+}
+
+// drain sends so many scrapes of the backlog.
+func (r *darkRegion) drain(scrapes int) {
+	for ; scrapes > 0 && r.darkFrom <= r.Now(); scrapes-- {
+		r.scrape("dark", darkHosts, r.darkFrom)
+		r.darkFrom += step
+	}
+}
+
+func (r *darkRegion) mended() (n uint64) {
+	for _, s := range r.Shards {
+		n += s.Summaries().Counts().Mended
+	}
+	return n
+}
+
+// refresh holds a panel to the exact answer at its cut, and counts the producers that were mended for it.
+func (r *darkRegion) refresh(expr string, minCoverage float64) (_ certificate.Certificate, mended uint64) {
+	r.t.Helper()
+	end := r.Now() - r.Now()%step - step
+	ask := func(source certificate.Source, cut string) *query.Answer {
+		a, err := r.Ask(expr, engine.Grid{Start: end - 10*step, End: end, Step: step}, querytest.MinCoverage(minCoverage), querytest.From(source),
+			func(req *query.Request) { req.Encode, req.Cut, req.Full = []byte{}, cut, true })
+		if err != nil {
+			r.t.Fatalf("%s from %s: %v", expr, source, err)
+		}
+		return a
+	}
+	before := r.mended()
+	got := ask(certificate.Summary, "")
+	mended = r.mended() - before
+	if want := ask(certificate.Exact, got.Certificate.Cut); string(got.Data) != string(want.Data) {
+		r.t.Errorf("%s at min_coverage %v is\n%s from summaries, and\n%s from samples", expr, minCoverage, got.Data, want.Data)
+	}
+	return got.Certificate, mended
+}
+
+func TestAPanelMendsNoHostThatFeedsOnlyWithheldGroups(t *testing.T) {
+	spared := []string{`sum(sum_over_time(x[5m]))`, `sum by (region) (sum_over_time(x[5m]))`, `max by (n) (max_over_time(x[5m]))`}
+	const ranked = `topk(45, sum by (instance) (sum_over_time(x[5m])))`
+	r := newDarkRegion(t, append(spared, ranked)...)
+	r.Push(querytest.Series(t, r.darkFrom+step, time.Second, `x{instance="dark0",region="dark",n="0"} 7`)...)
+	for _, expr := range spared {
+		if c, mended := r.refresh(expr, 0.9); mended != 0 || c.WithheldCount == 0 {
+			t.Errorf("%s withholds %d groups, and has mended %d producers", expr, c.WithheldCount, mended)
+		}
+		if _, mended := r.refresh(expr, 0); mended == 0 {
+			t.Errorf("%s has kept the points that it did not mend", expr)
+		}
+	}
+	if _, mended := r.refresh(ranked, 0.9); mended == 0 {
+		t.Error("a host that is withheld has not kept its place among the top ones")
+	}
+}
+
+func statesOf(c certificate.Certificate) map[string]int {
+	states := map[string]int{}
+	for _, a := range c.Producers.Absent {
+		states[a.State]++
+	}
+	return states
+}
+
+func TestManyReturningHostsAreNamedUntilOneRoundHasAddedThem(t *testing.T) {
+	const expr = `sum by (region) (sum_over_time(x[5m]))`
+	r := newDarkRegion(t, expr)
+	evaluated := func() (n uint64) {
+		for _, s := range r.Shards {
+			n += s.Summaries().Counts().Evaluated
+		}
+		return n
+	}
+	for r.darkFrom <= r.Now() {
+		r.drain(1)
+		if c, mended := r.refresh(expr, 0.9); mended != 0 || c.Producers.AbsentCount != darkHosts || c.WithheldCount != 1 {
+			t.Fatalf("%d producers were mended for %+v", mended, c)
+		}
+		if r.Shards[0].Summaries().RoundIsDue() {
+			t.Fatal("a round is due in the middle of the backlog")
+		}
+	}
+	last, _ := r.refresh(expr, 0.9)
+	if states := statesOf(last); states["catching_up"] != darkHosts || last.Producers.Required != litHosts {
+		t.Errorf("with all of the backlog in, %d are required, and the others are %v", last.Producers.Required, states)
+	}
+	if c, mended := r.refresh(expr, 0); c.Producers.AbsentCount != 0 || mended == 0 {
+		t.Errorf("with nothing to withhold, %d producers were mended and %d named", mended, c.Producers.AbsentCount)
+	}
+
+	r.Advance(2 * time.Second)
+	before := evaluated()
+	if !r.Shards[0].Summaries().RoundIsDue() {
+		t.Error("no round is due after the backlog")
+	}
+	r.ServeReaders()
+	if n := evaluated() - before; n > 2*darkHosts {
+		t.Errorf("the round took %d evaluations", n)
+	}
+	if c, mended := r.refresh(expr, 0.9); mended != 0 || c.Producers.AbsentCount+c.WithheldCount != 0 {
+		t.Errorf("after the round, %d producers were mended for %+v", mended, c)
+	}
+	again, err := r.Ask(expr, querytest.At(r.Now()-2*step), func(req *query.Request) { req.Cut, req.Full = last.Cut, true })
+	if err != nil || statesOf(again.Certificate)["catching_up"] != darkHosts {
+		t.Errorf("the cut before the round now names %v: %v", statesOf(again.Certificate), err)
+	}
+}
+
+func TestHostsCatchUpForUnderThirtySecondsWithoutAWriter(t *testing.T) {
+	const expr = `sum by (region) (sum_over_time(x[5m]))`
+	r := newDarkRegion(t, expr)
+	r.drain(100)
+	for waited := 0; waited <= 28; waited += 4 {
+		end := r.Now()
+		a, err := r.Ask(expr, engine.Grid{Start: epoch + 6*step, End: epoch + 10*step, Step: step}, querytest.From(certificate.Summary))
+		if want := map[bool]int{true: darkHosts}[waited < 24]; err != nil || waited != 24 && a.Certificate.Producers.AbsentCount != want {
+			t.Fatalf("after %d s, %d are named: %v", waited, a.Certificate.Producers.AbsentCount, err)
+		}
+		r.Advance(4 * time.Second)
+		if r.darkFrom <= r.Now() && end < r.darkFrom {
+			r.scrape("lit", litHosts, r.darkFrom)
+			r.drain(1)
+		}
+	}
+}
