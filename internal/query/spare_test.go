@@ -164,15 +164,15 @@ func TestManyReturningHostsAreNamedUntilOneRoundHasAddedThem(t *testing.T) {
 func TestHostsCatchUpForUnderThirtySecondsWithoutAWriter(t *testing.T) {
 	const expr = `sum by (region) (sum_over_time(x[5m]))`
 	r := newDarkRegion(t, expr)
+	r.refresh(expr, 0.9) // A mirror that began later would not know who was absent.
 	r.drain(100)
-	for waited := 0; waited <= 28; waited += 4 {
-		end := r.Now()
+	for waited := 0; waited <= 30; waited += 10 {
 		a, err := r.Ask(expr, engine.Grid{Start: epoch + 6*step, End: epoch + 10*step, Step: step}, querytest.From(certificate.Summary))
-		if want := map[bool]int{true: darkHosts}[waited < 24]; err != nil || waited != 24 && a.Certificate.Producers.AbsentCount != want {
+		if want := map[bool]int{true: darkHosts}[waited < 30]; err != nil || a.Certificate.Producers.AbsentCount != want {
 			t.Fatalf("after %d s, %d are named: %v", waited, a.Certificate.Producers.AbsentCount, err)
 		}
-		r.Advance(4 * time.Second)
-		if r.darkFrom <= r.Now() && end < r.darkFrom {
+		r.Advance(10 * time.Second)
+		if r.darkFrom <= r.Now() {
 			r.scrape("lit", litHosts, r.darkFrom)
 			r.drain(1)
 		}

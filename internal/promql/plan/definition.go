@@ -135,6 +135,7 @@ type Definition struct {
 	Reach, Lag int64 // at t, it reads samples in (t-Reach, t-Lag]
 	StepWork   int64 // for each series, as engine.StepWork
 	Selectors  [][]*labels.Matcher
+	NeedsAll   bool // it is empty wherever any of those is
 }
 
 // Long reports whether its windows are so long, or its steps so far apart, that stored aggregates are cheaper than samples.
@@ -170,6 +171,17 @@ type View struct {
 	selectors atomic.Pointer[[][]*labels.Matcher]
 }
 
+func needsAll(e parser.Expr) bool {
+	all := true
+	parser.Inspect(e, func(n parser.Node, _ []parser.Node) error {
+		if b, ok := n.(*parser.BinaryExpr); ok && (b.Op == parser.LOR || b.Op == parser.LUNLESS) {
+			all = false
+		}
+		return nil
+	})
+	return all
+}
+
 // On puts the part on a grid. The slice joins a definition from shared, or adds its own.
 func (p *Part) On(step int64, shared map[ID]*Definition) *View {
 	id := hash("%x %d", p.Shape, step)
@@ -179,6 +191,7 @@ func (p *Part) On(step int64, shared map[ID]*Definition) *View {
 			Selectors: parser.ExtractSelectors(p.expr)}
 		def.Reach, def.Lag = Window(p.expr)
 		def.StepWork = engine.StepWork(p.expr)
+		def.NeedsAll = needsAll(p.expr)
 		shared[id] = def
 	}
 	return &View{ID: hash("%x %d", p.Key, step), Input: hash("%x %q", p.Shape, p.values), Def: def, Values: p.values, Filter: p.Filter, Text: p.Text}

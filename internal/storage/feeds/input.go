@@ -225,13 +225,16 @@ func find(feeders []Feeder, producer int32) (at int, found bool) {
 	return at, at < len(feeders) && feeders[at].Producer == producer
 }
 
-// count returns how many of a list's series the input selects.
+// count returns how many of a list's series the input selects, or 0 if those can give no result.
 func (in *Input) count(list *seriesList) int32 {
 	if in.view.Excludes(list.common) {
 		return 0
 	}
 	if in.Slow {
 		in.matching.last = time.Now()
+	}
+	if in.view.Def.NeedsAll && !in.Slow && !in.matchesAll(list) {
+		return 0
 	}
 	return int32(len(in.match(make([]int32, 0, 64), list, in.matching)))
 }

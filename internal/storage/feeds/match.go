@@ -45,6 +45,14 @@ func (m *matchTimer) overrun() bool {
 // ErrSlowMatch ends the search for an input's feeders, since every other input waits meanwhile.
 var ErrSlowMatch = errors.New("its regular expressions take too long to try on every series; use fewer wildcards")
 
+// matchesAll reports whether each selector may select some series. Every host has the other side of a join such as `x{region="a"} * on (instance) build_info`.
+func (in *Input) matchesAll(list *seriesList) bool {
+	return !slices.ContainsFunc(in.selectors, func(matchers []*labels.Matcher) bool {
+		_, possible := list.names.Open(make([]*labels.Matcher, 0, 8), matchers)
+		return !possible
+	})
+}
+
 // match appends the positions of the series that any selector selects.
 func (in *Input) match(series []int32, list *seriesList, timer *matchTimer) []int32 {
 	for _, matchers := range in.selectors {

@@ -71,24 +71,28 @@ func (j *Job) finishSlab(n int) {
 	}
 }
 
-// blockOf adds up what the cores have for the i-th need.
-func (j *Job) blockOf(i int, f *finisher) (block.Block, error) {
-	view := j.task.Targets[i].View
-	fresh, old := j.evaluators[0].Fresh.Of(view), j.evaluators[0].Old.Of(view)
-	for _, e := range j.evaluators[1:] {
+// addUp returns what some cores have for a view. old is nil unless it is repaired.
+func addUp(evaluators []*feeds.Evaluator, view *cells.View) (fresh, old *cells.Patch) {
+	fresh, old = evaluators[0].Fresh.Of(view), evaluators[0].Old.Of(view)
+	for _, e := range evaluators[1:] {
 		fresh.Include(e.Fresh.Of(view))
 		if old != nil {
 			old.Include(e.Old.Of(view))
 		}
 	}
+	return fresh, old
+}
+
+// blockOf returns that of the i-th need.
+func (j *Job) blockOf(i int, f *finisher) (block.Block, error) {
+	fresh, old := addUp(j.evaluators, j.task.Targets[i].View)
 	if old != nil && !fresh.Failed() {
 		j.work.s.counts.repairs.Add(1)
 	}
 	return f.blockOf(j.work.s, &j.needs[i], j.task.Position, fresh, old)
 }
 
-// blockOf returns a need's steps as of a position. old is nil unless they are repaired.
-// It looks for deletions after the last read, since one is announced before any sample goes.
+// blockOf returns a need's steps as of a position. It looks for deletions after the last read, since one is announced before any sample goes.
 func (f *finisher) blockOf(s *Summaries, n *need, position uint64, fresh, old *cells.Patch) (block.Block, error) {
 	switch {
 	case fresh.Failed():

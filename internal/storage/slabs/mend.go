@@ -1,6 +1,7 @@
 package slabs
 
 import (
+	"context"
 	"slices"
 
 	"vouch/internal/promql/cells"
@@ -13,8 +14,10 @@ import (
 
 // These are in samples, as a need's work is.
 const (
-	// smallMend takes about a millisecond. A larger one takes turns with the server's other long work.
-	smallMend = 100_000
+	// eachMended is what a producer costs however few its samples are.
+	eachMended = 400
+	// smallMend takes about two milliseconds. A larger one takes turns with the server's other long work, on several cores.
+	smallMend = 40_000
 	// largestMend is for one view in one shard. Beyond it, the reader waits for the writer, whose work all readers share.
 	largestMend = 4_000_000
 )
@@ -26,6 +29,8 @@ type mend struct {
 	shown     []feeds.Feeder  // those that have to be evaluated
 	spares    bool            // some others would have to be, but are withheld
 }
+
+func (m *mend) work(f *feeds.Feeds) int64 { return m.need.work(f) + eachMended*int64(len(m.shown)) }
 
 // planMends returns none if that would be too much work.
 func (x *validator) planMends(stale []need, withheld feeds.Withheld) (mends []mend, work int64) {
@@ -84,20 +89,14 @@ func (x *validator) mend(req *ReadRequest, to *ReadResponse) bool {
 	if mends == nil {
 		return false
 	}
-	yield := func() {}
-	if work > smallMend {
-		task := x.s.help.Load().taskFor(forMend)
-		defer task.Stop()
-		yield = task.Yield
-	}
 	var mended []extent
 	for i := range mends {
 		m := &mends[i]
-		extents, err := x.runMend(m, yield)
+		extents, err := x.runMend(m)
 		if err == errNoRepair {
 			m.chooseAll(x.s.Feeds, req.Withheld)
 			if work += m.work(x.s.Feeds); work <= largestMend {
-				extents, err = x.runMend(m, yield)
+				extents, err = x.runMend(m)
 			}
 		}
 		if err != nil {
@@ -116,22 +115,37 @@ func (x *validator) mend(req *ReadRequest, to *ReadResponse) bool {
 }
 
 // runMend returns extents that have the need's steps.
-func (x *validator) runMend(m *mend, yield func()) ([]extent, error) {
+func (x *validator) runMend(m *mend) ([]extent, error) {
 	if len(m.shown) == 0 && !m.missing() {
 		return m.stale, nil
 	}
 	s, v, budget := x.s, m.view, x.s.Budget()
 	target := feeds.Target{View: &cells.View{View: v.View}, Input: v.input, Grid: m.grid, Repair: m.stretches}
-	room := reservation{most: budget.jobBytes()}
-	e := s.NewEvaluator(&feeds.Task{Position: x.position, Limits: budget.limits(), Targets: []feeds.Target{target}}, budget.cellLimits(&room))
-	defer e.Release()
-	for _, feeder := range m.shown {
-		yield()
-		e.EvaluateAlone(feeder)
+	task := &feeds.Task{Position: x.position, Limits: budget.limits(), Targets: []feeds.Target{target}}
+	evaluators := make([]*feeds.Evaluator, mostCores)
+	evaluatorOf := func(core int) *feeds.Evaluator {
+		if evaluators[core] == nil {
+			evaluators[core] = s.NewEvaluator(task, budget.cellLimits(&reservation{most: budget.jobBytes()}))
+		}
+		return evaluators[core]
+	}
+	if e := evaluatorOf(0); m.work(s.Feeds) <= smallMend {
+		for _, feeder := range m.shown {
+			e.EvaluateAlone(feeder)
+		}
+	} else {
+		(&Work{s: s, kind: forMend}).spread(context.Background(), len(m.shown), nil, func(h *hand, i int) {
+			h.inTurn(func() { evaluatorOf(h.number).EvaluateAlone(m.shown[i]) })
+		})
+	}
+	evaluators = slices.DeleteFunc(evaluators, func(e *feeds.Evaluator) bool { return e == nil })
+	for _, e := range evaluators {
+		defer e.Release()
 	}
 	f := finishers.Get().(*finisher)
 	defer finishers.Put(f)
-	b, err := f.blockOf(s, &m.need, x.position, e.Fresh.Of(target.View), e.Old.Of(target.View))
+	fresh, old := addUp(evaluators, target.View)
+	b, err := f.blockOf(s, &m.need, x.position, fresh, old)
 	if err != nil {
 		return nil, err
 	}
