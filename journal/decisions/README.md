@@ -162,9 +162,10 @@
 
 ## summaries
 
-- [A backlog's way from the log to a reader](summaries/a-backlogs-way.md): Current. How today's code repairs summaries for a returning host, and where adding that host once would cut in.
+- [A backlog's way from the log to a reader](summaries/a-backlogs-way.md): Replaced by mending and catching up. How the code repaired summaries for a returning host, and where adding that host once would cut in.
 - [Auditing collectors' partials](summaries/audits.md): Current. Catching a collector whose partials are not those of its samples.
 - [The canary checks what was really sent](summaries/canary.md): Current. Checking what a running server really sent.
+- [Returning hosts are added together, and named until then](summaries/catching-up.md): Current. While many backlogs come in, a shard has one round every 15 s, and a query's cut says from where their hosts still count as missing.
 - [Selected series stay in memory between steps](summaries/columns-in-memory.md): Replaced by flat-programs. What a step keeps for the next, so that it reads only new samples.
 - [Plan sets and learning over one stream](summaries/control-stream.md): Current. Plan sets and learning over one stream.
 - [Summaries are derived state](summaries/derived-summaries.md): Replaced by summaries-as-a-cache. The first design, in which summaries were updated with each batch and never saved.

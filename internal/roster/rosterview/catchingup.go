@@ -10,7 +10,7 @@ import (
 // When many absent producers send their backlogs at once, the summaries take those in together, now and then. Until they have, a query
 // may go on counting the producers as missing from where they were at the position that the summaries have served. It then
 // withholds what it would otherwise have to mend. That position is part of its cut, so the roster itself has no such state.
-// See journal/decisions/summaries/returning-hosts.md.
+// See journal/decisions/summaries/catching-up.md.
 
 // These are in milliseconds.
 const (

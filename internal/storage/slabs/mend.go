@@ -129,9 +129,10 @@ func (x *validator) runMend(m *mend) ([]extent, error) {
 		}
 		return evaluators[core]
 	}
-	if e := evaluatorOf(0); m.work(s.Feeds) <= smallMend {
+	first := evaluatorOf(0)
+	if m.work(s.Feeds) <= smallMend {
 		for _, feeder := range m.shown {
-			e.EvaluateAlone(feeder)
+			first.EvaluateAlone(feeder)
 		}
 	} else {
 		(&Work{s: s, kind: forMend}).spread(context.Background(), len(m.shown), nil, func(h *hand, i int) {

@@ -1,6 +1,6 @@
 # A backlog's way from the log to a reader
 
-> Current. How today's code repairs summaries for a returning host, and where adding that host once would cut in.
+> Replaced by [mending](mending.md) and [catching up](catching-up.md). How the code repaired summaries for a returning host, and where adding that host once would cut in.
 
 This is from reading the code. [Ordered repairs](ordered-repairs.md) has the reasons, and [these checks](../../checks/returning-hosts.md) hold any successor.
 

@@ -19,7 +19,7 @@ That works forwards and backwards, on any replica, and behind a mirror. Where a 
 | Coverage is judged first, and the request lists the withheld groups | A producer is passed over if each of its series in the view has the labels of a withheld group, at each step that it has changed |
 | Only labels that the query `Separates` count | Under `topk(5, sum by (instance) (x))` a withheld host still takes a place, so it is mended |
 | A results cache drops its points from the first step that was spared | Another viewer may ask with `min_coverage=0` |
-| Over 100,000 samples a mend takes turns, and over 4 million the reader waits for the writer | A round reads a producer once for all views, and a mend once for each reader |
+| Over 40,000 samples a mend takes turns on several cores, and over 4 million the reader waits for the writer | A round reads a producer once for all views, and a mend once for each reader |
 
 "The reader patches its own answer" was [the first collapse](one-writer.md), and was [rejected again](ordered-repairs.md#what-we-weighed). Readers then repaired every late host, shown or not, and nothing else did.
 Now rounds still do the work that lasts, and a mend covers only what has come since the last one and is shown.

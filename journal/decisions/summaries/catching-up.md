@@ -1,0 +1,40 @@
+# Returning hosts are added together, and named until then
+
+> Current. While many backlogs come in, a shard has one round every 15 s, and a query's cut says from where their hosts still count as missing.
+
+## The problem
+
+A dark region's backlog comes in thousands of pieces, from all its hosts at once. Every host has changed again by the end of any round, so each was evaluated about 116 times.
+And a host stopped being named as soon as its samples were saved. Every panel then needed all of them at once, seconds before any round could have them.
+
+## What was planned, and what was built
+
+The plan was to leave an absent host out of the cells, record that in each extent, add the host once, and end its absence by a record in the log. [The map for that](a-backlogs-way.md) shows how much it would have changed.
+
+| the plan | what was built | why |
+| --- | --- | --- |
+| Cells leave an absent host out | They keep what they had of it | A dark host gives values for as long as its window lasts. Every rule and every `up` panel would need an overlay throughout the darkness, and not only in the drain |
+| Each extent records whom it leaves out | Its position and the change log already say so | No slab, file or shelf changes, and no host can be in twice unless a repair could be wrong before |
+| An overlay adds the hosts that are left out | [A mend](mending.md) exchanges those that have changed | It also serves stragglers and old cuts, so all waiting for repairs could go |
+| One job adds a batch of hosts | An ordinary round, put off while the drain lasts | It costs a second pass over the samples in hand, to take the old values out |
+| A record ends the absence | The cut carries the shard's served position | See below |
+
+**Naming is part of the cut, and not of the roster.** A producer that was absent at the served position, and has sent since, counts as missing from where it was then.
+That is a function of the log and of two positions, so any server repeats it, from summaries or raw samples. Nothing is appended, checkpointed or handed over when a writer dies.
+The position is never older than 26 s, so the naming ends without any writer, and readers then mend.
+
+It also lets each query choose. Rules, exact queries, `min_coverage=0` and panels of one host never see `catching_up`. Nor does anybody while fewer than a 32nd of a shard return (at least 8, at most 128): those are cheap to mend and to repair.
+A state in the roster would have kept every lone host named for a round, and given rules more readings to evaluate.
+
+A certificate gives a named producer's newest sample. So for 30 s after a return its acknowledgements wait for every server, as those of an absent one do.
+
+## When a round is due
+
+A round is put off while that many returning hosts have sent in the last 1.5 s, until the served position is 15 s old. So a backlog of 15 s is read once, and one of a minute five times, each time for the steps that it has changed since.
+A reader that finds too much to mend ends the wait.
+
+## What was wrong on the way
+
+- **A mend counted steps twice.** Where an old version of a view gave some steps of a need, the rest kept all the stale extents. A repair trims those, but a mend that passes over every host shows them as they are.
+  The 8 seeds of `TestReturns` passed, and 80 more found it in a minute.
+- **Most mends were for nothing.** `x{region="a"} * on (instance) build_info` was fed by every host, since all have the right side. That was a quarter of all mends in a drain, and its new steps evaluated the whole fleet too.
