@@ -351,6 +351,10 @@ func (f *Fleet) checkCoverage(a *Answer, q Query, got Result, s scope, through m
 		}
 		return stops
 	}
+	away := map[string]bool{}
+	for _, p := range c.Producers.Absent {
+		away[p.ID] = oneOf(p.State, "absent down "+catchingUp)
+	}
 	checkCause := func(w Withheld, hosts []*Host, known bool) Verdict {
 		stops := stopsOf(hosts)
 		// Of the sound hosts, those count as complete that are there at the last withheld step.
@@ -361,7 +365,7 @@ func (f *Fleet) checkCoverage(a *Answer, q Query, got Result, s scope, through m
 				if h.feeds != nil {
 					whole = min(whole, f.timeOf(h, h.ackedBy(a.Sent)-1))
 				}
-				if from, may := f.catchesUpFrom(h, a.Sent, a.Done); may {
+				if from, may := f.catchesUpFrom(h, a.Sent, a.Done); may && away[h.name()] {
 					whole = min(whole, f.timeOf(h, from-1))
 				}
 			} else if f.scrapedBy(h, s.to) == f.dueBy(h, s.to) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"vouch/internal/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -98,16 +99,30 @@ func (r *View) haveReturned(many int, served, after uint64) bool {
 	return false
 }
 
-// isAway reports whether a producer that has had samples is absent as a whole.
-func (g *Progress) isAway() bool { return !g.Waited && g.State == Absent && g.Through != batch.Never }
+// isAway reports whether a producer that has had samples is absent as a whole, and not only for want of a known interval.
+func (g *Progress) isAway() bool {
+	isOverdue := g.Through != batch.Never && !g.Untimed
+	return g.State == Absent && !g.Waited && isOverdue
+}
+
+// hasGapUntil reports whether its series went on without some samples, up to a time or later.
+func (a *Absentee) hasGapUntil(t int64) bool {
+	return slices.ContainsFunc(a.Missing, func(m Missing) bool {
+		isGap := m.Of != nil && m.Of.Cause == Gap
+		return isGap && t <= m.Of.To && m.Of.To < absence.Unbounded
+	})
+}
 
 // catchingUp returns a producer's absentee, which may be nil, as one that also lacks all that has come since it was away at a position.
-func (p *Row) catchingUp(served uint64, now *Progress, c *Catalog, a *Absentee) *Absentee {
+func (r *View) catchingUp(p *Row, served uint64, now *Progress, c *Catalog, a *Absentee) *Absentee {
 	then, known := p.at(served)
 	hasReturned := now.Waited || (now.isAway() && now.Through > then.Through)
-	if !known || !then.isAway() || !hasReturned {
+	switch {
+	case !known, !then.isAway(), !hasReturned:
 		return a
-	} else if now.Waited && now.Delay.Millis() > LeastDelay { // Whether it is slow depends on the requests so far, and a cut must not.
+	case now.Waited && now.Delay.Millis() > LeastDelay: // Whether it is slow depends on the requests so far, and a cut must not.
+		return a
+	case a != nil && a.hasGapUntil(r.clockAt(served)-c.times.Overdue.Milliseconds()): // It has come without a backlog.
 		return a
 	}
 	named := p.orComplete(a, c, now)

@@ -233,10 +233,11 @@ func (in *Input) count(list *seriesList) int32 {
 	if in.Slow {
 		in.matching.last = time.Now()
 	}
-	if in.view.Def.NeedsAll && !in.Slow && !in.matchesAll(list) {
+	series := int32(len(in.match(make([]int32, 0, 64), list, in.matching)))
+	if series == 1 && in.view.Def.NeedsAll && !in.Slow && !in.matchesAll(list) { // Several could be duplicates, which fail the join.
 		return 0
 	}
-	return int32(len(in.match(make([]int32, 0, 64), list, in.matching)))
+	return series
 }
 
 // A measuredShare is what ShareAlive found for a span. One read asks several times.

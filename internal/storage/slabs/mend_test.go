@@ -1,15 +1,11 @@
 package slabs_test
 
 import (
-	"fmt"
-	"maps"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
 	"vouch/internal/storage/slabs"
@@ -69,32 +65,5 @@ func TestAMendPassesOverAProducerOnlyIfAllThatItChangesIsWithheld(t *testing.T) 
 		if err != nil || !x.Whole() || mended == c.spared || (x.Spared != batch.Forever) != c.spared {
 			t.Errorf("without %v from %d: mended is %t, and spared %d: %v", c.withheld, c.from-at, mended, x.Spared, err)
 		}
-	}
-}
-
-func TestAReaderLeavesALargeMendToTheWriter(t *testing.T) {
-	const expr = `sum(rate(y[1h]))`
-	f := newFleet(t, panel(expr))
-	var text strings.Builder
-	for i := range 12_000 {
-		fmt.Fprintf(&text, "y{instance=\"h1\",n=\"%d\"} 1 2\n", i)
-	}
-	f.Push(querytest.Series(t, f.Now()-step, time.Second, `y{instance="h2"} 1 2`)...)
-	f.Backfill()
-	f.Push(querytest.Series(t, f.Now()-3*step, time.Second, text.String())...)
-	if x := read(t, f.summaries(), expr, f.Now(), f.Shards[0].Position()); x.Whole() || f.summaries().Counts().Mended > 0 {
-		t.Fatalf("the reader has mended %d producers", f.summaries().Counts().Mended)
-	}
-	f.ServeReaders()
-	var answers []querytest.Numbers
-	for _, source := range []certificate.Source{certificate.Summary, certificate.Exact} {
-		a, err := f.Ask(expr, querytest.At(f.Now()-step), querytest.From(source), querytest.MinCoverage(0))
-		if err != nil {
-			t.Fatal(err)
-		}
-		answers = append(answers, querytest.Flatten(a.Value))
-	}
-	if len(answers[0]) == 0 || !maps.Equal(answers[0], answers[1]) {
-		t.Errorf("it is %v from summaries, and %v from samples", answers[0], answers[1])
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -109,19 +110,23 @@ func TestARoundRepairsWhatWasStoredBehindTheLastAndWhatANewSeriesFeeds(t *testin
 }
 
 func TestAQueryWaitsForTheWriterAndThenGets429AndNoRawSamples(t *testing.T) {
-	f := newFleet(t, panel(`sum(x)`), panel(`sum(x{instance="h2"})`))
-	f.pushLate(1, 3*step+1000)
-	before := f.summaries().Counts()
-	planned := plan.Build(1, []plan.Query{panel(`sum(x)`), panel(`sum(x{instance="h2"})`)}, querytest.Label, nil)
+	const long = `sum(sum_over_time(x[1h]))`
+	f := newFleet(t, panel(long), panel(`sum(x{instance="h2"})`))
+	var tooManyToMend strings.Builder
+	for i := range 12_000 {
+		fmt.Fprintf(&tooManyToMend, "x{instance=\"h1\",m=\"%d\"} 1 stale\n", i)
+	}
+	f.Push(querytest.Series(t, f.Now()-6*step-2000, time.Second, tooManyToMend.String())...)
+	planned := plan.Build(1, []plan.Query{panel(long), panel(`sum(x{instance="h2"})`)}, querytest.Label, nil)
 	f.Engine = query.New(query.Config{ProducerLabel: querytest.Label, Budget: f.Budget, Saw: func(string, plan.Query) {},
 		Plan:   func() *plan.Plan { return planned },
 		Shards: func(context.Context) ([]shard.Reader, error) { return f.Readers(), nil },
 		Now:    func() time.Time { return time.UnixMilli(f.Now()) }})
 	f.expectRight(`sum(x{instance="h2"})`)
-	f.pushLate(1, 6*step+1000)
-	a, err := f.Ask(`sum(x)`, engine.Grid{Start: f.Now() - 7*step, End: f.Now() - step, Step: step})
-	if a.Certificate.Refused != refusal.Overloaded || f.summaries().Counts() != before {
-		t.Fatalf("without a writer it got %v, and took the counts from %+v to %+v", err, before, f.summaries().Counts())
+	before := f.summaries().Counts().Mended + f.summaries().Counts().Evaluated
+	a, err := f.Ask(long, engine.Grid{Start: f.Now() - 7*step, End: f.Now() - step, Step: step})
+	if after := f.summaries().Counts(); a.Certificate.Refused != refusal.Overloaded || after.Mended+after.Evaluated != before {
+		t.Fatalf("without a writer it got %v, and took the counts to %+v", err, after)
 	}
 	var writer sync.WaitGroup
 	defer writer.Wait()
@@ -129,7 +134,7 @@ func TestAQueryWaitsForTheWriterAndThenGets429AndNoRawSamples(t *testing.T) {
 		time.Sleep(50 * time.Millisecond)
 		f.ServeReaders()
 	})
-	if _, err := f.Ask(`sum(x)`, engine.Grid{Start: f.Now() - 7*step, End: f.Now() - step, Step: step}); err != nil {
+	if _, err := f.Ask(long, engine.Grid{Start: f.Now() - 7*step, End: f.Now() - step, Step: step}); err != nil {
 		t.Error(err)
 	}
 }

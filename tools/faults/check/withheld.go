@@ -64,12 +64,16 @@ func (c *checker) withheld(a *answer) {
 // spool is complete only to where it stopped, and one that lost part of its spool not for that time.
 func (c *checker) mayLack(a *answer, p *history, t int64) bool {
 	complete := a.through[p.ID]
+	resends := overdue
+	if a.isAway(p.ID) {
+		resends += longestCatchUp
+	}
 	for through, when := range p.named {
-		if a.asked.Sub(when) < overdue+longestCatchUp {
+		if a.asked.Sub(when) < resends {
 			complete = min(complete, through)
 		}
 	}
-	if from, returned := p.returnedFrom(a); returned {
+	if from, returned := p.returnedFrom(a); returned && a.isAway(p.ID) {
 		complete = min(complete, from-workload.Interval)
 	}
 	_, soonAtRisk := c.since(record.AtRisk, record.Started, p.ID, time.UnixMilli(t).Add(inHand))
@@ -122,6 +126,11 @@ func (a *answer) underCovered(group labels.Labels, lacks func(*history) bool) bo
 }
 
 func (a *answer) isAboutUp() bool { return strings.Contains(a.expr.String(), "(up{") }
+
+func (a *answer) isAway(id string) bool {
+	states := []string{"absent", "down", record.CatchingUp}
+	return slices.ContainsFunc(a.Producers.Absent, func(p record.Absent) bool { return p.ID == id && slices.Contains(states, p.State) })
+}
 
 func (a *answer) hasGap(id string) bool {
 	return slices.ContainsFunc(a.Producers.Absent, func(p record.Absent) bool { return p.ID == id && (p.State == record.Gap || p.State == record.Failing) })

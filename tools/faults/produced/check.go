@@ -188,11 +188,32 @@ func (c *check) checkNamed() error {
 		if (a.State == "absent" || a.State == "down") && (c.mayBeAbsent(p) || slices.ContainsFunc(p.series, c.untimed)) {
 			continue
 		}
+		if _, returned := c.returnedFrom(p); a.State == "catching_up" && returned {
+			continue
+		}
 		if !slices.ContainsFunc(c.matching, lacks) {
 			return fmt.Errorf("%w: %+v%s", ErrBlameless, a, c.history(a))
 		}
 	}
 	return nil
+}
+
+// returnedFrom returns the time of a producer's first sample that was overdue, and was acknowledged in the 30 s for which it may be catching up.
+func (c *check) returnedFrom(p *producer) (from int64, returned bool) {
+	const longestCatchUp = 30_000
+	if !slices.ContainsFunc(c.reply.Certificate.Producers.Absent, func(a absent) bool { return a.State == "catching_up" }) {
+		return 0, false
+	}
+	from = Never
+	for _, s := range p.series {
+		i := slices.IndexFunc(s.samples, func(x sample) bool {
+			return x.acked > c.Asked-longestCatchUp && min(x.acked, c.Returned) > x.t+overdue && x.sent <= c.Returned
+		})
+		if i >= 0 {
+			from = min(from, s.samples[i].t)
+		}
+	}
+	return from, from != Never
 }
 
 // mayLack reports whether there is cause to think that a series lacks something in a span.
@@ -246,6 +267,9 @@ func (c *check) standing(group map[string]string, t int64) (missing, complete in
 		catchingUp := slices.ContainsFunc(s.producer.silences, func(h span) bool {
 			return h.from-overdue-s.producer.lag() < t && t <= h.from+downAfter && (h.to > c.Asked || t < h.to && c.mayBeAbsent(s.producer))
 		})
+		if from, returned := c.returnedFrom(s.producer); returned && t > from-s.Every-s.Lag {
+			catchingUp = true
+		}
 		lacks := func(s *Series) bool {
 			return len(s.samples) > 0 && c.mayLack(s, at)
 		}

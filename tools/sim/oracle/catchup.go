@@ -51,7 +51,7 @@ func (v *view) returnedFrom(now int64) (complete int64, returned bool) {
 func (c *check) findReturned() {
 	c.returned = map[string]int64{}
 	for _, v := range c.views {
-		if _, named := c.named[v.id]; named && c.CatchesUp {
+		if isAway(c.named[v.id]) && c.CatchesUp {
 			if complete, returned := v.returnedFrom(c.Now); returned {
 				c.returned[v.id] = complete
 			}
