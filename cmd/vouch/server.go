@@ -190,6 +190,7 @@ func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 	f.IntVar(&t.Exact.Queue, "exact-queue", 0, "exact queries of each kind that may wait (default 1024)")
 	durationVar(f, &t.Exact.Wait, "exact-wait", "how long they may wait; 0 means 10s")
 
+	durationVar(f, &t.LearnAfter, "learn-after", "how long a query keeps coming before it joins the plan; it has summaries meanwhile too")
 	b := &t.PlanBudget
 	f.IntVar(&b.ProducerSeries, "plan-producer-series", b.ProducerSeries, "series that a planned query may read from one producer; beyond any --plan limit it is answered exactly")
 	f.Int64Var(&b.ProducerSamples, "plan-producer-samples", b.ProducerSamples, "samples that it may read from one producer at each step")

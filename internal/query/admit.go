@@ -47,6 +47,14 @@ func (a *question) limitWait(ctx context.Context) (_ context.Context, done func(
 	return a.cfg.Gate.LimitWait(ctx, lease.Asked(ctx))
 }
 
+// limitLoad is limitWait for a first load, which goes on without its viewers. They wait for as long as it takes, or hardly at all.
+func (a *question) limitLoad(ctx context.Context) (_ context.Context, done func()) {
+	if !a.req.isClients() {
+		return ctx, func() {}
+	}
+	return a.cfg.Gate.LimitLoad(ctx)
+}
+
 // enter waits for the attempt's pass. m is its results cache, or nil.
 func (a *attempt) enter(ctx context.Context, m *resultsCache) error {
 	if !a.req.isClients() {
@@ -62,7 +70,7 @@ func (a *attempt) enter(ctx context.Context, m *resultsCache) error {
 		kind = admission.FirstLoad
 	}
 	rank := open.ask(a.now)
-	if kind == admission.FirstLoad && (a.variant == nil || a.adHoc || !a.variant.IsIn(a.plan)) {
+	if kind == admission.FirstLoad && (a.variant == nil || !a.variant.IsIn(a.plan)) {
 		rank += afterAllPlanned
 	}
 	return a.enterAs(ctx, kind, rank)
@@ -128,9 +136,9 @@ func (a *question) foreseeExact() error {
 }
 
 // isSurelyExact reports whether the request, or the plan alone, rules summaries out.
-func (a *question) isSurelyExact() bool {
+func (a *attempt) isSurelyExact() bool {
 	if a.req.Source != certificate.Auto || a.plan.Has(a.req.Expr) {
 		return a.req.Source == certificate.Exact
 	}
-	return !a.query.IsIn(a.plan, a.req.accepted())
+	return !a.mayBeHeld() && !a.query.IsIn(a.plan, a.req.accepted())
 }

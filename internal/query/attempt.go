@@ -7,6 +7,7 @@ import (
 	"vouch/internal/query/forms"
 	"vouch/internal/query/results"
 	"vouch/internal/query/unconfirmed"
+	"vouch/internal/sched/turns"
 )
 
 // A question is a request as the engine has understood it. Its methods look at no shard.
@@ -41,9 +42,11 @@ type attempt struct {
 
 	ruleState
 	wait       waitState
-	adHoc      bool        // the plan is the query's own
-	fresh      engine.Grid // the end of it that no results cache has
-	every      int64       // between the steps that it can have
+	held       *heldPlan     // nil unless its views are those of no plan
+	locked     *resultsCache // whose lock it has for the variant, or nil
+	turn       *turns.Task   // nil until it finishes a held graph
+	fresh      engine.Grid   // the end of it that no results cache has
+	every      int64         // between the steps that it can have
 	withheld   results.Withholding
 	unrecalled bool                // coverage asked for more forgotten series than are looked up
 	byValue    results.Withholding // the part that judgeValues has found

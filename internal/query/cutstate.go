@@ -264,6 +264,7 @@ func (a *attempt) certify() *refusal.Error {
 	watermark := min(a.evidence.Watermark, a.spareLater())
 	given := a.cut
 	given.Ceiling = a.evidence.Watermark
+	given.Held = given.Held || (a.held != nil && a.req.Cut == "")
 	c.Source, c.Cut, c.Watermark, c.Error = source, given.String(), certificate.Seconds(watermark), a.evidence.Bound
 	c.Producers = certificate.Producers{Required: r.Required, AbsentCount: a.evidence.Missing}
 	c.Producers.Evidence = certificate.Grades{Attested: r.Graded[evidence.Attested], Scraped: r.Graded[evidence.Scraped], Inferred: r.Graded[evidence.Inferred]}

@@ -1,7 +1,6 @@
 package query_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -157,41 +156,6 @@ func TestACutOutlivesTheDeletionOfSeriesThatItDoesNotRead(t *testing.T) {
 	check("all up to its window", true)
 	r.Delete(`x{instance="3"}`, batch.Span{From: epoch - 1, To: epoch})
 	check("one of its samples", false)
-}
-
-// interrupted runs a function at its second Err, which a query that computes asks for between one producer and the next.
-type interrupted struct {
-	context.Context
-	calls int
-	by    func()
-}
-
-func (c *interrupted) Err() error {
-	if c.calls++; c.calls == 2 {
-		c.by()
-	}
-	return c.Context.Err()
-}
-
-func TestSummariesThatAQueryIsComputingDuringADeletionAreNotGiven(t *testing.T) {
-	for selector, whole := range map[string]bool{`x`: false, `y`: true} {
-		r, q := querytest.New(t, 1, epoch), plan.Query{Expr: `sum(x)`, Step: millis(step), Range: time.Minute}
-		for host := range 3 {
-			r.Push(querytest.Series(t, epoch, 0, fmt.Sprintf("x{instance='%d'} 1\ny{instance='%[1]d'} 1", host))...)
-		}
-		r.SetPlan()
-		summaries, cut := r.Shards[0].Summaries(), r.Shards[0].Position()
-		entry := plan.Build(1, []plan.Query{q}, querytest.Label, nil).Entries[0]
-		summaries.Propose(entry)
-		ctx := &interrupted{Context: t.Context(), by: func() { r.Delete(selector, batch.Span{From: batch.Never, To: batch.Forever}) }}
-		ask := slabs.ReadRequest{View: entry.ID, Grid: engine.Grid{Start: epoch, End: epoch, Step: step}, MayDefer: batch.Forever}
-		var x slabs.ReadResponse
-		x.Reset()
-		err := errors.Join(summaries.Supply(ctx, &ask, cut), summaries.Read(&ask, cut, &x))
-		if err != nil || ctx.calls < 3 || x.Whole() != whole {
-			t.Errorf("after deleting %s at turn 2 of %d: %+v, %v", selector, ctx.calls, x, err)
-		}
-	}
 }
 
 func TestSummariesThatADeletionOvertakesAreNotGiven(t *testing.T) {

@@ -23,9 +23,11 @@
 //	coverage   h7 is one of 40 hosts in its depot, so nothing is withheld (package coverage)
 //	certify    run the checks on the evidence
 //
-// Had a check failed, say because the plan has no view for the query yet, the attempt would start again from a new cut
+// Had a check failed, say because the query cannot be split into parts, the attempt would start again from a new cut
 // and evaluate raw samples. That is the exact path. It is costly, so it waits for room in a budget (package exact). If the
 // watermark is too old for the request, raw samples cannot help, and the query is refused.
+//
+// If only the plan lacks the query, the shards' writers build and hold its views, unless it is a cheap or ruinous one that may never come again.
 //
 // # Rules
 //

@@ -15,6 +15,7 @@ import (
 	"vouch/internal/promql/function"
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
+	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
@@ -32,6 +33,9 @@ func (a *attempt) inspect(ctx context.Context, m *resultsCache) error {
 	}
 	for {
 		deferred, err := a.gather(ctx, m)
+		if deferred == batch.Forever && err == nil && a.turnToWriters() {
+			continue
+		}
 		if deferred == batch.Forever || err != nil {
 			return err
 		}
@@ -62,14 +66,14 @@ func (a *attempt) gather(ctx context.Context, m *resultsCache) (deferred int64, 
 	}
 	e.Steps, e.ReadSteps = a.grid.Len(), min(a.grid.Len(), a.fresh.Len())
 	candidates := a.candidates()
-	if e.Unlisted || slices.ContainsFunc(e.Parts, func(p certificate.Part) bool { return !p.OnGrid }) || e.Stale() != nil {
+	if e.Unlisted || a.isOffPlan() || e.Stale() != nil {
 		e.Steps, e.ReadSteps, e.Cached = 0, 0, certificate.Cached{} // It has failed, so no step is answered.
 		return batch.Forever, nil
 	}
 	var annos []cells.Annotation
 	if e.ReadSteps > 0 {
 		mayDefer := a.mayDefer(grain)
-		if a.leavesToPrefetcher(m, mayDefer) {
+		if a.held == nil && a.leavesToPrefetcher(m, mayDefer) {
 			return a.fresh.Start, nil
 		}
 		err = a.aside(m, func() (err error) {
@@ -96,12 +100,20 @@ func (a *attempt) candidates() [][]plan.Entry {
 	placeholders := a.variant.Placeholders
 	all, parts := make([][]plan.Entry, len(placeholders)), make([]certificate.Part, len(placeholders))
 	for i, h := range placeholders {
-		g, entries := h.Grid(a.grid), a.plan.Lookup(h.Part)
+		g, entries := h.Grid(a.grid), a.views().Lookup(h.Part)
 		all[i] = viewsFor(g, entries)
-		parts[i] = certificate.Part{Defined: a.plan.Defines(h.Part), HasValues: len(entries) > 0, OnGrid: len(all[i]) > 0}
+		if a.held == nil && a.fresh.Len() > slabs.FewSteps && a.mayBeHeld() { // No shard need merge a graph that another is sure to lack.
+			all[i] = reachingBack(all[i], a.now-h.Grid(a.fresh).Start)
+		}
+		parts[i] = certificate.Part{Defined: a.views().Defines(h.Part), HasValues: len(entries) > 0, OnGrid: len(all[i]) > 0}
 	}
 	a.evidence.Parts = parts
 	return all
+}
+
+// reachingBack returns the entries that keep the steps of an age.
+func reachingBack(entries []plan.Entry, age int64) []plan.Entry {
+	return slices.DeleteFunc(slices.Clone(entries), func(e plan.Entry) bool { return e.History+e.Def.Step < age })
 }
 
 // viewsFor returns the entries that have a grid's steps, the declared ones first. When somebody zooms into a dashboard, its
@@ -153,7 +165,7 @@ func (a *question) placed(note string) string {
 func (a *attempt) alignInstant(ctx context.Context) (step int64) {
 	t, step := a.grid.End, int64(1)
 	for _, h := range a.variant.Placeholders {
-		entries := a.plan.Lookup(h.Part)
+		entries := a.views().Lookup(h.Part)
 		if h.Nested() || len(entries) == 0 {
 			continue
 		}

@@ -25,9 +25,12 @@ func (a *attempt) learn(failure *refusal.Error) *refusal.Error {
 		return failure
 	}
 	q, why := a.recurrence()
+	if a.req.Cut != "" && !a.nested {
+		why = "it names a cut"
+	}
 	if why == "" {
 		variants := []*forms.Variant{a.variant}
-		if failure != nil {
+		if failure != nil || a.held != nil {
 			fit := forms.All
 			if a.listsFallShort {
 				fit = a.query.Lists.ShortFit(a.shards, a.query.Scopes(len(a.shards)))
@@ -36,7 +39,7 @@ func (a *attempt) learn(failure *refusal.Error) *refusal.Error {
 		}
 		for _, w := range variants {
 			q.Expr, q.Variant = w.Query.Expr, w.Query.Variant
-			why = a.propose(w.Key+q.Step.String(), q, failure != nil)
+			why = a.propose(keyOf(w, q), q, failure != nil)
 		}
 	}
 	if failure != nil && why != "" {
@@ -49,18 +52,33 @@ func (a *attempt) learn(failure *refusal.Error) *refusal.Error {
 	return failure
 }
 
+// keyOf names the views that a variant needs on a query's grid.
+func keyOf(w *forms.Variant, q plan.Query) string { return w.Key + q.Step.String() }
+
+func (a *question) whyDropped(key string) string {
+	if a.cfg.WhyDropped == nil {
+		return ""
+	}
+	return a.cfg.WhyDropped(key)
+}
+
+// needsPlan reports whether a query that summaries have not answered would be no better off with held views when it comes again.
+func (a *attempt) needsPlan() bool {
+	return !a.mayBeHeld() || a.nested || a.inaccurate != nil || a.req.Source == certificate.Summary
+}
+
 // propose says why a query will not be learned, or is "".
-func (a *question) propose(key string, q plan.Query, failed bool) (why string) {
+func (a *attempt) propose(key string, q plan.Query, failed bool) (why string) {
 	if len(q.Expr) > plan.MaxLearned {
 		return fmt.Sprintf("it is longer than %d KiB", plan.MaxLearned>>10)
 	}
-	if failed && a.cfg.WhyDropped != nil {
-		why = a.cfg.WhyDropped(key)
-		if why != "" {
-			return "it was dropped from the plan: " + why
-		}
+	if failed {
+		why = a.whyDropped(key)
 	}
-	a.cfg.Saw(key, q)
+	if why != "" {
+		return "it was dropped from the plan: " + why
+	}
+	a.cfg.Saw(key, q, failed && a.needsPlan())
 	return ""
 }
 
@@ -70,8 +88,6 @@ func (a *attempt) recurrence() (q plan.Query, why string) {
 	past := a.now-g.End > max(recent.Milliseconds(), 2*g.Step)
 	q.Step = plan.BaseStep
 	switch {
-	case a.req.Cut != "" && !a.nested:
-		return q, "it names a cut"
 	case g.Step != 0:
 		q.Step, q.Range = millis(gcd(g.Step, g.Start)), millis(max(a.now-g.Start-g.Step, g.End-g.Start, 1))
 		if millis(g.Step) < plan.MinStep {
@@ -84,6 +100,8 @@ func (a *attempt) recurrence() (q plan.Query, why string) {
 		if q.Step < finest {
 			return q, "its time is in the past, and not a multiple of 5 s"
 		}
+	case a.held != nil:
+		q.Step = a.held.query.Step
 	case a.offGrid() && g.End%finest.Milliseconds() == 0:
 		q.Step = finest
 	}

@@ -25,6 +25,7 @@ import (
 	"vouch/internal/query/control"
 	"vouch/internal/query/querytest"
 	"vouch/internal/sched/exact"
+	"vouch/internal/storage/mirror/mirrortest"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
 )
@@ -60,11 +61,13 @@ type learner struct {
 	series  []promql.Series // past and future
 }
 
-func newLearner(t *testing.T) *learner {
+func newLearner(t *testing.T) *learner { return newLearnerAfter(t, 0) }
+
+func newLearnerAfter(t *testing.T, learnAfter time.Duration) *learner {
 	logger, now := slog.New(slog.DiscardHandler), time.Now().UnixMilli()
 	var l *learner
 	c := control.New(control.Config{
-		Log: new(memoryLog), ProducerLabel: querytest.Label, OnPlan: func(*plan.Plan) {}, Logger: logger,
+		Log: new(memoryLog), ProducerLabel: querytest.Label, OnPlan: func(*plan.Plan) {}, Logger: logger, LearnAfter: learnAfter,
 		OverBudget: func(ctx context.Context) (func(plan.ID) string, error) { return l.Engine.OverBudget(ctx) },
 	})
 	var running sync.WaitGroup
@@ -73,6 +76,7 @@ func newLearner(t *testing.T) *learner {
 	l = &learner{Rig: querytest.New(t, 2, now), control: c, series: requests(t, 0, 40, now-3600_000, 400)}
 	l.Engine = query.New(query.Config{
 		Summarize:     l.ServeReaders,
+		Held:          mirrortest.Holders(func(i int) *shard.Shard { return l.Shards[i] }).Read,
 		ProducerLabel: querytest.Label, Plan: c.Plan, Saw: c.Saw, WhyDropped: c.WhyDropped, Budget: exact.NewBudget(exact.Config{}),
 		Shards: func(context.Context) ([]shard.Reader, error) { return l.Readers(), nil },
 	})
@@ -174,6 +178,25 @@ func TestWhatGrafanaSendsIsLearnedAndLaterDropped(t *testing.T) {
 		l.watch(t, 13*time.Minute, 0, nil)
 		if r, _ := l.Engine.Rollout(t.Context()); r.Views != 0 || r.Bytes != 0 {
 			t.Errorf("with nobody asking, the plan is %+v", r)
+		}
+	})
+}
+
+func TestThePlanStandsStillUntilAPanelHasLasted(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		l := newLearnerAfter(t, control.DefaultLearnAfter)
+		panels := map[string]panel{
+			"a graph":    {expr: `sum by (code) (rate(requests_total[1m]))`, span: 15 * time.Minute, step: 20 * time.Second},
+			"an instant": {expr: `sum by (depot) (rate(requests_total[1m]))`},
+		}
+		l.watch(t, control.DefaultLearnAfter-time.Minute, time.Second, panels)
+		if p := l.control.Plan(); p.Version != 0 {
+			t.Errorf("the plan is at version %d", p.Version)
+		}
+		l.watch(t, 2*time.Minute, 0, panels)
+		if n := len(l.control.Plan().Entries); n != len(panels) {
+			t.Errorf("the plan has %d views for %d panels", n, len(panels))
 		}
 	})
 }

@@ -227,7 +227,7 @@ func TestASnapshotInMidQueryHidesNoStrayFromAList(t *testing.T) {
 		e := query.New(query.Config{
 			ProducerLabel: querytest.Label, Shards: func(context.Context) ([]shard.Reader, error) { return []shard.Reader{m}, nil },
 			Distant: mirrortest.Client(func(int) *shard.Shard { return owner() }).Read, Plan: func() *plan.Plan { return p },
-			Saw: func(string, plan.Query) {}, Budget: exact.NewBudget(exact.Config{}), Now: func() time.Time { return time.UnixMilli(r.Now()) },
+			Saw: func(string, plan.Query, bool) {}, Budget: exact.NewBudget(exact.Config{}), Now: func() time.Time { return time.UnixMilli(r.Now()) },
 		})
 		a, err := e.Query(t.Context(), query.Request{Expr: fmt.Sprintf(format, hostList(1, 40)), Grid: querytest.At(epoch), Options: query.Defaults()})
 		if got := querytest.Flatten(a.Value); err == nil && len(got.Differences(want, 0)) > 0 {

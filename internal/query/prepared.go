@@ -70,10 +70,10 @@ type Prepared struct {
 
 	slices recall.Known // of forgotten series
 
-	adHocPlan atomic.Pointer[adHocPlan]
 	emptyLook atomic.Pointer[emptyLook] // the last, if it is a selector
 
 	open         openness
+	asked        openness // while the plan has lacked its steps
 	lags         lags
 	uses, usedAt atomic.Int64
 	cached       bool
@@ -82,6 +82,7 @@ type Prepared struct {
 
 	mu     sync.Mutex
 	caches map[cacheKey]*resultsCache
+	held   map[heldKey]*heldPlan
 }
 
 func (c *cache) prepare(ctx context.Context, text, producerLabel string) (*Prepared, error) {

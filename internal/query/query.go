@@ -20,6 +20,7 @@ import (
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/memory"
 	"vouch/internal/sched/share"
+	"vouch/internal/sched/turns"
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
@@ -37,6 +38,8 @@ type Config struct {
 	ShardsFor func(context.Context, shard.Need) (_ []shard.Reader, doubt string, _ error)
 	// Distant adds to each ask's read response the shards that Shards gave mirrors of.
 	Distant func(context.Context, []shard.Place, []slabs.ReadRequest, []slabs.ReadResponse) error
+	// Held, if not nil, is Distant for views that no plan has. It asks the writers of all the shards, which build what they lack.
+	Held func(context.Context, []shard.Place, []slabs.ReadRequest, []slabs.ReadResponse) error
 	// Former, if not nil, may have a reader for a position from before its shard moved.
 	Former func(shard.Place) shard.Reader
 	// Horizon, if not nil, covers the retention of all that has been read so far, here or from other servers.
@@ -50,8 +53,8 @@ type Config struct {
 	// History names the history of the log that the shards' positions are in.
 	History string
 	Plan    func() *plan.Plan
-	// Saw hears of each query that summaries could answer. key names the views that it needs.
-	Saw func(key string, q plan.Query)
+	// Saw hears of each query that summaries could answer. key names the views that it needs, and soon means that nothing else will do.
+	Saw func(key string, q plan.Query, soon bool)
 	// WhyDropped, if not nil, says why a key will not be learned now, or is "".
 	WhyDropped func(key string) string
 	// Answered, if not nil, sees each answer from saved samples on its way out, unless it reads recording rules. It must keep neither.
@@ -61,6 +64,8 @@ type Config struct {
 	Budget *exact.Budget
 	// Gate, if not nil, bounds the work on clients' queries outside that budget.
 	Gate *admission.Gate
+	// Turns, if not nil, is where the finishing of held graphs takes its own.
+	Turns *turns.Queue
 	// IsHome, if not nil, says whether gateways send an expression to this server.
 	IsHome func(expr string) bool
 	// Memory is the server's. If it is zero, requests and the cache get the most that they ever do.
@@ -254,9 +259,6 @@ func (a *attempt) fromBestSource(ctx context.Context) error {
 		}
 		if a.req.Source == certificate.Summary {
 			return failure
-		}
-		if answered, err := a.fromNewSummaries(ctx, failure); answered {
-			return err
 		}
 	}
 	a.wait.arrived = nil // Raw samples are always served.

@@ -2,7 +2,6 @@ package query
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -12,7 +11,6 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/recording/tile"
 	"vouch/internal/query/results"
-	"vouch/internal/wire/refusal"
 )
 
 // A panel that is answered from raw samples or from recording rules has a results cache too. So its viewers share one evaluation,
@@ -33,7 +31,7 @@ func (a *attempt) rawResultsCache() *resultsCache {
 	case a.variant == nil || a.variant.HasSketch() || q.Lists != nil:
 		return a.resultsCache(nil)
 	}
-	// Summaries give the same points. So once the query is learned, they need only have its new steps.
+	// Summaries give the same points. So once the query is held or learned, they need only have its new steps.
 	return a.resultsCache(a.variant)
 }
 
@@ -67,9 +65,7 @@ func (a *attempt) fromRawCached(ctx context.Context) (err error) {
 		if !whole { // It has panicked, and may have left the points half changed.
 			a.empty(m)
 		}
-		refused, _ := errors.AsType[*refusal.Error](err)
-		hadNoTurn := refused != nil && refused.Reason == refusal.Overloaded && !refused.Final // The next viewer tries for all the others.
-		m.unlock(err != nil && !a.evidence.Blank && !hadNoTurn)
+		m.unlock(a.othersWouldFail(nil, err))
 	}()
 	a.results = m
 	err = a.fromRaw(ctx)

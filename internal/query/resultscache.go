@@ -31,6 +31,7 @@ const resultsShare = 16
 type resultsCache struct {
 	failures atomic.Int64 // of requests that held the lock
 	open     openness
+	loading  atomic.Bool // the holder of the lock waits for a first load
 
 	turn      chan struct{}              // a lock for the rest, that a request can cease to wait for
 	positions []uint64                   // the cut at which its points were last known to hold; nil if they are not to be kept
@@ -116,12 +117,29 @@ func (a *attempt) lock(ctx context.Context, m *resultsCache) (*resultsCache, err
 		a.wait.arrived = a.positions()
 	}
 	failures := m.failures.Load()
-	ctx, done := a.limitWait(ctx)
+	if !m.loading.Load() {
+		err := m.await(a.limitWait(ctx))
+		if err == nil || !m.loading.Load() {
+			return a.afterWait(m, failures, err)
+		}
+	}
+	return a.afterWait(m, failures, m.await(a.limitLoad(ctx)))
+}
+
+func (m *resultsCache) await(ctx context.Context, done func()) error {
 	defer done()
 	select {
 	case m.turn <- struct{}{}:
+		return nil
 	case <-ctx.Done():
-		return nil, context.Cause(ctx)
+		return context.Cause(ctx)
+	}
+}
+
+// afterWait ends lock. The results cache had so many failures before the wait.
+func (a *attempt) afterWait(m *resultsCache, failures int64, err error) (*resultsCache, error) {
+	if err != nil {
+		return nil, err
 	}
 	if m.failures.Load() != failures {
 		m.unlock(false)

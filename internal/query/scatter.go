@@ -147,5 +147,5 @@ func (a *question) helperFor(work int64) *exact.Budget {
 }
 
 func (a *question) looksAtWeeks() bool {
-	return millis(a.req.Grid.End-a.req.Grid.Start) > longestUnplanned
+	return millis(a.req.Grid.End-a.req.Grid.Start) > longestHeld
 }

@@ -22,7 +22,7 @@ func TestAQueryUsesThePlanThatWasReadWhileItWaited(t *testing.T) {
 			return r.Readers(), nil
 		},
 		Plan: func() *plan.Plan { return current },
-		Saw:  func(string, plan.Query) {},
+		Saw:  func(string, plan.Query, bool) {},
 		Now:  func() time.Time { return time.UnixMilli(r.Now()) },
 	})
 	a, err := question{r, `sum(x)`, epoch, nil}.ask(certificate.Summary)

@@ -46,17 +46,16 @@ func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 			return nil, err
 		}
 	}
+	a.held, a.locked = nil, m
+	defer a.endTurn()
 	entered := false
 	if m != nil {
-		held := m
 		defer func() {
 			if value := recover(); value != nil { // It may have left the points half changed.
 				err = spread.NewBug(value)
-				a.empty(held)
+				a.empty(a.locked)
 			}
-			willRetry := errors.Is(err, errLate)
-			failed := failure != nil || err != nil && !a.evidence.Blank && !willRetry
-			held.unlock(entered && failed) // One viewer's refusal at the gate must not make the others load the whole graph.
+			a.locked.unlock(entered && a.othersWouldFail(failure, err))
 		}()
 	}
 	if err := a.enter(ctx, m); err != nil {
@@ -88,10 +87,21 @@ func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 	failure = a.certify()
 	if failure != nil && a.evidence.Blank {
 		return nil, failure // The raw store lacks the same producers.
-	} else if failure == nil && m != nil {
+	} else if failure == nil && m != nil && a.held == nil {
 		a.noteRecurrence(m)
 	}
 	return failure, nil
+}
+
+// othersWouldFail reports whether the viewers that wait for the attempt's lock would take long to fail as it has. Otherwise the
+// next tries for them all. Without the results cache, each would load the whole graph.
+func (a *attempt) othersWouldFail(failure *refusal.Error, err error) bool {
+	if failure != nil {
+		return slices.ContainsFunc(a.evidence.Parts, func(p certificate.Part) bool { return p.Read })
+	}
+	refused, _ := errors.AsType[*refusal.Error](err)
+	hadNoTurn := refused != nil && refused.Reason == refusal.Overloaded && !refused.Final
+	return err != nil && !a.evidence.Blank && !hadNoTurn && !errors.Is(err, context.Canceled)
 }
 
 func (a *attempt) answerFrom(ctx context.Context, m *resultsCache) error {

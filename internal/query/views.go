@@ -42,12 +42,7 @@ func (a *attempt) readViews(ctx context.Context, candidates [][]plan.Entry, mayD
 	for i := range s.responses {
 		deferred = min(deferred, s.responses[i].Deferred)
 	}
-	if work := a.workToSupply(); work > 0 && deferred == batch.Forever && a.worthSupplying(work) {
-		if err = a.supply(ctx, work); err == nil {
-			err = a.ask(ctx, s.requests, s.responses)
-		}
-	}
-	if err == nil && deferred == batch.Forever {
+	if deferred == batch.Forever {
 		err = a.checkDelay()
 	}
 	if err != nil {
@@ -110,6 +105,9 @@ func (a *attempt) ask(ctx context.Context, requests []slabs.ReadRequest, respons
 	for i := range responses {
 		responses[i].Reset()
 	}
+	if a.held != nil {
+		return a.askWriters(ctx, requests, responses)
+	}
 	var distant []shard.Place
 	for i, reader := range a.shards {
 		s, local := reader.(*shard.Shard)
@@ -135,7 +133,7 @@ func (a *attempt) ask(ctx context.Context, requests []slabs.ReadRequest, respons
 // take the cores from the writer. Now and then one goes on, since a read also tells its shard what is wanted.
 func (a *attempt) checkStillLate(req *slabs.ReadRequest, x *slabs.ReadResponse) error {
 	const thoroughEvery = 8
-	if x.Delay != slabs.Late || a.wait.retries%thoroughEvery == 0 || a.wait.fixed || a.adHoc || min(x.Lacking, x.Stale) >= req.MayDefer {
+	if x.Delay != slabs.Late || a.wait.retries%thoroughEvery == 0 || a.wait.fixed || min(x.Lacking, x.Stale) >= req.MayDefer {
 		return nil
 	}
 	return a.checkDelay()

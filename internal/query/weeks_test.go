@@ -78,6 +78,7 @@ func TestAFirstZoomOutLeavesSummariesWithTheSeriesThatHaveEnded(t *testing.T) {
 		t.Fatalf("the roster still has %d series of a host", n.Names().Len())
 	}
 	r.Declare()
+	r.HoldViews()
 	const step = 30 * minute
 	g := engine.Grid{Start: epoch - epoch%step + step, End: epoch - epoch%step + days*24*hour, Step: step}
 	for _, expr := range []string{`sum by (worker) (rate(x_total[35m]))`, `max(max_over_time(x_total[1m]))`, `sum(x_total)`} {

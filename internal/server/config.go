@@ -16,6 +16,7 @@ import (
 
 	"vouch/internal/log/placement"
 	"vouch/internal/query"
+	"vouch/internal/query/control"
 	"vouch/internal/roster"
 	"vouch/internal/ruler"
 	"vouch/internal/sched/exact"
@@ -67,6 +68,7 @@ type Tuning struct {
 	Limits         roster.Limits
 	Defaults       query.Options
 	QueryTimeout   time.Duration
+	LearnAfter     time.Duration
 	SlowQuery      time.Duration
 	ReplaceAfter   time.Duration
 	Retention      time.Duration
@@ -84,7 +86,7 @@ func Defaults() Tuning {
 	return Tuning{
 		Settings: apiv1.Settings{ProducerLabel: "instance", Shards: 8},
 		Limits:   roster.DefaultLimits(), Defaults: query.Defaults(), PlanBudget: slabs.DefaultBudget(),
-		QueryTimeout: 2 * time.Minute, SlowQuery: time.Second, Retention: 15 * 24 * time.Hour, ScrubRate: store.DefaultScrubRate,
+		QueryTimeout: 2 * time.Minute, LearnAfter: control.DefaultLearnAfter, SlowQuery: time.Second, Retention: 15 * 24 * time.Hour, ScrubRate: store.DefaultScrubRate,
 		ReplaceAfter: 30 * time.Minute,
 	}
 }

@@ -110,7 +110,7 @@ func (r reading) replica(s apiv1.ShardStatus, shard []string) {
 		{"summary_repairs", "Runs of steps in which only the producers with late samples were computed again.", s.Summaries.Repairs},
 		{"summary_rebuilds", "Runs for which that was tried, and all producers had to be computed.", s.Summaries.Rebuilds},
 		{"summary_mends", "Times that a read computed one view for one producer, since its late samples had yet to be repaired.", s.Summaries.Mended},
-		{"summary_computing_reads", "Reads that computed summaries for a query that the plan lacks.", s.Summaries.OnDemand},
+		{"summary_computing_reads", "Reads for which this replica built steps of a query that the plan lacks.", s.Summaries.OnDemand},
 		{"summary_copied_steps", "Steps of one view that were taken from another replica.", s.Summaries.Copied},
 		{"summary_loaded_steps", "Steps of one view that were taken from disk at the start.", s.Summaries.Loaded},
 	} {

@@ -263,7 +263,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, b.Store.Close()) }()
 
 	b.Control = control.New(control.Config{
-		Log: b.Log, ProducerLabel: cfg.ProducerLabel, OnPlan: b.Store.SetPlan, InUse: b.InUse, Clock: s.clock, Logger: s.log,
+		Log: b.Log, ProducerLabel: cfg.ProducerLabel, OnPlan: b.Store.SetPlan, LearnAfter: cfg.LearnAfter, InUse: b.InUse, Clock: s.clock, Logger: s.log,
 		OverBudget: func(ctx context.Context) (func(plan.ID) string, error) { return b.Engine.OverBudget(ctx) },
 	})
 	checker := canary.New(s.registry, s.log)
@@ -276,10 +276,10 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 			s.log.Error("a query has panicked, and only it has failed; report this as a bug", "expr", fmt.Sprintf("%.1000s", expr), "panic", bug.Value, "stack", string(bug.Stack))
 			b.Control.Blame(expr)
 		},
-		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), ShardsFor: shardsFor(b), Distant: b.Store.ReadDistant, Former: b.Store.Former,
+		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), ShardsFor: shardsFor(b), Distant: b.Store.ReadDistant, Held: b.Store.ReadHeld, Former: b.Store.Former,
 		Horizon: b.Store.Horizon, Lost: b.Store.Lost, Unwitnessed: s.unwitnessed(b), Retention: b.Store.Retention, History: b.Log.History().String(),
 		Plan: b.Control.Plan, Saw: b.Control.Saw, WhyDropped: b.Control.WhyDropped, Answered: checker.Offer,
-		IsHome: s.isHome, Budget: budget, Gate: gate, Memory: cfg.Memory, Now: s.clock.Now,
+		IsHome: s.isHome, Budget: budget, Gate: gate, Turns: cfg.Exact.Turns, Memory: cfg.Memory, Now: s.clock.Now,
 	})
 	promauto.With(s.registry).NewCounterFunc(prometheus.CounterOpts{Name: "vouch_query_prefetches_total", Help: "Times that a query's new steps were fetched before a client asked for them."},
 		func() float64 { return float64(b.Engine.Prefetched()) })

@@ -174,6 +174,7 @@
 - [Exact sums](summaries/exact-sums.md): Current. Sums that do not depend on order.
 - [Finding a view's producers](summaries/finding-producers.md): Current. Why a plan of 54,000 views took over 14 minutes with a collector on each host, and an index that does not depend on luck.
 - [A flat program for each producer](summaries/flat-programs.md): Current. Evaluating a producer by one flat program, and when collectors' partials pay.
+- [Views that the writers hold, outside the plan](summaries/held-views.md): Current. An undeclared panel is built once by the shards' writers, and held while it is read. The plan learns only what lasts.
 - [Does learning work on what is really sent?](summaries/learning.md): Current. Whether learning works on what clients really send.
 - [Grafana's lists of values](summaries/lists.md): Current. Grafana's lists of values.
 - [A reader mends stale steps, and waits for no repair](summaries/mending.md): Current. A read brings stale steps to its own cut, for only the hosts that it will show, and stores nothing.

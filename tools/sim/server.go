@@ -119,7 +119,7 @@ func (s *server) start() {
 	s.complete = nil
 	s.engine = query.New(query.Config{ProducerLabel: producerLabel, Shards: s.shards, History: fmt.Sprint(s.history),
 		Distant: mirrortest.Client(func(i int) *shard.Shard { return s.replicas[i].holder() }).Read, Plan: func() *plan.Plan { return s.plan },
-		Saw: func(string, plan.Query) {}, Budget: exact.NewBudget(exact.Config{}),
+		Saw: func(string, plan.Query, bool) {}, Budget: exact.NewBudget(exact.Config{}),
 		Now: s.clock.Now, Summarize: s.serveReaders, ManyReturning: s.manyReturning})
 }
 

@@ -27,14 +27,16 @@ type homeless struct {
 	series  int32
 	class   int32 // the same only for the same uses
 	uses    []window.Use
+	grain   int64
 	scrapes uint64 // a hash of its times, once those are read
 }
 
-// Want replaces all that the store is read for. The version is not 0. Advance must follow.
+// Want replaces all that the store is read for. The version is not 0. Advance must follow, and reads afresh only
+// the series that have new uses, or are read on a finer grid.
 func (r *Reader) Want(w *Wants, version uint64) {
 	s := r.store
-	if s.version == 0 || w.grain%s.grain != 0 {
-		*s = Store{grain: w.grain}
+	if s.version == 0 {
+		*s = Store{}
 	}
 	s.version = version
 	w.classify(len(r.places))
@@ -43,8 +45,9 @@ func (r *Reader) Want(w *Wants, version uint64) {
 		c := &s.bands[n]
 		r.members = r.members[:0]
 		for column, i := range c.series {
-			if c.isFor(w.usesOf(i)) {
+			if c.isFor(&w.classes[w.classOf[i]]) {
 				r.members = append(r.members, int32(column))
+				c.grain = gcd(c.grain, w.classes[w.classOf[i]].grain)
 				w.classOf[i] = 0
 			}
 		}
@@ -56,7 +59,7 @@ func (r *Reader) Want(w *Wants, version uint64) {
 	}
 	for i, class := range w.classOf {
 		if class != 0 && !s.histograms[int32(i)] {
-			r.homeless = append(r.homeless, homeless{series: int32(i), class: class, uses: w.classes[class].uses})
+			r.homeless = append(r.homeless, homeless{series: int32(i), class: class, uses: w.classes[class].uses, grain: w.classes[class].grain})
 		}
 	}
 	if len(s.bands) > 0 && len(r.homeless) > 0 {
@@ -198,7 +201,7 @@ func (r *Reader) found(some []homeless) int {
 		}
 		r.members = append(r.members, h.series)
 	}
-	c := newBand(r.members, first.uses, r.after[first.series], s.grain)
+	c := newBand(r.members, first.uses, r.after[first.series], first.grain)
 	r.rows = c.take(r.rows[:0], r.samples)
 	r.enqueue(&c, &c.near)
 	for i := range c.sliders {

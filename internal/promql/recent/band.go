@@ -15,6 +15,7 @@ type band struct {
 	series  []int32 // by column
 	floats  []float64
 	sliders []slider // one for each use, in order
+	grain   int64    // it is read only at the multiples of this, though its store may be brought to other steps
 	resets  []reset  // in order of time
 
 	newest   cursor
@@ -33,7 +34,7 @@ type reset struct {
 
 // newBand returns one without samples, which will all be after a time. Its steps are multiples of grain.
 func newBand(series []int32, uses []window.Use, origin, grain int64) band {
-	c := band{series: slices.Clone(series), sliders: make([]slider, len(uses)), near: track{grain: grain, paneEnd: origin}}
+	c := band{series: slices.Clone(series), sliders: make([]slider, len(uses)), grain: grain, near: track{grain: grain, paneEnd: origin}}
 	floats := 0
 	newCursor := func() cursor {
 		floats += len(series)
@@ -99,8 +100,11 @@ func (c *band) uses() []window.Use {
 	return uses
 }
 
-func (c *band) isFor(uses []window.Use) bool {
-	return slices.EqualFunc(c.sliders, uses, func(s slider, use window.Use) bool { return s.use == use })
+// isFor reports whether it can go on for a class. One that has left no row out of its queues serves any grid.
+func (c *band) isFor(wanted *class) bool {
+	leavesRowsOut := (c.queued && c.near.grain != 0) || slices.ContainsFunc(c.sliders, func(s slider) bool { return s.far != nil })
+	isOnGrid := !leavesRowsOut || wanted.grain%c.grain == 0
+	return isOnGrid && slices.EqualFunc(c.sliders, wanted.uses, func(s slider, use window.Use) bool { return s.use == use })
 }
 
 // take adds the new samples of its series, which all have the same scrapes. It appends the rows that are to be queued.

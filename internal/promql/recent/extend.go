@@ -109,7 +109,7 @@ func (r *Reader) sortOut(n int, o overlap) {
 		if uses == nil {
 			uses = c.uses()
 		}
-		r.homeless = append(r.homeless, homeless{series: i, class: int32(-1 - n), uses: uses})
+		r.homeless = append(r.homeless, homeless{series: i, class: int32(-1 - n), uses: uses, grain: c.grain})
 	}
 	if uses != nil || !r.goOnAlike(c) {
 		s.replace(n, r.splitByScrapes(nil, c, r.members)...)

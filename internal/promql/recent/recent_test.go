@@ -75,6 +75,7 @@ type want struct {
 	function string
 	use      window.Use
 	series   []int32
+	every    int64 // so many of the store's steps
 }
 
 // vary gives the series every form of value that a row has, and both zeros.
@@ -106,7 +107,7 @@ func (s *source) insert(rng *rand.Rand, series int, at int64) {
 }
 
 func randomWant(rng *rand.Rand, all []int32) want {
-	w := want{function: functions[rng.IntN(1+rng.IntN(len(functions)))], series: all[rng.IntN(2)*rng.IntN(len(all)):]}
+	w := want{function: functions[rng.IntN(1+rng.IntN(len(functions)))], series: all[rng.IntN(2)*rng.IntN(len(all)):], every: 1 + rng.Int64N(2)*rng.Int64N(4)}
 	if rng.IntN(2) == 0 {
 		w.function = functions[rng.IntN(len(functions))]
 	}
@@ -156,7 +157,7 @@ func FuzzAStoreGivesWhatItsSourceWould(f *testing.F) {
 			if store.Version() != version {
 				var wants recent.Wants
 				for _, w := range wanted {
-					wants.Add(w.use, w.series, step)
+					wants.Add(w.use, w.series, w.every*step)
 				}
 				r.Want(&wants, version)
 			}
@@ -164,7 +165,9 @@ func FuzzAStoreGivesWhatItsSourceWould(f *testing.F) {
 				t.Fatal(err)
 			}
 			for _, w := range wanted[rng.IntN(2):] {
-				compare(t, &r, from, w, now)
+				if now%(w.every*step) == 0 {
+					compare(t, &r, from, w, now)
+				}
 			}
 		}
 	})
@@ -253,6 +256,21 @@ func TestALongRateReadsEachSampleTwiceAndKeepsFewBytes(t *testing.T) {
 	}
 }
 
+func TestAFinerGridHasOnlyItsOwnSeriesReadAgain(t *testing.T) {
+	from, all := counters(100)
+	use := window.Use{Kind: window.Rate, Span: 5 * minute}
+	r, _ := open(from, use, all)
+	err := r.Advance(epoch, plenty)
+	var wants recent.Wants
+	wants.Add(use, all, 15_000)
+	wants.Add(window.Use{Kind: window.Rate, Span: 40_000}, all[:1], 5000)
+	r.Want(&wants, 2)
+	from.read = 0
+	if err = errors.Join(err, r.Advance(epoch+5000, plenty)); err != nil || from.read > 100+5*minute/6000 {
+		t.Errorf("%d samples were read, and the error is %v", from.read, err)
+	}
+}
+
 func TestNothingIsReadAgainWhenASeriesEnds(t *testing.T) {
 	from, all := counters(100)
 	from.series[0] = append(from.series[0][:601], promql.FPoint{T: epoch + 6000, F: window.None()})
@@ -301,7 +319,7 @@ func TestAskingForWhatWasNeverKeptPanics(t *testing.T) {
 	if err := r.Advance(epoch, plenty); err != nil {
 		t.Fatal(err)
 	}
-	compare(t, &r, from, want{"rate", kept, all[:1]}, epoch)
+	compare(t, &r, from, want{"rate", kept, all[:1], 1}, epoch)
 	f := func(name string, series int32, use window.Use) {
 		for way, read := range map[string]func(){
 			"Evaluate": func() { r.Evaluate(make([]float64, len(all)), series, use) },
@@ -336,7 +354,7 @@ func TestASourceThatHasLostItsSamplesIsAnError(t *testing.T) {
 // The queue has no row for the scrape just before the marker.
 func TestALateSampleAfterAStaleMarkerIsNotTakenForOneThatWasNotQueued(t *testing.T) {
 	from := &source{series: [][]promql.FPoint{{{T: epoch - 59_000, F: 1}, {T: epoch - 55_000, F: 2}, {T: epoch - 50_000, F: window.None()}, {T: epoch, F: 4}}}}
-	w := want{"increase", window.Use{Kind: window.Increase, Span: 5 * minute}, []int32{0}}
+	w := want{"increase", window.Use{Kind: window.Increase, Span: 5 * minute}, []int32{0}, 1}
 	r, store := open(from, w.use, w.series)
 	err := r.Advance(epoch, plenty)
 	from.series[0] = slices.Insert(from.series[0], 3, promql.FPoint{T: epoch - 20_000, F: 9})

@@ -21,7 +21,6 @@ type Store struct {
 	bands      []band
 	histograms map[int32]bool // the series that have had one, and are not kept
 	version    uint64         // of its wants; 0 while it is empty
-	grain      int64          // every step is a multiple of this
 	step       int64          // the last that it has been brought to
 	through    int64
 	renewAt    int64 // or 0 while no series has left its band

@@ -9,8 +9,7 @@ import (
 
 // Wants say what a store is to be read for. The zero value is ready, and keeps its memory.
 type Wants struct {
-	all   []want
-	grain int64
+	all []want
 
 	// Series that have the same uses are in one class. Class 0 has none.
 	classOf []int32
@@ -21,10 +20,12 @@ type Wants struct {
 type want struct {
 	use    window.Use
 	series []int32
+	step   int64
 }
 
 type class struct {
 	uses     []window.Use
+	grain    int64 // each step at which any of its series is read is a multiple of this
 	extended int32 // the last class that was made from it, by one more use
 }
 
@@ -32,13 +33,11 @@ type class struct {
 func (w *Wants) Reset() {
 	clear(w.all)
 	w.all = w.all[:0]
-	w.grain = 0
 }
 
 // Add wants a use of some series, at the multiples of a step. It keeps the slice.
 func (w *Wants) Add(use window.Use, series []int32, step int64) {
-	w.all = append(w.all, want{use, series})
-	w.grain = gcd(w.grain, step)
+	w.all = append(w.all, want{use, series, step})
 }
 
 // classify sorts so many series into classes.
@@ -52,6 +51,13 @@ func (w *Wants) classify(series int) {
 	for _, one := range w.all {
 		for _, i := range one.series {
 			w.classOf[i] = w.extend(w.classOf[i], one.use)
+		}
+	}
+	for _, one := range w.all {
+		for _, i := range one.series {
+			if c := &w.classes[w.classOf[i]]; c.grain != one.step {
+				c.grain = gcd(c.grain, one.step)
+			}
 		}
 	}
 }
@@ -69,8 +75,6 @@ func (w *Wants) extend(from int32, use window.Use) int32 {
 	w.classes = append(w.classes, class{uses: w.uses[start:]})
 	return w.classes[from].extended
 }
-
-func (w *Wants) usesOf(series int32) []window.Use { return w.classes[w.classOf[series]].uses }
 
 // countClasses counts those that have a series.
 func (w *Wants) countClasses() (n int) {

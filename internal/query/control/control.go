@@ -24,6 +24,9 @@ import (
 // Stream is the name of the log's stream that this package keeps to itself.
 const Stream = "control"
 
+// DefaultLearnAfter outlasts the rush to look at an incident. Until then the writers hold the views, which costs no other server or collector anything.
+const DefaultLearnAfter = 10 * time.Minute
+
 // Config is what a Control needs. All of it is required, unless it says otherwise.
 type Config struct {
 	Log           statelog.Log
@@ -33,6 +36,8 @@ type Config struct {
 	OnPlan func(*plan.Plan)
 	// OverBudget, if not nil, returns a function that says why some shard has given a view up, or "".
 	OverBudget func(context.Context) (func(view plan.ID) string, error)
+	// LearnAfter is how long a query has to keep coming. It may be 0.
+	LearnAfter time.Duration
 	InUse      *format.InUse // may be nil
 	Clock      *clock.Clock
 	Logger     *slog.Logger
@@ -148,10 +153,14 @@ func (c *Control) Doubt() statelog.Doubt {
 	return c.state.Doubt
 }
 
-// Saw notes that q was asked, so that it is planned if it recurs. Queries with the same key need
-// the same views on the same grid. Saw never waits for the log.
-func (c *Control) Saw(key string, q plan.Query) {
-	c.watcher.saw(idOf(key), q, time.Since(c.opened))
+// Saw notes that q was asked, so that it is planned if it keeps coming for LearnAfter, or soon, if it comes again. Queries with
+// the same key need the same views on the same grid. Saw never waits for the log.
+func (c *Control) Saw(key string, q plan.Query, soon bool) {
+	lasting := max(minGap, c.cfg.LearnAfter)
+	if soon {
+		lasting = minGap
+	}
+	c.watcher.saw(idOf(key), q, time.Since(c.opened), lasting)
 }
 
 func (c *Control) append(ctx context.Context, r record) (uint64, error) {

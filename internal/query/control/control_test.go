@@ -231,12 +231,12 @@ func TestLearning(t *testing.T) {
 
 	refreshUntil := func(what string, ok func() bool) {
 		eventually(t, what, func() bool {
-			c.Saw("declared", declared)
-			c.Saw("recurring", recurring)
+			c.Saw("declared", declared, true)
+			c.Saw("recurring", recurring, true)
 			return ok()
 		})
 	}
-	c.Saw("once", once)
+	c.Saw("once", once, true)
 	refreshUntil("the other node has the recurring query", func() bool { return other.Plan().Covers(recurring) })
 	other.mu.Lock()
 	if len(other.state.Learned) != 1 {
@@ -254,7 +254,7 @@ func TestLearning(t *testing.T) {
 func TestALearnedQueryThatPanicsIsDropped(t *testing.T) {
 	c, q := startNode(t, openLog(t)), sum(1)
 	eventually(t, "it is learned", func() bool {
-		c.Saw("key", q)
+		c.Saw("key", q, true)
 		return c.Plan().Covers(q)
 	})
 	c.Blame(q.Expr)

@@ -12,6 +12,8 @@ import (
 const (
 	upkeepEvery   = 2 * time.Second
 	upkeepTimeout = 30 * time.Second
+	// mostProposed paces the learning of a whole rush, whose queries come of age together. The rest are offered again.
+	mostProposed = 128
 )
 
 // A trim is one that is yet to be made.
@@ -53,7 +55,7 @@ func (c *Control) propose(ctx context.Context) error {
 
 	p := c.Plan()
 	for id, q := range l.Add {
-		if p.Covers(q) {
+		if len(l.Extra) == mostProposed || p.Covers(q) {
 			delete(l.Add, id)
 			continue
 		}

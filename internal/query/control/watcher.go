@@ -48,6 +48,7 @@ type stripe struct {
 }
 
 type occurrences struct {
+	first   time.Duration
 	last    time.Duration
 	due     time.Duration // when it is next offered
 	longest time.Duration // Range
@@ -55,7 +56,8 @@ type occurrences struct {
 	recurs  bool
 }
 
-func (w *watcher) saw(id keyID, q plan.Query, now time.Duration) {
+// saw offers a key once it has kept coming for a time.
+func (w *watcher) saw(id keyID, q plan.Query, now, lasting time.Duration) {
 	st, round := &w.stripes[id%stripeCount], w.round.Load()
 	st.mu.Lock()
 	defer st.mu.Unlock()
@@ -66,10 +68,8 @@ func (w *watcher) saw(id keyID, q plan.Query, now time.Duration) {
 	}
 	if !ok || now-s.last > min(max(2*q.Step, minWindow), maxWindow) {
 		daily := ok && now-s.last > minDailyGap
-		s = occurrences{due: now + minGap}
-		if known := w.known.Load(); daily || known != nil && (*known)[id] {
-			s.due = now
-		}
+		known := w.known.Load()
+		s = occurrences{first: now, due: now, recurs: daily || known != nil && (*known)[id]}
 	}
 	if s.recurs && (s.round != round || roundUp(q.Range) > roundUp(s.longest)) {
 		s.due = now
@@ -78,10 +78,10 @@ func (w *watcher) saw(id keyID, q plan.Query, now time.Duration) {
 	s.longest = max(s.longest, q.Range)
 
 	q.Range = s.longest
-	if now >= s.due && st.offer(id, q) {
+	s.recurs = s.recurs || now-s.first >= lasting
+	if s.recurs && now >= s.due && st.offer(id, q) {
 		s.due = now + offerEvery
 		s.round = round
-		s.recurs = true
 	}
 	if len(st.young) >= generationSize {
 		clear(st.old)

@@ -13,7 +13,7 @@ func TestWhatRecurs(t *testing.T) {
 		t.Helper()
 		var w watcher
 		for _, s := range seconds {
-			w.saw(1, plan.Query{Step: step}, s*time.Second)
+			w.saw(1, plan.Query{Step: step}, s*time.Second, minGap)
 		}
 		if got := len(w.drain()) == 1; got != want {
 			t.Errorf("with step %s, seen at seconds %d: offered is %v", step, seconds, got)
@@ -33,7 +33,7 @@ func TestWhenAKeyIsOfferedAgain(t *testing.T) {
 	var w watcher
 	f := func(at, span, want time.Duration) {
 		t.Helper()
-		w.saw(1, plan.Query{Range: span}, at)
+		w.saw(1, plan.Query{Range: span}, at, minGap)
 		if got := w.drain()[1].Range; got != want {
 			t.Fatalf("at %s: offered a range of %s, want %s", at, got, want)
 		}
@@ -68,11 +68,11 @@ func TestFloodNeitherGrowsNorStallsTheWatcher(t *testing.T) {
 	next := keyID(recurring)
 	for refresh := range time.Duration(8) {
 		for range floodPerRefresh {
-			w.saw(next, query("once"), refresh*plan.BaseStep)
+			w.saw(next, query("once"), refresh*plan.BaseStep, minGap)
 			next++
 		}
 		for id := range keyID(recurring * min(1, refresh/6)) {
-			w.saw(id, query("again"), refresh*plan.BaseStep)
+			w.saw(id, query("again"), refresh*plan.BaseStep, minGap)
 		}
 	}
 	remembered := 0
@@ -94,7 +94,7 @@ func BenchmarkSaw(b *testing.B) {
 			c, q := Control{opened: time.Now()}, query("x")
 			b.ReportAllocs()
 			for i := 0; b.Loop(); i++ {
-				c.Saw(keys[i%n], q)
+				c.Saw(keys[i%n], q, true)
 			}
 		})
 	}

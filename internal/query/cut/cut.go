@@ -24,11 +24,19 @@ type Cut struct {
 	// Ceiling is the watermark of the answer that the cut came with. Summaries may hold it back to
 	// their grid, and the same request must mean the same time when it is put to exact data.
 	Ceiling int64
+	// Held means that the answer came from held views. Any server then repeats it from those, and so with the same sketches.
+	Held bool
 }
+
+// heldBit is in the byte of the format.
+const heldBit = 0x80
 
 func (c Cut) String() string {
 	b := make([]byte, 0, 128)
 	b = binary.AppendVarint(binary.BigEndian.AppendUint64(append(b, format), c.History), c.Taken)
+	if c.Held {
+		b[0] |= heldBit
+	}
 	b = binary.AppendVarint(b, c.Taken-c.Ceiling)
 	b = binary.AppendUvarint(b, c.Rules)
 	b = binary.AppendUvarint(b, uint64(len(c.Served)))
@@ -60,13 +68,14 @@ func Parse(text string, shards int) (Cut, error) {
 
 func ParseAny(text string) (c Cut, err error) {
 	b, err := base64.RawURLEncoding.DecodeString(text)
-	if err != nil || len(b) < 5 || b[0] > format || crc32.ChecksumIEEE(b[:len(b)-4]) != binary.LittleEndian.Uint32(b[len(b)-4:]) {
+	if err != nil || len(b) < 5 || b[0]&^heldBit > format || crc32.ChecksumIEEE(b[:len(b)-4]) != binary.LittleEndian.Uint32(b[len(b)-4:]) {
 		return c, errForeign
 	}
-	if b[0] < format {
+	if b[0]&^heldBit < format {
 		return c, ErrOlder
 	}
 	d := codec.NewDecoder(b[1 : len(b)-4])
+	c.Held = b[0]&heldBit != 0
 	c.History = d.Be64()
 	var times [2]int64
 	for i := range times {

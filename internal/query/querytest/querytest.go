@@ -61,6 +61,7 @@ type Rig struct {
 	MostRecalled int64 // unless 0; see [query.Config]
 
 	t          testing.TB
+	config     query.Config
 	now        atomic.Int64
 	plan       atomic.Pointer[plan.Plan]
 	stores     []*rawstore.DB
@@ -89,7 +90,7 @@ func NewWithMemory(t testing.TB, shards int, start int64, size memory.Size) *Rig
 	distant := mirrortest.Client(func(i int) *shard.Shard { return r.Shards[i] })
 	r.WhileWaiting = r.ServeReaders
 	r.Budget = exact.NewBudget(exact.Config{})
-	r.Engine = query.New(query.Config{
+	r.config = query.Config{
 		ProducerLabel: Label,
 		Shards:        r.mixed,
 		Memory:        size,
@@ -113,11 +114,24 @@ func NewWithMemory(t testing.TB, shards int, start int64, size memory.Size) *Rig
 		MostRecalled: func() int64 { return cmp.Or(r.MostRecalled, math.MaxInt64) },
 		Lost:         func(shard int) []batch.Span { return r.Lost[shard] },
 		Now:          func() time.Time { return time.UnixMilli(r.Now()) },
-	})
+	}
+	r.Engine = query.New(r.config)
 	r.plan.Store(plan.Build(0, nil, Label, nil))
 	r.Jump(start)
 	r.SetPlan()
 	return r
+}
+
+// HoldViews replaces the engine by one that has the shards hold what the plan lacks, as a server's does. Without it, that is
+// read from raw samples. It returns the count of its reads of held views.
+func (r *Rig) HoldViews() *atomic.Int64 {
+	holders, reads := mirrortest.Holders(func(i int) *shard.Shard { return r.Shards[i] }), new(atomic.Int64)
+	r.config.Held = func(ctx context.Context, places []shard.Place, requests []slabs.ReadRequest, responses []slabs.ReadResponse) error {
+		reads.Add(1)
+		return holders.Read(ctx, places, requests, responses)
+	}
+	r.Engine = query.New(r.config)
+	return reads
 }
 
 // Close frees the raw stores before the test ends.
@@ -304,7 +318,7 @@ func (r *Rig) Declare(queries ...plan.Query) {
 	r.Backfill()
 }
 
-func (r *Rig) saw(key string, q plan.Query) {
+func (r *Rig) saw(key string, q plan.Query, _ bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.seen[key] = q

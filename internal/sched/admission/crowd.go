@@ -69,3 +69,13 @@ func (g *Gate) LimitWait(ctx context.Context, arrived time.Time) (_ context.Cont
 		cancel(nil)
 	}
 }
+
+// LimitLoad returns a context for the wait for a first load, which has no limit unless the server has nearly as many queries as there
+// are connections. It then ends with a refusal once the load has been sent for, so that a retry finds it done.
+func (g *Gate) LimitLoad(ctx context.Context) (_ context.Context, done func()) {
+	const toSend = 50 * time.Millisecond
+	if noRoom := g.CheckRoom(); noRoom != nil {
+		return context.WithTimeoutCause(ctx, toSend, noRoom)
+	}
+	return ctx, func() {}
+}

@@ -9,6 +9,8 @@ const (
 	Alerts                 // their raw samples
 	Repairs                // in rounds, each of which spares many mends
 	Awaited                // the larger mends, whose readers are waiting
+	HeldSteps              // of the views that nobody has declared, and their repairs
+	Graphs                 // the first loads of those
 	Recurring              // raw samples for a query that has been asked before
 	NewViews               // the steps of a new view that queries are waiting for
 	History                // its other steps
@@ -17,7 +19,7 @@ const (
 )
 
 // weights are the classes' shares of the turns, among those that are waiting.
-var weights = [classes]float64{NewSteps: 96, Alerts: 32, Repairs: 24, Awaited: 24, Recurring: 3, NewViews: 6, History: 8, OneOff: 2}
+var weights = [classes]float64{NewSteps: 96, Alerts: 32, Repairs: 24, Awaited: 24, HeldSteps: 16, Graphs: 8, Recurring: 3, NewViews: 6, History: 8, OneOff: 2}
 
 // leavesRoom reports whether a class keeps to the usual cores. Such work comes in bursts that would fill any number, and can wait a moment.
 func (c Class) leavesRoom() bool { return c == NewSteps || c == NewViews || c == History }

@@ -25,8 +25,9 @@ func (e *Evaluator) EvaluateAlone(feeder Feeder) {
 		}
 		l = list.lineage
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	d := &l.desks[e.task.Desk]
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	list := e.turnToLineage(l)
 	var alone program.Program
 	e.matched = target.Input.match(e.matched[:0], list, nil)

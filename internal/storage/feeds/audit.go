@@ -68,7 +68,7 @@ func (e *Evaluator) audit(names shape.List) (confirmed bool) {
 		g.Start = r.left[r.claimed.Of(own.View)].End + g.Step
 		return g
 	}
-	e.frame.Run(&e.lineage.kept.program, names, pass)
+	e.frame.Run(&e.desk.kept.program, names, pass)
 	for _, own := range r.own.Patches() {
 		if own.Failed() || own.Failure != nil { // The task will meet the same trouble, and note it.
 			return false

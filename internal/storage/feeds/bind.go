@@ -12,7 +12,7 @@ import (
 // Nearly always it has them already, which a hash of the units shows without a look at the program.
 func (e *Evaluator) bind(units []unit, list *seriesList) {
 	const lookAgain = 2 * 60_000 // A retired view may have been in no list of units.
-	k, hash := &e.lineage.kept, uint64(e.Clock()/lookAgain)
+	k, hash := &e.desk.kept, uint64(e.Clock()/lookAgain)
 	for _, u := range units {
 		high, low := bits.Mul64(e.task.brief[u.target].hash+uint64(u.series), 0x9e3779b97f4a7c15)
 		hash += high ^ low
@@ -45,7 +45,7 @@ func (e *Evaluator) isBound(units []unit) bool {
 		e.debts = append(e.debts, make([]debt, max(0, int(view.Number)+1-len(e.debts)))...)
 		e.debts[view.Number] = debt{view, u.series}
 	}
-	e.lineage.kept.program.EachFragment(func(view *cells.View, number, series int32) {
+	e.desk.kept.program.EachFragment(func(view *cells.View, number, series int32) {
 		if int(number) < len(e.debts) && e.debts[number].view == view {
 			e.debts[number].series -= series
 		}
@@ -61,7 +61,7 @@ func (e *Evaluator) isBound(units []unit) bool {
 
 // lacking returns the changes that the program needs. complete is false if some unit has counted the series of another lineage, which had more.
 func (e *Evaluator) lacking(units []unit, list *seriesList) (matches []program.Match, complete bool) {
-	bound := e.lineage.kept.program.SeriesByView()
+	bound := e.desk.kept.program.SeriesByView()
 	complete = true
 	e.matched = e.matched[:0]
 	for _, u := range units {

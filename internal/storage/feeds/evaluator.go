@@ -37,6 +37,7 @@ type Evaluator struct {
 	turn     uint64 // counts them
 	producer *producer
 	lineage  *lineage
+	desk     *desk               // the task's in that
 	refs     []storage.SeriesRef // of its series
 	units    []unit
 	only     map[*cells.View]bool // if not nil, the views that read that lineage
@@ -94,6 +95,7 @@ func (e *Evaluator) Release() {
 	e.Feeds = nil
 	e.task = nil
 	e.lineage = nil
+	e.desk = nil
 	e.refs = nil
 	if worthKeeping {
 		evaluators.Put(e)
@@ -123,7 +125,7 @@ func (e *Evaluator) Evaluate(producer int32) {
 	}
 	e.noteProbes(units)
 	e.counts.evaluated.Add(uint64(evaluated))
-	if !e.task.Again && evaluated+e.offers.accepted > 0 {
+	if e.task.Desk == ForPlan && !e.task.Again && evaluated+e.offers.accepted > 0 {
 		e.producer.helped.Store(evaluated == 0)
 	}
 	if held := e.Fresh.Bytes() + e.Old.Bytes(); held > e.claimed+1<<20 {
@@ -251,29 +253,32 @@ func (e *Evaluator) evaluateEachLineage(units []unit, shared *lineage) (evaluate
 
 // evaluateLineage counts the views for which the collector's partials were not enough.
 func (e *Evaluator) evaluateLineage(units []unit, l *lineage) (evaluated int) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
+	d := &l.desks[e.task.Desk]
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	list := e.prepare(units, l)
 	e.takeOffers(list.names)
 	fresh := e.passAt(e.task.Position, list.names, &e.Fresh)
 	e.offerRecent(&fresh)
 	defer e.settleRecent()
-	return e.run(&l.kept.program, list.names, fresh)
+	return e.run(&d.kept.program, list.names, fresh)
 }
 
-// prepare turns to a lineage whose lock is held, and returns the list that its program is then bound to.
+// prepare turns to a lineage whose desk's lock is held, and returns the list that its program is then bound to.
 func (e *Evaluator) prepare(units []unit, l *lineage) *seriesList {
 	list := e.turnToLineage(l)
-	e.use(l)
+	e.use(e.desk)
 	e.bind(units, list)
 	return list
 }
 
 func (e *Evaluator) turnToLineage(l *lineage) *seriesList {
 	list := l.latest.Load()
-	l.refs = append(l.refs, make([]storage.SeriesRef, list.names.Len()-len(l.refs))...)
+	d := &l.desks[e.task.Desk]
+	d.refs = append(d.refs, make([]storage.SeriesRef, list.names.Len()-len(d.refs))...)
 	e.lineage = l
-	e.refs = l.refs
+	e.desk = d
+	e.refs = d.refs
 	return list
 }
 

@@ -52,7 +52,7 @@ type Feeds struct {
 
 	auditDraw   func() float64 // the wait for an audit, as a multiple of the mean
 	disputes    sync.Map       // a Dispute by producer
-	keeping     sync.Map       // its keys are the lineages of which something is kept
+	keeping     sync.Map       // its keys are the desks at which something is kept
 	columnBytes atomic.Int64
 	counts      struct{ accepted, rejected, evaluated, mended, tried, fed atomic.Uint64 }
 }

@@ -1,6 +1,10 @@
 package feeds
 
 import (
+	"sync"
+
+	"github.com/prometheus/prometheus/storage"
+
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/program"
 	"vouch/internal/promql/recent"
@@ -13,6 +17,25 @@ const (
 	// recentRest is how long a producer goes without recent samples, once there was no room for them.
 	recentRest = 2 * 60_000
 )
+
+// A Desk says whose programs and recent samples a task uses. Binding a view copies a producer's whole program, and a new window or
+// grid refills its store. So the views that anybody can add have desks of their own, and the plan's steps never pay for them.
+type Desk uint8
+
+// The desks.
+const (
+	ForPlan Desk = iota
+	ForHeldSteps
+	ForBuilds // most of whose views are never followed, and so need no recent samples
+	desks
+)
+
+// A desk is one of those in a lineage.
+type desk struct {
+	mu   sync.Mutex // guards the rest, and is held while the samples are read
+	refs []storage.SeriesRef
+	kept kept
+}
 
 // kept is what saves work on one lineage of a producer's series from one task to the next. The zero value has nothing.
 type kept struct {
@@ -37,41 +60,51 @@ func (f *Feeds) recount(k *kept) {
 	}
 }
 
-// use notes that a lineage has something kept. The caller holds its lock.
-func (f *Feeds) use(l *lineage) {
-	if l.kept.usedAt == 0 {
-		f.keeping.Store(l, nil)
+// use notes that a desk has something kept. The caller holds its lock.
+func (f *Feeds) use(d *desk) {
+	if d.kept.usedAt == 0 {
+		f.keeping.Store(d, nil)
 	}
-	l.kept.usedAt = max(1, f.Clock())
+	d.kept.usedAt = max(1, f.Clock())
 }
 
 // drop frees that. The caller holds the lock too.
-func (f *Feeds) drop(l *lineage) {
-	f.columnBytes.Add(-l.kept.bytes)
-	l.kept = kept{}
-	f.keeping.Delete(l)
+func (f *Feeds) drop(d *desk) {
+	f.columnBytes.Add(-d.kept.bytes)
+	d.kept = kept{}
+	f.keeping.Delete(d)
+}
+
+// dropAll frees what is kept of a lineage that has ended. The sweep frees the desks that are in use.
+func (f *Feeds) dropAll(l *lineage) {
+	for i := range l.desks {
+		if d := &l.desks[i]; d.mu.TryLock() {
+			f.drop(d)
+			d.mu.Unlock()
+		}
+	}
 }
 
 // sweepKept frees what no task has used lately: its producer or lineage has ended, or another replica computes.
 func (f *Feeds) sweepKept(clock int64) {
 	for key := range f.keeping.Range {
-		l := key.(*lineage)
-		if !l.mu.TryLock() {
+		d := key.(*desk)
+		if !d.mu.TryLock() {
 			continue
 		}
-		if k := &l.kept; k.usedAt < clock-keptIdle {
-			f.drop(l)
+		if k := &d.kept; k.usedAt < clock-keptIdle {
+			f.drop(d)
 		} else if k.recent.Earliest() < clock-keptIdle {
 			k.recent.Empty()
 			f.recount(k)
 		}
-		l.mu.Unlock()
+		d.mu.Unlock()
 	}
 }
 
 // offerRecent gives a pass the lineage's recent samples, as they are at the task's position, if it can use them.
 func (e *Evaluator) offerRecent(pass *program.Pass) {
-	k := &e.lineage.kept
+	k := &e.desk.kept
 	t := e.task
 	if !t.Follows || e.lineage.private || t.Position < k.position || e.Clock() < k.restUntil {
 		return
@@ -86,15 +119,19 @@ func (e *Evaluator) offerRecent(pass *program.Pass) {
 	}
 	k.position = t.Position
 	others := e.ColumnBytes() - k.bytes
-	if k.bytes > 0 || others < t.Limits.ColumnBytes/10*9 { // A tenth of the room is left for the stores that exist to grow in.
+	room := t.Limits.ColumnBytes
+	if t.Desk != ForPlan {
+		room -= room / 4
+	}
+	if k.bytes > 0 || others < room/10*9 { // A tenth of the room is left for the stores that exist to grow in.
 		pass.Recent = &k.recent
-		pass.Room = int(t.Limits.ColumnBytes - others)
+		pass.Room = int(room - others)
 	}
 }
 
 // settleRecent comes after that pass.
 func (e *Evaluator) settleRecent() {
-	k := &e.lineage.kept
+	k := &e.desk.kept
 	if k.recent.HasFailed() {
 		k.recent.Empty()
 		k.restUntil = e.Clock() + recentRest

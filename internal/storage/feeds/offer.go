@@ -64,10 +64,10 @@ func (r *offerReader) at(step int64) *partial.Reader {
 // takeOffers merges the partials that a producer's collector has sent.
 func (e *Evaluator) takeOffers(names shape.List) {
 	r := &e.offers
-	k := &e.lineage.kept
+	k := &e.desk.kept
 	clear(r.left)
 	offers := e.producer.offers.Load()
-	if offers == nil {
+	if offers == nil || e.task.Desk != ForPlan { // Collectors know only the plan.
 		return
 	}
 	r.reset(*offers, e.task.Position)
@@ -88,8 +88,8 @@ func (e *Evaluator) acceptOffers(patchOf func(*cells.View) *cells.Patch) (accept
 	r := &e.offers
 	id := e.producer.id
 	mine := func(l labels.Labels) bool { return cmp.Or(l.Get(e.cfg.ProducerLabel), id) == id }
-	for i := range e.lineage.kept.expected {
-		x := &e.lineage.kept.expected[i]
+	for i := range e.desk.kept.expected {
+		x := &e.desk.kept.expected[i]
 		patch := patchOf(x.View)
 		if patch == nil {
 			continue

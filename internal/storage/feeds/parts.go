@@ -65,11 +65,12 @@ func (f *Feeds) valuesOf(t *Task, producer int32) (values int) {
 
 func (e *Evaluator) evaluatePart(d *division, units []unit, l *lineage) (evaluated int) {
 	d.bound.Do(func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
+		at := &l.desks[e.task.Desk]
+		at.mu.Lock()
+		defer at.mu.Unlock()
 		d.names = e.prepare(units, l).names
-		d.program = l.kept.program
-		d.refs = slices.Clone(l.refs)
+		d.program = at.kept.program
+		d.refs = slices.Clone(at.refs)
 	})
 	e.refs = slices.Clone(d.refs)
 	fresh := e.passAt(e.task.Position, d.names, &e.Fresh)

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/shape"
 	"vouch/internal/roster"
@@ -74,10 +73,7 @@ type lineage struct {
 	number  uint64
 	latest  atomic.Pointer[seriesList]
 	private bool // one input has it to itself
-
-	mu   sync.Mutex // guards the rest, and is held while the samples are read
-	refs []storage.SeriesRef
-	kept kept
+	desks   [desks]desk
 }
 
 // found makes a list the first of a lineage.
@@ -283,9 +279,8 @@ func (f *Feeds) seriesOf(p *producer, horizon int64) (*seriesList, error) {
 		f.found(s, false)
 		p.kin.Store(new(s.common.MatchLabels(false, f.cfg.ProducerLabel).String()))
 	}
-	if old != nil && old.lineage != s.lineage && old.lineage.mu.TryLock() { // If it is in use, the sweep frees them.
-		f.drop(old.lineage)
-		old.lineage.mu.Unlock()
+	if old != nil && old.lineage != s.lineage {
+		f.dropAll(old.lineage)
 	}
 	s.lineage.latest.Store(s)
 	p.series = s

@@ -15,6 +15,7 @@ type Task struct {
 	Position uint64
 	Targets  []Target // no two of the same view
 	Limits   Limits
+	Desk     Desk
 	// Follows means that the steps are those that follow one another as samples arrive.
 	Follows bool
 	// Again means that they have been computed before.

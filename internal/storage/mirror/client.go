@@ -62,8 +62,8 @@ func (c *Client) Read(ctx context.Context, places []shard.Place, requests []slab
 		select {
 		case call := <-r.done:
 			if r.settle(call) {
-				if err := addAnswer(call.answer, responses); err != nil {
-					return refusal.New(refusal.Unavailable, "the summaries from %s cannot be read: %v; retry, or use source=exact", call.peer.name, err)
+				if err := call.addTo(responses); err != nil {
+					return err
 				}
 			}
 			r.dispatch(false)
@@ -82,6 +82,13 @@ func (c *Client) Read(ctx context.Context, places []shard.Place, requests []slab
 		if call.peer.silent() {
 			call.peer.markUnhealthy()
 		}
+	}
+	return nil
+}
+
+func (c *call) addTo(responses []slabs.ReadResponse) error {
+	if err := addAnswer(c.answer, responses); err != nil {
+		return refusal.New(refusal.Unavailable, "the summaries from %s cannot be read: %v; retry, or use source=exact", c.peer.name, err)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -50,6 +51,9 @@ func encodeQuestion(places []shard.Place, requests []slabs.ReadRequest) []byte {
 			e.PutVarint64(n)
 		}
 		requests[i].Withheld.Encode(&e)
+		hold := cmp.Or(requests[i].Hold, new(slabs.Hold))
+		e.PutUvarintBytes(hold.Definition)
+		e.PutVarint64(hold.History)
 	}
 	return e.Get()
 }
@@ -75,50 +79,79 @@ type Responder struct {
 	answer   encoding.Encbuf
 }
 
+// A question is a call, as its owner reads it.
+type question struct {
+	places   []shard.Place
+	shards   []*shard.Shard // nil if it cannot be answered
+	requests []slabs.ReadRequest
+}
+
 // Reply appends the reply to a request.
 func (h *Responder) Reply(ctx context.Context, dst, request []byte) ([]byte, error) {
+	questions, err := h.decodeRequest(request)
+	defer h.response.Reset()
+	for _, q := range questions {
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		answer := h.respond(q)
+		dst = append(binary.AppendUvarint(dst, uint64(len(answer))), answer...)
+	}
+	return dst, err
+}
+
+func (h *Responder) decodeRequest(request []byte) (questions []question, _ error) {
 	d := codec.NewDecoder(request)
 	if format := d.Byte(); format != readFormat {
 		return nil, fmt.Errorf("a peer asks for summaries in format %d, and this version of Vouch reads %d", format, readFormat)
 	}
-	defer h.response.Reset()
-	for d.Len() > 0 && d.Err() == nil && ctx.Err() == nil {
-		h.answer.Reset()
-		if !h.respond(codec.NewDecoder(d.Bytes())) {
-			h.answer.Reset()
-		}
-		dst = append(binary.AppendUvarint(dst, uint64(h.answer.Len())), h.answer.Get()...)
+	for d.Len() > 0 && d.Err() == nil {
+		questions = append(questions, h.decodeQuestion(codec.NewDecoder(d.Bytes())))
 	}
-	return dst, d.End()
+	return questions, d.End()
 }
 
-func (h *Responder) respond(d codec.Decoder) bool {
+func (h *Responder) decodeQuestion(d codec.Decoder) question {
 	n := d.Count()
-	places := make([]shard.Place, n)
-	shards := make([]*shard.Shard, n)
-	for i := range places {
-		places[i] = shard.Place{Shard: d.Uvarint(), Position: d.Uvarint64()}
-		shards[i] = h.Open(places[i])
-		if shards[i] == nil {
-			return false
+	q := question{places: make([]shard.Place, n), shards: make([]*shard.Shard, n)}
+	for i := range n {
+		q.places[i] = shard.Place{Shard: d.Uvarint(), Position: d.Uvarint64()}
+		q.shards[i] = h.Open(q.places[i])
+		if q.shards[i] == nil {
+			return question{}
 		}
 	}
-	for range d.Count() {
+	for left := d.Count(); left > 0 && d.Err() == nil; left-- {
 		var req slabs.ReadRequest
 		copy(req.View[:], d.Bytes())
 		req.Grid, req.MayDefer = decodeGrid(&d), d.Varint64()
 		req.Withheld = feeds.DecodeWithheld(&d)
+		if definition, history := d.Bytes(), d.Varint64(); len(definition) > 0 {
+			req.Hold = &slabs.Hold{Definition: definition, History: history}
+		}
+		q.requests = append(q.requests, req)
+	}
+	if d.End() != nil {
+		return question{}
+	}
+	return q
+}
+
+// respond returns an answer, which lasts until the next.
+func (h *Responder) respond(q question) []byte {
+	h.answer.Reset()
+	for i := range q.requests {
 		h.response.Reset()
-		for i, s := range shards {
-			if d.Err() != nil || s.Summaries().Read(&req, places[i].Position, &h.response) != nil {
-				return false
+		for n, s := range q.shards {
+			if s.Summaries().Read(&q.requests[i], q.places[n].Position, &h.response) != nil {
+				return nil
 			}
 		}
-		if h.putResponse(req.Grid) != nil {
-			return false
+		if h.putResponse(q.requests[i].Grid) != nil {
+			return nil
 		}
 	}
-	return d.End() == nil
+	return h.answer.Get()
 }
 
 func (h *Responder) putResponse(g engine.Grid) error {

@@ -55,7 +55,7 @@ func TestQueriesDuringAdmitPublishAndBackfill(t *testing.T) {
 	current.Store(planOf(0))
 	now.Store(start)
 	r.apply(t, start, nil, nil)
-	e := query.New(query.Config{ProducerLabel: label, Plan: current.Load, Saw: func(string, plan.Query) {},
+	e := query.New(query.Config{ProducerLabel: label, Plan: current.Load, Saw: func(string, plan.Query, bool) {},
 		Shards: func(context.Context) ([]shard.Reader, error) { return []shard.Reader{r.Shard}, nil },
 		Budget: exact.NewBudget(exact.Config{}), Now: func() time.Time { return time.UnixMilli(now.Load()) }})
 	ctx, stop := context.WithCancel(t.Context())

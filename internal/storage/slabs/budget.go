@@ -77,6 +77,10 @@ func (b Budget) CheckView(bytes int64) string {
 // the largest other views, whether or not those are growing. A small view likewise takes that of larger ones,
 // unless they go before it, so that nobody can close others' views by filling the shard.
 func (all *views) enforceBudget(v *view) {
+	if v.held != nil {
+		all.makeRoom(v)
+		return
+	}
 	if v.bytes > all.budget.ViewBytes {
 		all.shorten(v)
 	}

@@ -15,6 +15,10 @@ const overdueAfter = 20_000
 func (s *Summaries) fallShort(v *view, req *ReadRequest, position uint64, needs []need, x *ReadResponse) {
 	clock := s.Clock()
 	first := needs[0].grid.Start
+	if v.held != nil {
+		v.fallShortOfHeld(req, needs[0], x)
+		return
+	}
 	v.mu.Lock()
 	class := v.class
 	shed := v.shed
@@ -46,15 +50,11 @@ func (s *Summaries) fallShort(v *view, req *ReadRequest, position uint64, needs 
 
 	delay := Late
 	switch {
-	case class == unplanned:
-		delay = Distant
-		x.Work += max(1, workOf(s.Feeds, needs))
 	case resting || s.tooSlowToWaitFor(v, extras) || workOf(s.Feeds, extras) > mostWanted:
 		delay = Distant
 		s.askFor(v, req.Grid)
 	case slices.ContainsFunc(needs, func(n need) bool { return n.after(position) }):
 		delay = Superseded
-		x.Work += max(1, workOf(s.Feeds, needs))
 	case len(extras) > 0:
 		delay = Coming
 	}
@@ -67,6 +67,18 @@ func (s *Summaries) fallShort(v *view, req *ReadRequest, position uint64, needs 
 		x.Lacking = min(x.Lacking, first)
 	} else {
 		x.Stale = min(x.Stale, first)
+	}
+}
+
+// fallShortOfHeld follows a Build, which has either left the first need to HeldSteps, or failed.
+func (v *view) fallShortOfHeld(req *ReadRequest, first need, x *ReadResponse) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if step := first.grid.Start; first.missing() && len(v.extents) > 0 && step >= max(req.MayDefer, v.extents[0].Grid.Start) {
+		x.Deferred = min(x.Deferred, step)
+	} else {
+		x.Lacking = min(x.Lacking, step)
+		x.Delay = Distant
 	}
 }
 

@@ -34,6 +34,7 @@
 //   - The writer has four kinds of Work: NewSteps, a Round of repairs, the few missing steps that readers have Wanted, and History.
 //     A Job is the one way to make slabs for any of them, on as many cores as it can use.
 //   - A Read locks only its own view, and mends a copy of the steps that are stale. If it cannot have its steps, it says whether they are worth waiting for.
+//   - A view that no plan has is held by the writer alone, which has it built for its readers, and then gives it HeldSteps and a HeldRound.
 //   - A slab from another replica of the same log is as good as our own, and so is one from disk. If the writer dies, nothing has to be handed over.
 //   - Slabs can be installed in any order. At each step the later position wins, and the other stays readable for a while.
 //   - No answer depends on who is the writer, or on what it says is served. Each replica makes its own sweeps, and
@@ -45,5 +46,5 @@
 //  2. An extent has no step later than the log's time at its position.
 //  3. An extent is never used where the change log cannot vouch for it, nor if it read samples which have since been deleted.
 //
-// The package has no network, and no disk but the shelf that it is given, and only Job.Run starts goroutines.
+// The package has no network, and no disk but the shelf that it is given, and only Job.Run and Build start goroutines.
 package slabs

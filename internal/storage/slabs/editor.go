@@ -85,7 +85,7 @@ func (e *editor) store(v *view, r extent) bool {
 	s.views.newestRead = max(s.views.newestRead, r.Grid.End-v.Def.Lag)
 	v.unsaved.From = min(v.unsaved.From, r.Grid.Start-1)
 	v.unsaved.To = max(v.unsaved.To, r.Grid.End)
-	if r.pinned {
+	if r.pinned && v.held == nil {
 		s.markStale(v)
 		s.wake(Repairs)
 	}

@@ -42,7 +42,7 @@ func (j *Job) finishSlab(n int) {
 
 	f := finishers.Get().(*finisher)
 	defer finishers.Put(f)
-	f.writer.begin(j.task.Position, j.work.kind == NewSteps)
+	f.writer.begin(j.task.Position, j.work.kind.follows())
 	for i := range needs {
 		b, err := j.blockOf(first+i, f)
 		patches[i].GiveUp(err)
@@ -52,7 +52,7 @@ func (j *Job) finishSlab(n int) {
 	}
 	if f.writer.entries > 0 {
 		data := bytes.Clone(f.writer.end())
-		if j.work.kind != forReader {
+		if !j.work.kind.isOfHeld() {
 			s.outbox.post(post{slab: data, clock: s.Clock(), first: !j.task.Again})
 		}
 		_ = eachSlab(data, func(one slab) bool { // It has just been written.
@@ -131,6 +131,9 @@ func (j *Job) settle(n *need, p *cells.Patch, repaired bool) {
 		s.views.close(v, fmt.Sprintf("evaluating it fails: %.200s", p.Failure))
 	case err != nil:
 		j.settleFailure(n, p)
+	case !repaired && v.held != nil:
+		v.measure(n, p)
+		s.views.weighHeld(v, len(n.feeders))
 	case !repaired:
 		v.measure(n, p)
 		if j.work.kind != NewSteps { // Its grid may have gone on without it.

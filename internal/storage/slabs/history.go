@@ -83,7 +83,7 @@ func (s *Summaries) viewsBehind() (byClass [unplanned + 1][]*view, popular []*vi
 	}
 	found := false
 	for _, v := range s.views.inOrder() {
-		if v.behind && v.restUntil <= clock && (v.askAfter <= clock || !s.tended.Load()) && len(v.busy) == 0 {
+		if v.behind && v.restUntil <= clock && (v.askAfter <= clock || !s.tended.Load()) {
 			found = true
 			byClass[v.class] = append(byClass[v.class], v)
 			if v.popular() {

@@ -29,7 +29,7 @@ type Job struct {
 func (w *Work) Start() *Job {
 	w.started = true
 	j := &Job{work: w, budget: w.s.Budget()}
-	j.task = feeds.Task{Position: w.now.Position, Limits: j.budget.limits(), Follows: w.kind == NewSteps}
+	j.task = feeds.Task{Position: w.now.Position, Limits: j.budget.limits(), Follows: w.kind.follows(), Desk: w.kind.desk()}
 	j.takeNeeds()
 	j.task.Again = !slices.ContainsFunc(j.needs, need.missing)
 	j.findChanges()
@@ -44,7 +44,7 @@ func (j *Job) takeNeeds() {
 	defer s.mu.Unlock()
 	all, taken := w.needs, make([]bool, len(s.views.byID)+len(s.views.free))
 	unasked := w.kind == NewSteps || w.kind == History
-	mayProbe := w.kind != forReader && s.schedule.cores > 0
+	mayProbe := !w.kind.isOfHeld() && s.schedule.cores > 0
 	j.needs, w.needs = all[:0], nil
 	j.task.Targets = make([]feeds.Target, 0, len(all))
 	for i, n := range all {

@@ -114,6 +114,13 @@ func (x *validator) mend(req *ReadRequest, to *ReadResponse) bool {
 	return true
 }
 
+func (v *view) kindOfMends() Kind {
+	if v.held != nil {
+		return stepBuild
+	}
+	return forMend
+}
+
 // runMend returns extents that have the need's steps.
 func (x *validator) runMend(m *mend) ([]extent, error) {
 	if len(m.shown) == 0 && !m.missing() {
@@ -121,7 +128,7 @@ func (x *validator) runMend(m *mend) ([]extent, error) {
 	}
 	s, v, budget := x.s, m.view, x.s.Budget()
 	target := feeds.Target{View: &cells.View{View: v.View}, Input: v.input, Grid: m.grid, Repair: m.stretches}
-	task := &feeds.Task{Position: x.position, Limits: budget.limits(), Targets: []feeds.Target{target}}
+	task := &feeds.Task{Position: x.position, Limits: budget.limits(), Desk: v.kindOfMends().desk(), Targets: []feeds.Target{target}}
 	evaluators := make([]*feeds.Evaluator, mostCores)
 	evaluatorOf := func(core int) *feeds.Evaluator {
 		if evaluators[core] == nil {
@@ -135,7 +142,7 @@ func (x *validator) runMend(m *mend) ([]extent, error) {
 			first.EvaluateAlone(feeder)
 		}
 	} else {
-		(&Work{s: s, kind: forMend}).spread(context.Background(), len(m.shown), nil, func(h *hand, i int) {
+		(&Work{s: s, kind: v.kindOfMends()}).spread(context.Background(), len(m.shown), nil, func(h *hand, i int) {
 			h.inTurn(func() { evaluatorOf(h.number).EvaluateAlone(m.shown[i]) })
 		})
 	}

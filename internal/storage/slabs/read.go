@@ -21,6 +21,7 @@ type ReadRequest struct {
 	MayDefer int64
 	// Withheld are the series whose groups may be out of date at some steps.
 	Withheld feeds.Withheld
+	Hold     *Hold // nil for a view of the plan
 }
 
 // FewSteps is the most that a refresh asks for. More are a graph.
@@ -53,9 +54,7 @@ type ReadResponse struct {
 	Delay                    Delay // for the first two
 	// Spared is the first step at which a group that is withheld is out of date, or batch.Forever.
 	Spared int64
-	// Work is what Supply would take, in samples, if no plan has the view or the steps are Superseded.
-	Work int64
-	Shed bool // one of them has no time to keep the view up to date
+	Shed   bool // one of them has no time to keep the view up to date
 
 	Failed      bool
 	Annotations []cells.Annotation

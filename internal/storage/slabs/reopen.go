@@ -31,7 +31,7 @@ func (all *views) reopen(clock int64) {
 	expected := all.bytes
 	for _, v := range all.inOrder() {
 		isDue := v.closed && clock >= v.retryAt || !v.closed && v.shortUntil != 0 && clock >= v.shortUntil
-		if !isDue || v.class == unplanned {
+		if !isDue {
 			continue
 		}
 		// Without ample room it would only push another out.
@@ -51,7 +51,7 @@ func (all *views) reopen(clock int64) {
 // renew replaces a closed view by one that is yet to be filled.
 func (all *views) renew(closed *view, clock int64) *view {
 	all.remove(closed)
-	v := all.create(closed.View)
+	v := all.create(closed.View, nil)
 	v.closure = closure{why: closed.why, retriedAt: clock}
 	return v
 }

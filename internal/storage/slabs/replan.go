@@ -6,7 +6,7 @@ import (
 	"vouch/internal/promql/plan"
 )
 
-// changePlan applies the differences between the views' plan and another. Every few learned queries make a new plan.
+// changePlan applies the differences between the views' plan and another.
 func (all *views) changePlan(p *plan.Plan) {
 	all.apply(p.Since(all.plan))
 	all.plan = p
@@ -40,7 +40,8 @@ func (all *views) takeUp(e plan.Entry, clock int64) *view {
 	if v != nil && v.closed && (clock >= v.retryAt || classOf(e) < min(v.class, learned)) {
 		v = all.renew(v, clock)
 	} else if v == nil {
-		v = all.create(e.View)
+		v = all.create(e.View, nil)
+		all.inherit(v)
 	}
 	if clock >= v.shortUntil {
 		v.shortUntil = 0

@@ -37,6 +37,8 @@ func (s *Summaries) review(clock int64) {
 		if v.class == learned && v.used.Load() > clock-3*every && s.Copying() {
 			s.inUse = append(s.inUse, v.ID)
 		}
+	}
+	for _, v := range s.views.byID {
 		if v.reach() <= feeds.SharedReach {
 			reach = max(reach, v.reach())
 		}

@@ -31,8 +31,13 @@ func (s *Summaries) Round() *Work { return s.newWork(Repairs, (*Work).findRepair
 func (w *Work) findRepairs(x *validator) {
 	s := w.s
 	s.roundAwaited.Store(false)
+	s.wake(HeldRepairs)
 	s.editor.sweep(w.now.Position, w.task)
-	for _, pinned := range w.takeStale() {
+	w.lookForRepairs(x, w.takeStale())
+}
+
+func (w *Work) lookForRepairs(x *validator, spans []span) {
+	for _, pinned := range spans {
 		w.look(x, pinned, func(needs []need) []need {
 			if slices.ContainsFunc(needs, need.missing) { // A deletion or the end of the change log may have overtaken them.
 				pinned.view.fallBehind()

@@ -39,7 +39,7 @@ type schedule struct {
 // lookAt has NewSteps look at a view before its grid's next step.
 func (s *schedule) lookAt(v *view) {
 	v.unfedAt = batch.Never
-	if !v.pending {
+	if !v.pending && v.held == nil {
 		v.setPending(true)
 		s.pending = append(s.pending, v)
 	}
@@ -88,7 +88,7 @@ func (s *Summaries) Resuming(so bool) {
 	const manyViews = 1000
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	s.resuming.Store(so && len(s.views.byID) > manyViews)
+	s.resuming.Store(so && len(s.views.byID)-len(s.views.held) > manyViews)
 }
 
 // NewSteps returns the steps that have become due, or none if another replica is the writer.

@@ -104,9 +104,9 @@ func shelvedSizeOf(extents []extent) (bytes int64) {
 	return bytes
 }
 
-// MemoryBytes is the Bytes of its Status, less those on the shelf.
+// MemoryBytes is the Bytes of its Status, less those on the shelf, and with those of the held views.
 func (s *Summaries) MemoryBytes() int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.views.bytes - s.views.shelvedBytes
+	return s.views.bytes - s.views.shelvedBytes + s.views.heldBytes
 }

@@ -2,7 +2,6 @@ package slabs_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -16,7 +15,6 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/querytest"
-	"vouch/internal/sched/meter"
 	"vouch/internal/storage/slabs"
 )
 
@@ -197,18 +195,6 @@ func TestWithoutTimeOnlyLearnedViewsAreShed(t *testing.T) {
 	}
 	if f.summaries().Status().Shed != 0 || f.expectRight(learned.Expr) != 0 {
 		t.Error("with time to spare again, every view should be kept up")
-	}
-}
-
-func TestWhatAQuerySuppliesIsInsideItsBudget(t *testing.T) {
-	f := newFleet(t, panel(`sum(x)`))
-	f.scrape()
-	f.scrape()
-	ctx := &meter.Context{Context: t.Context(), Meter: meter.Meter{Limit: meter.Cost{Bytes: 1000, Work: 1 << 40}}}
-	view := plan.Build(1, []plan.Query{panel(`sum(x)`)}, querytest.Label, nil).Entries[0].ID
-	req := slabs.ReadRequest{View: view, Grid: engine.Grid{Start: f.Now() - step, End: f.Now() - step, Step: step}, MayDefer: f.Now()}
-	if err := f.summaries().Supply(ctx, &req, f.Shards[0].Position()); !errors.Is(err, meter.ErrLimit) {
-		t.Errorf("got %v", err)
 	}
 }
 

@@ -27,6 +27,7 @@ type Summaries struct {
 	stepped  atomic.Pointer[Stepped]
 	woken    [kinds]chan struct{}
 	wants    wants
+	builds   builds
 	outbox   outbox
 	doingAll sync.Mutex
 
@@ -48,8 +49,9 @@ func New(cfg feeds.Config, position uint64, clock int64) *Summaries {
 	s := &Summaries{Feeds: feeds.New(cfg, position, clock), roster: cfg.Roster}
 	s.checked.Store(position)
 	s.editor = editor{s: s, sweptAt: clock}
-	s.views = views{feeds: s.Feeds, newestRead: batch.Never, budget: DefaultBudget(), byID: map[plan.ID]*view{}, loaded: map[plan.ID][]extent{}}
+	s.views = views{feeds: s.Feeds, newestRead: batch.Never, budget: DefaultBudget(), byID: map[plan.ID]*view{}, held: map[*view]bool{}, loaded: map[plan.ID][]extent{}}
 	s.schedule.tidiedAt = clock
+	s.builds.init()
 	s.wants.listed = map[span]bool{}
 	s.outbox.incarnation = rand.Uint64()
 	s.help.Store(new(Help))
@@ -65,6 +67,8 @@ func (s *Summaries) Version() uint64 { return s.version.Load() }
 
 // SetPlan starts to keep the plan's views, and drops all others. Those that it already keeps are not disturbed.
 func (s *Summaries) SetPlan(p *plan.Plan) {
+	s.editor.Lock() // No sweep may pass over the steps that a view inherits.
+	defer s.editor.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.views.changePlan(p)

@@ -1,6 +1,7 @@
 package slabs
 
 import (
+	"maps"
 	"slices"
 
 	"vouch/internal/sched/turns"
@@ -60,7 +61,7 @@ func (e *editor) reached(position uint64) []*view {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.views.inOrder()
+	return slices.Collect(maps.Values(s.views.byID))
 }
 
 // viewsOf returns those of some inputs that have any steps.
@@ -133,7 +134,7 @@ func (x *validator) bringForward() (_ []extent, altered bool) {
 
 // markStale has the next round look at a view. The caller holds the lock.
 func (s *Summaries) markStale(v *view) {
-	if !v.stale && !s.Copying() {
+	if !v.stale && !s.Copying() && v.held == nil {
 		v.stale = true
 		s.stale = append(s.stale, v)
 	}

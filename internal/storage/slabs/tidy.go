@@ -64,9 +64,9 @@ func (e *editor) tidy(v *view, clock int64, x *validator) {
 	defer s.mu.Unlock()
 	s.views.setExtents(v, joined)
 	e.scratch = slices.Delete(extents, 0, len(extents))
-	if v.class == unplanned && v.idle(clock) && s.views.byID[v.ID] == v {
-		s.views.remove(v)
-		s.views.ordered = slices.DeleteFunc(slices.Clone(s.views.ordered), func(other *view) bool { return other == v })
+	if v.held != nil {
+		s.views.tidyHeld(v, clock)
+		return
 	}
 	if v.lacksHistory(clock) {
 		v.fallBehind()

@@ -16,7 +16,7 @@ import (
 // A view that nobody has declared is idle once it has not been read for so many milliseconds. It then catches up only now and then.
 const idleAfter, idleCatchUp = 3 * 60_000, 30 * 60_000
 
-// A view is what the shard keeps of a plan's view.
+// A view is what the shard keeps of a plan's view, or of one that it holds.
 type view struct {
 	*plan.View
 	input  *feeds.Input
@@ -25,6 +25,7 @@ type view struct {
 	used   atomic.Int64                // when it was last read
 	asked  atomic.Pointer[engine.Grid] // by the last read that found steps missing
 	reads  atomic.Int32                // lately
+	held   *holding                    // nil if it is a plan's
 	number int32                       // as in cells.View
 
 	// A Read takes only this lock, since Summaries.mu is taken for each of a step's many thousand views.
@@ -64,7 +65,6 @@ type view struct {
 	weight    weight        // when it was last computed
 	cost      time.Duration // of one step
 	plainCost time.Duration // what that may be before the view counts as costly
-	busy      chan struct{} // held by a query that supplies it, so that others use the result; nil until then
 }
 
 // A class says whose work goes first.
@@ -74,7 +74,7 @@ const (
 	forRule class = iota
 	declared
 	learned
-	unplanned // a query has computed it, in case that comes again
+	unplanned // it is held
 )
 
 func classOf(e plan.Entry) class {

@@ -25,10 +25,12 @@ type views struct {
 	byInput []*view              // by its number: the first of the siblings
 	ordered []*view              // nil if it is out of date
 	byStep  map[int64][]*view    // likewise
+	held    map[*view]bool       // they are in neither of those two
 	free    []int32              // numbers
 	loaded  map[plan.ID][]extent // until there is a plan
 
-	bytes        int64
+	heldBytes    int64
+	bytes        int64 // of the planned ones
 	shelvedBytes int64 // of those
 	unfilled     int
 	warming      int
@@ -43,8 +45,9 @@ func rankOf(v *plan.View) uint64 {
 	return metric<<(64-metricBits) | binary.BigEndian.Uint64(v.ID[:])>>metricBits
 }
 
-func (all *views) create(planned *plan.View) *view {
-	v := &view{View: planned, input: all.feeds.OpenInput(planned), step: planned.Def.Step, rank: rankOf(planned),
+// create takes a holding, or nil for a view of the plan. It leaves it to the caller to put that into ordered.
+func (all *views) create(defined *plan.View, held *holding) *view {
+	v := &view{View: defined, input: all.feeds.OpenInput(defined), step: defined.Def.Step, rank: rankOf(defined), held: held,
 		number: int32(len(all.byID)), class: unplanned, due: batch.Never, unfedAt: batch.Never, unsaved: everything}
 	v.used.Store(all.feeds.Clock())
 	if n := len(all.free); n > 0 {
@@ -54,8 +57,8 @@ func (all *views) create(planned *plan.View) *view {
 	all.byInput = append(all.byInput, make([]*view, max(0, int(v.input.Number)+1-len(all.byInput)))...)
 	v.sibling = all.byInput[v.input.Number]
 	all.byInput[v.input.Number] = v
-	if all.ordered != nil {
-		all.ordered = mergeInPriority(all.ordered, []*view{v})
+	if held != nil {
+		all.held[v] = true
 	}
 	all.setExtents(v, slices.DeleteFunc(all.loaded[v.ID], func(r extent) bool { return !v.onGrid(r.Grid) }))
 	all.newestRead = max(all.newestRead, v.newest()-v.Def.Lag)
@@ -75,6 +78,10 @@ func (all *views) find(id plan.ID) *view {
 // remove leaves it to the caller to take the view out of ordered.
 func (all *views) remove(v *view) {
 	all.close(v, "")
+	if v.held != nil {
+		all.heldBytes -= v.held.overhead
+		delete(all.held, v)
+	}
 	all.idMu.Lock()
 	delete(all.byID, v.ID)
 	all.idMu.Unlock()
@@ -136,7 +143,11 @@ func (all *views) setExtents(v *view, extents []extent) {
 
 func (all *views) grow(v *view, bytes int64) {
 	v.bytes += bytes
-	all.bytes += bytes
+	if v.held != nil {
+		all.heldBytes += bytes
+	} else {
+		all.bytes += bytes
+	}
 }
 
 func (all *views) markUnfilled(v *view, warming bool) {
@@ -167,22 +178,20 @@ func (all *views) markFilled(v *view) {
 	v.missed = false
 }
 
-// inOrder returns them with the most valuable first. The list never changes.
+// inOrder returns the planned ones, with the most valuable first. The list never changes.
 func (all *views) inOrder() []*view {
 	if all.ordered == nil {
-		all.ordered = slices.SortedFunc(maps.Values(all.byID), inPriority)
+		all.ordered = slices.DeleteFunc(slices.SortedFunc(maps.Values(all.byID), inPriority), func(v *view) bool { return v.held != nil })
 	}
 	return all.ordered
 }
 
-// byGrid returns the planned ones by their step.
+// byGrid returns them by their step.
 func (all *views) byGrid() map[int64][]*view {
 	if all.byStep == nil {
 		all.byStep = map[int64][]*view{}
 		for _, v := range all.inOrder() {
-			if v.class != unplanned {
-				all.byStep[v.step] = append(all.byStep[v.step], v)
-			}
+			all.byStep[v.step] = append(all.byStep[v.step], v)
 		}
 	}
 	return all.byStep

@@ -20,10 +20,30 @@ const (
 	Repairs
 	Wanted
 	History
+	HeldSteps
+	HeldRepairs
 	kinds
-	forReader // see Supply
+	stepBuild // see builds, like the next two
+	graphBuild
+	dearBuild
 	forMend
 )
+
+// isOfHeld reports whether the work is on held views, whose slabs go to no other replica.
+func (k Kind) isOfHeld() bool { return HeldSteps <= k && k <= dearBuild }
+
+// follows reports whether its steps are those that follow one another as samples arrive.
+func (k Kind) follows() bool { return k == NewSteps || k == HeldSteps }
+
+func (k Kind) desk() feeds.Desk {
+	switch {
+	case k == HeldSteps:
+		return feeds.ForHeldSteps
+	case k.isOfHeld():
+		return feeds.ForBuilds
+	}
+	return feeds.ForPlan
+}
 
 // Woken returns a channel that gets a value when there is reason to look for a kind of work.
 func (s *Summaries) Woken(kind Kind) <-chan struct{} { return s.woken[kind] }
@@ -36,8 +56,6 @@ type Help struct {
 	Turns *turns.Queue
 	// Room is too.
 	Room *Workroom
-	// Delegate gives the writer a message for Compute, followed by the work's Request, and has the work Adopt the reply.
-	Delegate func(_ context.Context, _ *Work, message []byte)
 }
 
 // SetHelp may be called at any time.
@@ -55,8 +73,12 @@ func (h *Help) taskFor(kind Kind) *turns.Task {
 		return h.Turns.Task(turns.History)
 	case Wanted:
 		return h.Turns.Task(turns.NewViews)
+	case HeldSteps, HeldRepairs, stepBuild:
+		return h.Turns.Task(turns.HeldSteps)
+	case graphBuild:
+		return h.Turns.Task(turns.Graphs)
 	}
-	return h.Turns.Task(turns.Recurring)
+	return h.Turns.Task(turns.OneOff)
 }
 
 // Work is what some views need, as of one position. It is for one goroutine.
@@ -139,7 +161,9 @@ func (w *Work) Run(ctx context.Context) (err error) {
 }
 
 // CatchUp does all the work that is due. It is for tests, like the next.
-func (s *Summaries) CatchUp() error { return s.doAll(s.NewSteps, s.Round, s.Wanted, s.History) }
+func (s *Summaries) CatchUp() error {
+	return s.doAll(s.NewSteps, s.Round, s.Wanted, s.History, s.HeldSteps, s.HeldRound)
+}
 
 // ServeReaders does the work that queries wait for.
 func (s *Summaries) ServeReaders() error { return s.doAll(s.Round, s.Wanted) }

@@ -31,7 +31,7 @@ func (r *Workroom) partFor(kind Kind) *semaphore.Weighted {
 		return r.parts[0]
 	case Repairs:
 		return r.parts[1]
-	case History:
+	case History, graphBuild, dearBuild:
 		return r.parts[2]
 	}
 	return r.parts[3]

@@ -118,7 +118,7 @@ func TestAQueryWaitsForTheWriterAndThenGets429AndNoRawSamples(t *testing.T) {
 	}
 	f.Push(querytest.Series(t, f.Now()-6*step-2000, time.Second, tooManyToMend.String())...)
 	planned := plan.Build(1, []plan.Query{panel(long), panel(`sum(x{instance="h2"})`)}, querytest.Label, nil)
-	f.Engine = query.New(query.Config{ProducerLabel: querytest.Label, Budget: f.Budget, Saw: func(string, plan.Query) {},
+	f.Engine = query.New(query.Config{ProducerLabel: querytest.Label, Budget: f.Budget, Saw: func(string, plan.Query, bool) {},
 		Plan:   func() *plan.Plan { return planned },
 		Shards: func(context.Context) ([]shard.Reader, error) { return f.Readers(), nil },
 		Now:    func() time.Time { return time.UnixMilli(f.Now()) }})

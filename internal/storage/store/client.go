@@ -29,6 +29,7 @@ func (s *Store) connect() {
 	s.responses = &mirror.Client{Owners: s.route, Exchange: func(ctx context.Context, name string, request []byte) ([]byte, error) {
 		return s.exchange(ctx, name, http.MethodPost, "summaries", request)
 	}}
+	s.holders = &mirror.Holders{Writers: func(shard int) []string { return s.routes.Load().writers[shard] }, Exchange: s.sendHeld}
 	s.raw = &remoteraw.Client{HTTP: s.client, MaxHeld: s.cfg.RemoteBytes, Owners: func(shard int) (urls []string) {
 		r := s.routes.Load()
 		for _, name := range r.reads[shard] {

@@ -41,10 +41,10 @@ func (s *Store) newMux() *http.ServeMux {
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/feed", s.ofShard(serveFeed))
 	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/extents", s.ofShard(serveExtents))
 	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/stream", s.ofShard(serveStream))
-	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/compute", s.ofShard(serveCompute))
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/views", s.ofShard(serveViews))
 	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/exemplars", s.ofShard(serveExemplars))
 	mux.HandleFunc("POST "+PathPrefix+"summaries", exchanges(s.serveReads))
+	mux.HandleFunc("POST "+PathPrefix+"held", exchanges(s.serveHeld))
 	mux.HandleFunc("POST "+PathPrefix+"batches", s.serveBatches)
 	mux.HandleFunc("POST "+PathPrefix+"batches/refusing", s.serveBatchesWhileRefusing)
 	mux.Handle(remoteraw.PathPrefix, remoteraw.NewHandler(func(ctx context.Context, index int, position uint64) (*shard.Shard, error) {

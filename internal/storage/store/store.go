@@ -120,9 +120,8 @@ type Store struct {
 	workroom           *slabs.Workroom
 	overQuotaTurns     chan struct{} // held while a record with over-quota batches is applied
 	pressure           pressure
-	delegated          chan struct{} // has one for each job that is being done for another server
-	relays, prefetches atomic.Int32  // under way
-	unrelayed          share.Crowd   // the hosts for which there were too many relays
+	relays, prefetches atomic.Int32 // under way
+	unrelayed          share.Crowd  // the hosts for which there were too many relays
 	verdicts           [len(outcomeNames)]atomic.Uint64
 	held               heldVerdicts
 	refusingUntil      atomic.Int64 // one of our gateways has lately turned senders away
@@ -145,6 +144,7 @@ type Store struct {
 	routes      atomic.Pointer[routes]
 	client      *http.Client
 	responses   *mirror.Client
+	holders     *mirror.Holders
 	raw         *remoteraw.Client
 	rawReads    rawstore.ReadWatch // of all replicas, which share a disk
 	groupCommit logwriter.GroupCommit
@@ -182,7 +182,6 @@ func Open(ctx context.Context, cfg Config) (*Store, error) {
 	s.losses, s.letterhead = make(chan batch.Span, 1), letterheadOf(&cfg)
 	s.unsavedLosses.load(cfg.Dir)
 	s.workroom = slabs.NewWorkroom(s.cfg.Budget)
-	s.delegated = make(chan struct{}, s.cfg.Turns.Cores())
 	s.closing, s.stop = context.WithCancel(context.WithoutCancel(ctx))
 	for i, stream := range Streams(cfg.Shards) {
 		s.handles = append(s.handles, newHandle(s, i, stream))

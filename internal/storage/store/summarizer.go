@@ -35,13 +35,13 @@ func (s *summarizer) run(ctx context.Context) {
 		}
 	}
 	kept, began := s.store.plan.Load(), now()
-	s.summaries.SetHelp(slabs.Help{Delegate: s.delegate, Turns: s.store.cfg.Turns, Room: s.store.workroom})
+	s.summaries.SetHelp(slabs.Help{Turns: s.store.cfg.Turns, Room: s.store.workroom})
 	s.setWriting(s.order()[0] == s.store.cfg.Name)
 	s.summaries.SetPlan(kept)
 	s.summaries.Resuming(true)
 	var others sync.WaitGroup
 	defer others.Wait()
-	for _, keep := range []func(context.Context){s.followWriter, s.keepNewSteps, s.keepRounds, s.keepWanted, s.keepHistory, s.watchReturns} {
+	for _, keep := range []func(context.Context){s.followWriter, s.keepNewSteps, s.keepRounds, s.keepWanted, s.keepHistory, s.keepHeld, s.keepHeldRounds, s.watchReturns} {
 		others.Go(func() { keep(ctx) })
 	}
 	for pause.Until(ctx, s.planChanged, pause.ToBeat(longestRest)) {
@@ -104,6 +104,28 @@ func (s *summarizer) keepWanted(ctx context.Context) {
 			s.askWriter(ctx, work)
 		}
 		s.warnOf(work.Run(ctx))
+	}
+}
+
+// keepHeld does not ask whether this replica is the writer. It holds views only if readers have taken it for that.
+func (s *summarizer) keepHeld(ctx context.Context) {
+	for pause.For(ctx, pause.ToBeat(lookEvery)) {
+		if s.summaries.Holds() {
+			s.warnOf(s.summaries.HeldSteps().Run(ctx))
+		} else {
+			pause.Until(ctx, s.summaries.Woken(slabs.HeldSteps), time.Minute)
+		}
+	}
+}
+
+// keepHeldRounds goes at the pace of the rounds, but slowly enough for most late samples of a step to share one.
+func (s *summarizer) keepHeldRounds(ctx context.Context) {
+	const rest = 3 * time.Second
+	for pause.Until(ctx, s.summaries.Woken(slabs.HeldRepairs), time.Minute) {
+		if s.summaries.Holds() {
+			s.warnOf(s.summaries.HeldRound().Run(ctx))
+		}
+		pause.For(ctx, rest)
 	}
 }
 

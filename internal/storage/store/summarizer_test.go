@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/summary"
 	"vouch/internal/sched/turns"
+	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/storage/slabs/block"
 	"vouch/internal/wire/batch"
@@ -67,40 +67,55 @@ func TestSummariesAreComputedOnceAndOutliveTheirServer(t *testing.T) {
 	})
 }
 
-func TestALongReadIsComputedByTheShardsFirstReplicaOrElseHere(t *testing.T) {
+func TestAHeldViewIsBuiltByTheWriterAloneAndAnotherBuildsOnlyWhatIsAskedFor(t *testing.T) {
 	t.Parallel()
 	nodes := startCluster(t, 3, func(cfg *Config) { cfg.Limits.Overdue = 200 * time.Millisecond })
 	at := nodes[0].save("host-", 1)[0].t
 	first, others := awaitRoles(t, nodes, "host-0")
-	// read reports whether the other replica has left it nothing to compute. No plan has these views.
-	read := func(window int) (delegated bool) {
-		core, expr := others[0].replicaOf("host-0").core.Load(), fmt.Sprintf("sum(count_over_time(m[%ds]))", window)
-		e := plan.Build(1, []plan.Query{{Expr: expr, Step: time.Second, Range: 10 * time.Hour}}, "instance", nil).Entries[0]
-		end := partial.Floor(at, 1000) + 1000
-		req := slabs.ReadRequest{View: e.ID, Grid: engine.Grid{Start: end - 9*3600_000, End: end, Step: 1000}, MayDefer: batch.Forever}
-		core.Summaries().Propose(e)
-		core.Summaries().Delegate(t.Context(), &req, core.Position())
-		var x slabs.ReadResponse
-		x.Reset()
-		must(t, core.Summaries().Read(&req, core.Position(), &x))
-		delegated = x.Whole()
-		x.Reset()
-		must(t, core.Summaries().Supply(t.Context(), &req, core.Position()))
-		must(t, core.Summaries().Read(&req, core.Position(), &x))
+	reader, end := others[0], partial.Floor(at, 1000)+1000
+	core := reader.replicaOf("host-0").core.Load()
+	eventually(t, "the step has come", func() bool { return core.Summaries().Clock() >= end })
+	e := plan.Build(1, []plan.Query{{Expr: "sum(count_over_time(m[1m]))", Step: time.Second, Range: time.Hour}}, "instance", nil).Entries[0]
+	read := func(steps int64) error {
+		req := slabs.ReadRequest{Grid: engine.Grid{Start: end - (steps-1)*1000, End: end, Step: 1000}, MayDefer: batch.Forever}
+		req.View, req.Hold = slabs.HoldOf(e)
+		x := make([]slabs.ReadResponse, 1)
+		x[0].Reset()
+		place := shard.Place{Shard: reader.replicaOf("host-0").handle.index, Position: core.Position()}
+		if err := reader.store.Load().ReadHeld(t.Context(), []shard.Place{place}, []slabs.ReadRequest{req}, x); err != nil {
+			return err
+		}
 		var m block.Merger
 		m.Reset(summary.Sum, engine.Grid{Start: end, End: end})
-		for _, b := range x.Blocks {
+		for _, b := range x[0].Blocks {
 			must(t, m.Add(b, nil))
 		}
-		if states, err := m.Step(0); err != nil || !x.Whole() || len(states) != 1 || states[0].Count() != 1 {
-			t.Fatalf("%s gave %v, %v", expr, states, err)
+		if states, err := m.Step(0); err != nil || !x[0].Whole() || len(states) != 1 || states[0].Count() != 1 {
+			t.Fatalf("got %v, %v", states, err)
 		}
-		return delegated
+		return nil
 	}
-	window := 60
-	eventually(t, "the first replica answers in time", func() bool { window++; return read(window) })
+	holders := func(among ...*node) (n int) {
+		for _, one := range among {
+			if one.replicaOf("host-0").core.Load().Summaries().Holds() {
+				n++
+			}
+		}
+		return n
+	}
+	eventually(t, "the reader knows the writer", func() bool {
+		writers := reader.store.Load().routes.Load().writers[reader.replicaOf("host-0").handle.index]
+		return len(writers) == 3 && writers[0] == first.store.Load().cfg.Name
+	})
+	must(t, read(3000))
+	if holders(first) != 1 || holders(others...) != 0 {
+		t.Errorf("%d writers and %d other replicas hold the view", holders(first), holders(others...))
+	}
 	first.stop()
-	read(window + 1)
+	must(t, read(1))
+	if n := holders(others...); n != 1 {
+		t.Errorf("%d replicas have taken the view over", n)
+	}
 }
 
 func TestAcknowledgementsDoNotWaitForSummaries(t *testing.T) {

@@ -144,12 +144,6 @@ func (s *summarizer) askOthers(ctx context.Context, work *slabs.Work) {
 	}
 }
 
-func (s *summarizer) delegate(ctx context.Context, work *slabs.Work, message []byte) {
-	if writer := s.order()[0]; writer != s.store.cfg.Name {
-		s.adopt(ctx, writer, "compute", append(message, work.Request()...), work)
-	}
-}
-
 // adopt leaves the work as it was if it fails.
 func (s *summarizer) adopt(ctx context.Context, name, path string, request []byte, work *slabs.Work) {
 	reply, err := s.post(ctx, name, path, request, copyTimeout)
@@ -187,22 +181,5 @@ func serveStream(w http.ResponseWriter, req *http.Request, r *replica) {
 			return nil, errors.New("this replica does not compute the shard's summaries")
 		}
 		return t.Stream(dst, request, func(news <-chan struct{}) { pause.Until(req.Context(), news, streamWait) })
-	})
-}
-
-// serveCompute works for another server's query. Each job holds memory, so only a few begin at once.
-func serveCompute(w http.ResponseWriter, req *http.Request, r *replica) {
-	serveSummaries(w, req, r, func(t *slabs.Summaries, dst, message []byte) ([]byte, error) {
-		select {
-		case r.store.delegated <- struct{}{}:
-			defer func() { <-r.store.delegated }()
-		case <-req.Context().Done():
-			return nil, req.Context().Err()
-		}
-		request, err := t.Compute(req.Context(), message)
-		if err != nil {
-			return nil, err
-		}
-		return t.Reply(dst, request)
 	})
 }

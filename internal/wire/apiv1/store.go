@@ -125,7 +125,7 @@ type SummaryCounts struct {
 	Repairs   uint64 `json:"repairs"`   // runs in which only the producers with late samples were computed again
 	Rebuilds  uint64 `json:"rebuilds"`  // runs for which that was tried, and all producers had to be
 	Mended    uint64 `json:"mended"`    // times that a read did so for one view and producer, and stored nothing
-	OnDemand  uint64 `json:"on_demand"` // reads that computed what they lacked
+	OnDemand  uint64 `json:"on_demand"` // reads of held views that had to be built
 	Copied    uint64 `json:"copied"`    // steps that were taken from another replica
 	Loaded    uint64 `json:"loaded"`    // steps that were taken from disk
 }

@@ -54,10 +54,23 @@ func (m *Mirror) Evaluate(ctx context.Context, e shard.Evaluation) (promql.Matri
 // Client reads read responses through their encoding, as if every four shards in a row had one owner.
 func Client(owner func(shard int) *shard.Shard) *mirror.Client {
 	return &mirror.Client{
-		Owners: func(shard int) []string { return []string{strconv.Itoa(shard / 4)} },
+		Owners: ownerOf,
 		Exchange: func(ctx context.Context, _ string, request []byte) ([]byte, error) {
 			h := mirror.Responder{Open: func(p shard.Place) *shard.Shard { return owner(p.Shard) }}
 			return h.Reply(ctx, nil, request)
 		},
 	}
 }
+
+// Holders is Client for held views.
+func Holders(writer func(shard int) *shard.Shard) *mirror.Holders {
+	return &mirror.Holders{
+		Writers: ownerOf,
+		Exchange: func(ctx context.Context, _ string, request []byte) ([]byte, error) {
+			h := mirror.Responder{Open: func(p shard.Place) *shard.Shard { return writer(p.Shard) }}
+			return h.ReplyOnceBuilt(ctx, nil, request)
+		},
+	}
+}
+
+func ownerOf(shard int) []string { return []string{strconv.Itoa(shard / 4)} }

@@ -1,0 +1,241 @@
+package query_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"vouch/internal/certificate"
+	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
+	"vouch/internal/query"
+	"vouch/internal/query/querytest"
+	"vouch/internal/storage/slabs"
+	"vouch/internal/wire/batch"
+)
+
+func TestTheScanThatAnswersANewQueryIsItsBackfill(t *testing.T) {
+	t.Parallel()
+	const expr, hosts, steps = `sum by (n) (rate(x_total[1m]))`, 20, 200
+	r := querytest.New(t, 1, epoch+steps*step)
+	var text strings.Builder
+	for i := range hosts * 40 {
+		fmt.Fprintf(&text, "x_total{instance=\"h%d\",n=\"%d\"} 0+%dx%d\n", i%hosts, i/hosts, i, steps)
+	}
+	r.Push(querytest.Series(t, epoch, millis(step), text.String())...)
+	r.Advance(time.Second)
+	r.HoldViews()
+	g, summaries := engine.Grid{Start: epoch + 10*step, End: epoch + (steps-1)*step, Step: step}, r.Shards[0].Summaries()
+	ask := func(options ...querytest.Option) *query.Answer {
+		t.Helper()
+		a, err := r.Ask(expr, g, options...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return a
+	}
+	expectRight := func(when string, evaluated uint64) {
+		t.Helper()
+		got, want := ask(), ask(querytest.From(certificate.Exact))
+		if got.Certificate.Source != certificate.Summary || !maps.Equal(querytest.Flatten(got.Value), querytest.Flatten(want.Value)) {
+			t.Fatalf("%s, the answer is from %s, or differs from the exact one", when, got.Certificate.Source)
+		} else if n := summaries.Counts().Evaluated; n != evaluated {
+			t.Fatalf("%s, producers have been evaluated %d times, want %d", when, n, evaluated)
+		}
+	}
+	if _, err := r.Ask(expr, g, querytest.From(certificate.Summary)); err == nil {
+		t.Fatal("a client that takes only summaries had a scan made for it")
+	}
+	expectRight("at first", hosts)
+	expectRight("at the refresh", hosts)
+
+	r.Push(querytest.Series(t, epoch+100*step+1000, time.Second, `x_total{instance="h3",n="0"} 0`)...)
+	expectRight("after a late sample", hosts) // The reader mends it.
+
+	r.SetPlan(plan.Query{Expr: expr, Step: millis(step), Range: time.Hour, Learned: true})
+	expectRight("once it is learned", hosts)
+	if x := plannedRead(r, expr, g); !x.Whole() {
+		t.Errorf("the learned view has not kept what was built: %+v", x)
+	}
+
+	if a, err := r.Ask(`max(x_total{instance="h1",n="1"})`, g); err != nil || a.Certificate.Source != certificate.Exact {
+		t.Errorf("a cheap query came from %q: %v", a.Certificate.Source, err)
+	}
+}
+
+func plannedRead(r *querytest.Rig, expr string, g engine.Grid) (x slabs.ReadResponse) {
+	view := plan.Build(1, []plan.Query{{Expr: expr, Step: millis(g.Step), Range: time.Hour}}, querytest.Label, nil).Entries[0].ID
+	x.Reset()
+	_ = r.Shards[0].Summaries().Read(&slabs.ReadRequest{View: view, Grid: g, MayDefer: batch.Forever}, r.Shards[0].Position(), &x)
+	return x
+}
+
+// Each answer has steps that were built, steps that came unasked, and steps that late samples revised. Midway the shards
+// may lose their held views, and half of the queries are learned.
+func TestRandomHeldQueriesAgreeWithTheEngine(t *testing.T) {
+	t.Parallel()
+	total := eachSeed(t, func(t *testing.T, rng *rand.Rand, counts shardCount) {
+		const refreshes = 7
+		w := newWorld(t, rng, refreshes*15*time.Second)
+		w.HoldViews()
+		queries := randomQueries(w)[:exprsPerSeed/3]
+		for i := range queries {
+			queries[i].Step, queries[i].Learned = []time.Duration{5, 15, 20}[rng.IntN(3)]*time.Second, true
+		}
+		for refresh := range refreshes {
+			w.step()
+			switch {
+			case refresh == 3 && rng.IntN(2) == 0:
+				w.Restart()
+			case refresh == 5:
+				w.SetPlan(queries[:len(queries)/2]...)
+			}
+			if rng.IntN(4) > 0 {
+				w.Backfill()
+			}
+			w.sendLate(w.hosts[rng.IntN(len(w.hosts))])
+			for _, q := range queries {
+				every := q.Step.Milliseconds()
+				end := w.Now() / every * every
+				graph := engine.Grid{Start: end - 2*minute, End: end, Step: every}
+				for _, g := range []engine.Grid{graph, querytest.At(end)} {
+					outcome, difference := w.compare(t, q.Expr, g)
+					counts[outcome]++
+					counts["answers"]++
+					if difference != "" {
+						t.Errorf("%s on %+v, %s: %s", q.Expr, g, outcome, difference)
+					}
+				}
+			}
+		}
+	})
+	if total[fromSummaries] < total["answers"]/8 {
+		t.Error("too few answers came from summaries to show anything")
+	}
+}
+
+// A zoom is a declared panel that is looked at on a finer grid, on two shards.
+type zoom struct {
+	*querytest.Rig
+	t     *testing.T
+	hosts int
+}
+
+const zoomed, zoomStep = `sum by (n) (rate(x_total[1m]))`, 5000
+
+func newZoom(t *testing.T) zoom {
+	t.Parallel()
+	z := zoom{querytest.New(t, 2, epoch), t, 8}
+	for host := range z.hosts {
+		z.Push(querytest.Series(t, epoch-600_000, 5*time.Second, fmt.Sprintf(`x_total{instance="h%d",n="%d"} 0+%[1]dx120`, host, host%2))...)
+	}
+	z.Declare(plan.Query{Expr: zoomed, Range: 10 * time.Minute})
+	return z
+}
+
+func (z zoom) scrape() {
+	z.Advance(5 * time.Second)
+	for host := range z.hosts {
+		z.Push(querytest.Series(z.t, z.Now(), 0, fmt.Sprintf(`x_total{instance="h%d",n="%d"} %d`, host, host%2, z.Now()-epoch+1e6))...)
+	}
+}
+
+func (z zoom) ask(options ...querytest.Option) *query.Answer {
+	a, err := z.Ask(zoomed, engine.Grid{Start: z.Now() - 300_000, End: z.Now(), Step: zoomStep}, append(options, func(r *query.Request) { r.Encode = []byte{} })...)
+	if err != nil {
+		z.t.Error(err)
+	}
+	return a
+}
+
+// refresh returns how many builds an answer took, which must be the exact one, from summaries.
+func (z zoom) refresh() (builds uint64) {
+	z.t.Helper()
+	before := z.builds()
+	got, want := z.ask(), z.ask(querytest.From(certificate.Exact))
+	if got.Certificate.Source != certificate.Summary || string(got.Data) != string(want.Data) {
+		z.t.Errorf("got %s from %s, want %s", got.Data, got.Certificate.Source, want.Data)
+	}
+	return z.builds() - before
+}
+
+func (z zoom) builds() (n uint64) {
+	for _, s := range z.Shards {
+		n += s.Summaries().Counts().OnDemand
+	}
+	return n
+}
+
+func (z zoom) bytes() (n int64) {
+	for _, s := range z.Shards {
+		n += s.Summaries().MemoryBytes() - s.Summaries().Status().Bytes
+	}
+	return n
+}
+
+func TestAllViewersOfAnUndeclaredPanelShareOneRead(t *testing.T) {
+	z := newZoom(t)
+	reads := z.HoldViews()
+	var viewers sync.WaitGroup
+	for range 50 {
+		viewers.Go(func() { z.ask() })
+	}
+	viewers.Wait()
+	if reads.Load() != 1 || z.builds() != 2 {
+		t.Errorf("50 viewers took %d reads and %d builds in two shards", reads.Load(), z.builds())
+	}
+}
+
+func TestAHeldViewGainsItsStepsUnaskedAndGoesWhenNobodyLooks(t *testing.T) {
+	z := newZoom(t)
+	z.HoldViews()
+	for refresh, want := range []uint64{2, 2, 0, 0} { // One look does not have it followed.
+		if builds := z.refresh(); builds != want {
+			t.Errorf("refresh %d took %d builds, want %d", refresh, builds, want)
+		}
+		z.scrape()
+		z.Backfill()
+	}
+	if z.bytes() == 0 {
+		t.Error("held views take no memory")
+	}
+	for range 5 * 60 / 5 {
+		z.scrape()
+		z.Backfill()
+	}
+	if z.bytes() != 0 || z.Shards[0].Summaries().Holds() {
+		t.Errorf("%d bytes are still held", z.bytes())
+	}
+}
+
+func TestAWriterThatHasLostAHeldViewBuildsOnlyTheNewStep(t *testing.T) {
+	z := newZoom(t)
+	z.HoldViews()
+	z.refresh()
+	whole := z.bytes()
+	z.Restart()
+	z.scrape()
+	z.refresh()
+	if oneStep := z.bytes(); oneStep >= whole {
+		t.Errorf("the graph took %d bytes, and its refresh %d", whole, oneStep)
+	}
+}
+
+func TestTheCutOfAHeldAnswerIsRepeatedFromHeldViewsOnAnyServer(t *testing.T) {
+	z := newZoom(t)
+	z.HoldViews()
+	first := z.ask()
+	z.Push(querytest.Series(t, epoch-100_001, 0, `x_total{instance="h1",n="1"} 0`)...)
+	if now := z.ask(); string(now.Data) == string(first.Data) {
+		t.Fatal("a late sample has changed nothing")
+	}
+	z.HoldViews() // It is another engine.
+	again := z.ask(querytest.From(certificate.Summary), func(r *query.Request) { r.Cut = first.Certificate.Cut })
+	if string(again.Data) != string(first.Data) || again.Certificate.Cut != first.Certificate.Cut {
+		t.Errorf("got %s, and at its cut %s", first.Data, again.Data)
+	}
+}

@@ -1,0 +1,159 @@
+package mirror
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"vouch/internal/sched/turns"
+	"vouch/internal/storage/shard"
+	"vouch/internal/storage/slabs"
+	"vouch/internal/wire/refusal"
+)
+
+// A view that no plan has is held by each shard's writer alone, which builds what a read lacks before it answers. So such reads are
+// not hedged, and have requests of their own. Their questions and answers are those of any read.
+
+// buildWait is how long a writer may take to reply.
+const buildWait = 30 * time.Second
+
+// Holders reads held views. It is safe for concurrent use.
+type Holders struct {
+	// Writers names the servers that may be a shard's writer, the likeliest first.
+	Writers func(shard int) []string
+	// Exchange has a server, which may be this one, call ReplyOnceBuilt.
+	Exchange func(ctx context.Context, server string, request []byte) ([]byte, error)
+
+	peers sync.Map // by name
+}
+
+func (h *Holders) peer(name string) *peer {
+	p, ok := h.peers.Load(name)
+	if !ok {
+		p, _ = h.peers.LoadOrStore(name, &peer{name: name, exchange: h.Exchange, wait: buildWait, steps: line{most: 8}, graphs: line{most: 96}})
+	}
+	return p.(*peer)
+}
+
+// Read adds the shards, each at its position, to the response of each request. It asks another replica only if a writer fails.
+func (h *Holders) Read(ctx context.Context, places []shard.Place, requests []slabs.ReadRequest, responses []slabs.ReadResponse) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	untried := map[int][]string{}
+	for _, p := range places {
+		untried[p.Shard] = h.Writers(p.Shard)
+	}
+	done, waiting := make(chan *call, len(places)), 0
+	for len(places)+waiting > 0 {
+		calls, err := h.callsFor(places, untried)
+		if err != nil {
+			return err
+		}
+		for _, c := range calls {
+			c.ctx, c.done, c.question = ctx, done, encodeQuestion(c.places, requests)
+			c.graph = slices.ContainsFunc(requests, takesLong)
+			c.peer.send(c)
+		}
+		waiting += len(calls) - 1
+		select {
+		case c := <-done:
+			places = nil
+			if len(c.answer) == 0 {
+				places = c.places
+			} else if err := addHeldAnswer(c, responses); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}
+
+func takesLong(r slabs.ReadRequest) bool { return r.IsGraph() || r.Hold.IsNew }
+
+// callsFor gives each place to the next of its writers.
+func (h *Holders) callsFor(places []shard.Place, untried map[int][]string) (calls []*call, _ error) {
+	for _, place := range places {
+		names := untried[place.Shard]
+		if len(names) == 0 {
+			return nil, refusal.New(refusal.Unavailable, "no server that holds shard %d answers; retry shortly", place.Shard)
+		}
+		untried[place.Shard] = names[1:]
+		i := slices.IndexFunc(calls, func(c *call) bool { return c.peer.name == names[0] })
+		if i < 0 {
+			i, calls = len(calls), append(calls, &call{peer: h.peer(names[0])})
+		}
+		calls[i].places = append(calls[i].places, place)
+	}
+	return calls, nil
+}
+
+// These answers are shorter than any other. They stand for slabs.ErrBusy and slabs.ErrTooDear.
+const busy, tooDear = "b", "d"
+
+func addHeldAnswer(c *call, responses []slabs.ReadResponse) error {
+	switch string(c.answer[:min(2, len(c.answer))]) {
+	case busy:
+		return refusal.New(refusal.Overloaded, "%v on %s; retry shortly, or narrow the query", slabs.ErrBusy, c.peer.name)
+	case tooDear:
+		responses[0].Add(&slabs.ReadResponse{Dropped: true, OverBudget: slabs.ErrTooDear.Error(), Delay: slabs.Distant})
+		return nil
+	}
+	return c.addTo(responses)
+}
+
+// ReplyOnceBuilt is Reply for held views. All its builds begin together. The merging of graphs takes turns, as the context says.
+func (h *Responder) ReplyOnceBuilt(ctx context.Context, dst, request []byte) ([]byte, error) {
+	questions, err := h.decodeRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	var building []<-chan struct{}
+	refused := make([]error, len(questions))
+	for i, q := range questions {
+		building, refused[i] = q.build(building)
+	}
+	for _, done := range building {
+		select {
+		case <-done:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	defer h.response.Reset()
+	task := turns.TaskOf(ctx)
+	defer task.Stop()
+	for i, q := range questions {
+		if slices.ContainsFunc(q.requests, slabs.ReadRequest.IsGraph) && refused[i] == nil {
+			task.Yield()
+		}
+		answer := []byte(busy)
+		if refused[i] == nil {
+			answer = h.respond(q)
+		} else if errors.Is(refused[i], slabs.ErrTooDear) {
+			answer = []byte(tooDear)
+		}
+		dst = append(binary.AppendUvarint(dst, uint64(len(answer))), answer...)
+	}
+	return dst, nil
+}
+
+// build appends the channels of the builds that the question has to wait for.
+func (q *question) build(building []<-chan struct{}) ([]<-chan struct{}, error) {
+	before := len(building)
+	for i, s := range q.shards {
+		for j := 0; j < len(q.requests) && q.requests[j].Hold != nil; j++ {
+			done, err := s.Summaries().Build(&q.requests[j], q.places[i].Position)
+			if err != nil {
+				return building[:before], err
+			} else if done != nil {
+				building = append(building, done)
+			}
+		}
+	}
+	return building, nil
+}

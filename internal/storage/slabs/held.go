@@ -1,0 +1,196 @@
+package slabs
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"vouch/internal/promql/plan"
+	"vouch/internal/wire/batch"
+)
+
+// A held view is one that no plan has. The replica that readers ask for it, which is the writer, keeps it for as long as it is read.
+// It is never copied or saved, and has no history but what was asked for, since its readers keep their finished points. If the
+// replica dies, the next one computes only the steps that they lack. See journal/decisions/summaries/held-views.md.
+//
+// It shares nothing but its input with a planned view of the same definition. So nothing that readers do can shorten, close or delay that.
+
+// followedFor is how long a held view gets its new steps unasked, in milliseconds, after a read that has moved on with the present.
+const followedFor = 40_000
+
+// A Hold asks a replica to hold the view of a read.
+type Hold struct {
+	Definition []byte // as from plan.Encode
+	History    int64
+	// IsNew tells the sender that the view has most likely yet to be built.
+	IsNew bool
+}
+
+// HoldOf returns the ID under which an entry's view is held, and what asks for that.
+func HoldOf(e plan.Entry) (plan.ID, *Hold) {
+	return heldID(e.ID), &Hold{Definition: plan.Encode(0, []*plan.View{e.View}), History: e.History}
+}
+
+func heldID(id plan.ID) plan.ID {
+	id[len(id)-1] ^= 0xff
+	return id
+}
+
+// A holding is what only a held view has.
+type holding struct {
+	askedThrough atomic.Int64 // the newest step that any read was for
+	followedAt   atomic.Int64 // when that last moved on
+
+	building bool // guarded by builds.mu
+
+	// These are guarded by Summaries.mu.
+	overhead int64 // the bytes that it takes beside its steps
+	tidiedAt int64
+}
+
+// noteRead comes before each read of a held view. One look, however often it is repeated, does not make it followed.
+func (v *view) noteRead(through, clock int64) {
+	v.use(clock)
+	if last := v.held.askedThrough.Load(); through > last && v.held.askedThrough.CompareAndSwap(last, through) {
+		if last != batch.Never && through >= clock-idleAfter-v.step {
+			v.held.followedAt.Store(clock)
+		}
+	}
+}
+
+// followed reports whether a held view's new steps are computed before anybody asks. The caller holds the shard's lock.
+func (v *view) followed(clock int64) bool {
+	return !v.closed && !v.costly() && v.restUntil <= clock && v.held.followedAt.Load() >= clock-max(followedFor, 3*v.step)
+}
+
+// hold returns the view of a read that has a Hold, or nil if its definition cannot be used here.
+func (s *Summaries) hold(req *ReadRequest) *view {
+	v := s.views.find(req.View)
+	if v != nil && (v.held == nil || v.keeps(req.Hold.History)) {
+		return v
+	}
+	var defined *plan.View
+	if v != nil {
+		defined = v.View
+	} else if _, all, _ := plan.Decode(req.Hold.Definition); len(all) == 1 && heldID(all[0].ID) == req.View {
+		defined = all[0]
+		defined.ID = req.View
+	} else {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if v = s.views.byID[req.View]; v == nil {
+		v = s.views.create(defined, &holding{tidiedAt: s.Clock()})
+		v.held.askedThrough.Store(batch.Never)
+		v.held.followedAt.Store(batch.Never)
+		s.views.weighHeld(v, 0)
+		s.wake(HeldSteps)
+	}
+	v.keep(max(v.history, min(req.Hold.History, plan.MaxSpan.Milliseconds())), unplanned)
+	s.ReachBack(v.input, v.reach())
+	return v
+}
+
+func (v *view) keeps(history int64) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.history >= history
+}
+
+// weighHeld counts what a held view takes in the index and the programs of so many producers.
+func (all *views) weighHeld(v *view, feeders int) {
+	const viewBytes, feederBytes = 2 << 10, 160
+	bytes := viewBytes + feederBytes*int64(feeders)
+	all.heldBytes += bytes - v.held.overhead
+	v.held.overhead = bytes
+	all.makeRoom(v)
+}
+
+// makeRoom follows the growth of a held view. Together they may take half of what the plan leaves of the shard's budget, and an eighth
+// in any case. Those that were read longest ago go first.
+func (all *views) makeRoom(grown *view) {
+	if why := all.budget.CheckView(grown.bytes); why != "" {
+		all.close(grown, why)
+	}
+	room := max(all.budget.ShardBytes/8, (all.budget.ShardBytes-all.bytes)/2)
+	if all.heldBytes <= room {
+		return
+	}
+	for _, v := range slices.SortedFunc(maps.Keys(all.held), func(a, b *view) int { return cmp.Compare(a.used.Load(), b.used.Load()) }) {
+		if v != grown && all.heldBytes > room-room/8 {
+			all.remove(v)
+		}
+	}
+}
+
+// inherit gives a view that has just been planned the steps of its held twin, if it has one. The caller holds the editor's lock too.
+func (all *views) inherit(v *view) {
+	if twin := all.byID[heldID(v.ID)]; twin != nil && len(v.extents) == 0 {
+		all.setExtents(v, slices.DeleteFunc(slices.Clone(twin.extents), isPinned))
+		v.weight = twin.weight
+	}
+}
+
+// HeldSteps returns the steps that have become due in the held views that are followed, and drops the views that are idle.
+// One goroutine at a time may call it. Holds reports whether that is worth while.
+func (s *Summaries) HeldSteps() *Work { return s.newWork(HeldSteps, (*Work).findHeldSteps) }
+
+// Holds reports whether this replica holds any view.
+func (s *Summaries) Holds() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return len(s.views.held) > 0
+}
+
+func (w *Work) findHeldSteps(*validator) {
+	s, clock := w.s, w.now.Clock
+	seals := gather(s.Feeds, clock)
+	var due, untidy []*view
+	s.mu.RLock()
+	for v := range s.views.held {
+		if len(v.extents) > 0 && max(v.newest(), v.unfedAt)+v.step <= seals.limit && v.followed(clock) {
+			due = append(due, v)
+		}
+		if v.held.tidiedAt <= clock-tidyEvery {
+			untidy = append(untidy, v)
+		}
+	}
+	s.mu.RUnlock()
+	slices.SortFunc(due, inPriority)
+	for views := range slices.Chunk(due, slabViews) {
+		w.task.Yield()
+		w.findSteps(views, &seals)
+	}
+	x := &validator{s: s, unpins: true}
+	for _, v := range untidy {
+		w.task.Yield()
+		s.editor.tidy(v, clock, x)
+	}
+}
+
+// HeldRound is Round for the held views that are followed. Each Round wakes it, and nothing waits for it: their readers mend them meanwhile.
+func (s *Summaries) HeldRound() *Work { return s.newWork(HeldRepairs, (*Work).findHeldRepairs) }
+
+func (w *Work) findHeldRepairs(x *validator) {
+	s, clock := w.s, w.now.Clock
+	s.editor.sweep(w.now.Position, w.task)
+	var spans []span
+	s.mu.RLock()
+	for v := range s.views.held {
+		if first := slices.IndexFunc(v.extents, isPinned); first >= 0 && v.followed(clock) {
+			spans = append(spans, span{v, v.extents[first].Grid.Start, v.newest()})
+		}
+	}
+	s.mu.RUnlock()
+	w.lookForRepairs(x, spans)
+}
+
+// tidyHeld ends the tidying of a held view.
+func (all *views) tidyHeld(v *view, clock int64) {
+	v.held.tidiedAt = clock
+	if v.idle(clock) && all.held[v] {
+		all.remove(v)
+	}
+}
