@@ -160,8 +160,11 @@ func (s *queuedShard) record(t *testing.T, now int64, piece *queuedPiece) {
 	s.Publish()
 }
 
+// shows also holds for a marker if a change of hands has ended its series a millisecond before. No answer for its time can tell.
 func (s *queuedShard) shows(sample *queuedSample) bool {
-	return slices.ContainsFunc(s.saved[sample.series], func(p promql.FPoint) bool { return p.T == sample.T })
+	return slices.ContainsFunc(s.saved[sample.series], func(p promql.FPoint) bool {
+		return p.T == sample.T || (p.T == sample.T-1 && value.IsStaleNaN(p.F) && value.IsStaleNaN(sample.F))
+	})
 }
 
 var errStillWaits = errors.New("every replica has had this acknowledged, and answers lack it")
@@ -191,7 +194,7 @@ func (s *queuedShard) checkUnshown(p rosterview.Member, isLive bool, sample *que
 // TestQueuesThatStall holds every position to the promises, for senders that split each scrape and lose nothing. A second
 // replica of the shard restarts now and then, takes no shortcut for steady series, and must publish the same bytes.
 func TestQueuesThatStall(t *testing.T) {
-	seeds := []uint64{261, 1069} // They once failed.
+	seeds := []uint64{261, 1069, 1389} // They once failed.
 	for seed := range uint64(*queueSeeds) {
 		seeds = append(seeds, seed)
 	}

@@ -78,7 +78,8 @@ func (s *Splice) hasUp(c *contender) bool { return c.witness >= 0 && s.columns[c
 // hear takes a contender's sample.
 func (s *Splice) hear(c *contender, i int32, t int64, marker bool) {
 	isBetter := s.columns[i].role == up && !s.hasUp(c)
-	isNewer := t >= c.phase && (s.columns[i].role == up || !s.hasUp(c))
+	isLater := t > c.phase || (t == c.phase && i >= c.witness) // The order in which a batch's series are offered must not matter.
+	isNewer := isLater && (s.columns[i].role == up || !s.hasUp(c))
 	replaces := !marker && (isBetter || isNewer)
 	if c.witness < 0 || replaces {
 		c.witness, c.phase = i, t
