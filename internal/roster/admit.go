@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"vouch/internal/roster/evidence"
+	"vouch/internal/roster/publish"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
 )
@@ -128,9 +129,10 @@ func (r *Roster) take(p *Producer, b *batch.Batch, acknowledged bool) batch.Verd
 		r.finishGathered(p, g, b, series.columns, series.list)
 		return batch.Verdict{Outcome: batch.Saved}
 	}
-	r.admitGathered(p)
+	r.admitBefore(p, b)
 	v = r.takeResolved(p, b, series)
 	p.noteAdmitted(g, series.columns)
+	r.admitExposed(p)
 	return v
 }
 
@@ -268,6 +270,6 @@ func (r *Roster) LoseUntil(restored int64) {
 			s.LoseUntil(restored, p.seal, p.excusedNow())
 		}
 		p.Foreign = max(p.Foreign, restored)
-		r.addUp(p)
+		r.addUp(p, publish.Verdict{})
 	}
 }

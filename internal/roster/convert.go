@@ -201,7 +201,7 @@ func (r *Roster) divide(p *Producer, merged *lane.Merged) {
 	if p.Shared {
 		p.splice = publish.Merged(spliceSource{r, p}, p.columns.size, &r.rivals)
 	}
-	p.verdict = p.judgeLanes()
+	p.verdict = p.judgeLanes(p.weigh())
 }
 
 // admitHeld comes before the clock moves, or their senders would seem to be late.

@@ -17,7 +17,7 @@ import (
 const (
 	// A look-up reads up to LookUpSeries series, for doubtful samples within LookUpSpan of each other. So what a batch
 	// makes a replica read grows with the batch, and not with the history between its samples.
-	LookUpSeries, LookUpSpan = 64, 5 * 60_000
+	LookUpSeries, LookUpSpan = publish.ReadWidth, 5 * 60_000
 	// leastKept is for how long every replica has a sample, however little room --retention-bytes leaves it.
 	leastKept = 2 * time.Hour
 )

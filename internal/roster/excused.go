@@ -189,7 +189,7 @@ func (p *Producer) settleExcuses(before int64) {
 	if !slices.ContainsFunc(p.verdict, isDue) {
 		return
 	}
-	for _, c := range p.claims() {
+	for _, c := range p.weigh().claims {
 		old := slices.DeleteFunc(slices.Clone(c.Absences()), func(a *Absence) bool { return a.To >= before })
 		recent := slices.DeleteFunc(slices.Clone(c.Absences()), func(a *Absence) bool { return a.To < before })
 		if judged := c.excuse(old); !slices.Equal(judged, old) && !c.HasFinished() {

@@ -22,6 +22,7 @@ import (
 //
 // It is acknowledged as usual, since it is in the log, and in any checkpoint. Whatever else is about to happen to the producer,
 // be it another batch, a timer or a leap of the clock, admits what has been gathered first. Its verdict is final by then.
+// The exception is a rival's scrape. That would tear the owner's, which must then be hidden, read and copied.
 //
 // A piece of a backlog mostly fails the first condition. It is then gathered only until its record ends, which is before any verdict is given.
 
@@ -86,9 +87,7 @@ func (r *Roster) gatheringOf(p *Producer, b *batch.Batch, at int64) *gathering {
 	if g.t == at && g.envelope == e {
 		return g
 	}
-	if len(g.samples) > 0 {
-		r.admitGathered(p)
-	}
+	r.admitGathering(p, g)
 	from := p.senderOf(evidence.SenderOf(b))
 	if from == nil || !from.IsLarge() || at <= max(from.Progress().Newest, from.unrecorded()) || p.splice == nil && at <= p.Through {
 		return nil
@@ -162,29 +161,40 @@ func (r *Roster) finishGathered(p *Producer, g *gathering, b *batch.Batch, colum
 		list.saved[bit(g != &p.gatherings[0])] = fingerprintOf(b)
 	}
 	r.descriptions.describe(b, r.clock)
-	if len(g.samples) >= g.need || len(r.noted) > 0 {
+	if len(r.noted) > 0 {
 		r.admitGathered(p)
+	} else if len(g.samples) >= g.need {
+		r.admitGathering(p, g)
 	}
 }
 
 // beginGathering reports whether a batch is worth keeping back, and no answer will lack it.
 func (r *Roster) beginGathering(p *Producer, g *gathering, b *batch.Batch) bool {
 	from := p.senderOf(evidence.SenderOf(b))
-	recent := r.clock-oldestGathered < g.t && g.t <= r.clock+longestGathering
-	if from == nil || !recent || from.State() != lane.Live || g.t <= max(p.seal, from.Progress().Complete) {
-		return false
-	}
-	// A certificate that names a producer gives its newest sample.
-	if p.slow() || p.lateDelay > 0 || p.postponed != nil || p.mayBeNamed() && g.t > p.Through {
+	if recent := r.clock-oldestGathered < g.t && g.t <= r.clock+longestGathering; from == nil || !recent {
 		return false
 	}
 	g.need = from.Awaited()
 	g.until = r.clock + longestGathering
+	return r.keepBack(p, g) && len(b.Samples.Floats) < g.need
+}
+
+// keepBack reports whether no answer lacks a gathering, and has it admitted before any timer can change that.
+func (r *Roster) keepBack(p *Producer, g *gathering) bool {
+	from := p.senderOf(evidence.SenderOf(&batch.Batch{HAReplica: g.replica}))
+	if from == nil || from.State() != lane.Live || g.t <= max(p.seal, from.Progress().Complete) {
+		return false
+	}
+	// A certificate that names a producer gives its newest sample. That is never of a scrape which waits to be whole.
+	raisesThrough := p.mayBeNamed() && g.t > p.Through && (p.splice == nil || !p.splice.IsContestedEverywhere(from.number))
+	if p.slow() || p.lateDelay > 0 || p.postponed != nil || raisesThrough {
+		return false
+	}
 	for _, l := range p.Lanes {
 		g.until = min(g.until, l.CalmUntil())
 	}
 	r.restsUntil[p.Index] = min(r.restsUntil[p.Index], g.until)
-	return len(b.Samples.Floats) < g.need && r.clock < g.until
+	return r.clock < g.until
 }
 
 // beginGatheringInRecord reports whether a batch of a backlog is worth keeping back until its record ends.
@@ -237,9 +247,10 @@ func (r *Roster) keepsGathering(p *Producer) bool {
 	if !p.IsGathering() {
 		return false
 	}
-	isDue := func(g gathering) bool { return len(g.samples) > 0 && r.clock >= g.until }
-	if slices.ContainsFunc(p.gatherings[:], isDue) || p.splice != nil && p.splice.Due() <= r.clock {
-		r.admitGathered(p)
+	for i := range p.gatherings {
+		if g := &p.gatherings[i]; r.clock >= g.until || p.splice != nil && p.splice.Due() <= r.clock {
+			r.admitGathering(p, g)
+		}
 	}
 	return p.IsGathering()
 }
@@ -253,12 +264,36 @@ func (r *Roster) AdmitGathered() {
 
 func (r *Roster) admitGathered(p *Producer) {
 	for i := range p.gatherings {
-		g := &p.gatherings[i]
-		if len(g.samples) == 0 {
-			continue
-		}
+		r.admitGathering(p, &p.gatherings[i])
+	}
+}
+
+// admitGathering leaves the other sender's scrape to become whole, if that can still wait.
+func (r *Roster) admitGathering(p *Producer, g *gathering) {
+	if len(g.samples) > 0 {
 		b := r.gatherer.assemble(p, g)
 		r.takeResolved(p, b, resolved{columns: r.gatheredList.columns, list: &r.gatheredList, acknowledged: true})
+		r.admitExposed(p)
+	}
+}
+
+// admitExposed follows a batch, and admits what another sender has gathered if an answer could now lack that.
+func (r *Roster) admitExposed(p *Producer) {
+	for i := range p.gatherings {
+		if g := &p.gatherings[i]; len(g.samples) > 0 && !r.keepBack(p, g) {
+			r.admitGathering(p, g)
+		}
+	}
+}
+
+// admitBefore comes before a batch that is not gathered. Only a known rival's piece has no bearing on a sender's gathering.
+func (r *Roster) admitBefore(p *Producer, b *batch.Batch) {
+	_, plain := envelopeOf(b)
+	isKnown := plain && p.splice != nil && p.senderOf(evidence.SenderOf(b)) != nil
+	for i := range p.gatherings {
+		if g := &p.gatherings[i]; !isKnown || g.replica == b.HAReplica {
+			r.admitGathering(p, g)
+		}
 	}
 }
 

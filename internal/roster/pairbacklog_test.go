@@ -13,46 +13,56 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-func TestAPairsBacklogReadsNoMoreSamplesThanItsPunctualScrapes(t *testing.T) {
-	if err := excessReadsOfBacklog(true); err != nil {
-		t.Error(err)
+// A pairDay has twenty scrapes of a hundred series, each in ten pieces from either replica.
+type pairDay struct {
+	behind  int64 // how far the slowest queue is
+	heldUp  bool  // the cluster is the cause of that
+	hadAGap bool  // both have missed a scrape before
+	alone   bool  // the second replica has died before
+}
+
+func TestAPunctualPairReadsNothing(t *testing.T) {
+	for _, day := range []pairDay{{}, {hadAGap: true}, {alone: true}} {
+		if reads := day.reads(); reads > 0 {
+			t.Errorf("%+v: series are read %d times", day, reads)
+		}
 	}
 }
 
-func TestAPairThatIsBehindByItselfReadsNoMoreSamples(t *testing.T) {
-	if err := excessReadsOfBacklog(false); err != nil {
-		t.Error(err)
+func TestAPairsBacklogReadsLittleMoreThanItShows(t *testing.T) {
+	const shown = 20 * 100
+	for _, day := range []pairDay{{behind: 60_000}, {behind: 60_000, heldUp: true}} {
+		if reads := day.reads(); reads > shown*3/2 {
+			t.Errorf("%+v: series are read %d times for %d samples", day, reads, shown)
+		}
 	}
 }
 
-// excessReadsOfBacklog compares a pair that is up to a minute behind with a punctual one. heldUp says that the cluster is the cause.
-func excessReadsOfBacklog(heldUp bool) error {
-	readsOf := func(behind int64) (reads int) {
-		s, sent := newSplitTarget(), [20]int64{}
-		for at := int64(start + 50_000); at < start+400_000; at += 10_000 {
-			if at == start+200_000 {
-				s.onRead = func() { reads++ }
+func (d pairDay) reads() (reads int) {
+	const first, counted = start + 50_000, start + 200_000
+	s, sent := newSplitTarget(), [20]int64{}
+	for at := int64(first); at < counted+200_000; at += 10_000 {
+		if at == counted {
+			s.onRead = func() { reads++ }
+		}
+		for piece := range 20 {
+			s.until(at + int64(piece)*100)
+			due := at
+			if at >= counted { // Each queue is behind by another time.
+				due -= d.behind * int64(2+piece*7%5) / 6
 			}
-			for piece := range 20 {
-				s.until(at + int64(piece)*100)
-				due := at
-				if at >= start+200_000 { // Each queue is behind by another time.
-					due -= behind * int64(2+piece*7%5) / 6
+			for ; first+sent[piece] <= due; sent[piece] += 10_000 {
+				isMissed, isDead := d.hadAGap && sent[piece] == 60_000, d.alone && piece%2 == 1 && sent[piece] >= 60_000
+				if !isMissed && !isDead {
+					s.sendAs(batch.HAReplica(1+piece%2), piece/2, first+sent[piece], 1)
 				}
-				for ; start+50_000+sent[piece] <= due; sent[piece] += 10_000 {
-					s.sendAs(batch.HAReplica(1+piece%2), piece/2, start+50_000+sent[piece], 1)
-				}
-			}
-			if heldUp && at >= start+200_000 && behind > 0 { // A log that is far behind has few ticks.
-				s.holdUpUntil(s.clock+1, at-behind)
 			}
 		}
-		return reads
+		if d.heldUp && at >= counted { // A log that is far behind has few ticks.
+			s.holdUpUntil(s.clock+1, at-d.behind)
+		}
 	}
-	if punctual, late := readsOf(0), readsOf(60_000); late > 2*punctual+100 {
-		return fmt.Errorf("series are read %d times, and %d times if the same scrapes are punctual", late, punctual)
-	}
-	return nil
+	return reads
 }
 
 // pairedUntil is the first turn that a newSplitPair has not sent.
@@ -72,6 +82,31 @@ func (s splitTarget) sendWhole(at int64, replicas ...batch.HAReplica) {
 	for _, replica := range replicas {
 		for piece := range 10 {
 			s.sendAs(replica, piece, at, 1)
+		}
+	}
+}
+
+func TestABacklogsScrapeIsShownWithItsLastPiece(t *testing.T) {
+	const dark, interval, ahead = 200_000, 10_000, 3
+	s := newSplitPair()
+	s.until(s.clock + dark)
+	ending := splitTarget{s.queuedShard, s.series[len(s.series)-1:]}
+	s.series = s.series[:len(s.series)-1]
+	for replica := range batch.HAReplica(2) {
+		ending.sendAs(1+replica, 0, pairedUntil, math.Float64frombits(value.StaleNaN))
+	}
+	for at := int64(pairedUntil - ahead*interval); at < pairedUntil+dark; at += interval {
+		s.until(s.clock + 1)
+		for piece := range 10 { // Some queues are a few scrapes ahead of the rest.
+			for replica := range batch.HAReplica(2) {
+				s.sendAs(1+replica, piece, at+int64(piece%(ahead+1))*interval, 1)
+			}
+		}
+		s.Publish()
+		for _, series := range s.series {
+			if !slices.Contains(s.saved[series], promql.FPoint{T: at, F: 1}) {
+				t.Fatalf("both replicas have sent all of %d, and %v is not shown", at-start, series)
+			}
 		}
 	}
 }

@@ -24,7 +24,7 @@ func (p *Producer) interludes(yield func(int32, rosterview.Interlude) bool) {
 				continue
 			}
 			if claims == nil && p.Shared {
-				claims = p.claims()
+				claims = p.weigh().claims
 			}
 			for _, pause := range withoutCover(publish.Spans{between}, i, s, claims) {
 				if pause.To-pause.From > rosterview.ShortestPause && !yield(i, rosterview.Interlude{Left: uint32((pause.From + 999) / 1000), Back: uint32((pause.To + 999) / 1000)}) {

@@ -63,9 +63,17 @@ func (r *Roster) keepsWaiting(p *Producer) bool {
 	return !slices.ContainsFunc(p.Lanes, func(l *lane.Lane) bool { return l.MayBeWhole() || p.isDraining() && l.ReviewIsDue() })
 }
 
-// putOff only publishes what is due, and reports whether that will do for now.
+// putOff follows a piece. It only publishes what is due, and reports whether that will do for now.
 func (r *Roster) putOff(p *Producer) bool {
-	r.decideAndNote(p, false)
+	// A scrape is shown by the time that its last piece is acknowledged. That needs no new verdict while the old one leaves no answer clean.
+	in := &r.intake
+	completes := p.splice != nil && len(in.batch.Samples.Times) > 0 && p.splice.HasWholeTurn(in.sender.number, slices.Min(in.batch.Samples.Times))
+	if completes && !p.splice.IsNamedThroughout() {
+		return false
+	} else if completes {
+		r.review(p, in.sender, in.sender.HasUnreviewedNews())
+	}
+	r.decideAndNote(p, completes)
 	if !p.Changed || p.postponed != nil && (!r.isWaiting(p) || p.newestStored() > p.postponed.through) {
 		return false
 	}

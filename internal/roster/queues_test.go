@@ -160,7 +160,7 @@ func (s *queuedShard) record(t *testing.T, now int64, piece *queuedPiece) {
 	s.Publish()
 }
 
-// shows also holds for a marker if a change of hands has ended its series a millisecond before. No answer for its time can tell.
+// shows also holds for a marker if a change of hands has ended its series a millisecond before. Only an answer for that millisecond can tell.
 func (s *queuedShard) shows(sample *queuedSample) bool {
 	return slices.ContainsFunc(s.saved[sample.series], func(p promql.FPoint) bool {
 		return p.T == sample.T || (p.T == sample.T-1 && value.IsStaleNaN(p.F) && value.IsStaleNaN(sample.F))

@@ -105,10 +105,11 @@ func (r *Roster) conclude(p *Producer) {
 	r.rest(p)
 }
 
-func (r *Roster) decideAndNote(p *Producer, turns bool) {
-	r.decide(p, turns)
+func (r *Roster) decideAndNote(p *Producer, turns bool) (settled publish.Verdict) {
+	settled = r.decide(p, turns)
 	r.showElsewhere(p)
 	r.record(p)
+	return settled
 }
 
 func (r *Roster) addUpLanes(p *Producer) {
@@ -133,7 +134,7 @@ func (r *Roster) addUpLanes(p *Producer) {
 	}
 	// A splice goes by the clock too. So it must not decide after a piece that steady.go would have spared all this.
 	moves := p.splice == nil || r.change.reviewed || p.Changed || p.splice.IsUrgent() || p.hasEndings()
-	r.decideAndNote(p, moves)
+	settled := r.decideAndNote(p, moves)
 	if live && p.state != Live {
 		r.change.revises = true
 		p.Arrived = min(p.Arrived, r.clock-1)
@@ -143,7 +144,7 @@ func (r *Roster) addUpLanes(p *Producer) {
 		}
 	}
 	r.setState(p, p.stateOfLanes())
-	r.addUp(p)
+	r.addUp(p, settled)
 	if moves {
 		p.moveSeal()
 	}

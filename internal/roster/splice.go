@@ -83,7 +83,7 @@ func (s spliceSource) Complete(number publish.Lane, column int32) int64 {
 }
 
 func (s spliceSource) Claim(number publish.Lane) *publish.Claim {
-	return s.producer.senders[number].claim().says
+	return s.producer.senders[number].claim()
 }
 
 func (s spliceSource) Failures(number publish.Lane, up int32) []batch.Span {
@@ -118,40 +118,70 @@ func (s spliceSource) Name(column int32, span batch.Span, reason absence.Reason)
 	s.roster.holdAcks(s.producer)
 }
 
-func (s spliceSource) Read(column int32, sender string, span batch.Span) (samples []publish.Sample) {
+func (s spliceSource) Read(column int32, sender string, span batch.Span) []publish.Sample {
+	return s.ReadAll([]int32{column}, sender, span)[0]
+}
+
+func (s spliceSource) ReadAll(columns []int32, sender string, span batch.Span) [][]publish.Sample {
+	all := make([][]publish.Sample, len(columns))
 	if whole := s.roster.wholeFrom; whole != 0 && span.From < whole {
 		span.From = whole - 1
 	}
 	if span.From >= span.To {
+		return all
+	}
+	first, last := slices.Min(columns), slices.Max(columns)
+	names := s.producer.Labels.Slice(int(first), int(last)+1)
+	if sender != "" {
+		names = names.With(labels.Label{Name: engine.SenderLabel, Value: sender})
+	}
+	refs, after := make([]storage.SeriesRef, names.Len()), slices.Repeat([]int64{span.To}, names.Len())
+	known := s.producer.refsOf(sender)
+	for _, column := range columns {
+		refs[column-first], after[column-first] = known.at(column), span.From
+	}
+	saved, count := s.roster.readSaved(names, refs, after, span.To), 0
+	for _, column := range columns {
+		count += len(saved[column-first].Floats) + len(saved[column-first].Histograms)
+	}
+	room := make([]publish.Sample, count)
+	for n, column := range columns {
+		all[n] = fillWithPoints(room, &saved[column-first])
+		room = room[len(all[n]):]
+	}
+	return all
+}
+
+// fillWithPoints returns the part of some room that then has a series' points, in order, or nil.
+func fillWithPoints(room []publish.Sample, saved *promql.Series) []publish.Sample {
+	count := len(saved.Floats) + len(saved.Histograms)
+	if count == 0 {
 		return nil
 	}
-	p := s.producer
-	name := p.Labels.Slice(int(column), int(column)+1)
-	refs := []storage.SeriesRef{p.columns.refs.at(column)}
-	if sender != "" {
-		name = name.With(labels.Label{Name: engine.SenderLabel, Value: sender})
-		refs[0] = p.hiddenRef(column, sender)
+	samples := room[:count:count]
+	for n, point := range saved.Floats {
+		samples[n].T, samples[n].F = point.T, point.F
 	}
-	saved := s.roster.readSaved(name, refs, []int64{span.From}, span.To)[0]
-	samples = slices.Grow(samples, len(saved.Floats)+len(saved.Histograms))
-	for _, point := range saved.Floats {
-		samples = append(samples, publish.Sample{T: point.T, F: point.F})
+	for n, point := range saved.Histograms {
+		samples[len(saved.Floats)+n] = publish.Sample{T: point.T, H: point.H.Copy()}
 	}
-	for _, point := range saved.Histograms {
-		samples = append(samples, publish.Sample{T: point.T, H: point.H.Copy()})
+	if byTime := func(a, b publish.Sample) int { return cmp.Compare(a.T, b.T) }; !slices.IsSortedFunc(samples, byTime) {
+		slices.SortFunc(samples, byTime)
 	}
-	slices.SortFunc(samples, func(a, b publish.Sample) int { return cmp.Compare(a.T, b.T) })
 	return samples
 }
 
-// hiddenRef is zero if it is not known.
-func (p *Producer) hiddenRef(column int32, sender string) storage.SeriesRef {
+// refsOf returns those that are known of a sender's hidden series, or of the published ones if it is empty.
+func (p *Producer) refsOf(sender string) *references {
+	if sender == "" {
+		return &p.columns.refs
+	}
 	for s := range p.lanes {
 		if s.Name == sender {
-			return s.hidden.at(column)
+			return &s.hidden
 		}
 	}
-	return 0
+	return new(references)
 }
 
 // sentBy looks up what one sender has sent. It reads many series at once, since a retry that costs much more than the push
@@ -322,10 +352,10 @@ func (r *Roster) tellKept(p *Producer, columns []int32, span batch.Span) {
 
 // decide publishes what has waited and is now due, and the stale markers of the series that lanes have ended without one.
 // The turns of targets are decided only with turns, for which the lanes must have been reviewed.
-func (r *Roster) decide(p *Producer, turns bool) {
+func (r *Roster) decide(p *Producer, turns bool) (settled publish.Verdict) {
 	if p.former != nil {
 		r.decideAsFormerly(p)
-		return
+		return settled
 	}
 	var markers []Sample
 	for s := range p.lanes {
@@ -341,9 +371,10 @@ func (r *Roster) decide(p *Producer, turns bool) {
 	case markers != nil:
 		r.publishOwn(p, markers)
 	case p.splice != nil && turns:
-		p.splice.Settle(p.Changed)
+		settled = p.splice.Settle(p.Changed)
 		p.Changed = p.splice.TakeChanged() || p.Changed
 	case p.splice != nil:
 		p.splice.SettleEndings()
 	}
+	return settled
 }

@@ -137,7 +137,7 @@ func (r *Roster) endTail() {
 		p.splice = publish.DecodeByMetric(&d, spliceSource{r, p}, p.columns.size, &r.rivals)
 		p.former, p.unshownGaps = nil, nil
 		r.convertSplice(p)
-		p.verdict, p.formerVerdict, p.Changed = p.judgeLanes(), was.Lacked, true
+		p.verdict, p.formerVerdict, p.Changed = p.judgeLanes(p.weigh()), was.Lacked, true
 		r.keepPast(p, onlyIn(was.Lacked, p.verdict))
 	}
 	r.hasFormer = false

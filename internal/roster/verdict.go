@@ -22,7 +22,7 @@ import (
 // What a lane covers and yet is not in the published series is named too; see unshown.go.
 
 // addUp works out the verdict again if some lane has changed, and who is spare.
-func (r *Roster) addUp(p *Producer) {
+func (r *Roster) addUp(p *Producer, settled publish.Verdict) {
 	respared := false
 	for s := range p.lanes {
 		spare := p.isSpare(s)
@@ -32,7 +32,7 @@ func (r *Roster) addUp(p *Producer) {
 	if !p.Changed && !respared {
 		return
 	}
-	p.verdict = p.judgeLanes()
+	p.verdict = p.judgeLanes(p.weighAfter(settled))
 	p.Changed = false
 	p.recatalog = true
 	p.addedUp = true
@@ -47,7 +47,7 @@ type claim struct {
 	beside []*Absence // those that overlap the other lane's absence in hand
 }
 
-func (s *sender) claim() claim {
+func (s *sender) claim() *publish.Claim {
 	says := &publish.Claim{Absences: slices.Concat(s.Absences(), s.OpenAbsences()), Life: s.Life, Failures: s.Failures}
 	if s.Shared {
 		for i, between := range s.Away {
@@ -57,14 +57,7 @@ func (s *sender) claim() claim {
 			says.Away[i] = append(says.Away[i], batch.Span{From: between.From - 1, To: between.To - 1})
 		}
 	}
-	return claim{sender: s, says: says}
-}
-
-func (p *Producer) claims() (all []claim) {
-	for s := range p.lanes {
-		all = append(all, s.claim())
-	}
-	return all
+	return says
 }
 
 // A weighing holds a producer's claims against each other.
@@ -74,22 +67,28 @@ type weighing struct {
 	final  bool             // its result replaces the lanes' absences; see settleAbsences
 }
 
-func (p *Producer) weigh() weighing {
-	w := weighing{claims: p.claims()}
-	if p.splice != nil {
-		byLane := make([]*publish.Claim, len(p.senders))
-		for _, c := range w.claims {
-			byLane[c.number] = c.says
+func (p *Producer) weigh() weighing { return p.weighAfter(publish.Verdict{}) }
+
+// weighAfter takes what the splice has just returned, which has much of the work done, or else the zero value.
+func (p *Producer) weighAfter(settled publish.Verdict) (w weighing) {
+	if p.splice == nil {
+		for s := range p.lanes {
+			w.claims = append(w.claims, claim{sender: s, says: s.claim()})
 		}
-		w.turns = p.splice.Verdict(byLane)
+		return w
+	}
+	if w.turns = new(settled); settled.Splice == nil {
+		*w.turns = p.splice.Verdict()
+	}
+	for s := range p.lanes {
+		w.claims = append(w.claims, claim{sender: s, says: w.turns.Claim(s.number)})
 	}
 	return w
 }
 
 // judgeLanes returns what answers must name.
-func (p *Producer) judgeLanes() (verdict []*Absence) {
+func (p *Producer) judgeLanes(w weighing) (verdict []*Absence) {
 	p.partly = false
-	w := p.weigh()
 	for _, own := range w.claims {
 		for _, a := range own.excuse(own.says.Absences) {
 			for _, rest := range w.uncovered(a, own) {
@@ -122,12 +121,14 @@ func (w *weighing) uncovered(a *Absence, own claim) []*Absence {
 		}
 	}
 	var rest absence.Builder
-	var parts []absence.Extent
 	whole := true
-	example := int32(-1)
+	byExample := map[int32][]absence.Extent{}
 	for i := range a.Series.All {
-		if !w.turns.AreAlike(example, i) {
-			example, parts = i, w.uncoveredParts(a, i, own, others)
+		example := w.turns.Example(i)
+		parts, known := byExample[example]
+		if !known {
+			parts = w.uncoveredParts(a, i, own, others)
+			byExample[example] = parts
 		}
 		whole = whole && len(parts) == 1 && parts[0] == a.Extent
 		for _, part := range parts {

@@ -23,6 +23,17 @@ func (n *Builder) Add(e Extent, series int32) {
 	a.Series.Add(series)
 }
 
+// AddAll is Add for several series.
+func (n *Builder) AddAll(e Extent, series []int32) {
+	if e.From >= e.To {
+		return
+	}
+	a := n.Find(e)
+	for _, i := range series {
+		a.Series.Add(i)
+	}
+}
+
 // AddUnlisted can keep each job's series to themselves. Described together, one job would seem to have the other's metrics.
 func (n *Builder) AddUnlisted(e Extent, abridged labels.Labels, team string) {
 	job := []string{abridged.Get(model.JobLabel)}

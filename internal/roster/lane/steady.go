@@ -152,8 +152,10 @@ func (l *Lane) CalmUntil() int64 {
 	switch {
 	case l.state == Retired:
 		return batch.Forever
-	case l.state == Absent, l.opening.at != 0, l.ReviewIsDue():
+	case l.opening.at != 0, l.ReviewIsDue():
 		return l.Clock
+	case l.state == Absent: // Its next review follows the others' news.
+		return batch.Forever
 	}
 	return max(l.due, l.listening()) + l.Times.Overdue.Milliseconds()/2
 }

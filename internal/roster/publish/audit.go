@@ -20,17 +20,9 @@ func (v *Verdict) Misshown(after int64) []*absence.Absence {
 		if v.isUneventful(t, after) {
 			continue
 		}
-		var wrong Spans
-		example := int32(-1)
-		for _, i := range t.columns {
-			if !v.isOnlyInTurns(t, i) {
-				continue
-			}
-			if example < 0 || !v.AreAlike(example, i) || v.source.Stored(example) != v.source.Stored(i) {
-				example, wrong = i, v.audit(t, i, after)
-			}
-			for _, span := range wrong {
-				found.Add(absence.Extent{Cause: absence.Gap, Span: span}, i)
+		for _, series := range v.classesOf(t) {
+			if v.isOnlyInTurns(t, series[0]) {
+				series.name(&found, v.audit(t, series[0], after), absence.Plain)
 			}
 		}
 	}

@@ -1,8 +1,6 @@
 package publish
 
 import (
-	"slices"
-
 	"vouch/internal/roster/absence"
 	"vouch/internal/wire/batch"
 )
@@ -14,7 +12,8 @@ type Claim struct {
 	Away     map[int32][]batch.Span      // the steps within its life for which a series had ended
 	Failures func(up int32) []batch.Span // from each up of 0 until the next that is not
 
-	covers map[int32]Spans // those that were costly to work out
+	covers  map[int32]Spans // those that were costly to work out
+	numbers []int32         // see absencesOf
 }
 
 // Lives returns the steps for which a series had not ended for the lane.
@@ -51,10 +50,35 @@ func (c *Claim) Cover(column int32) Spans {
 	return cover
 }
 
-// areAlike reports whether the lane says the same of two series. Most of a target's fare alike, and one then stands for its neighbours.
-func (c *Claim) areAlike(i, j int32) bool {
-	differs := func(a *absence.Absence) bool { return a.Series.Has(i) != a.Series.Has(j) }
-	return c.Life(i) == c.Life(j) && !slices.ContainsFunc(c.Absences, differs) && slices.Equal(c.Away[i], c.Away[j])
+// absencesOf returns a number that two series share only if they are in the same absences.
+func (c *Claim) absencesOf(column int32) int32 {
+	if c.numbers == nil {
+		c.numbers = numberByAbsences(c.Absences)
+	}
+	if int(column) >= len(c.numbers) {
+		return 0
+	}
+	return c.numbers[column]
+}
+
+func numberByAbsences(all []*absence.Absence) []int32 {
+	words := 0
+	for _, a := range all {
+		words = max(words, len(a.Series))
+	}
+	numbers := make([]int32, 64*words)
+	next := []int32{0} // for each number, that of those of its series which are in the absence in hand
+	for _, a := range all {
+		first := int32(len(next))
+		for i := range a.Series.All {
+			if old := numbers[i]; next[old] < first {
+				next = append(next, 0)
+				next[old] = int32(len(next) - 1)
+			}
+			numbers[i] = next[numbers[i]]
+		}
+	}
+	return numbers
 }
 
 // claims are those of a producer's lanes, each worked out when it is first needed.

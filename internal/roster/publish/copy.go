@@ -65,9 +65,15 @@ func (r *round) flush() {
 	if job.span.From >= job.span.To {
 		return
 	}
-	var points []Point
-	for _, i := range r.target.columns {
-		series := copier{reader: reader{Splice: r.Splice, column: i}, round: r, run: job, standing: r.standingOf(job.lane, i)}
+	wanted := []window{{sender: r.name(job.lane), span: job.span}}
+	if job.begins || job.next != noneAfter {
+		interval := cmp.Or(r.intervalOf(job.lane), guessedInterval)
+		wanted = append(wanted, window{span: batch.Span{From: job.span.From - engine.Lookback.Milliseconds(), To: job.span.To + 2*interval}})
+	}
+	points := make([]Point, 0, len(r.target.columns))
+	for read := range r.readers(r.target.columns, wanted...) {
+		i := read.column
+		series := copier{reader: read, round: r, run: job, standing: r.standingOf(job.lane, i)}
 		series.interval = cmp.Or(series.standing.Interval, r.intervalOf(job.lane), guessedInterval)
 		if series.standing.Dated {
 			series.interval = cmp.Or(r.intervalOf(job.lane), series.interval)
@@ -82,7 +88,7 @@ func (r *round) flush() {
 
 // A copier takes one series through a run.
 type copier struct {
-	reader
+	*reader
 	run
 	round    *round
 	standing Standing
@@ -201,6 +207,7 @@ func (r *reader) put(lane Lane, s Sample, next int64) {
 		next = min(next, newest+1) // The newest may have been deleted, and the time after it is still its sender's.
 	}
 	r.assign(lane, r.column, s.T, next)
+	r.owners = nil
 	r.add(s)
 }
 

@@ -38,6 +38,7 @@
 //	hold.go       rule 4
 //	seam.go       rule 5, with resets.go; order.go applies it to a whole scrape, and overlaps.go to the series that fall all the same
 //	verdict.go    rule 6, with holes.go and firstgaps.go; audit.go names whatever is published otherwise than that assumes
+//	classes.go    sorts the series that fare alike, so that those rules judge one of each sort
 //	troubles.go   names the series that begin or stop while all senders are in trouble
 //	copy.go       publishes a turn that has waited, and ends the series that a new owner lacks
 //	history.go    what an import adds to the scrapes that are shown

@@ -39,16 +39,16 @@ func (v *Verdict) nameFirstGaps(t *target, after int64, found *absence.Builder) 
 		if owner == nil || !v.hasUp(owner) || v.witnessOf(owner).First+engine.Lookback.Milliseconds() < t.terms[place].last {
 			continue
 		}
-		for _, i := range t.columns {
+		for _, series := range v.classesOf(t) {
+			i := series[0]
 			for _, span := range v.overdueBy(step, owner, i).Within(v.unrelieved(t, place, i, step)) {
 				unnamed := v.claims.of(owner.lane).Cover(i)
 				if t.terms[place].closed {
 					unnamed = v.claims.of(owner.lane).Lives(i)
 				}
-				for _, part := range unnamed.Within(span) {
-					found.Add(absence.Extent{Cause: absence.Gap, Span: part}, i)
-					t.muted = true // Its next sample may put that right, though its lane has no news.
-				}
+				parts := unnamed.Within(span)
+				series.name(found, parts, absence.Plain)
+				t.muted = t.muted || parts != nil // Its next sample may put that right, though its lane has no news.
 			}
 		}
 	}

@@ -29,7 +29,7 @@ func (r *round) completeScrape(c turn) {
 	r.flush()
 	var points []Point
 	for _, i := range lacked {
-		series := copier{reader: reader{Splice: r.Splice, column: i}, round: r, run: run{lane: c.lane}, interval: r.paceOf(owner.lane, c.lane)}
+		series := copier{reader: &reader{Splice: r.Splice, column: i}, round: r, run: run{lane: c.lane}, interval: r.paceOf(owner.lane, c.lane)}
 		for _, s := range series.read(r.name(c.lane), around(c.t, 0)) {
 			series.insert(s)
 		}

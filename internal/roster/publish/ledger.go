@@ -1,6 +1,7 @@
 package publish
 
 import (
+	"iter"
 	"slices"
 
 	"vouch/internal/roster/absence"
@@ -78,6 +79,12 @@ func (v *Verdict) Named(absent bool, lists ...[]*absence.Absence) {
 	}
 }
 
+// IsNamedThroughout reports whether no answer about a target with waiting turns is clean, for any time.
+func (s *Splice) IsNamedThroughout() bool {
+	isAlways := func(l ledger) bool { return slices.Equal(l.named, Spans{always}) }
+	return !slices.ContainsFunc(s.targets, func(t *target) bool { return len(t.waiting) > 0 && !(isAlways(t.ownLedger) && isAlways(t.upLedger)) })
+}
+
 // Began gives a new Splice what its producer's only sender has had named, and how far that is sealed.
 func (v *Verdict) Began(seal int64, lists ...[]*absence.Absence) {
 	all := slices.Concat(lists...)
@@ -129,6 +136,20 @@ func (v *Verdict) noteNamed(t *target, all []*absence.Absence, spanOf func(*abse
 	t.ownLedger.named, t.upLedger.named = v.namedAmong(t, isOwn, all, spanOf), v.namedAmong(t, isUp, all, spanOf)
 }
 
+// examplesAmong yields the example of each of a target's classes, and any series that some absences tell from the last one yielded.
+func (v *Verdict) examplesAmong(t *target, absences []*absence.Absence) iter.Seq[int32] {
+	numbers := Claim{Absences: absences}
+	return func(yield func(int32) bool) {
+		for _, series := range v.classesOf(t) {
+			for n, i := range series {
+				if (n == 0 || numbers.absencesOf(i) != numbers.absencesOf(series[n-1])) && !yield(i) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // namedAmong returns the times at which some of a target's chosen series are named, and all that are shown.
 func (v *Verdict) namedAmong(t *target, chosen func(int32) bool, all []*absence.Absence, spanOf func(*absence.Absence) batch.Span) Spans {
 	var named Spans
@@ -139,16 +160,13 @@ func (v *Verdict) namedAmong(t *target, chosen func(int32) bool, all []*absence.
 			named, naming = named.With(span), append(naming, a)
 		}
 	}
-	example := int32(-1)
-	for n := 0; named != nil && n < len(t.columns); n++ {
-		i := t.columns[n]
-		differs := func(a *absence.Absence) bool { return a.Series.Has(i) != a.Series.Has(example) }
-		if !chosen(i) || v.columns[i].dated {
-			continue
-		} else if example >= 0 && !slices.ContainsFunc(naming, differs) && v.AreAlike(example, i) {
+	if named == nil {
+		return nil
+	}
+	for i := range v.examplesAmong(t, naming) {
+		if named == nil || !chosen(i) || v.columns[i].dated {
 			continue
 		}
-		example = i
 		due, lacked := v.dueOf(t, i, named[0].From)
 		shown := due.WithoutAll(lacked)
 		for _, a := range naming {

@@ -1,6 +1,8 @@
 package publish
 
 import (
+	"iter"
+
 	"github.com/prometheus/common/model"
 
 	"vouch/internal/wire/batch"
@@ -33,11 +35,8 @@ func (r *round) fitsAll(c turn) bool {
 	interval := r.paceOf(r.term(r.placeOf(c.t)).lane, c.lane)
 	shown := order{batch.Never, batch.Forever}
 	var untyped, doubtful, falling []int32
-	for _, i := range r.target.columns {
-		series, found := r.candidateOf(c, i, interval)
-		if !found {
-			continue
-		}
+	for series := range r.candidates(c, r.target.columns, interval) {
+		i := series.column
 		switch kind := KindOf(r.source, i, series.sample); {
 		case !series.hasRoom(c.lane, c.t, interval):
 			return false
@@ -50,8 +49,8 @@ func (r *round) fitsAll(c turn) bool {
 		}
 	}
 	byType := shown
-	for _, i := range untyped {
-		switch series, _ := r.candidateOf(c, i, interval); {
+	for series := range r.candidates(c, untyped, interval) {
+		switch i := series.column; {
 		case byType.covers(series) && series.falls():
 			falling = append(falling, i)
 		case byType.covers(series):
@@ -63,8 +62,8 @@ func (r *round) fitsAll(c turn) bool {
 			shown.learn(series)
 		}
 	}
-	for _, i := range doubtful {
-		switch series, _ := r.candidateOf(c, i, interval); {
+	for series := range r.candidates(c, doubtful, interval) {
+		switch i := series.column; {
 		case !shown.covers(series) && !series.fits(c.lane, series.sample, interval):
 			return false
 		case series.falls():
@@ -86,14 +85,34 @@ func (series candidate) steps(interval int64) (falls, rises int) {
 	return countSteps(valuesOf(series.published(around(series.sample.T, max(gaugeSamples*interval, series.doubt(interval))))), batch.Never)
 }
 
-// candidateOf reports false if a turn has no value of a series that could be out of order.
-func (r *round) candidateOf(c turn, i int32, interval int64) (series candidate, found bool) {
-	standing := r.standingOf(c.lane, i)
+// candidates yields a turn's values of some series, but for those that cannot be out of order. Each lasts until the next.
+func (r *round) candidates(c turn, columns []int32, interval int64) iter.Seq[candidate] {
+	witness := reader{Splice: r.Splice, column: r.contender(c.lane).witness}
+	doubt := witness.doubt(interval)
+	near := around(c.t, max(5*doubt, (gaugeSamples+2)*interval)) // That is what joins usually asks for.
+	wanted := []window{{span: near}}
+	for _, sender := range r.contenders {
+		if sender.lane == c.lane || sender.lane == r.term(r.placeOf(c.t)).lane {
+			wanted = append(wanted, window{sender: r.name(sender.lane), span: near})
+		}
+	}
+	return func(yield func(candidate) bool) {
+		for read := range r.readers(columns, wanted...) {
+			read.ahead = readAhead
+			if series, found := r.candidateOf(c, read, interval); found && !yield(series) {
+				return
+			}
+		}
+	}
+}
+
+func (r *round) candidateOf(c turn, read *reader, interval int64) (series candidate, found bool) {
+	standing := r.standingOf(c.lane, read.column)
 	isInLife := standing.First <= c.t && c.t <= standing.Last
-	if r.Splice.columns[i].role != exposed || !isInLife || standing.Dated { // A dated series has its target's clock, whoever sends it.
+	if r.Splice.columns[read.column].role != exposed || !isInLife || standing.Dated { // A dated series has its target's clock, whoever sends it.
 		return series, false
 	}
-	series.reader = &reader{Splice: r.Splice, column: i, ahead: readAhead}
+	series.reader = read
 	series.sample, found = sampleAt(series.read(r.name(c.lane), around(c.t, 0)), c.t)
 	if !found || series.sample.IsMarker() {
 		return series, false

@@ -23,13 +23,13 @@ func (series candidate) fallsOutOf() bool {
 // admitsFalls reports whether a turn may be published though some of its untyped series fall, and then doubts those falls.
 func (r *round) admitsFalls(c turn, columns []int32, interval int64) bool {
 	var unexplained []candidate
-	for _, i := range columns {
-		series, _ := r.candidateOf(c, i, interval)
+	for series := range r.candidates(c, columns, interval) {
 		if series.fits(c.lane, series.sample, interval) {
 			continue
 		} else if falls, rises := series.steps(interval); falls == 0 && rises >= leastRises { // It has only ever counted.
 			return false
 		}
+		series.reader = &reader{Splice: r.Splice, column: series.column}
 		unexplained = append(unexplained, series)
 	}
 	for _, series := range unexplained {

@@ -2,6 +2,7 @@ package publish
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"vouch/internal/wire/batch"
@@ -80,6 +81,34 @@ type reader struct {
 	ahead   int64 // how much more it reads than is asked for
 	windows []window
 	added   []Sample // those that are about to be published
+	owners  *Owners  // nil until they are needed
+}
+
+// readers yields one for each of some columns, which has read some windows. It lasts until the next is yielded.
+func (s *Splice) readers(columns []int32, wanted ...window) iter.Seq[*reader] {
+	return func(yield func(*reader) bool) {
+		var r reader
+		read := make([][][]Sample, len(wanted))
+		for rest := columns; len(rest) > 0; {
+			block := rest
+			if n := slices.IndexFunc(rest, func(i int32) bool { return i/ReadWidth != rest[0]/ReadWidth }); n >= 0 {
+				block = rest[:n]
+			}
+			rest = rest[len(block):]
+			for k, w := range wanted {
+				read[k] = s.source.ReadAll(block, w.sender, w.span)
+			}
+			for n, i := range block {
+				r = reader{Splice: s, column: i, windows: append(r.windows[:0], wanted...)}
+				for k := range wanted {
+					r.windows[k].samples = read[k][n]
+				}
+				if !yield(&r) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // read takes an empty sender for the published series.
@@ -112,19 +141,31 @@ func (r *reader) add(s Sample) {
 	}
 }
 
+// publishers returns the series' owners. To find those takes a hash of its labels.
+func (r *reader) publishers() Owners {
+	if r.owners == nil {
+		r.owners = new(r.Owners(r.column))
+	}
+	return *r.owners
+}
+
 // publisher returns the name of the sender that has published a sample.
-func (r *reader) publisher(t int64) string { return r.Owners(r.column).At(t) }
+func (r *reader) publisher(t int64) string { return r.publishers().At(t) }
 
 // sentBy returns what a sender has sent in a span, whether that is hidden or published.
 func (r *reader) sentBy(sender string, span batch.Span) []Sample {
 	sent := slices.Clip(r.read(sender, span))
-	hidden := len(sent)
-	for owner, part := range r.Owners(r.column).During(span) {
+	ordered := len(sent)
+	for owner, part := range r.publishers().During(span) {
 		if owner == sender {
-			sent = append(sent, r.published(part)...)
+			if published := r.published(part); len(sent) == 0 {
+				sent, ordered = slices.Clip(published), len(published)
+			} else {
+				sent = append(sent, published...)
+			}
 		}
 	}
-	if len(sent) > hidden {
+	if len(sent) > ordered {
 		slices.SortStableFunc(sent, func(a, b Sample) int { return cmp.Compare(a.T, b.T) })
 		sent = slices.CompactFunc(sent, func(a, b Sample) bool { return a.T == b.T })
 	}

@@ -19,15 +19,17 @@ const (
 // A view is what one lane says of one target.
 type view struct {
 	kinds   []kind
-	leftOut int   // see isLeftOut
-	delay   int64 // the longest usual one of the series that are awaited
-	present Spans // when it has the target
-	shown   Spans // when it has some of the target's own series
-	reached Spans // when it has the target, and does not lack all of those
+	kindOf  []int32 // for each of the target's columns, a place among those
+	leftOut int     // see isLeftOut
+	delay   int64   // the longest usual one of the series that are awaited
+	present Spans   // when it has the target
+	shown   Spans   // when it has some of the target's own series
+	reached Spans   // when it has the target, and does not lack all of those
 }
 
-// A kind is some series that have fared alike.
+// A kind is some series that have one trait; see classes.go.
 type kind struct {
+	example      int32
 	cover, lacks Spans
 	complete     int64 // just short of the next sample that the lane awaits
 	count        int
@@ -48,24 +50,8 @@ func (all *claims) viewOf(s *Splice, t *target, lane Lane) *view {
 	if c == nil {
 		return v
 	}
-	claim, example := all.of(lane), int32(-1)
-	for _, i := range t.columns {
-		standing := s.standingOf(lane, i)
-		k := kind{complete: batch.Forever, count: 1, exposed: s.columns[i].role == exposed, outOfTurn: s.isOutOfTurn(c, standing)}
-		if standing.isAwaited() && !k.outOfTurn {
-			k.complete, v.delay = s.source.Complete(lane, i), max(v.delay, standing.Delay)
-		}
-		isUncounted := !standing.goesOn() || (standing.Lacking && k.outOfTurn) // by at, among the series that a scrape lacks
-		if isUncounted && s.isLeftOut(t, c, i) {
-			v.leftOut++
-		}
-		if n := len(v.kinds) - 1; n >= 0 && v.kinds[n].isLike(k) && claim.areAlike(example, i) {
-			v.kinds[n].count++
-			continue
-		}
-		k.cover, k.lacks, example = claim.Cover(i), claim.Lacks(i), i
-		v.kinds = append(v.kinds, k)
-	}
+	claim := all.of(lane)
+	v.sort(s, t, c, claim)
 	var lacked Spans
 	for _, k := range v.kinds {
 		v.present = v.present.WithAll(k.cover).WithAll(k.lacks)
@@ -80,8 +66,32 @@ func (all *claims) viewOf(s *Splice, t *target, lane Lane) *view {
 	return v
 }
 
-func (k *kind) isLike(other kind) bool {
-	return k.complete == other.complete && k.exposed == other.exposed && k.outOfTurn == other.outOfTurn
+// sort finds the kinds of a contender's series.
+func (v *view) sort(s *Splice, t *target, c *contender, claim *Claim) {
+	var traits sorter[trait]
+	v.kindOf = make([]int32, len(t.columns))
+	for n, i := range t.columns {
+		k := trait{standing: s.source.Standing(c.lane, i), life: claim.Life(i), complete: batch.Forever, absences: claim.absencesOf(i)}
+		k.role, k.dated = s.columns[i].role, s.columns[i].dated
+		standing := k.standing
+		standing.Dated, k.standing.Delay = k.dated, 0
+		outOfTurn := s.isOutOfTurn(c, standing)
+		if standing.isAwaited() && !outOfTurn {
+			k.complete, v.delay = s.source.Complete(c.lane, i), max(v.delay, standing.Delay)
+		}
+		isUncounted := !standing.goesOn() || (standing.Lacking && outOfTurn) // by at, among the series that a scrape lacks
+		if isUncounted && s.isLeftOut(t, c, i) {
+			v.leftOut++
+		}
+		hash := k.hash()
+		number, found := traits.find(&k, hash)
+		if !found || (claim.Away != nil && !slices.Equal(claim.Away[i], claim.Away[v.kinds[number].example])) {
+			number = traits.add(&k, hash)
+			v.kinds = append(v.kinds, kind{example: i, cover: claim.Cover(i), lacks: claim.Lacks(i), complete: k.complete, exposed: k.role == exposed, outOfTurn: outOfTurn})
+		}
+		v.kinds[number].count++
+		v.kindOf[n] = number
+	}
 }
 
 // isLeftOut reports whether a contender goes on without a series, which a rival has had for two intervals since.

@@ -104,11 +104,16 @@ type Source interface {
 	// Read returns the stored samples of a sender's hidden series in a span, in order, or those of the published
 	// series if sender is empty. The caller keeps them.
 	Read(column int32, sender string, span batch.Span) []Sample
+	// ReadAll is Read for several columns, all within one ReadWidth. It costs little more than for one.
+	ReadAll(columns []int32, sender string, span batch.Span) [][]Sample
 	// Publish adds to the published series. A value takes the place of a stale marker.
 	Publish([]Point)
 	// Name has answers name a series for a span, for good.
 	Name(column int32, span batch.Span, reason absence.Reason)
 }
+
+// ReadWidth divides a producer's columns into blocks that are read together.
+const ReadWidth = 64
 
 // A Point is a sample of one of a producer's series.
 type Point struct {

@@ -29,8 +29,8 @@ func boundKeyOf(name labels.Labels) (_ boundKey, bounded bool) {
 	return boundKey{}, false
 }
 
-// respelled returns the series that differs from a column only in that, and that no sender has had beside it.
-func (s *Splice) respelled(t *target, column int32) (other int32, found bool) {
+// spellingsOf returns, for each of a target's series that has one, the series that differs from it only in that.
+func (s *Splice) spellingsOf(t *target) map[int32]int32 {
 	if t.spellings == nil {
 		t.spellings = map[int32]int32{}
 		first := map[boundKey]int32{}
@@ -43,7 +43,12 @@ func (s *Splice) respelled(t *target, column int32) (other int32, found bool) {
 			}
 		}
 	}
-	other, found = t.spellings[column]
+	return t.spellings
+}
+
+// respelled returns such a series, if no sender has had it beside a column.
+func (s *Splice) respelled(t *target, column int32) (other int32, found bool) {
+	other, found = s.spellingsOf(t)[column]
 	for n := 0; found && n < len(t.contenders); n++ { // One that is upgraded or rolled back has one after the other.
 		one, two := s.standingOf(t.contenders[n].lane, column), s.standingOf(t.contenders[n].lane, other)
 		found = one.First > one.Last || two.First > two.Last || one.Last != two.Last

@@ -32,6 +32,7 @@ type target struct {
 	muted               bool  // the verdict leaves out an absence of the owner's, since the seal is held before it
 
 	spellings map[int32]int32 // nil until it is needed
+	searched  int             // see HasWholeTurn. No decision depends on it
 }
 
 // A contender is a lane that scrapes a target.

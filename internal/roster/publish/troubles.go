@@ -18,14 +18,15 @@ const troubleTurns = 2
 // nameChangesInTrouble names the series that begin or stop around such a time, for all of it and for as long as their last value is shown.
 func (v *Verdict) nameChangesInTrouble(t *target, after int64, found *absence.Builder) {
 	troubles := v.troublesOf(t, after-engine.Lookback.Milliseconds())
-	for n := 0; troubles != nil && n < len(t.columns); n++ {
-		i := t.columns[n]
-		if v.columns[i].role != exposed || v.hasOtherSpelling(t, i) {
-			continue
-		}
-		for _, span := range v.unsureIn(t, i, troubles).Within(batch.Span{From: after, To: absence.Unbounded}) {
-			found.Add(absence.Extent{Cause: absence.Gap, Span: span}, i)
-			t.muted = t.muted || span.To > t.lastTerm().last // The next scrape may have the series, though no lane has news.
+	if troubles == nil {
+		return
+	}
+	for _, series := range v.classesOf(t) {
+		if i := series[0]; v.columns[i].role == exposed && !v.hasOtherSpelling(t, i) {
+			unsure := v.unsureIn(t, i, troubles).Within(batch.Span{From: after, To: absence.Unbounded})
+			series.name(found, unsure, absence.Plain)
+			// The next scrape may have the series, though no lane has news.
+			t.muted = t.muted || (unsure != nil && unsure[len(unsure)-1].To > t.lastTerm().last)
 		}
 	}
 }
@@ -49,8 +50,10 @@ func (v *Verdict) troublesOf(t *target, after int64) (troubles Spans) {
 		var shared Spans
 		for _, a := range v.claims.of(c.lane).Absences {
 			isOwnFault := a.Cause != absence.Delayed && a.Cause != absence.Failing && !a.Untimed
-			isLackedInTurn := func(i int32) bool { return a.Series.Has(i) && !v.columns[i].dated && !v.hasOtherSpelling(t, i) }
-			if !isOwnFault || a.To <= after || !slices.ContainsFunc(t.columns, isLackedInTurn) {
+			isLackedInTurn := func(series class) bool {
+				return a.Series.Has(series[0]) && !v.columns[series[0]].dated && !v.hasOtherSpelling(t, series[0])
+			}
+			if !isOwnFault || a.To <= after || !slices.ContainsFunc(v.classesOf(t), isLackedInTurn) {
 				continue
 			}
 			shared = shared.WithAll(common.Within(widened(a.Span, reach/2)))

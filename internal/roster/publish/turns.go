@@ -28,8 +28,8 @@ type round struct {
 }
 
 // Settle decides what can be decided by now. Every offered sample must be readable, and its lane have been reviewed since.
-// news says whether any lane has changed what it has or lacks.
-func (s *Splice) Settle(news bool) {
+// news says whether any lane has changed what it has or lacks. The verdict that it returns holds until one does again.
+func (s *Splice) Settle(news bool) Verdict {
 	s.due = batch.Forever
 	s.settlePushes()
 	if len(s.byKey) < len(s.targets) {
@@ -54,6 +54,7 @@ func (s *Splice) Settle(news bool) {
 		s.settleDoubts()
 	}
 	s.SettleEndings()
+	return Verdict{Splice: s, claims: all}
 }
 
 // decideAll goes through the turns, oldest first, for as long as any is decided.
@@ -223,6 +224,7 @@ func (r *round) takeForDated(c turn) {
 			continue
 		}
 		r.Splice.columns[i].dated = true
+		clear(r.claims.views)
 		if r.term(r.placeOf(c.t)).lane == c.lane {
 			r.push(push{t: c.t, arrived: c.arrived, column: i, lane: c.lane})
 		}

@@ -13,13 +13,16 @@ import (
 // A Verdict answers the roster's questions about one state of a Splice and its lanes.
 type Verdict struct {
 	*Splice
-	claims claims
+	claims   claims
+	sorted   []sorting // by target; see classes.go
+	examples []int32   // by column, of the targets that are sorted
 }
 
-// Verdict takes the lanes' claims, by lane.
-func (s *Splice) Verdict(of []*Claim) *Verdict {
-	return &Verdict{Splice: s, claims: claims{source: s.source, known: of}}
-}
+// Verdict holds until a lane changes.
+func (s *Splice) Verdict() Verdict { return Verdict{Splice: s, claims: claims{source: s.source}} }
+
+// Claim is worked out once.
+func (v *Verdict) Claim(lane Lane) *Claim { return v.claims.of(lane) }
 
 // Contends reports whether a lane takes turns with others at a series.
 func (s *Splice) Contends(lane Lane, i int32) bool { return s.targetOf(i).contender(lane) != nil }
@@ -29,18 +32,10 @@ func (s *Splice) HasRival(lane Lane, i int32) bool {
 	return s.Contends(lane, i) && len(s.targetOf(i).contenders) > 1
 }
 
-// AreAlike reports whether all lanes say the same of two series of one target, so that the verdict on one is that on the other.
-func (v *Verdict) AreAlike(i, j int32) bool {
-	t := v.targetOf(i)
-	differs := func(lane Lane) bool {
-		isUsual := (t.contender(lane) != nil) == (v.standingOf(lane, j).Last != batch.Never) // Any other may be a stray, or be spelled otherwise.
-		return !isUsual || !v.claims.of(lane).areAlike(i, j)
-	}
-	if t == nil || t != v.targetOf(j) {
-		return false
-	}
-	isSameSort := v.columns[i].role == v.columns[j].role && !v.columns[i].dated && !v.columns[j].dated // Each dated series has times of its own.
-	return isSameSort && !slices.ContainsFunc(v.source.Lanes(), differs)
+// IsContestedEverywhere reports whether a lane scrapes, and has a rival at each of its targets.
+func (s *Splice) IsContestedEverywhere(lane Lane) bool {
+	isAlone := func(t *target) bool { return len(t.contenders) == 1 && t.contenders[0].lane == lane }
+	return s.scrapers.has(lane) && !slices.ContainsFunc(s.targets, isAlone)
 }
 
 // Counted divides a span in which a lane lacks a series. In own the lane has the turn. In common no lane speaks for the series, so it
@@ -158,29 +153,18 @@ func (v *Verdict) Unshown(after int64) []*absence.Absence {
 		}
 		v.nameFirstGaps(t, after, &found)
 		v.nameChangesInTrouble(t, after, &found)
-		var tails, holes Spans
 		undecided := t.undecided()
-		example := int32(-1)
-		for _, i := range t.columns {
-			differs := func(c contender) bool { return !v.claims.of(c.lane).areAlike(example, i) }
-			if example < 0 || slices.ContainsFunc(t.contenders, differs) {
-				example, tails, holes = i, v.tails(t, i), v.holes(t, i, i, after)
+		for _, series := range v.classesOf(t) {
+			i := series[0]
+			holes := v.holes(t, i, i, after)
+			if other, respelled := v.respelled(t, i); respelled && holes != nil {
+				holes = v.holes(t, i, other, after)
 			}
-			own := holes
-			if own != nil {
-				if other, respelled := v.respelled(t, i); respelled {
-					own = v.holes(t, i, other, after)
-				}
+			if v.columns[i].role == exposed {
+				series.name(&found, undecided, absence.Unpublished)
 			}
-			for n := 0; n < len(undecided) && v.columns[i].role == exposed; n++ {
-				found.Add(absence.Extent{Cause: absence.Gap, Span: undecided[n], Reason: absence.Unpublished}, i)
-			}
-			for _, span := range tails {
-				found.Add(absence.Extent{Cause: absence.Gap, Span: span, Reason: absence.Unpublished}, i)
-			}
-			for _, span := range own {
-				found.Add(absence.Extent{Cause: absence.Gap, Span: span}, i)
-			}
+			series.name(&found, v.tails(t, i), absence.Unpublished)
+			series.name(&found, holes, absence.Plain)
 		}
 	}
 	return found.Done()

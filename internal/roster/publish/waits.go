@@ -93,6 +93,25 @@ func (r *round) wholeBy(c turn) int64 {
 	}
 }
 
+// HasWholeTurn reports whether a lane owns a target, and has sent all of its first turn from a time on that waits.
+func (s *Splice) HasWholeTurn(lane Lane, from int64) bool {
+	return slices.ContainsFunc(s.targets, func(t *target) bool {
+		m := t.lastTerm()
+		w, waits := t.firstWaiting(lane, batch.Span{From: max(m.last, from-1), To: batch.Forever})
+		if !waits || m.lane != lane {
+			return false
+		}
+		for range t.columns { // To begin where the last search ended makes one pass for all of a scrape's pieces.
+			t.searched %= len(t.columns)
+			if own := s.standingOf(lane, t.columns[t.searched]); own.goesOn() && own.Last < w.t && !s.isOutOfTurn(t.contender(lane), own) {
+				return false
+			}
+			t.searched++
+		}
+		return true
+	})
+}
+
 // unannouncedDue is for the pieces of a scrape that its lane cannot know of: those with a series that it has never had,
 // or that has ended or been lacking. It is until when those may come.
 func (r *round) unannouncedDue(c turn) int64 {
