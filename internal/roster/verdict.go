@@ -77,7 +77,8 @@ func (p *Producer) weighAfter(settled publish.Verdict) (w weighing) {
 		}
 		return w
 	}
-	if w.turns = new(settled); settled.Splice == nil {
+	w.turns = new(settled)
+	if settled.Splice == nil {
 		*w.turns = p.splice.Verdict()
 	}
 	for s := range p.lanes {

@@ -158,7 +158,8 @@ func (r *reader) sentBy(sender string, span batch.Span) []Sample {
 	ordered := len(sent)
 	for owner, part := range r.publishers().During(span) {
 		if owner == sender {
-			if published := r.published(part); len(sent) == 0 {
+			published := r.published(part)
+			if len(sent) == 0 {
 				sent, ordered = slices.Clip(published), len(published)
 			} else {
 				sent = append(sent, published...)

@@ -78,7 +78,7 @@ func benchmarkDay(b *testing.B, d trouble, senders int) {
 		s, rng := shard.New(label, db), rand.New(rand.NewPCG(1, 1))
 		all := make([]daySender, senders)
 		for n := range all {
-			all[n] = newDaySender(batch.HAReplica((senders-1)*(n+1)))
+			all[n] = newDaySender(batch.HAReplica((senders - 1) * (n + 1)))
 		}
 		for now := int64(start); now < dayEnd; now += dayTick {
 			if now == dayTrouble {
@@ -90,7 +90,8 @@ func benchmarkDay(b *testing.B, d trouble, senders int) {
 				if rate == 0 && now < dayTrouble {
 					all[n].skipTo(now)
 				}
-				if sent := all[n].send(b, s, now, rate, rng); now >= dayTrouble {
+				sent := all[n].send(b, s, now, rate, rng)
+				if now >= dayTrouble {
 					samples += sent
 				}
 			}

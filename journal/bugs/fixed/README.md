@@ -599,6 +599,7 @@
 - [A pair was clean without a late scrape](pairs/pair-was-clean-without-a-late-scrape.md)
 - [Two pairs with the same replica names are taken for one pair that disagrees](pairs/pairs-that-share-their-names.md)
 - [A pair's slow target began twice](pairs/slow-target-of-a-pair-began-twice.md)
+- [The judge finds a pair's acknowledged samples left out](pairs/the-judge-finds-a-pairs-samples-left-out.md)
 - [A standby's backlog changes a clean answer at a long interval, or if its host has two jobs](pairs/the-seal-misses-some-stand-ins.md)
 - [One sender a turn broke imports, and closed the hole of a damaged spool](pairs/turns-broke-imports-and-damaged-spools.md)
 - [Where two senders met, a counter seemed to be reset, and a clean rate was thousands of times too high](pairs/two-senders-faked-a-counter-reset.md)

@@ -36,7 +36,7 @@ Those senders then caught up after 130 s, and calm took 79% of the cores. After 
 **What is left.** That is [still over two minutes](../../open/a-backlog-sustains-itself.md). When a gateway dies, a standby's last scrape is published if the leader's had not come. Those metrics do change hands, so the first 20 to 30 s after the gap gain nothing.
 A pair that is [behind by itself](a-pair-that-is-behind-by-itself-is-dear.md) still changes hands.
 
-**Test.** `TestAPairsBacklogReadsNoMoreSamplesThanItsPunctualScrapes`, the pair in `TestABacklogInPiecesLeavesFewCatalogsAndThenNoAbsence`, and `TestAStandbyThatIsHeldUpStillTakesOverFromADeadLeader`.
+**Test.** `TestAPairsBacklogReadsLittleMoreThanItShows`, the pair in `TestABacklogInPiecesLeavesFewCatalogsAndThenNoAbsence`, and `TestAStandbyThatIsHeldUpStillTakesOverFromADeadLeader`.
 The first of those also fails without the first of the four later changes. The other three have `TestServersCountAsPressedFromOneSlowReplyToTheNext`, `TestAConvoyWaitsForTheLastThoughItsVerdictsTakeEightSeconds` and `TestAPairsBacklogLeavesFewCatalogsThoughSeriesEndInIt`.
 
 **What it cost.** A leader that dies while the cluster holds both replicas up is [replaced later](a-failover-after-a-hold-up-is-slow.md): 20 s after the stuck pushes have passed its next turn by `--overdue`, or after an outage of the servers. Answers wait meanwhile, or name the host.

@@ -11,4 +11,4 @@
 
 **Fix, later.** [Each turn went to one sender](../../../../docs/pairs.md). A target changes hands once, with one decision for each scrape.
 
-**Test.** `TestAPairThatIsBehindByItselfReadsNoMoreSamples`.
+**Test.** `TestAPairsBacklogReadsLittleMoreThanItShows`.
