@@ -286,6 +286,9 @@ func TestAnAggregationShipsItsResultAndNotItsSamples(t *testing.T) {
 			t.Errorf("%s ships %d bytes, where the samples are %d", op, n, samples)
 		}
 	}
+	if n := shipped("max_over_time(sum(rate(requests_total[1m]))[5m:15s])", 60_000); n*20 > samples {
+		t.Errorf("a subquery ships %d bytes, where the samples are %d", n, samples)
+	}
 	if n := shipped("rate(requests_total[10m])", 1000); n > samples*11/10 {
 		t.Errorf("steps finer than the scrapes ship %d bytes, where the samples are %d", n, samples)
 	}

@@ -58,7 +58,7 @@ func (a *attempt) evaluateOn(ctx context.Context, expr parser.Expr, from sources
 	}
 	if a.query.Split != nil && (a.isWorthCores(from) || from.anyElsewhere()) {
 		rest := engine.Clone(expr)
-		pieces := plan.Scatter(&rest, a.cfg.ProducerLabel)
+		pieces := plan.Scatter(&rest, a.evaluated(), a.cfg.ProducerLabel)
 		if !from.anyElsewhere() || shipsLess(pieces, from) {
 			value, annos, err := a.scatter(ctx, pieces, rest, from, in)
 			if _, uneven := errors.AsType[promql.ErrTooManySamples](err); !uneven && !engine.IsDuplicateMatch(err) && !plan.MayMistakeResets(expr, annos) {
@@ -80,14 +80,14 @@ func (a *attempt) isWorthCores(from sources) bool {
 	return from.cost() >= a.scatterCost
 }
 
-// shipsLess guesses whether the pieces' results are smaller than the samples that they read. Only
+// shipsLess guesses whether the pieces' results are not much larger than the samples that they read. Only
 // steps that are finer than the scrapes, with nothing to merge series, make them larger.
 func shipsLess(pieces []plan.Piece, from sources) bool {
 	var samples, points int64
 	for _, s := range from {
 		samples, points = samples+s.samples, points+s.points
 	}
-	return points <= samples || slices.ContainsFunc(pieces, func(p plan.Piece) bool {
+	return points <= 2*samples || slices.ContainsFunc(pieces, func(p plan.Piece) bool {
 		_, aggregates := engine.Unwrap(p.Expr).(*parser.AggregateExpr)
 		return aggregates
 	})
@@ -113,7 +113,7 @@ func (a *attempt) scatter(ctx context.Context, pieces []plan.Piece, rest parser.
 		ctx = exact.WithClaim(ctx, a.claim(call.cost()/int64(len(pieces))))
 		results[i], err = call.evaluate(ctx, evaluate, shard.Evaluation{
 			Through: a.evidence.Watermark, Expr: p.Expr, Condense: p.Condense,
-			Grid: a.evaluated(), Lookback: in.Lookback, MaxSamples: most, EverySample: in.EverySample,
+			Grid: p.Grid, Lookback: in.Lookback, MaxSamples: most, EverySample: in.EverySample,
 		})
 		if held.Add(int64(results[i].Matrix.TotalSamples())) > 2*int64(in.MaxSamples) {
 			return promql.ErrTooManySamples("query execution")

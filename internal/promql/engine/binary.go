@@ -30,22 +30,14 @@ func (ev *evaluation) binary(b *parser.BinaryExpr, g Grid) (promql.Matrix, error
 		if (*side).Type() != parser.ValueTypeVector {
 			continue
 		}
-		var m promql.Matrix
-		var recycle func()
 		var err error
 		if side == &b.RHS {
-			m, recycle, err = ev.partners(b, operands[0], g)
+			operands[i], err = ev.partners(b, operands[0], g)
 		}
-		if m == nil && err == nil {
-			m, recycle, err = ev.matrix(*side, g)
+		if operands[i] == nil && err == nil {
+			operands[i], err = ev.operand(*side, g)
 		}
 		if err != nil {
-			return nil, err
-		}
-		ev.borrowed = append(ev.borrowed, recycle)
-		operands[i] = m
-		work := meter.Cost{Work: int64(pairingWork*len(m) + m.TotalSamples()/4)}
-		if err := cmp.Or(ev.hold(m), ev.ctx.Err(), ev.meter.Charge(ev.ctx, work)); err != nil {
 			return nil, err
 		}
 	}
@@ -61,6 +53,21 @@ func (ev *evaluation) binary(b *parser.BinaryExpr, g Grid) (promql.Matrix, error
 		}
 	}
 	return nil, nil
+}
+
+// operand evaluates one of a prepared expression that the stock engine may yet be given. The result lasts as long as the evaluation.
+func (ev *evaluation) operand(expr parser.Expr, g Grid) (promql.Matrix, error) {
+	m, recycle, err := ev.matrix(expr, g)
+	if err != nil {
+		return nil, err
+	}
+	return m, ev.holdOperand(m, recycle)
+}
+
+func (ev *evaluation) holdOperand(m promql.Matrix, recycle func()) error {
+	ev.borrowed = append(ev.borrowed, recycle)
+	work := meter.Cost{Work: int64(pairingWork*len(m) + m.TotalSamples()/4)}
+	return cmp.Or(ev.hold(m), ev.ctx.Err(), ev.meter.Charge(ev.ctx, work))
 }
 
 // isPlainBinary is true of an operator between a vector and a number, and of arithmetic between vectors that is not group_right.
@@ -180,17 +187,17 @@ func (ev *evaluation) combine(b *parser.BinaryExpr, left, right promql.Matrix) (
 	return results, nil
 }
 
-// partners evaluates the right side of a group_left, if that is a bare selector, without reading the series that nothing on the left
+// partners is operand for the right side of a group_left, if that is a bare selector. It does not read the series that nothing on the left
 // is paired with: a depot's hosts are often joined with the whole fleet's info. It returns nil if two series on the right have one
 // signature, since that is an error at any step which they share, paired or not.
-func (ev *evaluation) partners(b *parser.BinaryExpr, left promql.Matrix, g Grid) (m promql.Matrix, recycle func(), err error) {
+func (ev *evaluation) partners(b *parser.BinaryExpr, left promql.Matrix, g Grid) (m promql.Matrix, err error) {
 	_, isBare := Unwrap(b.RHS).(*parser.VectorSelector)
 	if !isBare || b.LHS.Type() != parser.ValueTypeVector || b.VectorMatching.Card != parser.CardManyToOne {
-		return nil, nil, nil
+		return nil, nil
 	}
 	s := ev.newScan(b.RHS, g)
 	if s == nil {
-		return nil, nil, nil
+		return nil, nil
 	}
 	const wanted, met = 1, 2
 	matching := operator.MatchingOf(b.VectorMatching)
@@ -213,10 +220,10 @@ func (ev *evaluation) partners(b *parser.BinaryExpr, left promql.Matrix, g Grid)
 	if m, err = s.run(ev); m == nil || repeats {
 		ev.dropTo(kept)
 		s.recycle()
-		return nil, nil, err
+		return nil, err
 	}
 	ev.annotations.Merge(s.annos)
-	return m, s.recycle, nil
+	return m, ev.holdOperand(m, s.recycle)
 }
 
 func (ev *evaluation) join(b *parser.BinaryExpr, left, right promql.Matrix) (promql.Matrix, error) {

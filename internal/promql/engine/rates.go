@@ -13,9 +13,9 @@ import (
 
 // rateWindows are those of the series that has last been scanned.
 type rateWindows struct {
-	times []int64
-	steps []rateWindow // those with two samples or more
-	short bool         // some have only two
+	times  []int64
+	steps  []rateWindow // those with two samples or more
+	resets []int32      // the samples that are below the one before
 
 	// At a steady interval the samples lie in a window in only a few ways, so their factors recur.
 	factors [16]struct {
@@ -36,65 +36,98 @@ type placing struct {
 	samples     int
 }
 
-// slideRates is slide for a rate or an increase. It reports false for a series that ever falls, or has a stale marker.
+// slideRates is slide for a rate or an increase. It reports false, and appends nothing, for samples with a NaN or a stale marker, or that fall like a gauge's.
 func (s *scan) slideRates(samples []promql.FPoint) bool {
-	if len(samples) < 2 {
-		return false
-	}
 	w := &s.rates
-	rises, sameTimes := risesAt(samples, w.times)
-	if !rises {
+	if len(samples) < 2 {
+		return true
+	} else if !w.findResets(samples) {
 		return false
-	} else if !sameTimes {
+	} else if !areAt(samples, w.times) {
 		s.findRateWindows(samples)
 	}
 	had := len(s.points)
 	s.points = slices.Grow(s.points, len(w.steps))[:had+len(w.steps)]
-	points := s.points[had:]
-	fillRates(points, samples, w.steps)
-
-	// A counter that rises, and once is as high as all that it has yet to rise, is far from zero in every later window.
-	for i, step := range w.steps {
-		oldest := samples[step.first].F
-		if !w.short && oldest >= samples[len(samples)-1].F-oldest {
-			break
+	points, resets := s.points[had:], w.resets
+	for i := 0; i < len(points); i++ {
+		for len(resets) > 0 && resets[0] <= w.steps[i].first {
+			resets = resets[1:]
 		}
-		if rise := samples[step.last].F - oldest; rise > 0 && !window.FarFromZero(oldest, rise, int(step.last-step.first)+1) {
-			points[i].F = rise * s.extrapolation(samples[step.first:step.last+1], step.step, rise)
+		nextReset := int32(len(samples))
+		if len(resets) > 0 {
+			nextReset = resets[0]
+		}
+		if i += fillRates(points[i:], w.steps[i:], samples[:nextReset]); i < len(points) {
+			points[i] = s.rateOf(samples, w.steps[i], resets)
 		}
 	}
 	return true
 }
 
-// risesAt reports whether no sample is NaN or below the one before, and if so, whether they are at some times.
-func risesAt(samples []promql.FPoint, times []int64) (rises, sameTimes bool) {
-	before := samples[0].F
-	if len(times) != len(samples) {
-		for _, p := range samples {
-			if !(p.F >= before) {
-				return false, false
-			}
-			before = p.F
+// findResets reports whether slideRates can take the samples.
+func (w *rateWindows) findResets(samples []promql.FPoint) bool {
+	w.resets = w.resets[:0]
+	for i := countRising(samples); i < len(samples); i += countRising(samples[i:]) {
+		if !(samples[i].F < samples[i-1].F) || len(w.resets) > 4+i/16 {
+			return false
 		}
-		return true, false
+		w.resets = append(w.resets, int32(i))
 	}
-	var differs int64
-	for i, p := range samples {
-		if !(p.F >= before) {
-			return false, false
-		}
-		before = p.F
-		differs |= p.T ^ times[i]
-	}
-	return true, differs == 0
+	return true
 }
 
-func fillRates(points, samples []promql.FPoint, steps []rateWindow) {
+// countRising counts the first sample, and those after it that are each at least the one before.
+func countRising(samples []promql.FPoint) int {
+	for i := 1; i < len(samples); i++ {
+		if !(samples[i].F >= samples[i-1].F) {
+			return i
+		}
+	}
+	return len(samples)
+}
+
+func areAt(samples []promql.FPoint, times []int64) bool {
+	if len(times) != len(samples) {
+		return false
+	}
+	for i, p := range samples {
+		if p.T != times[i] {
+			return false
+		}
+	}
+	return true
+}
+
+// fillRates gives the first windows their points, and counts them. It stops at one that reaches beyond the samples, or in which
+// the counter may have begun: less than twice its samples' span is ever extrapolated.
+func fillRates(points []promql.FPoint, steps []rateWindow, samples []promql.FPoint) int {
 	points = points[:len(steps)]
 	for i := range steps {
 		w := &steps[i]
-		points[i] = promql.FPoint{T: w.step, F: (samples[w.last].F - samples[w.first].F) * w.factor}
+		if uint(w.last) >= uint(len(samples)) {
+			return i
+		}
+		oldest := samples[w.first].F
+		rise := samples[w.last].F - oldest
+		if !(oldest >= 2*rise) {
+			return i
+		}
+		points[i] = promql.FPoint{T: w.step, F: rise * w.factor}
 	}
+	return len(steps)
+}
+
+// rateOf is for any window. The resets are those that may be in it, and later ones.
+func (s *scan) rateOf(samples []promql.FPoint, w rateWindow, resets []int32) promql.FPoint {
+	rise := samples[w.last].F - samples[w.first].F
+	for _, reset := range resets {
+		if reset > w.last {
+			break
+		} else if reset > w.first {
+			rise += samples[reset-1].F
+		}
+	}
+	return promql.FPoint{T: w.step, F: rise * s.extrapolation(samples[w.first:w.last+1], w.step, rise)}
 }
 
 func (s *scan) findRateWindows(samples []promql.FPoint) {
@@ -103,7 +136,7 @@ func (s *scan) findRateWindows(samples []promql.FPoint) {
 	for i, p := range samples {
 		w.times[i] = p.T
 	}
-	times, steps, short := w.times, w.steps[:0], false
+	times, steps := w.times, w.steps[:0]
 	first, end := 0, 0
 	offset := s.selector.Offset.Milliseconds()
 	for step, left := s.grid.Start, s.grid.Len(); left > 0 && first < len(times); step, left = step+s.grid.Step, left-1 {
@@ -116,7 +149,6 @@ func (s *scan) findRateWindows(samples []promql.FPoint) {
 		if end-first < 2 {
 			continue
 		}
-		short = short || end-first == 2
 		p := placing{step - times[first], step - times[end-1], end - first}
 		known := &w.factors[uint64(p.last)*0x9e3779b97f4a7c15>>60]
 		if known.placing != p {
@@ -124,7 +156,7 @@ func (s *scan) findRateWindows(samples []promql.FPoint) {
 		}
 		steps = append(steps, rateWindow{step, int32(first), int32(end - 1), known.factor})
 	}
-	w.steps, w.short = steps, short
+	w.steps = steps
 }
 
 // extrapolation returns the factor for the rise of a window's samples.

@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
-	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/storage"
@@ -98,7 +97,7 @@ func (ev *evaluation) newScan(expr parser.Expr, g Grid) *scan {
 	v.Offset = v.OriginalOffset // The functions read it.
 	s := scans.Get().(*scan)
 	leaf.points, leaf.samples, leaf.windows = s.points[:0], s.samples, s.windows
-	leaf.rates.times, leaf.rates.steps = s.rates.times[:0], s.rates.steps
+	leaf.rates = rateWindows{times: s.rates.times[:0], steps: s.rates.steps, resets: s.rates.resets}
 	*s = leaf
 	if !ev.in.EverySample {
 		s.startWindows()
@@ -158,6 +157,9 @@ func (ev *evaluation) scan(expr parser.Expr, g Grid) (m promql.Matrix, recycle f
 	s := ev.newScan(expr, g)
 	if b, binary := Unwrap(expr).(*parser.BinaryExpr); binary {
 		m, err = ev.binary(b, g)
+		return m, func() {}, err
+	} else if call, isCall := Unwrap(expr).(*parser.Call); isCall && call.Func.Name == "histogram_quantile" {
+		m, err = ev.histogramQuantile(call, g)
 		return m, func() {}, err
 	} else if s == nil {
 		m, err = ev.aggregateStream(expr, g)
@@ -326,72 +328,6 @@ func (s *scan) makeRoom() {
 	}
 }
 
-// slide appends the results of a function for the samples of one series.
-func (s *scan) slide(ctx context.Context, samples []promql.FPoint) error {
-	if s.per != 0 && s.slideRates(samples) {
-		return nil
-	}
-	samples = slices.DeleteFunc(samples, isMarker)
-	var slider window.Slider
-	first, end, reset, offset := 0, 0, 0, s.selector.Offset.Milliseconds()
-	for t, steps := s.grid.Start, s.grid.Len(); steps > 0 && first < len(samples); t, steps = t+s.grid.Step, steps-1 {
-		for ; end < len(samples) && samples[end].T <= t-offset; end++ {
-			if end > 0 && samples[end].F < samples[end-1].F {
-				reset = end
-			}
-		}
-		for first < end && samples[first].T <= t-offset-s.span {
-			first++
-		}
-		switch {
-		case first == end:
-		case s.per != 0 && reset <= first && end-first > 1:
-			// Prometheus searches each window for resets. Without any, only the two ends matter.
-			rise := samples[end-1].F - samples[first].F
-			s.points = append(s.points, promql.FPoint{T: t, F: rise * s.extrapolation(samples[first:end], t, rise)})
-		case s.kind.IsRunning():
-			result, entered := slider.To(s.kind, samples, first, end)
-			if entered > manySamples && ctx.Err() != nil {
-				return ctx.Err()
-			}
-			s.points = append(s.points, promql.FPoint{T: t, F: result})
-			s.windowed += int64(entered)
-		default:
-			if end-first > manySamples && ctx.Err() != nil {
-				return ctx.Err()
-			}
-			s.apply(t, samples[first:end])
-			s.windowed += int64(end - first)
-		}
-	}
-	return nil
-}
-
-// slideInstants is slide for a bare selector.
-func (s *scan) slideInstants(samples []promql.FPoint) {
-	if len(samples) == 0 {
-		return
-	}
-	offset := s.selector.Offset.Milliseconds()
-	g, last := s.grid, 0
-	first := 0
-	if late := samples[0].T + offset - g.Start; late > 0 {
-		first = int((late-1)/max(1, g.Step) + 1)
-	}
-	points := s.points
-	for t, left := g.At(first), g.Len()-first; left > 0; t, left = t+g.Step, left-1 {
-		for last+1 < len(samples) && samples[last+1].T <= t-offset {
-			last++
-		}
-		if p := samples[last]; p.T > t-offset-s.span && !isMarker(p) {
-			points = append(points, promql.FPoint{T: t, F: p.F})
-		} else if last+1 == len(samples) {
-			break
-		}
-	}
-	s.points = points
-}
-
 func (s *scan) rise(points []promql.HPoint, counter bool, end int64) *histogram.FloatHistogram {
 	function := promql.FunctionCalls["delta"]
 	if counter {
@@ -404,19 +340,6 @@ func (s *scan) rise(points []promql.HPoint, counter bool, end int64) *histogram.
 		return nil
 	}
 	return result[0].H
-}
-
-func isMarker(p promql.FPoint) bool { return value.IsStaleNaN(p.F) }
-
-func (s *scan) apply(t int64, points []promql.FPoint) {
-	s.input[0].Floats, s.helper.Ts = points, t
-	result, annos := s.function(s.scalars, s.input[:], s.call.Args, &s.helper)
-	if len(result) > 0 {
-		s.points = append(s.points, promql.FPoint{T: t, F: result[0].F})
-	}
-	if len(annos) > 0 {
-		s.annos.Merge(annos)
-	}
 }
 
 // checkName makes the annotation on a result's name that the stock engine would.

@@ -1,13 +1,10 @@
 package finish
 
 import (
-	"math"
-	"strconv"
-
-	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"vouch/internal/promql/operator"
 )
 
 func (p *Program) call(e *parser.Call) node {
@@ -56,19 +53,14 @@ func histogramQuantile(rank float64, operand node) node {
 // histogramsOf sorts the samples of classic buckets into their histograms.
 func (r *run) histogramsOf(samples promql.Vector) (series promql.Vector, buckets []promql.Buckets) {
 	const usualBuckets = 16
-	places := map[string]int{}
-	signature := make([]byte, 0, 128)
+	var histograms operator.Histograms
 	for _, s := range samples {
-		bound, err := strconv.ParseFloat(s.Metric.Get(model.BucketLabel), 64)
-		if err != nil || math.IsNaN(bound) {
+		place, bound, ok := histograms.Place(s.Metric)
+		if !ok {
 			return r.decline(), nil
 		}
-		signature = s.Metric.BytesWithoutLabels(signature, model.BucketLabel)
-		place, known := places[string(signature)]
-		if !known {
-			place = len(series)
-			places[string(signature)] = place
-			series = append(series, promql.Sample{Metric: labels.NewBuilder(s.Metric).Del(model.BucketLabel).Labels()})
+		if place == len(series) {
+			series = append(series, promql.Sample{Metric: operator.HistogramOf(s.Metric)})
 			buckets = append(buckets, make(promql.Buckets, 0, usualBuckets))
 		}
 		buckets[place] = append(buckets[place], promql.Bucket{UpperBound: bound, Count: s.F})

@@ -1,4 +1,4 @@
-// Package operator has PromQL's binary operators between floats, and the pairing of their operands' series.
+// Package operator has PromQL's binary operators between floats, the pairing of their operands' series, and that of a histogram's buckets.
 package operator
 
 import (

@@ -159,35 +159,46 @@ func summarizable(expr parser.Expr) (why error) {
 // A Piece is a part of an expression that any group of producers can evaluate apart from the rest.
 type Piece struct {
 	Expr parser.Expr
+	Grid engine.Grid // the expression's, or that of the subquery which it is in
 	// Condense means that Expr aggregates over producers, and is for engine.Condense.
 	Condense bool
 }
 
+// mostSubquerySteps bounds the grid of a piece within a subquery. The API allows about as many.
+const mostSubquerySteps = 11_000
+
 // Scatter puts a placeholder, named by its position in the result, in place of each of the largest
-// pieces of a resolved expression. The placeholder takes the results of all groups together.
-// It stays out of subqueries, which have their own grids, and of absent, which reads its selector.
-func Scatter(expr *parser.Expr, producerLabel string) (pieces []Piece) {
+// pieces of a resolved expression that is evaluated on a grid. The placeholder takes the results of all groups together.
+// It stays out of absent, which reads its selector.
+func Scatter(expr *parser.Expr, g engine.Grid, producerLabel string) (pieces []Piece) {
 	placeholder := func(p Piece, place parser.Expr) parser.Expr {
 		pieces = append(pieces, p)
 		return &parser.ParenExpr{Expr: engine.Placeholder(strconv.Itoa(len(pieces) - 1)), PosRange: place.PositionRange()}
 	}
 	local := locality(producerLabel).local
-	var visit func(*parser.Expr)
-	visit = func(e *parser.Expr) {
+	entersSubqueries := !calls(*expr, skipsBuckets) // Those reach the selectors beneath a subquery too.
+	var visit func(*parser.Expr, engine.Grid)
+	visit = func(e *parser.Expr, g engine.Grid) {
+		if sq, ok := (*e).(*parser.SubqueryExpr); ok && entersSubqueries {
+			if inner := engine.SubqueryGrid(g, sq); 0 < inner.Len() && inner.Len() <= mostSubquerySteps {
+				visit(&sq.Expr, inner)
+			}
+			return
+		}
 		if c, ok := (*e).(*parser.Call); ok && c.Func.Name == "absent" || (*e).Type() == parser.ValueTypeMatrix {
 			return
 		}
 		if (*e).Type() == parser.ValueTypeVector && local(*e) {
-			*e = inOrderOf(*e, placeholder(Piece{Expr: *e}, *e))
+			*e = inOrderOf(*e, placeholder(Piece{Expr: *e, Grid: g}, *e))
 		} else if c, ok := (*e).(*parser.Call); ok && function.StatsOnly.In(c) && !hasRange(c) {
 			return // The engine finds counter resets in the selectors below, and warns if it then adds them up.
 		} else if agg, ok := (*e).(*parser.AggregateExpr); ok && engine.Condensable(agg) && local(agg.Expr) {
-			*e = engine.Conclude(agg, placeholder(Piece{Expr: agg, Condense: true}, agg.Expr))
+			*e = engine.Conclude(agg, placeholder(Piece{Expr: agg, Grid: g, Condense: true}, agg.Expr))
 		} else {
-			engine.EachChild(*e, visit)
+			engine.EachChild(*e, func(child *parser.Expr) { visit(child, g) })
 		}
 	}
-	visit(expr)
+	visit(expr, g)
 	return pieces
 }
 
