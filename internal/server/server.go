@@ -236,7 +236,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	cfg.Exact.Turns = turns.ForProcess()
 	gate := s.newGate()
 	cfg.Exact.Cores = max(1, runtime.GOMAXPROCS(0)-1)
-	cfg.Exact.Busy = cfg.Exact.Turns.IsCrowded
+	cfg.Exact.Busy = func() bool { return cfg.Exact.Turns.IsCrowded() && cores.Busy() }
 	cfg.Exact.Overloaded = gate.Overloaded
 	cfg.Exact.Crowded = gate.HasCrowd
 	cfg.Exact.Idle = cores.Idle

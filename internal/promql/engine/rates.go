@@ -41,10 +41,14 @@ func (s *scan) slideRates(samples []promql.FPoint) bool {
 	w := &s.rates
 	if len(samples) < 2 {
 		return true
-	} else if !w.findResets(samples) {
-		return false
-	} else if !areAt(samples, w.times) {
-		s.findRateWindows(samples)
+	}
+	w.resets = w.resets[:0]
+	if !riseAt(samples, w.times) {
+		if !w.findResets(samples) {
+			return false
+		} else if !slices.EqualFunc(samples, w.times, func(p promql.FPoint, t int64) bool { return p.T == t }) {
+			s.findRateWindows(samples)
+		}
 	}
 	had := len(s.points)
 	s.points = slices.Grow(s.points, len(w.steps))[:had+len(w.steps)]
@@ -66,7 +70,6 @@ func (s *scan) slideRates(samples []promql.FPoint) bool {
 
 // findResets reports whether slideRates can take the samples.
 func (w *rateWindows) findResets(samples []promql.FPoint) bool {
-	w.resets = w.resets[:0]
 	for i := countRising(samples); i < len(samples); i += countRising(samples[i:]) {
 		if !(samples[i].F < samples[i-1].F) || len(w.resets) > 4+i/16 {
 			return false
@@ -86,14 +89,17 @@ func countRising(samples []promql.FPoint) int {
 	return len(samples)
 }
 
-func areAt(samples []promql.FPoint, times []int64) bool {
+// riseAt reports whether samples are at some times, and each is at least the one before.
+func riseAt(samples []promql.FPoint, times []int64) bool {
 	if len(times) != len(samples) {
 		return false
 	}
+	before := samples[0].F
 	for i, p := range samples {
-		if p.T != times[i] {
+		if p.T != times[i] || !(p.F >= before) {
 			return false
 		}
+		before = p.F
 	}
 	return true
 }

@@ -67,7 +67,7 @@ type Config struct {
 	Wait time.Duration
 	// Turns, if not nil, shares the cores between the queries that run and the making of summaries.
 	Turns *turns.Queue
-	// Busy, if not nil, reports whether work has lately had to wait for cores. None is lent then.
+	// Busy, if not nil, reports whether the server uses most of its cores, and work has to wait for them. None is lent then.
 	Busy func() bool
 	// Idle, if not nil, counts the cores that nothing uses.
 	Idle func() int

@@ -35,7 +35,9 @@ func (t *Task) Yield() {
 		if ran < max(shortestSlice, t.slice) {
 			return
 		}
-		runtime.Gosched()
+		if !hasIdleCore() {
+			runtime.Gosched()
+		}
 		stoodBack := time.Since(t.since) - ran
 		t.slice = min(stoodBack, longestSlice)
 		t.queue.noteYield(ran, stoodBack)

@@ -79,8 +79,9 @@ func TestTheLabelsListedAreThoseOfTheSeriesSelected(t *testing.T) {
 	value := func() string { return strconv.Itoa(rng.IntN(4)) }
 	for range 300 {
 		c := New("instance")
-		for range 12 {
-			l := labels.NewBuilder(labels.FromStrings("__name__", value(), "instance", value())).Set(names[2+rng.IntN(2)], value()).Labels()
+		hosts := []int{4, 4, 24}[rng.IntN(3)] // Among many, a listing stops once it has met every value.
+		for range hosts * hosts * 3 / 4 {
+			l := labels.NewBuilder(labels.FromStrings("__name__", value(), "instance", strconv.Itoa(rng.IntN(hosts)))).Set(names[2+rng.IntN(2)], value()).Labels()
 			if c.Find(l) == 0 {
 				c.Note([]bundle.Sample{{Ref: c.Add(l), T: rng.Int64N(4)}})
 			}

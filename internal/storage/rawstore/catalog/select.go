@@ -61,6 +61,9 @@ func (c *Catalog) match(ctx context.Context, s *selection, visit func(*selection
 			}
 			visit(s)
 		}
+		if s.done {
+			break
+		}
 	}
 	return nil
 }
@@ -108,6 +111,7 @@ type selection struct {
 	open        []byte                 // for each matcher, 1 if the producer's common labels do not settle it
 	onlyLabel   string                 // if set, nothing is wanted of the series but their values of this
 
+	done      bool // no further producer can add anything
 	producer  string
 	common    []labels.Label
 	cache     *matchCache
