@@ -47,14 +47,6 @@ func (a *question) limitWait(ctx context.Context) (_ context.Context, done func(
 	return a.cfg.Gate.LimitWait(ctx, lease.Asked(ctx))
 }
 
-// limitLoad is limitWait for a first load, which goes on without its viewers. They wait for as long as it takes, or hardly at all.
-func (a *question) limitLoad(ctx context.Context) (_ context.Context, done func()) {
-	if !a.req.isClients() {
-		return ctx, func() {}
-	}
-	return a.cfg.Gate.LimitLoad(ctx)
-}
-
 // enter waits for the attempt's pass. m is its results cache, or nil.
 func (a *attempt) enter(ctx context.Context, m *resultsCache) error {
 	if !a.req.isClients() {
@@ -66,7 +58,7 @@ func (a *attempt) enter(ctx context.Context, m *resultsCache) error {
 		open = &m.open
 	}
 	needsWholeGraph := (m == nil || m.Grid().Len() <= 1) && a.req.Grid.Len() > slabs.FewSteps
-	if needsWholeGraph || a.firstTime() {
+	if needsWholeGraph || (a.firstTime() && a.req.loaded == nil) {
 		kind = admission.FirstLoad
 	}
 	rank := open.ask(a.now)

@@ -24,6 +24,8 @@ var errRecorded = errors.New("it reads raw samples beside the series of recordin
 func (a *attempt) prepare(ctx context.Context) (err error) {
 	if a.req.Watch != nil {
 		a.query = a.req.Watch.written
+	} else if a.req.loaded != nil {
+		a.query = a.req.loaded.query
 	} else if a.req.Rule == nil {
 		if a.query, err = a.cache.get(ctx, a.req.Expr, a.cfg.ProducerLabel, a.now, a.screen()); err != nil {
 			return err

@@ -23,7 +23,7 @@ import (
 const (
 	// worthHolding is the estimate, in samples, from which a query's first look is built in case it comes again.
 	// Below it, the exact path takes a few milliseconds.
-	worthHolding = 200_000
+	worthHolding = 1_000_000
 	// longestHeld bounds the range of such a query, unless it is answered from stored aggregates.
 	longestHeld = 24 * time.Hour
 	// recursAfter is the least time between two refreshes, in milliseconds. The panels of one may repeat a query.
@@ -33,8 +33,9 @@ const (
 // A heldPlan is a plan for one query alone, which no other server knows.
 type heldPlan struct {
 	*plan.Plan
-	query plan.Query
-	reads map[plan.ID]slabs.ReadRequest // by the view's ID in the plan, with the ID and the Hold for the writers
+	variant *forms.Variant
+	query   plan.Query
+	reads   map[plan.ID]slabs.ReadRequest // by the view's ID in the plan, with the ID and the Hold for the writers
 }
 
 type heldKey struct {
@@ -101,24 +102,28 @@ func (a *attempt) isWorthHolding(q plan.Query, wasHeld bool) bool {
 		return false
 	case a.req.Source == certificate.Summary && !repeats: // It wants no samples read for it, and is learned at once.
 		return wasHeld && a.isOffPlan()
-	case wasHeld && recurs && isRefresh:
+	case wasHeld && isRefresh:
 		return true
 	case g.Step == 0 && g.End%finest.Milliseconds() != 0 && !recurs && !repeats: // It would be moved back to a step.
 		return false
 	}
 	work, finer := a.workOfBuilding(), g.Step/q.Step.Milliseconds()
-	isKnownPanel := !slices.ContainsFunc(a.evidence.Parts, func(p certificate.Part) bool { return !p.Defined })
 	switch {
 	case finer > 4 && work*finer > slabs.DearBuild: // Most of the views' steps would lie between those that are asked for.
 		return false
 	case a.isDear(work):
 		return !a.firstTime() && !a.listsSeries()
-	case repeats || isKnownPanel: // It differs from a planned one only in its variables or its grid.
+	case repeats || a.isKnownPanel():
 		return true
 	case work >= worthHolding:
 		return !a.listsSeries() || (recurs && isRefresh)
 	}
 	return recurs
+}
+
+// isKnownPanel reports whether the query differs from a planned one only in its variables or its grid.
+func (a *attempt) isKnownPanel() bool {
+	return !slices.ContainsFunc(a.variant.Placeholders, func(h *plan.Placeholder) bool { return !a.plan.Defines(h.Part) })
 }
 
 func (a *cutState) isOffPlan() bool {
@@ -170,7 +175,7 @@ func (q *Prepared) heldPlanFor(key heldKey) *heldPlan {
 
 func (a *attempt) newHeldPlan(q plan.Query) *heldPlan {
 	q.Range += q.Range / 8
-	p := &heldPlan{plan.Build(a.plan.Version, []plan.Query{q}, a.cfg.ProducerLabel, nil), q, map[plan.ID]slabs.ReadRequest{}}
+	p := &heldPlan{plan.Build(a.plan.Version, []plan.Query{q}, a.cfg.ProducerLabel, nil), a.variant, q, map[plan.ID]slabs.ReadRequest{}}
 	for _, e := range p.Entries {
 		id, hold := slabs.HoldOf(e)
 		p.reads[e.ID] = slabs.ReadRequest{View: id, Hold: hold}
@@ -185,7 +190,7 @@ func (a *attempt) newHeldPlan(q plan.Query) *heldPlan {
 }
 
 // askWriters is ask for held views.
-func (a *attempt) askWriters(ctx context.Context, requests []slabs.ReadRequest, responses []slabs.ReadResponse) (err error) {
+func (a *attempt) askWriters(ctx context.Context, requests []slabs.ReadRequest, responses []slabs.ReadResponse) error {
 	var places []shard.Place
 	for i, matched := range a.scratch.matched {
 		if matched {
@@ -193,37 +198,49 @@ func (a *attempt) askWriters(ctx context.Context, requests []slabs.ReadRequest, 
 		}
 	}
 	isGraph := slices.ContainsFunc(requests, slabs.ReadRequest.IsGraph)
-	held := slices.Clone(requests)
-	for i := range held {
-		known := a.held.reads[held[i].View]
-		held[i].View, held[i].Hold = known.View, &slabs.Hold{Definition: known.Hold.Definition, History: known.Hold.History, IsNew: a.isFirstLoad()}
-		if isGraph { // If one shard put a step off, all would have to merge the graph again.
-			held[i].MayDefer = batch.Forever
-		}
-	}
 	if !isGraph && !a.isFirstLoad() {
-		return a.pass.Aside(func() error { return a.cfg.Held(ctx, places, held, responses) })
+		return a.pass.Aside(func() error { return a.readHeld(ctx, places, a.withHolds(requests, false), responses) })
 	}
 	a.pass.Leave()
-	if payer := exact.PayerOf(ctx); payer != nil {
+	if payer := exact.PayerOf(ctx); payer != nil && a.req.loaded == nil {
 		settle, err := payer.Pay(ctx, a.workOfBuilding())
 		if err != nil {
 			return err
 		}
 		defer settle(true)
 	}
-	if a.locked != nil {
-		a.locked.loading.Store(true)
-		defer a.locked.loading.Store(false)
+	if isGraph && a.mayLeaveToLoad() {
+		return a.startLoad()
 	}
-	waiting, done := a.limitLoad(ctx)
-	defer done()
-	if err := a.cfg.Held(waiting, places, held, responses); err != nil || !isGraph {
+	if err := a.readHeld(ctx, places, a.withHolds(requests, isGraph), responses); err != nil || !isGraph {
 		return err
 	}
 	a.turn = a.cfg.Turns.Task(turns.Graphs) // The graphs of a dashboard all come back together.
 	a.turn.Yield()
 	return nil
+}
+
+// readHeld gives up in a crowd. The writers' builds go on, so a retry finds them done.
+func (a *attempt) readHeld(ctx context.Context, places []shard.Place, requests []slabs.ReadRequest, responses []slabs.ReadResponse) error {
+	ctx, done := a.limitWait(ctx)
+	defer done()
+	return a.cfg.Held(ctx, places, requests, responses)
+}
+
+// withHolds returns some requests as the writers are to get them.
+func (a *attempt) withHolds(requests []slabs.ReadRequest, isGraph bool) []slabs.ReadRequest {
+	isNew := a.isFirstLoad()
+	follow := a.req.Cut == "" && (!isNew || a.isKnownPanel())
+	held := slices.Clone(requests)
+	for i := range held {
+		known := a.held.reads[held[i].View]
+		held[i].View = known.View
+		held[i].Hold = &slabs.Hold{Definition: known.Hold.Definition, History: known.Hold.History, Follow: follow, IsNew: isNew}
+		if isGraph { // If one shard put a step off, all would have to merge the graph again.
+			held[i].MayDefer = batch.Forever
+		}
+	}
+	return held
 }
 
 // isFirstLoad reports whether the query is being asked for the first time, by any number of viewers at once.

@@ -1,6 +1,8 @@
 package query_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -23,7 +25,7 @@ func TestTheScanThatAnswersANewQueryIsItsBackfill(t *testing.T) {
 	const expr, hosts, steps = `sum by (n) (rate(x_total[1m]))`, 20, 200
 	r := querytest.New(t, 1, epoch+steps*step)
 	var text strings.Builder
-	for i := range hosts * 40 {
+	for i := range hosts * 160 {
 		fmt.Fprintf(&text, "x_total{instance=\"h%d\",n=\"%d\"} 0+%dx%d\n", i%hosts, i/hosts, i, steps)
 	}
 	r.Push(querytest.Series(t, epoch, millis(step), text.String())...)
@@ -193,7 +195,7 @@ func TestAllViewersOfAnUndeclaredPanelShareOneRead(t *testing.T) {
 func TestAHeldViewGainsItsStepsUnaskedAndGoesWhenNobodyLooks(t *testing.T) {
 	z := newZoom(t)
 	z.HoldViews()
-	for refresh, want := range []uint64{2, 2, 0, 0} { // One look does not have it followed.
+	for refresh, want := range []uint64{2, 0, 0} {
 		if builds := z.refresh(); builds != want {
 			t.Errorf("refresh %d took %d builds, want %d", refresh, builds, want)
 		}
@@ -237,5 +239,25 @@ func TestTheCutOfAHeldAnswerIsRepeatedFromHeldViewsOnAnyServer(t *testing.T) {
 	again := z.ask(querytest.From(certificate.Summary), func(r *query.Request) { r.Cut = first.Certificate.Cut })
 	if string(again.Data) != string(first.Data) || again.Certificate.Cut != first.Certificate.Cut {
 		t.Errorf("got %s, and at its cut %s", first.Data, again.Data)
+	}
+}
+
+func TestALoadThatItsViewerHasLeftFinishesIntoTheCache(t *testing.T) {
+	z := newZoom(t)
+	reads := z.HoldViews()
+	ctx, leave := context.WithCancel(t.Context())
+	left := make(chan struct{})
+	z.BeforeHeld = func() {
+		leave()
+		<-left
+	}
+	req := query.Request{Expr: zoomed, Grid: engine.Grid{Start: z.Now() - 300_000, End: z.Now(), Step: zoomStep}, Options: query.Defaults(), Encode: []byte{}}
+	if _, err := z.Engine.Query(ctx, req); !errors.Is(err, context.Canceled) {
+		t.Errorf("the viewer got %v", err)
+	}
+	close(left)
+	z.refresh()
+	if reads.Load() != 1 {
+		t.Errorf("the graph was read %d times", reads.Load())
 	}
 }

@@ -92,6 +92,7 @@ type Engine struct {
 	fallbacks    exact.FallbackTracker
 	everybody    everybody
 	prefetcher   prefetcher
+	loads        atomic.Int64 // under way
 	lookedBehind atomic.Int64 // see noteIfBehind
 
 	wordingBudget wording.Budget

@@ -40,6 +40,8 @@ type Request struct {
 	Take func(context.Context, Snapshot) error
 
 	prefetch bool            // only the results cache is wanted
+	isLoad   bool            // likewise
+	loaded   *load           // that it is, or has waited for; or nil
 	late     bool            // its client has been told to retry
 	lens     *recording.Lens // through which rules are read, if not that of the options
 	team     *team.Team      // that asks, if any

@@ -31,7 +31,7 @@ const resultsShare = 16
 type resultsCache struct {
 	failures atomic.Int64 // of requests that held the lock
 	open     openness
-	loading  atomic.Bool // the holder of the lock waits for a first load
+	load     atomic.Pointer[load] // nil unless one is under way
 
 	turn      chan struct{}              // a lock for the rest, that a request can cease to wait for
 	positions []uint64                   // the cut at which its points were last known to hold; nil if they are not to be kept
@@ -117,29 +117,12 @@ func (a *attempt) lock(ctx context.Context, m *resultsCache) (*resultsCache, err
 		a.wait.arrived = a.positions()
 	}
 	failures := m.failures.Load()
-	if !m.loading.Load() {
-		err := m.await(a.limitWait(ctx))
-		if err == nil || !m.loading.Load() {
-			return a.afterWait(m, failures, err)
-		}
-	}
-	return a.afterWait(m, failures, m.await(a.limitLoad(ctx)))
-}
-
-func (m *resultsCache) await(ctx context.Context, done func()) error {
+	ctx, done := a.limitWait(ctx)
 	defer done()
 	select {
 	case m.turn <- struct{}{}:
-		return nil
 	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
-
-// afterWait ends lock. The results cache had so many failures before the wait.
-func (a *attempt) afterWait(m *resultsCache, failures int64, err error) (*resultsCache, error) {
-	if err != nil {
-		return nil, err
+		return nil, context.Cause(ctx)
 	}
 	if m.failures.Load() != failures {
 		m.unlock(false)
@@ -245,7 +228,7 @@ func (a *attempt) answerWith(m *resultsCache, r results.Result) {
 		bytes := m.Bytes()
 		// In a full cache, those that only slide along keep their points, and newcomers wait for the sweep.
 		fits := a.cache.grow(a.query.own(), bytes-m.bytes)
-		if a.req.isClients() && a.firstTime() {
+		if (a.req.isClients() || a.req.isLoad) && a.firstTime() {
 			fits = fits && a.cache.oneOffBytes.Add(bytes) <= a.cache.limit/oneOffShare
 		}
 		if bytes > a.cache.limit/resultsShare || !fits && bytes > 2*m.bytes {
@@ -254,7 +237,9 @@ func (a *attempt) answerWith(m *resultsCache, r results.Result) {
 		m.bytes = bytes
 	}
 	results.NoteValued(&a.evidence.Delivery, g, m.Grid())
-	if a.req.prefetch {
+	if a.req.isLoad {
+		return
+	} else if a.req.prefetch {
 		a.decideCoverage() // Its counts are then up to date too.
 		return
 	}

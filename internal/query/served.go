@@ -62,6 +62,13 @@ func (e *Engine) attemptUntilServed(ctx context.Context, req Request) (*attempt,
 		a.resumeWait()
 		err := a.run(ctx)
 		a.noteArrival(err)
+		if l, isLoading := errors.AsType[*load](err); isLoading {
+			if err := a.awaitLoad(ctx, l); err != nil {
+				return a, err
+			}
+			req.loaded, wait, began = l, a.wait, time.Now()
+			continue
+		}
 		late, isLate := errors.AsType[lateError](err)
 		if !isLate || a.wait.left <= 0 && !a.mayWaitOn(ctx) {
 			return a, err

@@ -42,11 +42,18 @@ func (a *attempt) fromSummaries(ctx context.Context) (failure *refusal.Error, er
 func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 	var m *resultsCache
 	if a.variant != nil { // Before the cut is fixed, so that a results cache's cuts only move forward.
-		if m, err = a.lock(ctx, a.resultsCache(a.variant)); err != nil {
+		m = a.resultsCache(a.variant)
+		if l := a.loadToAwait(m); l != nil {
+			return nil, l
+		}
+		if m, err = a.lock(ctx, m); err != nil {
 			return nil, err
 		}
 	}
 	a.held, a.locked = nil, m
+	if l := a.req.loaded; l != nil && l.held.variant == a.variant {
+		a.held = l.held
+	}
 	defer a.endTurn()
 	entered := false
 	if m != nil {
@@ -57,6 +64,9 @@ func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 			}
 			a.locked.unlock(entered && a.othersWouldFail(failure, err))
 		}()
+	}
+	if l := a.loadToAwait(m); l != nil { // The viewer before it has started one.
+		return nil, l
 	}
 	if err := a.enter(ctx, m); err != nil {
 		return nil, err
@@ -101,7 +111,9 @@ func (a *attempt) othersWouldFail(failure *refusal.Error, err error) bool {
 	}
 	refused, _ := errors.AsType[*refusal.Error](err)
 	hadNoTurn := refused != nil && refused.Reason == refusal.Overloaded && !refused.Final
-	return err != nil && !a.evidence.Blank && !hadNoTurn && !errors.Is(err, context.Canceled)
+	_, isLoading := errors.AsType[*load](err)
+	mayGoBetter := hadNoTurn || isLoading || errors.Is(err, context.Canceled)
+	return err != nil && !a.evidence.Blank && !mayGoBetter
 }
 
 func (a *attempt) answerFrom(ctx context.Context, m *resultsCache) error {

@@ -50,6 +50,8 @@ type Rig struct {
 	Limits shard.Limits // take effect at the next tick
 	// AfterDistant, if not nil, is called after each read of summaries through a mirror.
 	AfterDistant func()
+	// BeforeHeld, if not nil, is called before each read of held views.
+	BeforeHeld func()
 	// Answered, if not nil, is query.Config.Answered.
 	Answered func(*query.Request, *query.Answer)
 	// WhileWaiting is what the shards' writers do while a query waits for them. At first it is ServeReaders, which brings no new steps.
@@ -128,6 +130,9 @@ func (r *Rig) HoldViews() *atomic.Int64 {
 	holders, reads := mirrortest.Holders(func(i int) *shard.Shard { return r.Shards[i] }), new(atomic.Int64)
 	r.config.Held = func(ctx context.Context, places []shard.Place, requests []slabs.ReadRequest, responses []slabs.ReadResponse) error {
 		reads.Add(1)
+		if r.BeforeHeld != nil {
+			r.BeforeHeld()
+		}
 		return holders.Read(ctx, places, requests, responses)
 	}
 	r.Engine = query.New(r.config)

@@ -12,8 +12,8 @@ const (
 	crowd       = 256
 	crowdedWait = 2 * time.Second
 	longestWait = 10 * time.Second
-	// With more than fullHouse, no query that would wait for raw samples is let in.
-	fullHouse = 768
+	// With more than fullHouse, no query that would wait for raw samples or for a load is let in.
+	fullHouse = 512
 	// lookAgain is how often a query that has waited for crowdedWait looks whether a crowd has formed.
 	lookAgain = 250 * time.Millisecond
 )
@@ -68,14 +68,4 @@ func (g *Gate) LimitWait(ctx context.Context, arrived time.Time) (_ context.Cont
 		first.Stop()
 		cancel(nil)
 	}
-}
-
-// LimitLoad returns a context for the wait for a first load, which has no limit unless the server has nearly as many queries as there
-// are connections. It then ends with a refusal once the load has been sent for, so that a retry finds it done.
-func (g *Gate) LimitLoad(ctx context.Context) (_ context.Context, done func()) {
-	const toSend = 50 * time.Millisecond
-	if noRoom := g.CheckRoom(); noRoom != nil {
-		return context.WithTimeoutCause(ctx, toSend, noRoom)
-	}
-	return ctx, func() {}
 }

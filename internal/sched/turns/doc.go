@@ -16,7 +16,8 @@
 // turns for a while, it gets about two thirds of their time.
 //
 // Applying logs and refreshing panels may need more than the core that is left, and other processes may have the machine's. So all work but new steps has
-// fewer turns for as long as a task that offers its core has to wait to get it back, or the kernel keeps the process's threads waiting.
+// fewer turns for as long as a task that offers its core has to wait to get it back, or the kernel keeps the process's threads waiting,
+// unless the machine has idle cores all the same.
 //
 // # What must hold
 //

@@ -20,6 +20,7 @@ const (
 type Queue struct {
 	usual, most int
 	contention  func() float64
+	hasIdle     func() bool // or nil
 	// How long tasks have run, and then waited for the process's other goroutines, since the turns were last adjusted.
 	ran, stoodBack atomic.Int64
 	wasCrowded     atomic.Bool // when they were
@@ -44,7 +45,9 @@ func New(usual, most int, contention func() float64) *Queue {
 // ForProcess returns a queue that leaves one of the process's cores free, and half of them where it can.
 func ForProcess() *Queue {
 	cores := runtime.GOMAXPROCS(0)
-	return New(max(2, (cores+1)/2), max(2, cores-1), new(threadTimes).contention)
+	q := New(max(2, (cores+1)/2), max(2, cores-1), new(threadTimes).contention)
+	q.hasIdle = (&idleTimes{cores: cores}).hasIdleCores
+	return q
 }
 
 // Cores is how many tasks usually run at once.
@@ -180,6 +183,9 @@ func (q *Queue) measure() int {
 	q.adjusted = time.Now()
 	within := float64(q.stoodBack.Swap(0)) / float64(max(1, q.ran.Swap(0)))
 	contention := max(within, q.contention())
+	if q.hasIdle != nil && q.hasIdle() {
+		contention = 0
+	}
 	q.wasCrowded.Store(contention > crowded)
 	switch {
 	case contention > crowded:

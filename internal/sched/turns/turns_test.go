@@ -84,6 +84,15 @@ func TestThereAreFewerTurnsWhileOtherProcessesHaveTheCores(t *testing.T) {
 	})
 }
 
+func TestNoTurnIsTakenAwayWhileCoresAreIdle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := turns.New(2, 4, func() float64 { return 1 })
+		q.SetHasIdle(func() bool { return true })
+		work(q.Task(turns.History), time.Now().Add(time.Second), new(atomic.Int64))
+		expect(t, q, map[turns.Class]int64{turns.Graphs: 4000})
+	})
+}
+
 func TestATaskThatDoesNotYieldHoldsNobodyUpForLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := turns.New(1, 1, nil)

@@ -17,9 +17,13 @@ func (e *Evaluator) bind(units []unit, list *seriesList) {
 		high, low := bits.Mul64(e.task.brief[u.target].hash+uint64(u.series), 0x9e3779b97f4a7c15)
 		hash += high ^ low
 	}
-	if slices.Contains(k.bound[:], hash) || !e.task.Follows && e.isBound(units) {
+	// The plan's lists of units recur. Other tasks need not look for retired views each time.
+	period := e.Clock() / lookAgain
+	mayKeepRetired := !e.task.Follows || (e.task.Desk != ForPlan && k.lookedIn == period)
+	if slices.Contains(k.bound[:], hash) || (mayKeepRetired && e.isBound(units)) {
 		return
 	}
+	k.lookedIn = period
 	matches, complete := e.lacking(units, list)
 	if len(matches) > 0 {
 		e.frame.Bind(&k.program, list.names, matches)

@@ -275,6 +275,11 @@ func (e *Evaluator) prepare(units []unit, l *lineage) *seriesList {
 func (e *Evaluator) turnToLineage(l *lineage) *seriesList {
 	list := l.latest.Load()
 	d := &l.desks[e.task.Desk]
+	planned := &l.desks[ForPlan]
+	if d.refs == nil && d != planned && planned.mu.TryLock() { // Looking them up takes longer than a first read.
+		d.refs = slices.Clone(planned.refs[:min(len(planned.refs), list.names.Len())])
+		planned.mu.Unlock()
+	}
 	d.refs = append(d.refs, make([]storage.SeriesRef, list.names.Len()-len(d.refs))...)
 	e.lineage = l
 	e.desk = d

@@ -41,6 +41,7 @@ type desk struct {
 type kept struct {
 	program  program.Program
 	bound    [6]uint64          // hashes of the last few lists of units that it has had all the views of
+	lookedIn int64              // the period in which it was last rid of retired views
 	expected []partial.Expected // nil until its collector's partials are looked at
 	usedAt   int64              // 0 unless it is in Feeds.keeping
 

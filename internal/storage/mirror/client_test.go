@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -249,6 +250,43 @@ func TestARefreshDoesNotQueueBehindGraphs(t *testing.T) {
 		began := time.Now()
 		if sum, err := f.sum(t.Context(), c); sum != 111 || err != nil || time.Since(began) > 0 {
 			t.Errorf("got %v and %v after %s", sum, err, time.Since(began))
+		}
+	})
+}
+
+func TestALaggingWritersViewsGoToAnotherReplicaAndStayThere(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		var mu sync.Mutex
+		var asked []string
+		h := &Holders{Writers: func(int) []string { return []string{"slow", "idle"} }, Exchange: func(ctx context.Context, server string, request []byte) ([]byte, error) {
+			mu.Lock()
+			asked = append(asked, server)
+			mu.Unlock()
+			if server == "slow" {
+				time.Sleep(5 * time.Second)
+			}
+			return f.owner().ReplyOnceBuilt(ctx, nil, request)
+		}}
+		read := func(expr string, isNew bool) {
+			req := slabs.ReadRequest{Grid: f.requests[0].Grid, MayDefer: batch.Forever}
+			req.View, req.Hold = slabs.HoldOf(plan.Build(1, []plan.Query{{Expr: expr}}, "instance", nil).Entries[0])
+			req.Hold.IsNew = isNew
+			x := make([]slabs.ReadResponse, 1)
+			x[0].Reset()
+			if err := h.Read(t.Context(), f.places, []slabs.ReadRequest{req}, x); err != nil || !x[0].Whole() || x[0].Shards != 3 {
+				t.Errorf("%s: %+v, %v", expr, x[0], err)
+			}
+		}
+		var first sync.WaitGroup
+		first.Go(func() { read("sum(m)", true) })
+		time.Sleep(time.Second)
+		read("max(m)", true)
+		first.Wait()
+		read("max(m)", false)
+		read("sum(m)", false)
+		if want := []string{"slow", "idle", "idle", "slow"}; !slices.Equal(asked, want) {
+			t.Errorf("asked %v, want %v", asked, want)
 		}
 	})
 }

@@ -4,21 +4,31 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"vouch/internal/promql/plan"
 	"vouch/internal/sched/turns"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/refusal"
 )
 
-// A view that no plan has is held by each shard's writer alone, which builds what a read lacks before it answers. So such reads are
-// not hedged, and have requests of their own. Their questions and answers are those of any read.
+// A view that no plan has is held by one replica of each shard, mostly its writer, which builds what a read lacks before it answers.
+// So such reads are not hedged, and have requests of their own. Their questions and answers are those of any read.
 
-// buildWait is how long a writer may take to reply.
-const buildWait = 30 * time.Second
+const (
+	// buildWait is how long a writer may take to reply.
+	buildWait = 30 * time.Second
+	// linger lets the panels of a dashboard share a request.
+	linger = time.Millisecond
+	// A view goes to another replica if its own lags by so much more. For a refresh, that means building it a second time.
+	graphLag, stepLag = 500 * time.Millisecond, 2 * time.Second
+	// divertedFor is how long that is remembered after its last read.
+	divertedFor = 3 * time.Minute
+)
 
 // Holders reads held views. It is safe for concurrent use.
 type Holders struct {
@@ -28,23 +38,73 @@ type Holders struct {
 	Exchange func(ctx context.Context, server string, request []byte) ([]byte, error)
 
 	peers sync.Map // by name
+
+	mu       sync.Mutex // guards the rest
+	diverted map[heldAt]diversion
+	sweptAt  time.Time
+}
+
+// heldAt is one shard of the views that are read together with one.
+type heldAt struct {
+	view  plan.ID
+	shard int
+}
+
+// A diversion names the replica that holds some views in the writer's place.
+type diversion struct {
+	to     string
+	readAt time.Time
 }
 
 func (h *Holders) peer(name string) *peer {
 	p, ok := h.peers.Load(name)
 	if !ok {
-		p, _ = h.peers.LoadOrStore(name, &peer{name: name, exchange: h.Exchange, wait: buildWait, steps: line{most: 8}, graphs: line{most: 96}})
+		p, _ = h.peers.LoadOrStore(name, &peer{name: name, exchange: h.Exchange, wait: buildWait, linger: linger, steps: line{most: 8}, graphs: line{most: 96}})
 	}
 	return p.(*peer)
 }
 
-// Read adds the shards, each at its position, to the response of each request. It asks another replica only if a writer fails.
+// order returns the replicas to ask, best first. A query waits for its slowest shard, so one slow machine would hold up every first load.
+func (h *Holders) order(at heldAt, isGraph bool) []string {
+	names := slices.Clone(h.Writers(at.shard))
+	if len(names) < 2 {
+		return names
+	}
+	writer, now := names[0], time.Now()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if now.Sub(h.sweptAt) > divertedFor {
+		maps.DeleteFunc(h.diverted, func(_ heldAt, d diversion) bool { return now.Sub(d.readAt) > divertedFor })
+		h.sweptAt = now
+	}
+	best, margin := max(0, slices.Index(names, h.diverted[at].to)), stepLag
+	if isGraph {
+		margin = graphLag
+	}
+	least := h.peer(names[best]).lag(isGraph) - margin
+	for i := 0; i < len(names) && least > 0; i++ {
+		if lag := h.peer(names[i]).lag(isGraph); lag < least {
+			best, least = i, lag
+		}
+	}
+	chosen := names[best]
+	if chosen == writer {
+		delete(h.diverted, at)
+		return names
+	} else if h.diverted == nil {
+		h.diverted = map[heldAt]diversion{}
+	}
+	h.diverted[at] = diversion{chosen, now}
+	return slices.Insert(slices.Delete(names, best, best+1), 0, chosen)
+}
+
+// Read adds the shards, each at its position, to the response of each request. It asks a second replica only if the first fails.
 func (h *Holders) Read(ctx context.Context, places []shard.Place, requests []slabs.ReadRequest, responses []slabs.ReadResponse) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	untried := map[int][]string{}
+	untried, isGraph := map[int][]string{}, slices.ContainsFunc(requests, takesLong)
 	for _, p := range places {
-		untried[p.Shard] = h.Writers(p.Shard)
+		untried[p.Shard] = h.order(heldAt{requests[0].View, p.Shard}, isGraph)
 	}
 	done, waiting := make(chan *call, len(places)), 0
 	for len(places)+waiting > 0 {
@@ -54,7 +114,7 @@ func (h *Holders) Read(ctx context.Context, places []shard.Place, requests []sla
 		}
 		for _, c := range calls {
 			c.ctx, c.done, c.question = ctx, done, encodeQuestion(c.places, requests)
-			c.graph = slices.ContainsFunc(requests, takesLong)
+			c.graph = isGraph
 			c.peer.send(c)
 		}
 		waiting += len(calls) - 1

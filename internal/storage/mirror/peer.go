@@ -24,6 +24,7 @@ type line struct {
 	// server is, the less each costs.
 	most, requests int
 	queue          []*call
+	sent           []time.Time // the requests that await a reply, in order
 }
 
 // A call is one question to one owner.
@@ -42,6 +43,7 @@ type peer struct {
 	name     string
 	exchange func(ctx context.Context, server string, request []byte) ([]byte, error)
 	wait     time.Duration // for a reply
+	linger   time.Duration // for other calls to go with the first
 
 	mu             sync.Mutex // guards the rest
 	steps, graphs  line
@@ -71,13 +73,27 @@ func (p *peer) unhealthy() bool {
 	return time.Now().Before(p.unhealthyUntil)
 }
 
+func (p *peer) lineFor(graph bool) *line {
+	if graph {
+		return &p.graphs
+	}
+	return &p.steps
+}
+
+// lag is how long the oldest request in a line has been under way.
+func (p *peer) lag(graph bool) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if sent := p.lineFor(graph).sent; len(sent) > 0 {
+		return time.Since(sent[0])
+	}
+	return 0
+}
+
 func (p *peer) send(c *call) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	l := &p.steps
-	if c.graph {
-		l = &p.graphs
-	}
+	l := p.lineFor(c.graph)
 	l.queue = append(l.queue, c)
 	if p.isIdle() {
 		p.owing = time.Now()
@@ -89,26 +105,34 @@ func (p *peer) send(c *call) {
 }
 
 func (p *peer) drain(l *line) {
-	for calls := p.take(l, false); len(calls) > 0; {
-		calls = p.take(l, p.request(calls))
+	time.Sleep(p.linger)
+	for calls, sent := p.take(l); len(calls) > 0; calls, sent = p.take(l) {
+		heard := p.request(calls)
+		p.mu.Lock()
+		if heard {
+			p.owing = time.Now()
+		}
+		i := slices.Index(l.sent, sent)
+		l.sent = slices.Delete(l.sent, i, i+1)
+		p.mu.Unlock()
 	}
 }
 
 // take returns the next calls that are still wanted, or gives up the caller's turn.
-func (p *peer) take(l *line, heard bool) []*call {
+func (p *peer) take(l *line) (_ []*call, sent time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if heard {
-		p.owing = time.Now()
-	}
 	l.queue = slices.DeleteFunc(l.queue, func(c *call) bool { return c.ctx.Err() != nil })
 	n := min(len(l.queue), maxCalls)
 	calls := l.queue[:n:n]
 	l.queue = l.queue[n:]
 	if n == 0 {
 		l.requests--
+		return nil, sent
 	}
-	return calls
+	sent = time.Now()
+	l.sent = append(l.sent, sent)
+	return calls, sent
 }
 
 func (p *peer) request(calls []*call) (heard bool) {

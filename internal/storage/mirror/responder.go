@@ -54,8 +54,16 @@ func encodeQuestion(places []shard.Place, requests []slabs.ReadRequest) []byte {
 		hold := cmp.Or(requests[i].Hold, new(slabs.Hold))
 		e.PutUvarintBytes(hold.Definition)
 		e.PutVarint64(hold.History)
+		e.PutByte(flagOf(hold.Follow))
 	}
 	return e.Get()
+}
+
+func flagOf(set bool) byte {
+	if set {
+		return 1
+	}
+	return 0
 }
 
 func decodeGrid(d *codec.Decoder) engine.Grid {
@@ -126,8 +134,8 @@ func (h *Responder) decodeQuestion(d codec.Decoder) question {
 		copy(req.View[:], d.Bytes())
 		req.Grid, req.MayDefer = decodeGrid(&d), d.Varint64()
 		req.Withheld = feeds.DecodeWithheld(&d)
-		if definition, history := d.Bytes(), d.Varint64(); len(definition) > 0 {
-			req.Hold = &slabs.Hold{Definition: definition, History: history}
+		if hold := (slabs.Hold{Definition: d.Bytes(), History: d.Varint64(), Follow: d.Byte() != 0}); len(hold.Definition) > 0 {
+			req.Hold = new(hold)
 		}
 		q.requests = append(q.requests, req)
 	}

@@ -75,10 +75,11 @@ func (s *Summaries) Build(req *ReadRequest, position uint64) (done <-chan struct
 	if v == nil || v.held == nil || s.open(req.View) == nil {
 		return nil, nil // The Read says why.
 	}
-	v.noteRead(req.Grid.End, clock)
+	wasFollowed := s.isFollowed(v, clock)
+	v.noteRead(req, clock)
 	x := validator{s: s, position: position}
 	needs := x.needsOfReader(v, req)
-	if len(needs) == 0 || s.isAboutToHave(v, req, needs, clock) {
+	if len(needs) == 0 || (wasFollowed && s.isAboutToHave(v, req, needs, clock)) {
 		return nil, nil
 	}
 	feeders := needs[0].feeders
@@ -89,15 +90,22 @@ func (s *Summaries) Build(req *ReadRequest, position uint64) (done <-chan struct
 	return b.done, s.enqueue(b)
 }
 
-// isAboutToHave reports whether a reader had better stop short of what it needs, as HeldSteps will bring that in a moment.
-func (s *Summaries) isAboutToHave(v *view, req *ReadRequest, needs []need, clock int64) bool {
-	first := needs[0].grid.Start
-	if !needs[0].missing() || first < max(req.MayDefer, clock-2*gatherFor) || !s.tended.Load() {
-		return false
-	}
+func (s *Summaries) isFollowed(v *view, clock int64) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return first == v.newest()+v.step && v.due >= v.newest() && v.followed(clock)
+	return v.followed(clock)
+}
+
+// isAboutToHave reports whether the reader of a followed view had better stop short of what it needs, as HeldSteps will bring that.
+// If those are late, building each view's step by itself would take their cores.
+func (s *Summaries) isAboutToHave(v *view, req *ReadRequest, needs []need, clock int64) bool {
+	first := needs[0].grid.Start
+	if !needs[0].missing() || first < max(req.MayDefer, clock-overdueAfter) || !s.tended.Load() {
+		return false
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return first == v.newest()+v.step
 }
 
 func (s *Summaries) enqueue(b *build) error {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"vouch/internal/promql/cells"
 	"vouch/internal/promql/plan"
 	"vouch/internal/wire/batch"
 )
@@ -16,13 +17,15 @@ import (
 //
 // It shares nothing but its input with a planned view of the same definition. So nothing that readers do can shorten, close or delay that.
 
-// followedFor is how long a held view gets its new steps unasked, in milliseconds, after a read that has moved on with the present.
+// followedFor is how long a held view gets its new steps unasked, in milliseconds, after a read that asks for that.
 const followedFor = 40_000
 
 // A Hold asks a replica to hold the view of a read.
 type Hold struct {
 	Definition []byte // as from plan.Encode
 	History    int64
+	// Follow has its new steps computed unasked for a while, if the read is of the present. It is for a query that will come again.
+	Follow bool
 	// IsNew tells the sender that the view has most likely yet to be built.
 	IsNew bool
 }
@@ -39,8 +42,7 @@ func heldID(id plan.ID) plan.ID {
 
 // A holding is what only a held view has.
 type holding struct {
-	askedThrough atomic.Int64 // the newest step that any read was for
-	followedAt   atomic.Int64 // when that last moved on
+	followedAt atomic.Int64 // when a read last asked for that
 
 	building bool // guarded by builds.mu
 
@@ -49,13 +51,11 @@ type holding struct {
 	tidiedAt int64
 }
 
-// noteRead comes before each read of a held view. One look, however often it is repeated, does not make it followed.
-func (v *view) noteRead(through, clock int64) {
+// noteRead comes before each read of a held view.
+func (v *view) noteRead(req *ReadRequest, clock int64) {
 	v.use(clock)
-	if last := v.held.askedThrough.Load(); through > last && v.held.askedThrough.CompareAndSwap(last, through) {
-		if last != batch.Never && through >= clock-idleAfter-v.step {
-			v.held.followedAt.Store(clock)
-		}
+	if req.Hold.Follow && req.Grid.End >= clock-idleAfter-v.step {
+		v.held.followedAt.Store(clock)
 	}
 }
 
@@ -83,7 +83,6 @@ func (s *Summaries) hold(req *ReadRequest) *view {
 	defer s.mu.Unlock()
 	if v = s.views.byID[req.View]; v == nil {
 		v = s.views.create(defined, &holding{tidiedAt: s.Clock()})
-		v.held.askedThrough.Store(batch.Never)
 		v.held.followedAt.Store(batch.Never)
 		s.views.weighHeld(v, 0)
 		s.wake(HeldSteps)
@@ -144,20 +143,48 @@ func (s *Summaries) Holds() bool {
 	return len(s.views.held) > 0
 }
 
+// A heldLook is the last look for new steps of held views. It belongs to the caller of HeldSteps.
+type heldLook struct {
+	clock, limit int64
+	grids        map[int64]bool // the steps of those that were followed
+}
+
+// isHeldLookDue spares most calls a look at every held view. That comes when a step falls due, and now and then for those that were left.
+func (w *Work) isHeldLookDue(limit int64) bool {
+	const lookAgain = 1000
+	s, clock := w.s, w.now.Clock
+	due := clock >= s.heldLook.clock+lookAgain || !s.tended.Load()
+	for step := range s.heldLook.grids {
+		due = due || cells.Floor(limit, step) > s.heldLook.limit
+	}
+	if due {
+		s.heldLook.clock, s.heldLook.limit = clock, limit
+	}
+	return due
+}
+
 func (w *Work) findHeldSteps(*validator) {
 	s, clock := w.s, w.now.Clock
 	seals := gather(s.Feeds, clock)
+	if !w.isHeldLookDue(seals.limit) {
+		return
+	}
 	var due, untidy []*view
+	grids := map[int64]bool{}
 	s.mu.RLock()
 	for v := range s.views.held {
-		if len(v.extents) > 0 && max(v.newest(), v.unfedAt)+v.step <= seals.limit && v.followed(clock) {
-			due = append(due, v)
+		if v.followed(clock) {
+			grids[v.step] = true
+			if len(v.extents) > 0 && max(v.newest(), v.unfedAt)+v.step <= seals.limit {
+				due = append(due, v)
+			}
 		}
 		if v.held.tidiedAt <= clock-tidyEvery {
 			untidy = append(untidy, v)
 		}
 	}
 	s.mu.RUnlock()
+	s.heldLook.grids = grids
 	slices.SortFunc(due, inPriority)
 	for views := range slices.Chunk(due, slabViews) {
 		w.task.Yield()

@@ -27,6 +27,7 @@ type Summaries struct {
 	stepped  atomic.Pointer[Stepped]
 	woken    [kinds]chan struct{}
 	wants    wants
+	heldLook heldLook
 	builds   builds
 	outbox   outbox
 	doingAll sync.Mutex
