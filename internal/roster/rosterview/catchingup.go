@@ -113,6 +113,21 @@ func (a *Absentee) hasGapUntil(t int64) bool {
 	})
 }
 
+// firstFilled returns the earliest time from which some series were overdue, and have since had their samples, or batch.Forever.
+// A sender drains a backlog through several queues, and the producer's seal is that of the foremost.
+func firstFilled(then []*Absence, now []Missing) int64 {
+	first := batch.Forever
+	for _, was := range then {
+		remains := func(m Missing) bool {
+			return m.Of != nil && (m.Of.From == was.From || m.Of.Cause != Overdue && m.Of.To > was.From)
+		}
+		if was.Cause == Overdue && was.Open() && !was.Untimed && was.From < first && !slices.ContainsFunc(now, remains) {
+			first = was.From
+		}
+	}
+	return first
+}
+
 // catchingUp returns a producer's absentee, which may be nil, as one that also lacks all that has come since it was away at a position.
 func (r *View) catchingUp(p *Row, served uint64, now *Progress, c *Catalog, a *Absentee) *Absentee {
 	then, known := p.at(served)
@@ -127,7 +142,7 @@ func (r *View) catchingUp(p *Row, served uint64, now *Progress, c *Catalog, a *A
 	}
 	named := p.orComplete(a, c, now)
 	named.Missing = slices.Clone(named.Missing)
-	from := c.silentFrom(&then)
+	from := min(c.silentFrom(&then), firstFilled(p.absencesAt(served), named.Missing))
 	if now.Waited {
 		named.catchingUp = true
 		named.Missing = append(named.Missing, Missing{Span: batch.Span{From: from, To: batch.Forever}})

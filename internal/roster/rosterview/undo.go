@@ -117,12 +117,28 @@ type rebuiltCatalog struct {
 	*Catalog
 }
 
+// undosAfter returns those that lead back to a position. The caller holds the lock.
+func (p *Row) undosAfter(position uint64) []catalogUndo {
+	if p.Position <= position {
+		return nil
+	}
+	undos := p.Producer.undos
+	return undos[sort.Search(len(undos), func(i int) bool { return undos[i].replaced > position }):]
+}
+
+// absencesAt returns those of catalogAt, without making the catalog. The caller holds the lock.
+func (p *Row) absencesAt(position uint64) []*Absence {
+	if undos := p.undosAfter(position); len(undos) > 0 {
+		return undos[0].absences
+	}
+	return p.Catalog.absences
+}
+
 // catalogAt returns the producer's catalog as it was at a position. Every scope keeps the one that it is given, so all
 // get the same one, and it shares the entries unless they differ. The caller holds the lock.
 func (p *Row) catalogAt(position uint64) *Catalog {
-	undos := p.Producer.undos
-	undos = undos[sort.Search(len(undos), func(i int) bool { return undos[i].replaced > position }):]
-	if p.Position <= position || len(undos) == 0 {
+	undos := p.undosAfter(position)
+	if len(undos) == 0 {
 		return p.Catalog
 	} else if last := p.Producer.rebuilt.Load(); last != nil && last.replaced == undos[0].replaced {
 		return last.Catalog
