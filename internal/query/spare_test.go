@@ -178,3 +178,47 @@ func TestHostsCatchUpForUnderThirtySecondsWithoutAWriter(t *testing.T) {
 		}
 	}
 }
+
+func TestHostsWithSeveralQueuesLackWhatTheSlowestLackedAtTheLastRound(t *testing.T) {
+	const expr = `sum by (region) (sum_over_time(x[5m]))`
+	r := newDarkRegion(t, expr)
+	send := func(n int, scrape int64) {
+		var text strings.Builder
+		for i := range darkHosts {
+			fmt.Fprintf(&text, "x{instance=\"dark%d\",region=\"dark\",n=\"%d\"} %d\n", i, n, scrape)
+		}
+		r.Push(querytest.Series(t, r.darkFrom+scrape*step, time.Second, text.String())...)
+	}
+	r.refresh(expr, 0.9)
+	for scrape := range int64(5) {
+		send(0, scrape)
+	}
+	r.Advance(time.Second)
+	r.ServeReaders()
+	for scrape := range int64(5) {
+		send(1, scrape)
+	}
+	if c, mended := r.refresh(expr, 0.9); mended != 0 || c.WithheldCount != 1 {
+		t.Errorf("%d producers were mended for %+v", mended, c)
+	}
+}
+
+func TestTheFirstStepOfAnOutageIsMendedAndTheRestWithheld(t *testing.T) {
+	exprs := []string{`sum by (region) (sum_over_time(x[5m]))`, `min by (region) (x)`, `max by (n) (x)`}
+	r := newDarkRegion(t, exprs...)
+	r.refresh(exprs[0], 0.9)
+	first := r.darkFrom
+	r.scrape("dark", darkHosts-2, first)
+	r.Advance(time.Second)
+	r.ServeReaders()
+	r.darkFrom += step
+	r.scrape("dark", darkHosts, first)
+	r.drain(100)
+	for _, expr := range exprs {
+		c, mended := r.refresh(expr, 0.9)
+		if mended == 0 || c.WithheldCount == 0 || c.Withheld[0].From != float64(first+step)/1000 {
+			t.Errorf("%s has mended %d producers, and withholds %v", expr, mended, c.Withheld)
+		}
+		r.refresh(expr, 0)
+	}
+}

@@ -131,9 +131,13 @@ func firstFilled(then []*Absence, now []Missing) int64 {
 // catchingUp returns a producer's absentee, which may be nil, as one that also lacks all that has come since it was away at a position.
 func (r *View) catchingUp(p *Row, served uint64, now *Progress, c *Catalog, a *Absentee) *Absentee {
 	then, known := p.at(served)
-	hasReturned := now.Waited || (now.isAway() && now.Through > then.Through)
+	if !known || !then.isAway() {
+		return a
+	}
+	filled := firstFilled(p.absencesAt(served), p.orComplete(a, c, now).Missing)
+	hasReturned := now.Waited || (now.isAway() && (now.Through > then.Through || filled < batch.Forever))
 	switch {
-	case !known, !then.isAway(), !hasReturned:
+	case !hasReturned:
 		return a
 	case now.Waited && now.Delay.Millis() > LeastDelay: // Whether it is slow depends on the requests so far, and a cut must not.
 		return a
@@ -142,7 +146,7 @@ func (r *View) catchingUp(p *Row, served uint64, now *Progress, c *Catalog, a *A
 	}
 	named := p.orComplete(a, c, now)
 	named.Missing = slices.Clone(named.Missing)
-	from := min(c.silentFrom(&then), firstFilled(p.absencesAt(served), named.Missing))
+	from := min(c.silentFrom(&then), filled)
 	if now.Waited {
 		named.catchingUp = true
 		named.Missing = append(named.Missing, Missing{Span: batch.Span{From: from, To: batch.Forever}})

@@ -47,38 +47,66 @@ func (w *Withheld) Add(pattern []labels.Label, g engine.Grid) {
 	(*w)[i].steps[string(key.B)] = run
 }
 
-func (by *withheldBy) has(names shape.List, series int, g engine.Grid) bool {
+// trim takes a series' withheld steps off either end of a grid.
+func (by *withheldBy) trim(names shape.List, series int, g engine.Grid) engine.Grid {
 	key := encoding.Encbuf{B: make([]byte, 0, 64)}
 	for _, name := range by.names {
 		key.PutUvarintStr(names.Get(series, name))
 	}
-	run, known := by.steps[string(key.B)]
-	return known && run.first <= g.Start && g.End <= run.last
+	switch run, known := by.steps[string(key.B)]; {
+	case !known:
+	case run.first <= g.Start && g.Start <= run.last:
+		g.Start += (run.last-g.Start)/g.Step*g.Step + g.Step
+	case run.first <= g.End && g.End <= run.last:
+		g.End -= (g.End-run.first)/g.Step*g.Step + g.Step
+	}
+	return g
 }
 
-// IsWithheld reports whether all that a producer feeds an input is withheld at some steps.
-func (f *Feeds) IsWithheld(w Withheld, in *Input, producer int32, g engine.Grid) bool {
+// Shown returns a grid's steps from the first to the last at which anything that a producer feeds an input is shown. There may be none.
+func (f *Feeds) Shown(w Withheld, in *Input, producer int32, g engine.Grid) engine.Grid {
 	if len(w) == 0 || in.Slow || in.private.Load() != nil {
-		return false
+		return g
 	}
 	all, horizon, _ := f.roster.since(-1)
 	list, err := f.seriesOf(all[producer], horizon)
 	if err != nil || list.names.Len() == 0 {
-		return false
+		return g
 	}
 	differ := func(name string) bool { return !list.names.IsCommon(name) }
 	byOwnLabels := false
 	for i := range w {
 		if slices.ContainsFunc(w[i].names, differ) {
 			byOwnLabels = true
-		} else if w[i].has(list.names, 0, g) {
-			return true
+		} else {
+			g = w[i].trim(list.names, 0, g)
 		}
 	}
-	isShown := func(series int32) bool {
-		return !slices.ContainsFunc(w, func(by withheldBy) bool { return by.has(list.names, int(series), g) })
+	if !byOwnLabels || g.Start > g.End {
+		return g
 	}
-	return byOwnLabels && !slices.ContainsFunc(in.match(make([]int32, 0, 64), list, nil), isShown)
+	shown := noSteps(g)
+	for _, series := range in.match(make([]int32, 0, 64), list, nil) {
+		own := g
+		for i := range w {
+			own = w[i].trim(list.names, int(series), own)
+		}
+		if shown = Hull(shown, own); shown == g {
+			break
+		}
+	}
+	return shown
+}
+
+// Hull returns the steps from the first to the last of two grids, of which either may have none.
+func Hull(a, b engine.Grid) engine.Grid {
+	switch {
+	case a.Start > a.End:
+		return b
+	case b.Start <= b.End:
+		a.Start, a.End = min(a.Start, b.Start), max(a.End, b.End)
+	}
+	return a
 }
 
 // Encode writes what DecodeWithheld reads.

@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"vouch/internal/promql/cells"
+	"vouch/internal/promql/engine"
 	"vouch/internal/storage/feeds"
+	"vouch/internal/wire/batch"
 )
 
 // A reader does not wait for a round. If its steps are stale, it mends a copy of them: it takes the producers that have
@@ -27,7 +29,9 @@ type mend struct {
 	need
 	stretches feeds.Stretches // nil if the steps are computed afresh
 	shown     []feeds.Feeder  // those that have to be evaluated
-	spares    bool            // some others would have to be, but are withheld
+	spares    bool            // some others would have to be, or at other steps, but are withheld
+	spared    []extent        // those other steps, as they are
+	first     int64           // the first step, with those
 }
 
 func (m *mend) work(f *feeds.Feeds) int64 { return m.need.work(f) + eachMended*int64(len(m.shown)) }
@@ -35,7 +39,7 @@ func (m *mend) work(f *feeds.Feeds) int64 { return m.need.work(f) + eachMended*i
 // planMends returns none if that would be too much work.
 func (x *validator) planMends(stale []need, withheld feeds.Withheld) (mends []mend, work int64) {
 	for _, n := range joinRepairs(x.s.Feeds, slices.Clone(stale)) {
-		m := mend{need: n, stretches: slices.Clone(n.stretches())}
+		m := mend{need: n, stretches: slices.Clone(n.stretches()), first: n.grid.Start}
 		if !x.findChanges(m.stretches, n.grid) {
 			return nil, 0
 		}
@@ -54,21 +58,39 @@ func (x *validator) planMends(stale []need, withheld feeds.Withheld) (mends []me
 // chooseChanged plans to evaluate the producers that have changed a step which is shown.
 func (m *mend) chooseChanged(f *feeds.Feeds, withheld feeds.Withheld) {
 	m.changed, m.changedSeries = 0, 0
-	for feeder, steps := range m.stretches.Changed(m.view.Def, m.grid, m.feeders) {
-		if f.IsWithheld(withheld, m.view.input, feeder.Producer, steps) {
-			m.spares = true
+	steps := engine.Grid{Start: batch.Forever, End: batch.Never}
+	for feeder, changed := range m.stretches.Changed(m.view.Def, m.grid, m.feeders) {
+		shown := f.Shown(withheld, m.view.input, feeder.Producer, changed)
+		m.spares = m.spares || shown != changed
+		if shown.Start > shown.End {
 			continue
 		}
+		steps = feeds.Hull(steps, shown)
 		m.shown = append(m.shown, feeder)
 		m.changed++
 		m.changedSeries += int64(feeder.Series)
 	}
+	if m.spares && len(m.shown) > 0 {
+		m.narrowTo(steps)
+	}
+}
+
+// narrowTo leaves all other steps as they are. Hosts go dark over some seconds, so often only an outage's first step is shown.
+func (m *mend) narrowTo(g engine.Grid) {
+	if m.grid.Start < g.Start {
+		m.spared = appendWithin(m.spared, m.stale, m.grid.Start, g.Start-g.Step)
+	}
+	if g.End < m.grid.End {
+		m.spared = appendWithin(m.spared, m.stale, g.End+g.Step, m.grid.End)
+	}
+	m.grid, m.stale = g, appendWithin(nil, m.stale, g.Start, g.End)
 }
 
 // chooseAll plans to compute the steps afresh.
 func (m *mend) chooseAll(f *feeds.Feeds, withheld feeds.Withheld) {
 	m.shown = slices.DeleteFunc(slices.Clone(m.feeders), func(feeder feeds.Feeder) bool {
-		return f.IsWithheld(withheld, m.view.input, feeder.Producer, m.grid)
+		shown := f.Shown(withheld, m.view.input, feeder.Producer, m.grid)
+		return shown.Start > shown.End
 	})
 	m.spares = m.spares || len(m.shown) < len(m.feeders)
 	m.feeders, m.stale, m.stretches = m.shown, nil, nil
@@ -103,9 +125,9 @@ func (x *validator) mend(req *ReadRequest, to *ReadResponse) bool {
 			return false
 		}
 		if m.spares {
-			to.Spared = min(to.Spared, m.grid.Start)
+			to.Spared = min(to.Spared, m.first)
 		}
-		mended = append(mended, extents...)
+		mended = append(append(mended, m.spared...), extents...)
 	}
 	x.sound = append(x.sound, mended...)
 	if work > 0 {

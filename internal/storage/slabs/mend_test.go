@@ -34,22 +34,22 @@ func TestAReaderMendsFromTheLateProducersAloneAndStoresNothing(t *testing.T) {
 	}
 }
 
-func TestAMendPassesOverAProducerOnlyIfAllThatItChangesIsWithheld(t *testing.T) {
+func TestAMendPassesOverOnlyWhatIsWithheld(t *testing.T) {
 	const expr = `sum by (n) (x{n=~"1|2"})`
 	f := newFleet(t, panel(expr))
 	f.pushLate(1, 3*step+1000)
 	at := f.Now() - 3*step
 	for _, c := range []struct {
-		withheld []labels.Labels
-		from     int64
-		spared   bool
+		withheld       []labels.Labels
+		from           int64
+		mended, spared bool
 	}{
-		{[]labels.Labels{labels.EmptyLabels()}, at, true},
-		{[]labels.Labels{labels.FromStrings("instance", "h1")}, at, true},
-		{[]labels.Labels{labels.FromStrings("n", "1"), labels.FromStrings("n", "2")}, at, true},
-		{[]labels.Labels{labels.FromStrings("n", "1")}, at, false},
-		{[]labels.Labels{labels.FromStrings("instance", "h2")}, at, false},
-		{[]labels.Labels{labels.EmptyLabels()}, at + step, false},
+		{[]labels.Labels{labels.EmptyLabels()}, at, false, true},
+		{[]labels.Labels{labels.FromStrings("instance", "h1")}, at, false, true},
+		{[]labels.Labels{labels.FromStrings("n", "1"), labels.FromStrings("n", "2")}, at, false, true},
+		{[]labels.Labels{labels.FromStrings("n", "1")}, at, true, false},
+		{[]labels.Labels{labels.FromStrings("instance", "h2")}, at, true, false},
+		{[]labels.Labels{labels.EmptyLabels()}, at + step, true, false},
 	} {
 		req := requestFor(expr, at)
 		for _, group := range c.withheld {
@@ -62,7 +62,7 @@ func TestAMendPassesOverAProducerOnlyIfAllThatItChangesIsWithheld(t *testing.T) 
 		before := f.summaries().Counts().Mended
 		err := f.summaries().Read(req, f.Shards[0].Position(), &x)
 		mended := f.summaries().Counts().Mended > before
-		if err != nil || !x.Whole() || mended == c.spared || (x.Spared != batch.Forever) != c.spared {
+		if err != nil || !x.Whole() || mended != c.mended || (x.Spared != batch.Forever) != c.spared {
 			t.Errorf("without %v from %d: mended is %t, and spared %d: %v", c.withheld, c.from-at, mended, x.Spared, err)
 		}
 	}
