@@ -38,3 +38,5 @@ A reader that finds too much to mend ends the wait.
 - **A mend counted steps twice.** Where an old version of a view gave some steps of a need, the rest kept all the stale extents. A repair trims those, but a mend that passes over every host shows them as they are.
   The 8 seeds of `TestReturns` passed, and 80 more found it in a minute.
 - **Most mends were for nothing.** `x{region="a"} * on (instance) build_info` was fed by every host, since all have the right side. That was a quarter of all mends in a drain, and its new steps evaluated the whole fleet too.
+- **A draining host has no one front.** It sends through several queues, and its seal is that of the foremost. So after a backlog's first round, its changes began up to two minutes before what was withheld, and every panel mended every host.
+  It now lacks what its slowest queue lacked. In `backlog.yaml` at 3%, on four cores with the judge, mends fell from 176,000 to 90,000 and the drain from over 50 s to 30 s. Failed dashboards fell from 27 to none. Those are single runs on a busy machine.

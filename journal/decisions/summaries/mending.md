@@ -16,7 +16,7 @@ That works forwards and backwards, on any replica, and behind a mirror. Where a 
 | --- | --- |
 | It stores nothing | Storing takes the editor's lock, which a sweep holds for long. It would also leave each view at a position of its own, and a round then pays one more pass for each |
 | Each producer gets a program of that one view | A replica that copies has bound nothing, and binding one more view into a program copies all the others |
-| Coverage is judged first, and the request lists the withheld groups | A producer is passed over if each of its series in the view has the labels of a withheld group, at each step that it has changed |
+| Coverage is judged first, and the request lists the withheld groups | A producer is passed over if each of its series in the view has the labels of a withheld group, at each step that it has changed. Steps before and after all that is shown stay as they are |
 | Only labels that the query `Separates` count | Under `topk(5, sum by (instance) (x))` a withheld host still takes a place, so it is mended |
 | A results cache drops its points from the first step that was spared | Another viewer may ask with `min_coverage=0` |
 | Over 40,000 samples a mend takes turns on several cores, and over 4 million the reader waits for the writer | A round reads a producer once for all views, and a mend once for each reader |
