@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"vouch/internal/certificate"
+	"vouch/internal/promql/plan"
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
@@ -44,9 +45,21 @@ func (v *Vigil) Computed(shards []shard.Reader, step int64) (positions []uint64)
 		}
 	}
 	for i, s := range shards {
-		positions = append(positions, max(v.arrived[i], s.Stepped().Position))
+		positions = append(positions, v.cutOf(s, i, step))
 	}
 	return positions
+}
+
+// cutOf prefers the position at which the step was computed, even if that is just before Arrive looked. At any other, a backlog would have to be mended.
+func (v *Vigil) cutOf(s shard.Reader, index int, step int64) uint64 {
+	stepped := s.Stepped()
+	isNewest := step <= stepped.Through && stepped.Through < step+plan.BaseStep.Milliseconds()
+	if stepped.Position >= v.arrived[index] {
+		return stepped.Position
+	} else if isNewest && s.Roster().LastRevision() > stepped.Position && s.Roster().Await(v.scopes[index], stepped.Position, step, v.staleness) {
+		return stepped.Position
+	}
+	return v.arrived[index]
 }
 
 // AwaitsWriters reports whether the query is to wait for Computed. It is not if it reads no views, or if
@@ -79,6 +92,16 @@ func (a *attempt) resumeWait() {
 	if a.givesUpAtOnce() {
 		a.wait.left = 0
 	}
+}
+
+// leavesEarlyCut reports whether a rule's step is incomplete at the cut that its watch chose, which is only a hint. It then takes the newest.
+func (a *attempt) leavesEarlyCut() bool {
+	if !a.req.isWatched() || a.wait.arrived == nil || a.evidence.Watermark >= a.req.Grid.Start {
+		return false
+	}
+	a.wait.arrived = nil
+	a.req.Watch.arrival = arrival{}
+	return true
 }
 
 // noteArrival comes after it.

@@ -60,8 +60,8 @@ func (s *sleeper) decide(cut []uint64) float64 {
 	s.WhileWaiting = func() { s.t.Error("the rule has had to wait") }
 	s.watch.CutAt(awaitedStep, cut)
 	answer, err := s.Ask(sleepersRule, querytest.At(awaitedStep), querytest.From(certificate.Summary), func(r *query.Request) { r.Watch, r.Class = s.watch, exact.Alert })
-	if err != nil {
-		s.t.Fatal(err)
+	if err != nil || answer.Certificate.Watermark < certificate.Seconds(awaitedStep) {
+		s.t.Fatalf("it is complete up to %v (%v)", answer.Certificate.Watermark, err)
 	}
 	for _, samples := range querytest.Flatten(answer.Value) {
 		return samples
@@ -82,6 +82,28 @@ func TestARuleSleepsUntilItsStepIsThereAndCutsWhereThatWasComputed(t *testing.T)
 	if cut == nil {
 		t.Fatal("it sleeps on")
 	} else if samples := s.decide(cut); samples != 8 {
+		t.Errorf("it has seen %v samples, want 8", samples)
+	}
+}
+
+func TestARuleThatLooksAMomentLateMendsNoBacklog(t *testing.T) {
+	s := newSleeper(t)
+	s.Advance(16 * time.Second)
+	s.scrape(awaitedStep, 0, 8)
+	s.Backfill()
+	s.scrape(awaitedStep-20_000, 0, 2)
+	if samples, mended := s.decide(s.wakes()), s.Shards[0].Summaries().Counts().Mended; samples != 8 || mended > 0 {
+		t.Errorf("it has seen %v samples, and mended %d hosts", samples, mended)
+	}
+}
+
+func TestARuleLeavesACutAtWhichItsStepIsIncomplete(t *testing.T) {
+	s := newSleeper(t)
+	s.Advance(16 * time.Second)
+	early := query.PositionsOf(s.Readers())
+	s.scrape(awaitedStep, 0, 8)
+	s.Backfill()
+	if samples := s.decide(early); samples != 8 {
 		t.Errorf("it has seen %v samples, want 8", samples)
 	}
 }

@@ -124,6 +124,9 @@ func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 		return err
 	}
 	a.setWatermark(a.keptUpTo(min(a.completeness.Watermark, a.cut.Ceiling)))
+	if a.leavesEarlyCut() {
+		return a.look(ctx, source)
+	}
 	return nil
 }
 

@@ -110,11 +110,22 @@ func (a *attempt) ask(ctx context.Context, requests []slabs.ReadRequest, respons
 	}
 	var distant []shard.Place
 	for i, reader := range a.shards {
-		s, local := reader.(*shard.Shard)
-		if a.scratch.matched[i] && !local {
+		if _, local := reader.(*shard.Shard); a.scratch.matched[i] && !local {
 			distant = append(distant, shard.Place{Shard: i, Position: a.cut.Positions[i]})
 		}
+	}
+	if err := a.askOwnShards(requests, responses); err != nil || len(distant) == 0 {
+		return err
+	}
+	return a.pass.Aside(func() error { return a.cfg.Distant(ctx, distant, requests, responses) })
+}
+
+// askOwnShards gives up the attempt's pass for as long as a mend waits for its turns.
+func (a *attempt) askOwnShards(requests []slabs.ReadRequest, responses []slabs.ReadResponse) error {
+	for i, reader := range a.shards {
+		s, local := reader.(*shard.Shard)
 		for j := 0; a.scratch.matched[i] && local && j < len(requests); j++ {
+			responses[j].Waiter = &a.pass
 			if err := s.Summaries().Read(&requests[j], a.cut.Positions[i], &responses[j]); err != nil {
 				return err
 			}
@@ -123,10 +134,7 @@ func (a *attempt) ask(ctx context.Context, requests []slabs.ReadRequest, respons
 			}
 		}
 	}
-	if len(distant) == 0 {
-		return nil
-	}
-	return a.pass.Aside(func() error { return a.cfg.Distant(ctx, distant, requests, responses) })
+	return nil
 }
 
 // checkStillLate ends a retry at the first shard that owes a step which the answer cannot do without. Otherwise the queries that wait would

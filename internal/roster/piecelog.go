@@ -43,6 +43,7 @@ type pieceRun struct {
 	entries    []byte
 	position   uint64 // of the last piece
 	t          int64  // likewise
+	earliest   int64  // of all its times
 }
 
 // A piece is what a pieceRun says of one.
@@ -102,6 +103,7 @@ func (l *pieceLog) add(p *Producer, sender string, one piece, list *seriesList, 
 	}
 	run.position = one.position
 	run.t = one.t
+	run.earliest = min(run.earliest, one.t)
 	l.newest.Store(one.position)
 	l.count.Add(1)
 }
@@ -143,7 +145,7 @@ func (l *pieceLog) openRun(p *Producer, sender string) *pieceRun {
 		}
 		break
 	}
-	run := &pieceRun{sender: sender, renumbered: p.renumbered}
+	run := &pieceRun{sender: sender, renumbered: p.renumbered, earliest: batch.Forever}
 	l.runs = append(l.runs, run)
 	return run
 }
@@ -176,7 +178,7 @@ func (l *pieceLog) each(after uint64, through int64, visit func(*pieceRun, piece
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, run := range l.runs {
-		if run.position <= after {
+		if run.position <= after || run.earliest > through {
 			continue
 		}
 		for one := range run.pieces {

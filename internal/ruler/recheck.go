@@ -24,15 +24,16 @@ const (
 // A rechecker remembers which of this server's rules late samples may have touched.
 type rechecker struct {
 	*Ruler
-	positions []uint64             // by shard: revisions up to here have been noted
-	suspect   map[*slot]int64      // the first time that is, or settled
-	released  map[*slot]alert.Span // the last of [alert.State.Released] that has been noted
+	positions  []uint64             // by shard: revisions up to here have been noted
+	suspect    map[*slot]int64      // the first time that is, or settled
+	released   map[*slot]alert.Span // the last of [alert.State.Released] that has been noted
+	unhindered time.Time            // when a round last began
 }
 
 func (r *Ruler) recheck(ctx context.Context) {
 	c := rechecker{Ruler: r}
 	for rest := recheckEvery; r.awaitAlerting(ctx) && pause.For(ctx, rest); {
-		if shards, err := r.cfg.Engine.ShardsAtHand(ctx); err == nil {
+		if shards, err := r.cfg.Engine.ShardsAtHand(ctx); err == nil && !c.awaitsBacklog(shards) {
 			// In this order, a decision that was on its way when a revision came has landed by its review.
 			began := time.Now()
 			c.review(ctx)
@@ -40,6 +41,18 @@ func (r *Ruler) recheck(ctx context.Context) {
 			rest = restAfter(time.Since(began))
 		}
 	}
+}
+
+// awaitsBacklog puts a round off while many hosts are returning, but not for long. Each of their rules would be mended, and then revised again.
+func (c *rechecker) awaitsBacklog(shards []shard.Reader) bool {
+	isTakingBacklog := func(s shard.Reader) bool {
+		return s != shard.Omitted && s.Roster().ServedFor(s.Served(), c.now(), s.Roster().ManyReturning()) != 0
+	}
+	if slices.ContainsFunc(shards, isTakingBacklog) && time.Since(c.unhindered) < longestRecheckRest {
+		return true
+	}
+	c.unhindered = time.Now()
+	return false
 }
 
 // restAfter lets revisions gather after a long round, since a rule costs the same for one as for many. A round that ran out of time goes on soon.

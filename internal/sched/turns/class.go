@@ -6,7 +6,7 @@ type Class uint8
 // The classes, from the most urgent on.
 const (
 	NewSteps  Class = iota // of summaries, which rules wait for
-	Alerts                 // their raw samples
+	Alerts                 // their raw samples and mends
 	Repairs                // in rounds, each of which spares many mends
 	Awaited                // the larger mends, whose readers are waiting
 	HeldSteps              // of the views that nobody has declared, and their repairs
@@ -20,6 +20,10 @@ const (
 
 // weights are the classes' shares of the turns, among those that are waiting.
 var weights = [classes]float64{NewSteps: 96, Alerts: 32, Repairs: 24, Awaited: 24, HeldSteps: 16, Graphs: 8, Recurring: 3, NewViews: 6, History: 8, OneOff: 2}
+
+// keepsTurns reports whether a class has as many turns on crowded cores as otherwise. A rush of queries must not delay every page,
+// nor the round that would make those queries cheap again.
+func (c Class) keepsTurns() bool { return c == NewSteps || c == Repairs }
 
 // leavesRoom reports whether a class keeps to the usual cores. Such work comes in bursts that would fill any number, and can wait a moment.
 func (c Class) leavesRoom() bool { return c == NewSteps || c == NewViews || c == History }

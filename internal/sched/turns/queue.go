@@ -60,7 +60,7 @@ func (q *Queue) IsCrowded() bool { return q != nil && q.wasCrowded.Load() }
 func (q *Queue) CoresFor(t *Task) int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if t.class == NewSteps {
+	if t.class.keepsTurns() {
 		return q.usualFor(t)
 	}
 	return min(q.usualFor(t), q.afforded)
@@ -134,18 +134,17 @@ func (q *Queue) goesBefore(one, other Class) bool {
 	return q.spent[one] < q.spent[other] || q.spent[one] == q.spent[other] && one < other
 }
 
-// hasRoom lets new steps keep their turns when those of other work are taken away. Otherwise a rush of queries would delay every page.
 func (q *Queue) hasRoom(t *Task) bool {
 	others, leavingRoom := 0, 0
 	for _, other := range q.running {
-		if other.class != NewSteps {
+		if !other.class.keepsTurns() {
 			others++
 		}
 		if other.class.leavesRoom() {
 			leavingRoom++
 		}
 	}
-	isAfforded := t.class == NewSteps || others < q.afforded
+	isAfforded := t.class.keepsTurns() || others < q.afforded
 	return len(q.running) < q.most && isAfforded && (!t.class.leavesRoom() || leavingRoom < q.usualFor(t))
 }
 

@@ -15,7 +15,7 @@ import (
 type changeEntry struct {
 	Change
 	position uint64
-	repeated uint64 // the last position with the same change, as each piece of a scrape makes
+	repeated uint64 // the last position of the changes that it stands for
 	back     int    // how many entries before it the same producer's last one is
 }
 
@@ -102,7 +102,7 @@ func (j *changeLog) addAll(list []changeEntry, clock int64) {
 
 // add needs the lock.
 func (j *changeLog) add(l changeEntry, clock int64) {
-	if j.repeat(l) {
+	if j.repeat(l, clock) {
 		return
 	}
 	l.repeated = l.position
@@ -118,21 +118,29 @@ func (j *changeLog) add(l changeEntry, clock int64) {
 	l.back = number - j.newest[l.Producer]
 	j.newest[l.Producer] = number
 	p.entries = append(p.entries, l)
-	p.first = min(p.first, l.First)
 	p.clock = clock
 	p.repeated = l.position
-	for i := len(j.pages) - 1; i >= 0 && j.pages[i].floor > l.First; i-- {
-		j.pages[i].floor = l.First
-	}
+	j.reachBack(len(j.pages)-1, l.First)
 	for j.pages[0].clock < clock-rosterview.CutLife.Milliseconds() {
 		j.start = j.pages[0].repeated
 		j.pages[0], j.pages, j.dropped = page{}, j.pages[1:], j.dropped+pageEntries
 	}
 }
 
-// repeat prolongs a producer's last entry, if that is recent and has the same change. A search then finds it between
-// any two positions in its time, which can only cost an evaluation.
-func (j *changeLog) repeat(l changeEntry) bool {
+// reachBack notes that a page has a change from a time on.
+func (j *changeLog) reachBack(page int, first int64) {
+	j.pages[page].first = min(j.pages[page].first, first)
+	for i := page; i >= 0 && j.pages[i].floor > first; i-- {
+		j.pages[i].floor = first
+	}
+}
+
+// These are in milliseconds. A producer's changes of samples that are older than backlogAge share an entry for mergeFor.
+const backlogAge, mergeFor = 20_000, 1000
+
+// repeat prolongs a producer's last entry, if that is recent and has the same change, as each piece of a scrape makes, or one of the same
+// backlog. A search then finds it between any two positions in its time, which can only cost an evaluation.
+func (j *changeLog) repeat(l changeEntry, clock int64) bool {
 	const repeatedPages = recentPages / 4
 	if int(l.Producer) >= len(j.newest) {
 		return false
@@ -141,10 +149,14 @@ func (j *changeLog) repeat(l changeEntry) bool {
 	if n < 0 || n/pageEntries < len(j.pages)-repeatedPages {
 		return false
 	}
-	last := &j.pages[n/pageEntries].entries[n%pageEntries]
-	if last.Change != l.Change {
+	p := &j.pages[n/pageEntries]
+	last := &p.entries[n%pageEntries]
+	isSameBacklog := max(l.Last, last.Last) < clock-backlogAge && clock < p.clock+mergeFor
+	if last.Change != l.Change && !isSameBacklog {
 		return false
 	}
+	last.include(l.Change)
+	j.reachBack(n/pageEntries, l.First)
 	last.repeated = l.position
 	for i := n / pageEntries; i < len(j.pages) && j.pages[i].repeated < l.position; i++ {
 		j.pages[i].repeated = l.position

@@ -62,6 +62,34 @@ func TestBothWaysThroughTheChangeLogFindWhatAListHas(t *testing.T) {
 	}
 }
 
+func TestABacklogTakesAnEntryASecondAndNoSearchMissesAPiece(t *testing.T) {
+	const hosts, seconds, began = 100, 20, 3600_000
+	rng, j := rand.New(rand.NewPCG(2, 0)), new(changeLog)
+	var list []changeEntry
+	for i := range int64(seconds * 10_000) {
+		at := 2*i + rng.Int64N(100_000) // Its queues are not in step.
+		list = append(list, changeEntry{Change: Change{rng.Int32N(hosts), rng.IntN(999) == 0, at, at}, position: uint64(1 + i/50)})
+		j.add(list[i], began+i/10)
+	}
+	if entries := len(j.pages) * pageEntries; entries > 2*hosts*seconds || entries < hosts*seconds/3 {
+		t.Errorf("%d pieces have %d entries", len(list), entries)
+	}
+	for range 2000 {
+		l := list[rng.IntN(len(list))]
+		s := Search{l.position - 1, l.position + rng.Uint64N(3), l.First}
+		all, _ := j.all(s)
+		some, _ := j.of([]Feeder{{Producer: l.Producer}}, s)
+		for _, found := range [][]Change{all, some} {
+			c, ok := Changes{list: found}.of(l.Producer)
+			wider := c
+			wider.include(l.Change)
+			if !ok || wider != c {
+				t.Fatalf("%+v finds %+v, which lacks %+v", s, c, l)
+			}
+		}
+	}
+}
+
 func TestASearchThatGivesWayMissesNothingOrSaysSo(t *testing.T) {
 	const entries, first, last = 20_000, 12_000, 19_000
 	j := new(changeLog)

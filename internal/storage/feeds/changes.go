@@ -14,6 +14,13 @@ type Change struct {
 	First, Last   int64
 }
 
+// include takes in another change of the same producer.
+func (c *Change) include(other Change) {
+	c.First = min(c.First, other.First)
+	c.Last = max(c.Last, other.Last)
+	c.UnderPartials = c.UnderPartials || other.UnderPartials
+}
+
 // Changes has one for each of some producers. The zero value is empty.
 type Changes struct {
 	list   []Change // by producer
@@ -113,9 +120,7 @@ func (s *changeSet) add(c Change) {
 		*merged = c
 		return
 	}
-	merged.First = min(merged.First, c.First)
-	merged.Last = max(merged.Last, c.Last)
-	merged.UnderPartials = merged.UnderPartials || c.UnderPartials
+	merged.include(c)
 }
 
 // take returns the changes in order, and empties the set.

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -25,7 +26,7 @@ type Client struct {
 	// Exchange has a server's Responder reply to a request.
 	Exchange func(ctx context.Context, server string, request []byte) ([]byte, error)
 
-	peers sync.Map // by name
+	peers, menders sync.Map // by name
 }
 
 func (c *Client) peer(name string) *peer {
@@ -46,6 +47,7 @@ type read struct {
 	refused  []*peer // gave no answer
 	lagging  []*peer // lacked a view or some steps, which another owner may have
 	done     chan *call
+	patient  bool // an owner has said that it has to mend
 }
 
 // Read adds the shards, each at its position, to the read response of each ask. It turns to other owners
@@ -101,6 +103,10 @@ func (r *read) settle(c *call) bool {
 		r.refused = append(r.refused, c.peer)
 		return false
 	}
+	if bytes.Equal(c.answer, askPatiently) {
+		r.patient = true
+		return false
+	}
 	if !r.useful(c) {
 		return false
 	}
@@ -145,7 +151,10 @@ func (r *read) dispatch(retry bool) {
 	for _, c := range r.waiting[first:] {
 		c.question = encodeQuestion(c.places, r.requests)
 		c.graph = slices.ContainsFunc(r.requests, slabs.ReadRequest.IsGraph)
-		c.peer.send(c)
+		if !r.patient {
+			c.question = append(c.question, promptly)
+		}
+		r.lineTo(c).send(c)
 	}
 }
 

@@ -92,6 +92,7 @@ type question struct {
 	places   []shard.Place
 	shards   []*shard.Shard // nil if it cannot be answered
 	requests []slabs.ReadRequest
+	prompt   bool
 }
 
 // Reply appends the reply to a request.
@@ -139,6 +140,7 @@ func (h *Responder) decodeQuestion(d codec.Decoder) question {
 		}
 		q.requests = append(q.requests, req)
 	}
+	q.prompt = d.Len() > 0 && d.Byte() == promptly
 	if d.End() != nil {
 		return question{}
 	}
@@ -150,8 +152,13 @@ func (h *Responder) respond(q question) []byte {
 	h.answer.Reset()
 	for i := range q.requests {
 		h.response.Reset()
+		if q.prompt {
+			h.response.Waiter = impatient{}
+		}
 		for n, s := range q.shards {
-			if s.Summaries().Read(&q.requests[i], q.places[n].Position, &h.response) != nil {
+			if err := s.Summaries().Read(&q.requests[i], q.places[n].Position, &h.response); err == errTakesTurns {
+				return askPatiently
+			} else if err != nil {
 				return nil
 			}
 		}

@@ -24,6 +24,9 @@ const (
 	largestMend = 4_000_000
 )
 
+// A Waiter is a reader that has something to give up while its mend takes turns. It may decline with an error, which Read then returns.
+type Waiter interface{ Aside(mend func() error) error }
+
 // A mend is what a reader has to do for one need.
 type mend struct {
 	need
@@ -106,19 +109,32 @@ func (x *validator) unmendable(req *ReadRequest) []need {
 }
 
 // mend reports whether it has added the steps of the validator's needs to a response. None of those may be missing.
-func (x *validator) mend(req *ReadRequest, to *ReadResponse) bool {
+func (x *validator) mend(req *ReadRequest, to *ReadResponse) (ok bool) {
 	mends, work := x.planMends(x.needs, req.Withheld)
 	if mends == nil {
 		return false
 	}
+	// On crowded cores, many small mends would starve the round that ends them.
+	inTurns := work > smallMend || (work > 0 && x.s.help.Load().Turns.IsCrowded())
+	if !inTurns || to.Waiter == nil {
+		return x.runMends(mends, work, inTurns, req, to)
+	}
+	x.err = to.Waiter.Aside(func() error {
+		ok = x.runMends(mends, work, true, req, to)
+		return x.err
+	})
+	return ok
+}
+
+func (x *validator) runMends(mends []mend, work int64, inTurns bool, req *ReadRequest, to *ReadResponse) bool {
 	var mended []extent
 	for i := range mends {
 		m := &mends[i]
-		extents, err := x.runMend(m)
+		extents, err := x.runMend(m, inTurns)
 		if err == errNoRepair {
 			m.chooseAll(x.s.Feeds, req.Withheld)
 			if work += m.work(x.s.Feeds); work <= largestMend {
-				extents, err = x.runMend(m)
+				extents, err = x.runMend(m, inTurns || work > smallMend)
 			}
 		}
 		if err != nil {
@@ -136,15 +152,21 @@ func (x *validator) mend(req *ReadRequest, to *ReadResponse) bool {
 	return true
 }
 
+// kindOfMends keeps a rule from waiting behind people's mends.
 func (v *view) kindOfMends() Kind {
-	if v.held != nil {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	switch {
+	case v.held != nil:
 		return stepBuild
+	case v.class == forRule:
+		return forRulesMend
 	}
 	return forMend
 }
 
 // runMend returns extents that have the need's steps.
-func (x *validator) runMend(m *mend) ([]extent, error) {
+func (x *validator) runMend(m *mend, inTurns bool) ([]extent, error) {
 	if len(m.shown) == 0 && !m.missing() {
 		return m.stale, nil
 	}
@@ -159,7 +181,7 @@ func (x *validator) runMend(m *mend) ([]extent, error) {
 		return evaluators[core]
 	}
 	first := evaluatorOf(0)
-	if m.work(s.Feeds) <= smallMend {
+	if !inTurns {
 		for _, feeder := range m.shown {
 			first.EvaluateAlone(feeder)
 		}

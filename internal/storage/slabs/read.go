@@ -62,6 +62,9 @@ type ReadResponse struct {
 	Blocks      []block.Block // to be merged; they never change
 	Loaded      int64         // the bytes of those that were read from a shelf, and so are the reader's own
 
+	// Waiter, which may be nil, is set by the caller after Reset.
+	Waiter Waiter
+
 	validator validator // memory for Read
 }
 
@@ -143,6 +146,9 @@ func (s *Summaries) Read(req *ReadRequest, position uint64, x *ReadResponse) err
 			s.fallShort(v, req, position, needs, x)
 		}
 	case len(sorter.needs) > 0 && !sorter.mend(req, x):
+		if sorter.err != nil {
+			return sorter.err
+		}
 		s.fallShort(v, req, position, sorter.needs, x)
 	default:
 		for i := range sorter.sound {

@@ -27,6 +27,7 @@ const (
 	graphBuild
 	dearBuild
 	forMend
+	forRulesMend
 )
 
 // isOfHeld reports whether the work is on held views, whose slabs go to no other replica.
@@ -67,6 +68,8 @@ func (h *Help) taskFor(kind Kind) *turns.Task {
 		return h.Turns.Task(turns.NewSteps)
 	case Repairs:
 		return h.Turns.Task(turns.Repairs)
+	case forRulesMend:
+		return h.Turns.Task(turns.Alerts)
 	case forMend:
 		return h.Turns.Task(turns.Awaited)
 	case History:

@@ -29,7 +29,19 @@ Now that [a reader mends](mending.md), it cuts at the newest position and reads.
 Only a reader with too much to mend still waits for a round. Prefetching leaves out the queries whose hosts are sending a backlog, since it would mend for nobody.
 
 New steps have the greatest weight in [the one queue](../queries/one-queue.md), and keep their turns when crowded cores take those of other work away. Before, a rush of queries could halve them.
-Rounds have as much as the large mends together, since each round spares many.
+
+## Mends must not starve what ends them
+
+With the rests gone, `backlog.yaml` collapsed as [the first design](one-writer.md) had. Mends took 37% of the cores and rounds 4%. A round of a third of a core-second took 23 s, so each mend had more to do, and the backlog stopped shrinking.
+
+| change | why |
+| --- | --- |
+| A draining host has one entry a second in the change log, and a mask passes over runs of later pieces | Searching the log fell from 13% of the cores to 4% |
+| On crowded cores every mend takes turns, and rounds keep theirs | Go shares cores among goroutines. A round can only go first if the others sleep. Rounds fell from 23 s to 6 |
+| A mend that takes turns gives up its query's pass, and behind a mirror comes again in a request of its own | It would otherwise hold up every query, also those on other hosts. With turns alone, a hundred times as many panels were refused |
+| A rule's mend is in the class of alerts | It waited behind people's |
+| A rule cuts where its step was computed, even if the scheduler has looked a moment later | Any later cut has all the draining hosts to mend |
+| Rechecks wait for up to a minute while a backlog comes in | They would be mended, and revised again |
 
 ## Convoys
 

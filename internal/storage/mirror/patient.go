@@ -1,0 +1,35 @@
+package mirror
+
+import "errors"
+
+// A request's questions are answered one after another, so a mend that waits for its turns would hold up all the others, and be taken
+// for a frozen owner. A question therefore first ends with a byte that asks for a prompt answer. If it gets askPatiently, it comes again
+// without that, in a request that only other such questions share.
+
+const (
+	promptly = 1
+	// mostMends is how many such requests are under way to one owner.
+	mostMends = 32
+)
+
+// askPatiently is shorter than any other answer.
+var askPatiently = []byte{0}
+
+var errTakesTurns = errors.New("the mend would have to take turns")
+
+// impatient is the slabs.Waiter of a prompt question.
+type impatient struct{}
+
+func (impatient) Aside(func() error) error { return errTakesTurns }
+
+// lineTo returns what is to carry a call. The call's own peer goes on saying whether its owner has fallen silent.
+func (r *read) lineTo(c *call) *peer {
+	if !r.patient {
+		return c.peer
+	}
+	p, ok := r.menders.Load(c.peer.name)
+	if !ok {
+		p, _ = r.menders.LoadOrStore(c.peer.name, &peer{name: c.peer.name, exchange: r.Exchange, wait: readWait, steps: line{most: mostMends}, graphs: line{most: mostMends}})
+	}
+	return p.(*peer)
+}
