@@ -33,7 +33,7 @@ func (r *Roster) releaseDeparted(p *Producer) {
 
 // dropSplice follows a conclusion. It leaves the splice unless one lane is left, which has had the last word on every series.
 func (p *Producer) dropSplice() {
-	if p.splice == nil || p.former != nil || len(p.Lanes) != 1 || p.postponed != nil || len(p.unshownGaps) > 0 {
+	if p.splice == nil || p.former != nil || len(p.Lanes) != 1 || p.postponed != nil || p.IsGathering() || len(p.unshownGaps) > 0 {
 		return
 	}
 	only := p.senderOf(p.Lanes[0].Sender)

@@ -87,6 +87,12 @@ func (r *references) set(column int32, ref storage.SeriesRef) {
 	(*r)[column/alike.Size].Set(1<<(column%alike.Size), distance)
 }
 
+// lacksBlockOf reports whether neither a column nor any of its neighbours has one.
+func (r references) lacksBlockOf(column int32) bool {
+	block := int(column / alike.Size)
+	return r.at(column) == 0 && (block >= len(r) || r[block].Leading(math.MaxUint64) == math.MaxUint64)
+}
+
 // inStep returns the first of a group's columns, and as many of the group's first places as have references that are as far apart as they are.
 func (r references) inStep(g alike.Group) (first int32, places uint64) {
 	place := bits.TrailingZeros64(g.Places)

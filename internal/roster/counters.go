@@ -38,7 +38,11 @@ func (in *intake) compareCounters() {
 		newest := max(own.Last(column), slices.Max(in.batch.Samples.Times))
 		own.rising = risingCounter{column: column, since: newest + 1, last: publish.Sample{T: newest}}
 	}
-	if isAllOwn := p.splice == nil && p.past == nil; isAllOwn && own.rising.since <= lately.From && p.Forgotten <= lately.From {
+	mayBeOtherMachine := func(other *sender) bool {
+		return other != nil && other != own && other.Has(column) && other.machine != 0
+	}
+	hasOnlyRisen := p.past == nil && own.rising.since <= lately.From && p.Forgotten <= lately.From
+	if hasOnlyRisen && !slices.ContainsFunc(p.senders, mayBeOtherMachine) {
 		return
 	}
 	sent := in.sentIn(column, lately)
@@ -50,7 +54,7 @@ func (in *intake) compareCounters() {
 		nameFrom(mixed[0].T)
 	}
 	for other := range p.lanes {
-		if other == own || !other.Has(column) || other.machine == 0 {
+		if !mayBeOtherMachine(other) {
 			continue
 		}
 		if theirs := p.splice.Sent(other.number, column, lately); sources.AreTwoCounters(sent, theirs) {

@@ -56,7 +56,7 @@ func (r *Roster) forgetEarly(p *Producer, witnesses absence.Set) {
 		old.Remove(i)
 	}
 	if isEnough(old.Len()) {
-		r.dropColumns(p, old)
+		r.forgetColumns(p, old)
 	}
 }
 

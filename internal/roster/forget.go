@@ -60,7 +60,7 @@ func (r *Roster) forget(p *Producer) {
 		old.Remove(i)
 	}
 	if len(old) > 0 {
-		r.dropColumns(p, old)
+		r.forgetColumns(p, old)
 	} else {
 		r.forgetEarly(p, witnesses)
 	}
@@ -74,6 +74,16 @@ func (r *Roster) isHeavy(p *Producer, recent int64) bool {
 	}
 	crowded := r.under(PressureHigh) || r.hosts.HostOf(p.ID).Bytes > many || r.hosts.IsFull(p.ID, r.clock)
 	return crowded && p.worthForgetting(recent)
+}
+
+// forgetColumns chooses afresh if a scrape is being gathered, since that may bring some of them back.
+func (r *Roster) forgetColumns(p *Producer, old absence.Set) {
+	if !p.IsGathering() {
+		r.dropColumns(p, old)
+		return
+	}
+	r.admitGathered(p)
+	r.forget(p)
 }
 
 // dropColumns moves the other columns down, in everything that has them.

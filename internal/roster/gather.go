@@ -46,6 +46,7 @@ type gathering struct {
 	seen    absence.Set // the series that have had their samples
 	samples []gatheredSample
 	need    int   // with so many, the seal may move
+	known   int   // its lane has at least so many series. That spares each piece a look, and is in no checkpoint
 	until   int64 // the log time by which they must be admitted
 }
 
@@ -112,8 +113,12 @@ func (r *Roster) gather(p *Producer, g *gathering, b *batch.Batch, columns []int
 	if len(g.samples) == 0 && !r.beginGathering(p, g, b) && !r.beginGatheringInRecord(p, g, b) {
 		return false
 	}
-	if p.splice != nil && p.Shared && !p.senderOf(evidence.SenderOf(b)).HasAll(columns) {
-		return false
+	if p.splice != nil && p.Shared && g.known < p.columns.size {
+		from := p.senderOf(evidence.SenderOf(b))
+		g.known = from.Len()
+		if !from.HasAll(columns) {
+			return false
+		}
 	}
 	if g.samples == nil {
 		g.samples = r.gatherer.takeBuffer()

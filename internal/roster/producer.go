@@ -166,7 +166,7 @@ func (r *Roster) needsTidying(p *Producer, before int64) bool {
 
 // tidy drops what a producer no longer needs, and ends the series that no news will come to end.
 func (r *Roster) tidy(p *Producer) {
-	if isCalm := p.splice == nil && p.state == Live && p.Active() == p.columns.size; !isCalm {
+	if mayDropSplice := p.splice != nil && len(p.Lanes) == 1; mayDropSplice || p.state != Live { // Otherwise it would only tear a scrape.
 		r.admitGathered(p)
 	}
 	for s := range p.lanes {
@@ -202,6 +202,7 @@ func (r *Roster) tidy(p *Producer) {
 	if p.Changed || r.change.reviewed || p.hasEndings() {
 		r.conclude(p)
 	}
+	r.admitExposed(p)
 	p.dropSplice()
 	r.rest(p)
 	if p.state == Retired && max(p.complete, p.heard) < r.clock-cutLife.Milliseconds() {

@@ -33,6 +33,8 @@ type RowStore interface {
 	// AppendRow is Put for the series whose references are first plus the number of each bit that is set in others.
 	// It takes nothing, and reports false, if any of those has lapsed.
 	AppendRow(first storage.SeriesRef, others uint64, t int64, floats []float64) bool
+	// Reserve returns the reference of a series, which may have no sample yet.
+	Reserve(labels.Labels) storage.SeriesRef
 	// Prefetch asks for the memory that a row with a reference will need: first without deeper, and a little later with it.
 	Prefetch(ref storage.SeriesRef, deeper bool)
 }
@@ -148,6 +150,9 @@ func (r *Roster) put(p *Producer, refs *references, sender string, s *Sample) er
 	if s.Found != lane.Vacant {
 		return nil
 	}
+	if sender != "" && refs.lacksBlockOf(s.Series) {
+		r.reserveHidden(p, refs, sender, s.Series)
+	}
 	known := refs.at(s.Series)
 	ref := known
 	err := storage.ErrNotFound
@@ -161,6 +166,19 @@ func (r *Roster) put(p *Producer, refs *references, sender string, s *Sample) er
 		refs.set(s.Series, ref)
 	}
 	return err
+}
+
+// reserveHidden has the store number all of a target's hidden series in the order of their columns, whichever piece comes first.
+// Only then is a scrape stored, and read, as a few long rows.
+func (r *Roster) reserveHidden(p *Producer, refs *references, sender string, column int32) {
+	if r.rows == nil || p.splice == nil {
+		return
+	}
+	for _, i := range slices.Sorted(slices.Values(p.splice.TargetOf(column))) {
+		if refs.at(i) == 0 && !p.Ended(i) {
+			refs.set(i, r.rows.Reserve(p.storedName(i, sender)))
+		}
+	}
 }
 
 func (p *Producer) storedName(column int32, sender string) labels.Labels {

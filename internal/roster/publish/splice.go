@@ -149,6 +149,14 @@ func (s *Splice) targetOf(i int32) *target {
 	return s.targets[s.columns[i].target-1]
 }
 
+// TargetOf returns the series that change hands with one, which the caller must not change. They are none if no scraper has sent it.
+func (s *Splice) TargetOf(i int32) []int32 {
+	if t := s.targetOf(i); t != nil {
+		return t.columns
+	}
+	return nil
+}
+
 // Schedule says who has published what.
 func (s *Splice) Schedule() *Schedule { return s.schedule }
 

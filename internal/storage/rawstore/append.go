@@ -54,14 +54,11 @@ func (a *appender) AppendHistogram(ref storage.SeriesRef, l labels.Labels, t int
 }
 
 func (a *appender) add(l labels.Labels, s bundle.Sample) (storage.SeriesRef, error) {
-	if live := a.db.names.Load().live; !live.Has(s.Ref) {
+	if !a.db.names.Load().live.Has(s.Ref) {
 		if l.IsEmpty() { // The caller had hoped to do without them.
 			return 0, storage.ErrNotFound
 		}
-		s.Ref = live.Find(l)
-		if s.Ref == 0 {
-			s.Ref = live.Add(l)
-		}
+		s.Ref = a.Reserve(l)
 	}
 	a.pending = append(a.pending, s)
 	return s.Ref, nil

@@ -3,6 +3,7 @@ package rawstore
 import (
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/storage/rawstore/bundle"
@@ -22,6 +23,15 @@ func (a *appender) AppendRow(first storage.SeriesRef, others uint64, t int64, fl
 		a.addRow(id+1, next, t, floats[own.Len():])
 	}
 	return true
+}
+
+// Reserve returns the reference of a series, and gives it the next one if it is new. No selection has it until it has a sample.
+func (a *appender) Reserve(l labels.Labels) storage.SeriesRef {
+	live := a.db.names.Load().live
+	if ref := live.Find(l); ref != 0 {
+		return ref
+	}
+	return live.Add(l)
 }
 
 // Prefetch asks for the memory that a row with a reference will need: first without deeper, and a little later with it.

@@ -44,6 +44,15 @@ func (r *rawSamples) AppendRow(first storage.SeriesRef, others uint64, t int64, 
 	return r.rows != nil && r.rows.AppendRow(first, others, t, floats)
 }
 
+// Reserve implements roster.RowStore.
+func (r *rawSamples) Reserve(l labels.Labels) storage.SeriesRef {
+	r.open()
+	if r.rows == nil {
+		return 0
+	}
+	return r.rows.Reserve(l)
+}
+
 // Prefetch implements roster.RowStore.
 func (r *rawSamples) Prefetch(ref storage.SeriesRef, deeper bool) {
 	if r.rows != nil {

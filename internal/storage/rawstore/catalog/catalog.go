@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/alike"
+	"vouch/internal/promql/engine"
 	labelset "vouch/internal/promql/shape"
 	"vouch/internal/storage/rawstore/bundle"
 )
@@ -181,17 +182,30 @@ func (c *Catalog) Add(l labels.Labels) storage.SeriesRef {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	p, rest := c.prepare(l)
-	if n := len(p.Bundles); n == 0 || len(p.Bundles[n-1].Shapes) == bundle.Size {
+	place := c.lastBundleOf(p, rest.Get(engine.SenderLabel))
+	if place < 0 || len(p.Bundles[place].Shapes) == bundle.Size {
+		place = len(p.Bundles)
 		c.newest++
 		m := &members{ID: c.newest, owner: p}
 		p.Bundles, c.bundles[m.ID] = append(p.Bundles, m), m
 	}
-	m := p.Bundles[len(p.Bundles)-1]
+	m := p.Bundles[place]
 	slot := len(m.Shapes)
 	m.Shapes = append(m.Shapes, vacant)
 	m.spans.Set(1<<slot, bundle.Never)
-	c.place(m, slot, rest)
+	c.place(p, entry(place*bundle.Size+slot), rest)
 	return m.ID.Ref(slot)
+}
+
+// lastBundleOf returns the place of the last bundle that ends with a sender's hidden series, or with a published one if sender is empty, or -1.
+// Each sender scrapes at times of its own, so a bundle that they shared would have short rows.
+func (c *Catalog) lastBundleOf(p *producer, sender string) int {
+	for place, m := range slices.Backward(p.Bundles) {
+		if n := len(m.Shapes) - 1; n < 0 || m.Shapes[n] == vacant || c.shapes.get(m.Shapes[n], engine.SenderLabel) == sender {
+			return place
+		}
+	}
+	return -1
 }
 
 // prepare returns a new series' producer, and the labels that are not common to that, which last until the builder is used again.
@@ -215,14 +229,14 @@ func (c *Catalog) prepare(l labels.Labels) (*producer, labels.Labels) {
 	return p, rest
 }
 
-// place is for its producer's last bundle.
-func (c *Catalog) place(m *members, slot int, rest labels.Labels) {
+func (c *Catalog) place(p *producer, e entry, rest labels.Labels) {
+	m, slot := p.at(e)
 	s := c.shapes.intern(rest)
 	m.Shapes[slot] = s
 	m.filled |= 1 << slot
 	m.metrics |= filterOf(rest.Get(model.MetricNameLabel))
-	at, _ := m.owner.search(s)
-	m.owner.byShape = slices.Insert(m.owner.byShape, at, entry((len(m.owner.Bundles)-1)*bundle.Size+slot))
+	at, _ := p.search(s)
+	p.byShape = slices.Insert(p.byShape, at, e)
 	c.series++
 }
 
