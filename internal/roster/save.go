@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
 
+	"vouch/internal/promql/engine"
 	"vouch/internal/promql/shape"
 	"vouch/internal/roster/evidence"
 	"vouch/internal/roster/lane"
@@ -174,9 +175,10 @@ func (r *Roster) reserveHidden(p *Producer, refs *references, sender string, col
 	if r.rows == nil || p.splice == nil {
 		return
 	}
+	names := p.Labels.With(labels.Label{Name: engine.SenderLabel, Value: sender})
 	for _, i := range slices.Sorted(slices.Values(p.splice.TargetOf(column))) {
 		if refs.at(i) == 0 && !p.Ended(i) {
-			refs.set(i, r.rows.Reserve(p.storedName(i, sender)))
+			refs.set(i, r.rows.Reserve(names.At(int(i))))
 		}
 	}
 }

@@ -241,19 +241,13 @@ func (c *copier) isLackedBy(lane Lane, t int64) bool {
 }
 
 // isLeftByPiece reports whether a term begins with only a piece of a scrape, which has no up, while the last owner has not ended the series.
-// A piece ends nothing, so the series is named instead.
+// A piece ends nothing, so the audit names the series until the rest has come.
 func (c *copier) isLeftByPiece(from, to Lane, first int64) bool {
 	if from == nobody || len(c.round.ups) == 0 || c.round.claims.of(to).Lives(c.column).Has(first) {
 		return false
 	}
-	lacked := c.isLackedBy(from, first)
-	hadEnded := !lacked && !c.round.claims.of(from).Lives(c.column).Has(first)
-	if hadEnded || c.hasUpAt(to, first) {
-		return false
-	} else if !lacked {
-		c.source.Name(c.column, batch.Span{From: first - 1, To: first + widestGap(c.interval)}, absence.Plain)
-	}
-	return true
+	hadEnded := !c.isLackedBy(from, first) && !c.round.claims.of(from).Lives(c.column).Has(first)
+	return !hadEnded && !c.hasUpAt(to, first)
 }
 
 // nameMove names the time from one sender's removal of a target until another has begun to scrape it. It has only moved.
@@ -278,11 +272,13 @@ func (c *copier) catchUp(before Sample, first int64) {
 		return
 	}
 	s := own[len(own)-1]
+	turns := contender{interval: c.round.intervalOf(c.lane), phase: first}
+	isOnTurn := len(c.round.ups) > 0 && !turns.isOffTurn(s.T) // Its up may be in a slower queue.
 	isNew := c.next == noneAfter && s.T > c.round.answered()
 	isFree := isNew || c.prev.isNamedAt(s.T) || c.isLackedBy(c.prev.lane, s.T)
 	switch {
 	case s.T < before.T+leastGap(c.interval), c.isLackedBy(c.lane, first):
-	case c.hasUpAt(c.lane, s.T): // It is of a scrape that was passed over, and the next one's piece is still to come.
+	case isOnTurn, c.hasUpAt(c.lane, s.T): // It is of a scrape that was passed over, and the next one's piece is still to come.
 	case isFree && (s.IsMarker() || c.fits(c.lane, s, c.interval)):
 		c.insert(s)
 		c.nameHole(before.T, s.T)

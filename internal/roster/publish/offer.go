@@ -216,7 +216,11 @@ func (o *Offering) Offer(i int32, sample Sample) (straight bool) {
 		o.push(push{t: at, arrived: o.now(), column: i, lane: o.lane})
 	default:
 		role := o.columns[i].role
-		if t.await(turn{t: at, arrived: o.now(), lane: o.lane, failed: role == up && sample.H == nil && sample.F == 0, reported: role != exposed || marker || at == c.phase}) {
+		w := turn{t: at, arrived: o.now(), lane: o.lane, failed: role == up && sample.H == nil && sample.F == 0, reported: role != exposed || marker || at == c.phase}
+		if isUnannounced := o.standing.Last == batch.Never && o.source.Stored(i).From < at-1; isUnannounced {
+			t.renew(w)
+		}
+		if t.await(w) {
 			o.due = batch.Never
 			o.changed = o.changed || t.muted // A rival's scrape may bear a dispute out.
 		}

@@ -77,6 +77,14 @@ func (t *target) await(w turn) bool {
 	return !found
 }
 
+// renew begins a turn's waits afresh, since its sender has only now brought a series that the target has had. No lane awaits
+// such a one, so nothing else tells that more of the scrape is on its way.
+func (t *target) renew(w turn) {
+	if place, found := slices.BinarySearchFunc(t.waiting, w, compareTurns); found {
+		t.waiting[place].arrived = w.arrived
+	}
+}
+
 // firstReported is firstWaiting, without the times that may be those of dated samples.
 func (s *Splice) firstReported(t *target, lane Lane, span batch.Span) (w turn, found bool) {
 	for w, found = t.firstWaiting(lane, span); found && s.mayBeDated(t, w); w, found = t.firstWaiting(lane, span) {

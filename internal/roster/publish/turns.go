@@ -277,7 +277,11 @@ func (r *round) ownersShortfall(o opening, c turn) shortfall {
 	} else if o.prev.lane == nobody {
 		return removal
 	} else if w, found := r.ownersTurn(o, c, r.paceOf(o.prev.lane, c.lane)); found {
-		return max(r.shortfallOf(w), 1)
+		short := r.shortfallOf(w)
+		if mayBeCompleted := short < failure && r.now() <= r.source.Sender(w.lane).Heard+TurnWait; mayBeCompleted {
+			return max(r.viewOf(w.lane).leftOut, 1) // Only a whole scrape is better. Two senders that are late would otherwise swap at every turn.
+		}
+		return max(short, 1)
 	} else if short := r.viewOf(o.prev.lane).at(c.t); short == failure && r.contender(o.prev.lane).newest > c.t {
 		return short
 	} else if short == removal {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/storage/rawstore/bundle"
 )
@@ -22,6 +23,20 @@ func hosts(n int) *Catalog {
 		}
 	}
 	return c
+}
+
+func TestEachSendersHiddenSeriesHaveBundlesOfTheirOwn(t *testing.T) {
+	c, last := New("instance"), map[string]storage.SeriesRef{}
+	for n := range bundle.Size {
+		for _, sender := range []string{"", "a", "b"} {
+			l := labels.NewBuilder(labels.FromStrings("__name__", "x", "instance", "h", "n", strconv.Itoa(n))).Set("__sender__", sender).Labels()
+			ref := c.Add(l)
+			if n > 0 && ref != last[sender]+1 || c.Find(l) != ref {
+				t.Fatalf("%v has %d after %d, and is found as %d", l, ref, last[sender], c.Find(l))
+			}
+			last[sender] = ref
+		}
+	}
 }
 
 func TestHostsShareShapesAndOldOnesGo(t *testing.T) {
