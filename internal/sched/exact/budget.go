@@ -110,7 +110,7 @@ func (b *Budget) acquire(ctx context.Context, class Class, firstTime bool, sampl
 	}
 	arrived := time.Now()
 	t := s.newWaiter(class, firstTime, samples, arrived)
-	if t.lane == firstTimers && t.costly() && s.isOverloaded() { // Once it ran, nothing could make it give way.
+	if s.isTurnedAway(t) {
 		return nil, refusal.New(refusal.Overloaded, "this server is behind, and this new query would read about %d raw samples; retry shortly, or narrow it", samples)
 	}
 
@@ -150,7 +150,10 @@ func (b *Budget) acquire(ctx context.Context, class Class, firstTime bool, sampl
 	return &Slot{budget: b, waiter: t, began: began, since: began}, nil
 }
 
-func (c *Config) isOverloaded() bool { return c.Overloaded != nil && c.Overloaded() }
+// isTurnedAway is true of a costly first-timer in an overload. Once it ran, nothing could make it give way.
+func (c *Config) isTurnedAway(t *waiter) bool {
+	return t.lane == firstTimers && t.costly() && c.Overloaded != nil && c.Overloaded()
+}
 
 func (c *Config) hasIdleCores() bool { return c.Idle != nil && c.Idle() >= 1 }
 
@@ -172,6 +175,19 @@ func (b *Budget) Foresee(firstTime bool) error {
 		b.floodedAt = now
 	}
 	return s.noTurnSoon()
+}
+
+// HasRoomFor reports whether a person's query would be accepted now, and start within a second.
+func (b *Budget) HasRoomFor(firstTime bool, samples int64) bool {
+	s := &b.scheduler
+	t := s.newWaiter(Person, firstTime, samples, time.Now())
+	if samples > min(s.Samples, largestCost) || s.isTurnedAway(t) {
+		return false
+	}
+	t.longestWait = min(t.longestWait, time.Second)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return !s.hasNoHope(t)
 }
 
 // NoteFlood says that a first-timer was refused for a crowd. Such refusals keep the queue too short for the budget to refuse any itself.
