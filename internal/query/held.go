@@ -109,14 +109,14 @@ func (a *attempt) isWorthHolding(q plan.Query, wasHeld bool) bool {
 	}
 	work, finer := a.workOfBuilding(), g.Step/q.Step.Milliseconds()
 	switch {
-	case !repeats && a.loadsSoonerExactly(work):
-		return false
 	case finer > 4 && work*finer > slabs.DearBuild: // Most of the views' steps would lie between those that are asked for.
 		return false
 	case a.isDear(work):
 		return !a.firstTime() && !a.listsSeries()
 	case repeats || a.isKnownPanel():
 		return true
+	case !recurs && a.cfg.Budget.IsFreeFor(a.firstTime(), work): // Alone, a query is done several times sooner than its views.
+		return false
 	case work >= worthHolding:
 		return !a.listsSeries() || (recurs && isRefresh)
 	}
@@ -126,14 +126,6 @@ func (a *attempt) isWorthHolding(q plan.Query, wasHeld bool) bool {
 // isKnownPanel reports whether the query differs from a planned one only in its variables or its grid.
 func (a *attempt) isKnownPanel() bool {
 	return !slices.ContainsFunc(a.variant.Placeholders, func(h *plan.Placeholder) bool { return !a.plan.Defines(h.Part) })
-}
-
-// loadsSoonerExactly reports whether a graph is to go into its empty results cache from raw samples. That takes a fraction of the work of
-// building and merging its views, which then need only the steps of its refreshes. A sketch has a cache of its own.
-func (a *attempt) loadsSoonerExactly(work int64) bool {
-	isFirstLoad := a.req.isClients() && a.fresh.Len() > slabs.FewSteps && a.fresh.Len() == a.grid.Len()
-	sharesCache := a.locked != nil && a.rawResultsCache() == a.locked
-	return isFirstLoad && sharesCache && a.cfg.Budget.HasRoomFor(a.firstTime(), work)
 }
 
 func (a *cutState) isOffPlan() bool {

@@ -59,3 +59,22 @@ func TestTheReserveIsLentOnlyWhileTheQueueIsShort(t *testing.T) {
 		}
 	})
 }
+
+func TestABudgetIsFreeOnlyForAQueryThatWouldBeAlone(t *testing.T) {
+	idle, overloaded := 1, false
+	b := NewBudget(Config{Idle: func() int { return idle }, Overloaded: func() bool { return overloaded }})
+	check := func(when string, samples int64, want bool) {
+		if b.IsFreeFor(true, samples) != want {
+			t.Errorf("%s, IsFreeFor(%d) is not %t", when, samples, want)
+		}
+	}
+	check("at first", costly, true)
+	slot, _ := b.Acquire(t.Context(), Person, false, small)
+	check("beside another", small, false)
+	slot.Release()
+	overloaded = true
+	check("in an overload", small, true)
+	check("in an overload", costly, false)
+	idle = 0
+	check("with no idle core", small, false)
+}

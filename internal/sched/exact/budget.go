@@ -177,17 +177,15 @@ func (b *Budget) Foresee(firstTime bool) error {
 	return s.noTurnSoon()
 }
 
-// HasRoomFor reports whether a person's query would be accepted now, and start within a second.
-func (b *Budget) HasRoomFor(firstTime bool, samples int64) bool {
+// IsFreeFor reports whether a person's query would have the budget to itself now, and an idle core.
+func (b *Budget) IsFreeFor(firstTime bool, samples int64) bool {
 	s := &b.scheduler
-	t := s.newWaiter(Person, firstTime, samples, time.Now())
-	if samples > min(s.Samples, largestCost) || s.isTurnedAway(t) {
+	if !s.hasIdleCores() || s.isTurnedAway(s.newWaiter(Person, firstTime, samples, time.Now())) {
 		return false
 	}
-	t.longestWait = min(t.longestWait, time.Second)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return !s.hasNoHope(t)
+	return s.running == 0 && s.waiting() == 0 && samples <= min(s.Samples, largestCost)
 }
 
 // NoteFlood says that a first-timer was refused for a crowd. Such refusals keep the queue too short for the budget to refuse any itself.

@@ -23,6 +23,9 @@ func parse(line string, end int64) (_ query, ok bool) {
 		return query{}, false
 	}
 	span, err := time.ParseDuration(fields[1])
+	if step, err := strconv.ParseInt(fields[2], 10, 64); err == nil && step > 0 { // As Grafana does.
+		end -= end % step
+	}
 	return query{fields[0], fields[2], fields[3], end - int64(span.Seconds()), end}, err == nil
 }
 
