@@ -40,6 +40,7 @@ func (r *Ruler) put(ctx context.Context, contents map[string][]byte, remove []st
 	if err := r.checkTeamsRoom(team.Of(ctx), files, remove); err != nil {
 		return Invalid{err}
 	}
+	r.weigher.learn(files)
 	change := func(old *rule.Set) alert.Edit {
 		for name, f := range files {
 			f.Shadow = inShadow(old.Files[name])

@@ -91,6 +91,7 @@ func (r *Ruler) reloadFiles(ctx context.Context) error {
 	version := fingerprint(r.cfg.Files, r.Defaults())
 	files, err := readFiles(r.cfg.Files, r.Defaults())
 	if err == nil {
+		r.weigher.learn(files)
 		err = r.editWithinRoom(ctx, func(old *rule.Set) alert.Edit { return difference(old, files) })
 	}
 	if err == nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
@@ -31,29 +32,51 @@ const (
 
 // A weigher estimates what rules keep. It is safe for concurrent use.
 type weigher struct {
-	mu        sync.Mutex          // guards selectors
-	selectors map[*rule.Group]int // of the last set that was weighed, so that an edit parses only its own files
+	mu        sync.Mutex     // guards selectors
+	selectors map[uint64]int // by the hash of an expression
+}
+
+// learn takes what reading some files has shown.
+func (w *weigher) learn(files map[string]rule.File) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, f := range files {
+		for expr, count := range f.Selectors {
+			w.note(xxhash.Sum64String(expr), count)
+		}
+	}
+}
+
+func (w *weigher) note(hash uint64, selectors int) {
+	if w.selectors == nil || len(w.selectors) > 2*maxAlerting { // Most of them have gone by then.
+		w.selectors = map[uint64]int{}
+	}
+	w.selectors[hash] = selectors
+}
+
+// countSelectors parses an expression only if another server, or an earlier process, has read its file.
+func (w *weigher) countSelectors(text string) int {
+	hash := xxhash.Sum64String(text)
+	count, known := w.selectors[hash]
+	if !known {
+		if expr, err := engine.Parse(text); err == nil { // Or else an earlier release has saved it, and it is never evaluated.
+			count = len(parser.ExtractSelectors(expr))
+		}
+		w.note(hash, count)
+	}
+	return count
 }
 
 // weigh returns the bytes of a set's rules by their teams, where "" is the cluster's own. book has its recording rules.
 func (w *weigher) weigh(set *rule.Set, book *rulebook.Book, shards, held int) map[string]int64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	known := w.selectors
-	w.selectors = map[*rule.Group]int{}
 	readsRecorded := set.Readers(slices.Collect(maps.Keys(set.Recording)))
 	behind := newBehindWeigher(book)
 	byTeam := map[string]int64{}
 	for _, r := range set.Rules {
 		bytes := int64(ruleBytes + exprByteBytes*len(r.Expr) + 2*int(r.Labels.ByteSize()+r.Annotations.ByteSize()))
-		if _, counted := w.selectors[r.Group]; !counted {
-			count, isKnown := known[r.Group]
-			if !isKnown {
-				count = countSelectors(r.Group)
-			}
-			w.selectors[r.Group] = count
-			bytes += int64(count * (selectorBytes + scopeBytes*shards + viewBytes*held))
-		}
+		bytes += int64(w.countSelectors(r.Expr) * (selectorBytes + scopeBytes*shards + viewBytes*held))
 		if !r.Records && readsRecorded(r.Expr) {
 			if expr, err := engine.Parse(r.Expr); err == nil {
 				bytes += behind.of(book.Bind(expr))
@@ -62,15 +85,6 @@ func (w *weigher) weigh(set *rule.Set, book *rulebook.Book, shards, held int) ma
 		byTeam[set.Files[r.File].Team] += bytes
 	}
 	return byTeam
-}
-
-func countSelectors(g *rule.Group) (count int) {
-	for _, r := range g.Rules {
-		if expr, err := engine.Parse(r.Expr); err == nil { // Or else an earlier release has saved it, and it is never evaluated.
-			count += len(parser.ExtractSelectors(expr))
-		}
-	}
-	return count
 }
 
 // A behindWeigher takes time by the number of rules, though thousands of alerts may each read thousands. For that it counts a rule

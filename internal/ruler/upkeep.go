@@ -31,23 +31,25 @@ const (
 // upkeep keeps the plan in step with the rules, and the stream short. That is the notifying server's job. With
 // only recording rules there is no notifying server, and every server does it.
 func (r *Ruler) upkeep(ctx context.Context) {
-	var declaredRules *rule.Set
-	var declaredPlan *plan.Plan
+	// A planBasis is all that PlanSet follows from. Learned queries change the plan every second, and are no part of it.
+	type planBasis struct {
+		rules      *rule.Set
+		book, sets uint64
+	}
+	var declared planBasis
 	due := func(l *alert.Ledger) bool {
-		return len(l.Files) > 0 || l.Rules() != declaredRules || r.snapshotIsDue()
+		return len(l.Files) > 0 || l.Rules() != declared.rules || r.snapshotIsDue()
 	}
 	for r.await(ctx, due) == nil && pause.For(ctx, upkeepEvery) {
 		rules := r.rules.Load()
-		p := r.cfg.Control.Plan()
 		if !r.cfg.Control.Ready() || len(rules.Alerting) > 0 && !r.notifying() {
 			continue
 		}
 		round, cancel := context.WithTimeout(ctx, editTimeout)
 		err := cmp.Or(r.followTeams(round), r.compact(round))
-		if err == nil && (rules != declaredRules || p != declaredPlan) {
+		if basis := (planBasis{rules, r.KnownRecordings().Book().ID, r.cfg.Control.SetsEdited()}); err == nil && basis != declared {
 			if err = r.declare(round); err == nil {
-				declaredRules = rules
-				declaredPlan = p
+				declared = basis
 			}
 		}
 		cancel()
@@ -79,7 +81,7 @@ func (r *Ruler) declare(ctx context.Context) (err error) {
 	case len(queries) == 0:
 		_, err = r.cfg.Control.Delete(ctx, PlanSet)
 	default:
-		_, err = r.cfg.Control.Put(ctx, PlanSet, queries)
+		_, err = r.cfg.Control.PutParsed(ctx, PlanSet, queries)
 	}
 	if err != nil {
 		return fmt.Errorf("the rules are saved, but not planned yet: %w", err)
@@ -90,7 +92,7 @@ func (r *Ruler) declare(ctx context.Context) (err error) {
 // planned returns what the rules need summaries of, and what the queries of other sets that read rules do.
 // The planner knows nothing of recording rules, so that a plan depends on the control stream alone.
 func planned(rules *rule.Set, book *rulebook.Book, sets map[string][]plan.Query) (queries []plan.Query) {
-	seen := map[plan.Query]bool{}
+	seen := make(map[plan.Query]bool, len(rules.Rules))
 	add := func(q plan.Query) {
 		q = q.Bounded() // An earlier release may have saved any interval.
 		if !seen[q] {

@@ -263,7 +263,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, b.Store.Close()) }()
 
 	b.Control = control.New(control.Config{
-		Log: b.Log, ProducerLabel: cfg.ProducerLabel, OnPlan: b.Store.SetPlan, LearnAfter: cfg.LearnAfter, InUse: b.InUse, Clock: s.clock, Logger: s.log,
+		Log: b.Log, ProducerLabel: cfg.ProducerLabel, OnPlan: b.Store.SetPlan, Turns: cfg.Exact.Turns, LearnAfter: cfg.LearnAfter, InUse: b.InUse, Clock: s.clock, Logger: s.log,
 		OverBudget: func(ctx context.Context) (func(plan.ID) string, error) { return b.Engine.OverBudget(ctx) },
 	})
 	checker := canary.New(s.registry, s.log)

@@ -21,7 +21,7 @@ func BenchmarkBuild(b *testing.B) {
 	b.Run("learn", func(b *testing.B) {
 		previous := plan.Build(1, queries[1:], "instance", nil)
 		for b.ReportAllocs(); b.Loop(); {
-			previous.Change(2, queries[:1], nil)
+			previous.Change(2, queries[:1], nil, nil)
 		}
 	})
 }

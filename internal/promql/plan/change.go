@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+
+	"vouch/internal/sched/turns"
 )
 
 // A planned is a query's part in a plan.
@@ -53,13 +55,24 @@ func Build(version uint64, queries []Query, producerLabel string, previous *Plan
 	for i, q := range ranked {
 		ranked[i].Learned = !declared[q.unranked()]
 	}
-	var gone []Query
-	for q := range previous.queries.since(new(sharedMap[Query, planned])) {
-		if _, stays := declared[q]; !stays {
-			gone = append(gone, q)
+	return previous.Change(version, ranked, previous.QueriesBeyond(queries), nil)
+}
+
+// QueriesBeyond returns those that the plan has besides some.
+func (p *Plan) QueriesBeyond(some []Query) (others []Query) {
+	if p.queries.len == 0 {
+		return nil
+	}
+	listed := make(map[Query]bool, len(some))
+	for _, q := range some {
+		listed[q.unranked()] = true
+	}
+	for q := range p.queries.since(new(sharedMap[Query, planned])) {
+		if !listed[q] {
+			others = append(others, q)
 		}
 	}
-	return previous.Change(version, ranked, gone)
+	return others
 }
 
 // unranked is the same query whether it is learned or declared.
@@ -69,13 +82,13 @@ func (q Query) unranked() Query {
 }
 
 // Change returns a plan that has some queries and lacks others, and is otherwise like p. Apart from one copy of
-// Entries, its cost follows those queries, and not the size of the plan.
-func (p *Plan) Change(version uint64, has, lacks []Query) *Plan {
+// Entries, its cost follows those queries, and not the size of the plan. Many are parsed in turns from a queue, which may be nil.
+func (p *Plan) Change(version uint64, has, lacks []Query, queue *turns.Queue) *Plan {
 	next := &Plan{Version: version, producerLabel: p.producerLabel,
 		queries: p.queries.copy(), parts: p.parts.copy(), definitions: p.definitions.copy(), shapes: p.shapes.copy(), texts: p.texts.copy()}
 	next.index = sync.OnceValue(next.newIndex)
 	c := change{next, map[ID]Entry{}}
-	for i, needs := range p.needsOfAll(has) {
+	for i, needs := range p.needsOfAll(has, queue) {
 		c.put(has[i], needs)
 	}
 	for _, q := range lacks {
@@ -220,7 +233,7 @@ func search(entries []Entry, view ID) (at int, found bool) {
 }
 
 // needsOfAll returns the needs of each query that the plan lacks. It parses them on half of the cores.
-func (p *Plan) needsOfAll(queries []Query) [][]need {
+func (p *Plan) needsOfAll(queries []Query, queue *turns.Queue) [][]need {
 	const leastShare = 256
 	all := make([][]need, len(queries))
 	var unknown []int
@@ -229,9 +242,14 @@ func (p *Plan) needsOfAll(queries []Query) [][]need {
 			unknown = append(unknown, i)
 		}
 	}
+	if len(unknown) < leastShare { // They take less time than a turn may be waited for.
+		queue = nil
+	}
 	parse := func(some []int) {
-		own := map[ID]*Definition{}
+		own, task := map[ID]*Definition{}, queue.Task(turns.History)
+		defer task.Stop()
 		for _, i := range some {
+			task.Yield()
 			all[i] = needsOf(queries[i], p.producerLabel, own)
 		}
 	}

@@ -3,11 +3,13 @@ package plan
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"maps"
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/promql/parser"
@@ -95,6 +97,25 @@ func (p locality) is(e parser.Expr) bool {
 
 // constant reports whether e reads no series.
 func constant(e parser.Expr) bool { return e == nil || len(selectorsOf(e)) == 0 }
+
+// soundShapes are some that have passed checkShape. A hundred thousand rules have a few hundred.
+var soundShapes [1 << 12]atomic.Pointer[ID]
+
+// checkShape says why a part, and any other of its shape, cannot be planned.
+func checkShape(p *Part) error {
+	known := &soundShapes[int(binary.LittleEndian.Uint16(p.Shape[:]))%len(soundShapes)]
+	if id := known.Load(); id != nil && *id == p.Shape {
+		return nil
+	}
+	if err := affordable(p.expr, partLimit); err != nil {
+		return err
+	}
+	if err := faultless(p.expr); err != nil {
+		return err
+	}
+	known.Store(new(p.Shape))
+	return nil
+}
 
 // faultless says what the engine finds wrong with e even where it has no series to read, such as a
 // bad regular expression. No producer would evaluate it there, so nobody would say so.

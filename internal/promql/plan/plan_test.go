@@ -160,13 +160,13 @@ func TestAChangedPlanIsLikeOneBuiltAfreshAndLeavesTheOlderAlone(t *testing.T) {
 	p, held := plan.Build(0, nil, "instance", nil), map[plan.Query]plan.Query{}
 	for version := range uint64(100) {
 		key, was := all[rng.IntN(len(all))], describe(p)
-		next := p.Change(version, nil, []plan.Query{key})
+		next := p.Change(version, nil, []plan.Query{key}, nil)
 		delete(held, key)
 		if rng.IntN(3) > 0 {
 			q := key
 			q.Learned = rng.IntN(2) == 0
 			held[key] = q
-			next = p.Change(version, []plan.Query{q}, nil)
+			next = p.Change(version, []plan.Query{q}, nil, nil)
 		}
 		if describe(next) != describe(plan.Build(version, slices.Collect(maps.Values(held)), "instance", nil)) || describe(p) != was {
 			t.Fatalf("change %d, of %+v, gives another plan, or has changed the one before", version, key)

@@ -85,10 +85,7 @@ func SplitVariant(expr parser.Expr, producerLabel string, v Variant) (_ *Split, 
 		if slices.ContainsFunc(h.subqueries, func(sq *parser.SubqueryExpr) bool { return sq.Step > 0 && sq.Step < MinStep }) {
 			return nil, errors.New("it has a subquery whose step is under a second")
 		}
-		if err := affordable(h.Part.expr, partLimit); err != nil {
-			return nil, err
-		}
-		if err := faultless(h.Part.expr); err != nil {
+		if err := checkShape(h.Part); err != nil {
 			return nil, err
 		}
 	}

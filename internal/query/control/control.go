@@ -17,6 +17,7 @@ import (
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/pause"
+	"vouch/internal/sched/turns"
 	"vouch/internal/team"
 	"vouch/internal/wire/format"
 )
@@ -38,6 +39,7 @@ type Config struct {
 	OverBudget func(context.Context) (func(view plan.ID) string, error)
 	// LearnAfter is how long a query has to keep coming. It may be 0.
 	LearnAfter time.Duration
+	Turns      *turns.Queue  // for parsing many queries; may be nil
 	InUse      *format.InUse // may be nil
 	Clock      *clock.Clock
 	Logger     *slog.Logger
@@ -144,6 +146,17 @@ func (c *Control) Sets() map[string][]plan.Query {
 		sets[name] = set.Queries
 	}
 	return sets
+}
+
+// SetsEdited returns the position of the last edit of a set.
+func (c *Control) SetsEdited() uint64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	last := c.state.Deleted
+	for _, set := range c.state.Sets {
+		last = max(last, set.Written)
+	}
+	return last
 }
 
 // Doubt says until when edits may have been lost with a disk.

@@ -48,7 +48,16 @@ var errOvertaken = errors.New("this server fell behind the control stream and ca
 // queries, once Plan is at least that new. After an error other than Invalid, the set may or may
 // not be put, but never over a later Put or Delete.
 func (c *Control) Put(ctx context.Context, set string, queries []plan.Query) (version uint64, err error) {
-	if queries, err = validate(ctx, queries, c.Plan()); err != nil {
+	return c.put(ctx, set, queries, c.Plan().Has)
+}
+
+// PutParsed is Put for queries that are known to be PromQL.
+func (c *Control) PutParsed(ctx context.Context, set string, queries []plan.Query) (version uint64, err error) {
+	return c.put(ctx, set, queries, func(string) bool { return true })
+}
+
+func (c *Control) put(ctx context.Context, set string, queries []plan.Query, isParsed func(expr string) bool) (version uint64, err error) {
+	if queries, err = validate(ctx, queries, isParsed); err != nil {
 		return 0, err
 	}
 	if err := c.checkRoom(set, queries); err != nil {
@@ -69,12 +78,12 @@ func (c *Control) Basis() uint64 {
 	return c.state.Position
 }
 
-// validate returns a copy of queries with the defaults filled in. It does not parse again those that a plan has.
-func validate(ctx context.Context, queries []plan.Query, known *plan.Plan) ([]plan.Query, error) {
+// validate returns a copy of queries with the defaults filled in.
+func validate(ctx context.Context, queries []plan.Query, isParsed func(expr string) bool) ([]plan.Query, error) {
 	valid := make([]plan.Query, len(queries))
 	for i, q := range queries {
 		var err error
-		if !known.Has(q.Expr) {
+		if !isParsed(q.Expr) {
 			_, err = engine.Examine(ctx, q.Expr)
 		}
 		if meter.IsStopped(err) {
@@ -144,8 +153,10 @@ func (c *Control) attempt(ctx context.Context, e edit) outcome {
 	if basis, given := access.Basis(ctx); given {
 		e.Basis = min(e.Basis, basis)
 	}
+	old := c.state.Sets[e.Set] // If it has been written since the basis, the edit is void.
 	c.waiters[e.ID] = met
 	c.mu.Unlock()
+	e.abridge(old)
 	defer func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()

@@ -80,12 +80,10 @@ func (c *Control) publish(urgency int) {
 	if wasReady && version == previous.Version {
 		return
 	}
-	var p *plan.Plan
 	if change.whole {
-		p = plan.Build(version, change.has, c.cfg.ProducerLabel, previous)
-	} else {
-		p = previous.Change(version, change.has, change.lacks)
+		change.lacks = previous.QueriesBeyond(change.has)
 	}
+	p := previous.Change(version, change.has, change.lacks, c.cfg.Turns)
 	c.builtAt = c.cfg.Clock.Now()
 	c.plan.Store(p)
 	c.cfg.OnPlan(p)

@@ -25,7 +25,8 @@ type edit struct {
 	Set     string
 	Delete  bool
 	Queries []plan.Query
-	Policy  *team.Change `json:",omitempty"` // in place of those three
+	Kept    []run        `json:",omitempty"` // the others; see runs.go
+	Policy  *team.Change `json:",omitempty"` // in place of those four
 
 	// Basis is the last position that the writer had applied. The edit is void if the set has been
 	// written since, so a copy that turns up late cannot undo a later edit.

@@ -103,14 +103,15 @@ func (s *state) edit(e *edit) bool {
 	if exists && old.Written > e.Basis || !exists && s.Deleted > e.Basis {
 		return false
 	}
+	queries, dropped := e.expand(old.Queries)
 	if e.Delete {
 		delete(s.Sets, e.Set)
 		s.Deleted = s.Position
 	} else {
-		s.Sets[e.Set] = set{Queries: e.Queries, Written: s.Position}
+		s.Sets[e.Set] = set{Queries: queries, Written: s.Position}
 		s.hold(owners{sets: 1}, e.Queries...)
 	}
-	s.hold(owners{sets: -1}, old.Queries...) // Last, so that those which stay are never without an owner.
+	s.hold(owners{sets: -1}, dropped...) // Last, so that those which stay are never without an owner.
 	return true
 }
 

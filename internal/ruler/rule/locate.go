@@ -90,7 +90,7 @@ func (o fileLocations) place(ctx context.Context, content []byte, err error) str
 func firstLineWith(ctx context.Context, content []byte, mistake error) int {
 	lines := slices.Collect(bytes.Lines(content))
 	return 1 + sort.Search(len(lines)-1, func(i int) bool {
-		_, errs := parse(ctx, slices.Concat(lines[:i+1]...))
+		_, errs := parse(ctx, slices.Concat(lines[:i+1]...), nil)
 		return slices.ContainsFunc(errs, func(err error) bool { return err.Error() == mistake.Error() })
 	})
 }

@@ -26,6 +26,7 @@ type Rule struct {
 
 	hash   ID // its ID, unless another rule has taken that
 	family ID
+	shift  *shift
 }
 
 // Next returns the rule's first step after t. Steps are the multiples of its interval.
@@ -89,6 +90,7 @@ func rulesOf(name string, file File) (all []*Rule) {
 				r.hash = ID(xxhash.Sum64(fmt.Appendf(nil, "%q %q %q %s", name, g.Name, r.Name, r.Labels)))
 				r.family = familyOf(r.Expr)
 				r.Shadow = file.Shadow
+				r.shift = new(shift)
 			}
 			all = append(all, r)
 		}

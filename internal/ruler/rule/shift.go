@@ -2,6 +2,7 @@ package rule
 
 import (
 	"strings"
+	"sync"
 
 	"vouch/internal/promql/engine"
 )
@@ -14,6 +15,21 @@ const longestShift = 15 * 60_000
 // interval, on which summaries are kept. It is negative for a rule that reads ahead, but only as far as the query_offset
 // has Prometheus wait too.
 func (r *Rule) Shifted() (expr string, by int64) {
+	if r.shift == nil { // It is in no set.
+		return r.findShift()
+	}
+	r.shift.once.Do(func() { r.shift.expr, r.shift.by = r.findShift() })
+	return r.shift.expr, r.shift.by
+}
+
+// A shift is what Shifted has found, which each edit of any file needs again.
+type shift struct {
+	once sync.Once
+	expr string
+	by   int64
+}
+
+func (r *Rule) findShift() (expr string, by int64) {
 	if !strings.Contains(r.Expr, "@") && !strings.Contains(strings.ToLower(r.Expr), "offset") {
 		return r.Expr, 0
 	}

@@ -21,7 +21,10 @@ func (d Defaults) ParseFor(ctx context.Context, t *team.Team, content []byte) (F
 	var errs []error
 	for _, g := range file.Groups {
 		for i := range g.Rules {
-			if err := g.Rules[i].confine(ctx, t); meter.IsStopped(err) {
+			selectors := file.Selectors[g.Rules[i].Expr]
+			err := g.Rules[i].confine(ctx, t)
+			file.Selectors[g.Rules[i].Expr] = selectors
+			if meter.IsStopped(err) {
 				return File{}, err
 			} else if err != nil && len(errs) < maxMistakes {
 				errs = append(errs, fmt.Errorf("%d:1: rule %q: %w", g.Rules[i].Line, g.Rules[i].Name, err))
