@@ -8,14 +8,16 @@ import (
 	"time"
 )
 
-// Breaking off a request closes its connection, and spares the server nothing: it goes on with the batches that it has. A fleet
-// whose acks were slow would then add a TLS handshake to most of its batches. So a request that nobody waits for any more
-// lingers until its reply has come, which is thrown away. See journal/decisions/ingest/keeping-connections.md.
+// Breaking off a request closes its connection. A fleet whose acks were slow would then add a TLS handshake to most of its
+// batches. So a small request that nobody waits for any more lingers until its reply has come, which is thrown away.
+// See journal/decisions/ingest/keeping-connections.md.
 const (
 	// lingerFor is longer than a live server takes to give verdicts.
 	lingerFor     = 10 * time.Second
 	mostLingering = 64
-	maxReplyBytes = 64 << 20
+	// A server withdraws the batches of a broken request that are not in its log yet. Beyond lingeringBytes, that may save more than a handshake.
+	lingeringBytes = 32 << 10
+	maxReplyBytes  = 64 << 20
 )
 
 // A fetched is a response with its body, as far as that could be read.
@@ -48,7 +50,8 @@ func (u *Uplink) fetch(req *http.Request) fetched {
 	case <-ctx.Done():
 	}
 	// A connection that has been silent for all of a request's time is most likely dead.
-	if errors.Is(ctx.Err(), context.DeadlineExceeded) || !u.linger(done, hangUp) {
+	isDead := errors.Is(ctx.Err(), context.DeadlineExceeded)
+	if isDead || req.ContentLength > lingeringBytes || !u.linger(done, hangUp) {
 		hangUp()
 		<-done
 	}

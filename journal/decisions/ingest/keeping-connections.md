@@ -6,7 +6,6 @@
 
 Profiles of servers that 40,000 collectors had overloaded were full of TLS handshakes. A collector whose ack is slow asks a second server, and probes the first.
 Whichever loses is called off, and over HTTP/1.1 that closes its connection. So a cluster that was slow got a handshake with most batches, which made it slower.
-Calling a request off spared the server nothing, since a batch stays in the log's queue whether or not anybody waits for it.
 
 ## Options
 
@@ -38,4 +37,5 @@ TLS resumption was tried too. A handshake fell only from 336 to 257 µs.
 ## What was built
 
 `Uplink.fetch` returns to its caller as before. The request goes on for up to 10 s, and 64 may do so at once. One that has used up its whole deadline is broken off, as its connection is most likely dead.
+We first took it that a server goes on with a broken request's batches. It withdraws those that still wait for its log. For one host's batch that saves a twentieth of a handshake, by estimate, and for a gateway's megabyte far more. So a request of over 32 KB is still broken off.
 Nothing changed on the servers or on the wire. The last release's collectors send as before, and keep their habit until they are upgraded.
