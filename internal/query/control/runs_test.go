@@ -38,7 +38,8 @@ func TestAnEditHasOnlyWhatIsNew(t *testing.T) {
 		old = append(old, plan.Query{Expr: fmt.Sprint("x", i)})
 	}
 	e := edit{Queries: slices.Concat(old[:300], []plan.Query{{Expr: "new"}}, old[301:])}
-	if e.abridge(set{Queries: old}); len(e.Queries) != 1 || len(e.Kept) != 2 {
+	e.abridge(set{Queries: old})
+	if len(e.Queries) != 1 || len(e.Kept) != 2 {
 		t.Errorf("it has %d queries and %d runs", len(e.Queries), len(e.Kept))
 	}
 }
