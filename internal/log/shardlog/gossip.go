@@ -26,6 +26,16 @@ func (l *Log) Announce(topic string, data []byte) {
 	l.Tell("", topic, data)
 }
 
+// AnnounceEach is Announce with data of its own for each member.
+func (l *Log) AnnounceEach(topic string, dataFor func(member string) []byte) {
+	l.gossip.deliver(topic, dataFor(l.cfg.Name))
+	if l.mesh != nil {
+		for _, member := range l.mesh.Listeners() {
+			l.Tell(member, topic, dataFor(member))
+		}
+	}
+}
+
 // Tell is Announce for one other member.
 func (l *Log) Tell(member, topic string, data []byte) { l.tell(member, topic, data, mesh.Routine) }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"vouch/internal/wire/codec"
 )
 
 // A lease is long, so that it outlasts an election or a shard that is behind. That alone would keep revisions waiting
@@ -33,9 +35,11 @@ type Contacts struct {
 }
 
 type contact struct {
-	last    Heartbeat
-	heard   time.Duration
+	last    Heartbeat     // of those that were not bare
+	sent    time.Duration // as in the last of all,
+	heard   time.Duration // and when that came
 	session time.Duration // ours, for the peer
+	clients []string      // those for which it has last asked, as a hub
 
 	theirs time.Duration // the peer's session for us,
 	since  time.Duration // when we first saw that,
@@ -61,14 +65,28 @@ func NewContacts(name string, now, offset time.Duration) *Contacts {
 	return &Contacts{name: name, started: now, offset: offset, peers: map[string]*contact{}}
 }
 
-// Heartbeat returns the one to send now.
-func (c *Contacts) Heartbeat(now time.Duration) Heartbeat {
+// Heartbeat returns the one to send to a peer now.
+func (c *Contacts) Heartbeat(to string, members []string, now time.Duration) Heartbeat {
 	h := Heartbeat{From: c.name, Sent: c.offset + now, Young: now < c.started+Silence}
-	const usualEchoBytes = 32
-	h.Hears = make(Echoes, 0, usualEchoBytes*len(c.peers))
+	echo := func(name string) {
+		if p := c.peers[name]; p.inContact(now) {
+			h.Hears = h.Hears.with(name, Echo{p.sent, p.session})
+		}
+	}
+	echo(to)
+	if p := c.peers[to]; p != nil {
+		for _, client := range p.clients {
+			echo(client)
+		}
+	}
 	for name, p := range c.peers {
-		if p.inContact(now) {
-			h.Hears = h.Hears.with(name, Echo{p.last.Sent, p.session})
+		if !p.inContact(now) {
+			h.Lost = codec.AppendField(h.Lost, name)
+		}
+	}
+	for _, name := range members {
+		if !c.HasHeard(name) {
+			h.Lost = codec.AppendField(h.Lost, name)
 		}
 	}
 	return h
@@ -76,8 +94,12 @@ func (c *Contacts) Heartbeat(now time.Duration) Heartbeat {
 
 // Hear takes another node's heartbeat. It returns when this node sent what that echoes, or a negative time.
 func (c *Contacts) Hear(h Heartbeat, now time.Duration) (echoed time.Duration) {
-	c.hearRelayed(h.Relayed, now)
-	return c.hear(h, now)
+	clients := c.hearRelayed(h.Relayed, now)
+	echoed = c.hear(h, now)
+	if h.Asks {
+		c.peers[h.From].clients = clients
+	}
+	return echoed
 }
 
 func (c *Contacts) hear(h Heartbeat, now time.Duration) (echoed time.Duration) {
@@ -91,7 +113,7 @@ func (c *Contacts) hear(h Heartbeat, now time.Duration) (echoed time.Duration) {
 	}
 	p.pace.hear(h.Sent, now)
 	p.last = h
-	p.heard = now
+	p.sent, p.heard = h.Sent, now
 	p.echoed = -1
 	if echo, ok := h.Hears.of(c.name); ok && c.offset <= echo.Sent && echo.Sent <= c.offset+now {
 		if echo.Session != p.theirs {
@@ -240,10 +262,7 @@ func (p *contact) inContact(now time.Duration) bool { return p != nil && now < p
 
 // lostContact returns a time after which the peer has said that it does not hear a node, or a negative one.
 func (p *contact) lostContact(name string) time.Duration {
-	if p == nil || p.last.Young {
-		return -1
-	}
-	if _, hears := p.last.Hears.of(name); hears {
+	if p == nil || p.last.Young || !p.last.Lost.has(name) {
 		return -1
 	}
 	return p.echoed

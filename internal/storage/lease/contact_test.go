@@ -2,6 +2,7 @@ package lease
 
 import (
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -47,9 +48,11 @@ func (n *network) step() {
 				continue
 			}
 			if delay := n.delay(from, to); delay >= 0 {
-				h := node.Heartbeat(n.now)
+				h := node.Heartbeat(n.names[to], n.names, n.now)
 				if n.relays {
-					h.Relayed = node.Relay(n.names)
+					h.Asks = true
+					h.Relayed = slices.Concat(node.Questions(n.names), node.Answers(n.names[to], n.names))
+					n.rng.Shuffle(len(h.Relayed), reflect.Swapper(h.Relayed))
 				}
 				n.underWay = append(n.underWay, delivery{h, to, n.now + delay})
 			}
@@ -177,8 +180,8 @@ func TestNoPauseOfAllClocksLetsALeaseOutlastItsTerm(t *testing.T) {
 			if since := reader.Spans([]string{"peer"}).Within(Term, began+1); since != began+1 {
 				t.Fatalf("seed %d: a query has a lease before its echo", seed)
 			}
-			peer.Hear(reader.Heartbeat(began), now)
-			echo := peer.Heartbeat(now)
+			peer.Hear(reader.Heartbeat(peer.name, nil, began), now)
+			echo := peer.Heartbeat(reader.name, nil, now)
 			now += time.Duration(rng.Int64N(int64(step)))
 			reader.Hear(echo, now-missed)
 			since := reader.Spans([]string{"peer"}).Within(Term, began)
@@ -206,14 +209,14 @@ func TestTwoNodesThatWerePausedTogetherHaveNoLease(t *testing.T) {
 	// However long the others go on, it is still the same time for these two.
 	tick, reader, peer := n.now, n.nodes[1], n.nodes[2]
 	began := tick + step
-	peer.Hear(reader.Heartbeat(began), began)
-	reader.Hear(peer.Heartbeat(began), began)
+	peer.Hear(reader.Heartbeat(peer.name, nil, began), began)
+	reader.Hear(peer.Heartbeat(reader.name, nil, began), began)
 	if spans := reader.Spans(n.names); tick > spans.Within(Term, began) || len(spans.Awaited(began, began)) != 2 {
 		t.Error("the echo of one peer in three gives a lease, or ends the wait")
 	}
 	for missed, third := range map[time.Duration]*Contacts{0: n.nodes[0], Term: n.nodes[3]} {
-		third.Hear(reader.Heartbeat(began), began+missed)
-		reader.Hear(third.Heartbeat(began+missed), began)
+		third.Hear(reader.Heartbeat(third.name, nil, began), began+missed)
+		reader.Hear(third.Heartbeat(reader.name, nil, began+missed), began)
 		spans := reader.Spans([]string{reader.name, peer.name, third.name, "silent"})
 		if leased := tick > spans.Within(Term, began); leased != (missed == 0) {
 			t.Errorf("after a pause of %v, the lease holds: %t", missed, leased)

@@ -9,12 +9,17 @@ import (
 
 // A Heartbeat may be lost, delayed or overtaken. On the wire, a field is a uvarint length and that many bytes:
 //
-//	flags   sent  from   hears  note   relayed
-//	1 byte  8     field  field  field  a field each, to the end
+//	flags   sent  from   hears  lost   note   relayed
+//	1 byte  8     field  field  field  field  a field each, to the end
+//
+// It is written for one receiver, so that its size does not follow the number of nodes. To leave out an echo, or a lost node, is always safe.
 type Heartbeat struct {
 	From  string
 	Sent  time.Duration
-	Hears Echoes
+	Hears Echoes // of the receiver, and of those that it asks for
+	Lost  Names  // the nodes that the sender is not in contact with
+	// Bare says that a hub has kept only From and Sent, which are all that an echo needs.
+	Bare bool
 	// Young says that it has just started, and that an earlier process may have been in contact with others.
 	Young bool
 	// Asks says that a query waits for the echo, so that it should be sent at once.
@@ -31,6 +36,7 @@ const (
 	youngFlag = 1 << iota
 	asksFlag
 	delegatesFlag
+	bareFlag
 )
 
 // Encode returns the heartbeat as it is sent.
@@ -45,12 +51,16 @@ func (h Heartbeat) Encode() []byte {
 	if h.Delegates {
 		flags |= delegatesFlag
 	}
+	if h.Bare {
+		flags |= bareFlag
+	}
 	const fixedBytes = 16
-	dst := make([]byte, 0, fixedBytes+len(h.From)+len(h.Hears)+len(h.Note))
+	dst := make([]byte, 0, fixedBytes+len(h.From)+len(h.Hears)+len(h.Lost)+len(h.Note))
 	dst = append(dst, flags)
 	dst = binary.LittleEndian.AppendUint64(dst, uint64(h.Sent))
 	dst = codec.AppendField(dst, h.From)
 	dst = codec.AppendField(dst, h.Hears)
+	dst = codec.AppendField(dst, h.Lost)
 	dst = codec.AppendField(dst, h.Note)
 	for _, other := range h.Relayed {
 		dst = codec.AppendField(dst, other)
@@ -65,9 +75,11 @@ func (h *Heartbeat) Decode(src []byte) error {
 	h.Young = flags&youngFlag != 0
 	h.Asks = flags&asksFlag != 0
 	h.Delegates = flags&delegatesFlag != 0
+	h.Bare = flags&bareFlag != 0
 	h.Sent = time.Duration(d.Le64())
 	h.From = d.Text()
 	h.Hears = d.Bytes()
+	h.Lost = d.Bytes()
 	h.Note = d.Bytes()
 	h.Relayed = nil
 	for d.Len() > 0 && d.Err() == nil {
@@ -82,8 +94,19 @@ type Echo struct {
 	Session time.Duration // changes whenever contact has been broken
 }
 
-// Echoes has one for each node that the sender is in contact with: its name as a field, and 16 bytes.
-// They stay encoded, since as a rule each receiver looks only for its own.
+// Names has a field for each.
+type Names []byte
+
+func (n Names) has(name string) bool {
+	for d := codec.NewDecoder(n); d.Len() > 0 && d.Err() == nil; {
+		if string(d.Bytes()) == name {
+			return d.Err() == nil
+		}
+	}
+	return false
+}
+
+// Echoes has, for some nodes that the sender is in contact with, the name as a field and 16 bytes.
 type Echoes []byte
 
 func (e Echoes) with(name string, echo Echo) Echoes {

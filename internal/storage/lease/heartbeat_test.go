@@ -7,7 +7,7 @@ import (
 
 func TestAHeartbeatArrivesWholeOrNotAtAll(t *testing.T) {
 	echo := Echo{Sent: 1 << 62, Session: 7}
-	sent := Heartbeat{From: "a", Sent: 5, Hears: Echoes{}.with("bb", Echo{}).with("b", echo), Asks: true, Note: []byte("note")}
+	sent := Heartbeat{From: "a", Sent: 5, Hears: Echoes{}.with("bb", Echo{}).with("b", echo), Lost: Names("\x01c"), Asks: true, Note: []byte("note")}
 	data := sent.Encode()
 	var got Heartbeat
 	if err := got.Decode(data); err != nil || !reflect.DeepEqual(got, sent) {
@@ -19,7 +19,7 @@ func TestAHeartbeatArrivesWholeOrNotAtAll(t *testing.T) {
 	if _, found := got.Hears.of("c"); found {
 		t.Error("c finds an echo")
 	}
-	for size := range data { // One that lacks an echo would say that contact is broken.
+	for size := range data {
 		if got.Decode(data[:size]) == nil {
 			t.Errorf("%d of its %d bytes pass for a heartbeat", size, len(data))
 		}

@@ -32,7 +32,7 @@ func TestMostNodesThatWerePausedTogetherHaveNoLease(t *testing.T) {
 			for i := range 2 * awake * awake { // The second round has the echoes.
 				from, to := i/awake%awake, i%awake
 				if cut := now > tick && max(from, to) == reader && min(from, to) < running; from != to && !cut {
-					nodes[to].Hear(nodes[from].Heartbeat(clocks[from]), clocks[to])
+					nodes[to].Hear(nodes[from].Heartbeat(nodes[to].name, nil, clocks[from]), clocks[to])
 				}
 			}
 			if min(clocks[0], nodes[0].Lapsed(names)) >= tick+Term+Margin {

@@ -11,17 +11,29 @@ import (
 //	a, b and c    each send the hub a heartbeat that Delegates
 //	the hub       relays the three with its own question to a majority
 //	each of those hears all four, and answers the hub with one heartbeat
-//	the hub       relays those answers to a, b and c
+//	the hub       relays to each of a, b and c what those answers say of it
 //
 // The hub vouches for nothing. It only carries heartbeats, which may be lost, delayed or overtaken on any way.
 // So the nodes need not agree on who it is.
 
-// Relay returns the last heartbeats of some peers, for Heartbeat.Relayed.
-func (c *Contacts) Relay(peers []string) (relayed [][]byte) {
-	for _, name := range peers {
+// Questions returns the last heartbeats of some clients, for Heartbeat.Relayed.
+func (c *Contacts) Questions(clients []string) (relayed [][]byte) {
+	for _, name := range clients {
 		if p := c.peers[name]; p != nil {
-			bare := Heartbeat{From: name, Sent: p.last.Sent, Hears: p.last.Hears, Young: p.last.Young}
-			relayed = append(relayed, bare.Encode())
+			relayed = append(relayed, Heartbeat{From: name, Sent: p.sent, Bare: true}.Encode())
+		}
+	}
+	return relayed
+}
+
+// Answers likewise returns those of some witnesses that echo a client, each with that echo alone.
+func (c *Contacts) Answers(client string, witnesses []string) (relayed [][]byte) {
+	for _, name := range witnesses {
+		if p := c.peers[name]; p != nil {
+			if echo, ok := p.last.Hears.of(client); ok {
+				answer := Heartbeat{From: name, Sent: p.last.Sent, Hears: Echoes{}.with(client, echo), Lost: p.last.Lost, Young: p.last.Young}
+				relayed = append(relayed, answer.Encode())
+			}
 		}
 	}
 	return relayed
@@ -29,16 +41,28 @@ func (c *Contacts) Relay(peers []string) (relayed [][]byte) {
 
 // hearRelayed takes only those that follow closely on what their senders have said directly. An old one, from a hub
 // that was frozen, would be safe. But it would look like a pause of this node's clock, and cost it its leases.
-func (c *Contacts) hearRelayed(relayed [][]byte, now time.Duration) {
+// It returns whose questions there were.
+func (c *Contacts) hearRelayed(relayed [][]byte, now time.Duration) (clients []string) {
 	for _, data := range relayed {
 		var h Heartbeat
 		if h.Decode(data) != nil {
 			continue
 		}
-		if p := c.peers[h.From]; p.inContact(now) && p.last.Sent < h.Sent && h.Sent < p.last.Sent+Silence {
+		p := c.peers[h.From]
+		if h.Bare {
+			clients = append(clients, h.From)
+		}
+		switch {
+		case !p.inContact(now) || h.Sent >= p.sent+Silence:
+		case h.Bare && p.sent < h.Sent:
+			p.sent, p.heard = h.Sent, now
+		case !h.Bare && p.last.Sent < h.Sent:
+			newest := max(p.sent, h.Sent)
 			c.hear(h, now)
+			p.sent = newest
 		}
 	}
+	return clients
 }
 
 // Hub returns the first by name of a node and the peers that it is in contact with.

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -9,15 +10,15 @@ import (
 func (n *network) relayRound(missed time.Duration) Heartbeat {
 	n.now += step
 	hub, began := n.nodes[0], n.now
-	hub.Hear(n.nodes[1].Heartbeat(began), began) // The hub was paused with it.
-	question := hub.Heartbeat(began)
-	question.Relayed = hub.Relay([]string{"reader"})
+	hub.Hear(n.nodes[1].Heartbeat(hub.name, nil, began), began) // The hub was paused with it.
 	for _, witness := range n.nodes[2:] {
+		question := hub.Heartbeat(witness.name, nil, began)
+		question.Asks, question.Relayed = true, hub.Questions([]string{"reader"})
 		witness.Hear(question, began+missed)
-		hub.Hear(witness.Heartbeat(began+missed), began)
+		hub.Hear(witness.Heartbeat(hub.name, nil, began+missed), began)
 	}
-	answer := hub.Heartbeat(began)
-	answer.Relayed = hub.Relay(hub.Spans(n.names).Witnesses(n.names[2:], began))
+	answer := hub.Heartbeat("reader", nil, began)
+	answer.Relayed = hub.Answers("reader", hub.Spans(n.names).Witnesses(n.names[2:], began))
 	return answer
 }
 
@@ -56,5 +57,19 @@ func TestWhatAFrozenHubRelaysLateCostsNoLease(t *testing.T) {
 		if tick <= reader.Spans(n.names).Within(Term, n.now) {
 			t.Errorf("echoes from %v ago have ended the lease", frozen)
 		}
+	}
+}
+
+func TestAHeartbeatDoesNotGrowWithTheNodes(t *testing.T) {
+	size := func(nodes int) int {
+		own, names := NewContacts("own", 0, 0), []string{"own"}
+		for i := range nodes {
+			names = append(names, fmt.Sprint(i))
+			own.Hear(Heartbeat{From: fmt.Sprint(i)}, 0)
+		}
+		return len(own.Heartbeat("0", names, 0).Encode())
+	}
+	if few, many := size(2), size(47); many != few {
+		t.Errorf("it has %d bytes, and among three nodes %d", many, few)
 	}
 }

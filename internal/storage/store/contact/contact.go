@@ -102,21 +102,25 @@ func (c *Contacts) Awake(ctx context.Context, term time.Duration) time.Time {
 // An errand is what a heartbeat that is sent out of turn is for. The zero one is an echo.
 type errand struct {
 	asks, delegates bool
-	relays          []string // the peers whose last heartbeats it carries
+	clients         []string // whose questions it carries
+	witnesses       []string // whose answers it carries
 }
 
 // sendHeartbeat returns when that was. No other was sent since then and before it.
 func (c *Contacts) sendHeartbeat(e errand, peers ...string) (sent time.Duration) {
+	members := c.cfg.Log.Placement().Names()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	sent = uptime.Now()
-	heartbeat := c.known.Heartbeat(sent)
-	heartbeat.Asks = e.asks
-	heartbeat.Delegates = e.delegates
-	heartbeat.Relayed = c.known.Relay(e.relays)
-	topic, data := c.cfg.Topic, heartbeat.Encode()
+	questions := c.known.Questions(e.clients)
 	for _, peer := range peers {
-		c.cfg.Log.TellNow(peer, topic, data)
+		heartbeat := c.known.Heartbeat(peer, members, sent)
+		heartbeat.Asks, heartbeat.Delegates = e.asks, e.delegates
+		heartbeat.Relayed = questions
+		if e.witnesses != nil {
+			heartbeat.Relayed = c.known.Answers(peer, e.witnesses)
+		}
+		c.cfg.Log.TellNow(peer, c.cfg.Topic, heartbeat.Encode())
 	}
 	return sent
 }
@@ -124,12 +128,18 @@ func (c *Contacts) sendHeartbeat(e errand, peers ...string) (sent time.Duration)
 func (c *Contacts) sendHeartbeats(ctx context.Context) {
 	for running := true; running; running = pause.Beat(ctx, lease.HeartbeatEvery) {
 		c.suspensions.last() // So that a query does not wait for one that is long past.
+		members := c.cfg.Log.Placement().Names()
 		c.mu.Lock()
-		heartbeat := c.known.Heartbeat(uptime.Now())
+		sent := uptime.Now()
+		var note []byte
 		if c.cfg.Notes != nil {
-			heartbeat.Note = c.cfg.Notes.Note()
+			note = c.cfg.Notes.Note()
 		}
-		c.cfg.Log.Announce(c.cfg.Topic, heartbeat.Encode())
+		c.cfg.Log.AnnounceEach(c.cfg.Topic, func(peer string) []byte {
+			heartbeat := c.known.Heartbeat(peer, members, sent)
+			heartbeat.Note = note
+			return heartbeat.Encode()
+		})
 		c.mu.Unlock()
 	}
 }

@@ -131,14 +131,14 @@ func (a *asker) ask(ctx context.Context, clients []string) {
 	if clients != nil { // One round does for many servers.
 		rest /= 2
 	}
-	asked := a.sendHeartbeat(errand{asks: true, relays: clients}, peers...)
+	asked := a.sendHeartbeat(errand{asks: true, clients: clients}, peers...)
 	var witnesses []string
 	a.unanswered = !awaitAnswer(ctx, &a.changed, asked, func() bool {
 		witnesses = a.spans.Load().Witnesses(peers, asked)
 		return witnesses != nil
 	})
 	if clients != nil && witnesses != nil {
-		a.sendHeartbeat(errand{relays: witnesses}, clients...)
+		a.sendHeartbeat(errand{witnesses: witnesses}, clients...)
 	}
 	pause.For(ctx, asked+rest-uptime.Now())
 }
