@@ -11,10 +11,12 @@ import (
 
 const (
 	heartbeatEvery = 750 * time.Millisecond
-	// recordEvery bounds the records, each of which is synced three times and applied by every server.
-	recordEvery   = 50 * time.Millisecond
-	commitTimeout = 10 * time.Second
-	leaveTimeout  = time.Second
+	// recordEvery bounds the records of the whole cluster, each of which is synced three times and applied by every server.
+	// A server keeps its own within the next two apart.
+	recordEvery               = 17 * time.Millisecond
+	leastSpacing, mostSpacing = 50 * time.Millisecond, 500 * time.Millisecond
+	commitTimeout             = 10 * time.Second
+	leaveTimeout              = time.Second
 )
 
 // commit appends the decisions that have gathered while its last record was on its way. Every record
@@ -40,8 +42,9 @@ func (r *Ruler) commit(ctx context.Context) {
 		}
 		failing = err != nil
 		r.settle(batch, !failing)
-		pause.For(ctx, recordEvery-time.Since(sent))
-		batch = r.gather(ctx, batch[:0])
+		spacing := min(max(leastSpacing, recordEvery*time.Duration(len(r.cfg.Members()))), mostSpacing)
+		pause.For(ctx, spacing-time.Since(sent))
+		batch = r.gather(ctx, batch[:0], heartbeatEvery+leastSpacing-spacing)
 	}
 }
 
@@ -74,8 +77,8 @@ func (r *Ruler) settle(batch []*slot, committed bool) {
 }
 
 // gather waits for a decision, or until a heartbeat is due.
-func (r *Ruler) gather(ctx context.Context, batch []*slot) []*slot {
-	heartbeat := time.After(heartbeatEvery)
+func (r *Ruler) gather(ctx context.Context, batch []*slot, due time.Duration) []*slot {
+	heartbeat := time.After(due)
 	for size, bytes := 0, 0; size < evaluate.MaxRecord && bytes < evaluate.MaxRecordBytes && (size == 0 || len(r.decided) > 0); {
 		select {
 		case s := <-r.decided:
