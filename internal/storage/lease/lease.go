@@ -78,11 +78,16 @@ func (h *Holders) Hold() Hold {
 // ReleaseTime says from when a verdict that depends on position may be given, unless further
 // reports bring that forward.
 func (h *Holders) ReleaseTime(hold Hold, position uint64) time.Duration {
-	var at time.Duration
+	_, at := h.Last(hold, position)
+	return at
+}
+
+// Last is ReleaseTime, and names the node whose lease ends then. No news of another can bring that forward.
+func (h *Holders) Last(hold Hold, position uint64) (name string, at time.Duration) {
 	for i, expires := range hold {
-		if n := h.nodes[i]; n.published < position && n.revoked < expires {
-			at = max(at, expires)
+		if n := h.nodes[i]; n.published < position && n.revoked < expires && expires > at {
+			name, at = n.name, expires
 		}
 	}
-	return at
+	return name, at
 }

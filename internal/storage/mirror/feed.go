@@ -19,12 +19,18 @@ import (
 	"vouch/internal/wire/codec"
 )
 
+// spacingPerMirror, up to mostSpacing, keeps apart the writes that acks wait for. While a whole fleet is late every record would
+// otherwise go to every mirror by itself, and bring a report to every replica. On the beat, all shards share those.
+const spacingPerMirror, mostSpacing = 5 * time.Millisecond, 50 * time.Millisecond
+
 // feedEvery is how far a mirror's watermark may lag. What acks are waiting for goes at once.
 const feedEvery = 100 * time.Millisecond
 
 // Feed writes a roster's deltas after a position, each behind its length, until ctx ends or a write fails. A length of zero
 // is followed by how far the summaries have come. awaited returns a channel that is closed when an ack next waits.
-func Feed(ctx context.Context, w io.Writer, s *shard.Shard, after uint64, awaited func() <-chan struct{}) error {
+func Feed(ctx context.Context, w io.Writer, s *shard.Shard, after uint64, mirrors int, awaited func() <-chan struct{}) error {
+	spacing := min(spacingPerMirror*time.Duration(max(1, mirrors)), mostSpacing)
+	var hurried time.Time
 	var deltas []rosterview.Delta
 	var buffer []byte
 	var toldStepped slabs.Stepped
@@ -55,9 +61,14 @@ func Feed(ctx context.Context, w io.Writer, s *shard.Shard, after uint64, awaite
 		select {
 		case <-urgent:
 		case <-timer.C:
+			continue
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+		if time.Since(hurried) < spacing {
+			pause.Beat(ctx, spacing)
+		}
+		hurried = time.Now()
 	}
 }
 

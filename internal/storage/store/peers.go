@@ -42,9 +42,8 @@ func (r *replica) hear(data []byte) {
 
 // peers is what a replica knows of the other nodes' progress in its shard.
 type peers struct {
-	reported pause.Signal
-
-	mu       sync.Mutex // guards the rest
+	mu       sync.Mutex               // guards the rest
+	reported map[string]*pause.Signal // by node
 	leases   lease.Holders
 	replicas map[string]heardReplica
 }
@@ -55,16 +54,27 @@ type heardReplica struct {
 }
 
 func (p *peers) heard(news progress) {
-	defer p.reported.Raise()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.leases.Published(news.Store, news.Published)
+	p.newsOf(news.Store).Raise()
 	if p.replicas == nil {
 		p.replicas = map[string]heardReplica{}
 	}
 	if news.Applied != nil {
 		p.replicas[news.Store] = heardReplica{*news.Applied, now()}
 	}
+}
+
+// newsOf is raised when a node has published more, or has lost its lease. The caller holds the lock.
+func (p *peers) newsOf(name string) *pause.Signal {
+	if p.reported == nil {
+		p.reported = map[string]*pause.Signal{}
+	}
+	if p.reported[name] == nil {
+		p.reported[name] = new(pause.Signal)
+	}
+	return p.reported[name]
 }
 
 func (p *peers) ticked(name string) {
@@ -77,7 +87,7 @@ func (p *peers) revoke(name string, through time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.leases.Revoke(name, through) {
-		p.reported.Raise()
+		p.newsOf(name).Raise()
 	}
 }
 
@@ -90,9 +100,9 @@ func (p *peers) hold() lease.Hold {
 // awaitRelease reports whether, before ctx ended, everyone in hold published position or lost their lease.
 func (p *peers) awaitRelease(ctx context.Context, hold lease.Hold, position uint64, lapsed func() time.Duration) bool {
 	for {
-		reported := p.reported.Next()
 		p.mu.Lock()
-		release := p.leases.ReleaseTime(hold, position)
+		last, release := p.leases.Last(hold, position)
+		reported := p.newsOf(last).Next() // So it is woken a few times, and not once for each server.
 		p.mu.Unlock()
 		if released := release <= lapsed(); released || ctx.Err() != nil {
 			return released

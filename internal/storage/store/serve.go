@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"vouch/internal/log/placement"
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/mirror"
@@ -133,7 +134,7 @@ func serveFeed(w http.ResponseWriter, req *http.Request, r *replica) {
 	ctx, cancel := context.WithCancel(req.Context())
 	defer cancel()
 	defer context.AfterFunc(r.store.closing, cancel)()
-	_ = mirror.Feed(ctx, stallWriter{w}, core, after, r.awaited.Next)
+	_ = mirror.Feed(ctx, stallWriter{w}, core, after, len(r.store.cfg.Log.Members())-placement.Replicas, r.awaited.Next)
 }
 
 func serveViews(w http.ResponseWriter, req *http.Request, r *replica) {
