@@ -56,6 +56,15 @@ func (l *Log) tell(member, topic string, data []byte, class mesh.Class) {
 // Listen calls f with each announcement on the topic, one at a time, until stop or Close.
 // Calls for what has come by then may outlast them. f may keep data, and must not change it.
 func (l *Log) Listen(topic string, f func(data []byte)) (stop func(), err error) {
+	return l.ListenAll(topic, func(all [][]byte) {
+		for _, data := range all {
+			f(data)
+		}
+	})
+}
+
+// ListenAll is Listen with one call for all that are waiting. f must not keep the list.
+func (l *Log) ListenAll(topic string, f func(all [][]byte)) (stop func(), err error) {
 	g := &l.gossip
 	pending := make(chan []byte, maxPendingGossip)
 	g.mu.Lock()
@@ -68,8 +77,14 @@ func (l *Log) Listen(topic string, f func(data []byte)) (stop func(), err error)
 	}
 	g.topics[topic] = append(g.topics[topic], pending)
 	go func() {
+		var all [][]byte
 		for data := range pending {
-			f(data)
+			all = append(all[:0], data)
+			for range len(pending) {
+				all = append(all, <-pending)
+			}
+			f(all)
+			clear(all)
 		}
 	}()
 	return func() {

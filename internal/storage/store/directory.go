@@ -30,13 +30,15 @@ func (s *Store) Replicas(shard int) []string {
 	return slices.Sorted(maps.Keys(replicas))
 }
 
-func (s *Store) hearInventory(data []byte) {
-	heard, ok := s.directory.Hear(data)
-	if !ok {
-		return
-	}
-	for shard, spans := range heard.Lost {
-		s.unsavedLosses.add(shard, spans)
+func (s *Store) hearInventories(all [][]byte) {
+	for _, data := range all {
+		heard, ok := s.directory.Hear(data)
+		if !ok {
+			continue
+		}
+		for shard, spans := range heard.Lost {
+			s.unsavedLosses.add(shard, spans)
+		}
 	}
 	_ = s.unsavedLosses.save() // The next inventory tries again.
 }

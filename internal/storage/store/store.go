@@ -208,8 +208,8 @@ func (s *Store) Run(ctx context.Context) error {
 	defer cancel()
 	defer context.AfterFunc(s.closing, cancel)()
 
-	for topic, hear := range map[string]func([]byte){inventory.Topic: s.hearInventory, heartbeatTopic: s.contacts.HearHeartbeat} {
-		stopListening, err := s.cfg.Log.Listen(s.topic(topic), hear)
+	for topic, hear := range map[string]func([][]byte){inventory.Topic: s.hearInventories, heartbeatTopic: s.contacts.HearHeartbeats} {
+		stopListening, err := s.cfg.Log.ListenAll(s.topic(topic), hear)
 		if err != nil {
 			return fmt.Errorf("cannot listen to the other stores: %w", err)
 		}

@@ -164,12 +164,37 @@ func (c *Contacts) mayBePaused(all []shardlog.Member) []string {
 	return names
 }
 
-// HearHeartbeat is given this node's own too.
-func (c *Contacts) HearHeartbeat(data []byte) {
-	var heartbeat lease.Heartbeat
-	if heartbeat.Decode(data) != nil {
-		return
+// HearHeartbeats is given this node's own too. What follows from them is worked out once for all that have come together.
+func (c *Contacts) HearHeartbeats(all [][]byte) {
+	for _, data := range all {
+		var heartbeat lease.Heartbeat
+		if heartbeat.Decode(data) == nil {
+			c.hear(heartbeat)
+		}
 	}
+	c.review()
+}
+
+func (c *Contacts) hear(heartbeat lease.Heartbeat) {
+	echoed := uptime.Never
+	if heartbeat.From != c.cfg.Name {
+		c.mu.Lock()
+		echoed = c.known.Hear(heartbeat, uptime.Now())
+		c.mu.Unlock()
+	}
+	if heartbeat.Asks {
+		c.sendHeartbeat(errand{}, heartbeat.From)
+	}
+	if heartbeat.Delegates {
+		c.echoes.addClient(heartbeat.From)
+	}
+	if len(heartbeat.Note) > 0 && c.cfg.Notes != nil {
+		c.cfg.Notes.HearNote(heartbeat.From, heartbeat.Note, c.TimeOf(echoed))
+	}
+}
+
+// review publishes this node's spans, and ends the leases of others.
+func (c *Contacts) review() {
 	// Others may not know yet of a member that is joining, and may already have forgotten one that is leaving.
 	all := c.cfg.Log.Members()
 	members := make([]string, 0, len(all))
@@ -181,28 +206,15 @@ func (c *Contacts) HearHeartbeat(data []byte) {
 		}
 	}
 	revoked := map[string]time.Duration{}
-	echoed := uptime.Never
 	c.mu.Lock()
-	if heartbeat.From != c.cfg.Name {
-		echoed = c.known.Hear(heartbeat, uptime.Now())
-	}
 	c.lapsed.Store(int64(c.known.Lapsed(c.mayBePaused(all))))
 	spans := c.known.Spans(settled)
 	before := c.spans.Swap(&spans)
 	c.known.Revoked(members, uptime.Now(), func(name string, through time.Duration) { revoked[name] = through })
 	c.mu.Unlock()
-	if heartbeat.Asks {
-		c.sendHeartbeat(errand{}, heartbeat.From)
-	}
-	if heartbeat.Delegates {
-		c.echoes.addClient(heartbeat.From)
-	}
 	c.changed.Raise()
 	if spans.Echoed() != before.Echoed() {
 		c.echoes.came.Raise()
-	}
-	if len(heartbeat.Note) > 0 && c.cfg.Notes != nil {
-		c.cfg.Notes.HearNote(heartbeat.From, heartbeat.Note, c.TimeOf(echoed))
 	}
 	for name, through := range revoked {
 		c.cfg.Revoke(name, through)

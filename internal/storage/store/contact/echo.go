@@ -13,11 +13,14 @@ import (
 )
 
 const (
-	askAgain = 50 * time.Millisecond // if too few echoes have come
+	// A question is given up after a few times as long as answers have lately taken, within these. Servers that are only
+	// busy would otherwise each leave the hub and ask all the others, which is the most work that they could add.
+	leastPatience, mostPatience = 50 * time.Millisecond, 2 * lease.HeartbeatEvery
 	// A round that asks more than freeAsks peers has restPerAsk to itself for each of the others. So three servers
 	// never rest, and one of many asks about a thousand times a second at most, however many servers and queries there are.
 	freeAsks   = 2
 	RestPerAsk = time.Millisecond
+	mostRest   = 16 * time.Millisecond // A query may wait for two rounds.
 	// HubFrom is the number of servers from which they share their rounds, at the price of a second round trip. See lease/relay.go.
 	HubFrom = 6
 )
@@ -90,6 +93,7 @@ type asker struct {
 	*Contacts
 	unanswered bool          // too few echoed in its last round
 	aloneUntil time.Duration // a hub has failed it
+	took       time.Duration // the longest that answers have lately
 }
 
 // round reports false if nobody waits for one.
@@ -116,7 +120,7 @@ func (a *asker) hub() string {
 
 func (a *asker) delegate(ctx context.Context, hub string) {
 	asked := a.sendHeartbeat(errand{delegates: true}, hub)
-	if !awaitAnswer(ctx, &a.echoes.came, asked, func() bool { return !a.awaits(asked) }) {
+	if !a.awaitAnswer(ctx, &a.echoes.came, asked, func() bool { return !a.awaits(asked) }) {
 		a.aloneUntil = uptime.Now() + lease.Silence // By then a hub that is gone is out of contact.
 	}
 }
@@ -127,28 +131,30 @@ func (a *asker) ask(ctx context.Context, clients []string) {
 	if a.unanswered {
 		peers = a.cfg.Log.Placement().Names()
 	}
-	rest := time.Duration(len(peers)-freeAsks) * RestPerAsk
-	if clients != nil { // One round does for many servers.
-		rest /= 2
-	}
+	rest := min(time.Duration(len(peers)-freeAsks)*RestPerAsk, mostRest)
 	asked := a.sendHeartbeat(errand{asks: true, clients: clients}, peers...)
 	var witnesses []string
-	a.unanswered = !awaitAnswer(ctx, &a.changed, asked, func() bool {
+	a.unanswered = !a.awaitAnswer(ctx, &a.changed, asked, func() bool {
 		witnesses = a.spans.Load().Witnesses(peers, asked)
 		return witnesses != nil
 	})
+	if a.unanswered && len(peers) > freeAsks {
+		a.took = max(a.took, uptime.Now()-asked)
+	}
 	if clients != nil && witnesses != nil {
 		a.sendHeartbeat(errand{witnesses: witnesses}, clients...)
 	}
 	pause.For(ctx, asked+rest-uptime.Now())
 }
 
-// awaitAnswer reports whether a question is answered within askAgain. It looks whenever there is news.
-func awaitAnswer(ctx context.Context, news *pause.Signal, asked time.Duration, answered func() bool) bool {
+// awaitAnswer reports whether a question is answered in time. It looks whenever there is news.
+func (a *asker) awaitAnswer(ctx context.Context, news *pause.Signal, asked time.Duration, answered func() bool) bool {
+	until := asked + min(max(leastPatience, 3*a.took), mostPatience)
 	for came := news.Next(); !answered(); came = news.Next() {
-		if left := asked + askAgain - uptime.Now(); left <= 0 || !pause.Until(ctx, came, left) {
+		if left := until - uptime.Now(); left <= 0 || !pause.Until(ctx, came, left) {
 			return false
 		}
 	}
+	a.took = max(uptime.Now()-asked, a.took*7/8)
 	return true
 }
