@@ -3,7 +3,9 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
+	"os"
 	"runtime"
 	"slices"
 	"testing"
@@ -30,15 +32,25 @@ import (
 //
 // By depot, a depot's hosts in the shard send one batch with their partials merged, as a gateway that
 // never had to wait for any of them would.
+//
+// With workers, a host has each of its series so many times, and there are fewer hosts. All its views are sent, whether or not they pay.
 func BenchmarkPartials(b *testing.B) {
-	b.Run("host", func(b *testing.B) { benchmarkPartials(b, "instance", func(h world.Host) string { return h.Name }) })
-	b.Run("depot", func(b *testing.B) { benchmarkPartials(b, "depot", func(h world.Host) string { return h.Depot }) })
+	byName, byDepot := func(h world.Host) string { return h.Name }, func(h world.Host) string { return h.Depot }
+	b.Run("host", func(b *testing.B) { benchmarkPartials(b, "instance", byName, 1) })
+	b.Run("depot", func(b *testing.B) { benchmarkPartials(b, "depot", byDepot, 1) })
+	for _, workers := range []int{2, 4, 8, 32} {
+		b.Run(fmt.Sprint("workers=", workers), func(b *testing.B) { benchmarkPartials(b, "instance", byName, workers) })
+	}
 }
 
-func benchmarkPartials(b *testing.B, label string, producerOf func(world.Host) string) {
+func benchmarkPartials(b *testing.B, label string, producerOf func(world.Host) string, workers int) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	r := newRace(b, world.NewFleet(1, 0.125), label, producerOf)
+	f := world.NewFleet(1, 0.125)
+	if os.Getenv("VOUCH_CORPUS") != "" {
+		f.Shapes = corpusShapes(b)
+	}
+	r := newRace(b, f, label, producerOf, workers)
 	for b.Loop() {
 		r.step()
 	}
@@ -74,6 +86,7 @@ type racer struct {
 	epoch, seq     uint64
 	seal           int64
 	pods           int64 // how often its pod has been replaced
+	hasWorkers     bool  // its hosts are all the same one
 	named          bool  // its present series
 }
 
@@ -87,7 +100,7 @@ type side struct {
 	bytes                        int
 }
 
-func newRace(b *testing.B, f *world.Fleet, label string, producerOf func(world.Host) string) *race {
+func newRace(b *testing.B, f *world.Fleet, label string, producerOf func(world.Host) string, workers int) *race {
 	const history = 30 * 60_000
 	r := &race{B: b, label: label, now: 1_800_000_000_000}
 	for i, name := range []string{"samples", "partials"} {
@@ -96,7 +109,7 @@ func newRace(b *testing.B, f *world.Fleet, label string, producerOf func(world.H
 		r.sides[i] = s
 	}
 	for _, h := range f.Hosts(world.All) {
-		if batch.ShardOf(h.Name, 8) != 0 {
+		if batch.ShardOf(h.Name, 8*workers) != 0 {
 			continue
 		}
 		i := slices.IndexFunc(r.producers, func(p *racer) bool { return p.id == producerOf(h) })
@@ -104,7 +117,10 @@ func newRace(b *testing.B, f *world.Fleet, label string, producerOf func(world.H
 			i, r.producers = len(r.producers), append(r.producers, &racer{id: producerOf(h), seal: r.now - history})
 		}
 		p := r.producers[i]
-		p.hosts, p.series = append(p.hosts, h), append(p.series, make([]promql.Series, len(world.Metrics))...)
+		for range workers {
+			p.hosts, p.series = append(p.hosts, h), append(p.series, make([]promql.Series, len(world.Metrics))...)
+		}
+		p.hasWorkers = workers > 1
 		r.hosts++
 	}
 	r.now -= history
@@ -121,7 +137,14 @@ func newRace(b *testing.B, f *world.Fleet, label string, producerOf func(world.H
 		s.subscription = s.second.Summaries().Subscribe()
 	}
 	for _, h := range r.producers {
-		_, views := r.sides[1].first.Views(h.id)
+		var names []labels.Labels
+		var views []*plan.View
+		for _, s := range h.series {
+			names = append(names, s.Metric)
+		}
+		for _, m := range p.Index().Match(names) {
+			views = append(views, m.View)
+		}
 		h.evaluator = partial.NewEvaluator(views)
 	}
 	r.step()
@@ -143,10 +166,7 @@ func (r *race) open(s *side) *shard.Shard {
 	r.check(err)
 	r.Cleanup(func() { db.Close() })
 	s.stores = append(s.stores, db)
-	core, budget := shard.New(r.label, db), slabs.DefaultBudget()
-	budget.CollectorSeries *= 100
-	core.Summaries().SetBudget(budget)
-	return core
+	return shard.New(r.label, db)
 }
 
 func planOf(f *world.Fleet) *plan.Plan { return plan.Build(1, queriesOf(f), "instance", nil) }
@@ -257,6 +277,9 @@ func (h *racer) cut(now int64) *batch.Batch {
 			before := held.Metric
 			held.Metric = labels.FromStrings(append([]string{"__name__", s.Name, "instance", host.Name,
 				"region", host.Region, "depot", host.Depot, "service", host.Service}, s.Labels(h.pods)...)...)
+			if h.hasWorkers {
+				held.Metric = labels.NewBuilder(held.Metric).Set("worker", fmt.Sprint(i/len(world.Metrics))).Labels()
+			}
 			if !before.IsEmpty() && !labels.Equal(before, held.Metric) {
 				marker := promql.FPoint{T: first.TimeOf(first.ScrapeAt(h.seal) + 1), F: math.Float64frombits(value.StaleNaN)}
 				b.Samples.Add(before, []promql.FPoint{marker}, nil)
