@@ -24,7 +24,7 @@ type Budget struct {
 
 // DefaultBudget suits a shard with 4 GiB of memory to itself.
 func DefaultBudget() Budget {
-	return Budget{ProducerSeries: 100_000, ProducerSamples: 4_000_000, CollectorSeries: 20_000,
+	return Budget{ProducerSeries: 100_000, ProducerSamples: 4_000_000, CollectorSeries: 100_000,
 		ViewBytes: 64 << 20, ShardBytes: 1 << 30}
 }
 

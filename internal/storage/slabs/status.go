@@ -3,8 +3,6 @@ package slabs
 import (
 	"sync/atomic"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"vouch/internal/promql/plan"
 	"vouch/internal/wire/apiv1"
 )
@@ -51,28 +49,4 @@ func (s *Summaries) Weigh(id plan.ID) (bytes int64, overBudget string) {
 		return v.bytes, v.why
 	}
 	return 0, ""
-}
-
-// collectorReach is the most history that a collector is asked to hold.
-const collectorReach = 3600_000
-
-// ViewsFor returns what the collector of some series should evaluate.
-func (s *Summaries) ViewsFor(series []labels.Labels) (version uint64, sent []*plan.View) {
-	s.mu.RLock()
-	p := s.views.plan
-	left := s.views.budget.CollectorSeries
-	s.mu.RUnlock()
-	if p == nil {
-		return 0, nil
-	}
-	matches := p.Index().Match(series)
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	for _, m := range matches {
-		if v := s.views.byID[m.View.ID]; v != nil && !v.closed && len(m.Series) <= left && m.View.Def.Reach <= collectorReach {
-			sent = append(sent, m.View)
-			left -= len(m.Series)
-		}
-	}
-	return p.Version, sent
 }

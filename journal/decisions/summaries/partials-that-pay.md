@@ -2,7 +2,7 @@
 
 > Current. What collectors' partials save, for how many bytes, and why gateways do not merge them.
 
-Since [flat programs](flat-programs.md#when-collectors-partials-pay), such hosts' partials save the servers no CPU.
+Since [flat programs](flat-programs.md#when-collectors-partials-pay), such hosts' partials save the servers no CPU, and they [are no longer asked for](#asking-only-where-they-pay).
 
 A collector's partials tripled the bytes that its host sent, and saved the servers 7 to 15% of their CPU.
 Now a collector names its views and groups once and then sends only values, and every replica can use them.
@@ -137,3 +137,25 @@ Partials that lack their view list are only counted as repaired.
 [Columns](columns-in-memory.md) took away most of what partials saved. In one run of the benchmark, computing took 129 µs with partials and 224 without, applying took 25 µs more,
 and the batches were 1.96 times as large. So partials save about 70 µs a host and step, or 0.2 cores for 40,000 hosts, and the 38 KB a host that columns take. The collector spends 500 µs.
 They pay where the servers are short of memory or cores, and not where the network or the log's disk is the limit.
+
+## Asking only where they pay
+
+The fleet's hosts went on sending partials that saved nothing. `BenchmarkPartials` now also gives a host each of its series several times, under the same plan, so its rows stay at about 300.
+Each row is one run of eight steps on a busy machine, for one host and step. Larger hosts are fewer, so they share more of a shard's fixed costs: only the difference counts.
+
+| series; those that views read | read for each row | computing from samples, µs | from partials | saved | applying, on three replicas | bytes, without and with |
+| --- | --- | --- | --- | --- | --- | --- |
+| 225; 142 | 0.5 | 136 | 136 | 0 | 544 | 2,098; 4,148 |
+| 450; 284 | 0.9 | 291 | 287 | 5 | 1,264 | 4,000; 6,117 |
+| 900; 568 | 1.8 | 436 | 386 | 50 | 2,157 | 7,787; 9,905 |
+| 1,800; 1,136 | 3.7 | 908 | 625 | 282 | 4,307 | 15,419; 17,576 |
+| 7,200; 4,544 | 17 | 3,518 | 2,841 | 677 | 17,091 | 61,078; 63,676 |
+
+The benchmark leaves out the log and the network, which carry the extra 2 KB three times. So a server now asks a collector for partials if they spare it two series for each row, and otherwise for none.
+We had expected large hosts to save far more. But saving the samples costs five times what summarizing them does, so partials cannot save over a sixth.
+
+- **All of a host's views or none,** as above: a few views without partials bring most of the reading back. A series that such a view reads does not count as spared.
+- **The first 48 rows are free.** They are a few hundred bytes, and spare the server a small host's columns. That number is a judgement, and was not measured.
+- **`--plan-collector-series` went from 20,000 to 100,000.** The last row's hosts have 21,000 to 31,000, so the old limit cut off just the hosts that gain. A collector takes 0.6 µs for each.
+
+The price is the memory of the columns, 38 KB for each of the fleet's hosts on one replica, which hosts behind gateways have always had.
