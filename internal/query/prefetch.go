@@ -22,7 +22,7 @@ import (
 const (
 	prefetchEvery = 100 * time.Millisecond
 	// prefetchers is how many queries are on their way at once, and so how many share a request.
-	prefetchers = 32
+	prefetchers = 64
 
 	// These are in milliseconds. A query is prefetched while its clients come at most recursWithin apart.
 	recursWithin = 35_000

@@ -104,6 +104,7 @@ func (a *cutState) matchedShards() (n int) {
 func (a *attempt) ask(ctx context.Context, requests []slabs.ReadRequest, responses []slabs.ReadResponse) error {
 	for i := range responses {
 		responses[i].Reset()
+		requests[i].Unhurried = a.req.prefetch || a.req.isWatched()
 	}
 	if a.held != nil {
 		return a.askWriters(ctx, requests, responses)

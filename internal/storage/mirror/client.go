@@ -32,7 +32,8 @@ type Client struct {
 func (c *Client) peer(name string) *peer {
 	p, ok := c.peers.Load(name)
 	if !ok {
-		p, _ = c.peers.LoadOrStore(name, &peer{name: name, exchange: c.Exchange, wait: readWait, steps: line{most: mostReads}, graphs: line{most: mostReads}})
+		each := line{most: mostReads}
+		p, _ = c.peers.LoadOrStore(name, &peer{name: name, exchange: c.Exchange, wait: readWait, steps: each, graphs: each, unhurried: each})
 	}
 	return p.(*peer)
 }
@@ -151,6 +152,7 @@ func (r *read) dispatch(retry bool) {
 	for _, c := range r.waiting[first:] {
 		c.question = encodeQuestion(c.places, r.requests)
 		c.graph = slices.ContainsFunc(r.requests, slabs.ReadRequest.IsGraph)
+		c.unhurried = !r.patient && len(r.requests) > 0 && r.requests[0].Unhurried
 		if !r.patient {
 			c.question = append(c.question, promptly)
 		}

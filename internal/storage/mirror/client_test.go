@@ -290,3 +290,32 @@ func TestALaggingWritersViewsGoToAnotherReplicaAndStayThere(t *testing.T) {
 		}
 	})
 }
+
+func TestUnhurriedCallsShareARequestAndHoldUpNoOther(t *testing.T) {
+	f := newFleet(t)
+	unhurried := &fleet{f.shards, f.places, []slabs.ReadRequest{f.requests[0]}}
+	unhurried.requests[0].Unhurried = true
+	synctest.Test(t, func(t *testing.T) {
+		var requests atomic.Int64
+		c := &Client{Owners: func(int) []string { return []string{"a"} }, Exchange: func(ctx context.Context, _ string, request []byte) ([]byte, error) {
+			requests.Add(1)
+			return f.owner().Reply(ctx, nil, request)
+		}}
+		read := func(f *fleet, within time.Duration) {
+			began := time.Now()
+			if sum, err := f.sum(t.Context(), c); sum != 111 || time.Since(began) > within {
+				t.Errorf("the sum is %v (%v), after %s", sum, err, time.Since(began))
+			}
+		}
+		var readers sync.WaitGroup
+		for range 20 {
+			readers.Go(func() { read(unhurried, gatherFor) })
+			time.Sleep(gatherFor / 25)
+		}
+		read(f, 0)
+		readers.Wait()
+		if requests.Load() != 2 {
+			t.Errorf("there were %d requests", requests.Load())
+		}
+	})
+}

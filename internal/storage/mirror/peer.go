@@ -13,11 +13,13 @@ import (
 
 const (
 	maxCalls = 64 // in a request
+	// gatherFor is how long unhurried calls wait for each other. A request costs as much as twenty calls.
+	gatherFor = 5 * time.Millisecond
 	// unhealthyFor is how long an owner that has failed is the last to be asked.
 	unhealthyFor = 2 * time.Second
 )
 
-// A line has the calls to one server for a few steps, or else those for whole graphs. A request's calls are answered
+// A line has the calls to one server for a few steps, those for whole graphs, or those that are unhurried. A request's calls are answered
 // together, so a refresh that went with a graph would take as long.
 type line struct {
 	// most requests are under way at once. The calls that come meanwhile go together in the next, so the busier a
@@ -25,17 +27,19 @@ type line struct {
 	most, requests int
 	queue          []*call
 	sent           []time.Time // the requests that await a reply, in order
+	gathering      bool        // one of the requests is about to be sent
 }
 
 // A call is one question to one owner.
 type call struct {
-	ctx      context.Context
-	peer     *peer
-	places   []shard.Place
-	question []byte
-	graph    bool   // it is for more than a few steps
-	answer   []byte // empty if there is none
-	done     chan<- *call
+	ctx       context.Context
+	peer      *peer
+	places    []shard.Place
+	question  []byte
+	graph     bool // it is for more than a few steps
+	unhurried bool
+	answer    []byte // empty if there is none
+	done      chan<- *call
 }
 
 // A peer has the calls to one server.
@@ -47,6 +51,7 @@ type peer struct {
 
 	mu             sync.Mutex // guards the rest
 	steps, graphs  line
+	unhurried      line
 	owing          time.Time // since when it has had a request and given no reply
 	unhealthyUntil time.Time
 }
@@ -59,7 +64,7 @@ func (p *peer) silent() bool {
 }
 
 // isIdle needs the lock.
-func (p *peer) isIdle() bool { return p.steps.requests+p.graphs.requests == 0 }
+func (p *peer) isIdle() bool { return p.steps.requests+p.graphs.requests+p.unhurried.requests == 0 }
 
 func (p *peer) markUnhealthy() {
 	p.mu.Lock()
@@ -94,19 +99,26 @@ func (p *peer) send(c *call) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	l := p.lineFor(c.graph)
+	if c.unhurried && !c.graph {
+		l = &p.unhurried
+	}
 	l.queue = append(l.queue, c)
 	if p.isIdle() {
 		p.owing = time.Now()
 	}
-	if l.requests < l.most {
+	if l.requests < l.most && !l.gathering {
 		l.requests++
+		l.gathering = l == &p.unhurried
 		go p.drain(l) // It ends with the queue, at most one wait after the last call.
 	}
 }
 
 func (p *peer) drain(l *line) {
 	time.Sleep(p.linger)
-	for calls, sent := p.take(l); len(calls) > 0; calls, sent = p.take(l) {
+	if l == &p.unhurried {
+		time.Sleep(gatherFor)
+	}
+	for calls, sent := p.take(l, true); len(calls) > 0; calls, sent = p.take(l, false) {
 		heard := p.request(calls)
 		p.mu.Lock()
 		if heard {
@@ -119,11 +131,16 @@ func (p *peer) drain(l *line) {
 }
 
 // take returns the next calls that are still wanted, or gives up the caller's turn.
-func (p *peer) take(l *line) (_ []*call, sent time.Time) {
+func (p *peer) take(l *line, first bool) (_ []*call, sent time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	l.queue = slices.DeleteFunc(l.queue, func(c *call) bool { return c.ctx.Err() != nil })
 	n := min(len(l.queue), maxCalls)
+	if first {
+		l.gathering = false
+	} else if l.gathering && n < maxCalls { // They are about to go with others.
+		n = 0
+	}
 	calls := l.queue[:n:n]
 	l.queue = l.queue[n:]
 	if n == 0 {

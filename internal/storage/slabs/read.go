@@ -19,6 +19,8 @@ type ReadRequest struct {
 	Grid engine.Grid
 	// MayDefer is the first step that a shard may leave out because it is about to have it anyway.
 	MayDefer int64
+	// Unhurried says that no person waits for it, so it may wait a moment to share a request to another server.
+	Unhurried bool
 	// Withheld are the series whose groups may be out of date at some steps.
 	Withheld feeds.Withheld
 	Hold     *Hold // nil for a view of the plan
