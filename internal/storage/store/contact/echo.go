@@ -15,7 +15,7 @@ import (
 const (
 	// A question is given up after a few times as long as answers have lately taken, within these. Servers that are only
 	// busy would otherwise each leave the hub and ask all the others, which is the most work that they could add.
-	leastPatience, mostPatience = 50 * time.Millisecond, 2 * lease.HeartbeatEvery
+	shortestWait, longestWait = 50 * time.Millisecond, 2 * lease.HeartbeatEvery
 	// A round that asks more than freeAsks peers has restPerAsk to itself for each of the others. So three servers
 	// never rest, and one of many asks about a thousand times a second at most, however many servers and queries there are.
 	freeAsks   = 2
@@ -149,7 +149,7 @@ func (a *asker) ask(ctx context.Context, clients []string) {
 
 // awaitAnswer reports whether a question is answered in time. It looks whenever there is news.
 func (a *asker) awaitAnswer(ctx context.Context, news *pause.Signal, asked time.Duration, answered func() bool) bool {
-	until := asked + min(max(leastPatience, 3*a.took), mostPatience)
+	until := asked + min(max(shortestWait, 3*a.took), longestWait)
 	for came := news.Next(); !answered(); came = news.Next() {
 		if left := until - uptime.Now(); left <= 0 || !pause.Until(ctx, came, left) {
 			return false
