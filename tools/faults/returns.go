@@ -8,7 +8,7 @@ import (
 // returns kills each server once: after the first pieces of some backlogs, just before the rest, and as the absences of
 // most producers end. Each server is one shard's writer. Meanwhile one depot is withheld, and another is shown with a named pusher.
 func returns(s *stage) {
-	const few, most = 3, workload.BulkProducers * 3 / 4
+	const few, most = 3, workload.BulkProducers * 7 / 8
 	lone := s.fleet[len(s.fleet)-1].ID // not of the depot that goes dark
 	s.load.WithBulk(s.ctx, func(bulk *load.Bulk) {
 		goDark := func(ofBulk int) (comeBack func()) {

@@ -71,7 +71,7 @@ func (c *checker) answers() {
 		repeated += min(1, int(a.Repeats))
 		withAbsent += min(1, len(a.through))
 		withWithheld += min(1, len(a.Withheld))
-		if slices.ContainsFunc(a.Producers.Absent, func(p record.Absent) bool { return p.State == record.CatchingUp }) {
+		if a.namesCatchingUp() {
 			withCatchingUp++
 		}
 	}
@@ -271,6 +271,10 @@ func (a *answer) compare(want oracle.Result) error {
 		}
 	}
 	return nil
+}
+
+func (a *answer) namesCatchingUp() bool {
+	return slices.ContainsFunc(a.Producers.Absent, func(p record.Absent) bool { return p.State == record.CatchingUp })
 }
 
 func point(r oracle.Result, key string, t int64) (v float64, found bool) {

@@ -110,6 +110,9 @@ func (c *checker) bulk() {
 			tally["from summaries"]++
 		}
 		tally["with absent producers"] += min(1, len(a.through))
+		if a.namesCatchingUp() {
+			tally[map[bool]string{false: "catching up and shown", true: "catching up and withheld"}[len(a.Withheld) > 0]]++
+		}
 	}
 	c.figure("of the bulk fleet: %d late samples, %d of %d questions answered: %v", len(f.late), len(answers), len(c.BulkQueries), tally)
 	for _, kind := range slices.Sorted(maps.Keys(tally)) {

@@ -127,10 +127,13 @@ func (b *Bulk) revise(ctx context.Context) {
 	}
 }
 
-// refresh asks the declared panels in turn, and each again from raw samples.
+// refresh asks the declared panels in turn, and each again from raw samples. Producers that catch up are named only if something
+// can be withheld. At the lower coverage their groups are shown all the same.
 func (b *Bulk) refresh(ctx context.Context, n int) {
 	panel := workload.BulkPanels[n%len(workload.BulkPanels)]
-	b.repeat(ctx, b.ask(ctx, b.question(record.Recurring, panel), n), n/2)
+	q := b.question(record.Recurring, panel)
+	q.Params.Set("min_coverage", []string{"0", "0.01", "0.9"}[n/2%3])
+	b.repeat(ctx, b.ask(ctx, q, n), n/2)
 }
 
 // improvise asks all servers at once for a panel that is new, and again after late samples have come.
@@ -141,7 +144,7 @@ func (b *Bulk) improvise(ctx context.Context, n int) {
 		asking.Go(func() {
 			b.repeat(ctx, b.ask(ctx, b.question(record.Unplanned, workload.UnplannedPanel(n)), server), server+n)
 			sleep(ctx, 2*time.Second)
-			b.repeat(ctx, b.ask(ctx, b.question(record.Other, workload.UnplannedPanel(n)), server), server+n)
+			b.repeat(ctx, b.ask(ctx, b.question(record.Unplanned, workload.UnplannedPanel(n)), server), server+n)
 		})
 	}
 }

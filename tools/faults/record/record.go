@@ -131,7 +131,7 @@ type Query struct {
 const (
 	Recurring = "recurring"
 	Other     = "other"
-	Unplanned = "unplanned" // nobody has declared it, or asked it before
+	Unplanned = "unplanned" // nobody has declared it
 	Burst     = "burst"     // must be answered, or refused explicitly
 	Audit     = "audit"     // after the run: must be answered
 	Dump      = "dump"      // after the run: every raw sample
