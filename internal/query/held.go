@@ -54,12 +54,14 @@ func (a *attempt) views() *plan.Plan {
 // mayBeHeld rules out what a held view can never answer. A rule must not queue behind people's builds.
 func (a *attempt) mayBeHeld() bool {
 	isRule := a.req.Class != exact.Person || a.inReading()
-	return a.cfg.Held != nil && !isRule && a.query.Split != nil && a.query.Lists == nil && a.usualLookback() && a.doubt.Reason() == ""
+	return a.cfg.Held != nil && !isRule && a.query.Split != nil && a.usualLookback() && a.doubt.Reason() == ""
 }
 
 // turnToWriters follows a gathering from the plan. It reports whether that has fallen short, and the attempt is to go on with held views.
 func (a *attempt) turnToWriters() bool {
-	if a.held != nil || !slices.ContainsFunc(a.evidence.Parts, lacksSteps) || !a.mayBeHeld() || a.evidence.Stale() != nil {
+	if a.held != nil || !slices.ContainsFunc(a.evidence.Parts, lacksSteps) || !a.mayBeHeld() {
+		return false
+	} else if a.evidence.Unlisted || a.evidence.Stale() != nil { // No view of this variant would help.
 		return false
 	}
 	q, why := a.recurrence()
@@ -83,6 +85,20 @@ func (a *attempt) turnToWriters() bool {
 	}
 	a.held = known
 	return true
+}
+
+// variantToHold returns one that may do where those that were tried have failed for their lists or their sketch, or nil.
+func (a *attempt) variantToHold(tried []*forms.Variant) *forms.Variant {
+	wantsPlan := a.req.Source == certificate.Summary && !a.req.isLoad && !a.cut.Held
+	if (!a.evidence.Unlisted && a.inaccurate == nil) || wantsPlan || !a.mayBeHeld() {
+		return nil
+	}
+	for _, w := range a.wanted() {
+		if !slices.Contains(tried, w) {
+			return w
+		}
+	}
+	return nil
 }
 
 // lacksSteps is false for a view that is over budget or fails, as a held one would too.

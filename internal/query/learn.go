@@ -31,11 +31,7 @@ func (a *attempt) learn(failure *refusal.Error) *refusal.Error {
 	if why == "" {
 		variants := []*forms.Variant{a.variant}
 		if failure != nil || a.held != nil {
-			fit := forms.All
-			if a.listsFallShort {
-				fit = a.query.Lists.ShortFit(a.shards, a.query.Scopes(len(a.shards)))
-			}
-			variants = a.query.Wanted(a.req.accepted(), a.inaccurate, fit)
+			variants = a.wanted()
 		}
 		for _, w := range variants {
 			q.Expr, q.Variant = w.Query.Expr, w.Query.Variant
@@ -52,6 +48,15 @@ func (a *attempt) learn(failure *refusal.Error) *refusal.Error {
 	return failure
 }
 
+// wanted returns the variants that suit a request for which the plan has none that does.
+func (a *attempt) wanted() []*forms.Variant {
+	fit := forms.All
+	if a.listsFallShort {
+		fit = a.query.Lists.ShortFit(a.shards, a.query.Scopes(len(a.shards)))
+	}
+	return a.query.Wanted(a.req.accepted(), a.inaccurate, fit)
+}
+
 // keyOf names the views that a variant needs on a query's grid.
 func keyOf(w *forms.Variant, q plan.Query) string { return w.Key + q.Step.String() }
 
@@ -64,7 +69,7 @@ func (a *question) whyDropped(key string) string {
 
 // needsPlan reports whether a query that summaries have not answered would be no better off with held views when it comes again.
 func (a *attempt) needsPlan() bool {
-	return !a.mayBeHeld() || a.nested || a.inaccurate != nil || a.req.Source == certificate.Summary
+	return !a.mayBeHeld() || a.nested || a.req.Source == certificate.Summary
 }
 
 // propose says why a query will not be learned, or is "".

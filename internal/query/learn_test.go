@@ -187,15 +187,18 @@ func TestThePlanStandsStillUntilAPanelHasLasted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLearnerAfter(t, control.DefaultLearnAfter)
 		panels := map[string]panel{
-			"a graph":    {expr: `sum by (code) (rate(requests_total[1m]))`, span: 15 * time.Minute, step: 20 * time.Second},
-			"an instant": {expr: `sum by (depot) (rate(requests_total[1m]))`},
+			"a graph":       {expr: `sum by (code) (rate(requests_total[1m]))`, span: 15 * time.Minute, step: 20 * time.Second},
+			"an instant":    {expr: `sum by (depot) (rate(requests_total[1m]))`},
+			"all of a list": {expr: "max(requests_total{instance=~" + hostList(0, 40) + "})", span: 10 * time.Minute, step: 15 * time.Second},
+			"most of one":   {expr: "min(requests_total{instance=~" + hostList(2, 40) + "})", span: 10 * time.Minute, step: 15 * time.Second},
+			"a threshold":   {expr: `quantile(0.9, requests_total ^ 0 * 5) >= 5`},
 		}
 		l.watch(t, control.DefaultLearnAfter-time.Minute, time.Second, panels)
 		if p := l.control.Plan(); p.Version != 0 {
 			t.Errorf("the plan is at version %d", p.Version)
 		}
 		l.watch(t, 2*time.Minute, 0, panels)
-		if n := len(l.control.Plan().Entries); n != len(panels) {
+		if n := len(l.control.Plan().Entries); n < len(panels) {
 			t.Errorf("the plan has %d views for %d panels", n, len(panels))
 		}
 	})

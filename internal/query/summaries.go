@@ -28,11 +28,19 @@ func (a *attempt) fromSummaries(ctx context.Context) (failure *refusal.Error, er
 		a.answer.Certificate.Checks = checks[:1]
 		return failure, nil
 	}
-	for _, a.variant = range a.query.ToTry(make([]*forms.Variant, 0, 4), a.plan, a.req.accepted()) {
+	variants := a.query.ToTry(make([]*forms.Variant, 0, 4), a.plan, a.req.accepted())
+	for i := 0; i < len(variants); i++ {
+		a.variant = variants[i]
 		if failure, err = a.try(ctx); failure == nil {
 			break
 		} else if failure.Reason == refusal.Accuracy {
 			a.inaccurate = append(a.inaccurate, a.variant)
+		}
+		if i < len(variants)-1 {
+			continue
+		}
+		if w := a.variantToHold(variants); w != nil {
+			variants = append(variants, w)
 		}
 	}
 	return failure, err
@@ -106,8 +114,8 @@ func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 // othersWouldFail reports whether the viewers that wait for the attempt's lock would take long to fail as it has. Otherwise the
 // next tries for them all. Without the results cache, each would load the whole graph.
 func (a *attempt) othersWouldFail(failure *refusal.Error, err error) bool {
-	if failure != nil {
-		return slices.ContainsFunc(a.evidence.Parts, func(p certificate.Part) bool { return p.Read })
+	if failure != nil { // The points of a sketch that is too coarse are in the cache all the same.
+		return failure.Reason != refusal.Accuracy && slices.ContainsFunc(a.evidence.Parts, func(p certificate.Part) bool { return p.Read })
 	}
 	refused, _ := errors.AsType[*refusal.Error](err)
 	hadNoTurn := refused != nil && refused.Reason == refusal.Overloaded && !refused.Final
