@@ -124,3 +124,7 @@ So the work is to remove repairs, learning and garbage, and to change who waits 
 ## With held views and sleeping rules
 
 The question: once the writers build the rush's panels, what do first loads wait for across machines, and do the senders still fall behind?
+
+## With no orders, and hosts that catch up
+
+The question: does the backlog still collapse, and where are the 14,000 queries that the client had in flight and the gateways did not?
