@@ -166,7 +166,8 @@ def by_phase(function, *args):
     return [function(*args, start, end) for _, start, end in phases]
 
 
-table("dashboards", by_phase(dashboards))
+if (run / "judge/report.json").exists():  # A judge that was stopped has left none.
+    table("dashboards", by_phase(dashboards))
 for role in "server", "gateway":
     table(f"all {role}s", by_phase(machines, role))
     table(f"the {role}s' cores, by work", by_phase(work, role))
