@@ -128,3 +128,10 @@ The question: once the writers build the rush's panels, what do first loads wait
 ## With no orders, and hosts that catch up
 
 The question: does the backlog still collapse, and where are the 14,000 queries that the client had in flight and the gateways did not?
+
+**The judge was the bottleneck of the rush.** From 70 s each server had about 100 queries waiting, and the judge had 10,000 at the one lock of its HTTP client, behind its own garbage collection. Its dark hosts also polled, for a whole core.
+After the backlog began, 6,500 queries waited at each gateway, and the judge was stopped before it had a report. Seven servers' records were too large to fetch, and were lost, so that failure was not traced.
+
+## With a cheaper judge
+
+The question: what do the servers wait for in the backlog, and what is left of the rush once the judge keeps up?

@@ -190,9 +190,9 @@ func (p *Producers) run(ctx context.Context, wg *sync.WaitGroup, h *Host, feed *
 			return
 		}
 		delay, _ := p.strikes(h, "late", k, due)
-		p.holdWhile(ctx, &h.Ledger, due, func() bool {
-			_, cut := p.strikes(h, "cutoff", k, now())
-			return cut || now() < due+delay
+		p.holdWhile(ctx, &h.Ledger, due, func(at Millis) bool {
+			_, cut := p.strikes(h, "cutoff", k, at)
+			return cut || at < due+delay
 		})
 		if ctx.Err() != nil {
 			return
@@ -223,11 +223,17 @@ func (p *Producers) run(ctx context.Context, wg *sync.WaitGroup, h *Host, feed *
 }
 
 // holdWhile keeps back samples of time t for as long as a fault says, or until the drain.
-func (p *Producers) holdWhile(ctx context.Context, l *Ledger, t Millis, held func() bool) {
-	if held() {
-		defer l.hold(t)()
-		for !p.draining.Load() && held() && sleepUntil(ctx, time.Now().Add(50*time.Millisecond)) {
+func (p *Producers) holdWhile(ctx context.Context, l *Ledger, t Millis, held func(at Millis) bool) {
+	if !held(now()) {
+		return
+	}
+	defer l.hold(t)()
+	for ctx.Err() == nil && !p.draining.Load() && held(now()) {
+		next := now() + 1000 // Thousands of dark hosts that each looked 20 times a second took a core.
+		if !held(next) {
+			next = now() + 50
 		}
+		sleepUntil(ctx, next.Time())
 	}
 }
 
