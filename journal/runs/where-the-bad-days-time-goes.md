@@ -135,3 +135,7 @@ After the backlog began, 6,500 queries waited at each gateway, and the judge was
 ## With a cheaper judge
 
 The question: what do the servers wait for in the backlog, and what is left of the rush once the judge keeps up?
+
+## With mends that starve no round
+
+The question: in the run before, 1,600 mends on each server waited for turns in the backlog. Is that gone?
