@@ -28,7 +28,7 @@ func (r *Roster) LateMask(id string, position uint64) (*Mask, error) {
 	if position < r.lendsFrom.Load() {
 		return nil, rosterview.ErrExpired
 	}
-	return &Mask{Through: batch.Forever, roster: r, producer: r.byID[id], position: position, lends: true}, nil
+	return &Mask{Through: batch.Forever, kept: batch.Forever, roster: r, producer: r.byID[id], position: position, lends: true}, nil
 }
 
 // AppendLate adds to a Checkpoint what LateMask needs for the positions from one on, and keeps that in memory too.

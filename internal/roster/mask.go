@@ -34,6 +34,9 @@ type Mask struct {
 
 	tails tails
 
+	forSenders   *Mask // nil until it is needed; see For
+	isForSenders bool
+
 	// A reader asks about one series many times in a row.
 	asked   labels.Labels
 	found   *maskedSeries
@@ -69,13 +72,18 @@ func (r *Roster) Mask(id string, position uint64) (*Mask, error) {
 	return m, nil
 }
 
-// ThroughOf is Through for any stored series, also a sender's hidden one.
-func (m *Mask) ThroughOf(series labels.Labels) int64 {
-	if series.Has(engine.SenderLabel) {
-		return m.kept
+// For returns the mask for any stored series. A sender's hidden ones have their own, so that other readers pay nothing for a standby's backlog.
+func (m *Mask) For(series labels.Labels) *Mask {
+	if m.isForSenders || !series.Has(engine.SenderLabel) {
+		return m
+	} else if m.forSenders == nil {
+		m.forSenders = &Mask{Through: m.kept, Guard: m.Guard, roster: m.roster, producer: m.producer, position: m.position, lends: m.lends, isForSenders: true}
 	}
-	return m.Through
+	return m.forSenders
 }
+
+// ThroughOf is Through for any stored series.
+func (m *Mask) ThroughOf(series labels.Labels) int64 { return m.For(series).Through }
 
 // Hidden is the times at which a series' samples, though at or before Through, came after a position.
 // The spans ascend, and do not overlap.
@@ -89,9 +97,11 @@ func (h Hidden) Has(t int64) bool {
 
 // Hidden holds for the samples that the caller has already read, since late ones keep arriving
 // while a query runs. The result lasts until the next call.
-func (m *Mask) Hidden(series labels.Labels) (Hidden, error) { return m.HiddenOf(shape.Of(series), 0) }
+func (m *Mask) Hidden(series labels.Labels) (Hidden, error) {
+	return m.For(series).HiddenOf(shape.Of(series), 0)
+}
 
-// HiddenOf is Hidden for one series of a list.
+// HiddenOf is Hidden for one of a list of series that the mask is for.
 func (m *Mask) HiddenOf(names shape.List, i int) (Hidden, error) {
 	if hides, err := m.HidesAny(); !hides {
 		return nil, err
@@ -110,7 +120,7 @@ func (m *Mask) HiddenOf(names shape.List, i int) (Hidden, error) {
 	return m.found.hidden(), nil
 }
 
-// HidesAny reports whether Hidden may have something, for any of the samples that the caller has already read.
+// HidesAny reports whether Hidden may have something, for any samples that the caller has already read of the series that the mask is for.
 func (m *Mask) HidesAny() (bool, error) {
 	err := m.Err()
 	if err == nil && m.producer != nil && m.producer.late.count.Load() != m.seen {
@@ -153,7 +163,7 @@ func (m *Mask) catchUp() error {
 	}
 	batches, m.seen = batches[len(batches)-int(min(uint64(len(batches)), count-m.seen)):], count
 	for i := len(batches) - 1; i >= 0 && batches[i].position > m.position; i-- {
-		if batches[i].from < max(m.Through, m.kept) {
+		if batches[i].from < m.Through && (batches[i].sender != "") == m.isForSenders {
 			batches[i].each(m.hide)
 		}
 	}
@@ -165,7 +175,7 @@ func (m *Mask) catchUpPieces() error {
 	l := &m.producer.late.pieces
 	count, newest := l.count.Load(), l.newest.Load()
 	if newest > m.position {
-		dropped := l.each(max(m.position, m.piecesTo), max(m.Through, m.kept), m.hidePiece)
+		dropped := l.each(max(m.position, m.piecesTo), m.Through, m.hidePiece)
 		if m.position < dropped {
 			return rosterview.ErrExpired
 		}

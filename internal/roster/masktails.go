@@ -19,7 +19,9 @@ type tails struct {
 
 func (m *Mask) hidePiece(run *pieceRun, one piece) {
 	t := &m.tails
-	if m.series != nil || run.sender != "" || t.spans != nil && t.renumbered != run.renumbered {
+	if (run.sender != "") != m.isForSenders {
+		return
+	} else if m.series != nil || m.isForSenders || t.spans != nil && t.renumbered != run.renumbered {
 		b := run.batchOf(one)
 		b.each(m.hide)
 		return

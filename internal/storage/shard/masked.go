@@ -82,14 +82,14 @@ func (s *maskedSet) Next() bool {
 	if s.err != nil {
 		return false
 	}
-	through := s.mask.Through
+	mask := s.mask
 	if !s.published {
-		through = s.mask.ThroughOf(series.Labels())
+		mask = mask.For(series.Labels())
 	}
 	if len(s.slab) == cap(s.slab) {
 		s.slab = make([]maskedColumn, 0, min(4+2*cap(s.slab), 256))
 	}
-	s.slab = append(s.slab, maskedColumn{maskedSeries{series, s.mask, min(s.querier.through, through)}, stored})
+	s.slab = append(s.slab, maskedColumn{maskedSeries{series, mask, min(s.querier.through, mask.Through)}, stored})
 	masked := &s.slab[len(s.slab)-1]
 	if isStored {
 		s.current = masked
