@@ -114,6 +114,7 @@
 - [Writing replies](queries/replies.md): Current. Writing JSON fast, and byte for byte.
 - [One budget for each request](queries/request-budget.md): Current. One budget of memory and time for each request, and what may be learned.
 - [Rules leave `query`](queries/rules-leave-query.md): Current. Alerts' readings and the recorder live above the query engine, and see a request through a snapshot at its cut.
+- [Long work stands back until the network has been looked at](queries/standing-back.md): Current. A task yields its core by waiting for a byte on a pipe, since `runtime.Gosched` lets no message in.
 - [The slowest dashboards](queries/tail.md): Current. The slowest dashboards.
 - [The eighth check](queries/the-eighth-check.md): Current. Every step of a summary answer has its values, or is listed as withheld.
 

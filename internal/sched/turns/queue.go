@@ -28,7 +28,7 @@ type Queue struct {
 	mu       sync.Mutex // guards the rest
 	afforded int        // the turns that short work and other processes leave room for
 	running  []*Task
-	waiting  []*Task          // in the order in which they came
+	waiting  [classes][]*Task // in the order in which they came
 	spent    [classes]float64 // the time that each has had, over its weight
 	level    float64          // that of the class which last got a turn
 	watched  bool             // a timer is about to call watch
@@ -56,6 +56,19 @@ func (q *Queue) Cores() int { return q.usual }
 // IsCrowded reports whether work has lately had to wait for cores.
 func (q *Queue) IsCrowded() bool { return q != nil && q.wasCrowded.Load() }
 
+// Delay is for how long the task that is next in a class has waited, or 0 if there is none.
+func (q *Queue) Delay(class Class) time.Duration {
+	if q == nil {
+		return 0
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if line := q.waiting[class]; len(line) > 0 {
+		return time.Since(line[0].queuedAt)
+	}
+	return 0
+}
+
 // CoresFor is how many tasks like t are worth starting for one job now.
 func (q *Queue) CoresFor(t *Task) int {
 	q.mu.Lock()
@@ -82,7 +95,8 @@ func (q *Queue) await(t *Task) {
 	q.mu.Lock()
 	q.spent[t.class] = max(q.spent[t.class], q.level-longestSlice.Seconds()/weights[t.class]) // An idle class saves up one turn at most.
 	q.release(t)
-	q.waiting = append(q.waiting, t)
+	t.queuedAt = time.Now()
+	q.waiting[t.class] = append(q.waiting[t.class], t)
 	q.dispatch()
 	if !q.watched {
 		q.watched = true
@@ -109,9 +123,9 @@ func (q *Queue) release(t *Task) {
 
 // dispatch gives out the turns that are free.
 func (q *Queue) dispatch() {
-	for i := q.next(); i >= 0; i = q.next() {
-		t := q.waiting[i]
-		q.waiting = slices.Delete(q.waiting, i, i+1)
+	for t := q.next(); t != nil; t = q.next() {
+		line := q.waiting[t.class]
+		line[0], q.waiting[t.class] = nil, line[1:]
 		q.running = append(q.running, t)
 		q.level = max(q.level, q.spent[t.class])
 		t.grantedAt = time.Now()
@@ -119,19 +133,14 @@ func (q *Queue) dispatch() {
 	}
 }
 
-// next returns the place of the waiting task that may run now, or -1. Each kind of work has only a few tasks, so the lists are short.
-func (q *Queue) next() int {
-	best := -1
-	for i, t := range q.waiting {
-		if (best < 0 || q.goesBefore(t.class, q.waiting[best].class)) && q.hasRoom(t) {
-			best = i
+// next returns the waiting task that may run now, or nil. Of two classes that have had as much, the more urgent goes first.
+func (q *Queue) next() (best *Task) {
+	for class, line := range &q.waiting {
+		if len(line) > 0 && (best == nil || q.spent[class] < q.spent[best.class]) && q.hasRoom(line[0]) {
+			best = line[0]
 		}
 	}
 	return best
-}
-
-func (q *Queue) goesBefore(one, other Class) bool {
-	return q.spent[one] < q.spent[other] || q.spent[one] == q.spent[other] && one < other
 }
 
 func (q *Queue) hasRoom(t *Task) bool {

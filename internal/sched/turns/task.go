@@ -2,7 +2,6 @@ package turns
 
 import (
 	"context"
-	"runtime"
 	"time"
 )
 
@@ -22,7 +21,7 @@ type Task struct {
 	slice   time.Duration
 	granted chan struct{}
 
-	grantedAt time.Time // guarded by the queue's lock
+	queuedAt, grantedAt time.Time // guarded by the queue's lock
 }
 
 // Task returns one that is not running.
@@ -36,7 +35,7 @@ func (t *Task) Yield() {
 			return
 		}
 		if !hasIdleCore() {
-			runtime.Gosched()
+			standBack()
 		}
 		stoodBack := time.Since(t.since) - ran
 		t.slice = min(stoodBack, longestSlice)

@@ -114,6 +114,17 @@ func TestAlertsKeepTheirShareInAFloodOfQueries(t *testing.T) {
 	})
 }
 
+func TestTheDelayIsThatOfOneClassesLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := turns.New(2, 2, nil)
+		defer flood(q, 1000, turns.Awaited).Wait()
+		time.Sleep(2 * time.Second)
+		if mends, steps := q.Delay(turns.Awaited), q.Delay(turns.NewSteps); mends < 450*time.Millisecond || mends > 550*time.Millisecond || steps != 0 {
+			t.Errorf("a thousand tasks wait for %v, and a class with none for %v", mends, steps)
+		}
+	})
+}
+
 // flood runs so many tasks of each class for three seconds.
 func flood(q *turns.Queue, each int, classes ...turns.Class) *sync.WaitGroup {
 	tasks, until := new(sync.WaitGroup), time.Now().Add(3*time.Second)

@@ -3,9 +3,11 @@ package slabs
 import (
 	"context"
 	"slices"
+	"time"
 
 	"vouch/internal/promql/cells"
 	"vouch/internal/promql/engine"
+	"vouch/internal/sched/turns"
 	"vouch/internal/storage/feeds"
 	"vouch/internal/wire/batch"
 )
@@ -24,6 +26,9 @@ const (
 	largestMend = 4_000_000
 )
 
+// longestLine is the wait for a turn from which readers leave all mending to the writer. Most would have given up before their mends were done.
+const longestLine = 2 * time.Second
+
 // A Waiter is a reader that has something to give up while its mend takes turns. It may decline with an error, which Read then returns.
 type Waiter interface{ Aside(mend func() error) error }
 
@@ -41,6 +46,10 @@ func (m *mend) work(f *feeds.Feeds) int64 { return m.need.work(f) + eachMended*i
 
 // planMends returns none if that would be too much work.
 func (x *validator) planMends(stale []need, withheld feeds.Withheld) (mends []mend, work int64) {
+	largest := int64(largestMend)
+	if x.view.kindOfMends() == forMend && x.s.help.Load().Turns.Delay(turns.Awaited) > longestLine {
+		largest = 0
+	}
 	for _, n := range joinRepairs(x.s.Feeds, slices.Clone(stale)) {
 		m := mend{need: n, stretches: slices.Clone(n.stretches()), first: n.grid.Start}
 		if !x.findChanges(m.stretches, n.grid) {
@@ -50,7 +59,7 @@ func (x *validator) planMends(stale []need, withheld feeds.Withheld) (mends []me
 		if len(m.shown) > 0 && !(m.repairable() && m.retractable(x.s.Feeds, x.position)) {
 			m.chooseAll(x.s.Feeds, withheld)
 		}
-		if work += m.work(x.s.Feeds); work > largestMend {
+		if work += m.work(x.s.Feeds); work > largest {
 			return nil, 0
 		}
 		mends = append(mends, m)
