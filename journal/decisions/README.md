@@ -100,7 +100,9 @@
 - [Cold queries and lookups](queries/cold-queries.md): Current. Label values without a walk over all series, and idle cores for one large query.
 - [Correctly rounded sums, without a fork of Prometheus's engine](queries/engine.md): Current. Getting those from Prometheus's engine without a fork.
 - [Who gets the exact path](queries/exact-budget.md): Current. Who gets the exact path.
+- [The exact path reads columns](queries/exact-columns.md): Current. A scan reads a stored series in place and without its labels, and adds in two floats. That halves its time, and is still twice a bare kernel's.
 - [The exact path: on other servers, and faster](queries/exact-path.md): Current. Reading raw samples on other servers, and faster.
+- [A slot is for computing](queries/exact-slots.md): Current. An exact query gives up its slot while it waits for other servers, an overload takes no idle core away, and a refusal comes on arrival.
 - [Federation, CORS and the rest of Prometheus's routes](queries/federation.md): Current. `/federate` fails when a count of its series would be refused, and otherwise names what it lacks in series of its own. CORS is for reads from listed origins.
 - [A server that is not ready](queries/forwarding.md): Current. What a server does until it is ready.
 - [Native histograms are inside a query's budget](queries/histograms-in-the-budget.md): Current. Where histograms take memory in a query, and how each place is charged without slowing floats.

@@ -44,9 +44,9 @@ func Condense(ctx context.Context, agg *parser.AggregateExpr, g Grid, in Input) 
 		return nil, nil, err
 	} else if streamed {
 		for _, group := range groups {
-			e := expansion{labels: group.labels}
+			e := newExpansion(agg.Op, group.labels, g.Len())
 			group.each(e.add, e.addPlain)
-			condensed = e.appendTo(condensed, agg.Op)
+			condensed = e.appendTo(condensed)
 		}
 		return condensed, ev.annotations, ev.handOver(condensed)
 	}
@@ -60,9 +60,9 @@ func Condense(ctx context.Context, agg *parser.AggregateExpr, g Grid, in Input) 
 	}
 	block := make([]summary.State, min(g.Len(), blockSteps))
 	for _, group := range groupsOf(agg, m) {
-		e := expansion{labels: group.labels}
+		e := newExpansion(agg.Op, group.labels, len(group.members[0]))
 		addUp(summary.Sum, group.members, g, block, e.add)
-		condensed = e.appendTo(condensed, agg.Op)
+		condensed = e.appendTo(condensed)
 	}
 	return condensed, ev.annotations, ev.handOver(condensed)
 }
@@ -81,12 +81,27 @@ func Conclude(agg *parser.AggregateExpr, condensed parser.Expr) *parser.Aggregat
 type expansion struct {
 	labels labels.Labels
 	terms  promql.Matrix   // the rounded sums, then what that rounding left, and so on
-	others []promql.FPoint // how many more members there were than terms
+	others []promql.FPoint // how many more members there were than terms; nil unless it is for an average
+	steps  int             // that a series has room for at first
 }
 
-func (e *expansion) appendTo(m promql.Matrix, op parser.ItemType) promql.Matrix {
-	m = append(m, e.terms...)
+func newExpansion(op parser.ItemType, group labels.Labels, steps int) expansion {
+	e := expansion{labels: group, steps: steps}
 	if op == parser.AVG {
+		e.others = make([]promql.FPoint, 0, e.steps)
+	}
+	return e
+}
+
+func (e *expansion) putOthers(t int64, members int) {
+	if e.others != nil {
+		e.others = append(e.others, promql.FPoint{T: t, F: float64(members)})
+	}
+}
+
+func (e *expansion) appendTo(m promql.Matrix) promql.Matrix {
+	m = append(m, e.terms...)
+	if e.others != nil {
 		m = append(m, promql.Series{Metric: labels.NewBuilder(e.labels).Set(seriesCount, "1").Labels(), Floats: e.others})
 	}
 	return m
@@ -95,6 +110,9 @@ func (e *expansion) appendTo(m promql.Matrix, op parser.ItemType) promql.Matrix 
 func (e *expansion) put(term int, t int64, f float64) {
 	if term == len(e.terms) {
 		e.terms = append(e.terms, promql.Series{Metric: e.labels})
+		if term < 2 { // Further ones are rare.
+			e.terms[term].Floats = make([]promql.FPoint, 0, e.steps)
+		}
 	}
 	e.terms[term].Floats = append(e.terms[term].Floats, promql.FPoint{T: t, F: f})
 }
@@ -106,7 +124,7 @@ func (e *expansion) addPlain(t int64, sum twoFloats, members int) {
 		e.put(1, t, sum.low)
 		members--
 	}
-	e.others = append(e.others, promql.FPoint{T: t, F: float64(members)})
+	e.putOthers(t, members)
 }
 
 // add uses sum up.
@@ -127,5 +145,5 @@ func (e *expansion) add(t int64, sum *summary.State) {
 			sum.Add(-f)
 		}
 	}
-	e.others = append(e.others, promql.FPoint{T: t, F: float64(members) - float64(terms)})
+	e.putOthers(t, int(members)-terms)
 }

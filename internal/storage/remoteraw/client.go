@@ -68,10 +68,13 @@ func (c *Client) Evaluate(ctx context.Context, shard int, e shard.Evaluation, wi
 		return nil, nil, err
 	}
 	m := make(promql.Matrix, len(r.series))
+	var decoded []promql.FPoint // A series would otherwise grow with each of its chunks.
 	for i, s := range r.series {
-		if m[i], err = s.unpack(nil); err != nil {
+		if m[i], err = s.unpack(decoded[:0]); err != nil {
 			return nil, nil, err
-		} else if bytes := histogramBytes(m[i]); bytes > 0 { // They are many times as large as the reply that had them.
+		}
+		decoded, m[i].Floats = m[i].Floats, append([]promql.FPoint(nil), m[i].Floats...)
+		if bytes := histogramBytes(m[i]); bytes > 0 { // They are many times as large as the reply that had them.
 			if err := meter.Charge(ctx, meter.Cost{Bytes: bytes}); err != nil {
 				return nil, nil, err
 			}

@@ -23,6 +23,8 @@ const (
 	frameOverhead = 64
 )
 
+var pendings = sync.Pool{New: func() any { return new([]byte) }}
+
 // A replyWriter sends frames, and heartbeats in between.
 type replyWriter struct {
 	series  []byte // scratch space
@@ -39,7 +41,7 @@ type replyWriter struct {
 
 func startReply(w http.ResponseWriter, request []byte, hanging func() bool) *replyWriter {
 	w.Header().Set("Content-Type", "application/octet-stream")
-	out := &replyWriter{w: w, hanging: hanging}
+	out := &replyWriter{w: w, hanging: hanging, pending: *pendings.Get().(*[]byte)}
 	out.sum.add(request)
 	out.mu.Lock()
 	defer out.mu.Unlock()
@@ -71,6 +73,10 @@ func (out *replyWriter) stop() {
 	out.stopped = true
 	out.heartbeat.Stop()
 	out.write()
+	if cap(out.pending) <= 4*writeSize {
+		pendings.Put(new(out.pending))
+	}
+	out.pending = nil
 }
 
 func (out *replyWriter) write() {

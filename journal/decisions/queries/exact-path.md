@@ -45,6 +45,8 @@ bits, so `engine.Condense` sends the rounded sum, then what that left, and so on
 the ordinary exact sum adds them. `topk` is not condensed, as its ties depend on who else is in the heap, nor are `quantile`, `stddev`
 and sums of native histograms. The last row is why unaggregated queries with fine steps fetch samples.
 
+Small shards of one owner now [share a call](exact-columns.md#across-servers), and a query [has no slot while it waits](exact-slots.md).
+
 A shard is not asked if its roster shows no matching producer with samples in the span, and has forgotten no series that recent.
 
 ## Where the time went
@@ -104,5 +106,5 @@ each. In two runs none was refused, and the 600 that the judge checked were righ
 - What the reserve and the holders' budget do to the p99 of summary answers is not measured. On four cores, they and the server's own
   slots can together take all four.
 - A holder that beats but whose disk hangs is waited for until the query times out.
-- A query that summaries could never answer (`@`, `info`, a negative offset), and a subquery over an aggregation, fetch raw samples.
+- A query that summaries could never answer (`@`, `info`, a negative offset) fetches raw samples.
 - Of an annotation that counts its occurrences, the count from remote shards is one shard's.

@@ -23,8 +23,8 @@ func (c *Catalog) Select(ctx context.Context, span bundle.Span, matchers []*labe
 			shapes = new(s.shapes)
 		}
 		of := &origin{s.producer, s.common, shapes}
-		if len(all)+len(s.hits) > cap(all) { // Append would grow a long slice by only a quarter at a time.
-			all = slices.Grow(all, len(all)+len(s.hits))
+		if found := len(all) + len(s.hits); found > cap(all) { // The producers that are left are likely to have as many each.
+			all = slices.Grow(all, len(s.hits)+min(found*s.left/s.searched, 32*found))
 		}
 		for _, h := range s.hits {
 			all = append(all, Series{h.ref, h.span, h.shape, of})
@@ -51,6 +51,7 @@ func (c *Catalog) match(ctx context.Context, s *selection, visit func(*selection
 		if i%producersAtOnce == 0 && len(candidates) > 1 {
 			c.prefetch(candidates[i:min(i+producersAtOnce, len(candidates))], s.metric)
 		}
+		s.searched, s.left = i+1, len(candidates)-i-1
 		s.search(c, p)
 		if err := s.timer.Err(); err != nil {
 			return err
@@ -111,13 +112,14 @@ type selection struct {
 	open        []byte                 // for each matcher, 1 if the producer's common labels do not settle it
 	onlyLabel   string                 // if set, nothing is wanted of the series but their values of this
 
-	done      bool // no further producer can add anything
-	producer  string
-	common    []labels.Label
-	cache     *matchCache
-	oneWillDo bool // onlyLabel is a common one
-	shapes    shapeList
-	hits      []hit
+	done           bool // no further producer can add anything
+	searched, left int  // producers
+	producer       string
+	common         []labels.Label
+	cache          *matchCache
+	oneWillDo      bool // onlyLabel is a common one
+	shapes         shapeList
+	hits           []hit
 }
 
 func newSelection(ctx context.Context, span bundle.Span, matchers []*labels.Matcher) *selection {
