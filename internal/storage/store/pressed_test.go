@@ -1,8 +1,10 @@
 package store
 
 import (
+	"sync"
 	"testing"
 
+	"vouch/internal/storage/store/logwriter"
 	"vouch/internal/wire/batch"
 )
 
@@ -12,6 +14,14 @@ func TestSamplesThatAreALittleLateCountOnlyJustAfterABacklog(t *testing.T) {
 	got := [...]bool{r.isBacklog(tail, 0), r.isBacklog(lateBatches{ofBacklog: 100}, 0), r.isBacklog(tail, longestTail/2), r.isBacklog(tail, longestTail)}
 	if got != [...]bool{false, true, true, false} {
 		t.Errorf("before, in, just after and long after a backlog: %v", got)
+	}
+}
+
+func TestAFewRevisionsHoldUpTheOtherVerdictsOnlyBriefly(t *testing.T) {
+	punctual, late, relayed := logwriter.PendingBatch{Waiting: new(sync.WaitGroup)}, logwriter.PendingBatch{After: 7}, logwriter.PendingBatch{}
+	few, most := promptWaitFor([]logwriter.PendingBatch{punctual, punctual, late}), promptWaitFor([]logwriter.PendingBatch{punctual, late, late, relayed, relayed})
+	if few != briefWait || most != promptWait {
+		t.Errorf("they wait for %v if few are late, and %v if most are", few, most)
 	}
 }
 

@@ -34,8 +34,24 @@ func (s *Store) SubmitPromptly(ctx context.Context, encodedBatches [][]byte) ([]
 	return s.count(ctx, encodedBatches, submitOptions{mayRelay: true, promptly: true})
 }
 
-// promptWait is how long prompt verdicts wait for a revision among them. While all servers are well, that takes a few milliseconds.
-const promptWait = 200 * time.Millisecond
+// promptWait is how long prompt verdicts wait for the revisions among them, if most are such. Otherwise it is briefWait: one late sender would
+// slow all the others, whose queues have one push in flight. While all servers are well, a revision takes a few milliseconds.
+const promptWait, briefWait = 200 * time.Millisecond, 20 * time.Millisecond
+
+func promptWaitFor(batches []logwriter.PendingBatch) time.Duration {
+	var lead int // of the revisions over the others
+	for i := range batches {
+		if batches[i].After != 0 {
+			lead++
+		} else if batches[i].Waiting != nil {
+			lead--
+		}
+	}
+	if lead < 0 {
+		return briefWait
+	}
+	return promptWait
+}
 
 // A submitOptions says how batches are submitted.
 type submitOptions struct{ mayRelay, promptly bool }
@@ -189,7 +205,7 @@ func (r *relay) awaitAll(ctx context.Context, batches []logwriter.PendingBatch, 
 		}
 	}
 	if r.promptly {
-		limited, cancel := context.WithTimeout(ctx, promptWait)
+		limited, cancel := context.WithTimeout(ctx, promptWaitFor(batches))
 		defer cancel()
 		ctx = limited
 	}
