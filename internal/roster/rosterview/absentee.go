@@ -241,7 +241,7 @@ func (a *Absentee) describeWithin() (state string, only labels.Labels) {
 	conflict := false
 	for i, m := range a.Missing {
 		switch {
-		case m.Of == nil && a.catchingUp && !slices.ContainsFunc(a.Missing[:i], Missing.absent):
+		case m.Of == nil && a.catchingUp:
 			return CatchingUp, labels.Labels{}
 		case m.Of == nil:
 			return states[0], labels.Labels{}

@@ -35,8 +35,7 @@ func (r *View) ManyReturning() int {
 // A returnCount is the last one that ServedFor has made.
 type returnCount struct {
 	served, revision uint64
-	many             int
-	reached          bool
+	many, short      int
 }
 
 // ServedFor returns the Served for the demands of a cut that is taken at a time, or 0 unless so many producers have returned since a position.
@@ -49,12 +48,13 @@ func (r *View) ServedFor(served uint64, taken int64, many int) uint64 {
 	defer r.mu.RUnlock()
 	served = r.keptSince(served, (taken-oldestServed)/servedGrain*servedGrain+servedGrain)
 	last := r.returnCount.Load()
-	stillHolds := last != nil && last.served == served && last.many == many && (last.reached || last.revision == revision)
+	isSame := last != nil && last.served == served && last.many == many
+	stillHolds := isSame && (last.short == 0 || len(r.revisionsAfter(last.revision)) < last.short)
 	if !stillHolds {
-		last = &returnCount{served, revision, many, r.haveReturned(many, served, served)}
+		last = &returnCount{served, revision, many, r.shortOf(many, served, served)}
 		r.returnCount.Store(last)
 	}
-	if !last.reached {
+	if last.short > 0 {
 		return 0
 	}
 	return served
@@ -68,7 +68,7 @@ func (r *View) IsDraining(served uint64, lately int64) (draining bool, age int64
 	defer r.mu.RUnlock()
 	served = r.keptSince(served, batch.Never)
 	clock := r.publications[len(r.publications)-1].Clock
-	return r.haveReturned(many, served, r.keptSince(served, clock-lately)), clock - r.clockAt(served)
+	return r.shortOf(many, served, r.keptSince(served, clock-lately)) == 0, clock - r.clockAt(served)
 }
 
 // keptSince returns the first position that can be read, from one position and one time on, or else the newest. The caller holds the lock.
@@ -78,25 +78,29 @@ func (r *View) keptSince(position uint64, clock int64) uint64 {
 	return all[sort.Search(len(all)-1, func(i int) bool { return all[i].Position >= position && all[i].Clock >= clock })].Position
 }
 
-// haveReturned reports whether so many producers that were absent at one position have a revision after another. The caller holds the lock.
-func (r *View) haveReturned(many int, served, after uint64) bool {
-	revisions := r.revisionsAfter(after)
-	if len(revisions) < many {
+// shortOf returns how many fewer than so many producers that were away at one position have a revision after another. It may
+// return too few, but not 0. The caller holds the lock.
+func (r *View) shortOf(many int, served, after uint64) int {
+	if revisions := len(r.revisionsAfter(after)); revisions < many {
+		return many - revisions
+	}
+	for i := 0; i < len(r.published) && many > 0; i++ {
+		if p := &r.published[i]; p.revisedAt > after && p.wasAway(served) {
+			many--
+		}
+	}
+	return many
+}
+
+// wasAway mostly needs no look at the producer's history, which is long in a backlog.
+func (p *Row) wasAway(position uint64) bool {
+	if p.awayFrom <= position {
+		return p.isAway() || p.backAt > position
+	} else if p.backAt <= position {
 		return false
 	}
-	seen := make([]bool, len(r.published))
-	for _, v := range slices.Backward(revisions) {
-		if seen[v.Producer] {
-			continue
-		}
-		seen[v.Producer] = true
-		if then, known := r.published[v.Producer].at(served); known && then.isAway() {
-			if many--; many == 0 {
-				return true
-			}
-		}
-	}
-	return false
+	then, known := p.at(position)
+	return known && then.isAway()
 }
 
 // isAway reports whether a producer that has had samples is absent as a whole, and not only for want of a known interval.
@@ -148,11 +152,17 @@ func (r *View) catchingUp(p *Row, served uint64, now *Progress, c *Catalog, a *A
 	named.Missing = slices.Clone(named.Missing)
 	from := min(c.silentFrom(&then), filled)
 	if now.Waited {
-		named.catchingUp = true
+		named.catchingUp = !slices.ContainsFunc(named.Missing, Missing.absent)
 		named.Missing = append(named.Missing, Missing{Span: batch.Span{From: from, To: batch.Forever}})
-	} else if silence := &named.Missing[len(named.Missing)-1]; from < silence.From {
-		silence.From = from
 	}
+	silence := &named.Missing[len(named.Missing)-1]
+	silence.From = min(silence.From, from)
+	// Each of its sender's queues has an absence, which changes with every piece. Every query's coverage would follow them all.
+	whole := silence.Span
+	named.Missing = slices.DeleteFunc(named.Missing, func(m Missing) bool {
+		isPlain := m.Of != nil && m.Of.Open() && m.Of.Cause == Overdue && m.Of.Reason == absence.Plain
+		return isPlain && whole.From <= named.wholeUpTo(m) && m.To <= whole.To
+	})
 	return named.shared()
 }
 

@@ -190,6 +190,11 @@ func (r *View) derive(was, now *Row, t *transition, position uint64) {
 		}
 		now.missingUntil, now.base = absence.LastEnd(now.Catalog.absences), now.Catalog.Base()
 	}
+	if wasAway := old != nil && was.isAway(); now.isAway() && !wasAway {
+		now.awayFrom = position
+	} else if wasAway && !now.isAway() {
+		now.backAt = position
+	}
 	now.absentee = t.absentee
 	now.transitionAt = position
 	r.transitions.producers = append(r.transitions.producers, int32(p.Index))
