@@ -52,8 +52,8 @@ type derived struct {
 	absentee     *Absentee
 	transitionAt uint64 // the position of its last transition
 	revisedAt    uint64
-	awayFrom     uint64 // where it last came to be away
-	backAt       uint64 // where it last ceased to be
+	awayFrom     uint64        // where it last came to be away
+	backAt       uint64        // where it last ceased to be
 	lastChange   int           // its last place in the log of changes
 	metrics      shape.Metrics // at least those that its series have, listed or not
 }

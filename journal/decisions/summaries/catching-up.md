@@ -40,3 +40,10 @@ A reader that finds too much to mend ends the wait.
 - **Most mends were for nothing.** `x{region="a"} * on (instance) build_info` was fed by every host, since all have the right side. That was a quarter of all mends in a drain, and its new steps evaluated the whole fleet too.
 - **A draining host has no one front.** It sends through several queues, and its seal is that of the foremost. So after a backlog's first round, its changes began up to two minutes before what was withheld, and every panel mended every host.
   It now lacks what its slowest queue lacked. In `backlog.yaml` at 3%, on four cores with the judge, mends fell from 176,000 to 90,000 and the drain from over 50 s to 30 s. Failed dashboards fell from 27 to none. Those are single runs on a busy machine.
+- **Deciding whether many have returned took 5% of the whole fleet's servers**, under the roster's lock, and nothing at a twentieth of the size. Each query walked each host's history back to the served position. A row now says when it was last away.
+  Coverage took 7%, much of it for the absences of a draining host's queues. Those that its naming covers are now left out.
+
+## What was measured
+
+`bad-day.yaml` at 5%, on four servers that shared four cores with the judge, in one run: recovered 15 s after the last fault, with no wrong answer.
+In the worst minute the p99 of open dashboards was 812 ms, and 43 that had opened in the rush were refused in the drain. During the drain no round ran, and then one did.
