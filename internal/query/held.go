@@ -207,6 +207,23 @@ func (a *attempt) newHeldPlan(q plan.Query) *heldPlan {
 	return p
 }
 
+// putOffFor is how long the viewers of a panel take one's word that its next step is not there yet, in milliseconds.
+// Otherwise each in turn would ask every writer, while the others wait for its lock.
+const putOffFor = 250
+
+// A putOff is a step that some writer has lately said it is about to have.
+type putOff struct{ step, until int64 }
+
+// knownPutOff returns the first fresh step that is not worth asking for now, or batch.Forever. m may be nil.
+func (a *attempt) knownPutOff(m *resultsCache, mayDefer int64) int64 {
+	if m == nil || a.held == nil || a.now >= m.putOff.until {
+		return batch.Forever
+	} else if step := m.putOff.step; max(mayDefer, a.fresh.Start) <= step && step <= a.fresh.End {
+		return step
+	}
+	return batch.Forever
+}
+
 // askWriters is ask for held views.
 func (a *attempt) askWriters(ctx context.Context, requests []slabs.ReadRequest, responses []slabs.ReadResponse) error {
 	var places []shard.Place
@@ -217,7 +234,7 @@ func (a *attempt) askWriters(ctx context.Context, requests []slabs.ReadRequest, 
 	}
 	isGraph := slices.ContainsFunc(requests, slabs.ReadRequest.IsGraph)
 	if !isGraph && !a.isFirstLoad() {
-		return a.pass.Aside(func() error { return a.readHeld(ctx, places, a.withHolds(requests, false), responses) })
+		return a.pass.Aside(func() error { return a.readHeld(ctx, places, a.withHolds(requests), responses) })
 	}
 	a.pass.Leave()
 	if payer := exact.PayerOf(ctx); payer != nil && a.req.loaded == nil {
@@ -230,7 +247,7 @@ func (a *attempt) askWriters(ctx context.Context, requests []slabs.ReadRequest, 
 	if isGraph && a.mayLeaveToLoad() {
 		return a.startLoad()
 	}
-	if err := a.readHeld(ctx, places, a.withHolds(requests, isGraph), responses); err != nil || !isGraph {
+	if err := a.readHeld(ctx, places, a.withHolds(requests), responses); err != nil || !isGraph {
 		return err
 	}
 	a.turn = a.cfg.Turns.Task(turns.Graphs) // The graphs of a dashboard all come back together.
@@ -246,7 +263,7 @@ func (a *attempt) readHeld(ctx context.Context, places []shard.Place, requests [
 }
 
 // withHolds returns some requests as the writers are to get them.
-func (a *attempt) withHolds(requests []slabs.ReadRequest, isGraph bool) []slabs.ReadRequest {
+func (a *attempt) withHolds(requests []slabs.ReadRequest) []slabs.ReadRequest {
 	isNew := a.isFirstLoad()
 	follow := a.req.Cut == "" && (!isNew || a.isKnownPanel())
 	held := slices.Clone(requests)
@@ -254,9 +271,6 @@ func (a *attempt) withHolds(requests []slabs.ReadRequest, isGraph bool) []slabs.
 		known := a.held.reads[held[i].View]
 		held[i].View = known.View
 		held[i].Hold = &slabs.Hold{Definition: known.Hold.Definition, History: known.Hold.History, Follow: follow, IsNew: isNew}
-		if isGraph { // If one shard put a step off, all would have to merge the graph again.
-			held[i].MayDefer = batch.Forever
-		}
 	}
 	return held
 }

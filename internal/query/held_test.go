@@ -146,8 +146,13 @@ func (z zoom) scrape() {
 	}
 }
 
+func (z zoom) grid() engine.Grid {
+	end := z.Now() - z.Now()%zoomStep
+	return engine.Grid{Start: end - 300_000, End: end, Step: zoomStep}
+}
+
 func (z zoom) ask(options ...querytest.Option) *query.Answer {
-	a, err := z.Ask(zoomed, engine.Grid{Start: z.Now() - 300_000, End: z.Now(), Step: zoomStep}, append(options, func(r *query.Request) { r.Encode = []byte{} })...)
+	a, err := z.Ask(zoomed, z.grid(), append(options, func(r *query.Request) { r.Encode = []byte{} })...)
 	if err != nil {
 		z.t.Error(err)
 	}
@@ -251,7 +256,7 @@ func TestALoadThatItsViewerHasLeftFinishesIntoTheCache(t *testing.T) {
 		leave()
 		<-left
 	}
-	req := query.Request{Expr: zoomed, Grid: engine.Grid{Start: z.Now() - 300_000, End: z.Now(), Step: zoomStep}, Options: query.Defaults(), Encode: []byte{}}
+	req := query.Request{Expr: zoomed, Grid: z.grid(), Options: query.Defaults(), Encode: []byte{}}
 	if _, err := z.Engine.Query(ctx, req); !errors.Is(err, context.Canceled) {
 		t.Errorf("the viewer got %v", err)
 	}
@@ -259,5 +264,31 @@ func TestALoadThatItsViewerHasLeftFinishesIntoTheCache(t *testing.T) {
 	z.refresh()
 	if reads.Load() != 1 {
 		t.Errorf("the graph was read %d times", reads.Load())
+	}
+}
+
+func TestOneViewerAsksForAStepThatIsNotThereYet(t *testing.T) {
+	z := newZoom(t)
+	many := []plan.Query{{Expr: zoomed, Range: 10 * time.Minute}}
+	for i := range 1000 { // With a small plan, a reader holds out for the newest step.
+		many = append(many, plan.Query{Expr: fmt.Sprintf(`sum(y{n="%d"})`, i)})
+	}
+	z.Declare(many...)
+	reads := z.HoldViews()
+	z.refresh()
+	z.scrape()
+	before, builds := reads.Load(), z.builds()
+	for range 20 {
+		if a := z.ask(); a.Certificate.Watermark >= certificate.Seconds(z.Now()) {
+			t.Errorf("the answer reaches %v", a.Certificate.Watermark)
+		}
+	}
+	if n := reads.Load() - before; n != 1 || z.builds() != builds {
+		t.Errorf("20 viewers took %d reads and %d builds", n, z.builds()-builds)
+	}
+	z.Backfill()
+	z.AdvanceWithoutTick()
+	if a := z.ask(); a.Certificate.Watermark < certificate.Seconds(z.Now()-1000) {
+		t.Errorf("once the step is there, the answer reaches only %v", a.Certificate.Watermark)
 	}
 }

@@ -76,10 +76,16 @@ func (a *attempt) gather(ctx context.Context, m *resultsCache) (deferred int64, 
 		if a.held == nil && a.leavesToPrefetcher(m, mayDefer) {
 			return a.fresh.Start, nil
 		}
+		if step := a.knownPutOff(m, mayDefer); step != batch.Forever {
+			return step, nil
+		}
 		err = a.aside(m, func() (err error) {
 			annos, deferred, err = a.readViews(ctx, candidates, mayDefer)
 			return err
 		})
+		if m != nil && err == nil && deferred != batch.Forever {
+			m.putOff = putOff{deferred, a.Now() + putOffFor}
+		}
 		if err == nil && deferred < mayDefer { // The exact path would take the cores that end this.
 			err = refusal.New(refusal.Stale, "the summaries are %s behind, and are catching up after an outage; retry shortly, raise max_staleness or ask with source=exact",
 				(time.Duration(e.Asked-deferred) * time.Millisecond).Round(time.Second))

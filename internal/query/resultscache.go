@@ -45,6 +45,7 @@ type resultsCache struct {
 	basis      tile.Basis // of its steps, if it reads rules,
 	sameBefore int64      // and the first at which that has just changed
 
+	putOff    putOff
 	askedAt   int64      // by a client
 	recurring *recurring // nil unless it has been prefetched
 }

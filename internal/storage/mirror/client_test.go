@@ -254,7 +254,7 @@ func TestARefreshDoesNotQueueBehindGraphs(t *testing.T) {
 	})
 }
 
-func TestALaggingWritersViewsGoToAnotherReplicaAndStayThere(t *testing.T) {
+func TestALaggingWritersBuildsGoToAnotherReplicaAndItsRefreshesDoNot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFleet(t)
 		var mu sync.Mutex
@@ -263,7 +263,7 @@ func TestALaggingWritersViewsGoToAnotherReplicaAndStayThere(t *testing.T) {
 			mu.Lock()
 			asked = append(asked, server)
 			mu.Unlock()
-			if server == "slow" {
+			if server == "slow" && request[len(request)-1] != promptly {
 				time.Sleep(5 * time.Second)
 			}
 			return f.owner().ReplyOnceBuilt(ctx, nil, request)
@@ -283,9 +283,9 @@ func TestALaggingWritersViewsGoToAnotherReplicaAndStayThere(t *testing.T) {
 		time.Sleep(time.Second)
 		read("max(m)", true)
 		first.Wait()
-		read("max(m)", false)
 		read("sum(m)", false)
-		if want := []string{"slow", "idle", "idle", "slow"}; !slices.Equal(asked, want) {
+		read("min(m)", false) // The writer lacks it, and is asked again to build it.
+		if want := []string{"slow", "idle", "slow", "slow", "slow"}; !slices.Equal(asked, want) {
 			t.Errorf("asked %v, want %v", asked, want)
 		}
 	})

@@ -1,33 +1,31 @@
 package mirror
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
-	"vouch/internal/promql/plan"
 	"vouch/internal/sched/turns"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
+	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
 
-// A view that no plan has is held by one replica of each shard, mostly its writer, which builds what a read lacks before it answers.
-// So such reads are not hedged, and have requests of their own. Their questions and answers are those of any read.
+// A view that no plan has is held by each shard's writer alone, so its reads are not hedged, and have requests of their own. A refresh
+// first asks promptly, and mostly finds its step there. Only a patient question has anything built, so no refresh waits for a build.
 
 const (
 	// buildWait is how long a writer may take to reply.
 	buildWait = 30 * time.Second
 	// linger lets the panels of a dashboard share a request.
 	linger = time.Millisecond
-	// A view goes to another replica if its own lags by so much more. For a refresh, that means building it a second time.
-	graphLag, stepLag = 500 * time.Millisecond, 2 * time.Second
-	// divertedFor is how long that is remembered after its last read.
-	divertedFor = 3 * time.Minute
+	// A writer is passed over if it lags by slowBy, and by slowTimes as much as another replica does.
+	slowBy, slowTimes = 500 * time.Millisecond, 3
 )
 
 // Holders reads held views. It is safe for concurrent use.
@@ -38,118 +36,121 @@ type Holders struct {
 	Exchange func(ctx context.Context, server string, request []byte) ([]byte, error)
 
 	peers sync.Map // by name
-
-	mu       sync.Mutex // guards the rest
-	diverted map[heldAt]diversion
-	sweptAt  time.Time
 }
 
-// heldAt is one shard of the views that are read together with one.
-type heldAt struct {
-	view  plan.ID
-	shard int
-}
+// A holder has the calls to one server.
+type holder struct{ prompt, patient peer }
 
-// A diversion names the replica that holds some views in the writer's place.
-type diversion struct {
-	to     string
-	readAt time.Time
-}
-
-func (h *Holders) peer(name string) *peer {
-	p, ok := h.peers.Load(name)
+func (h *Holders) holder(name string) *holder {
+	one, ok := h.peers.Load(name)
 	if !ok {
-		p, _ = h.peers.LoadOrStore(name, &peer{name: name, exchange: h.Exchange, wait: buildWait, linger: linger, steps: line{most: 8}, graphs: line{most: 96}})
+		one, _ = h.peers.LoadOrStore(name, &holder{
+			prompt:  peer{name: name, exchange: h.Exchange, wait: readWait, linger: linger, steps: line{most: mostReads}},
+			patient: peer{name: name, exchange: h.Exchange, wait: buildWait, linger: linger, steps: line{most: mostMends}, graphs: line{most: 3 * mostMends}},
+		})
 	}
-	return p.(*peer)
+	return one.(*holder)
 }
 
-// order returns the replicas to ask, best first. A query waits for its slowest shard, so one slow machine would hold up every first load.
-func (h *Holders) order(at heldAt, isGraph bool) []string {
-	names := slices.Clone(h.Writers(at.shard))
-	if len(names) < 2 {
-		return names
-	}
-	writer, now := names[0], time.Now()
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if now.Sub(h.sweptAt) > divertedFor {
-		maps.DeleteFunc(h.diverted, func(_ heldAt, d diversion) bool { return now.Sub(d.readAt) > divertedFor })
-		h.sweptAt = now
-	}
-	best, margin := max(0, slices.Index(names, h.diverted[at].to)), stepLag
-	if isGraph {
-		margin = graphLag
-	}
-	least := h.peer(names[best]).lag(isGraph) - margin
-	for i := 0; i < len(names) && least > 0; i++ {
-		if lag := h.peer(names[i]).lag(isGraph); lag < least {
-			best, least = i, lag
-		}
-	}
-	chosen := names[best]
-	if chosen == writer {
-		delete(h.diverted, at)
-		return names
-	} else if h.diverted == nil {
-		h.diverted = map[heldAt]diversion{}
-	}
-	h.diverted[at] = diversion{chosen, now}
-	return slices.Insert(slices.Delete(names, best, best+1), 0, chosen)
+// A heldRead is one set of requests on its way to the writers.
+type heldRead struct {
+	*Holders
+	ctx      context.Context
+	requests []slabs.ReadRequest
+	isGraph  bool
+	failed   []string // the servers that have given no answer
+	waiting  int
+	done     chan *call
 }
 
-// Read adds the shards, each at its position, to the response of each request. It asks a second replica only if the first fails.
+// Read adds the shards, each at its position, to the response of each request.
 func (h *Holders) Read(ctx context.Context, places []shard.Place, requests []slabs.ReadRequest, responses []slabs.ReadResponse) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	untried, isGraph := map[int][]string{}, slices.ContainsFunc(requests, takesLong)
-	for _, p := range places {
-		untried[p.Shard] = h.order(heldAt{requests[0].View, p.Shard}, isGraph)
-	}
-	done, waiting := make(chan *call, len(places)), 0
-	for len(places)+waiting > 0 {
-		calls, err := h.callsFor(places, untried)
-		if err != nil {
-			return err
-		}
-		for _, c := range calls {
-			c.ctx, c.done, c.question = ctx, done, encodeQuestion(c.places, requests)
-			c.graph = isGraph
-			c.peer.send(c)
-		}
-		waiting += len(calls) - 1
+	r := heldRead{Holders: h, ctx: ctx, requests: requests, isGraph: slices.ContainsFunc(requests, takesLong), done: make(chan *call, len(places))}
+	err := r.ask(places, r.isGraph)
+	for ; err == nil && r.waiting > 0; r.waiting-- {
 		select {
-		case c := <-done:
-			places = nil
-			if len(c.answer) == 0 {
-				places = c.places
-			} else if err := addHeldAnswer(c, responses); err != nil {
-				return err
-			}
+		case c := <-r.done:
+			err = r.settle(c, responses)
 		case <-ctx.Done():
-			return context.Cause(ctx)
+			err = context.Cause(ctx)
 		}
 	}
-	return nil
+	return err
 }
 
 func takesLong(r slabs.ReadRequest) bool { return r.IsGraph() || r.Hold.IsNew }
 
-// callsFor gives each place to the next of its writers.
-func (h *Holders) callsFor(places []shard.Place, untried map[int][]string) (calls []*call, _ error) {
-	for _, place := range places {
-		names := untried[place.Shard]
-		if len(names) == 0 {
-			return nil, refusal.New(refusal.Unavailable, "no server that holds shard %d answers; retry shortly", place.Shard)
-		}
-		untried[place.Shard] = names[1:]
-		i := slices.IndexFunc(calls, func(c *call) bool { return c.peer.name == names[0] })
-		if i < 0 {
-			i, calls = len(calls), append(calls, &call{peer: h.peer(names[0])})
-		}
-		calls[i].places = append(calls[i].places, place)
+func (r *heldRead) settle(c *call, responses []slabs.ReadResponse) error {
+	switch {
+	case len(c.answer) == 0:
+		r.failed = append(r.failed, c.peer.name)
+		return r.ask(c.places, true)
+	case bytes.Equal(c.answer, askPatiently):
+		return r.ask(c.places, true)
 	}
-	return calls, nil
+	return addHeldAnswer(c, responses)
+}
+
+// ask sends a call to each server that is to answer for some of the places.
+func (r *heldRead) ask(places []shard.Place, patiently bool) error {
+	type route struct {
+		name     string
+		diverted bool
+	}
+	routes := map[route][]shard.Place{}
+	for _, place := range places {
+		names := slices.DeleteFunc(slices.Clone(r.Writers(place.Shard)), func(name string) bool { return slices.Contains(r.failed, name) })
+		if len(names) == 0 {
+			return refusal.New(refusal.Unavailable, "no server that holds shard %d answers; retry shortly", place.Shard)
+		}
+		to := route{name: names[0]}
+		if patiently {
+			to.name = r.quickest(names)
+			to.diverted = to.name != names[0]
+		}
+		routes[to] = append(routes[to], place)
+	}
+	for to, places := range routes {
+		c := &call{ctx: r.ctx, peer: &r.holder(to.name).patient, places: places, graph: r.isGraph, done: r.done}
+		c.question = encodeQuestion(places, r.asAsked(patiently, to.diverted))
+		if !patiently {
+			c.peer, c.question = &r.holder(to.name).prompt, append(c.question, promptly)
+		}
+		r.waiting++
+		c.peer.send(c)
+	}
+	return nil
+}
+
+// quickest returns the writer, which is the first, unless that is far slower than another replica. A query waits for its slowest shard,
+// so one slow machine would hold up every first load. If all are slow, spreading the builds would only part those that share their reads.
+func (r *heldRead) quickest(names []string) string {
+	best := names[0]
+	least := (r.holder(best).patient.lag(r.isGraph) - slowBy) / slowTimes
+	for i := 1; i < len(names) && least > 0; i++ {
+		if lag := r.holder(names[i]).patient.lag(r.isGraph); lag < least {
+			best, least = names[i], lag
+		}
+	}
+	return best
+}
+
+// asAsked returns the requests of one call. A replica that stands in follows no view, since each that does reads every host at every step.
+func (r *heldRead) asAsked(patiently, diverted bool) []slabs.ReadRequest {
+	asked := slices.Clone(r.requests)
+	for i := range asked {
+		hold := *asked[i].Hold
+		hold.Follow = hold.Follow && !diverted
+		if patiently { // If one shard put a step off, the others would have built or merged theirs in vain.
+			asked[i].MayDefer = batch.Forever
+		} else {
+			hold.Definition = nil
+		}
+		asked[i].Hold = &hold
+	}
+	return asked
 }
 
 // These answers are shorter than any other. They stand for slabs.ErrBusy and slabs.ErrTooDear.
@@ -206,7 +207,7 @@ func (h *Responder) ReplyOnceBuilt(ctx context.Context, dst, request []byte) ([]
 func (q *question) build(building []<-chan struct{}) ([]<-chan struct{}, error) {
 	before := len(building)
 	for i, s := range q.shards {
-		for j := 0; j < len(q.requests) && q.requests[j].Hold != nil; j++ {
+		for j := 0; j < len(q.requests) && !q.prompt && q.requests[j].Hold != nil; j++ {
 			done, err := s.Summaries().Build(&q.requests[j], q.places[i].Position)
 			if err != nil {
 				return building[:before], err

@@ -26,8 +26,10 @@ type line struct {
 	// server is, the less each costs.
 	most, requests int
 	queue          []*call
-	sent           []time.Time // the requests that await a reply, in order
-	gathering      bool        // one of the requests is about to be sent
+	sent           []time.Time   // the requests that await a reply, in order
+	usual          time.Duration // that the last few have taken
+	endedAt        time.Time
+	gathering      bool // one of the requests is about to be sent
 }
 
 // A call is one question to one owner.
@@ -85,14 +87,19 @@ func (p *peer) lineFor(graph bool) *line {
 	return &p.steps
 }
 
-// lag is how long the oldest request in a line has been under way.
-func (p *peer) lag(graph bool) time.Duration {
+// lag is how long the oldest request in a line has been under way, or those that have just ended were.
+func (p *peer) lag(graph bool) (lag time.Duration) {
+	const lately = 3 * time.Second
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if sent := p.lineFor(graph).sent; len(sent) > 0 {
-		return time.Since(sent[0])
+	l := p.lineFor(graph)
+	if time.Since(l.endedAt) < lately {
+		lag = l.usual
 	}
-	return 0
+	if len(l.sent) > 0 {
+		lag = max(lag, time.Since(l.sent[0]))
+	}
+	return lag
 }
 
 func (p *peer) send(c *call) {
@@ -124,6 +131,7 @@ func (p *peer) drain(l *line) {
 		if heard {
 			p.owing = time.Now()
 		}
+		l.usual, l.endedAt = (3*l.usual+time.Since(sent))/4, time.Now()
 		i := slices.Index(l.sent, sent)
 		l.sent = slices.Delete(l.sent, i, i+1)
 		p.mu.Unlock()

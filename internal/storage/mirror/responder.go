@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -51,19 +50,34 @@ func encodeQuestion(places []shard.Place, requests []slabs.ReadRequest) []byte {
 			e.PutVarint64(n)
 		}
 		requests[i].Withheld.Encode(&e)
-		hold := cmp.Or(requests[i].Hold, new(slabs.Hold))
-		e.PutUvarintBytes(hold.Definition)
-		e.PutVarint64(hold.History)
-		e.PutByte(flagOf(hold.Follow))
+		encodeHold(&e, requests[i].Hold)
 	}
 	return e.Get()
 }
 
-func flagOf(set bool) byte {
-	if set {
-		return 1
+// A request is for a view that is one of these.
+const planned, held, followed = 0, 1, 2
+
+func encodeHold(e *encoding.Encbuf, hold *slabs.Hold) {
+	switch {
+	case hold == nil:
+		e.PutByte(planned)
+		return
+	case hold.Follow:
+		e.PutByte(followed)
+	default:
+		e.PutByte(held)
 	}
-	return 0
+	e.PutUvarintBytes(hold.Definition)
+	e.PutVarint64(hold.History)
+}
+
+func decodeHold(d *codec.Decoder) *slabs.Hold {
+	kind := d.Byte()
+	if kind == planned {
+		return nil
+	}
+	return &slabs.Hold{Definition: d.Bytes(), History: d.Varint64(), Follow: kind == followed}
 }
 
 func decodeGrid(d *codec.Decoder) engine.Grid {
@@ -135,9 +149,7 @@ func (h *Responder) decodeQuestion(d codec.Decoder) question {
 		copy(req.View[:], d.Bytes())
 		req.Grid, req.MayDefer = decodeGrid(&d), d.Varint64()
 		req.Withheld = feeds.DecodeWithheld(&d)
-		if hold := (slabs.Hold{Definition: d.Bytes(), History: d.Varint64(), Follow: d.Byte() != 0}); len(hold.Definition) > 0 {
-			req.Hold = new(hold)
-		}
+		req.Hold = decodeHold(&d)
 		q.requests = append(q.requests, req)
 	}
 	q.prompt = d.Len() > 0 && d.Byte() == promptly
@@ -161,6 +173,9 @@ func (h *Responder) respond(q question) []byte {
 			} else if err != nil {
 				return nil
 			}
+		}
+		if q.prompt && q.requests[i].Hold != nil && h.response.Delay != slabs.Ready {
+			return askPatiently
 		}
 		if h.putResponse(q.requests[i].Grid) != nil {
 			return nil

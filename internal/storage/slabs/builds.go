@@ -70,16 +70,14 @@ type hostsKey struct{ count, first, last int32 }
 // Build holds the view of a read that has a Hold, and has what a Read at a published position would lack of it computed. It returns a
 // channel that is closed when that has ended, or nil if nothing is to be done. The work goes on if nobody waits, so a retry finds it done.
 func (s *Summaries) Build(req *ReadRequest, position uint64) (done <-chan struct{}, _ error) {
-	clock := s.Clock()
 	v := s.hold(req)
 	if v == nil || v.held == nil || s.open(req.View) == nil {
 		return nil, nil // The Read says why.
 	}
-	wasFollowed := s.isFollowed(v, clock)
-	v.noteRead(req, clock)
+	v.use(s.Clock())
 	x := validator{s: s, position: position}
 	needs := x.needsOfReader(v, req)
-	if len(needs) == 0 || (wasFollowed && s.isAboutToHave(v, req, needs, clock)) {
+	if len(needs) == 0 {
 		return nil, nil
 	}
 	feeders := needs[0].feeders
@@ -88,24 +86,6 @@ func (s *Summaries) Build(req *ReadRequest, position uint64) (done <-chan struct
 		b.hosts = hostsKey{int32(len(feeders)), feeders[0].Producer, feeders[len(feeders)-1].Producer}
 	}
 	return b.done, s.enqueue(b)
-}
-
-func (s *Summaries) isFollowed(v *view, clock int64) bool {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return v.followed(clock)
-}
-
-// isAboutToHave reports whether the reader of a followed view had better stop short of what it needs, as HeldSteps will bring that.
-// If those are late, building each view's step by itself would take their cores.
-func (s *Summaries) isAboutToHave(v *view, req *ReadRequest, needs []need, clock int64) bool {
-	first := needs[0].grid.Start
-	if !needs[0].missing() || first < max(req.MayDefer, clock-overdueAfter) || !s.tended.Load() {
-		return false
-	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return first == v.newest()+v.step
 }
 
 func (s *Summaries) enqueue(b *build) error {

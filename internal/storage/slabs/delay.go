@@ -16,7 +16,7 @@ func (s *Summaries) fallShort(v *view, req *ReadRequest, position uint64, needs 
 	clock := s.Clock()
 	first := needs[0].grid.Start
 	if v.held != nil {
-		v.fallShortOfHeld(req, needs[0], x)
+		v.fallShortOfHeld(req, needs[0], clock, x)
 		return
 	}
 	v.mu.Lock()
@@ -70,11 +70,14 @@ func (s *Summaries) fallShort(v *view, req *ReadRequest, position uint64, needs 
 	}
 }
 
-// fallShortOfHeld follows a Build, which has either left the first need to HeldSteps, or failed.
-func (v *view) fallShortOfHeld(req *ReadRequest, first need, x *ReadResponse) {
+// fallShortOfHeld has the reader stop short of a step that HeldSteps will bring, even if those are a little late. Building each
+// view's step by itself would take their cores. Anything else takes a Build.
+func (v *view) fallShortOfHeld(req *ReadRequest, first need, clock int64, x *ReadResponse) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if step := first.grid.Start; first.missing() && len(v.extents) > 0 && step >= max(req.MayDefer, v.extents[0].Grid.Start) {
+	step := first.grid.Start
+	isNext := first.missing() && len(v.extents) > 0 && step == v.newest()+v.step
+	if isNext && step >= max(req.MayDefer, clock-overdueAfter) && v.followed(clock) {
 		x.Deferred = min(x.Deferred, step)
 	} else {
 		x.Lacking = min(x.Lacking, step)

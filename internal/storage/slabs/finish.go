@@ -133,6 +133,7 @@ func (j *Job) settle(n *need, p *cells.Patch, repaired bool) {
 		j.settleFailure(n, p)
 	case !repaired && v.held != nil:
 		v.measure(n, p)
+		v.held.isCostly.Store(v.costly() && v.cost > 10*time.Millisecond) // A small view may only have met a pause.
 		s.views.weighHeld(v, len(n.feeders))
 	case !repaired:
 		v.measure(n, p)

@@ -42,6 +42,7 @@ func heldID(id plan.ID) plan.ID {
 
 // A holding is what only a held view has.
 type holding struct {
+	isCostly   atomic.Bool  // it is computed only for its readers
 	followedAt atomic.Int64 // when a read last asked for that
 
 	building bool // guarded by builds.mu
@@ -51,17 +52,16 @@ type holding struct {
 	tidiedAt int64
 }
 
-// noteRead comes before each read of a held view.
+// noteRead follows each read of a held view.
 func (v *view) noteRead(req *ReadRequest, clock int64) {
-	v.use(clock)
-	if req.Hold.Follow && req.Grid.End >= clock-idleAfter-v.step {
+	if req.Hold != nil && req.Hold.Follow && req.Grid.End >= clock-idleAfter-v.step {
 		v.held.followedAt.Store(clock)
 	}
 }
 
-// followed reports whether a held view's new steps are computed before anybody asks. The caller holds the shard's lock.
+// followed reports whether a held view's new steps are computed before anybody asks. The caller holds its lock, or the shard's.
 func (v *view) followed(clock int64) bool {
-	return !v.closed && !v.costly() && v.restUntil <= clock && v.held.followedAt.Load() >= clock-max(followedFor, 3*v.step)
+	return !v.closed && !v.held.isCostly.Load() && v.restUntil <= clock && v.held.followedAt.Load() >= clock-max(followedFor, 3*v.step)
 }
 
 // hold returns the view of a read that has a Hold, or nil if its definition cannot be used here.

@@ -124,6 +124,9 @@ func (s *Summaries) Read(req *ReadRequest, position uint64, x *ReadResponse) err
 	}
 	x.Kind = v.Def.Merge.Kind
 	v.use(clock)
+	if v.held != nil {
+		defer v.noteRead(req, clock)
+	}
 	if g.Start > g.End {
 		return nil
 	} else if g.Start < oldest || s.leavesToBackfill(v, sorter.extents, g.Start) {
