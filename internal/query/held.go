@@ -257,9 +257,18 @@ func (a *attempt) askWriters(ctx context.Context, requests []slabs.ReadRequest, 
 
 // readHeld gives up in a crowd. The writers' builds go on, so a retry finds them done.
 func (a *attempt) readHeld(ctx context.Context, places []shard.Place, requests []slabs.ReadRequest, responses []slabs.ReadResponse) error {
-	ctx, done := a.limitWait(ctx)
+	ctx, done := a.limitHeldWait(ctx)
 	defer done()
 	return a.cfg.Held(ctx, places, requests, responses)
+}
+
+// limitHeldWait is limitWait for a panel that nobody has declared. If the server has few connections left, those are for the others.
+func (a *question) limitHeldWait(ctx context.Context) (_ context.Context, done func()) {
+	const prompt = 50 * time.Millisecond
+	if noRoom := a.cfg.Gate.CheckRoom(); noRoom != nil && a.req.isClients() {
+		return context.WithTimeoutCause(ctx, prompt, noRoom)
+	}
+	return a.limitWait(ctx)
 }
 
 // withHolds returns some requests as the writers are to get them.

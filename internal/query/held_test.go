@@ -18,6 +18,8 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/refusal"
+	"vouch/tools/testkit"
 )
 
 func TestTheScanThatAnswersANewQueryIsItsBackfill(t *testing.T) {
@@ -290,5 +292,30 @@ func TestOneViewerAsksForAStepThatIsNotThereYet(t *testing.T) {
 	z.AdvanceWithoutTick()
 	if a := z.ask(); a.Certificate.Watermark < certificate.Seconds(z.Now()-1000) {
 		t.Errorf("once the step is there, the answer reaches only %v", a.Certificate.Watermark)
+	}
+}
+
+func TestInAFullHouseANewPanelIsRefusedAtOnceAndIsReadyForTheRetry(t *testing.T) {
+	z := newZoom(t)
+	reads := z.HoldViews()
+	gate, refused := z.Engine.AddGate(), make(chan struct{})
+	for range 1000 {
+		gate.Arrive()
+	}
+	z.BeforeHeld = func() { <-refused }
+	_, err := z.Ask(zoomed, z.grid(), func(r *query.Request) { r.Encode = []byte{} })
+	close(refused)
+	if why, _ := errors.AsType[*refusal.Error](err); why == nil || why.Reason != refusal.Overloaded || why.Final {
+		t.Errorf("the viewer got %v", err)
+	}
+	if _, err := z.Ask(zoomed, engine.Grid{Start: epoch - 300_000, End: epoch, Step: 15_000}); err != nil {
+		t.Errorf("the declared panel got %v", err)
+	}
+	testkit.Within(time.Minute)(t, "a retry is answered", func() bool {
+		_, err := z.Ask(zoomed, z.grid(), func(r *query.Request) { r.Encode = []byte{} })
+		return err == nil
+	})
+	if reads.Load() != 1 {
+		t.Errorf("the graph was read %d times", reads.Load())
 	}
 }

@@ -79,6 +79,9 @@ func (a *attempt) gather(ctx context.Context, m *resultsCache) (deferred int64, 
 		if step := a.knownPutOff(m, mayDefer); step != batch.Forever {
 			return step, nil
 		}
+		if m != nil {
+			m.isHeld.Store(a.held != nil)
+		}
 		err = a.aside(m, func() (err error) {
 			annos, deferred, err = a.readViews(ctx, candidates, mayDefer)
 			return err

@@ -31,6 +31,7 @@ const resultsShare = 16
 type resultsCache struct {
 	failures atomic.Int64 // of requests that held the lock
 	open     openness
+	isHeld   atomic.Bool          // its last steps came from held views
 	load     atomic.Pointer[load] // nil unless one is under way
 
 	turn      chan struct{}              // a lock for the rest, that a request can cease to wait for
@@ -118,7 +119,11 @@ func (a *attempt) lock(ctx context.Context, m *resultsCache) (*resultsCache, err
 		a.wait.arrived = a.positions()
 	}
 	failures := m.failures.Load()
-	ctx, done := a.limitWait(ctx)
+	limit := a.limitWait
+	if m.isHeld.Load() {
+		limit = a.limitHeldWait
+	}
+	ctx, done := limit(ctx)
 	defer done()
 	select {
 	case m.turn <- struct{}{}:

@@ -22,6 +22,8 @@ import (
 const (
 	// buildWait is how long a writer may take to reply.
 	buildWait = 30 * time.Second
+	// overdueAfter is when a reader in a crowd gives up.
+	overdueAfter = 2 * time.Second
 	// linger lets the panels of a dashboard share a request.
 	linger = time.Millisecond
 	// A writer is passed over if it lags by slowBy, and by slowTimes as much as another replica does.
@@ -174,6 +176,7 @@ func (h *Responder) ReplyOnceBuilt(ctx context.Context, dst, request []byte) ([]
 		return nil, err
 	}
 	var building []<-chan struct{}
+	began := time.Now()
 	refused := make([]error, len(questions))
 	for i, q := range questions {
 		building, refused[i] = q.build(building)
@@ -192,6 +195,7 @@ func (h *Responder) ReplyOnceBuilt(ctx context.Context, dst, request []byte) ([]
 		if slices.ContainsFunc(q.requests, slabs.ReadRequest.IsGraph) && refused[i] == nil {
 			task.Yield()
 		}
+		q.overdue = i > 0 && time.Since(began) > overdueAfter
 		answer := []byte(busy)
 		if refused[i] == nil {
 			answer = h.respond(q)

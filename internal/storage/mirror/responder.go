@@ -107,6 +107,7 @@ type question struct {
 	shards   []*shard.Shard // nil if it cannot be answered
 	requests []slabs.ReadRequest
 	prompt   bool
+	overdue  bool // its reader may have left, so it is to be asked again if it takes a long mend
 }
 
 // Reply appends the reply to a request.
@@ -164,7 +165,7 @@ func (h *Responder) respond(q question) []byte {
 	h.answer.Reset()
 	for i := range q.requests {
 		h.response.Reset()
-		if q.prompt {
+		if q.prompt || q.overdue {
 			h.response.Waiter = impatient{}
 		}
 		for n, s := range q.shards {

@@ -76,9 +76,9 @@ func (h *Help) taskFor(kind Kind) *turns.Task {
 		return h.Turns.Task(turns.History)
 	case Wanted:
 		return h.Turns.Task(turns.NewViews)
-	case HeldSteps, HeldRepairs, stepBuild:
+	case HeldSteps, HeldRepairs:
 		return h.Turns.Task(turns.HeldSteps)
-	case graphBuild:
+	case stepBuild, graphBuild: // However many they are, they do not starve the work that would spare them.
 		return h.Turns.Task(turns.Graphs)
 	}
 	return h.Turns.Task(turns.OneOff)
