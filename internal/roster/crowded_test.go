@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/roster/lane"
 	"vouch/internal/wire/batch"
 	"vouch/tools/testkit"
 )
@@ -115,6 +116,13 @@ func (c crowdedPair) play(t *testing.T, seed uint64) (named error) {
 			s.record(t, s.clock+250, nil)
 		}
 		s.record(t, piece.arrives, &piece)
+		p := s.producers[0]
+		waits := func(l *lane.Lane) bool {
+			return l.State() == lane.Live && l.Progress().Complete <= s.clock-crowdedInterval
+		}
+		if p.state == Live && p.complete < s.clock-50_000 && !slices.ContainsFunc(p.Lanes, waits) {
+			t.Fatalf("at %d all answers wait at %d, though no lane does", s.clock-start, p.complete-start)
+		}
 	}
 	for _, a := range s.View().Members(nil)[0].Catalog.Absences() {
 		named = errors.Join(named, fmt.Errorf("%+v: %d series stay named from %d to %d", c, a.Series.Len(), a.From-start, a.To-start))

@@ -41,7 +41,8 @@ func (r *round) holdSeal() {
 			due = ownTurn.t + holdingDelay
 		}
 	}
-	holds := due > r.now() && until >= r.answered() && until < batch.Forever
+	isPassed := until < r.answered() || (until < r.now()-holdingDelay && r.ownLedger.named.Has(until+1)) // Answers do not wait for a host that they name.
+	holds := due > r.now() && !isPassed && until < batch.Forever
 	from := r.source.Sender(m.lane)
 	isBehind := r.witnessOf(owner).Lacking || !from.Live
 	hasHidden := len(r.waiting) > 0 || owner.newest > m.last
