@@ -23,7 +23,7 @@ var weights = [classes]float64{NewSteps: 96, Alerts: 32, Repairs: 24, Awaited: 2
 
 // keepsTurns reports whether a class has as many turns on crowded cores as otherwise. A rush of queries must not delay every page,
 // nor the round that would make those queries cheap again.
-func (c Class) keepsTurns() bool { return c == NewSteps || c == Repairs }
+func (c Class) keepsTurns() bool { return c == NewSteps || c == Alerts || c == Repairs }
 
 // leavesRoom reports whether a class keeps to the usual cores. Such work comes in bursts that would fill any number, and can wait a moment.
 func (c Class) leavesRoom() bool { return c == NewSteps || c == NewViews || c == History }

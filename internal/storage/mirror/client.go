@@ -26,7 +26,8 @@ type Client struct {
 	// Exchange has a server's Responder reply to a request.
 	Exchange func(ctx context.Context, server string, request []byte) ([]byte, error)
 
-	peers, menders sync.Map // by name
+	peers   sync.Map // by name
+	menders sync.Map // by mender
 }
 
 func (c *Client) peer(name string) *peer {

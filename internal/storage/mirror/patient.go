@@ -22,14 +22,21 @@ type impatient struct{}
 
 func (impatient) Aside(func() error) error { return errTakesTurns }
 
+// A mender is an owner, for people's questions or else for the server's own. A rule's mend would otherwise wait for theirs.
+type mender struct {
+	name      string
+	unhurried bool
+}
+
 // lineTo returns what is to carry a call. The call's own peer goes on saying whether its owner has fallen silent.
 func (r *read) lineTo(c *call) *peer {
 	if !r.patient {
 		return c.peer
 	}
-	p, ok := r.menders.Load(c.peer.name)
+	key := mender{c.peer.name, len(r.requests) > 0 && r.requests[0].Unhurried}
+	p, ok := r.menders.Load(key)
 	if !ok {
-		p, _ = r.menders.LoadOrStore(c.peer.name, &peer{name: c.peer.name, exchange: r.Exchange, wait: readWait, steps: line{most: mostMends}, graphs: line{most: mostMends}})
+		p, _ = r.menders.LoadOrStore(key, &peer{name: c.peer.name, exchange: r.Exchange, wait: readWait, steps: line{most: mostMends}, graphs: line{most: mostMends}})
 	}
 	return p.(*peer)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"vouch/internal/sched/pause"
+	"vouch/internal/sched/turns"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
 )
@@ -75,6 +76,17 @@ func restAfter(took time.Duration) time.Duration {
 	return min(max(shortest, 4*(took-prompt)), longest)
 }
 
+// restFromRounds ends early once readers stand in line to mend, since a round does their work once for all. It still leaves them half of the time.
+func (s *summarizer) restFromRounds(ctx context.Context, took time.Duration) {
+	began, rest := now(), restAfter(took)
+	pause.For(ctx, min(took, rest))
+	for now() < began+rest && s.store.cfg.Turns.Delay(turns.Awaited) < lookEvery {
+		if !pause.For(ctx, min(lookEvery, began+rest-now())) {
+			return
+		}
+	}
+}
+
 func (s *summarizer) keepRounds(ctx context.Context) {
 	for ctx.Err() == nil {
 		if s.summaries.Copying() {
@@ -87,7 +99,7 @@ func (s *summarizer) keepRounds(ctx context.Context) {
 		}
 		revised, began := s.revised.Next(), now()
 		s.warnOf(s.summaries.Round().Run(ctx))
-		pause.For(ctx, restAfter(now()-began))
+		s.restFromRounds(ctx, now()-began)
 		select {
 		case <-revised:
 		case <-s.summaries.Woken(slabs.Repairs):
