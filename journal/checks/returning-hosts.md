@@ -2,9 +2,9 @@
 
 > Three checks, written before backlogs and undeclared panels are rebuilt, and what they do not see.
 
-The bad day fails when a region's backlog comes in. The plan is to add a returning host to the summaries once, [in place of today's repairs](../decisions/summaries/a-backlogs-way.md).
+The bad day fails when a region's backlog comes in. The plan was to add a returning host to the summaries once, [in place of the repairs of the time](../decisions/summaries/a-backlogs-way.md).
 Its risks are a host that counts twice or not at all, and an absence that never ends. The other seeds ask every 4 s, so they meet the end of an absence only by luck.
-`summarizer-kill` kills a writer in a backlog, but nobody flaps there, and no collector is away. None of the checks below found a bug.
+`summarizer-kill` kills a writer in a backlog, but nobody flaps there, and no collector is away.
 
 ## `TestReturns`, in `tools/sim`
 
@@ -19,15 +19,19 @@ Once an absence ends, the cut before is asked for again on every server that has
 | 40 more, from 1000 | They pass, with 405 such ends, and 400 answers that show part of a named host's backlog. |
 | `return-counted-twice` | 8 of 8 seeds fail. |
 | `return-left-out`, which is the plan without its overlay | 8 of 8 seeds fail. |
+| with [catching up](../decisions/summaries/catching-up.md), 240 seeds in three runs | They pass. An earlier 80 had found a real double count. |
+| `shown-host-spared` | 7 of 13 seeds fail. With 8 seeds it had once passed, so CI now plays 13. |
+| `catching-up-for-too-long` | 1 of 13 seeds fails. None did until a quarter of the returns had no round for 3 minutes. |
 
 A seed takes about 3 s of a core, and 16 under the race detector. The simulation has no single writer and no orders: every replica computes, and copies from the others.
-So whoever adds the record that ends an absence must have some replica append it here, and teach the oracle `catching_up`.
+The oracle excuses `catching_up` for 30 s after a backlog's samples, and only in an answer whose cut allows it.
 
 ## `returns`, in the fault suite
 
 A depot, a lone pusher and part of the bulk fleet go dark, flap and return. Each server is killed once: after the first pieces, just before the rest, and as most return.
 One run passed in 163 s, with 4,994 answers checked: 2,511 named somebody, and 1,980 withheld a group. With `return-counted-twice`, it failed 624 times by `cut`.
-It demands right answers and recovery, and no speed. It is not in `-short`.
+It demands right answers and recovery, and no speed. It is in `-short`.
+At first no answer there named anybody as catching up, since the bulk fleet was only asked with `min_coverage=0`. Now about 80 do, and 7 of those are held to arithmetic.
 
 ## `rush.yaml`
 

@@ -181,7 +181,7 @@
 - [Does learning work on what is really sent?](summaries/learning.md): Current. Whether learning works on what clients really send.
 - [Grafana's lists of values](summaries/lists.md): Current. Grafana's lists of values.
 - [A reader mends stale steps, and waits for no repair](summaries/mending.md): Current. A read brings stale steps to its own cut, for only the hosts that it will show, and stores nothing.
-- [One writer for each summary, and repairs in rounds](summaries/one-writer.md): Current. One replica computes each summary and repairs in rounds, and readers only wait.
+- [One writer for each summary, and repairs in rounds](summaries/one-writer.md): Current. One replica computes each summary and repairs in rounds, but readers no longer wait for those: they mend.
 - [A query orders the repair of its own views](summaries/ordered-repairs.md): Replaced by mending. Under a backlog, a query has only its own views repaired.
 - [Partials that pay](summaries/partials-that-pay.md): Current. What collectors' partials save, for how many bytes, and why gateways do not merge them.
 - [A plan changes by differences](summaries/plans-by-differences.md): Current. A change of the plan that costs what it changes.

@@ -22,6 +22,7 @@ var tallies = []string{
 // A homecoming is a world in which hosts go dark and return with their backlogs, while servers are killed.
 // A client watches one server at every cut of a return. The others see few queries, so their jobs stay under way.
 type homecoming struct {
+	leastRest int64 // between those rounds that serveLater brings
 	*scenario
 	watched     *server
 	tally       panel
@@ -79,10 +80,11 @@ func (c *homecoming) serveLater() {
 	if s := c.anyServer(); s.up() && s.replicas[0].plan != nil {
 		s.serveReaders()
 	}
-	c.after(pick(c.world, second, 3*second, 3*second, 20*second), c.serveLater)
+	c.after(max(c.leastRest, pick(c.world, second, 3*second, 3*second, 20*second)), c.serveLater)
 }
 
 func (c *homecoming) aim() {
+	c.leastRest = pick(c.world, 0, 0, 0, 3*minute)
 	c.watched, c.tally, c.last = c.anyServer(), pick(c.world, c.panels[:len(tallies)]...), exchange{}
 	c.minCoverage = pick(c.world, 0, 0.5, 0.9, 0.9)
 }

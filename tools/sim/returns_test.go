@@ -7,12 +7,12 @@ import (
 	"testing"
 )
 
-// TestReturns compares summaries with the oracle and with exact answers, at every cut while hosts return. It plays a fifth of -seeds.
+// TestReturns compares summaries with the oracle and with exact answers, at every cut while hosts return. It plays a third of -seeds.
 func TestReturns(t *testing.T) {
 	var mu sync.Mutex
 	reached := map[string]int{}
 	t.Run("seed", func(t *testing.T) {
-		for i := range max(1, *seeds/5) {
+		for i := range max(1, *seeds/3) {
 			seed := *first + i
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()

@@ -1,6 +1,6 @@
 # One writer for each summary, and repairs in rounds
 
-> Current. One replica computes each summary and repairs in rounds, and readers only wait.
+> Current. One replica computes each summary and repairs in rounds, but readers no longer wait for those: they [mend](mending.md).
 
 Summaries were [a cache](summaries-as-a-cache.md) that anybody could fill. So whatever made them late made all three replicas, and then every reader, compute them, which kept them late.
 Now one replica of a shard computes its summaries and streams them to the other two. It repairs late samples in rounds, for all views at once. A reader only waits, for at most 2 s. [That wait, and the order of work, have changed since](../queries/reads-in-a-rush.md).
