@@ -7,11 +7,8 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"os/signal"
 	"strconv"
 	"strings"
-	"sync"
-	"syscall"
 	"time"
 
 	"vouch/internal/wire/access"
@@ -94,22 +91,11 @@ func hostsCommand(f *flag.FlagSet) func(context.Context) error {
 	}
 }
 
-// crowdCommand prints the bytes sent so far at each SIGUSR1, and then turns the partials off, or on again.
 func crowdCommand(f *flag.FlagSet) func(context.Context) error {
 	run, config := hostFlags(f)
 	share := shareFlag(f)
 	return func(ctx context.Context) error {
-		crowd, turns := &host.Crowd{Config: config()}, make(chan os.Signal, 1)
-		signal.Notify(turns, syscall.SIGUSR1)
-		var wg sync.WaitGroup
-		defer wg.Wait()
-		defer close(turns)
-		defer signal.Stop(turns)
-		wg.Go(func() {
-			for range turns {
-				fmt.Printf("%d: %d bytes; partials were on: %t\n", time.Now().Unix(), crowd.Bytes.Load(), !crowd.Bare.Swap(!crowd.Bare.Load()))
-			}
-		})
+		crowd := &host.Crowd{Config: config()}
 		return crowd.Run(ctx, run.Fleet().Hosts(*share), 15*time.Second)
 	}
 }

@@ -26,7 +26,7 @@ type command struct {
 var commands = []command{
 	{"prepare", "wait for the hosts' history, then declare the dashboards and load the rules", prepareCommand},
 	{"hosts", "keep this machine's share of the hosts running, until interrupted", hostsCommand},
-	{"crowd", "be all the hosts in one process, with or without partials, to measure what those save", crowdCommand},
+	{"crowd", "be all the hosts in one process, without scraping or a log", crowdCommand},
 	{"watch", "take those hosts through a run's events, and then audit their samples", watchCommand},
 	{"load", "refresh this machine's share of the dashboards during a run", loadCommand},
 	{"meter", "measure the server on this machine during a run", meterCommand},

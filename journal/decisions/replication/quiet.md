@@ -66,7 +66,7 @@ Here each of twelve servers gets 200 trivial queries a second, at random moments
 Every echo used to wake every waiting query, which then asked for one more round. Three servers still ask at once, and fewer than six have no hub.
 
 The hub only carries the others' heartbeats, so a lease rests on the same echoes as before, and nobody has to agree on who the hub is. A round takes 14 messages and two for each waiting server, where it took 14 for each.
-It costs a second round trip. A server whose hub takes over 50 ms asks for itself, for the next 1.5 s. So the gain is lost on servers that are saturated, and a hub that dies costs each server one wait of 50 ms.
+It costs a second round trip. A server whose hub takes over 50 ms asks for itself, for the next 1.5 s. So the gain was lost on servers that were saturated, [until that wait followed the load](many-servers.md#echoes), and a hub that dies costs each server one wait of 50 ms.
 
 On paper, a relayed heartbeat was at first taken like any other. That is safe. But one from a hub that was frozen for ten seconds looks like a pause of the receiver's clock, and would have ended every server's leases at once.
 

@@ -158,4 +158,5 @@ We had expected large hosts to save far more. But saving the samples costs five 
 - **The first 48 rows are free.** They are a few hundred bytes, and spare the server a small host's columns. That number is a judgement, and was not measured.
 - **`--plan-collector-series` went from 20,000 to 100,000.** The last row's hosts have 21,000 to 31,000, so the old limit cut off just the hosts that gain. A collector takes 0.6 µs for each.
 
+The script `tools/scale/partials` has gone, as the fleet's hosts now have none to take out.
 The price is the memory of the columns, 38 KB for each of the fleet's hosts on one replica, which hosts behind gateways have always had.

@@ -35,4 +35,4 @@ The old ranking counted idle and dropped keys as owners. So a query that had onc
 
 - Each shard compares two lists of entries, pointer by pointer.
 - The index for collectors is built again for each version that a collector asks for, and every collector fetches its part again. So learned queries still wait, and join the plan together.
-- A set is one record, so changing one rule writes all of them.
+- A set was one record, so changing one rule wrote all of them. [That has ended](../alerts/loading-rules.md).

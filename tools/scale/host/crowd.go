@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -17,17 +16,12 @@ import (
 	"vouch/internal/collector/stream"
 	"vouch/internal/collector/uplink"
 	"vouch/internal/sched/pause"
-	"vouch/internal/wire/batch"
 	"vouch/tools/scale/world"
 )
 
 // A Crowd is many hosts in one process, for measuring what they cost the servers. Each has a collector's
 // stream and a connection of its own, but is not scraped, has no troubles and keeps no log.
-type Crowd struct {
-	Config
-	Bare  atomic.Bool  // batches go without their partials
-	Bytes atomic.Int64 // of all batches
-}
+type Crowd struct{ Config }
 
 // Run runs the hosts until ctx ends. Their starts are spread over a time.
 func (c *Crowd) Run(ctx context.Context, hosts []world.Host, spread time.Duration) error {
@@ -52,7 +46,7 @@ func (c *Crowd) run(ctx context.Context, h world.Host) error {
 	var wg sync.WaitGroup
 	defer wg.Wait()
 	wg.Go(func() { link.Run(ctx) })
-	set := stream.Start(crowdLink{link, c}, sp, logger)
+	set := stream.Start(link, sp, logger)
 	defer set.Stop(0)
 	c.feed(ctx, h, set)
 	return nil
@@ -80,21 +74,4 @@ func (c *Crowd) feed(ctx context.Context, h world.Host, set *stream.Set) {
 		hold.Commit(map[string]*stream.Scrape{h.Name: &scrape})
 		pause.For(ctx, wait)
 	}
-}
-
-type crowdLink struct {
-	*uplink.Uplink
-	crowd *Crowd
-}
-
-func (l crowdLink) Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, error) {
-	for i := range encoded {
-		var b batch.Batch
-		if l.crowd.Bare.Load() && b.Decode(encoded[i]) == nil {
-			b.Partials = nil
-			encoded[i] = b.AppendTo(nil)
-		}
-		l.crowd.Bytes.Add(int64(len(encoded[i])))
-	}
-	return l.Uplink.Send(ctx, encoded)
 }
