@@ -12,6 +12,7 @@
 ## alerts
 
 - [Alerts: decisions in a log](alerts/alerts.md): Current. Alerts as decisions in a log.
+- [Loading and editing rules](alerts/loading-rules.md): Current. An edit writes and parses only what it changes, and what still follows all the rules.
 - [A rule with offsets is asked earlier](alerts/offsets.md): Current. A step waits only for the times that its selectors read.
 - [The outbox: every episode reaches Alertmanager](alerts/outbox.md): Current. Every episode of an alert reaches Alertmanager.
 - [Paging on part of a group](alerts/partial-pages.md): Replaced in part by two-readings. Paging on part of a group, and knowing a deploy from an outage.
@@ -135,6 +136,7 @@
 - [Reads under a lease, or behind a barrier](replication/leases.md): Current. How an acknowledged sample gets into every later answer, on any server.
 - [The log: JetStream, and the guard that makes it safe](replication/log.md): Replaced by raft. The first log, on JetStream, and its guard.
 - [Life without a majority](replication/lost-majority.md): Current. What is still answered, and what is said, when most of a shard's servers are gone.
+- [What many servers say to each other](replication/many-servers.md): Current. The messages of 8 to 48 servers, counted; smaller heartbeats, a hub that is not abandoned, and why a triple keeps several shards.
 - [Membership: three copies on N servers, and moving them](replication/membership.md): Replaced in part by raft. Three copies on any number of servers, and moving them.
 - [Shards on three servers, answers from any](replication/mirrors.md): Current. Shards on three servers, and answers from any.
 - [A volume that was rolled back](replication/old-snapshots.md): Current. A volume that was rolled back, and which of two promises had to give way.
