@@ -39,6 +39,8 @@ const (
 	largestCost = 1_000_000_000 // half a minute
 
 	shortQueue = 40 // the panels of two dashboards
+	// A longQueue is a crowd by itself. Each read in it keeps some other server's query waiting, and so a client's connection.
+	longQueue = 128
 
 	longestRest = 3 * time.Second
 	// crowdedWait is the longest wait that a person's query is accepted for in a crowd.

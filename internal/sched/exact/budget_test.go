@@ -367,3 +367,21 @@ func TestInACrowdAQueryIsRefusedAtOnceOrAnsweredSoon(t *testing.T) {
 		}
 	})
 }
+
+func TestALongQueueThatStandsStillTakesNoMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(Config{Slots: 1})
+		slot, _ := r.Acquire(t.Context(), Person, true, small) // It gets no turn, and so the budget learns no pace.
+		for range 600 {
+			r.send(t, request{"new", Person, true, 0})
+			time.Sleep(10 * time.Millisecond)
+		}
+		r.send(t, request{"alert", Alert, true, 0})
+		waiting := r.Usage().Waiting
+		slot.Release()
+		r.wg.Wait()
+		if waiting < 200 || waiting > 205 || len(r.started) != waiting || r.count("alert") != 1 {
+			t.Errorf("%d waited, %d started, and %v were refused", waiting, len(r.started), r.refused)
+		}
+	})
+}

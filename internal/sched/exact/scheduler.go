@@ -22,6 +22,7 @@ type waiter struct {
 	cost int64
 	due  time.Time // a lane is served in this order
 
+	arrived     time.Time
 	longestWait time.Duration // that it is accepted for
 	inIdleSlot  bool          // it has not waited, and its cost is no estimate
 
@@ -31,7 +32,7 @@ type waiter struct {
 }
 
 func (c *Config) newWaiter(class Class, firstTime bool, samples int64, now time.Time) *waiter {
-	t := &waiter{lane: recurring, cost: max(samples, leastCost), longestWait: c.Wait / 2, decided: make(chan struct{})}
+	t := &waiter{lane: recurring, cost: max(samples, leastCost), arrived: now, longestWait: c.Wait / 2, decided: make(chan struct{})}
 	if class == Person && c.Crowded != nil && c.Crowded() {
 		t.longestWait = min(t.longestWait, crowdedWait)
 	}
@@ -72,7 +73,7 @@ func (s *scheduler) arrive(t *waiter) {
 	s.lanes[t.lane] = slices.Insert(queue, at, t)
 	s.dispatch()
 
-	t.refusedOnArrival = !t.started && s.waitFor(t) > t.longestWait
+	t.refusedOnArrival = !t.started && s.waitsTooLong(t)
 	if t.refusedOnArrival {
 		s.withdraw(t)
 		close(t.decided)
@@ -81,6 +82,20 @@ func (s *scheduler) arrive(t *waiter) {
 		s.remove(last)
 		close(last.decided)
 	}
+}
+
+// waitsTooLong goes by the pace of the last queries, and by how late the first in line is. That pace lags when the queries that
+// run suddenly get few turns.
+func (s *scheduler) waitsTooLong(t *waiter) bool {
+	queue, longest := s.lanes[t.lane], t.longestWait
+	if t.lane == alerts {
+		return s.waitFor(t) > longest
+	} else if len(queue) > longQueue {
+		longest = min(longest, crowdedWait)
+	}
+	first := slices.IndexFunc(queue, func(o *waiter) bool { return o.costly() == t.costly() })
+	isLate := first >= 0 && t.arrived.Sub(queue[first].due) > longest
+	return isLate || s.waitFor(t) > longest
 }
 
 // waitFor estimates how long a waiter will wait, at the pace of the last queries.
@@ -120,7 +135,7 @@ func (s *scheduler) timeFor(samples int64) time.Duration {
 func (s *scheduler) hasNoHope(t *waiter) bool {
 	queue := s.lanes[t.lane]
 	isLastOfFullLane := len(queue) >= s.Queue && !queue[len(queue)-1].due.After(t.due) && s.running >= s.Slots
-	return isLastOfFullLane || s.waitFor(t) > t.longestWait
+	return isLastOfFullLane || s.waitsTooLong(t)
 }
 
 // measured takes the time that a query has run. Each counts by its cost.

@@ -20,6 +20,9 @@ In the whole fleet's rush, queries were refused while 10 to 23 of 64 cores idled
 - While no query waits, those that run share all the cores but one. A person's query is spread from 100,000 samples on, where it was a million. [The turns](one-queue.md) still decide how many compute.
 - A query that would hold over 100 million points, as a quantile over a large metric of the fleet does, is refused by its estimate. It used to fill its share on every shard, fail, and then fetch raw samples to fail again.
 
+**Freeing the slot moved the queue to the owners.** We had not foreseen that the slots were also what bounded the reads in flight. In the next run at full size, up to 300 queries on a server waited for peers, and up to 1,027 reads waited at one owner,
+whose running ones got few turns beside the writers' builds. Its pace lagged, and it knew of no crowd. So over 128 in a lane now count as one, and a budget also refuses while its first in line is later than the wait that it accepts. That was not run at full size.
+
 Two things in the turns cost an idle server its cores:
 
 - A task offered its core every millisecond, which woke an idle one for nothing. On a virtual machine that was 10 to 15% of a query's processor time. It now looks first whether a core is idle.
