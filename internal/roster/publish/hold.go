@@ -41,9 +41,10 @@ func (r *round) holdSeal() {
 			due = ownTurn.t + holdingDelay
 		}
 	}
-	isPassed := until < r.answered() || (until < r.now()-holdingDelay && r.ownLedger.named.Has(until+1)) // Answers do not wait for a host that they name.
-	holds := due > r.now() && !isPassed && until < batch.Forever
 	from := r.source.Sender(m.lane)
+	isBacklog := slices.ContainsFunc(r.contenders, func(c contender) bool { return c.newest-holdingDelay > until })
+	isPassed := until < r.answered() || (isBacklog && r.ownLedger.named.Has(until+1)) // Answers have not waited for a host that they name.
+	holds := due > r.now() && !isPassed && until < batch.Forever
 	isBehind := r.witnessOf(owner).Lacking || !from.Live
 	hasHidden := len(r.waiting) > 0 || owner.newest > m.last
 	isOut := isBehind || hasHidden || from.Collects
