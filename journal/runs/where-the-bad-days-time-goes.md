@@ -139,3 +139,7 @@ The question: what do the servers wait for in the backlog, and what is left of t
 ## With mends that starve no round
 
 The question: in the run before, 1,600 mends on each server waited for turns in the backlog. Is that gone?
+
+## With a judge that reads replies faster
+
+The question: the senders fell behind while acks were quick and the judge's machine was full. With that gone, do the servers ride out the rush and the backlog?
