@@ -143,3 +143,7 @@ The question: in the run before, 1,600 mends on each server waited for turns in 
 ## With a judge that reads replies faster
 
 The question: the senders fell behind while acks were quick and the judge's machine was full. With that gone, do the servers ride out the rush and the backlog?
+
+## With undeclared panels that give way in a full house
+
+The question: the rush now holds, and the backlog does not. Do rounds that rest less, and quicker refusals, end that?
