@@ -41,3 +41,5 @@ At an eighth of the fleet none failed, and the p99 of all was 1.6 s in the worst
 - **Viewers of an exact instant were made to share a results cache.** An instant that follows the present is evaluated at the watermark, which had moved for each. They only waited for each other, for up to 15 s, and we took it out.
 
 Only the rows of the table were timed apart. The rests of the exact budget, in an overload and during a backfill, went with the rest: they counted the wait for a turn as work.
+
+Two choices have changed with [held views](../summaries/held-views.md): the machine's idle cores now count as well, and a panel is held in an overload, not learned.

@@ -5,6 +5,7 @@
 The cluster is meant to notice the queries that keep coming and plan them by itself, but real clients vary their steps, times and lists.
 We tested that with what Grafana really sends, and kept it as the default, so that nobody has to declare anything.
 After three minutes, 99.96% of recurring answers came from summaries, against 99.93% when they were declared.
+Since these runs, a query is [held by the writers](held-views.md) for its first ten minutes, and only then planned.
 
 ## In simulated time
 
