@@ -47,7 +47,7 @@ func (m *mend) work(f *feeds.Feeds) int64 { return m.need.work(f) + eachMended*i
 // planMends returns none if that would be too much work.
 func (x *validator) planMends(stale []need, withheld feeds.Withheld) (mends []mend, work int64) {
 	largest := int64(largestMend)
-	if x.view.kindOfMends() == forMend && x.s.help.Load().Turns.Delay(turns.Awaited) > longestLine {
+	if x.kindOfMends() == forMend && x.s.help.Load().Turns.Delay(turns.Awaited) > longestLine {
 		largest = 0
 	}
 	for _, n := range joinRepairs(x.s.Feeds, slices.Clone(stale)) {
@@ -162,13 +162,14 @@ func (x *validator) runMends(mends []mend, work int64, inTurns bool, req *ReadRe
 }
 
 // kindOfMends keeps a rule from waiting behind people's mends.
-func (v *view) kindOfMends() Kind {
+func (x *validator) kindOfMends() Kind {
+	v := x.view
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	switch {
 	case v.held != nil:
 		return stepBuild
-	case v.class == forRule:
+	case v.class == forRule && x.mayBeRule:
 		return forRulesMend
 	}
 	return forMend
@@ -181,7 +182,7 @@ func (x *validator) runMend(m *mend, inTurns bool) ([]extent, error) {
 	}
 	s, v, budget := x.s, m.view, x.s.Budget()
 	target := feeds.Target{View: &cells.View{View: v.View}, Input: v.input, Grid: m.grid, Repair: m.stretches}
-	task := &feeds.Task{Position: x.position, Limits: budget.limits(), Desk: v.kindOfMends().desk(), Targets: []feeds.Target{target}}
+	task := &feeds.Task{Position: x.position, Limits: budget.limits(), Desk: x.kindOfMends().desk(), Targets: []feeds.Target{target}}
 	evaluators := make([]*feeds.Evaluator, mostCores)
 	evaluatorOf := func(core int) *feeds.Evaluator {
 		if evaluators[core] == nil {
@@ -195,7 +196,7 @@ func (x *validator) runMend(m *mend, inTurns bool) ([]extent, error) {
 			first.EvaluateAlone(feeder)
 		}
 	} else {
-		(&Work{s: s, kind: v.kindOfMends()}).spread(context.Background(), len(m.shown), nil, func(h *hand, i int) {
+		(&Work{s: s, kind: x.kindOfMends()}).spread(context.Background(), len(m.shown), nil, func(h *hand, i int) {
 			h.inTurn(func() { evaluatorOf(h.number).EvaluateAlone(m.shown[i]) })
 		})
 	}

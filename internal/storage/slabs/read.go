@@ -117,6 +117,7 @@ func (s *Summaries) Read(req *ReadRequest, position uint64, x *ReadResponse) err
 	sorter := &x.validator
 	sorter.s = s
 	sorter.position = position
+	sorter.mayBeRule = g.Step == 0 && len(req.Withheld) == 0
 	v, oldest := sorter.open(req, clock)
 	if v == nil {
 		s.noteDropped(req.View, x)

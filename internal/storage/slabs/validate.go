@@ -17,6 +17,8 @@ type validator struct {
 	asked map[feeds.Search]feeds.Changes
 	// A sweep pins all the steps between two that have changed. If unpins, bringForward looks at those again.
 	unpins bool
+	// mayBeRule is false for most of the panels that share a rule's view.
+	mayBeRule bool
 
 	// These are of the view in hand.
 	view    *view
