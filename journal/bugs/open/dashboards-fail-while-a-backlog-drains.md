@@ -4,8 +4,8 @@
 
 **Found by.** The project's benchmarks.
 
-**Cause.** Each late push puts summaries out of date, and their repairs [give way to the backlog](a-backlog-sustains-itself.md).
+**Cause.** Each late push puts summaries out of date. Readers now [mend](../../decisions/summaries/mending.md) what they show, but those mends share the cores with the backlog, the rules and the rounds.
 
-**Not fixed.** [The entry on repairs](../../decisions/summaries/ordered-repairs.md) has what was tried.
+**Fixed in part.** With cores to spare no panel is refused, though dashboards take seconds. [The entry on waiting](../../decisions/summaries/who-waits.md) has the runs, and what is left.
 
 **Test.** `TestDashboardsAreAnsweredWhileABacklogDrains`, which is [timed](../../decisions/testing/showing-slowness.md) and expected to fail.

@@ -39,9 +39,15 @@ With the rests gone, `backlog.yaml` collapsed as [the first design](one-writer.m
 | A draining host has one entry a second in the change log, and a mask passes over runs of later pieces | Searching the log fell from 13% of the cores to 4% |
 | On crowded cores every mend takes turns, and rounds keep theirs | Go shares cores among goroutines. A round can only go first if the others sleep. Rounds fell from 23 s to 6 |
 | A mend that takes turns gives up its query's pass, and behind a mirror comes again in a request of its own | It would otherwise hold up every query, also those on other hosts. With turns alone, a hundred times as many panels were refused |
-| A rule's mend is in the class of alerts | It waited behind people's |
+| A rule's mend is in the class of alerts, which keeps its turns too, and has its own requests to mirrors | At full size, nearly all of the rules' workers waited behind people's mends |
+| Once a mend has stood in line for 2 s, further readers wait for a round, which then rests less | At full size up to 3,000 mends waited on a server, while its writers rested for two thirds of the time |
 | A rule cuts where its step was computed, even if the scheduler has looked a moment later | Any later cut has all the draining hosts to mend |
 | Rechecks wait for up to a minute while a backlog comes in | They would be mended, and revised again |
+
+## Acknowledgements
+
+A gateway puts many senders' pushes into one request. If one was late, all waited up to 200 ms for every server to have it, and with a limping region nearly every request has one.
+They now wait 20 ms, unless most are late. We did not time that by itself. [Long work also lets messages in](../queries/standing-back.md).
 
 ## Convoys
 
@@ -60,3 +66,37 @@ A model showed why: eight senders of 16 queues, 50 s behind, with 1.4 s of sampl
 
 A push now waits for the convoy under way only if it is ahead of that, or if verdicts are so slow that only cheaper requests can help. Otherwise it waits for an eighth of their time.
 Convoys still cost a sender something where cores are not the limit, so servers still say when they are `pressed`. That word now only starts convoys, stops hedges, exempts late pieces from their quota, and has answers wait for a sender that is held back.
+
+## Runs
+
+    ONE_URL=1 tools/bench/run DAY vouch=BIN,4 -- --senders 500 --ruler --brief 0.98 --scale SCALE
+
+Four servers, the gateway and the judge shared four cores of a machine whose other cores were busy. **Each row is one run,** and each build also has other changes. No checked value was wrong, and no sample or page was lost.
+
+| `bad-day.yaml` at 0.06 | refused tries for each decision | pages, p99 | panels refused as overloaded | recovered after |
+| --- | --- | --- | --- | --- |
+| `4f36dc75` | 6 | 23 s | 3,931 | never |
+| rules sleep, and nothing else | 0.2 | 8.9 s | 1,807 | 14 s |
+| with mends, and no orders or rests | 0.01 | 11.5 s | 2,730 | never |
+| with [catching up](catching-up.md), [held views](held-views.md) and mends in turns | 0.002 | 5.7 s | 0 | 14 s |
+
+So deleting the rests lost by itself: the backlog then took 50 s to drain, and not 15.
+
+| `backlog.yaml` | scale | panels refused as overloaded | the backlog |
+| --- | --- | --- | --- |
+| mends and catching up | 0.06 | 2,246 | stopped shrinking |
+| a shorter change log | 0.06 | 54, and dashboards took 11 s | stopped shrinking |
+| mends in turns | 0.06 | 5,399 | shrank three times as fast |
+| mends aside, and in their own requests | 0.035, with 250 hosts a sender | 0, but for 20 s dashboards took up to 13 s | was in after 25 s |
+| rules keep their turns | 0.045, likewise | 117 | was in after 30 s |
+
+**A server's death** in the rush, with no region dark, failed no dashboard at 0.06. The p99 of its ten seconds was 47 ms, and 154 with those opened later. Rules were decided 0.7 s later for one step, and binding the new writers' programs took 0.8 core-seconds. So we built no standby writer.
+**`blackout.yaml`** at 0.08, where calm takes half of the cores, was back 61 s after the servers. The cores were full throughout: about 15 s of replaying the logs, 30 s of backlog and 15 s of first loads. We changed nothing for it.
+
+## What stands in the way
+
+- **The whole fleet does not pass.** In its last run that we read, which lacked the changes to acknowledgements, senders were behind before the region returned. Rules were then decided 8 to 30 s late, and readers mended half a million hosts in 15 s.
+- **Nothing paces a backlog for the readers' sake.** It takes what its senders' round trips allow. Where that fills the cores, dashboards that must mend take seconds.
+- **A rule whose hosts are late mends all that have returned,** once for each reading. That is half of the mends in a drain. A round for the rules' newest step would share that work, as their orders did.
+- **A mend is not ended when its reader leaves,** and the line of held views' mends has no bound.
+- We weighed leaving a step unrepaired until its live hosts have all come, and not computing it before. The first moves the work to the rules' mends, and the second reads each host up to four times. Neither was built.
