@@ -2,6 +2,7 @@ package lease
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -71,5 +72,22 @@ func TestAHeartbeatDoesNotGrowWithTheNodes(t *testing.T) {
 	}
 	if few, many := size(2), size(47); many != few {
 		t.Errorf("it has %d bytes, and among three nodes %d", many, few)
+	}
+}
+
+// The echo of a relayed question is a promise like any other, though the client may say nothing more directly.
+func TestAWitnessKeepsContactForAsLongAsItsRelayedEchoSays(t *testing.T) {
+	n := settledNetwork()
+	n.now += Silence / 2
+	reader := n.nodes[1]
+	reader.Hear(n.relayRound(0), n.now)
+	spans := reader.Spans(n.names)
+	if spans.Echoed() != n.now {
+		t.Fatal("the round has brought no echoes: the test proves nothing")
+	}
+	for _, span := range spans.all {
+		if n.nodes[slices.Index(n.names, span.Peer)].Heartbeat("writer", n.names, span.Until).Lost.has("reader") {
+			t.Errorf("%s gives the reader up while that still counts on it", span.Peer)
+		}
 	}
 }

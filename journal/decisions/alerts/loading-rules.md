@@ -35,11 +35,12 @@ The later build also has the other changes of those hours, such as rarer garbage
 | --- | --- | --- | --- | --- |
 | before | 47.8 | 188 | 1.19 | 4.1 |
 | after | 22.1 | 109 | 0.32 | 1.75 |
+| after, on a later build, with a longer rest before the edits | 18.7 | 93 | 0.27 | 1.47 |
 
 The load that had failed took 35 s until the rules were ready, though its cores were less busy that time.
 
 ## What is left
 
-- **An edit still takes over half a core-second on each server, beside 50,000 rules.** `rule.Set` and the ledger's states are copied, twice, and the scheduler goes through every rule. Nothing is parsed or sent for that, but it is not the cost of the change.
+- **An edit still takes about half a core-second on each server, beside 50,000 rules.** `rule.Set` and the ledger's states are copied, twice, and the scheduler goes through every rule. Each shard goes through its views. In a profile, garbage collection was a quarter and the ledger a fifth. Nothing is parsed or sent for that, but it is not the cost of the change.
 - Every server parses every expression for its plan, and a rule's owner and stand-ins parse it again to evaluate it. Those three take no turns, though only half of the cores.
 - The whole platform has not been run since, so whether this was its failure is still a guess. Loading with senders a minute behind was not tried.

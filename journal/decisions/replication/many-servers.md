@@ -39,6 +39,8 @@ A question now waits three times as long as answers have lately taken, from 50 t
 Now a heartbeat is written for its receiver, and names the servers that its sender has lost. It has an echo only for the receiver, and for a hub's clients. A relayed question is only a name and a time.
 Leaving out an echo gives no lease, and leaving out a name revokes none, so neither can be unsafe. A heartbeat took 400 bytes on average among 8 servers, and now takes 100 to 150 among 24.
 
+We seeded three bugs in that. The test of revocations caught two. It missed a witness that echoes a relayed question without prolonging the contact, which now has a test of its own.
+
 A small council of witnesses would end the hub's work too. We did not build it: a lost zone could take most of the council, and every query would then need a barrier.
 
 ## The rest
