@@ -37,7 +37,15 @@ The later build also has the other changes of those hours, such as rarer garbage
 | after | 22.1 | 109 | 0.32 | 1.75 |
 | after, on a later build, with a longer rest before the edits | 18.7 | 93 | 0.27 | 1.47 |
 
-The load that had failed took 35 s until the rules were ready, though its cores were less busy that time.
+**With a few large files there is little gain.** The load that had failed, of 60,000 rules beside 2,000 producers, ran again on the same cores with nothing else on them, once for each build.
+The old build then passed too, so its failure had needed the other work. Most of this load is filling views, and applying the samples.
+
+| | rules ready, s | core-seconds | submissions meanwhile | over 256 ms | over 1 s |
+| --- | --- | --- | --- | --- | --- |
+| before | 37 | 132 | 1,048 | 12 | 0 |
+| after | 40 | 116 | 1,130 | **45** | 0 |
+
+So we have not shown that parsing in turns keeps pushes prompt. Three servers that share four cores each take all four for their own, which turns cannot mend.
 
 ## What is left
 
