@@ -73,7 +73,9 @@ func (q *Queue) Delay(class Class) time.Duration {
 func (q *Queue) CoresFor(t *Task) int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if t.class.keepsTurns() {
+	if len(q.waiting[t.class]) > 0 { // A further one would only stand in line, and its job would wait for it.
+		return 1
+	} else if t.class.keepsTurns() {
 		return q.usualFor(t)
 	}
 	return min(q.usualFor(t), q.afforded)

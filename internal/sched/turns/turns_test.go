@@ -123,6 +123,9 @@ func TestTheDelayIsThatOfOneClassesLine(t *testing.T) {
 		if mends, steps := q.Delay(turns.Awaited), q.Delay(turns.NewSteps); mends < 450*time.Millisecond || mends > 550*time.Millisecond || steps != 0 {
 			t.Errorf("a thousand tasks wait for %v, and a class with none for %v", mends, steps)
 		}
+		if mends, steps := q.CoresFor(q.Task(turns.Awaited)), q.CoresFor(q.Task(turns.NewSteps)); mends != 1 || steps != 2 {
+			t.Errorf("a job is to start %d tasks behind that line, and %d in a class with none", mends, steps)
+		}
 	})
 }
 

@@ -28,7 +28,9 @@ It costs three system calls for each millisecond of work, and none while a core 
 | p99, ms | 56, 51, 24 | 3.5, 3.4, 3.4 |
 | cores that the tasks got | 3.0, 3.6, 3.8 | 3.6, 3.7, 3.7 |
 
+At full size, the next run with it kept all senders punctual through the rush, at 600 pushes a second and a mean submit of 60 to 120 ms. That is one run, and had other changes too.
+
 ## A line for each class
 
 The queue had one list of waiting tasks, and searched it at each turn. Once every mend took turns, a thousand waited on a server, and that search took 3% of all cores under the queue's lock. Each class now has its own line.
-If a mend has waited for 2 s, further readers leave their repairs to the writer.
+If a mend has waited for 2 s, further readers leave their repairs to the writer. And a job takes on no further core while its class has a line: at full size, 200 such helpers waited on each server, and their jobs waited for them.

@@ -95,7 +95,8 @@ So deleting the rests lost by itself: the backlog then took 50 s to drain, and n
 
 ## What stands in the way
 
-- **The whole fleet does not pass.** In its last run that we read, which lacked the changes to acknowledgements, senders were behind before the region returned. Rules were then decided 8 to 30 s late, and readers mended half a million hosts in 15 s.
+- **The whole fleet does not pass.** In the last run that we read, before rules kept their turns, they were decided in 3 to 4 s throughout the rush, on average. After the region's return that was 11 to 34 s, readers mended 40,000 hosts a second, and most panels were refused.
+  Finding who is missing and what to withhold then took as much as all evaluating of new steps and rounds.
 - **Nothing paces a backlog for the readers' sake.** It takes what its senders' round trips allow. Where that fills the cores, dashboards that must mend take seconds.
 - **A rule whose hosts are late mends all that have returned,** once for each reading. That is half of the mends in a drain. A round for the rules' newest step would share that work, as their orders did.
 - **A mend is not ended when its reader leaves,** and the line of held views' mends has no bound.
