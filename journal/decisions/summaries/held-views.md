@@ -21,7 +21,7 @@ So do shedding, the retries for late samples, and the line of first loads, which
 
 ## Numbers
 
-**The target, at the whole fleet, was not met in these.** No checked answer was wrong, but the last three runs at the whole fleet left no verdict of the checker.
+**The target, at the whole fleet, was not met in these.** No checked answer was wrong, but the last four runs at the whole fleet left no verdict of the checker.
 Each row is one run of `bad-day.yaml`, on eight servers at the whole fleet and on six otherwise. Those builds have other changes too.
 
 | fleet | cores | build | the rush |
@@ -31,6 +31,7 @@ Each row is one run of `bad-day.yaml`, on eight servers at the whole fleet and o
 | whole | 64 | as `31b72c25` | 6,000 to 7,000 answers a second, and 500 to 2,000 refusals |
 | whole | 64 | `fa20c42f` | 400 to 1,000 refusals a second. The judge's own machine was full, and made every sender late |
 | whole | 64 | `d87067ae`, with a faster judge | 7,500 to 8,000 answers a second. Up to 800 refusals until 90 s, and about 75 from 100 s. The backlog still failed most dashboards |
+| whole | 64 | `679c900d` | Pushes fell to a seventh in the opening, while the host took a third of the judge's cores. With the fleet late, refusals rose to 3,500 a second before the backlog |
 | 0.08 | 5, busy | `efc2d950` | None failed. In the worst minute the p99 was 156 ms for open dashboards, and 2.3 s for all. Declaring `bridge` took 2 s |
 | 0.07 | 5, very busy | about `6be4d6ab` | 185 ms and 2.9 s. One declared panel was incomplete without excuse |
 
@@ -61,3 +62,4 @@ A first look that finds the exact budget idle now goes to raw samples. We kept v
 
 The opening has no one large cost. At full size the builds took 201 core-seconds, among them 52 to read samples, 36 to evaluate, 35 to deliver, 26 to bind series, 19 to fill the stores of recent samples and 16 to finish.
 A flood of new queries that could be held is refused only once their producers have been found.
+A rush does not hold once the whole fleet is late. Readers' mends of held views then wait for turns, and unlike those of planned views are not declined when the line is long.
