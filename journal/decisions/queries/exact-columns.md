@@ -60,3 +60,27 @@ An aggregation inside a subquery is scattered on the subquery's grid. It used to
   The slowest new dashboard took 2.2 s, against 1.5. That is one run each. So only a first look that finds the exact budget empty goes that way.
 - **Mapping segments,** on paper. `pread` is a quarter to a third of a small query. But a disk that hangs in a page fault would stop the garbage collector, and with it the server.
 
+## Beside VictoriaMetrics
+
+The aim was twice its speed in the geometric mean, and no query slower. **Neither was reached.**
+
+`tools/bench/unplanned/run` gives VictoriaMetrics 1.151.0 and two builds the same samples, and asks each new query of all in turn while more arrive. All shared three cores of a virtual machine with a load of 60 to 120, of which Vouch computes on two.
+A run has three passes of nine rounds. The first finds VictoriaMetrics's caches cold, so the other two are the fairer. Speeds are in times its speed.
+
+| | queries | before | now | slower than it, in the later passes |
+| --- | --- | --- | --- | --- |
+| `fleet.yaml`: 4,000 hosts, 30 minutes | 21 | 1.57, 0.99, 1.07 | 2.44, **1.71, 1.72** | 4, 4 |
+| `teams.yaml`, likewise; nothing was tuned to it | 15 | 1.42, 0.82, 0.93 | 1.77, **1.13, 1.22** | 6, 5 |
+| `day.yaml`: 400 hosts, a day | 14 | 0.85, 0.71, 0.66 | 1.31, **1.02, 0.97** | 6, 8 |
+
+The counts of series and points, and the sums of values, agreed to 0.1%, with three exceptions that the older build has too. MetricsQL's `rate` does not extrapolate.
+A `topk` over time differed by up to 30%, a sum over containers that are replaced by 2%, and a list of pods by 5%. We take those for near ties, for that `rate`, and for its index by days, and did not trace them.
+
+An earlier run of the day gave 1.32, 0.57 and 0.66. Its later passes happened to end on a step, and so had views built for them. The tool now always ends on one, as Grafana does.
+
+## What stands in the way
+
+- **The store is laid out by host.** One or two series of each host cost a `pread` or two for each host and segment, which is a third of such a query. VictoriaMetrics keeps a metric's series together. A mean over a day of one gauge is at 0.5 to 0.6.
+- **No index leads from a series' own label to its hosts.** `{stream="…"}` among 4,000 hosts is at 0.3, since the roster and the catalog each look at every host. In a like query on `fleet.yaml` those took 0.7 of 1.6 core-seconds.
+- **A look-up waits for the log,** so that it has every acknowledged sample. That is 2 to 3 ms, where VictoriaMetrics answers from a cache in 1.
+- **The arithmetic is scalar, and in passes.** Of a sum of rates, decoding is 24%, the rates 29% and the sums 19%. Only vector instructions or one fused loop would halve those.
