@@ -21,6 +21,10 @@ const (
 	oldestServed, servedGrain = 26_000, 2000
 )
 
+// A backlog that drains little faster than it grows passes for a usual delay, and its producer for live. If that is over
+// farBehind, the producer counts as returning for up to longestDrain. Both are in milliseconds.
+const farBehind, longestDrain = 45_000, 10 * 60_000
+
 // CatchingUp is the state that a certificate gives a producer which lacks nothing but its place in the summaries.
 const CatchingUp = "catching_up"
 
@@ -84,8 +88,9 @@ func (r *View) shortOf(many int, served, after uint64) int {
 	if revisions := len(r.revisionsAfter(after)); revisions < many {
 		return many - revisions
 	}
+	lately := r.keptSince(0, r.clockAt(served)-longestDrain)
 	for i := 0; i < len(r.published) && many > 0; i++ {
-		if p := &r.published[i]; p.revisedAt > after && p.wasAway(served) {
+		if p := &r.published[i]; p.revisedAt > after && (p.backAt > lately && p.isFarBehind() || p.wasAway(served)) {
 			many--
 		}
 	}
@@ -107,6 +112,24 @@ func (p *Row) wasAway(position uint64) bool {
 func (g *Progress) isAway() bool {
 	isOverdue := g.Through != batch.Never && !g.Untimed
 	return g.State == Absent && !g.Waited && isOverdue
+}
+
+func (g *Progress) isFarBehind() bool { return g.Waited && g.LateDelay.Millis() > farBehind }
+
+// leadSince returns how far a producer's delayed series have come since a position, if they were absent or far behind then, and are now.
+func (p *Row) leadSince(served, position uint64, now *Progress) int64 {
+	then, known := p.at(served)
+	from := then.lateSeal()
+	switch {
+	case !known || !now.isFarBehind():
+		return 0
+	case then.isAway():
+		_, catalog, _ := p.absenteeAt(position)
+		from = catalog.silentFrom(&then)
+	case !then.isFarBehind():
+		return 0
+	}
+	return max(0, now.lateSeal()-from)
 }
 
 // hasGapUntil reports whether its series went on without some samples, up to a time or later.

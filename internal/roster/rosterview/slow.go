@@ -39,6 +39,7 @@ type decision struct {
 	progress      uint64 // the position of the producer's last update
 	leavesAll     bool
 	leavesDelayed bool
+	lead          int64 // by how much its delayed series have got ahead of the demand's Served
 }
 
 func (d Demand) decide(g *Progress) decision {
@@ -53,12 +54,13 @@ type decided struct {
 
 // absenteeBy gives all scopes the same Absentee for the same decision. The caller holds the lock.
 func (p *Row) absenteeBy(d decision, position uint64) *Absentee {
-	if last := p.Producer.decided.Load(); last != nil && last.decision == d {
+	slot := &p.Producer.decided[bit(d.lead > 0)]
+	if last := slot.Load(); last != nil && last.decision == d {
 		return last.absentee
 	}
 	progress, catalog, a := p.absenteeAt(position)
 	a = d.apply(p.orComplete(a, catalog, &progress), &progress)
-	p.Producer.decided.Store(&decided{d, a})
+	slot.Store(&decided{d, a})
 	return a
 }
 
@@ -70,7 +72,7 @@ func (d decision) apply(a Absentee, g *Progress) *Absentee {
 		if !m.isDelayed() {
 			a.Missing = append(a.Missing, m)
 		} else if d.leavesDelayed {
-			a.Missing = append(a.Missing, Missing{batch.Span{From: g.lateSeal(), To: batch.Forever}, m.Of})
+			a.Missing = append(a.Missing, Missing{batch.Span{From: g.lateSeal() - d.lead, To: batch.Forever}, m.Of})
 		}
 	}
 	if d.leavesAll {
@@ -124,7 +126,11 @@ func (c *sharedScope) decide(r *View, position uint64, d Demand) {
 		p := &r.published[c.producers[place]]
 		state := &c.memberStates[place]
 		progress, _ := p.at(position)
-		if now := d.decide(&progress); now != state.decision {
+		now := d.decide(&progress)
+		if c.served != 0 && now.leavesDelayed {
+			now.lead = p.leadSince(c.served, position, &progress)
+		}
+		if now != state.decision {
 			absentee := p.absenteeBy(now, position)
 			edit.replace(state.absentee, absentee)
 			state.decided = decided{now, absentee}
