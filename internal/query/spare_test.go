@@ -240,7 +240,8 @@ func TestABacklogThatPassesForAUsualDelayIsStillAddedTogether(t *testing.T) {
 			t.Error("a round is due in the middle of the backlog")
 		}
 		for range 12 {
-			if r.Advance(time.Second); lit <= r.Now() {
+			r.Advance(time.Second)
+			if lit <= r.Now() {
 				r.scrape("lit", litHosts, lit)
 				lit += step
 			}

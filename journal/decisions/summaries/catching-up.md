@@ -42,6 +42,9 @@ A reader that finds too much to mend ends the wait.
   It now lacks what its slowest queue lacked. In `backlog.yaml` at 3%, on four cores with the judge, mends fell from 176,000 to 90,000 and the drain from over 50 s to 30 s. Failed dashboards fell from 27 to none. Those are single runs on a busy machine.
 - **Deciding whether many have returned took 5% of the whole fleet's servers**, under the roster's lock, and nothing at a twentieth of the size. Each query walked each host's history back to the served position. A row now says when it was last away.
   Coverage took 7%, much of it for the absences of a draining host's queues. Those that its naming covers are now left out.
+- **At full size nobody was catching up after the first seconds.** A backlog that drains little faster than it grows has a steady lag, which the roster learns as a usual delay. Its hosts are then live, with delayed series. Small runs drain too fast for that.
+  The profile showed it by what was missing: `catchingUp` took 0.09 s of 1,095. Now a host that is over 45 s behind, and was away in the last 10 minutes, counts as returning, and its delayed series count as missing from where they were at the served position.
+  With a region of 190 hosts a steady 70 s behind, on two servers, repairs fell from 4,100 to 130 a second and the servers' cores from 1.1 to 0.6. Mends, mostly for rules, rose from 470 to 1,000 a second. Both runs shared the cores, and neither gave a wrong answer.
 
 ## What was measured
 
