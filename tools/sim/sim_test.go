@@ -199,6 +199,10 @@ func TestAStraySampleInALaterGapNamesNobody(t *testing.T) { passes(t, 17700090) 
 
 func TestTheTimeSinceAStrayIsNoInterval(t *testing.T) { passes(t, 1449, 2091) }
 
+func TestAHostThatIsDownBeforeItsNextSampleIsDueWithholdsItsOwnGroup(t *testing.T) {
+	passes(t, 2600163)
+}
+
 func TestAPartOfAScrapeEndsNoSeriesOfARetiredCollector(t *testing.T) { passes(t, 51000918) }
 
 func TestTheOracleAllowsForSecondSenders(t *testing.T) {

@@ -13,8 +13,9 @@ import (
 // downFor returns the times at which something is still missing, but no longer counts against coverage.
 func downFor(a *rosterview.Absentee, m rosterview.Missing) (_ batch.Span, some bool) {
 	hasEnded := a.State == rosterview.Retired || m.Of != nil && m.Of.Cause == rosterview.Overdue && !m.Of.Open()
-	neverCounted := m.From >= m.To
-	down := batch.Span{From: m.To, To: batch.Forever}
+	isDownBeforeDue := m.Of == nil && m.From > m.To // Its interval is longer than the time until it is down.
+	neverCounted := m.From >= m.To && !isDownBeforeDue
+	down := batch.Span{From: max(m.From, m.To), To: batch.Forever}
 	if m.Of != nil {
 		down.To = m.Of.To
 	}
