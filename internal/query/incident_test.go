@@ -101,7 +101,8 @@ func newIncident(t *testing.T, rng *rand.Rand, counts shardCount) *incident {
 		if _, err := engine.Parse(expr); err != nil {
 			continue
 		}
-		if w.panels = append(w.panels, expr); rng.IntN(2) > 0 {
+		w.panels = append(w.panels, expr)
+		if rng.IntN(2) > 0 {
 			declared = append(declared, plan.Query{Expr: expr, Step: millis(step), Range: 5 * time.Minute})
 		}
 	}

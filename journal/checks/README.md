@@ -34,6 +34,7 @@
 - [The last check of 0.5](promise-check-14.md): The last check of 0.5.
 - [A tester's check of the fixes for 0.6](promise-check-15.md): The fixes for 0.6, tried on real processes by a tester who wrote none of them, with the second readings of changed tests.
 - [A tester's check of turns, exports and upgrades](promise-check-16.md): One sender a turn, `vouch export`, rolling upgrades and final backups on real processes under faults, with the second readings of changed tests.
+- [A tester's check of held views, mends, catching up and the bucket](promise-check-17.md): The redesigns of serving, leases and history on real processes under faults, with the second readings of changed checks.
 - [The independent check of the promises, repeated after the fixes of 0.3.0](promise-check-2.md): The same check repeated after those fixes, with a second reading of the breaches that were put down to the recorder.
 - [The third independent check of the promises, before the last fixes of 0.3.0](promise-check-3.md): The check before the last fixes, which also covers PromQL against Prometheus, overload, many rules and retention by size.
 - [The fourth independent check of the promises, during the last fixes of 0.3.0](promise-check-4.md): The check during the last fixes, on 39 seeds with no breach let pass, with what it found and what is still open.

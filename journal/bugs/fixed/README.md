@@ -329,6 +329,7 @@
 - [A sign-off just after a restart hid the scrape that the restart had missed](completeness/a-sign-off-hid-a-missed-scrape.md)
 - [A sign-off soon after a move from a Prometheus leaves its hosts named](completeness/a-sign-off-soon-after-a-move.md)
 - [After an outage, a series that was pushed once held its host's watermark for as long as the host caught up](completeness/a-single-late-sample-held-the-watermark.md)
+- [A slow producer was down before it was missing, and so withheld nothing](completeness/a-slow-producer-was-down-before-it-was-missing.md)
 - [A pusher with a long interval held the watermark back after a long outage](completeness/a-slow-pusher-held-the-watermark-after-an-outage.md)
 - [A series that both replicas send late can pass for one that has got new labels](completeness/a-stalled-queue-passes-for-new-labels.md)
 - [A target that left discovery, returned and left again ended late](completeness/a-target-that-flapped-ended-late.md)
