@@ -13,6 +13,7 @@ import (
 	"vouch/internal/cli/render"
 	"vouch/internal/ruler"
 	"vouch/internal/storage/backup"
+	"vouch/internal/storage/history"
 	"vouch/internal/storage/store"
 )
 
@@ -165,6 +166,9 @@ func (j backupJob) check() error {
 	if err := j.readThrough(b); err != nil {
 		return err
 	}
+	if err := probeMoved(j.cmd.Context(), b); err != nil {
+		return err
+	}
 	return j.report(b, b.Bytes())
 }
 
@@ -216,6 +220,9 @@ func (j backupJob) report(b *backup.Backup, checked int64) error {
 			fmt.Fprintf(w, ", except for %s that the cluster had already lost; see %s in the runbook", strings.Join(except, " and "), strings.Join(entries, " and "))
 		}
 		fmt.Fprintln(w, ".")
+		if dates, where := movedDates(shortfalls); dates != nil {
+			fmt.Fprintf(w, "It only lists what has moved to %s: %s. A restore needs that as its --object-store.\n", where, history.NameDates(dates))
+		}
 		if b.IsFinal() {
 			fmt.Fprintln(w, "It is final: its cluster takes no more samples. Stop that and restore the backup, or run `vouch resume`.")
 		}

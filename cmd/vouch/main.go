@@ -51,7 +51,7 @@ answered from summaries, and every answer says how fresh, complete and accurate 
 	})
 	root.AddGroup(&cobra.Group{ID: "run", Title: "Run Vouch:"}, &cobra.Group{ID: "ask", Title: "Ask a cluster:"})
 	root.AddCommand(upCommand(), serverCommand(), initCommand(), collectorCommand(), certsCommand(), checkCommand(), queryCommand(), verifyCommand(), compareCommand(), statusCommand(), drainCommand(), removeCommand(), recoverCommand(), planCommand(), rulesCommand(), backupCommand(), importCommand(), exportCommand())
-	root.AddCommand(teamsCommand(), usageCommand(), dropSeriesCommand(), retireCommand(), queriesCommand(), upgradeCommand(), resumeCommand())
+	root.AddCommand(teamsCommand(), usageCommand(), dropSeriesCommand(), retireCommand(), queriesCommand(), upgradeCommand(), resumeCommand(), giveUpCommand())
 	completeFlags(root)
 	return root
 }

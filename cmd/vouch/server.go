@@ -156,6 +156,14 @@ func tuningFlags(t *server.Tuning) *pflag.FlagSet {
 	// --retention, which only an operator may ask for. Set it if the disk may not hold that much: journal/bugs/fixed/storage/full-disks-not-freed.md.
 	f.Int64Var(&t.RetentionBytes, "retention-bytes", 0, "the most disk for one replica of all raw samples, in equal parts for the shards; 0 for no limit")
 
+	// In a bucket, a sample takes a third of the room that it does on three disks. It is off because it needs a bucket, which then has the only
+	// copy of those days. Turn it on to keep more than a few months: journal/decisions/storage/bucket.md.
+	f.StringVar(&t.ObjectStore.Location, "object-store", "", "s3://BUCKET/PATH, or a `folder` that all servers share, to which old days move; give --retention too")
+	durationVar(f, &t.ObjectStore.Local, "local-retention", "with --object-store: how long after its end a day stays on the servers' disks")
+	durationVar(f, &t.ObjectStore.Grace, "object-store-grace", "how long an object stays once no shard lists it, and so for how long a backup surely restores all moved days")
+	// This halves what pairs take of the bucket. It is off because those samples were acknowledged, and selectors on __sender__ show them.
+	// Turn it on if nobody looks at a standby's old samples: journal/decisions/storage/bucket.md.
+	f.BoolVar(&t.ObjectStore.WithoutStandby, "object-store-skip-standby", false, "leave out of the bucket, for good, a pair's scrapes whose turn the other replica has")
 	durationVar(f, &t.Limits.Overdue, "overdue", "how late a producer may be before it is absent")
 	durationVar(f, &t.Limits.Down, "down-after", "the silence after which a producer no longer counts against coverage")
 	durationVar(f, &t.Limits.Retire, "retire-after", "the silence after which a producer is no longer named")

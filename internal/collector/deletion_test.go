@@ -13,6 +13,7 @@ func TestAnOpenGatewayPassesOnNoDeletionUnlessAllowed(t *testing.T) {
 		"PUT admin/tsdb/delete_series":           true,
 		"POST label/../admin/tsdb/delete_series": true,
 		"POST %61dmin/tsdb/delete_series":        true,
+		"POST admin/days/2026-03-14/give-up":     true,
 		"POST recover":                           true,
 		"DELETE servers/a":                       true,
 		"POST series":                            false,

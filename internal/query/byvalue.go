@@ -38,7 +38,7 @@ func (a *attempt) judgeValues(ctx context.Context) (err error) {
 	if a.inReading() {
 		completeness = a.req.Assumption.Excused()
 	}
-	a.byValue, err = rule.ByValue(&a.query.selectorState.Coverage, completeness, least, a.grid, func(expr parser.Expr, g engine.Grid, producers []string) (promql.Matrix, error) {
+	a.byValue, err = rule.ByValue(a.coverageCache(), completeness, least, a.grid, func(expr parser.Expr, g engine.Grid, producers []string) (promql.Matrix, error) {
 		if a.req.Source != certificate.Summary { // A plan may have the members, but not for just those producers.
 			expr = only(producers, expr, a.cfg.ProducerLabel)
 		}

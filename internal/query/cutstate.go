@@ -43,7 +43,8 @@ type cutState struct {
 	carriedFrom  int64     // see holdForRules; 0 unless the query reads the cluster's own state
 	narrowed     bool      // the completeness report is for the attempt's grid
 	topOnes      coverage.TopOnes
-	foreseen     *foresight // or nil
+	movedState
+	foreseen *foresight // or nil
 }
 
 // scratch is the memory that an attempt borrows.
@@ -87,9 +88,6 @@ func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 		a.completeness = &a.scratch.completeness
 	}
 	a.foreseen = nil
-	a.completeness.Reset()
-	a.completeness.Pay = a.payForCoverage
-	a.scratch.matched = a.scratch.matched[:0]
 	reads := a.reads(a.req.Grid)
 	if a.req.Grid.Step == 0 && a.req.Grid.End > a.cut.Taken {
 		reads.From = min(reads.From, a.reads(engine.Grid{Start: a.cut.Taken, End: a.cut.Taken}).From)
@@ -99,16 +97,11 @@ func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 	if a.req.Grid.End <= a.cut.Taken+clockSkew { // By the client's clock, that time may have come.
 		demand.Time = a.req.Grid.End
 	}
-	for i, scope := range a.query.Scopes(len(a.shards)) {
-		if err := scope.Fill(ctx, a.shards[i].Roster()); err != nil {
-			return err
-		}
-		demand.Served = a.cut.ServedOf(i)
-		matched, err := a.shards[i].Roster().Read(scope, a.cut.Positions[i], demand, a.completeness)
-		if err != nil {
-			return a.expired(err)
-		}
-		a.scratch.matched = append(a.scratch.matched, matched)
+	if err := a.readRosters(ctx, demand, nil); err != nil {
+		return err
+	}
+	if err := a.readmitDeparted(ctx, demand, source); err != nil {
+		return err
 	}
 	a.evidence = certificate.Evidence{
 		Source: source, Rosters: certificate.ShardCount{Needed: len(a.shards), Consulted: len(a.scratch.matched)},
@@ -126,6 +119,29 @@ func (a *attempt) look(ctx context.Context, source certificate.Source) error {
 	a.setWatermark(a.keptUpTo(min(a.completeness.Watermark, a.cut.Ceiling)))
 	if a.leavesEarlyCut() {
 		return a.look(ctx, source)
+	}
+	return a.checkMovedBack()
+}
+
+// readRosters makes the completeness report anew. own has the rosters, by shard, that stand in for the real ones.
+func (a *attempt) readRosters(ctx context.Context, demand rosterview.Demand, own map[int]*rosterview.View) error {
+	a.completeness.Reset()
+	a.completeness.Pay = a.payForCoverage
+	a.scratch.matched = a.scratch.matched[:0]
+	for i, scope := range a.query.Scopes(len(a.shards)) {
+		roster := a.shards[i].Roster()
+		if own[i] != nil {
+			roster, scope = own[i], rosterview.NewScope(a.query.selectors)
+		}
+		if err := scope.Fill(ctx, roster); err != nil {
+			return err
+		}
+		demand.Served = a.cut.ServedOf(i)
+		matched, err := roster.Read(scope, a.cut.Positions[i], demand, a.completeness)
+		if err != nil {
+			return a.expired(err)
+		}
+		a.scratch.matched = append(a.scratch.matched, matched)
 	}
 	return nil
 }

@@ -27,6 +27,8 @@ func (a *attempt) inspect(ctx context.Context, m *resultsCache) error {
 	e.Unplannable = a.query.Unplannable
 	if !a.usualLookback() {
 		e.Unplannable = errors.New("it sets its own lookback_delta")
+	} else if a.readsMoved {
+		e.Unplannable = errMoved
 	}
 	if e.Unplannable != nil {
 		return nil

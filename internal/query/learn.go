@@ -21,7 +21,7 @@ const (
 // learn tells the planner what a client like this one will ask next. It returns the check that
 // failed, which may be nil, without the advice to keep asking if that would not help.
 func (a *attempt) learn(failure *refusal.Error) *refusal.Error {
-	if a.req.Quiet || a.query.Split == nil || !a.usualLookback() {
+	if a.req.Quiet || a.query.Split == nil || !a.usualLookback() || a.readsMoved {
 		return failure
 	}
 	q, why := a.recurrence()

@@ -21,6 +21,7 @@ import (
 	"vouch/internal/sched/memory"
 	"vouch/internal/sched/share"
 	"vouch/internal/sched/turns"
+	"vouch/internal/storage/history"
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
@@ -48,6 +49,8 @@ type Config struct {
 	Lost func(shard int) []batch.Span
 	// Unwitnessed, if not nil, is the time before which an empty cluster cannot tell that there were no samples, or 0.
 	Unwitnessed func() int64
+	// Bucket has the shards' moved days. It may be nil.
+	Bucket *history.Bucket
 	// Retention, if not nil, says how long the cluster keeps raw samples while there is room, or 0 for ever.
 	Retention func() time.Duration
 	// History names the history of the log that the shards' positions are in.

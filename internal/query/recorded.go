@@ -231,7 +231,7 @@ func (a *attempt) withheldOf(v *recording.View, least float64) (_ []coverage.Wit
 }
 
 func (a *cutState) judgeBy(least float64) recording.Judge {
-	cache := &a.query.selectorState.Coverage
+	cache := a.coverageCache()
 	return func(rule *coverage.Rule, g engine.Grid) ([]coverage.Withheld, bool) {
 		switch {
 		case a.evidence.Missing == 0:

@@ -39,7 +39,7 @@ func (a *attempt) withholdByRoster() (_ []coverage.Withheld, blank bool) {
 	}
 	a.narrow()
 	if rule := a.coverageRule(); rule != nil && a.evidence.Missing > 0 {
-		return rule.Withhold(&a.query.selectorState.Coverage, a.completeness, a.req.MinCoverage, a.grid, a.topOnes)
+		return rule.Withhold(a.coverageCache(), a.completeness, a.req.MinCoverage, a.grid, a.topOnes)
 	}
 	return nil, false
 }
@@ -54,7 +54,7 @@ func (a *attempt) fallingShort() []coverage.Withheld {
 	if rule == nil || a.evidence.Missing == 0 {
 		return nil
 	}
-	return append(rule.FallingShort(&a.query.selectorState.Coverage, a.req.Assumption.Excused(), a.shortBelow, a.grid), a.byValue...)
+	return append(rule.FallingShort(a.coverageCache(), a.req.Assumption.Excused(), a.shortBelow, a.grid), a.byValue...)
 }
 
 // coverageRule is nil for a query that cannot be evaluated.
@@ -102,7 +102,7 @@ func (a *attempt) lacksAsOne(least float64, g engine.Grid) bool {
 	if a.view != nil {
 		return a.view.LacksAsOne(a.cfg.ProducerLabel, a.judgeBy(least), g)
 	}
-	return a.coverageRule().LacksAsOne(&a.query.selectorState.Coverage, a.completeness, least, g)
+	return a.coverageRule().LacksAsOne(a.coverageCache(), a.completeness, least, g)
 }
 
 func (a *attempt) deliver(value parser.Value) {

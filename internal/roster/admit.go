@@ -146,6 +146,9 @@ func (r *Roster) takeResolved(p *Producer, b *batch.Batch, series resolved) batc
 	in := &r.intake
 	*in = intake{roster: r, producer: p, sender: p.senderOf(evidence.SenderOf(b)), batch: b, resolved: series, samples: in.samples[:0], steady: in.steady[:0]}
 	in.at = timeOfPiece(&b.Samples)
+	if p.state == Retired {
+		p.departedAt = 0
+	}
 	in.grant()
 	in.takeSteady()
 	in.sift()

@@ -70,6 +70,7 @@ func (r *Roster) DraftCheckpoint() *CheckpointDraft {
 	rosterview.PutOutages(&e.Encbuf, r.outages)
 	rosterview.PutLosses(&e.Encbuf, r.lost)
 	e.PutUvarint64(r.doubtFloor)
+	r.encodeMoving(&e.Encbuf)
 	e.PutUvarintStr(string(r.limits.Members))
 	e.PutUvarintStr(string(r.limits.Hosts))
 	e.PutUvarintBytes(r.quotas.Checkpoint())
@@ -92,6 +93,7 @@ func (r *Roster) DraftCheckpoint() *CheckpointDraft {
 	for _, p := range r.producers {
 		p.madeUp.encode(&e.Encbuf)
 		e.PutVarint64(p.excusedFrom)
+		e.PutVarint64(p.departedAt)
 	}
 	draft.rest = e.Get()
 	return draft
@@ -136,6 +138,9 @@ func (r *Roster) decodeStart(label string, d *rosterview.LabelDecoder) (format b
 		r.outages = rosterview.ReadOutages(&d.Decoder)
 		r.lost, r.doubtFloor = rosterview.ReadLosses(&d.Decoder), d.Uvarint64()
 	}
+	if format > checkpointOfFormat7 {
+		r.decodeMoving(&d.Decoder)
+	}
 	return format, limits, nil
 }
 
@@ -170,6 +175,9 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 			p.madeUp.decode(&d.Decoder, p.columns.size)
 			p.excusedFrom = d.Varint64()
 		}
+		if format > checkpointOfFormat7 {
+			p.departedAt = d.Varint64()
+		}
 		r.classify(p, p.Labels.List)
 		r.account(p)
 		p.Changed = p.postponed != nil
@@ -178,6 +186,7 @@ func Restore(label string, checkpoint []byte) (*Roster, error) {
 		}
 	}
 	r.findImportCut()
+	r.listVacancies()
 	r.decodeLate(&d, sinceFormat6)
 	if sinceFormat5 && d.Len() > 0 {
 		r.savedSilences = rosterview.ReadOutages(&d.Decoder)

@@ -18,8 +18,8 @@ const (
 	// A look-up reads up to LookUpSeries series, for doubtful samples within LookUpSpan of each other. So what a batch
 	// makes a replica read grows with the batch, and not with the history between its samples.
 	LookUpSeries, LookUpSpan = publish.ReadWidth, 5 * 60_000
-	// leastKept is for how long every replica has a sample, however little room --retention-bytes leaves it.
-	leastKept = 2 * time.Hour
+	// LeastKept is for how long every replica has a sample, however little room --retention-bytes leaves it.
+	LeastKept = 2 * time.Hour
 )
 
 // A lookUp returns the saved samples of a producer's series from first on: for each, those after its own time and
@@ -127,7 +127,7 @@ func byLookUp(samples []Sample) func(yield func([]Sample) bool) {
 
 // surelyKept is the time from which every replica has all samples.
 func (r *Roster) surelyKept() int64 {
-	return r.clock - min(cmp.Or(r.limits.Keep, leastKept), leastKept).Milliseconds()*3/4
+	return r.clock - min(cmp.Or(r.limits.Keep, LeastKept), LeastKept).Milliseconds()*3/4
 }
 
 // A doubts is the doubtful samples of one series that have yet to be looked up.

@@ -57,7 +57,11 @@ type intake struct {
 
 // timesTaken bounds the times of the samples that are taken from a batch: by their age, by what the retention has left, and ahead.
 func (r *Roster) timesTaken(b *batch.Batch) (oldest, kept, newest int64) {
-	return r.clock - r.limits.LateFor(b).Milliseconds(), cmp.Or(r.floor, math.MinInt64), r.clock + r.limits.Ahead.Milliseconds()
+	oldest = r.clock - r.limits.LateFor(b).Milliseconds()
+	if r.days != nil && !b.MayBeOld() { // That takes a --max-late which has been raised since.
+		oldest = max(oldest, r.days.Until)
+	}
+	return oldest, cmp.Or(r.floor, math.MinInt64), r.clock + r.limits.Ahead.Milliseconds()
 }
 
 // isTimely reports whether sift would take a batch's samples from one time to another. A shortcut past it must ask.

@@ -52,6 +52,7 @@ type Producer struct {
 	postponed *postponement // nil unless it waits to be added up
 
 	reborn                  map[int32]uint32 // by column, the end of the newest pause that is forgotten; see forgetEarlierLives
+	departedAt              int64            // the log time at which it left for a bucket, or 0; see moving.go
 	importedFrom, importCut int64            // see noteImport
 	absences                []*Absence       // the closed ones that are no lane's; replaced, never changed
 	refused                 []refusedSeries  // in order

@@ -52,6 +52,7 @@ func (r *Roster) Publish() {
 		Lost:        r.lost,
 		Turns:       r.turns,
 		Minutes:     r.minutes,
+		Moved:       r.days,
 	})
 	r.awaited = false
 	r.turns = nil

@@ -15,6 +15,7 @@ import (
 	"vouch/internal/roster/evidence"
 	"vouch/internal/roster/hostload"
 	"vouch/internal/roster/lane"
+	"vouch/internal/roster/moved"
 	"vouch/internal/roster/publish"
 	"vouch/internal/roster/quota"
 	"vouch/internal/roster/rosterview"
@@ -51,6 +52,9 @@ type Roster struct {
 	horizon      int64             // see Horizon
 	lost         rosterview.Losses // see lost.go
 	importCut    int64             // the latest of the producers'
+	days         *moved.Days       // see moving.go
+	vacancies    []vacancy         // likewise
+	moving       atomic.Pointer[moved.State]
 	producers    []*Producer
 	restsUntil   []int64 // by producer; see sweep.go
 	shapes       shape.Pool
@@ -216,15 +220,18 @@ func (r *Roster) Producers() []*Producer { return r.producers }
 // Touched lists the producers that have changed since the last Publish.
 func (r *Roster) Touched() []*Producer { return r.touched }
 
-// indexFor returns that of a producer of which nothing is left within the retention, or else the next. Without this, pods that
+// indexFor returns that of a producer of which nothing is left within the retention, or that has left for a bucket, or else the next. Without this, pods that
 // come and go would fill the memory for good. It tries only a few, and the same ones on every replica.
 func (r *Roster) indexFor(id string) int {
 	const tries = 32
+	if index, found := r.firstVacant(); found {
+		return index
+	}
 	first := xxhash.Sum64String(id)
 	before := r.clock - r.limits.Keep.Milliseconds() - 2*lane.MaxGap
 	for i := uint64(0); r.limits.Keep > 0 && i < min(tries, uint64(len(r.producers))); i++ {
 		p := r.producers[(first+i*2654435761)%uint64(len(r.producers))]
-		if max(p.heard, p.Through) < before && p.state == Retired && p.columns.size+len(p.absences)+len(p.verdict) == 0 {
+		if max(p.heard, p.Through) < before && p.isEmpty() {
 			return p.Index
 		}
 	}
@@ -273,6 +280,7 @@ func (r *Roster) setState(p *Producer, s State) {
 	if p.state == s {
 		return
 	}
+	p.departedAt = 0
 	p.state, p.recatalog = s, p.recatalog || p.hasRecentRefusals()
 	r.touch(p)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
@@ -21,6 +22,7 @@ import (
 	"vouch/internal/ruler"
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/memory"
+	"vouch/internal/storage/backup/place"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/storage/store"
 	"vouch/internal/storage/store/retention"
@@ -73,6 +75,7 @@ type Tuning struct {
 	ReplaceAfter   time.Duration
 	Retention      time.Duration
 	RetentionBytes int64
+	ObjectStore    ObjectStore
 	ScrubRate      int64
 	Memory         memory.Size // zero for what is available
 	Exact          exact.Config
@@ -81,13 +84,20 @@ type Tuning struct {
 	Alerting       ruler.Settings
 }
 
+// ObjectStore says which days move to a bucket. None does if Location is empty.
+type ObjectStore struct {
+	Location       string
+	Local, Grace   time.Duration
+	WithoutStandby bool
+}
+
 // Defaults are those of the public interface.
 func Defaults() Tuning {
 	return Tuning{
 		Settings: apiv1.Settings{ProducerLabel: "instance", Shards: 8},
 		Limits:   roster.DefaultLimits(), Defaults: query.Defaults(), PlanBudget: slabs.DefaultBudget(),
 		QueryTimeout: 2 * time.Minute, LearnAfter: control.DefaultLearnAfter, SlowQuery: time.Second, Retention: 15 * 24 * time.Hour, ScrubRate: store.DefaultScrubRate,
-		ReplaceAfter: 30 * time.Minute,
+		ReplaceAfter: 30 * time.Minute, ObjectStore: ObjectStore{Local: 32 * 24 * time.Hour, Grace: 7 * 24 * time.Hour},
 	}
 }
 
@@ -102,6 +112,7 @@ func (t Tuning) limits() roster.Limits {
 // Check names the first flag whose value makes no sense.
 func (t Tuning) Check() error {
 	b, byLabel := t.PlanBudget, t.Limits.CheckByLabel()
+	bucket, hasNoBucket := t.ObjectStore, t.ObjectStore.Location == ""
 	share := func(v float64) bool { return v >= 0 && v <= 1 }
 	for _, rule := range []struct {
 		ok   bool
@@ -120,6 +131,12 @@ func (t Tuning) Check() error {
 		{byLabel == nil, fmt.Sprint("--absence-for ", byLabel)},
 		{t.Limits.MaxSeries > 0, "--max-series must be more than 0"},
 		{t.Retention == 0 || t.Retention >= t.Limits.Late, "--retention must be at least --max-late, or 0 to keep everything"},
+		{place.Check(bucket.Location) == nil, fmt.Sprint("--object-store: ", place.Check(bucket.Location))},
+		{hasNoBucket || place.IsURL(bucket.Location) || filepath.IsAbs(bucket.Location), "--object-store must be s3://BUCKET/PATH, or the whole path of a folder that all servers share"},
+		{hasNoBucket || t.Retention == 0 || t.Retention > bucket.Local, "with --object-store, --retention must be longer than --local-retention, or no day would move; give one such as 400d"},
+		{hasNoBucket || bucket.Local >= max(t.Limits.Late, roster.LeastKept), "--local-retention must be at least --max-late, and 2h"},
+		{hasNoBucket || t.RetentionBytes == 0, "--retention-bytes would drop days before they have moved, so it does not go with --object-store; lower --local-retention instead"},
+		{bucket.Grace >= time.Second, "--object-store-grace must be at least 1s"},
 		{t.Memory == 0 || t.Memory >= memory.Least, "--memory must be at least " + memory.Least.String()},
 		{t.ScrubRate > 0, "--scrub-rate must be above 0"},
 		{t.RetentionBytes >= 0, "--retention-bytes must be 0 or more"},

@@ -19,6 +19,7 @@ type limits struct {
 	uses     []apiv1.ResourceUse
 	disk     apiv1.Level
 	troubles []headroom.Trouble
+	bucket   bucketTrouble
 }
 
 // watchLimits runs from before the log is open, since a full disk may keep that from happening.
@@ -37,7 +38,7 @@ func (s *server) watchLimits(ctx context.Context) {
 		if b != nil && b.Control.Ready() {
 			uses = append(uses, s.teamUses(b)...)
 		}
-		s.limits.Store(&limits{uses, disk.Level, streaks.Lasting(uses, s.clock.Now())})
+		s.limits.Store(&limits{uses, disk.Level, streaks.Lasting(uses, s.clock.Now()), s.checkBucket(b)})
 	}
 }
 
@@ -102,6 +103,9 @@ func (s *server) lastLimits() *limits { return cmp.Or(s.limits.Load(), &unmeasur
 func (s *server) limitAlerts(externalURL string) (all []alert.Alert) {
 	for _, t := range s.lastLimits().troubles {
 		all = append(all, alert.NearLimit(s.cfg.Name, t.ResourceUse, t.Since.UnixMilli(), externalURL))
+	}
+	if t := s.lastLimits().bucket; t.warning != "" {
+		all = append(all, alert.BucketFailing(s.cfg.Name, t.warning, t.damaged, t.since, externalURL))
 	}
 	return all
 }

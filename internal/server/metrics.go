@@ -42,6 +42,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		r.members(b)
 		r.plan(b)
 		r.exact(b)
+		r.bucket(b.Store.BucketStatus())
 	}
 }
 

@@ -244,6 +244,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		cfg.Exact.IdleSlots = runtime.GOMAXPROCS(0) - 1
 	}
 	budget := exact.NewBudget(cfg.Exact)
+	days := cfg.history()
 	b.Store, err = store.Open(ctx, store.Config{
 		Name: cfg.Name, Dir: filepath.Join(cfg.Dir, "store"), Log: b.Log, OtherStreams: []string{control.Stream, ruler.Stream},
 		Peers: s.members.urls, Answering: s.members.answering, Notes: s, Isolated: s.isolated, HoldUps: &b.HoldUps,
@@ -253,7 +254,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		ExemplarBytes: int(cfg.Memory.Exemplars()) / cfg.shardsHeld(len(s.members.all())),
 		WindowBytes:   cfg.Memory.Windows() / int64(cfg.shardsHeld(len(s.members.all()))),
 		RetentionFrom: cfg.originOf("retention"), RetentionBytesFrom: cfg.originOf("retention-bytes"), Joined: cfg.Joined != nil,
-		Retention: cfg.Retention, RetentionBytes: cfg.RetentionBytes, ScrubRate: cfg.ScrubRate, Restore: s.restore, BarrierReads: cfg.BarrierReads, InUse: b.InUse, Clock: s.clock, Logger: s.log,
+		History: days, Retention: cfg.Retention, RetentionBytes: cfg.RetentionBytes, ScrubRate: cfg.ScrubRate, Restore: s.restore, BarrierReads: cfg.BarrierReads, InUse: b.InUse, Clock: s.clock, Logger: s.log,
 	})
 	if errors.Is(err, shardlog.ErrClosed) {
 		return errSuperseded
@@ -279,7 +280,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), ShardsFor: shardsFor(b), Distant: b.Store.ReadDistant, Held: b.Store.ReadHeld, Former: b.Store.Former,
 		Horizon: b.Store.Horizon, Lost: b.Store.Lost, Unwitnessed: s.unwitnessed(b), Retention: b.Store.Retention, History: b.Log.History().String(),
 		Plan: b.Control.Plan, Saw: b.Control.Saw, WhyDropped: b.Control.WhyDropped, Answered: checker.Offer,
-		IsHome: s.isHome, Budget: budget, Gate: gate, Turns: cfg.Exact.Turns, Memory: cfg.Memory, Now: s.clock.Now,
+		Bucket: days.Bucket, IsHome: s.isHome, Budget: budget, Gate: gate, Turns: cfg.Exact.Turns, Memory: cfg.Memory, Now: s.clock.Now,
 	})
 	promauto.With(s.registry).NewCounterFunc(prometheus.CounterOpts{Name: "vouch_query_prefetches_total", Help: "Times that a query's new steps were fetched before a client asked for them."},
 		func() float64 { return float64(b.Engine.Prefetched()) })

@@ -151,6 +151,7 @@
 ## storage
 
 - [Backup and restore](storage/backup.md): Current. Backup and restore.
+- [Old days move to a bucket](storage/bucket.md): Current. `--object-store`: how a day leaves the disks, what goes with it, and who may delete an object.
 - [Checkpoints are folders of hard links](storage/checkpoints.md): Replaced by raw-store. Trimming the log, and how checkpoints were made with the TSDB.
 - [Deleting series](storage/deletion.md): Current. Deleting series, when every cache assumes that samples are only added.
 - [A final backup loses nothing and names nothing](storage/final-backups.md): Current. Halting a cluster for the backup that moves it to more shards.

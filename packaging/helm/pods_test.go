@@ -26,6 +26,9 @@ func TestValuesReachThePodsThatTheyAreFor(t *testing.T) {
 		{"servers: {added: 1, flags: [--restore, /backup, --retention=9d]}", `"--restore"`, 1},
 		{"servers: {added: 1, flags: [--restore, /backup, --retention=9d]}", `"/backup"`, 1},
 		{"servers: {added: 1, flags: [--restore, /backup, --retention=9d]}", "--retention=9d", 2},
+		{"servers: {objectStore: {url: s3://a/b, localRetention: 9d}}", `"--object-store=s3://a/b"`, 2},
+		{"servers: {objectStore: {url: s3://a/b, localRetention: 9d}}", "--local-retention=9d", 2},
+		{"{}", "--object-store", 0},
 		{"image: {tag: 20270109}", "vouch:20270109", 5},
 		{"{}", "hostPath:", 1},
 		{"{}", "/var/lib/vouch-receipt", 2}, // A gateway's --dir, and its volume.

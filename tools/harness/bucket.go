@@ -14,7 +14,7 @@ import (
 
 // Bucket starts a real S3 server, SeaweedFS, on loopback, with a bucket called "backups". It sets the
 // environment that leads there, and nowhere else, so the test cannot be a parallel one.
-func Bucket(t *testing.T) *Program {
+func Bucket(t testing.TB) *Program {
 	const key, secret = "vouch", "only-for-tests"
 	port := testkit.Ports(t)
 	at := func(offset int) string { return strconv.Itoa(port + offset) }

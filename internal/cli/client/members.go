@@ -26,6 +26,11 @@ func (c Client) Finalize(ctx context.Context) error {
 	return err
 }
 
+// GiveUpDay returns the shards that now do without a day, since its object was missing or damaged.
+func (c Client) GiveUpDay(ctx context.Context, date string) ([]int, error) {
+	return call[[]int](ctx, c, http.MethodPost, "admin/days/"+url.PathEscape(date)+"/give-up", nil)
+}
+
 // Halt has every shard take no more samples, until Resume is given the same name.
 func (c Client) Halt(ctx context.Context, name string) error {
 	_, err := call[any](ctx, c, http.MethodPost, "halt", apiv1.Halt{Name: name})

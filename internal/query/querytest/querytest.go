@@ -23,9 +23,11 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/roster"
+	"vouch/internal/roster/moved"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/memory"
+	"vouch/internal/storage/history"
 	"vouch/internal/storage/mirror/mirrortest"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/shard"
@@ -38,6 +40,9 @@ const (
 	Label = "instance"
 	// Epoch is a convenient time to start at: a whole number of days.
 	Epoch int64 = 20_000 * 24 * 3600_000
+
+	// BucketTimeout is for how long the bucket may be silent.
+	BucketTimeout = 2 * time.Second
 
 	tickEvery = 2 * time.Second
 )
@@ -61,6 +66,10 @@ type Rig struct {
 	// Lost has the times that shards have lost in format 4.
 	Lost         map[int][]batch.Span
 	MostRecalled int64 // unless 0; see [query.Config]
+
+	Bucket         *history.Bucket                             // a folder, with no cache
+	BeforeRead     atomic.Pointer[func(context.Context) error] // of the bucket
+	WithoutStandby bool                                        // as in moved.Move
 
 	t          testing.TB
 	config     query.Config
@@ -92,7 +101,9 @@ func NewWithMemory(t testing.TB, shards int, start int64, size memory.Size) *Rig
 	distant := mirrortest.Client(func(i int) *shard.Shard { return r.Shards[i] })
 	r.WhileWaiting = r.ServeReaders
 	r.Budget = exact.NewBudget(exact.Config{})
+	r.Bucket = r.newBucket()
 	r.config = query.Config{
+		Bucket:        r.Bucket,
 		ProducerLabel: Label,
 		Shards:        r.mixed,
 		Memory:        size,
@@ -182,8 +193,16 @@ func (r *Rig) Advance(d time.Duration) {
 func (r *Rig) Send(b *batch.Batch) batch.Verdict {
 	r.t.Helper()
 	s := r.ShardOf(b.Producer)
+	var refused history.Refusal
+	if days := s.Moving().Days; days != nil && b.MayBeOld() && len(b.Samples.Times) > 0 { // A store does the same.
+		var err error
+		refused, err = s.Reading(days, batch.Forever).Sift(r.t.Context(), b)
+		r.must(err)
+		b.Plan = days.Changed
+	}
 	s.Begin(s.Position()+1, r.Now())
 	v, _, err := s.Admit(b)
+	v.Refused, v.Detail = v.Refused+refused.Samples, cmp.Or(refused.Detail, v.Detail)
 	r.must(err)
 	r.must(s.Publish())
 	return v
@@ -385,6 +404,9 @@ func (r *Rig) RestartWith(load func(*slabs.Summaries)) {
 	for i, old := range r.Shards {
 		s, err := shard.Restore(Label, r.stores[i], old.Checkpoint())
 		r.must(err)
+		if s.Moving() != (moved.State{}) {
+			s.SetBucket(r.Bucket, i, len(r.Shards))
+		}
 		load(s.Summaries())
 		s.Summaries().SetPlan(r.plan.Load())
 		r.Shards[i] = s

@@ -54,18 +54,19 @@ func (r *View) Retains(position uint64) error {
 // Deleted bounds the times of the samples that the selectors may have lost after a position. From is after To if there are none.
 // It has every deletion that a read which is over may have met, published or not.
 func (r *View) Deleted(selectors []Selector, after uint64) batch.Span {
-	return r.deletedAround(batch.Span{From: math.MinInt64, To: math.MaxInt64}, selectors, after)
+	return r.deletedAround(always, selectors, after, r.movedAround(always, after))
 }
 
 // DeletedIn reports whether any of those times are in a span.
 func (r *View) DeletedIn(span batch.Span, selectors []Selector, after uint64) bool {
-	gone := r.deletedAround(span, selectors, after)
+	gone := r.deletedAround(span, selectors, after, r.movedAround(span, after))
 	return gone.From < gone.To
 }
 
-// deletedAround is Deleted for the deletions that meet a span.
-func (r *View) deletedAround(span batch.Span, selectors []Selector, after uint64) batch.Span {
-	all := batch.Span{From: batch.Forever, To: batch.Never}
+var always, never = batch.Span{From: math.MinInt64, To: math.MaxInt64}, batch.Span{From: batch.Forever, To: batch.Never}
+
+// deletedAround widens all by the deletions that meet a span.
+func (r *View) deletedAround(span batch.Span, selectors []Selector, after uint64, all batch.Span) batch.Span {
 	if r.Retains(after) == nil {
 		return all
 	}
@@ -91,12 +92,12 @@ func (r *View) FirstDeleted(s *Scope, after uint64, readsAfter func() int64) int
 	return batch.Forever
 }
 
-// SeenDeleted is Deleted for a scope, but takes nothing to have gone before the view began.
+// SeenDeleted is Deleted for a scope, but takes nothing to have gone before the view began, nor by moving to a bucket.
 func (r *View) SeenDeleted(s *Scope, after uint64) batch.Span {
 	r.mu.RLock()
 	after = max(after, r.began)
 	r.mu.RUnlock()
-	return r.Deleted(s.selectors, after)
+	return r.deletedAround(always, s.selectors, after, never)
 }
 
 // A Guard tells a reader whether a deletion has taken some of what it reads. It is for one goroutine.

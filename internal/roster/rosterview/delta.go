@@ -8,13 +8,14 @@ import (
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
 	"vouch/internal/roster/absence"
+	"vouch/internal/roster/moved"
 	"vouch/internal/wire/batch"
 )
 
 // A Delta is an encoded update, which takes a mirror from one position to a later one. Replicas
 // publish alike, so a mirror may take each delta from a different one.
 //
-//	format  after  position clock  outages...  lost...  failures...  revised minutes...  metadata...  dropped metadata...  producers...  revisions...  deletions, to the end
+//	format  after  position clock  outages...  lost...  moved days  failures...  revised minutes...  metadata...  dropped metadata...  producers...  revisions...  deletions, to the end
 //
 // A snapshot is the delta from nothing, and has 0 and a Prelude for after.
 type Delta []byte
@@ -72,7 +73,7 @@ func (r *View) Deltas(dst []Delta, after uint64) (_ []Delta, through uint64) {
 		return dst, now.Position
 	}
 	b := Update{Publication: now, Metadata: r.metadata.list(), items: slices.Clone(r.published), Outages: r.shownOutages, Lost: r.shownLost(), Turns: r.feeds.All(), Minutes: r.shownMinutes}
-	b.prelude = r.nextPrelude()
+	b.prelude, b.Moved = r.nextPrelude(), r.shownMoved
 	r.mu.RUnlock()
 	return append(dst, b.encode(0, nil)), now.Position
 }
@@ -91,6 +92,7 @@ func (b *Update) encode(after uint64, has []Row) Delta {
 	PutOutages(&e.Encbuf, b.Outages)
 	PutLosses(&e.Encbuf, b.Lost)
 	e.PutVarint64(b.ImportCut)
+	e.PutUvarintBytes(moved.Encode(b.Moved))
 	e.B = batch.AppendTurns(e.B, b.Turns)
 	PutRevisedMinutes(&e.Encbuf, b.Minutes)
 	e.PutUvarint(len(b.Metadata))
@@ -173,13 +175,7 @@ func (e *LabelEncoder) putCatalog(old, c *Catalog) {
 		old = new(Catalog)
 	}
 	e.putEndings(endings(c.entries, old.entries[:kept]))
-	for _, d := range fieldsOf(&c.times.Times) {
-		e.PutVarint64(d.Milliseconds())
-	}
-	e.PutUvarintStr(string(c.times.Members))
-	e.PutByte(byte(c.times.Grade))
-	e.PutByte(bit(c.times.Finished))
-	e.PutUvarintStr(string(c.times.Origins))
+	putTraits(&e.Encbuf, c.times)
 	absence.AppendAll(&e.Encbuf, c.absences, old.absences)
 	putPauses(&e.Encbuf, c.pauses, old.pauses)
 }
@@ -196,4 +192,15 @@ func (e *LabelEncoder) putEndings(all []ending) {
 		e.PutVarint64(int64(one.pause.Back) - int64(before.pause.Back))
 		before = one
 	}
+}
+
+// putTraits is part of a Departure too, which must not change.
+func putTraits(e *encoding.Encbuf, t Traits) {
+	for _, d := range fieldsOf(&t.Times) {
+		e.PutVarint64(d.Milliseconds())
+	}
+	e.PutUvarintStr(string(t.Members))
+	e.PutByte(byte(t.Grade))
+	e.PutByte(bit(t.Finished))
+	e.PutUvarintStr(string(t.Origins))
 }

@@ -15,6 +15,7 @@ import (
 	"vouch/internal/roster/absence"
 	"vouch/internal/roster/evidence"
 	"vouch/internal/roster/member"
+	"vouch/internal/roster/moved"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
 )
@@ -73,6 +74,10 @@ func (d *LabelDecoder) update(has []Row) (b Update) {
 	b.Outages = ReadOutages(&d.Decoder)
 	b.Lost = ReadLosses(&d.Decoder)
 	b.ImportCut = d.Varint64()
+	days, err := moved.Decode[moved.Days](d.Bytes())
+	if d.Require(err == nil) {
+		b.Moved = days
+	}
 	b.Turns = batch.ReadTurns(&d.Decoder)
 	b.Minutes = ReadRevisedMinutes(&d.Decoder)
 	for range d.Count() {
@@ -173,13 +178,7 @@ func (d *LabelDecoder) catalog(id string, born, forgotten int64, old *Catalog) *
 	if d.Err() != nil || how != renumberedCatalog && len(c.entries) < len(old.entries) {
 		return nil
 	}
-	for _, field := range fieldsOf(&c.times.Times) {
-		*field = time.Duration(d.Varint64()) * time.Millisecond
-	}
-	c.times.Members = unique.Make(member.Labels(d.Bytes())).Value()
-	c.times.Grade = evidence.Grade(d.UpTo(uint64(evidence.Grades - 1)))
-	c.times.Finished = d.Byte() != 0
-	c.times.Origins = PackedOrigins(d.Text())
+	c.times = readTraits(&d.Decoder)
 	c.absences = absence.ReadAll(&d.Decoder, old.absences, len(c.entries))
 	c.pauses = readPauses(&d.Decoder, old.pauses)
 	c.inheritAlike(old)
@@ -200,4 +199,15 @@ func (d *LabelDecoder) endings(series int) (all []ending) {
 		all = append(all, e)
 	}
 	return all
+}
+
+func readTraits(d *codec.Decoder) (t Traits) {
+	for _, field := range fieldsOf(&t.Times) {
+		*field = time.Duration(d.Varint64()) * time.Millisecond
+	}
+	t.Members = unique.Make(member.Labels(d.Bytes())).Value()
+	t.Grade = evidence.Grade(d.UpTo(uint64(evidence.Grades - 1)))
+	t.Finished = d.Byte() != 0
+	t.Origins = PackedOrigins(d.Text())
+	return t
 }

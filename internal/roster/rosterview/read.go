@@ -107,9 +107,9 @@ func (r *View) Overlaps(s *Scope, position uint64, span batch.Span) (overlaps bo
 // forgottenAt goes by the present for a position that is not kept. The caller holds the lock.
 func (r *View) forgottenAt(position uint64) int64 {
 	if then, kept := r.at(position); kept {
-		return then.forgotten
+		return max(then.forgotten, r.movedThrough())
 	}
-	return r.forgotten
+	return max(r.forgotten, r.movedThrough())
 }
 
 // Lacks reports whether it is certain that, at a position, the scope had no sample in a span.
@@ -169,7 +169,7 @@ func (r *View) Members(dst []Member) []Member {
 func (r *View) Earliest() int64 {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	earliest := batch.Forever
+	earliest := r.Moved().Earliest()
 	for i := range r.published {
 		if p := &r.published[i]; p.Producer != nil {
 			earliest = min(earliest, p.Earliest)

@@ -55,6 +55,9 @@ const MostQuestions = 8192
 // Forgotten returns the time of the newest sample in the series that the producer no longer has.
 func (c *Catalog) Forgotten() int64 { return c.forgotten }
 
+// Matchers returns a copy of the selector's.
+func (s Selector) Matchers() []*labels.Matcher { return slices.Clone(s.matchers) }
+
 // About returns the question for the selected series.
 func (s Selector) About(span batch.Span) Question {
 	return Question{Matchers: slices.Clip(s.matchers), Span: span}

@@ -4,5 +4,8 @@ package rosterview
 func (r *View) RevisedAt(a *Absentee) uint64 {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return max(r.published[a.producer].revisedAt, r.unlisted)
+	if p := r.byID[a.ID]; p != nil && isPublished(r.published, p) { // Its number may be that of a view from Readmitting.
+		return max(r.published[p.Index].revisedAt, r.unlisted)
+	}
+	return r.unlisted
 }

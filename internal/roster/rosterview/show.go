@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"vouch/internal/roster/absence"
+	"vouch/internal/roster/moved"
 	"vouch/internal/wire/batch"
 )
 
@@ -48,6 +49,7 @@ type Update struct {
 	Lost        Losses          // all of them
 	Turns       []batch.Turn    // see package via
 	Minutes     []RevisedMinute // all of them, if they have changed
+	Moved       *moved.Days     // all of them, if they have changed
 	prelude     *Prelude        // of a snapshot
 }
 
@@ -98,6 +100,10 @@ func (r *View) show(b *Update, transitions []transition) {
 	r.feeds.Add(b.Turns)
 	if b.Outages != nil {
 		r.shownOutages = b.Outages
+	}
+	if b.Moved != nil {
+		r.shownMoved = b.Moved
+		r.NoteMoved(b.Moved)
 	}
 	if b.Minutes != nil {
 		r.shownMinutes = b.Minutes

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/roster/moved"
 	"vouch/internal/roster/via"
 	"vouch/internal/wire/batch"
 )
@@ -23,6 +24,7 @@ type View struct {
 	refusal        atomic.Pointer[Refusal]
 	publishedLost  atomic.Pointer[Losses]
 	shownImportCut atomic.Int64
+	moved          atomic.Pointer[moved.Days]
 	awaitedAt      atomic.Uint64
 	bornAt         atomic.Uint64
 	deletedAt      atomic.Uint64 // the position of the last deletion, published or not
@@ -55,6 +57,7 @@ type View struct {
 	began        uint64     // the deletions up to this position are not known
 	shownOutages []batch.Span
 	shownMinutes []RevisedMinute
+	shownMoved   *moved.Days
 	deltas       deltaLog
 	index        index
 	resumedAt    uint64              // the first position, if it had producers already

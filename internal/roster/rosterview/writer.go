@@ -43,6 +43,9 @@ func (r *View) Publish(b *Update) {
 		b.Minutes = nil
 	}
 	b.Minutes = slices.Clone(b.Minutes)
+	if b.Moved == r.shownMoved {
+		b.Moved = nil
+	}
 	delta := keptDelta{clock: b.Clock}
 	if n := len(r.publications); n > 0 {
 		delta.after = r.publications[n-1].Position

@@ -18,10 +18,23 @@ func NearLimit(server string, u apiv1.ResourceUse, since int64, externalURL stri
 	if u.Team != "" {
 		whose = []string{"team", u.Team, "limit", string(u.Resource)}
 	}
+	return builtIn(u.Runbook, severity, whose, u.Warning, u.Used, since, externalURL)
+}
+
+// BucketFailing returns a server's alert for its bucket. With damaged days, the only copy of those is at stake.
+func BucketFailing(server, warning string, damaged int, since int64, externalURL string) Alert {
+	severity := "ticket"
+	if damaged > 0 {
+		severity = "page"
+	}
+	return builtIn("VouchBucketFailing", severity, []string{"server", server}, warning, float64(damaged), since, externalURL)
+}
+
+func builtIn(name, severity string, whose []string, warning string, value float64, since int64, externalURL string) Alert {
 	a := Alert{Instance: Instance{
-		Labels:      labels.FromStrings(append(whose, labels.AlertName, u.Runbook, "severity", severity)...),
-		Annotations: labels.FromStrings("summary", "Vouch found that "+u.Warning+".", "runbook_url", externalURL+"/runbook/"+u.Runbook),
-		Value:       strconv.FormatFloat(u.Used, 'e', -1, 64),
+		Labels:      labels.FromStrings(append(whose, labels.AlertName, name, "severity", severity)...),
+		Annotations: labels.FromStrings("summary", "Vouch found that "+warning+".", "runbook_url", externalURL+"/runbook/"+name),
+		Value:       strconv.FormatFloat(value, 'e', -1, 64),
 	}}
 	a.ActiveAt, a.FiredAt = since, since
 	return a

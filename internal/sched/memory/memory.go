@@ -79,6 +79,9 @@ func (s Size) Exemplars() int64 { return min(s.heap()/100, 128<<20) }
 // Garbage is the most that is left to grow, so that collections may be rare.
 func (s Size) Garbage() int64 { return s.heap() / 4 }
 
+// Objects is the share of what has lately been read from the bucket.
+func (s Size) Objects() int64 { return min(s.heap()/50, 512<<20) }
+
 // SoftLimit is how much may be kept before ended series are forgotten early.
 func (s Size) SoftLimit() int64 { return s.heap() / 100 * 45 }
 

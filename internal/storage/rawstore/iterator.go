@@ -75,3 +75,13 @@ func (it *iterator) AtFloatHistogram(into *histogram.FloatHistogram) (int64, *hi
 	it.points.Histograms[it.nextHistogram-1].H.CopyTo(into)
 	return it.current.T, into
 }
+
+// Iterate returns an iterator over the points that fill sets, which are in order. They may be in the memory of the one that is reused.
+func Iterate(reuse chunkenc.Iterator, fill func(*bundle.Points) error) chunkenc.Iterator {
+	it, ok := reuse.(*iterator)
+	if !ok {
+		it = new(iterator)
+	}
+	it.start(fill(&it.points))
+	return it
+}

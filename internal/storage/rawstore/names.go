@@ -190,17 +190,17 @@ func (n *names) before(ref storage.SeriesRef, from int64) ([]storage.SeriesRef, 
 
 // next returns the names for a checkpoint, and a snapshot of their live catalog. It drops the series with
 // no sample since a time, and moves the idle bundles to a cold index, once there are enough.
-func (n *names) next(dir string, dropped int64, idle catalog.Choice) (*names, *catalog.Snapshot) {
-	next := &names{n.live, slices.DeleteFunc(slices.Clone(n.coldIndexes), func(a *coldIndex) bool { return a.Span.Last < dropped }), dropped, n.earlier}
+func (n *names) next(dir string, dropped, since int64, idle catalog.Choice) (*names, *catalog.Snapshot) {
+	next := &names{n.live, slices.DeleteFunc(slices.Clone(n.coldIndexes), func(a *coldIndex) bool { return a.Span.Last < since }), dropped, n.earlier}
 	var staying catalog.Choice
 	if n.live.Weigh(idle) >= max(leastCold, n.live.Len()/8) {
-		old, _ := n.live.Snapshot(dropped, idle)
+		old, _ := n.live.Snapshot(since, idle)
 		next.coldIndexes = slices.Insert(next.coldIndexes, 0, newColdIndex(dir, old.Catalog()))
 		staying = func(producer string, last int64) bool { return !idle(producer, last) }
 	}
-	series, whole := n.live.Snapshot(dropped, staying)
+	series, whole := n.live.Snapshot(since, staying)
 	if !whole {
-		rest, _ := n.live.Snapshot(dropped, staying)
+		rest, _ := n.live.Snapshot(since, staying)
 		next.live = rest.Catalog()
 		next.earlier = new(sync.Map)
 	}

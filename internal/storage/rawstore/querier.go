@@ -236,12 +236,7 @@ func (s *series) Floats(from int64) (_ []promql.FPoint, all bool, _ error) {
 }
 
 func (s *series) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
-	it, ok := reuse.(*iterator)
-	if !ok {
-		it = new(iterator)
-	}
-	it.start(s.set.querier.take(s.set, s.i, &it.points))
-	return it
+	return Iterate(reuse, func(p *bundle.Points) error { return s.set.querier.take(s.set, s.i, p) })
 }
 
 // Aggregate implements engine.Aggregator.

@@ -66,6 +66,7 @@ type DB struct {
 	wholeFrom    atomic.Int64
 	floor        atomic.Int64
 	forgotten    func(producer string) int64 // or nil
+	hasMoved     atomic.Bool
 	appender     appender
 	windowCaches windowCaches
 

@@ -146,6 +146,9 @@ func (db *DB) RaiseHorizon(t int64) {
 func (db *DB) SetRetention(age time.Duration, bytes int64) {
 	db.mu.Lock()
 	defer db.mu.Unlock()
+	if db.hasMoved.Load() {
+		bytes = 0
+	}
 	db.cfg.Retention, db.cfg.RetentionBytes = age, bytes
 }
 

@@ -43,7 +43,7 @@ func (db *DB) Mark() (*Mark, error) {
 	deleted := db.tombstones
 	db.mu.RUnlock()
 	before := db.names.Load()
-	names, series := before.next(db.cfg.Dir, dropped, func(producer string, last int64) bool {
+	names, series := before.next(db.cfg.Dir, dropped, db.namedFrom(dropped), func(producer string, last int64) bool {
 		return last < idle || db.forgotten != nil && last <= db.forgotten(producer)
 	})
 	db.names.Store(names)

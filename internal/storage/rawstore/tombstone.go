@@ -147,7 +147,9 @@ func (all tombstones) of(id bundle.ID) (own tombstones) {
 // oldest first, so a tombstone that holds for this one holds for all that has been read.
 func (all tombstones) hide(r *bundle.ReadBuffer, head int) {
 	for _, t := range all {
-		if head <= t.LastHead {
+		if head <= t.LastHead && t.All {
+			hideSpan(r, t.Span)
+		} else if head <= t.LastHead {
 			for slot := range (t.slotsOf(r.ID) & r.Wanted).All() {
 				r.Points[slot].Delete(t.Span)
 			}

@@ -19,6 +19,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/meter"
+	"vouch/internal/storage/history"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/refusal"
 )
@@ -76,6 +77,7 @@ func (h *handler) serve(ctx context.Context, op operation, req *request, out *re
 		return err
 	}
 	defer slot.Release()
+	ctx = history.WhileWaiting(ctx, slot.Aside)
 	if op == opEvaluate {
 		text := string(req.Expr)
 		price := func() (meter.Cost, error) { return engine.ParseCost(text) }

@@ -26,9 +26,11 @@ func (s *Shard) Expire(before, wholeFrom int64) {
 	}
 	s.noteExpired(span)
 	db.RaiseFloor(before)
+	s.roster.ExpireMoved(before)
 }
 
 func (s *Shard) noteExpired(span batch.Span) {
+	s.endMoveDuring(span)
 	s.roster.Distrust(span.To)
 	s.summaries.DropOffers()
 	s.roster.DeleteMatching(nil, span)
@@ -60,6 +62,7 @@ func (s *Shard) makeWayForHistory(b *batch.Batch) error {
 		return err
 	}
 	s.noteExpired(batch.Span{From: batch.Never, To: floor - 1}) // A read that is under way may miss both the floor and its tombstone.
+	s.roster.EraseMoved(nil, batch.Span{From: batch.Never, To: floor - 1})
 	db.LowerFloor(due)
 	s.roster.SetRetained(due, db.WholeFrom())
 	return nil

@@ -15,6 +15,7 @@ import (
 	"vouch/internal/promql/shape"
 	"vouch/internal/promql/window"
 	"vouch/internal/roster"
+	"vouch/internal/roster/moved"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/shard/senders"
@@ -22,7 +23,19 @@ import (
 )
 
 // Latest returns the raw store as it is, for listing series and labels.
-func (s *Shard) Latest() storage.Queryable { return senders.Over(s.raw.store, s.roster) }
+func (s *Shard) Latest() storage.Queryable {
+	if s.bucket == nil && s.Moving().Days == nil {
+		return s.onDisk()
+	}
+	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
+		if mint >= int64(moved.DateOf(s.roster.View().Time())) {
+			return s.onDisk().Querier(mint, maxt)
+		}
+		return s.At(s.Position(), batch.Forever).Querier(mint, maxt) // Only a position shows that a day has moved under the read.
+	})
+}
+
+func (s *Shard) onDisk() storage.Queryable { return senders.Over(s.raw.store, s.roster) }
 
 // At returns the raw samples as they were at a published position, up to and including a time.
 // Each querier is for one goroutine.
@@ -33,7 +46,7 @@ func (s *Shard) At(position uint64, through int64) storage.Queryable {
 			return nil, err
 		}
 		guard := s.roster.View().Guard(position, batch.Span{From: max(mint, batch.Never+1) - 1, To: min(maxt, through)})
-		return &maskedQuerier{q, s, position, through, guard}, nil
+		return s.withMoved(&maskedQuerier{q, s, position, through, guard}, mint, maxt, through), nil
 	})
 	return senders.Over(masked, s.roster)
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"math"
+	"slices"
 
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
@@ -35,6 +36,9 @@ func (n Need) Includes(index, shards int) bool {
 	}
 	return n.All
 }
+
+// MayMatch reports whether the read can match a producer.
+func (n Need) MayMatch(producer string) bool { return n.All || slices.Contains(n.Producers, producer) }
 
 // Omitted stands in for a shard that a read does without. It has no producer, and holds back no watermark.
 var Omitted Reader = newOmitted()

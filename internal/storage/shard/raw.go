@@ -13,6 +13,7 @@ import (
 
 	"vouch/internal/promql/shape"
 	"vouch/internal/roster"
+	"vouch/internal/roster/moved"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/wire/batch"
 )
@@ -26,12 +27,16 @@ type rawSamples struct {
 	appender storage.Appender
 	rows     roster.RowStore // the appender, if it is one
 
+	watched    *moved.Move // the shard's, or nil
+	hasWritten bool        // to its day, since it began
+
 	series [roster.LookUpSeries]promql.Series
 }
 
 // Put adds a sample, which readers see after the next flush.
 func (r *rawSamples) Put(ref storage.SeriesRef, l labels.Labels, s *roster.Sample) (storage.SeriesRef, error) {
 	r.open()
+	r.noteWrite(s.T)
 	if s.H != nil {
 		return r.appender.AppendHistogram(ref, l, s.T, nil, s.H)
 	}
@@ -41,6 +46,7 @@ func (r *rawSamples) Put(ref storage.SeriesRef, l labels.Labels, s *roster.Sampl
 // AppendRow implements roster.RowStore.
 func (r *rawSamples) AppendRow(first storage.SeriesRef, others uint64, t int64, floats []float64) bool {
 	r.open()
+	r.noteWrite(t)
 	return r.rows != nil && r.rows.AppendRow(first, others, t, floats)
 }
 
@@ -57,6 +63,18 @@ func (r *rawSamples) Reserve(l labels.Labels) storage.SeriesRef {
 func (r *rawSamples) Prefetch(ref storage.SeriesRef, deeper bool) {
 	if r.rows != nil {
 		r.rows.Prefetch(ref, deeper)
+	}
+}
+
+// watch takes the shard's move, which may be nil.
+func (r *rawSamples) watch(m *moved.Move) {
+	r.hasWritten = r.hasWritten && m.ID() == r.watched.ID()
+	r.watched = m
+}
+
+func (r *rawSamples) noteWrite(t int64) {
+	if r.watched != nil && moved.DateOf(t) == r.watched.Date {
+		r.hasWritten = true
 	}
 }
 
@@ -100,6 +118,9 @@ func (r *rawSamples) DeleteSamples(series []labels.Labels, times []int64) error 
 	if err := r.flush(); err != nil {
 		return err
 	}
+	for _, t := range times {
+		r.noteWrite(t)
+	}
 	return r.store.DeleteSamples(series, times)
 }
 
@@ -112,7 +133,7 @@ func room(series []promql.Series) (points int) {
 
 // seriesOf lists those of a producer's series that may have samples in a span. Any goroutine may call it.
 func (s *Shard) seriesOf(producer string, span batch.Span, matchers ...*labels.Matcher) (names []labels.Labels, _ error) {
-	q, err := s.Latest().Querier(span.From+1, span.To)
+	q, err := s.onDisk().Querier(span.From+1, span.To)
 	if err != nil {
 		return nil, fmt.Errorf("cannot list series: %w", err)
 	}

@@ -14,6 +14,7 @@ import (
 	"vouch/internal/roster/evidence"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/storage/feeds"
+	"vouch/internal/storage/history"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
@@ -58,6 +59,10 @@ type Shard struct {
 	halt      atomic.Value // a string
 	err       error
 
+	bucket *history.Bucket // see moving.go
+	owner  history.Owner
+	old    oldBatch
+
 	batch       batch.Batch // see Decode
 	unpublished bool
 	collectors  collectors
@@ -81,9 +86,14 @@ func Restore(producerLabel string, raw Raw, checkpoint []byte) (*Shard, error) {
 
 func open(label string, raw Raw, r *roster.Roster) *Shard {
 	s := &Shard{label: label, format: format.OldestLive, roster: r, raw: rawSamples{store: raw}}
+	s.SetBucket(nil, 0, 1)
+	s.raw.watch(r.Moving().Move)
 	r.Attach(&s.raw, s.apply)
 	if db, ok := raw.(*rawstore.DB); ok {
 		db.SetForgotten(r.Forgotten)
+		if r.Moving().Days != nil {
+			db.NoteMoved()
+		}
 	}
 	s.collectors.plans = map[*roster.Producer]uint64{}
 	s.summaries = slabs.New(feeds.Config{ProducerLabel: label, Series: s.seriesOf, Roster: r.View(), CountSeries: s.CountSeries(context.Background()),
@@ -148,6 +158,7 @@ func (s *Shard) Begin(position uint64, logTime int64) {
 func (s *Shard) Restored(logTime int64) {
 	if s.Publish() == nil {
 		s.roster.LoseUntil(logTime)
+		s.AbandonMove()
 	}
 }
 
@@ -155,6 +166,7 @@ func (s *Shard) Restored(logTime int64) {
 func (s *Shard) Doubt(logTime int64) {
 	if s.Publish() == nil {
 		s.roster.Doubt(logTime)
+		s.AbandonMove()
 	}
 }
 
@@ -175,6 +187,8 @@ func (s *Shard) Admit(b *batch.Batch) (v batch.Verdict, after uint64, err error)
 	}
 	if s.err != nil {
 		return v, 0, s.err
+	} else if !s.mayTakeOld(b) {
+		return batch.Verdict{Outcome: batch.Busy}, 0, nil
 	}
 	p, v, after := s.roster.Admit(b)
 	s.err = s.roster.Err()
@@ -204,6 +218,7 @@ func (s *Shard) Admit(b *batch.Batch) (v batch.Verdict, after uint64, err error)
 
 // apply is how the summaries hear of samples.
 func (s *Shard) apply(e evidence.Effect) {
+	s.endMoveDuring(e.Span)
 	if e.Kind == evidence.Published {
 		s.summaries.Added(s.roster.Producers()[e.Producer], e.Position, e.Span)
 	}
@@ -236,6 +251,7 @@ func (s *Shard) Delete(matchers []*labels.Matcher, span batch.Span) error {
 		if span.From < s.raw.store.Horizon() { // Summaries may have series there that the raw store has dropped.
 			s.roster.DeleteMatching(matchers, span)
 		}
+		s.roster.EraseMoved(matchers, span)
 		s.err = s.raw.store.Delete(matchers, span.From+1, span.To, func(series []labels.Labels) { s.roster.Delete(series, span) })
 		s.roster.Vacate(matchers, span)
 		s.roster.ForgetDeleted(matchers, span)
@@ -249,6 +265,7 @@ func (s *Shard) Publish() error {
 		return s.err
 	}
 	s.roster.EndRecord()
+	s.endMoveIfWritten()
 	s.err = cmp.Or(s.roster.Err(), s.raw.flush())
 	if s.err == nil {
 		s.show()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"vouch/internal/roster"
+	"vouch/internal/roster/moved"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/backup"
 	"vouch/internal/storage/rawstore"
@@ -158,6 +159,7 @@ func CheckPosition(b *backup.Backup, piece backup.Piece) error {
 type Shortfall struct {
 	rawstore.Shortfall
 	LostTime []batch.Span // of which the log has lost records, within the retention
+	Moved    *moved.Days  // which are in a bucket instead; may be nil
 }
 
 // Shortfalls returns what a backup lacks of each shard.
@@ -166,7 +168,7 @@ func Shortfalls(b *backup.Backup) (all []Shortfall, err error) {
 		err = errors.Join(err, b.Read(b.Piece(stream), func(snapshot io.Reader) error {
 			s, state, err := rawstore.SnapshotShortfall(snapshot)
 			lost := slices.DeleteFunc(roster.LostIn(b.ProducerLabel, state), func(span batch.Span) bool { return span.To < s.KeptFrom })
-			all = append(all, Shortfall{s, lost})
+			all = append(all, Shortfall{s, lost, roster.MovedIn(b.ProducerLabel, state)})
 			return err
 		}))
 	}

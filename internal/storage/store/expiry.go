@@ -15,7 +15,7 @@ import (
 // samples at the same position, whenever it drops its own files.
 func (r *replica) expire(ctx context.Context, db *rawstore.DB) {
 	// The record has only what rises. To repeat the rest would undo an import that lowers it meanwhile.
-	floor := risen(db.Floor(), max(db.DueFloor(), min(r.droppedByAll(), db.Usage().Dropped)))
+	floor := risen(db.Floor(), max(db.DueFloor(), dueFloorOfMoved(db, r.movedDays()), min(r.droppedByAll(), db.Usage().Dropped)))
 	wholeFrom := risen(db.WholeFrom(), db.DueWholeFrom())
 	if floor == 0 && wholeFrom == 0 || !r.serving() {
 		return

@@ -206,6 +206,9 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 		f.applyHalt(r)
 		return nil
 	}
+	if r.Has(logrecord.IsMoveStep) {
+		return f.core.Move(r.Step)
+	}
 	if r.Has(logrecord.IsLoss) {
 		f.core.Lose(r.Lost)
 		return nil

@@ -98,5 +98,6 @@ func (f *follower) leaveBackup(position uint64) (lossless bool) {
 	}
 	lossless = f.core.Halt() != "" && f.store.cfg.Log.FollowsFinal(f.stream)
 	f.core.SetHalt("")
+	f.core.AbandonMove()
 	return lossless
 }

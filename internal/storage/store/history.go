@@ -39,7 +39,7 @@ func (s *Store) IsUnused() bool {
 		if !t.kept.Load() {
 			continue
 		}
-		if core := t.replica.core.Load(); core == nil || len(core.Roster().AppendCatalogs(nil)) > 0 {
+		if core := t.replica.core.Load(); core == nil || len(core.Roster().AppendCatalogs(nil)) > 0 || core.Moving().Days != nil {
 			return false
 		}
 	}

@@ -71,6 +71,10 @@ type replica struct {
 	source    string        // the peer that gave the last snapshot; belongs to run
 	hasFailed bool          // at some time; likewise
 
+	bucket        bucketState
+	mover         mover   // belongs to moveNext
+	checks, lists backoff // to checkNext, and to keepListed
+
 	telling sync.Mutex          // guards the next
 	closed  shardlog.Checkpoint // what the log is told while there is no core
 
@@ -265,7 +269,7 @@ func (r *replica) open(convert bool) (*rawstore.DB, *shard.Shard, error) {
 	r.lacksBefore.Store(db.Usage().LacksBefore)
 	if saved.Position == 0 {
 		core := shard.New(cfg.ProducerLabel, db)
-		core.Summaries().SetBudget(cfg.Budget)
+		r.equip(core)
 		return db, core, nil
 	}
 	if saved.Format > format.Current {
@@ -283,8 +287,13 @@ func (r *replica) open(convert bool) (*rawstore.DB, *shard.Shard, error) {
 	}
 	core.RaiseFormat(saved.Format)
 	core.SetHalt(saved.Halt)
-	core.Summaries().SetBudget(cfg.Budget)
+	r.equip(core)
 	return db, core, nil
+}
+
+func (r *replica) equip(core *shard.Shard) {
+	core.Summaries().SetBudget(r.store.cfg.Budget)
+	core.SetBucket(r.store.cfg.History.Bucket, r.handle.index, r.store.cfg.Shards)
 }
 
 func (r *replica) compact(ctx context.Context) {

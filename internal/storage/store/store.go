@@ -81,6 +81,7 @@ type Config struct {
 
 	Retention       time.Duration // zero keeps samples of any age
 	RetentionBytes  int64         // for all shards together; zero sets no limit
+	History         History
 	ScrubRate       int64         // bytes a second, for all shards together; zero for the default
 	CheckpointEvery time.Duration // zero for two minutes
 
@@ -134,6 +135,9 @@ type Store struct {
 	unsavedLosses unsavedLosses
 	letterhead    receipt
 	losses        chan batch.Span // that are yet to be put in the logs
+
+	bucketFailure failures
+	keptForOthers atomic.Int64
 
 	retention       *retention.Policy
 	loggedRetention time.Duration // belongs to the compactions
@@ -226,6 +230,7 @@ func (s *Store) Run(ctx context.Context) error {
 	wg.Go(func() { s.inTurn(ctx, compactEvery, (*replica).compact) })
 	wg.Go(func() { s.inTurn(ctx, time.Second, (*replica).repair) })
 	wg.Go(func() { s.scrub(ctx) })
+	wg.Go(func() { s.runBucket(ctx) })
 	wg.Go(func() { s.recordLosses(ctx) })
 	wg.Go(func() { s.matchFailures(ctx) })
 	wg.Go(func() { s.inTurn(ctx, s.cfg.CheckpointEvery/4, (*replica).trim) })

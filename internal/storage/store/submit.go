@@ -85,6 +85,7 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 		byShard = room.byShard
 		readers = *s.readers.Load()
 		distant []int
+		old     []int // those with samples for moved days
 		waiting sync.WaitGroup
 
 		began       = s.cfg.Clock.Now().UnixMilli()
@@ -121,11 +122,14 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 		}
 		replica := s.handles[index].replica
 		span := h.Span(encoded)
-		if rereads := replica.rereads(h.Producer, span, began); how.promptly && (rereads || slices.Contains(held, h.Producer)) {
+		isOld := h.MayBeOld() && len(replica.movedDays().During(span)) > 0
+		if rereads := !isOld && replica.rereads(h.Producer, span, began); how.promptly && (isOld || rereads || slices.Contains(held, h.Producer)) {
 			r.verdicts[i].Outcome, held = batch.Held, append(held, h.Producer) // It comes again, in a request that nobody else waits for.
 		} else {
 			if rereads {
 				prefetching.Go(func() error { replica.prefetch(whilePrefetching, encoded); return nil })
+			} else if isOld {
+				old = append(old, i)
 			}
 			batches[i] = logwriter.PendingBatch{Encoded: encoded, Producer: h.Producer, Series: replica.seriesOf(h.Producer), Kind: h.Kind, Probe: batch.IsProbe(h, encoded), Waiting: &waiting}
 			batches[i].Owed = pressed && batches[i].Series > 0 && isLatePiece(h, span, began)
@@ -134,7 +138,10 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 	}
 
 	_ = prefetching.Wait() // None fails.
-	taken := len(revisions) > 0
+	if old != nil {
+		defer addRefusals(r.verdicts, r.siftOld(ctx, old, batches, byShard))
+	}
+	taken := len(revisions)+len(old) > 0
 	turnedAway := len(distant) > 0
 	for index, chosen := range byShard {
 		if len(chosen) > 0 {

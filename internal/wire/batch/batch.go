@@ -80,10 +80,13 @@ type Batch struct {
 	Nonce    uint64     // that opened the epoch, or 0. Another cluster may have given out the same epoch
 	Lost     []Span     // times whose samples the collector dropped unsent. In a server's Push, how long the failures that it told of have lasted
 	Failing  []int64    // the times of the stale markers that scrapes left which are still failing. A Resend has them too. A gateway may say so in a Push
-	Plan     uint64     // the plan version that the collector runs
+	Plan     uint64     // the plan version that the collector runs. In one that MayBeOld, the moved days that a server has compared it with
 	Since    int64      // the partials saw every sample of this epoch that they read after this time
 	Partials []Partials // in order, for steps after the previous batch's seal, up to this one's
 }
+
+// MayBeOld reports whether it is taken even for a day that has moved to a bucket.
+func (b *Batch) MayBeOld() bool { return Header{Kind: b.Kind, Imported: b.Imported}.MayBeOld() }
 
 // UnknownTarget is last in a collector's Failing while it has a target that it has not reached since it
 // started, and whose series may be any producer's. Nothing that it sends then shows that a series has gone.

@@ -220,6 +220,9 @@ type Header struct {
 	rest           int // and the header
 }
 
+// MayBeOld is that of the batch.
+func (h Header) MayBeOld() bool { return h.Imported || h.Kind == Resend }
+
 // HeaderOf reads an encoded batch's header. It succeeds for any batch that Decode takes.
 func HeaderOf(encoded []byte) (Header, error) {
 	r := codec.NewDecoder(encoded)

@@ -21,6 +21,9 @@ servers:
   storageClass: ""
   resources: {requests: {cpu: "1", memory: 4Gi}, limits: {memory: 4Gi}} # Its budgets follow the limit.
   flags: [] # such as --retention=30d or --alertmanager=http://alertmanager-0.alertmanager:9093, once for each pod
+  # Old days move to this s3://BUCKET/PATH: see docs/bucket.md. It needs a long --retention in flags, and credentials in
+  # serviceAccount.annotations or extraEnvFrom. By default, 32 days stay on the volumes.
+  objectStore: {url: "", localRetention: ""}
   # A prometheus.yml, for its alerting section, external_labels and evaluation_interval. With kubernetes_sd_configs
   # in it, servers are allowed to list pods, services and endpoints.
   config: {}

@@ -12,6 +12,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/query"
 	"vouch/internal/query/control"
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/meter"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
@@ -61,6 +62,10 @@ func Classify(err error) *Failure {
 		f.Status = http.StatusServiceUnavailable
 		f.Kind = "unavailable"
 	case refused:
+	case errors.Is(err, rosterview.ErrExpired): // A lookup has no cut of its own.
+		f.Status = http.StatusServiceUnavailable
+		f.Kind = "unavailable"
+		f.Message = "a day has moved to the bucket, or samples were deleted, during the request; retry"
 	case IsA[query.Invalid](err):
 		f.Status = http.StatusBadRequest
 		f.Kind = "bad_data"

@@ -32,6 +32,7 @@ func Register(mux dispatch.Routes, d *dispatch.Dispatcher, terms Terms, founding
 	mux.Handle("POST /api/v1/upgrade/finalize", a.OnceEvenIfHalted(a.finalize))
 	mux.Handle("POST /api/v1/halt", a.OnceEvenIfHalted(a.changeHalt((*store.Store).Halt)))
 	mux.Handle("POST /api/v1/resume", a.OnceEvenIfHalted(a.changeHalt((*store.Store).Resume)))
+	mux.Handle("POST /api/v1/admin/days/{date}/give-up", call.Handle(a.giveUp))
 	mux.Handle(BackupRoute, call.Handle(a.backup))
 	mux.Handle("GET "+JoinPath, call.Handle(a.joinTerms))
 	mux.Handle("POST "+JoinPath, a.OnceEvenIfHalted(a.join))

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/util/annotations"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/roster/moved"
 	"vouch/internal/sched/meter"
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
@@ -75,12 +76,23 @@ func openLookup(ctx context.Context, c *call.Call, b *dispatch.Backend) (*lookup
 	} else if label == engine.SenderLabel {
 		l.selectors = bySender(l.selectors)
 	}
+	if p.Get("start") == "" && b.Store != nil {
+		l.keepToDisks(b.Store.LocalFrom())
+	}
 	raw, err := look(ctx, l.selectors, l.start, l.end)
 	if err == nil {
-		l.warnings = b.Engine.LookupWarnings(l.selectors, label, l.start, l.end)
+		l.warnings = append(l.warnings, b.Engine.LookupWarnings(l.selectors, label, l.start, l.end)...)
 		l.Querier, err = raw.Querier(l.start, l.end)
 	}
 	return l, err
+}
+
+// keepToDisks is for a lookup without a start, as completion sends. It would otherwise read every index in the bucket, and fail while that is down.
+func (l *lookup) keepToDisks(from int64) {
+	if l.start < from && from <= l.end {
+		l.start = from
+		l.warnings = append(l.warnings, "Vouch: the days before "+moved.DateOf(from).String()+" are in the bucket, and are left out since no start is given.")
+	}
 }
 
 // span reads start and end, which are all time if they are left out.

@@ -32,7 +32,10 @@ const (
 	credentialsAdvice = "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE, or give this machine a role"
 )
 
-var errReplaced = errors.New("the object has been replaced meanwhile")
+var (
+	errReplaced = errors.New("the object has been replaced meanwhile")
+	errNoRange  = errors.New("the bucket does not send the range that it is asked for")
+)
 
 type bucket struct {
 	ctx    context.Context
@@ -44,11 +47,8 @@ type bucket struct {
 // openBucket takes its credentials, region and endpoint from where AWS's own tools do.
 func openBucket(ctx context.Context, location string) (Place, error) {
 	name, dir, _ := strings.Cut(location, "/")
-	if name == "" {
-		return nil, fmt.Errorf("%s%s names no bucket; write s3://BUCKET/PATH", bucketScheme, location)
-	}
 	cfg, err := config.LoadDefaultConfig(ctx, config.WithDefaultRegion("us-east-1"),
-		config.WithHTTPClient(awshttp.NewBuildableClient().WithReadTimeout(silence)))
+		config.WithHTTPClient(awshttp.NewBuildableClient().WithReadTimeout(silence).WithTransportOptions(func(t *http.Transport) { t.MaxIdleConnsPerHost = t.MaxIdleConns })))
 	if err == nil {
 		_, err = cfg.Credentials.Retrieve(ctx)
 	}
@@ -106,6 +106,35 @@ func (b bucket) Open(name string) (io.ReadCloser, error) {
 	return &download{bucket: b, file: name, version: object.ETag, size: *object.ContentLength, body: object.Body}, nil
 }
 
+func (b bucket) Within(ctx context.Context) Place {
+	b.ctx = ctx
+	return b
+}
+
+// ReadAt asks once more if the reply breaks off. The SDK repeats a request only until that begins.
+func (b bucket) ReadAt(name string, p []byte, offset int64) (err error) {
+	for range 2 {
+		object, failed := b.client.GetObject(b.ctx, &s3.GetObjectInput{Bucket: &b.name, Key: b.key(name), Range: new(fmt.Sprintf("bytes=%d-%d", offset, offset+int64(len(p))-1))})
+		if failed != nil {
+			return b.explain(failed)
+		}
+		switch size := aws.ToInt64(object.ContentLength); {
+		case object.ContentRange == nil || size > int64(len(p)):
+			err = errNoRange
+		case size < int64(len(p)):
+			err = ErrShort
+		default:
+			_, err = io.ReadFull(object.Body, p)
+			io.Copy(io.Discard, object.Body) // Only a reply that is read to its end leaves its connection for the next.
+		}
+		object.Body.Close()
+		if err == nil || err == ErrShort {
+			break
+		}
+	}
+	return err
+}
+
 func (b bucket) List() (map[string]int64, error) {
 	sizes := map[string]int64{}
 	prefix := strings.TrimLeft(b.dir+"/", "/")
@@ -145,6 +174,8 @@ func (b bucket) explain(err error) error {
 		return fmt.Errorf("there is no bucket called %s; make it first", b.name)
 	case reply.HTTPStatusCode() == http.StatusForbidden || reply.HTTPStatusCode() == http.StatusUnauthorized:
 		return fmt.Errorf("%s refuses these credentials (%s: %s); %s", b, refusal.ErrorCode(), refusal.ErrorMessage(), credentialsAdvice)
+	case reply.HTTPStatusCode() == http.StatusRequestedRangeNotSatisfiable:
+		return ErrShort
 	case reply.HTTPStatusCode() == http.StatusPreconditionFailed:
 		return errReplaced
 	case reply.HTTPStatusCode() == http.StatusMovedPermanently:

@@ -50,7 +50,7 @@ func (d *download) readOnce(p []byte) (int, error) {
 		}
 		d.body = rest.Body
 		if rest.ContentLength == nil || *rest.ContentLength != d.size-d.read {
-			return 0, errors.New("the bucket does not send the range that it is asked for")
+			return 0, errNoRange
 		}
 	}
 	return d.body.Read(p)

@@ -1,6 +1,7 @@
 package place
 
 import (
+	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -25,6 +26,20 @@ func (folder) MostBytes() int64 { return math.MaxInt64 }
 func (f folder) file(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
 
 func (f folder) Open(name string) (io.ReadCloser, error) { return os.Open(f.file(name)) }
+
+func (f folder) Within(context.Context) Place { return f }
+
+func (f folder) ReadAt(name string, p []byte, offset int64) error {
+	opened, err := os.Open(f.file(name))
+	if err != nil {
+		return err
+	}
+	defer opened.Close()
+	if _, err := opened.ReadAt(p, offset); err != io.EOF {
+		return err
+	}
+	return ErrShort
+}
 
 func (f folder) Put(name string, fill func(io.Writer) error) error {
 	if err := durable.MkdirAll(filepath.Dir(f.file(name)), 0o700); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/roster/moved"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
@@ -36,7 +37,8 @@ type Record struct {
 	Lost             batch.Span
 	Distrusted       string // a producer
 	Halt             string // its name
-	Floor, WholeFrom int64  // of an expiry
+	Step             *moved.Step
+	Floor, WholeFrom int64 // of an expiry
 	Batches          [][]byte
 }
 
@@ -57,6 +59,7 @@ const (
 	PausesAbsence // the tick's writer knows that senders were turned away, and not which
 	BeginsHalt    // see the store's halt.go
 	EndsHalt
+	IsMoveStep // of a day on its way to the bucket
 
 	firstUnknownFlag
 )
@@ -121,6 +124,8 @@ func (r *Record) AppendHeader(dst []byte) []byte {
 		dst = codec.AppendField(dst, []byte(r.Distrusted))
 	} else if r.Has(BeginsHalt | EndsHalt) {
 		dst = codec.AppendField(dst, []byte(r.Halt))
+	} else if r.Has(IsMoveStep) {
+		dst = codec.AppendField(dst, moved.Encode(r.Step))
 	} else if r.Has(IsExpiry) {
 		dst = binary.AppendVarint(binary.AppendVarint(dst, r.Floor), r.WholeFrom)
 	}
@@ -177,6 +182,9 @@ func (r *Record) Decode(src []byte) error {
 		r.Distrusted = d.Text()
 	} else if r.Has(BeginsHalt | EndsHalt) {
 		r.Halt = d.Text()
+	} else if r.Has(IsMoveStep) {
+		r.Step = new(moved.Step)
+		err = unmarshal(d.Bytes(), r.Step)
 	} else if r.Has(IsExpiry) {
 		r.Floor = d.Varint64()
 		r.WholeFrom = d.Varint64()

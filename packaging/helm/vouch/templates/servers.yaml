@@ -146,6 +146,14 @@ spec:
             {{- if .Values.servers.config }}
             - --alerting-config=/etc/vouch/config/prometheus.yml
             {{- end }}
+            {{- with .Values.servers.objectStore }}
+            {{- if .url }}
+            - {{ print "--object-store=" .url | quote }}
+            {{- end }}
+            {{- if .localRetention }}
+            - --local-retention={{ .localRetention }}
+            {{- end }}
+            {{- end }}
             {{- $previous := "" }}
             {{- range .Values.servers.flags }}
             {{- $restores := or (regexMatch "^--restore(=|$)" (toString .)) (eq $previous "--restore") }}
