@@ -116,20 +116,22 @@ func (g *Progress) isAway() bool {
 
 func (g *Progress) isFarBehind() bool { return g.Waited && g.LateDelay.Millis() > farBehind }
 
-// leadSince returns how far a producer's delayed series have come since a position, if they were absent or far behind then, and are now.
-func (p *Row) leadSince(served, position uint64, now *Progress) int64 {
-	then, known := p.at(served)
-	from := then.lateSeal()
-	switch {
-	case !known || !now.isFarBehind():
-		return 0
-	case then.isAway():
-		_, catalog, _ := p.absenteeAt(position)
-		from = catalog.silentFrom(&then)
-	case !then.isFarBehind():
-		return 0
+// holdBack has a producer's delayed series count as missing from where they were at a position, if they were absent or far behind
+// then, and are now. Its further samples do not change that decision, so no query's coverage need follow them.
+func (p *Row) holdBack(d decision, served, position uint64, now *Progress) decision {
+	if !now.isFarBehind() {
+		return d
 	}
-	return max(0, now.lateSeal()-from)
+	then, known := p.at(served)
+	_, catalog, absentee := p.absenteeAt(position)
+	from := then.lateSeal()
+	if then.isAway() {
+		from = catalog.silentFrom(&then)
+	}
+	if known && absentee != nil && (then.isAway() || then.isFarBehind()) && from <= now.lateSeal() {
+		return decision{leavesDelayed: true, held: absentee, from: from}
+	}
+	return d
 }
 
 // hasGapUntil reports whether its series went on without some samples, up to a time or later.

@@ -39,7 +39,10 @@ type decision struct {
 	progress      uint64 // the position of the producer's last update
 	leavesAll     bool
 	leavesDelayed bool
-	lead          int64 // by how much its delayed series have got ahead of the demand's Served
+
+	// If held is not nil, it stands in for progress, and its delayed series are missing from where they were at the demand's Served.
+	held *Absentee
+	from int64
 }
 
 func (d Demand) decide(g *Progress) decision {
@@ -54,7 +57,7 @@ type decided struct {
 
 // absenteeBy gives all scopes the same Absentee for the same decision. The caller holds the lock.
 func (p *Row) absenteeBy(d decision, position uint64) *Absentee {
-	slot := &p.Producer.decided[bit(d.lead > 0)]
+	slot := &p.Producer.decided[bit(d.held != nil)]
 	if last := slot.Load(); last != nil && last.decision == d {
 		return last.absentee
 	}
@@ -66,13 +69,16 @@ func (p *Row) absenteeBy(d decision, position uint64) *Absentee {
 
 // apply returns an absentee that lacks what is not waited for, and not what is, or nil if nothing is left to say.
 func (d decision) apply(a Absentee, g *Progress) *Absentee {
-	known := a.Missing
+	known, from := a.Missing, g.lateSeal()
+	if d.held != nil {
+		from = d.from
+	}
 	a.Missing = nil
 	for _, m := range known {
 		if !m.isDelayed() {
 			a.Missing = append(a.Missing, m)
 		} else if d.leavesDelayed {
-			a.Missing = append(a.Missing, Missing{batch.Span{From: g.lateSeal() - d.lead, To: batch.Forever}, m.Of})
+			a.Missing = append(a.Missing, Missing{batch.Span{From: from, To: batch.Forever}, m.Of})
 		}
 	}
 	if d.leavesAll {
@@ -127,8 +133,8 @@ func (c *sharedScope) decide(r *View, position uint64, d Demand) {
 		state := &c.memberStates[place]
 		progress, _ := p.at(position)
 		now := d.decide(&progress)
-		if c.served != 0 && now.leavesDelayed {
-			now.lead = p.leadSince(c.served, position, &progress)
+		if c.served != 0 && now.leavesDelayed && !now.leavesAll {
+			now = p.holdBack(now, c.served, position, &progress)
 		}
 		if now != state.decision {
 			absentee := p.absenteeBy(now, position)

@@ -50,3 +50,8 @@ A reader that finds too much to mend ends the wait.
 
 `bad-day.yaml` at 5%, on four servers that shared four cores with the judge, in one run: recovered 15 s after the last fault, with no wrong answer.
 In the worst minute the p99 of open dashboards was 812 ms, and 43 that had opened in the rush were refused in the drain. During the drain no round ran, and then one did.
+
+## What goes beyond the promise
+
+A sender that is always over 45 s late has no backlog, yet it too is held back by up to 26 s while many others return. It is named as absent anyway, and no value changes.
+A cut must give the same on every server, and the roster publishes nothing that tells it from a slow drain. The cure is a flag in `Progress`, or a roster that learns no delay from a backlog.
