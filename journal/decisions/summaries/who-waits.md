@@ -82,6 +82,16 @@ Four servers, the gateway and the judge shared four cores of a machine whose oth
 
 So deleting the rests lost by itself: the backlog then took 50 s to drain, and not 15.
 
+The first build and `2b2324de` then ran alternately, twice each, for 175 s. **They do not repeat that last row, and show no gain in pages or recovery.** The machine's other load fell meanwhile.
+
+| in the order of running | old | new | old | new |
+| --- | --- | --- | --- | --- |
+| refused tries for each decision | 5.0 | 0.00 | 4.3 | 0.00 |
+| pages, p99 in s | 11.0 | 7.9 | 7.5 | **12.3** |
+| panels refused as overloaded | 3,458 | 979 | 1,274 | 408 |
+| dashboards that were open all along, p99 of the worst minute in ms | fails | 831 | fails | 489 |
+| recovered after, s | 12 | **15** | 10 | **11** |
+
 | `backlog.yaml` | scale | panels refused as overloaded | the backlog |
 | --- | --- | --- | --- |
 | mends and catching up | 0.06 | 2,246 | stopped shrinking |
