@@ -48,7 +48,8 @@ A recording rule, an alert, `VouchBucketFailing` and `vouch recover` were each t
 ## What stays open
 
 - **Three figures above are not met or not shown:** the heap with 10,000 pods a day, the p99 beside a hung bucket, and the bytes at uneven times. The first two need a quiet machine.
-- That nothing is slower without the flag has not been timed.
+- **That nothing is slower without the flag is not proven.** `BenchmarkAdmit` and `BenchmarkSummaryAnswer` ran beside the parent commit, on a machine where one binary's runs differed by 1.5 times.
+  In three rounds with the parent first, the medians were from 5% lower to 20% higher. In eight rounds of alternating order they were within 1.5%, though the parent's best runs were 11 to 17% ahead.
 - Full disks during a move, pairs on real processes, and a rule's archive over moved time have not been tried.
 - **Only SeaweedFS has been tried,** on loopback. No object over 10 MB has moved, so the time and memory for a large shard's day are not known.
 - A producer that fell silent, left with its day and then comes back is a new one. A roster that still had it would name a gap back to its last sample.
