@@ -32,8 +32,9 @@ Two depots go dark and drain slowly, while one or two of their hosts flap and ge
 | 260006 | `ab8e0efd` | 3 | 51, of all kinds | 21,175 | 638 such namings. A pair was named needlessly once. One scrape of a standby's backlog stayed hidden (P9, P124). |
 | 260007 | `a43e2335` | 7 | 48 | 6,934 | Held, with 83 such namings. |
 | 260008 | `2b2324de` | 4 | 25, of all kinds | 13,395 | 90 such namings. Pairs were named needlessly three times. |
+| 260009 | `a2ed713e` | 5 | 33 | 6,061 | 98 such namings. A pair was named needlessly once, and one of its scrapes stayed hidden. |
 
-The hidden scrape lies 0.8 s after the owner's last before its hole, in time that had been clean, and its host was named. Both kinds of breach are those of [the last check](promise-check-16.md).
+Each hidden scrape lies under a second after the owner's last before a hole, and the answers that were read named its host. So every run with pairs failed. Both kinds of breach are those of [the last check](promise-check-16.md).
 
 **The first four runs never named a host as `catching_up`,** so they show nothing about it. That takes eight hosts of one shard between two rounds, and the depots' senders were too few or came back apart. A depot now has one sender, and the runs have 2 to 4 shards.
 
@@ -43,13 +44,13 @@ The hidden scrape lies 0.8 s after the owner's last before its hole, in time tha
 Each answer must equal that from raw samples at its cut, then and later. At `min_coverage=0` it must also equal the engine's over all that was saved.
 
 It grew as the code did, and passed about 870 seeds in all. Its last form passed 250 on `ab8e0efd`, with 38,555 answers from summaries and 3,809 namings as `catching_up`.
-With a results cache that keeps spared points, one seed of six fails. Its first failures were its own: an instant vector has no order.
+It passed 200 more on `7445dcb4`. With a results cache that keeps spared points, one seed of six fails. Its first failures were its own: an instant vector has no order.
 
 ## The bucket
 
 `bucket.py`, in the same patch, imports into old days and deletes from them while they move to a folder. It holds remote reads and graphs to its ledger. It ran on two builds of the bucket's branch, before that had landed.
 Four runs had 308 moves, 141 imports and 58 acknowledged deletions. Of the changes, 73 were made as an upload began, some with the uploader frozen. Servers were killed, paused, cut off, emptied, rolled back, damaged, added and removed.
-All 637 reads and 675 graphs that were answered were right, and every day moved in the end.
+All 637 reads and 675 graphs that were answered were right, and every day moved in the end. So it was in a shorter run on `7445dcb4`, with 52 moves.
 
 Not tried: S3, `vouch recover`, full disks, pairs, rules over moved time, and who is named on moved days.
 
@@ -58,8 +59,9 @@ Not tried: S3, `vouch recover`, full disks, pairs, rules over moved time, and wh
 | check | commit | result |
 | --- | --- | --- |
 | `tools/faults`: `prefetch-delete`, `alerts-pause`, `many-summarizers` | `ab8e0efd` | Passed. |
-| `returns`, `summarizer-kill` | `ab8e0efd` | Each failed only for want of an answer that was summarized on the spot, since a cheap first look is now exact. Their author has changed that check, and they were not run again here. |
+| `returns`, `summarizer-kill` | `ab8e0efd` | Each failed only for want of an answer that was summarized on the spot, since a cheap first look is now exact. Their author has changed that check, and both passed on `a2ed713e`. |
 | Seeds 2600000 to 2600299 of the simulation | `6333310f` | Four fail, as they do on `4f36dc75`. One was the wrong answer above. In 2600127 and 2600186 a group is withheld needlessly, and in 2600292 a gap is named needlessly. Those are not traced. |
+| 50 new seeds of `TestReturns` | `a2ed713e` | Passed. |
 | Reproductions of known losses, wrong answers, pages and guards | about `6333310f` | All 16 pass. |
 
 ## Second readings
