@@ -42,8 +42,7 @@ func (r *round) holdSeal() {
 		}
 	}
 	from := r.source.Sender(m.lane)
-	isBacklog := slices.ContainsFunc(r.contenders, func(c contender) bool { return c.newest-holdingDelay > until })
-	isPassed := until < r.answered() || (isBacklog && r.ownLedger.named.Has(until+1)) // Answers have not waited for a host that they name.
+	isPassed := until < r.answered() || r.isInNamedBacklog(until)
 	holds := due > r.now() && !isPassed && until < batch.Forever
 	isBehind := r.witnessOf(owner).Lacking || !from.Live
 	hasHidden := len(r.waiting) > 0 || owner.newest > m.last
@@ -54,6 +53,15 @@ func (r *round) holdSeal() {
 		until = batch.Forever
 	}
 	r.setTail(until, holds)
+}
+
+// isInNamedBacklog reports whether answers have long gone past a time, though the seal has not. They do not wait for a host that they name.
+func (r *round) isInNamedBacklog(until int64) bool {
+	if r.isNamedThroughout() {
+		return until < r.now()-holdingDelay
+	}
+	isFarAhead := func(c contender) bool { return c.newest-holdingDelay > until }
+	return r.ownLedger.named.Has(until+1) && slices.ContainsFunc(r.contenders, isFarAhead)
 }
 
 // holdForPieces waits for the rest of a former owner's scrapes, until its lane has them or names them. Nothing else waits for a standby.

@@ -81,8 +81,11 @@ func (v *Verdict) Named(absent bool, lists ...[]*absence.Absence) {
 
 // IsNamedThroughout reports whether no answer about a target with waiting turns is clean, for any time.
 func (s *Splice) IsNamedThroughout() bool {
-	isAlways := func(l ledger) bool { return slices.Equal(l.named, Spans{always}) }
-	return !slices.ContainsFunc(s.targets, func(t *target) bool { return len(t.waiting) > 0 && !(isAlways(t.ownLedger) && isAlways(t.upLedger)) })
+	return !slices.ContainsFunc(s.targets, func(t *target) bool { return len(t.waiting) > 0 && !t.isNamedThroughout() })
+}
+
+func (t *target) isNamedThroughout() bool {
+	return slices.Equal(t.ownLedger.named, Spans{always}) && slices.Equal(t.upLedger.named, Spans{always})
 }
 
 // Began gives a new Splice what its producer's only sender has had named, and how far that is sealed.
