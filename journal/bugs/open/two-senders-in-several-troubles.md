@@ -3,10 +3,13 @@
 **How it shows.** Of 24,654 [enumerated worlds](../../decisions/pairs/turns.md), about 450 name a host though one sender had the time, and about 100 take over later than 10 s after a whole scrape.
 A few in 50,000 leave a named hole unfilled, such as `collector:eo,lag=25 replica:rl,phase=7 delete=75 upto=45 counter=1`.
 
-No world is known to get a wrong answer, and the last two new seeds had none. The three before them had one or two each, so a further seed may well find another.
+Seed 20270110 has another such hole, `replica:lof,lag=25 replica:rdl,phase=3`. In two of its stalls a late piece takes the place of a made-up marker, which ends a cut early. [One world](a-late-pairs-dated-series-can-change.md) has a wrong answer.
+
+With real queues, two more kinds show. A series that is replaced while both replicas are tens of seconds late stays named in about one pair of ten, and a replica that begins just then can leave a named millisecond.
+And in seed 165 of `TestQueuesThatStall`, a host is new to both, and both stall in its first scrape before its `up`. A clean answer about one series then lacks the standby's second sample, as the owner's alone would.
 
 **Found by.** The enumeration of worlds.
 
 **Cause.** There are several, and most are not traced. Of the needless naming, 200 worlds are of dated series whose lane does not trust its count. Another 189 are of new targets whose senders both falter in the first scrapes: those were 16 before `troubles.go` named every series that begins meanwhile.
 
-**Test.** `TestTheWorldsOfKnownIssues` is expected to fail. It lists each such world that the tests play, with its kinds of failure.
+**Test.** `TestTheWorldsOfKnownIssues` is expected to fail. It lists each such world that the tests play, with its kinds of failure. So is `TestASeriesThatIsReplacedWhileAPairIsLateIsNotNamedAfterwards`.

@@ -2,6 +2,8 @@
 
 > Current. Two passes that each piece of a pair's backlog paid for, and what is dearer than under the old rule.
 
+[A later entry](a-fleet-of-pairs.md) has what these benchmarks missed, and newer figures.
+
 ## The problem
 
 Once [one sender a turn](turns.md) was merged, `TestAPieceCostsNothingForItsProducersOtherSeries/backlog/senders=2` failed. One more piece took 33,382 statements, and the limit is 16,000.

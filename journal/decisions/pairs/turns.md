@@ -30,7 +30,7 @@ What was missed:
 
 - **The recorder still finds hidden scrapes,** in 9 of 20 new seeds. Their times are named. [The tester's check](../../checks/promise-check-16.md) has the kinds.
 - **It is larger, and dearer in trouble.** A punctual pair costs under half of what it did, but a failover 1.6 times as much: see [the figures](cost-of-turns.md).
-- **Both runs of the judge with a fleet of pairs failed.** One [found samples left out](../../bugs/fixed/pairs/the-judge-finds-a-pairs-samples-left-out.md), and the other [never got ready](../../bugs/open/a-large-fleet-of-pairs-does-not-catch-up.md). They came last, and should have come before the merge.
+- **Both runs of the judge with a fleet of pairs failed.** One [found samples left out](../../bugs/fixed/pairs/the-judge-finds-a-pairs-samples-left-out.md), and the other [never got ready](../../bugs/open/a-large-fleet-of-pairs-does-not-catch-up.md). They came last, and should have come before the merge. [What it took](a-fleet-of-pairs.md) to mend them.
 - A killed server of format 7 leaves a tail, and the new rule changed the past of 43 of 400 hosts when it applied that. So the old rule is frozen in `roster/format7`, about 4,450 lines, with which none differs.
 
 The first full run of the tests after the merge found what its authors had not run: eleven pinned seeds of the simulation, a pass over a producer's series for each piece, and an import beside a live Prometheus that took 13 minutes under the race detector.
