@@ -21,6 +21,7 @@ func TestABacklogFillsItsHoleAndChangesNoCleanAnswer(t *testing.T) {
 		"the owner's next scrape has failed":                 "replica:fo,uplag=-4 replica:of,phase=3 via=1 count=1",
 		"a cut has left out a failed scrape":                 "replica:gl,lag=25 replica:fr,phase=3",
 		"its own later pieces are still to come":             "replica:oooooooo,every=6,stall=15,later=0,lag=30 replica:oooooooo,every=6,phase=0,stall=25,later=10,joins=1,lag=8 counter=1 wide=4 spread=5",
+		"a new label comes with a backlog":                   "replica:lf,lag=25 replica:do,phase=3 replica:rl,phase=7,joins=1",
 		"the target has a twin":                              "replica:ld,lag=25 replica:do,phase=3 replica:rl,phase=7,joins=1",
 	} {
 		_, _, failures := judgeStrictly(t, name)

@@ -95,12 +95,13 @@ func (c *copier) endBeforeClean(last int64) {
 	if clean == last || clean > last+lookback || c.source.Sender(c.lane).Imports {
 		return
 	}
-	isOwnersThen := c.round.term(c.round.placeOf(clean)).lane == c.lane
-	if isOwnersThen && c.round.claims.of(c.lane).Lives(c.column).Has(clean) { // A marker would hide the pieces that are still to come.
-		return
-	}
 	published := c.source.Read(c.column, "", batch.Span{From: clean - lookback, To: clean})
-	if before, _ := neighbours(published, clean+1); before.T < last && !before.isValue() {
+	before, _ := neighbours(published, clean+1)
+	wasEndedByGuess := before.IsMarker() && c.publisher(before.T) == ""
+	isOwnersThen := c.round.term(c.round.placeOf(clean)).lane == c.lane
+	if wasEndedByGuess && isOwnersThen && c.round.claims.of(c.lane).Lives(c.column).Has(clean) { // A marker would hide the pieces that are still to come.
+		return
+	} else if before.T < last && !before.isValue() {
 		c.put(nobody, markerAt(clean), clean+1)
 	}
 }

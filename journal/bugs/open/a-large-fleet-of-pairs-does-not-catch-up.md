@@ -10,4 +10,7 @@ After a backlog that is probably every target, and the delay then makes more of 
 
 Beside that run, `7ea33814` also refused a first push, but had its plan built when both were stopped after 150 s. So this is probably a regression. Each is one run.
 
-**Test.** None but that command.
+**Mostly mended.** The audit was only [one of seven causes](../../decisions/pairs/a-fleet-of-pairs.md). With 2,400 hosts on six cores, the cluster is now ready within about a minute, and with 5,000 in under two and a half.
+Pushes are still refused as the second replicas begin, since each creates all its hidden series at once. The command above has not been run again, so this stays open.
+
+**Test.** `BenchmarkDays`, and that command.
