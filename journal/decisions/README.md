@@ -84,6 +84,7 @@
 
 ## pairs
 
+- [What a fleet of pairs costs](pairs/a-fleet-of-pairs.md): Current. Why one sender a turn collapsed with thousands of hosts behind real queues, and what was taken out.
 - [What one sender a turn costs at admission](pairs/cost-of-turns.md): Current. Two passes that each piece of a pair's backlog paid for, and what is dearer than under the old rule.
 - [Dated series and imports, under one sender a turn](pairs/dated-series-in-turns.md): Current. Why a lane speaks for a kubelet's series from before its term, and why a troubled seam after an import is named.
 - [Where turns end: read what is published, and name what differs](pairs/endings-of-turns.md): Current. Why clean answers of one sender a turn lacked a series, or had a stale one or one too many, and what ended that.

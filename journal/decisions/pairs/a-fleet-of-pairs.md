@@ -29,7 +29,36 @@ Each row is on top of those above it. Times are ns for each sample, from single 
 
 The first three rows leave the output of 5,134 enumerated worlds as it was, line for line.
 
-RESULTS
+## The results
+
+`BenchmarkDays` with a pair, in ns for each sample. Old and new ran alternately, three times, beside much other work. One sender's runs differ by up to three times, and its allocations are unchanged.
+
+| | `4f36dc75` | now | allocations, in thousands |
+| --- | --- | --- | --- |
+| calm | 1,464, 2,013, 2,385 | 688, 471, 645 | 339 to 11 |
+| a second replica begins | 1,205, 2,606, 1,975 | 1,020, 599, 1,310 | 461 to 60 |
+| the owner dies | 5,077, 10,999, 6,142 | 1,220, 2,125, 1,899 | 1,067 to 54 |
+| two dark minutes | 10,176, 13,375, 9,909 | 7,002, 5,879, 6,175 | 2,798 to 1,523 |
+| the same, and the standby drains faster | 11,980, 15,313, 19,276 | 12,658, 6,282, 5,942 | 3,638 to 2,131 |
+| both are slow | 21,894, 25,431, 34,431 | 8,462, 7,598, 10,740 | 6,184 to 2,859 |
+
+These are the judge's, on three servers and six shared cores. Each is one run, and none is of the last commits.
+
+| workload | outcome |
+| --- | --- |
+| `fleet.yaml --scale 0.125 --pairs`, at `a43e2335` | It exits with 0 and has held, on 2.99 cores. All 1,000 checked answers were right. 310 panels were refused as stale, for which see below. |
+| `teams.yaml --scale 0.06` without pairs | 1.33 cores, 2,462 MiB, and a worst minute of 24 ms. |
+| the same with pairs, after the first four rows above | 2.11 cores, 4,365 MiB and 48 ms. |
+| after the sixth too, twice | 2.17 cores, 4,144 MiB and 58 ms. Then, with a newcomer's waits, 1.75 cores, 3,770 MiB and 23 ms. **Both had answers withheld without cause,** four and one. This workload was not run after the rest of that fix. |
+| `bad-day.yaml --scale 0.06 --pairs`, at `6fd6cbf9` | No answer was wrong, and no page lost or false. But most dashboards failed for 30 s, as the backlog met the loss of a server. That was before the change to masks. |
+
+So the best run has 1.32 times the cores and 1.53 times the memory, where the aim was 1.3 and 1.5 at four times the size.
+
+Twelve new seeds of the recorder, 270001 to 270012, held every promise and hid no scrape. They had only the parts for pairs and resets, and 100 s of faults in place of 180.
+Nothing was aimed at [the three known causes](../../bugs/open/a-rivals-scrape-can-stay-hidden.md), so that entry stays open.
+
+Seed 20270110 of the enumeration had six of 24,654 worlds wrong at its first try, of which four fail at `4f36dc75` too. In the other two, a marker that was made up after a filled hole hid its own sender's later pieces.
+My first fix for that broke another world, and the second leaves two of the six: [a dated series](../../bugs/open/a-late-pairs-dated-series-can-change.md) and an unfilled hole. That seed is now tuned for. It names a host needlessly in 445 worlds, about as many as before.
 
 ## What the fleet showed besides
 
