@@ -121,29 +121,20 @@ They use the costs of bare kernels on one core: 67 ns for a gateway to read a sa
 
 So the work is to remove repairs, learning and garbage, and to change who waits for whom. Nothing here calls for moving work between machines.
 
-## With held views and sleeping rules
+## On the way
 
-The question: once the writers build the rush's panels, what do first loads wait for across machines, and do the senders still fall behind?
+Each of these asked one question, which was written down before it started. They were cut to 200 or 230 s, and all but the first were stopped before the judge had checked its answers. Most ran work that had not all been merged.
 
-## With no orders, and hosts that catch up
+| the build, and the question | what it showed |
+| --- | --- |
+| [Held views](../decisions/summaries/held-views.md) and [sleeping rules](../decisions/summaries/who-waits.md). What do first loads wait for? | **78% failed,** and none of 400 answers was wrong. One machine lost half its cores to its host, and every first load waited for it while 20 cores idled. Waits of up to 30 s filled the client. Garbage took half of what it had. |
+| No orders, and [hosts that catch up](../decisions/summaries/catching-up.md). Where are 14,000 queries that the client has in flight, and the gateways do not? | **At the one lock of the judge's HTTP client,** behind its own garbage collection, while each server had about 100 waiting. The backlog failed too. Seven servers' records were too large to fetch, and were lost. |
+| A cheaper judge. What do the servers wait for in the backlog? | 1,600 mends on each server waited for turns. In the rush, a submission took up to 200 ms, since [nothing polled the network](../decisions/summaries/who-waits.md). |
+| Mends that starve no round. Is that gone? | No. And the senders fell behind at 80 s while acks were quick: **the judge's machine was full,** with 43% of it parsing replies. |
+| A faster parser in the judge, and turns that let the network be polled (`d87067ae`). Do the servers ride it out? | **The rush held for the first time.** Senders kept up, and 7,000 to 8,000 queries a second were answered. Refusals were 500 to 800 a second until 80 s and again at 90, and under 100 from 100 s. **The backlog collapsed.** |
+| Undeclared panels that give way (`679c900d`), with 10 minutes of history. Does that end it? | Not shown. The judge's machine lost three cores to its host, and for 40 s sent a third of its pushes. **From a whole fleet that was that late, the cluster never recovered.** |
 
-The question: does the backlog still collapse, and where are the 14,000 queries that the client had in flight and the gateways did not?
+So the judge itself was part of the first run's failure, and probably of the earlier releases' runs at this size. How much is not known, as that build was not run again with the faster judge.
+Its changes are to how it waits, collects garbage and parses, and to no check. The tester read both.
 
-**The judge was the bottleneck of the rush.** From 70 s each server had about 100 queries waiting, and the judge had 10,000 at the one lock of its HTTP client, behind its own garbage collection. Its dark hosts also polled, for a whole core.
-After the backlog began, 6,500 queries waited at each gateway, and the judge was stopped before it had a report. Seven servers' records were too large to fetch, and were lost, so that failure was not traced.
-
-## With a cheaper judge
-
-The question: what do the servers wait for in the backlog, and what is left of the rush once the judge keeps up?
-
-## With mends that starve no round
-
-The question: in the run before, 1,600 mends on each server waited for turns in the backlog. Is that gone?
-
-## With a judge that reads replies faster
-
-The question: the senders fell behind while acks were quick and the judge's machine was full. With that gone, do the servers ride out the rush and the backlog?
-
-## With undeclared panels that give way in a full house
-
-The question: the rush now holds, and the backlog does not. Do rounds that rest less, and quicker refusals, end that?
+Loading the history took 161 to 294 s, with three quarters of all cores idle, and was slowest when one machine lost cores to its host. It is 128 pushes at a time, each of which waits for its ack.
