@@ -129,7 +129,7 @@ Each of these asked one question, which was written down before it started. They
 | --- | --- |
 | [Held views](../decisions/summaries/held-views.md) and [sleeping rules](../decisions/summaries/who-waits.md). What do first loads wait for? | **78% failed,** and none of 400 answers was wrong. One machine lost half its cores to its host, and every first load waited for it while 20 cores idled. Waits of up to 30 s filled the client. Garbage took half of what it had. |
 | No orders, and [hosts that catch up](../decisions/summaries/catching-up.md). Where are 14,000 queries that the client has in flight, and the gateways do not? | **At the one lock of the judge's HTTP client,** behind its own garbage collection, while each server had about 100 waiting. The backlog failed too. Seven servers' records were too large to fetch, and were lost. |
-| A cheaper judge. What do the servers wait for in the backlog? | 1,600 mends on each server waited for turns. In the rush, a submission took up to 200 ms, since [nothing polled the network](../decisions/summaries/who-waits.md). |
+| A cheaper judge. What do the servers wait for in the backlog? | 1,600 mends on each server waited for turns. In the rush, a submission took up to 200 ms, since [nothing polled the network](../decisions/queries/standing-back.md). |
 | Mends that starve no round. Is that gone? | No. And the senders fell behind at 80 s while acks were quick: **the judge's machine was full,** with 43% of it parsing replies. |
 | A faster parser in the judge, and turns that let the network be polled (`d87067ae`). Do the servers ride it out? | **The rush held for the first time.** Senders kept up, and 7,000 to 8,000 queries a second were answered. Refusals were 500 to 800 a second until 80 s and again at 90, and under 100 from 100 s. **The backlog collapsed.** |
 | Undeclared panels that give way (`679c900d`), with 10 minutes of history. Does that end it? | Not shown. The judge's machine lost three cores to its host, and for 40 s sent a third of its pushes. **From a whole fleet that was that late, the cluster never recovered.** |
