@@ -138,3 +138,7 @@ So the judge itself was part of the first run's failure, and probably of the ear
 Its changes are to how it waits, collects garbage and parses, and to no check. The tester read both.
 
 Loading the history took 161 to 294 s, with three quarters of all cores idle, and was slowest when one machine lost cores to its host. It is 128 pushes at a time, each of which waits for its ack.
+
+## After
+
+The question: with hosts that catch up also in a slow drain, does the whole day recover, and where does its time go now?
