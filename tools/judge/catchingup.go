@@ -15,6 +15,11 @@ const (
 
 // catchesUpFrom returns the first scrape of a backlog for which an answer may still name a host.
 func (f *Fleet) catchesUpFrom(h *Host, sent, done time.Time) (scrape int, may bool) {
+	for _, push := range h.history { // It is a backlog too, if it came late enough.
+		if sent.Sub(push.acked) < longestCatchUp && f.timeOf(h, push.from).Time().Add(overdue).Before(push.acked) {
+			return push.from, true
+		}
+	}
 	for n := h.ackedBy(sent.Add(-longestCatchUp)); n < h.sentBy(done); n++ {
 		if absentAt := f.timeOf(h, n).Time().Add(overdue); absentAt.Before(done) && h.ackedBy(absentAt) <= n {
 			return n, true
