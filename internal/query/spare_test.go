@@ -222,6 +222,7 @@ func TestTheFirstStepOfAnOutageIsMendedAndTheRestWithheld(t *testing.T) {
 		r.refresh(expr, 0)
 	}
 }
+<<<<<<< HEAD
 
 func TestABacklogThatPassesForAUsualDelayIsStillAddedTogether(t *testing.T) {
 	const expr = `sum by (region) (sum_over_time(x[5m]))`
@@ -249,3 +250,5 @@ func TestABacklogThatPassesForAUsualDelayIsStillAddedTogether(t *testing.T) {
 		r.ServeReaders()
 	}
 }
+=======
+>>>>>>> parent of 38ccf351 (rosterview: a backlog that passes for a usual delay is still added together)

@@ -21,10 +21,6 @@ const (
 	oldestServed, servedGrain = 26_000, 2000
 )
 
-// A backlog that drains little faster than it grows passes for a usual delay, and its producer for live. If that is over
-// farBehind, the producer counts as returning for up to longestDrain. Both are in milliseconds.
-const farBehind, longestDrain = 45_000, 10 * 60_000
-
 // CatchingUp is the state that a certificate gives a producer which lacks nothing but its place in the summaries.
 const CatchingUp = "catching_up"
 
@@ -88,9 +84,8 @@ func (r *View) shortOf(many int, served, after uint64) int {
 	if revisions := len(r.revisionsAfter(after)); revisions < many {
 		return many - revisions
 	}
-	lately := r.keptSince(0, r.clockAt(served)-longestDrain)
 	for i := 0; i < len(r.published) && many > 0; i++ {
-		if p := &r.published[i]; p.revisedAt > after && (p.backAt > lately && p.isFarBehind() || p.wasAway(served)) {
+		if p := &r.published[i]; p.revisedAt > after && p.wasAway(served) {
 			many--
 		}
 	}
@@ -112,26 +107,6 @@ func (p *Row) wasAway(position uint64) bool {
 func (g *Progress) isAway() bool {
 	isOverdue := g.Through != batch.Never && !g.Untimed
 	return g.State == Absent && !g.Waited && isOverdue
-}
-
-func (g *Progress) isFarBehind() bool { return g.Waited && g.LateDelay.Millis() > farBehind }
-
-// holdBack has a producer's delayed series count as missing from where they were at a position, if they were absent or far behind
-// then, and are now. Its further samples do not change that decision, so no query's coverage need follow them.
-func (p *Row) holdBack(d decision, served, position uint64, now *Progress) decision {
-	if !now.isFarBehind() {
-		return d
-	}
-	then, known := p.at(served)
-	_, catalog, absentee := p.absenteeAt(position)
-	from := then.lateSeal()
-	if then.isAway() {
-		from = catalog.silentFrom(&then)
-	}
-	if known && absentee != nil && (then.isAway() || then.isFarBehind()) && from <= now.lateSeal() {
-		return decision{leavesDelayed: true, held: absentee, from: from}
-	}
-	return d
 }
 
 // hasGapUntil reports whether its series went on without some samples, up to a time or later.

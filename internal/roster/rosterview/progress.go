@@ -31,7 +31,7 @@ type Trail struct {
 	lastTransition uint64 // the position at which its state last changed
 	undos          []catalogUndo
 	rebuilt        atomic.Pointer[rebuiltCatalog] // the last that was made from those
-	decided        [2]atomic.Pointer[decided]     // by the last requests that hold nothing back and that do, if it is slow
+	decided        atomic.Pointer[decided]        // by the last request, if it is slow
 	past           atomic.Pointer[pastState]      // the last that was asked for
 }
 

@@ -39,10 +39,6 @@ type decision struct {
 	progress      uint64 // the position of the producer's last update
 	leavesAll     bool
 	leavesDelayed bool
-
-	// If held is not nil, it stands in for progress, and its delayed series are missing from where they were at the demand's Served.
-	held *Absentee
-	from int64
 }
 
 func (d Demand) decide(g *Progress) decision {
@@ -57,28 +53,24 @@ type decided struct {
 
 // absenteeBy gives all scopes the same Absentee for the same decision. The caller holds the lock.
 func (p *Row) absenteeBy(d decision, position uint64) *Absentee {
-	slot := &p.Producer.decided[bit(d.held != nil)]
-	if last := slot.Load(); last != nil && last.decision == d {
+	if last := p.Producer.decided.Load(); last != nil && last.decision == d {
 		return last.absentee
 	}
 	progress, catalog, a := p.absenteeAt(position)
 	a = d.apply(p.orComplete(a, catalog, &progress), &progress)
-	slot.Store(&decided{d, a})
+	p.Producer.decided.Store(&decided{d, a})
 	return a
 }
 
 // apply returns an absentee that lacks what is not waited for, and not what is, or nil if nothing is left to say.
 func (d decision) apply(a Absentee, g *Progress) *Absentee {
-	known, from := a.Missing, g.lateSeal()
-	if d.held != nil {
-		from = d.from
-	}
+	known := a.Missing
 	a.Missing = nil
 	for _, m := range known {
 		if !m.isDelayed() {
 			a.Missing = append(a.Missing, m)
 		} else if d.leavesDelayed {
-			a.Missing = append(a.Missing, Missing{batch.Span{From: from, To: batch.Forever}, m.Of})
+			a.Missing = append(a.Missing, Missing{batch.Span{From: g.lateSeal(), To: batch.Forever}, m.Of})
 		}
 	}
 	if d.leavesAll {
@@ -132,11 +124,7 @@ func (c *sharedScope) decide(r *View, position uint64, d Demand) {
 		p := &r.published[c.producers[place]]
 		state := &c.memberStates[place]
 		progress, _ := p.at(position)
-		now := d.decide(&progress)
-		if c.served != 0 && now.leavesDelayed && !now.leavesAll {
-			now = p.holdBack(now, c.served, position, &progress)
-		}
-		if now != state.decision {
+		if now := d.decide(&progress); now != state.decision {
 			absentee := p.absenteeBy(now, position)
 			edit.replace(state.absentee, absentee)
 			state.decided = decided{now, absentee}

@@ -43,7 +43,7 @@ A reader that finds too much to mend ends the wait.
 - **Deciding whether many have returned took 5% of the whole fleet's servers**, under the roster's lock, and nothing at a twentieth of the size. Each query walked each host's history back to the served position. A row now says when it was last away.
   Coverage took 7%, much of it for the absences of a draining host's queues. Those that its naming covers are now left out.
 - **At full size nobody was catching up after the first seconds.** A backlog that drains little faster than it grows has a steady lag, which the roster learns as a usual delay. Its hosts are then live, with delayed series. Small runs drain too fast for that.
-  The profile showed it by what was missing: `catchingUp` took 0.09 s of 1,095. Now a host that is over 45 s behind, and was away in the last 10 minutes, counts as returning, and its delayed series count as missing from where they were at the served position.
+  The profile showed it by what was missing: `catchingUp` took 0.09 s of 1,095. In `38ccf351` and `7445dcb4`, since reverted, a host that is over 45 s behind, and was away in the last 10 minutes, counts as returning, and its delayed series count as missing from where they were at the served position.
   With a region of 190 hosts a steady 70 s behind, on two servers, repairs fell from 4,100 to 130 a second and the servers' cores from 1.1 to 0.6. Mends, mostly for rules, rose from 470 to 1,000 a second. Both runs shared the cores, and neither gave a wrong answer.
 
 ## What was measured
@@ -51,7 +51,8 @@ A reader that finds too much to mend ends the wait.
 `bad-day.yaml` at 5%, on four servers that shared four cores with the judge, in one run: recovered 15 s after the last fault, with no wrong answer.
 In the worst minute the p99 of open dashboards was 812 ms, and 43 that had opened in the rush were refused in the drain. During the drain no round ran, and then one did.
 
-## What goes beyond the promise
+## Slow drains are still open
 
-A sender that is always over 45 s late has no backlog, yet it too is held back by up to 26 s while many others return. It is named as absent anyway, and no value changes.
-A cut must give the same on every server, and the roster publishes nothing that tells it from a slow drain. The cure is a flag in `Progress`, or a roster that learns no delay from a backlog.
+Holding back hosts that are far behind went beyond what an answer may withhold, and so was reverted. A sender that is always over 45 s late has no backlog and never was away, yet it too was held back by up to 26 s while many others returned. No value changed.
+A cut must give the same on every server, and the roster publishes nothing that tells such a sender from a slow drain. The cure is a flag in `Progress`, or a roster that learns no delay from a backlog.
+[The whole fleet's runs](../../runs/where-the-bad-days-time-goes.md) have the day with that change and without it.
