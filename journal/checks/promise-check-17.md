@@ -76,3 +76,9 @@ Not tried: S3, `vouch recover`, full disks, pairs, rules over moved time, and wh
 | Heartbeats for each receiver, with a list of lost nodes | Safe by reading: to leave out an echo or a name only delays a revocation. |
 | The lease's tests follow that change | They assert the same. |
 | While many hosts return, a sender that is always over 45 s late counts as missing up to 26 s earlier | No check changed, and it was not run here. It has no backlog, so this withholds a little more than was ordered. Reported to its author. |
+
+## The judge's history
+
+The full tests then found the judge calling hosts wrongly named as `catching_up`, one second after their six minutes of history had been acknowledged. Its ledger took the history to have been there for ever.
+A history's late pushes, but each host's first, now count as a backlog for the same 30 s. A second reader agreed, and asked for a test and for a smoke run that outlasts those 30 s. Both were added afterwards, and not read again.
+A refusal in that time is still counted as unexcused.

@@ -27,7 +27,8 @@ func TestJudge(t *testing.T) {
 		t.Fatalf("cannot build the judge: %v\n%s", err, output)
 	}
 	c := harness.Up(t, "--nodes", "3")
-	output, err := harness.Run(t, judge, "--workload", filepath.Join(source, "workloads/smoke.yaml"), "--cluster", c.File(), "--declare", "--json", reportFile)
+	output, err := harness.Run(t, judge, "--workload", filepath.Join(source, "workloads/smoke.yaml"), "--cluster", c.File(), "--declare", "--json", reportFile,
+		"--duration", "45s") // For the first 30 s, any host may be catching up with its history.
 	t.Log(output)
 	harness.Must(t, err)
 
