@@ -222,33 +222,3 @@ func TestTheFirstStepOfAnOutageIsMendedAndTheRestWithheld(t *testing.T) {
 		r.refresh(expr, 0)
 	}
 }
-<<<<<<< HEAD
-
-func TestABacklogThatPassesForAUsualDelayIsStillAddedTogether(t *testing.T) {
-	const expr = `sum by (region) (sum_over_time(x[5m]))`
-	r := newDarkRegion(t, expr)
-	r.refresh(expr, 0.9)
-	lit := r.Now()
-	for range 8 {
-		r.drain(1)
-		if c, mended := r.refresh(expr, 0.9); mended != 0 || c.WithheldCount != 1 {
-			t.Errorf("%d s behind, %d producers were mended, and %d groups withheld", (r.Now()-r.darkFrom)/1000, mended, c.WithheldCount)
-		}
-		if _, mended := r.refresh(expr, 0); mended == 0 {
-			t.Error("there was nothing to mend")
-		}
-		if r.Shards[0].Summaries().RoundIsDue() {
-			t.Error("a round is due in the middle of the backlog")
-		}
-		for range 12 {
-			r.Advance(time.Second)
-			if lit <= r.Now() {
-				r.scrape("lit", litHosts, lit)
-				lit += step
-			}
-		}
-		r.ServeReaders()
-	}
-}
-=======
->>>>>>> parent of 38ccf351 (rosterview: a backlog that passes for a usual delay is still added together)
