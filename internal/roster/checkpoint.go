@@ -32,9 +32,13 @@ const (
 )
 
 // numbers lists the fields that a checkpoint keeps as plain numbers.
-func (p *Producer) numbers() []*int64 {
-	return []*int64{&p.seal, &p.complete, &p.lateSeal, &p.Through, &p.earliest, &p.heard, &p.Arrived, &p.Returned,
-		&p.interval, &p.Foreign, &p.Forgotten, &p.excusedUntil, &p.shownUntil, &p.refusedUntil, &p.importedFrom, &p.importCut, &p.catchesUpUntil}
+func (p *Producer) numbers(format byte) []*int64 {
+	all := []*int64{&p.seal, &p.complete, &p.lateSeal, &p.Through, &p.earliest, &p.heard, &p.Arrived, &p.Returned,
+		&p.interval, &p.Foreign, &p.Forgotten, &p.excusedUntil, &p.shownUntil, &p.refusedUntil, &p.importedFrom, &p.importCut}
+	if format > checkpointOfFormat7 {
+		all = append(all, &p.catchesUpUntil)
+	}
+	return all
 }
 
 func (l *Limits) durations() []*time.Duration {
@@ -256,7 +260,7 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 		e.PutUvarint64(n)
 	}
 	e.PutByte(byte(p.state)<<3 | bit(p.untimed)<<1 | bit(p.partly))
-	for _, t := range p.numbers() {
+	for _, t := range p.numbers(checkpointFormat) {
 		e.PutVarint64(*t)
 	}
 	p.columns.encode(e)
@@ -311,7 +315,7 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 
 func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Decoder, format byte) {
 	r.decodeHead(p, d)
-	for _, t := range p.numbers() {
+	for _, t := range p.numbers(format) {
 		*t = d.Varint64()
 	}
 	var c column

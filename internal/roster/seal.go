@@ -139,7 +139,7 @@ func (r *Roster) addUpLanes(p *Producer) {
 		r.change.revises = true
 		p.Arrived = min(p.Arrived, r.clock-1)
 		p.Returned = r.clock
-		if r.view.HasSamples(&p.trail) {
+		if r.view.HasSamples(&p.trail) && !r.inTail { // It changes how pieces are gathered, and an older log must be applied as it was.
 			p.catchesUpUntil = r.clock + rosterview.LongestCatchUp
 		}
 	}

@@ -142,3 +142,5 @@ Loading the history took 161 to 294 s, with three quarters of all cores idle, an
 ## After
 
 The question: with hosts that catch up also in a slow drain, does the whole day recover, and where does its time go now?
+
+And then: what does the day cost without holding back slow drains, which was reverted?

@@ -37,6 +37,9 @@ A reader that finds too much to mend ends the wait.
 
 - **A mend counted steps twice.** Where an old version of a view gave some steps of a need, the rest kept all the stale extents. A repair trims those, but a mend that passes over every host shows them as they are.
   The 8 seeds of `TestReturns` passed, and 80 more found it in a minute.
+- **The checkpoints of 0.4 and 0.5 were misread.** A producer gained a number, and the reader took one from older checkpoints too. That spoiled the times of the series after it, and the reader then fell into step again, so nothing failed.
+  The test of upgrades showed it only as two of 400 hosts named as gaps, and only on an idle machine. We first took it for an old fault that quicker queries had uncovered, and then for a change in gathering. Bisecting, and asking the old build, disproved both.
+  An older log's tail is now also gathered as it was. The test should compare each series' first and last times, and does not yet.
 - **Most mends were for nothing.** `x{region="a"} * on (instance) build_info` was fed by every host, since all have the right side. That was a quarter of all mends in a drain, and its new steps evaluated the whole fleet too.
 - **A draining host has no one front.** It sends through several queues, and its seal is that of the foremost. So after a backlog's first round, its changes began up to two minutes before what was withheld, and every panel mended every host.
   It now lacks what its slowest queue lacked. In `backlog.yaml` at 3%, on four cores with the judge, mends fell from 176,000 to 90,000 and the drain from over 50 s to 30 s. Failed dashboards fell from 27 to none. Those are single runs on a busy machine.
