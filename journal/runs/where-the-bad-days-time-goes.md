@@ -139,8 +139,107 @@ Its changes are to how it waits, collects garbage and parses, and to no check. T
 
 Loading the history took 161 to 294 s, with three quarters of all cores idle, and was slowest when one machine lost cores to its host. It is 128 pushes at a time, each of which waits for its ack.
 
-## After
+## After: `1be4f259`
 
-The question: with hosts that catch up also in a slow drain, does the whole day recover, and where does its time go now?
+The question: with hosts that catch up also in a slow drain, does the whole day recover, and where does its time go now? This build held back slow drains, which [was then reverted](../decisions/summaries/catching-up.md#slow-drains-are-still-open).
 
-And then: what does the day cost without holding back slow drains, which was reverted?
+**50% of the dashboards failed, and the cluster recovered 178 s after the last fault.** The aim is 45 s. Pages took 5.6 s at the median and 60 s at p99, and none was lost or false.
+No checked answer was wrong, of 400, and no sample was lost or doubled, of 12.5 million audited. The servers took a mean of 31 cores, where the aim is 26. One lost 1.8 of its 8 cores to its host throughout.
+
+| phase | took | the limit | times the limit |
+| --- | --- | --- | --- |
+| loading the history | 275 s | 11 s | 25 |
+| building the plan | 8 or 14 s, and declaring `bridge` the other | 3.4 s | 2 to 4 |
+| calm | 16.5 server cores; a dashboard in 25 to 34 ms, and the slowest 1% in 95 | 2.2; 6 ms | 7; 5 |
+| the opening | 45 s until under 3% of dashboards failed, of which 15 s are the workload's own | 0.5 s | 60 |
+| the rush, from 90 s | 31 server cores; 95 to 148 ms, and the slowest 1% in 0.5 to 3.6 s | 4; 6 ms | 8; 20 |
+| the backlog | 142 s | 2 s | 70 |
+
+| dashboards | calm, -10 s | dark, 20 s | opening, 45 s | rush, 90 s | backlog, 140 s |
+| --- | --- | --- | --- | --- | --- |
+| failed, % | 0.0 | 0.0 | 32.6 | 0.8 | 81.2 |
+| rightly incomplete, % | 0.0 | 2.4 | 14.0 | 33.1 | 0.6 |
+| p50 in the worst 10 s, ms | 34.4 | 32.4 | 263 | 148 | fails |
+| p99 of those open all along, ms | 95.4 | 87.5 | 1,908 | 3,627 | fails |
+| p99 of all, ms | 95.4 | 87.5 | fails | fails | fails |
+| scrapes not yet acknowledged, thousands | 7.2 | 31.9 | 105 | 155 | 169 |
+
+| all servers | calm, -10 s | dark, 20 s | opening, 45 s | rush, 90 s | backlog, 140 s |
+| --- | --- | --- | --- | --- | --- |
+| cores: Vouch | 16.5 | 19.8 | 35.7 | 31.1 | 40.5 |
+| cores: the rest, mostly the network | 4.8 | 2.4 | 5.0 | 6.0 | 5.2 |
+| cores: taken by the host | 3.3 | 3.8 | 6.6 | 3.8 | 4.4 |
+| cores: idle, with a disk busy | 0.5 | 0.5 | 0.4 | 0.3 | 0.1 |
+| cores: idle | 37.5 | 36.3 | 15.6 | 21.6 | 13.6 |
+| MB/s sent | 78.3 | 88.2 | 212 | 294 | 133 |
+| packets sent again, a second | 4.7 | 13.4 | 275 | 314 | 177 |
+| MB/s written | 90.6 | 76.9 | 73.1 | 67.6 | 60.2 |
+| a disk was busy, % | 10.9 | 12.6 | 13.7 | 10.0 | 7.2 |
+
+| the servers' cores, by work | calm, -10 s | dark, 20 s | opening, 45 s | rush, 90 s | backlog, 140 s |
+| --- | --- | --- | --- | --- | --- |
+| garbage | 1.3 | 1.5 | 2.8 | 2.6 | 3.2 |
+| summaries | 1.3 | 3.7 | 11.9 | 7.5 | 11.2 |
+| rules | 0.9 | 2.6 | 1.7 | 1.5 | 1.8 |
+| exact | 0.1 | 1.1 | 3.1 | 4.3 | 0.6 |
+| queries | 1.5 | 3.4 | 5.7 | 5.5 | 10.2 |
+| for peers | 0.9 | 0.9 | 2.9 | 2.1 | 4.7 |
+| ingest | 6.2 | 2.5 | 2.4 | 2.3 | 4.7 |
+| log | 1.5 | 1.2 | 1.2 | 1.2 | 0.8 |
+| HTTP | 1.0 | 1.1 | 2.2 | 2.2 | 2.2 |
+| waking | 1.2 | 1.1 | 1.2 | 1.4 | 0.6 |
+| other | 0.7 | 0.6 | 0.7 | 0.6 | 0.5 |
+
+| all gateways | calm, -10 s | dark, 20 s | opening, 45 s | rush, 90 s | backlog, 140 s |
+| --- | --- | --- | --- | --- | --- |
+| cores: Vouch | 2.3 | 2.1 | 2.9 | 3.1 | 3.2 |
+| cores: the rest, mostly the network | 1.1 | 1.1 | 2.0 | 2.0 | 2.1 |
+| cores: taken by the host | 0.2 | 0.4 | 0.5 | 0.8 | 0.3 |
+| cores: idle | 4.3 | 4.3 | 2.6 | 2.1 | 2.4 |
+| MB/s sent | 48.6 | 48.8 | 138 | 208 | 82.9 |
+| packets sent again, a second | 4.4 | 7.2 | 407 | 1,117 | 125 |
+| a disk was busy, % | 0.0 | 0.6 | 0.0 | 0.0 | 0.0 |
+
+| the gateways' cores, by work | calm, -10 s | dark, 20 s | opening, 45 s | rush, 90 s | backlog, 140 s |
+| --- | --- | --- | --- | --- | --- |
+| garbage | 0.1 | 0.1 | 0.1 | 0.1 | 0.1 |
+| queries | 0.4 | 0.4 | 0.8 | 0.9 | 0.7 |
+| ingest | 0.9 | 0.8 | 0.8 | 0.8 | 1.0 |
+| HTTP | 0.6 | 0.6 | 1.0 | 1.0 | 1.2 |
+| waking | 0.2 | 0.2 | 0.2 | 0.2 | 0.2 |
+
+| queries on a server that wait for | calm, -10 s | dark, 20 s | opening, 45 s | rush, 90 s | backlog, 140 s |
+| --- | --- | --- | --- | --- | --- |
+| another viewer | 0.0 | 0.0 | 46.7 | 11.1 | 291 |
+| the gate | 0.0 | 0.0 | 8.7 | 5.0 | 102 |
+| an exact slot | 0.0 | 0.0 | 15.1 | 7.9 | 4.7 |
+| a peer | 1.1 | 0.1 | 28.5 | 19.3 | 178 |
+| a lease | 6.1 | 5.7 | 43.6 | 28.4 | 97.6 |
+| a step | 0.0 | 0.0 | 0.0 | 0.0 | 1.9 |
+| a core | 0.1 | 0.2 | 194 | 19.4 | 94.0 |
+
+| seconds until a server, to 5 s | half | 90% | the last | which was last |
+| --- | --- | --- | --- | --- |
+| had built the plan | 30 | 30 | 30 | server-0 |
+| stopped refusing the rush, from 45 s | 62 | 82 | 82 | server-5 |
+| took no more samples than in calm, from 140 s | 142 | 142 | 142 | server-5 |
+| stopped refusing, from 140 s | 147 | 152 | 152 | server-6 |
+
+Calm's 6.2 cores of ingest are not traced. The other runs had 2.7 to 3.2, and this one has 2.5 from 20 s. [Rarer collections](../decisions/storage/rarer-collections.md) halved garbage's cores, and raised the servers' memory in calm from 30 GiB to 40. The day's peak was 17 GiB a server, of 26.
+
+**The tail is short, and the work is the cause.** The last server ends within 5 s of the median in the backlog, since every push and every query needs them all. In the opening it was 20 s later, and was not the one that lost cores.
+
+## What stands in the way
+
+- **The backlog drains at the speed of its acks.** The dark region's 128 queues have one push in flight each, and make 140 a second themselves. At 0.5 s a push they gain about 100 a second on a backlog of 16,000. Draining in 30 s needs acks of 0.19 s.
+  Applying the logs takes 4.7 cores meanwhile, and its goroutines are mostly idle. Half of the waiting submissions are in the log, and half wait for the other servers to have seen a late sample.
+- **Acks are slow because readers fill the cores, and readers are dear because the drain lasts.** Queries take 10 cores and refuse half of what comes. Most of that follows 7,000 hosts whose absences change with each piece: the roster's scopes and coverage took 216 of 1,216 core-seconds in the sixth run.
+  Summaries take 11. Nothing paces either side for the other. The cluster came back only when the rush's dashboards had closed, at 240 s.
+- **A slow drain passes for a usual delay,** and its hosts then no longer catch up together.
+- **A whole fleet that is a minute late does not recover** under the rush's load. That was shown twice by accident, when the judge's machine was short of cores.
+- **The opening refuses 1,400 to 1,800 dashboards every 10 s for 40 s,** with 15 cores idle. A viewer waits 2 s for a first load, and all of them wait for the slowest of 16 writers.
+- **The judge takes minutes to explain tens of thousands of refusals** once hosts can be catching up: 4 minutes 40 in this run.
+
+## Without holding back slow drains
+
+The question: what does the day cost on the code that was kept?

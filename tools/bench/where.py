@@ -139,8 +139,8 @@ def tails():
     for what, seconds in {
         "had built the plan": building_the_plan,
         "stopped refusing the rush, from 45 s": until_quiet(refused, 45, 140, lambda _: 2),
-        "took no more samples than in calm, from 140 s": until_quiet(r"vouch_shard_samples_total.*", 140, 225, lambda calm: 1.2 * calm),
-        "stopped refusing, from 140 s": until_quiet(refused, 140, 225, lambda _: 2),
+        "took no more samples than in calm, from 140 s": until_quiet(r"vouch_shard_samples_total.*", 140, 350, lambda calm: 1.2 * calm),
+        "stopped refusing, from 140 s": until_quiet(refused, 140, 350, lambda _: 2),
     }.items():
         ends = [(seconds(lines_of(folder / "metrics.jsonl")), folder.name) for folder in run.glob("server-*")]
         ends = sorted(end for end in ends if end[0] is not None)
