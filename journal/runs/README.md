@@ -2,6 +2,7 @@
 
 <!-- Do not edit this list, but run: go test ./docs -rewrite -->
 
+- [The bad day at half the fleet, after the work on serving](bad-day-at-half-after-serving.md): `7ea33814` and `5a1a45dd` in turn: the rush no longer fails a dashboard, and the backlog still does for up to 20 s.
 - [The bad day at half the fleet, before the work on serving](bad-day-at-half-before-serving.md): `7ea33814` and `45041b99` in turn: both fail the bad day, no checked answer is wrong, and the newer does worse under load.
 - [Baseline](baseline.md): The first version that ran end to end.
 - [Both targets on separate machines](both-targets.md): The fleet and the platform on separate machines.

@@ -243,3 +243,16 @@ Calm's 6.2 cores of ingest are not traced. The other runs had 2.7 to 3.2, and th
 ## Without holding back slow drains
 
 The question: what does the day cost on the code that was kept?
+
+This is `56d1c095`, on the same machines. **43% of the dashboards failed, and the cluster recovered after 150 s.** That counts those rightly refused as incomplete: 32% failed otherwise, against 78% before and 40% in the run above.
+Pages took 5.3 s at the median and 75 s at p99, and none was lost or false. No checked answer was wrong, of 400, and no sample was lost or doubled, of 14 million.
+
+| from, s | 0 | 40 | 50 | 60 | 70 to 110 | 120 | 140 to 240 | 250 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| failed without excuse, in each 10 s | 0 | 282 | 1,105 | 721 | 75 to 307 | 15, then 0 | 1,440 to 4,396 | 1, then 0 |
+| p99 of those open all along, ms | 68 to 398 | 157 | 611 | 778 | 478 to 3,482 | 505, 438 | fails | 456, falling to 73 |
+
+So holding back slow drains showed no gain here. With one run each, on machines that lost up to two cores to their hosts at different times, that does not show a loss either.
+The judge took nine minutes to explain the refusals. Its records were not fetched, so this run has no table of cores.
+
+All nine runs together held 80 cores for 128 minutes.

@@ -14,3 +14,5 @@ A dashboard asks all eight servers, so about half of them met a collection. A ga
 
 A gateway also gave each read that took over 20 ms a second goroutine, and woke them all whenever any server's state changed. Now a read gets one only when its own server is in trouble.
 One connection to each server, with frames of our own, was weighed again and not built. A dashboard's 17 panels go to 16 pairs of gateway and server, so there is nothing to gather, and the system calls would stay.
+
+**Measured** in the next run at full size, once, beside other changes. Garbage took 1.6 of the servers' cores in calm and 2.7 in the rush, and 0.1 of the gateways' in the rush, where it had taken 1.0. A later run's servers had 40 GiB in calm, for 30.
