@@ -1,18 +1,21 @@
-// Package docs holds the runbook, so that a server can show the entry that an alert links to.
+// Package docs holds the manual, so that a server can show the entry of the runbook that an alert links to, and what that links to.
 package docs
 
 import (
-	_ "embed"
+	"embed"
 	"strings"
 )
 
-//go:embed runbook.md
-var runbook string
+// Pages are those of the manual.
+//
+//go:embed *.md
+var Pages embed.FS
 
 // RunbookEntry returns the entry for an alert's name or a refusal's reason, as Markdown.
 func RunbookEntry(name string) (entry string, ok bool) {
 	heading := "### " + name + "\n"
-	_, entry, ok = strings.Cut(runbook, "\n"+heading)
+	runbook, _ := Pages.ReadFile("runbook.md") // It is embedded.
+	_, entry, ok = strings.Cut(string(runbook), "\n"+heading)
 	entry, _, _ = strings.Cut(entry, "\n##")
 	return heading + entry, ok
 }

@@ -58,13 +58,19 @@ func newRemote(cmd *cobra.Command) *remote {
 	r := &remote{}
 	cmd.GroupID = "ask"
 	f := cmd.PersistentFlags()
-	server := f.String("server", cmp.Or(os.Getenv("VOUCH_SERVER"), defaultAddress), "`URL` of any server; also $VOUCH_SERVER")
+	server := f.String("server", cmp.Or(os.Getenv("VOUCH_SERVER"), defaultAddress), "`URL` of any server or gateway; also $VOUCH_SERVER")
 	folder := f.String("credentials", os.Getenv("VOUCH_CREDENTIALS"), "the `folder` of a token from vouch certs; also $VOUCH_CREDENTIALS")
 	// JSON is for scripts, and off because people read the output more often. Nothing was measured, and the journal has no entry on it.
 	f.BoolVar(&r.json, "json", false, "print JSON")
+	// This lets an administrator work where only a gateway can be reached. Nothing was measured. It is off because a gateway that has been
+	// broken into could keep the token. Turn it on if your gateways are as safe as your servers: journal/decisions/access/access.md.
+	trustsGateway := f.Bool("trust-gateway", false, "show even the cluster's admin token to a gateway")
 	r.connect = func() error {
 		credentials, err := access.Load(*folder)
 		r.Client, r.credentials = client.New(*server, credentials), credentials
+		if *trustsGateway {
+			r.Client = client.TrustingGateways(*server, credentials)
+		}
 		return err
 	}
 	cmd.PersistentPreRunE = func(*cobra.Command, []string) error { return r.connect() }

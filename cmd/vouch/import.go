@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -20,6 +21,7 @@ import (
 	"vouch/internal/collector/receive"
 	"vouch/internal/collector/uplink"
 	"vouch/internal/promql/engine"
+	"vouch/internal/storage/backup/place"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 )
@@ -31,18 +33,25 @@ type importing struct {
 	from, until, match, bookmark string
 	labels                       map[string]string
 	replicaLabels                []string
+	allowGaps                    bool
 }
 
 func importCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "import DIR", Args: arguments(1, 1),
-		Short: "Copy the history in a Prometheus data folder or snapshot into the cluster",
+		Use: "import {DIR | s3://BUCKET/PATH}", Args: arguments(1, 1),
+		Short: "Copy the history in a Prometheus data folder or snapshot, or in a bucket of Thanos or Mimir, into the cluster",
 		Long: `Import sends every sample that is within the cluster's retention, however much older than --max-late, and
 needs the write token. Stop Prometheus first, or take a snapshot. If the import is interrupted, the same command
 carries on, and running it twice saves nothing twice.
 
-Where Vouch's collectors have scraped the same targets, queries see each scrape once.`,
-		Example: `  vouch import /var/lib/prometheus/snapshots/20270105T031500Z-5f1c --credentials certs/write --label site=north`,
+Where Vouch's collectors have scraped the same targets, queries see each scrape once.
+
+A bucket's blocks are downloaded one site at a time, a site being those with the same external labels. Replicas
+that have copies of the same samples are merged. Of replicas that each scrape, choose one with --blocks.
+Credentials and the endpoint are found as by AWS's own tools.`,
+		Example: `  vouch import /var/lib/prometheus/snapshots/20270105T031500Z-5f1c --credentials certs/write --label site=north
+  vouch import s3://thanos --replica-label replica --blocks '{replica!="b"}' --dry-run
+  vouch import s3://mimir/shop --label team=shop`,
 	}
 	r, in, f := newRemote(cmd), importing{}, cmd.Flags()
 	f.StringVar(&in.from, "from", "", "the `time` of the first samples to import, in Unix seconds or RFC 3339")
@@ -50,58 +59,93 @@ Where Vouch's collectors have scraped the same targets, queries see each scrape 
 	f.StringVar(&in.match, "match", "", "import only the series that this `selector` matches")
 	f.StringToStringVar(&in.labels, "label", nil, "`name=value` to add to each series: Prometheus's external_labels, but for the replica label. Those in Thanos's blocks are added anyway")
 	f.StringSliceVar(&in.replicaLabels, "replica-label", receive.DefaultReplicaLabels, "`labels` that tell replicas apart, and are not saved; the same as on the gateways")
-	allowGaps := f.Bool("allow-gaps", false, "also import samples that a recording rule's archive cannot take in, and have those steps named as a gap for good")
+	f.BoolVar(&in.allowGaps, "allow-gaps", false, "also import samples that a recording rule's archive cannot take in, and have those steps named as a gap for good")
 	f.StringVar(&in.bookmark, "bookmark", "vouch-import.json", "`file` that says how far an unfinished import has come")
+	var bucket fromBucket
+	f.StringVar(&bucket.blocks, "blocks", "", "import only a bucket's blocks whose Thanos labels this `selector` matches")
+	f.StringVar(&bucket.downloadDir, "download-dir", ".", "a `folder` with room for one site's blocks")
+	f.BoolVar(&bucket.dryRun, "dry-run", false, "only say what would be taken from a bucket")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		source, err := importer.Open(args[0])
-		if err != nil {
-			return err
+		if place.IsURL(args[0]) {
+			return bucket.run(cmd, r, in, args[0])
+		} else if bucket.blocks != "" || bucket.dryRun {
+			return errors.New("--blocks and --dry-run are only for a bucket")
 		}
-		defer source.Close()
-		job, err := in.job(source)
-		if err != nil {
-			return err
-		}
-		link, stop, err := connect(cmd.Context(), r)
-		if err != nil {
-			return err
-		}
-		defer stop()
-		if oldest := link.Clock().Now().Add(batch.ImportMargin - link.Retention()).UnixMilli(); link.Retention() > 0 && oldest > job.From {
-			cmd.PrintErrf("Leaving out what is from before %s, which is beyond the cluster's --retention.\n", timeText(oldest))
-			job.From = oldest
-			job.Cut = true
-		}
-		dir, _ := filepath.Abs(args[0]) // It has been opened.
-		mark := bookmark{Job: fmt.Sprint(r.URL, " ", dir, " ", in, " ", source.Blocks()), From: job.From, History: link.History()}
-		mark = mark.resumed(cmd, in.bookmark)
-		left := job
-		left.From = max(job.From, mark.Through+1)
-		if err := checkImport(cmd, r, source, left, *allowGaps); err != nil {
-			return fmt.Errorf("nothing is imported: %w", err)
-		}
-		p, err := mark.run(cmd, in.bookmark, source, link, job)
-		if err == nil {
-			err = checkHistory(cmd.Context(), r, mark.History)
-		}
-		if err == nil {
-			err = show(cmd, r, p, func(w io.Writer, p importer.Progress) {
-				fmt.Fprintf(w, "Imported %s.\n", render.Count(p.Saved, "sample"))
-			})
-		}
-		if err == nil && p.Refused > 0 {
-			return fmt.Errorf("the cluster refused %s, such as %s", render.Count(p.Refused, "sample"), p.Why)
-		}
-		return err
+		return in.fromFolder(cmd, r, args[0])
 	}
 	return cmd
 }
 
-func (in importing) job(source *importer.Source) (job importer.Job, err error) {
-	job = importer.Job{From: source.First, To: source.Last, ReplicaLabels: in.replicaLabels}
-	if job.Labels, err = source.ExternalLabels(in.labels, job.ReplicaLabels); err != nil {
-		return job, err
+func (in importing) fromFolder(cmd *cobra.Command, r *remote, dir string) error {
+	source, err := importer.Open(dir)
+	if err != nil {
+		return err
 	}
+	defer source.Close()
+	job, err := in.job(source.First, source.Last)
+	if err != nil {
+		return err
+	} else if job.Labels, err = source.ExternalLabels(in.labels, job.ReplicaLabels); err != nil {
+		return err
+	}
+	link, stop, err := connect(cmd.Context(), r)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	p, err := in.send(cmd, r, link, dir, source, job)
+	if err != nil {
+		return err
+	}
+	return reportImport(cmd, r, p)
+}
+
+// oldestImported is the time of the first sample that a cluster would take now.
+func oldestImported(link *uplink.Uplink) int64 {
+	if link.Retention() <= 0 {
+		return math.MinInt64
+	}
+	return link.Clock().Now().Add(batch.ImportMargin - link.Retention()).UnixMilli()
+}
+
+// send checks a job on the source in a folder, and then does what its bookmark has left of it.
+func (in importing) send(cmd *cobra.Command, r *remote, link *uplink.Uplink, dir string, source *importer.Source, job importer.Job) (p importer.Progress, err error) {
+	if oldest := oldestImported(link); oldest > job.From {
+		cmd.PrintErrf("Leaving out what is from before %s, which is beyond the cluster's --retention.\n", timeText(oldest))
+		job.From = oldest
+		job.Cut = true
+	}
+	dir, _ = filepath.Abs(dir) // It has been opened.
+	mark := bookmark{Job: fmt.Sprint(r.URL, " ", dir, " ", in.choice(), " ", source.Blocks()), From: job.From, History: link.History()}
+	mark = mark.resumed(cmd, in.bookmark)
+	left := job
+	left.From = max(job.From, mark.Through+1)
+	if err := checkImport(cmd, r, source, left, in.allowGaps); err != nil {
+		return p, fmt.Errorf("nothing is imported: %w", err)
+	} else if p, err = mark.run(cmd, in.bookmark, source, link, job); err != nil {
+		return p, err
+	}
+	return p, checkHistory(cmd.Context(), r, mark.History)
+}
+
+func reportImport(cmd *cobra.Command, r *remote, p importer.Progress) error {
+	err := show(cmd, r, p, func(w io.Writer, p importer.Progress) {
+		fmt.Fprintf(w, "Imported %s.\n", render.Count(p.Saved, "sample"))
+	})
+	if err == nil && p.Refused > 0 {
+		return fmt.Errorf("the cluster refused %s, such as %s", render.Count(p.Refused, "sample"), p.Why)
+	}
+	return err
+}
+
+// choice is the flags that say which samples are imported, and under which names.
+func (in importing) choice() string {
+	return fmt.Sprintf("%q %q %q %q %q", in.from, in.until, in.match, in.labels, in.replicaLabels)
+}
+
+// job takes the times that the source has.
+func (in importing) job(first, last int64) (job importer.Job, err error) {
+	job = importer.Job{From: first, To: last, Labels: in.labels, ReplicaLabels: in.replicaLabels}
 	if in.from != "" {
 		if job.From, err = apiv1.ParseTime(in.from); err != nil {
 			return job, fmt.Errorf("--from: %w", err)
@@ -112,8 +156,8 @@ func (in importing) job(source *importer.Source) (job importer.Job, err error) {
 			return job, fmt.Errorf("--until: %w", err)
 		}
 	}
-	job.From = max(job.From, source.First)
-	job.To = min(job.To, source.Last)
+	job.From = max(job.From, first)
+	job.To = min(job.To, last)
 	if in.match != "" {
 		job.Matchers, err = engine.ParseSelector(in.match)
 	}
@@ -125,6 +169,8 @@ func checkImport(cmd *cobra.Command, r *remote, source *importer.Source, job imp
 	if job.From > job.To {
 		return nil
 	} else if err := importer.CheckReplicas(cmd.Context(), source, job); err != nil {
+		return err
+	} else if err := importer.CheckCopies(cmd.Context(), source, job); err != nil {
 		return err
 	} else if err := importer.CheckEarlierImports(cmd.Context(), source, job, r.ImportedTimes); err != nil {
 		return err

@@ -72,7 +72,7 @@ func rulesCommand() *cobra.Command {
 	apply.Flags().BoolVar(&replace, "replace", false, "replace a file of the same name even if most of its rules would go")
 	// The shadow is for trying rules on real samples. It is off because a loaded rule is expected to page. Nothing was measured: journal/decisions/operating/shadow.md.
 	apply.Flags().BoolVar(&shadow, "shadow", false, "decide their alerts, but notify nobody")
-	cmd.AddCommand(apply, diffRulesCommand(r), syncRulesCommand(r), &cobra.Command{
+	cmd.AddCommand(apply, diffRulesCommand(r), syncRulesCommand(r), testRulesCommand(r), &cobra.Command{
 		Use: "delete NAME", Args: arguments(1, 1),
 		Short:   "Remove a file's rules, and resolve their alerts",
 		Example: "  vouch rules delete fleet.yml",

@@ -107,12 +107,12 @@ func checkLabels(e *Evidence) *refusal.Error {
 	return nil
 }
 
-// checkRange accounts for every step: it is in the results cache, or every shard has it for every part.
+// checkRange accounts for every step: it is in the results cache, or every shard has it for every part, or it is hidden.
 func checkRange(e *Evidence) *refusal.Error {
 	if slices.ContainsFunc(e.Parts, func(p Part) bool { return !p.OnGrid }) {
 		return refusal.New(refusal.Unplanned, "the query is planned, but not at these times; ask at multiples of its step, or %s", declare)
 	}
-	if e.Cached.Steps+e.ReadSteps != e.Steps {
+	if e.Cached.Steps+e.ReadSteps+e.HiddenSteps != e.Steps {
 		return unproven("its summaries have every step")
 	}
 	for _, p := range e.Parts {

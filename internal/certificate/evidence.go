@@ -26,6 +26,8 @@ type Evidence struct {
 	Steps     int // in the answer
 	ReadSteps int // of those, the ones that are merged from the shards' summaries now
 	Cached    Cached
+	// HiddenSteps are the last ones, at which every result is withheld. They are not read.
+	HiddenSteps int
 
 	Unplannable error  // why no plan could hold the query
 	Unlisted    bool   // the parts are for every value of a label, and the query lists only some
@@ -51,7 +53,7 @@ type Cached struct {
 	Steps        int
 	Last         int64      // the newest of them
 	Revisions    ShardCount // the shards whose revisions since that cut were looked through
-	FirstRevised int64      // the earliest time that one of those touches, among the query's producers
+	FirstRevised int64      // the earliest time that one of those touches, among the query's producers, unless only in groups that are withheld
 }
 
 // Part is the evidence on one view, over all shards.

@@ -111,7 +111,8 @@ func Run(ctx context.Context, cfg Config) error {
 			machine, _ := os.Hostname() // Without it, the address must do.
 			wg.Go(func() { link.ReportServed(linkCtx, machine+"/"+cfg.Listen) })
 		}
-		gateway := guard(cfg, withAPI(cfg, toOwnCluster(link, api), status.routes(pushes, cfg.Pages)))
+		own := status.routes(pushes, cfg.Pages)
+		gateway := guard(cfg, own, withAPI(cfg, toOwnCluster(link, api), own))
 		group.Go(func() error { return listen(ctx, cfg, cfg.Listen, gateway) })
 		if cfg.OTLPGRPC != "" {
 			forGRPC := cfg
@@ -121,7 +122,8 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	if cfg.Status != "" {
 		group.Go(func() error {
-			return listen(ctx, cfg, cfg.Status, guard(cfg, status.routes(http.NotFoundHandler(), nil)))
+			own := status.routes(http.NotFoundHandler(), nil)
+			return listen(ctx, cfg, cfg.Status, guard(cfg, own, own))
 		})
 	}
 	if cfg.ConfigFile != "" {

@@ -75,7 +75,7 @@ func (s *status) spoolBytes() float64 {
 }
 
 // routes leaves the paths of pushes to a handler, and counts its replies.
-func (s *status) routes(pushes http.Handler, pages map[string]http.Handler) http.Handler {
+func (s *status) routes(pushes http.Handler, pages map[string]http.Handler) *http.ServeMux {
 	mux := http.NewServeMux()
 	for pattern, page := range pages {
 		mux.Handle(pattern, page)
@@ -154,7 +154,7 @@ func (s *status) ready(w http.ResponseWriter, _ *http.Request) {
 }
 
 // guard has a port check tokens. The mux redirects any other spelling of a path.
-func guard(cfg Config, handler http.Handler) http.Handler {
+func guard(cfg Config, own *http.ServeMux, handler http.Handler) http.Handler {
 	port := cfg.Port
 	needs := func(r *http.Request) access.Role {
 		switch path := r.URL.Path; {
@@ -170,8 +170,11 @@ func guard(cfg Config, handler http.Handler) http.Handler {
 			return access.TeamWrite
 		case (path == "/metrics" || path == targetsPath) && port.Secure(): // On any other port, whoever may push may read them.
 			return access.Read
-		case strings.HasPrefix(path, "/debug/"), path == reloadPath && port.Secure():
+		case strings.HasPrefix(path, "/debug/"), strings.HasPrefix(path, "/api/v1/backup/"), path == reloadPath && port.Secure():
 			return access.Admin
+		}
+		if _, pattern := own.Handler(r); pattern == "" { // Whoever has a wrong address should hear of that, and not doubt the token.
+			return access.Anyone
 		}
 		return access.Host
 	}

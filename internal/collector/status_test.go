@@ -22,7 +22,7 @@ func TestMetricsNeedATokenOnlyWhereOneCanBeShown(t *testing.T) {
 			t.Fatal(err)
 		}
 		w, ok := httptest.NewRecorder(), http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
-		guard(Config{ConfigFile: "prometheus.yml", Port: access.Port{Credentials: credentials}}, ok).ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
+		guard(Config{ConfigFile: "prometheus.yml", Port: access.Port{Credentials: credentials}}, ownRoutes(), ok).ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
 		if w.Code != want {
 			t.Errorf("%s of %s: %d, want %d", path, holder.Folder, w.Code, want)
 		}
@@ -43,7 +43,7 @@ func TestAnOpenPortOfASecuredCollectorIsOperatedOnlyFromItsMachine(t *testing.T)
 	if err != nil {
 		t.Fatal(err)
 	}
-	handler := guard(Config{ConfigFile: "prometheus.yml", Port: access.Port{Credentials: credentials, Open: true}}, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	handler := guard(Config{ConfigFile: "prometheus.yml", Port: access.Port{Credentials: credentials, Open: true}}, ownRoutes(), http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	f := func(from, path string, want int) {
 		t.Helper()
 		r, w := httptest.NewRequest(http.MethodGet, path, nil), httptest.NewRecorder()
@@ -57,4 +57,8 @@ func TestAnOpenPortOfASecuredCollectorIsOperatedOnlyFromItsMachine(t *testing.T)
 	f("10.0.0.7:1", targetsPath, http.StatusForbidden)
 	f("10.0.0.7:1", reloadPath, http.StatusForbidden)
 	f("[::1]:1", reloadPath, http.StatusOK)
+}
+
+func ownRoutes() *http.ServeMux {
+	return newStatus(nil, &targets{}).routes(http.NotFoundHandler(), nil)
 }

@@ -9,7 +9,6 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/sched/admission"
 	"vouch/internal/sched/exact"
-	"vouch/internal/storage/lease"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
 )
@@ -38,14 +37,6 @@ func (o *openness) ask(now int64) (since int64) {
 
 // isClients is false for rules, and for the queries that the server asks itself.
 func (r *Request) isClients() bool { return !r.Quiet && r.Class == exact.Person }
-
-// limitWait returns the context for one wait, which must not hold a client's connection while others need it.
-func (a *question) limitWait(ctx context.Context) (_ context.Context, done func()) {
-	if !a.req.isClients() {
-		return ctx, func() {}
-	}
-	return a.cfg.Gate.LimitWait(ctx, lease.Asked(ctx))
-}
 
 // enter waits for the attempt's pass. m is its results cache, or nil.
 func (a *attempt) enter(ctx context.Context, m *resultsCache) error {
@@ -93,13 +84,17 @@ func (a *attempt) enterToEstimate(ctx context.Context) error {
 
 func (a *attempt) enterAs(ctx context.Context, kind admission.Kind, rank int64) (err error) {
 	a.noteIfBehind()
-	a.pass, err = a.cfg.Gate.Enter(ctx, kind, rank)
+	if a.wait.chair.IsTaken() {
+		a.pass, err = a.wait.chair.Enter(ctx, kind, rank)
+	} else {
+		a.pass, err = a.cfg.Gate.Enter(ctx, kind, rank)
+	}
 	return err
 }
 
 // noteIfBehind looks at the shards now and then. Queries do that, so that an idle server need not.
 func (a *attempt) noteIfBehind() {
-	if period := a.now / lookBehindEvery; a.cfg.Gate == nil || a.lookedBehind.Swap(period) == period {
+	if period := a.Now() / lookBehindEvery; a.cfg.Gate == nil || a.lookedBehind.Swap(period) == period { // The attempt may have waited for long.
 		return
 	}
 	if slices.ContainsFunc(a.shards, a.isBehind) {
@@ -121,6 +116,9 @@ func (a *question) foreseeExact() error {
 		return nil
 	}
 	noRoom := a.cfg.Gate.CheckRoom()
+	if noRoom == nil && a.firstTime() {
+		noRoom = a.cfg.Gate.CheckChairs()
+	}
 	if noRoom != nil && a.firstTime() {
 		a.cfg.Budget.NoteFlood()
 	}

@@ -54,12 +54,22 @@ func (v *Vigil) Computed(shards []shard.Reader, step int64) (positions []uint64)
 func (v *Vigil) cutOf(s shard.Reader, index int, step int64) uint64 {
 	stepped := s.Stepped()
 	isNewest := step <= stepped.Through && stepped.Through < step+plan.BaseStep.Milliseconds()
-	if stepped.Position >= v.arrived[index] {
+	// Other views' steps follow within moments, and then the newest position is no longer that of this one.
+	sparesMends := isNewest && stepped.First < stepped.Position && isDrainingSince(s, stepped.First)
+	if sparesMends && s.Roster().Await(v.scopes[index], stepped.First, step, v.staleness) {
+		return stepped.First
+	} else if stepped.Position >= v.arrived[index] {
 		return stepped.Position
 	} else if isNewest && s.Roster().LastRevision() > stepped.Position && s.Roster().Await(v.scopes[index], stepped.Position, step, v.staleness) {
 		return stepped.Position
 	}
 	return v.arrived[index]
+}
+
+// isDrainingSince reports whether many returning hosts are yet to have their round, and some backlog has come after a position.
+func isDrainingSince(s shard.Reader, position uint64) bool {
+	r := s.Roster()
+	return r.LastRevision() > position && r.ServedFor(s.Served(), r.Time(), r.ManyReturning()) != 0
 }
 
 // AwaitsWriters reports whether the query is to wait for Computed. It is not if it reads no views, or if

@@ -301,6 +301,9 @@ func (a *attempt) certify() *refusal.Error {
 	withheld := results.Withholding(coverage.ForPeople(a.withheld, a.grid.Step))
 	c.WithheldCount, c.Withheld = len(withheld), withheld[:a.listed(len(withheld))].ForCertificate()
 	withheld.NoteListed(&a.evidence.Delivery)
+	if a.evidence.HiddenSteps > 0 && a.foreseen != nil && len(withheld) > 0 {
+		a.evidence.Delivery.Wholly = append(a.evidence.Delivery.Wholly, a.foreseen.hidden)
+	}
 	checks, failure := a.evidence.Verify(make([]certificate.Check, 0, certificate.Checks))
 	c.Checks = checks
 	a.describeMissing(failure)

@@ -158,6 +158,44 @@ func TestACutOutlivesTheDeletionOfSeriesThatItDoesNotRead(t *testing.T) {
 	check("one of its samples", false)
 }
 
+func TestSummariesThatAreBeingBuiltForAQueryDuringADeletionAreNotGiven(t *testing.T) {
+	for selector, whole := range map[string]bool{`x`: false, `y`: true} {
+		r, q := querytest.New(t, 1, epoch), plan.Query{Expr: `sum(x)`, Step: millis(step), Range: time.Minute}
+		for host := range 3 {
+			r.Push(querytest.Series(t, epoch, 0, fmt.Sprintf("x{instance='%d'} 1\ny{instance='%[1]d'} 1", host))...)
+		}
+		r.SetPlan()
+		summaries, cut := r.Shards[0].Summaries(), r.Shards[0].Position()
+		firstDone, deleted := make(chan struct{}), make(chan struct{})
+		summaries.Stopwatch = func() time.Duration { // A job looks at it as it begins each producer.
+			select {
+			case <-deleted:
+			default:
+				if summaries.Counts().Evaluated == 1 {
+					close(firstDone)
+					<-deleted
+				}
+			}
+			return 0
+		}
+		ask := slabs.ReadRequest{Grid: engine.Grid{Start: epoch, End: epoch, Step: step}, MayDefer: batch.Forever}
+		ask.View, ask.Hold = slabs.HoldOf(plan.Build(1, []plan.Query{q}, querytest.Label, nil).Entries[0])
+		built, err := summaries.Build(&ask, cut)
+		if err != nil || built == nil {
+			t.Fatalf("there is no build: %v", err)
+		}
+		<-firstDone
+		r.Delete(selector, batch.Span{From: batch.Never, To: batch.Forever})
+		close(deleted)
+		<-built
+		var x slabs.ReadResponse
+		x.Reset()
+		if err := summaries.Read(&ask, cut, &x); err != nil || x.Whole() != whole {
+			t.Errorf("after deleting %s between two producers: %+v, %v", selector, x, err)
+		}
+	}
+}
+
 func TestSummariesThatADeletionOvertakesAreNotGiven(t *testing.T) {
 	for selector, whole := range map[string]bool{`x`: false, `y`: true} {
 		r, q := querytest.New(t, 1, epoch), plan.Query{Expr: `sum(x)`, Step: millis(step), Range: time.Minute}

@@ -9,6 +9,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/forms"
+	"vouch/internal/sched/admission"
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/turns"
 	"vouch/internal/storage/shard"
@@ -116,6 +117,8 @@ func (a *attempt) isWorthHolding(q plan.Query, wasHeld bool) bool {
 	switch {
 	case repeats && !a.cut.Held:
 		return false
+	case a.nested && g.Len() <= slabs.FewSteps: // A cycle of rules reads its past a step at a time, and would wait for a build at each.
+		return false
 	case a.req.Source == certificate.Summary && !repeats: // It wants no samples read for it, and is learned at once.
 		return wasHeld && a.isOffPlan()
 	case wasHeld && isRefresh:
@@ -136,7 +139,7 @@ func (a *attempt) isWorthHolding(q plan.Query, wasHeld bool) bool {
 	case work >= worthHolding:
 		return !a.listsSeries() || (recurs && isRefresh)
 	}
-	return recurs
+	return recurs || a.seemsPanel()
 }
 
 // isKnownPanel reports whether the query differs from a planned one only in its variables or its grid.
@@ -232,8 +235,11 @@ func (a *attempt) askWriters(ctx context.Context, requests []slabs.ReadRequest, 
 			places = append(places, shard.Place{Shard: i, Position: a.cut.Positions[i]})
 		}
 	}
+	if a.isFirstLoad() {
+		a.takeChair(ctx, admission.NewPanel)
+	}
 	isGraph := slices.ContainsFunc(requests, slabs.ReadRequest.IsGraph)
-	if !isGraph && !a.isFirstLoad() {
+	if a.isRefresh(requests) {
 		return a.pass.Aside(func() error { return a.readHeld(ctx, places, a.withHolds(requests), responses) })
 	}
 	a.pass.Leave()
@@ -255,33 +261,34 @@ func (a *attempt) askWriters(ctx context.Context, requests []slabs.ReadRequest, 
 	return nil
 }
 
-// readHeld gives up in a crowd. The writers' builds go on, so a retry finds them done.
+// readHeld gives up in a crowd, unless it has a chair. The writers' builds go on, so a retry finds them done.
 func (a *attempt) readHeld(ctx context.Context, places []shard.Place, requests []slabs.ReadRequest, responses []slabs.ReadResponse) error {
 	ctx, done := a.limitHeldWait(ctx)
 	defer done()
 	return a.cfg.Held(ctx, places, requests, responses)
 }
 
-// limitHeldWait is limitWait for a panel that nobody has declared. If the server has few connections left, those are for the others.
-func (a *question) limitHeldWait(ctx context.Context) (_ context.Context, done func()) {
-	const prompt = 50 * time.Millisecond
-	if noRoom := a.cfg.Gate.CheckRoom(); noRoom != nil && a.req.isClients() {
-		return context.WithTimeoutCause(ctx, prompt, noRoom)
-	}
-	return a.limitWait(ctx)
-}
-
 // withHolds returns some requests as the writers are to get them.
 func (a *attempt) withHolds(requests []slabs.ReadRequest) []slabs.ReadRequest {
-	isNew := a.isFirstLoad()
+	isNew, isRefresh := a.isFirstLoad(), a.isRefresh(requests)
 	follow := a.req.Cut == "" && (!isNew || a.isKnownPanel())
+	isSmall := max(a.completeness.Required, a.matchedShards()) <= slabs.FewHosts
 	held := slices.Clone(requests)
 	for i := range held {
 		known := a.held.reads[held[i].View]
 		held[i].View = known.View
-		held[i].Hold = &slabs.Hold{Definition: known.Hold.Definition, History: known.Hold.History, Follow: follow, IsNew: isNew}
+		held[i].Hold = &slabs.Hold{Definition: known.Hold.Definition, History: known.Hold.History, Follow: follow, IsNew: isNew, IsRefresh: isRefresh, HasFewHosts: isSmall}
 	}
 	return held
+}
+
+// isRefresh is also true of a panel that has to read some minutes again, as it does throughout a backlog.
+func (a *attempt) isRefresh(requests []slabs.ReadRequest) bool {
+	most := slabs.FewSteps
+	if a.evidence.Cached.Steps > 0 {
+		most *= 8
+	}
+	return !a.isFirstLoad() && !slices.ContainsFunc(requests, func(r slabs.ReadRequest) bool { return r.Grid.Len() > most })
 }
 
 // isFirstLoad reports whether the query is being asked for the first time, by any number of viewers at once.

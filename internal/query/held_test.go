@@ -16,6 +16,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
+	"vouch/internal/sched/admission"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
@@ -269,13 +270,35 @@ func TestALoadThatItsViewerHasLeftFinishesIntoTheCache(t *testing.T) {
 	}
 }
 
-func TestOneViewerAsksForAStepThatIsNotThereYet(t *testing.T) {
-	z := newZoom(t)
+// declareMany makes the plan large. With a small one, a reader holds out for the newest step.
+func (z zoom) declareMany() {
 	many := []plan.Query{{Expr: zoomed, Range: 10 * time.Minute}}
-	for i := range 1000 { // With a small plan, a reader holds out for the newest step.
+	for i := range 1000 {
 		many = append(many, plan.Query{Expr: fmt.Sprintf(`sum(y{n="%d"})`, i)})
 	}
 	z.Declare(many...)
+}
+
+func TestAPanelThatReadsMinutesAgainHasNoStepBuiltForItself(t *testing.T) {
+	z := newZoom(t)
+	z.declareMany()
+	z.HoldViews()
+	z.refresh()
+	z.scrape()
+	z.Push(querytest.Series(t, epoch-200_001, 0, `x_total{instance="h1",n="1"} 0`)...)
+	builds, got := z.builds(), z.ask()
+	if z.builds() != builds || got.Certificate.Watermark < certificate.Seconds(z.Now()-zoomStep) {
+		t.Errorf("it took %d builds to reach %v", z.builds()-builds, got.Certificate.Watermark)
+	}
+	want := z.ask(querytest.From(certificate.Exact), func(r *query.Request) { r.Cut = got.Certificate.Cut })
+	if got.Certificate.Source != certificate.Summary || string(got.Data) != string(want.Data) {
+		t.Errorf("got %s from %s, want %s", got.Data, got.Certificate.Source, want.Data)
+	}
+}
+
+func TestOneViewerAsksForAStepThatIsNotThereYet(t *testing.T) {
+	z := newZoom(t)
+	z.declareMany()
 	reads := z.HoldViews()
 	z.refresh()
 	z.scrape()
@@ -295,12 +318,40 @@ func TestOneViewerAsksForAStepThatIsNotThereYet(t *testing.T) {
 	}
 }
 
-func TestInAFullHouseANewPanelIsRefusedAtOnceAndIsReadyForTheRetry(t *testing.T) {
+func TestTheViewersOfANewPanelWaitForItInAFullHouseAndMakeNoCrowd(t *testing.T) {
+	z := newZoom(t)
+	z.HoldViews()
+	const viewers = 100
+	gate, built := z.Engine.AddGate(), make(chan struct{})
+	for range 1000 {
+		gate.Arrive()
+	}
+	z.BeforeHeld = func() { <-built }
+	var all sync.WaitGroup
+	for range viewers {
+		all.Go(func() { z.ask() })
+	}
+	testkit.Within(time.Minute)(t, "all are seated", func() bool { return gate.Seated() == viewers })
+	for range 1000 - 200 {
+		gate.Depart()
+	}
+	if gate.HasCrowd() {
+		t.Error("those who are seated count towards a crowd")
+	}
+	close(built)
+	all.Wait()
+	if gate.Seated() != 0 {
+		t.Errorf("%d chairs are still taken", gate.Seated())
+	}
+}
+
+func TestWithoutAChairInAFullHouseANewPanelIsRefusedAtOnceAndIsReadyForTheRetry(t *testing.T) {
 	z := newZoom(t)
 	reads := z.HoldViews()
 	gate, refused := z.Engine.AddGate(), make(chan struct{})
-	for range 1000 {
+	for range 3000 {
 		gate.Arrive()
+		gate.TakeChair(time.Now(), admission.Planned)
 	}
 	z.BeforeHeld = func() { <-refused }
 	_, err := z.Ask(zoomed, z.grid(), func(r *query.Request) { r.Encode = []byte{} })
@@ -317,5 +368,55 @@ func TestInAFullHouseANewPanelIsRefusedAtOnceAndIsReadyForTheRetry(t *testing.T)
 	})
 	if reads.Load() != 1 {
 		t.Errorf("the graph was read %d times", reads.Load())
+	}
+}
+
+func TestANewDashboardThatIsOpenedForManyHostsNeedsNoRawSamplesFromTheSecondOn(t *testing.T) {
+	z := newZoom(t)
+	z.HoldViews()
+	sourceOf := func(format string, n int) certificate.Source {
+		a, err := z.Ask(fmt.Sprintf(format, n), z.grid())
+		if err != nil {
+			t.Fatal(err)
+		}
+		return a.Certificate.Source
+	}
+	for n := range z.hosts {
+		if got := sourceOf(`rate(x_total{instance="h%d"}[70s])`, n); (got == certificate.Summary) != (n > 0) {
+			t.Errorf("the panel of host %d came from %s", n, got)
+		}
+		if got := sourceOf(`rate(x_total{instance="h1"}[80s]) > %d`, n); got != certificate.Exact {
+			t.Errorf("try %d of a threshold came from %s", n, got)
+		}
+	}
+}
+
+func TestViewersWhoWaitWhileLateSamplesComeShareOneRead(t *testing.T) {
+	for _, isLoaded := range []bool{false, true} {
+		t.Run(fmt.Sprint("loaded=", isLoaded), func(t *testing.T) {
+			z := newZoom(t)
+			reads := z.HoldViews()
+			gate, reading, released := z.Engine.AddGate(), make(chan struct{}, 100), make(chan struct{})
+			if isLoaded {
+				z.refresh()
+			}
+			before := reads.Load()
+			z.BeforeHeld = func() {
+				reading <- struct{}{}
+				<-released
+			}
+			var viewers sync.WaitGroup
+			for n := range 12 {
+				z.Push(querytest.Series(t, epoch-20_001-int64(n), 0, `x_total{instance="h1",n="1"} 0`)...)
+				viewers.Go(func() { z.ask() })
+				testkit.Within(time.Minute)(t, "the viewer waits", func() bool { return gate.Seated() == n+1 && len(reading) == 1 })
+			}
+			close(released)
+			viewers.Wait()
+			if n := reads.Load() - before; n != 2 {
+				t.Errorf("12 viewers took %d reads", n)
+			}
+			z.refresh()
+		})
 	}
 }

@@ -64,12 +64,17 @@ func (a *attempt) gather(ctx context.Context, m *resultsCache) (deferred int64, 
 	}
 	a.fresh, e.Cached = a.grid, certificate.Cached{}
 	if m != nil && a.grid.Len() > 0 {
-		a.fresh = a.trim(m)
+		var withheld tails
+		if a.cut.Served != nil || len(m.outdated) > 0 {
+			withheld, _ = a.withheldTails()
+		}
+		a.fresh = a.trim(m, withheld)
 	}
+	e.HiddenSteps = a.leaveHidden()
 	e.Steps, e.ReadSteps = a.grid.Len(), min(a.grid.Len(), a.fresh.Len())
 	candidates := a.candidates()
 	if e.Unlisted || a.isOffPlan() || e.Stale() != nil {
-		e.Steps, e.ReadSteps, e.Cached = 0, 0, certificate.Cached{} // It has failed, so no step is answered.
+		e.Steps, e.ReadSteps, e.HiddenSteps, e.Cached = 0, 0, 0, certificate.Cached{} // It has failed, so no step is answered.
 		return batch.Forever, nil
 	}
 	var annos []cells.Annotation
@@ -98,6 +103,9 @@ func (a *attempt) gather(ctx context.Context, m *resultsCache) (deferred int64, 
 		if deferred != batch.Forever || err != nil {
 			return deferred, err
 		}
+	}
+	if e.HiddenSteps > 0 {
+		a.keepInUse(ctx, m, candidates)
 	}
 	if m != nil && !slices.Contains(annos, cells.Unusual) {
 		annos = m.remember(annos, a.fresh.End, a.grid.Start)

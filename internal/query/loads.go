@@ -11,7 +11,7 @@ import (
 )
 
 // A held graph is loaded into its results cache by an attempt that has no client. Its viewers wait for that one load, without a lock or
-// a pass, and then answer from the cache. If they give up, as they must in a crowd, it goes on, and their retry finds it done.
+// a pass, and then answer from the cache. If they give up, as they must in a crowd without a chair, it goes on, and their retry finds it done.
 
 const (
 	// mostLoads are under way at once. Each is a goroutine that mostly waits.
@@ -74,7 +74,7 @@ func (a *attempt) awaitLoad(ctx context.Context, l *load) error {
 		a.wait.arrived = a.positions()
 	}
 	a.wait.sameCut = true
-	if err := a.cfg.Gate.CheckRoom(); err != nil {
+	if !a.wait.chair.IsTaken() && a.cfg.Gate.CheckRoom() != nil {
 		return errStillLoading
 	}
 	waiting, done := a.limitWait(ctx)

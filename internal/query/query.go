@@ -94,6 +94,7 @@ type Engine struct {
 
 	fallbacks    exact.FallbackTracker
 	everybody    everybody
+	templates    templates
 	prefetcher   prefetcher
 	loads        atomic.Int64 // under way
 	lookedBehind atomic.Int64 // see noteIfBehind

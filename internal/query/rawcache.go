@@ -81,7 +81,7 @@ func (a *attempt) freshSteps() engine.Grid {
 		a.results = nil
 		return a.grid
 	} else if a.viewed == nil {
-		return a.trim(m)
+		return a.trim(m, nil)
 	}
 	basis := a.viewed.Basis()
 	m.sameBefore = basis.FirstDifference(m.basis, a.grid.Start)
@@ -89,7 +89,7 @@ func (a *attempt) freshSteps() engine.Grid {
 		m.Keep(min(m.Grid().Len(), int((a.grid.Start-m.Grid().Start)/a.grid.Step)), m.Grid().Len())
 	}
 	m.basis = basis
-	return a.trim(m)
+	return a.trim(m, nil)
 }
 
 // finishCached is finish for the value of the fresh steps.

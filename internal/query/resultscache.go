@@ -38,6 +38,7 @@ type resultsCache struct {
 	positions []uint64                   // the cut at which its points were last known to hold; nil if they are not to be kept
 	taken     int64                      // when that cut was
 	spared    int64                      // the first step at which it has a withheld group that is out of date, or batch.Forever
+	outdated  tails                      // further such groups, which do no harm while they are withheld
 	annos     map[cells.Annotation]int64 // on the views that they came from, with the last step that had each
 
 	results.Points
@@ -47,6 +48,7 @@ type resultsCache struct {
 	sameBefore int64      // and the first at which that has just changed
 
 	putOff    putOff
+	usedAt    int64      // see keepInUse
 	askedAt   int64      // by a client
 	recurring *recurring // nil unless it has been prefetched
 }
@@ -138,14 +140,20 @@ func (a *attempt) lock(ctx context.Context, m *resultsCache) (*resultsCache, err
 	return m, nil
 }
 
-// keepUpWith keeps the cut from being older than that of a results cache, whose points would then be lost.
+// keepUpWith keeps the cut from being older than that of a results cache, whose points would then be lost. Where neither that nor
+// a round has all that the request must see, it takes the newest position. That has all that the viewers behind it must see, too.
 func (a *attempt) keepUpWith(m *resultsCache) {
 	if a.wait.arrived == nil || m.positions == nil {
 		return
 	}
 	a.wait.arrived = slices.Clone(a.wait.arrived)
 	for i, position := range m.positions {
-		a.wait.arrived[i] = max(a.wait.arrived[i], min(position, a.shards[i].Position()))
+		least, newest := a.wait.arrived[i], a.shards[i].Position()
+		isCovered := position >= least || (!a.wait.sameCut && a.shards[i].Served() >= least)
+		if !isCovered && a.wait.retries == 0 && a.req.isClients() {
+			position = newest
+		}
+		a.wait.arrived[i] = max(least, min(position, newest))
 	}
 }
 
@@ -156,8 +164,8 @@ func (m *resultsCache) unlock(failed bool) {
 	<-m.turn
 }
 
-// trim brings a results cache to the attempt's cut, and returns the steps of the request that it lacks.
-func (a *cutState) trim(m *resultsCache) (fresh engine.Grid) {
+// trim brings a results cache to the attempt's cut, and returns the steps of the request that it lacks. The answer must withhold the tails.
+func (a *cutState) trim(m *resultsCache, withheld tails) (fresh engine.Grid) {
 	g := a.grid
 	if g.Step == 0 {
 		return a.trimInstant(m)
@@ -166,13 +174,14 @@ func (a *cutState) trim(m *resultsCache) (fresh engine.Grid) {
 	const keptBefore = 30_000
 	spare := int(max(1, min(keptBefore/g.Step, 6)))
 	proof := &a.evidence.Cached
-	first, end := max(0, int((g.Start-m.Grid().Start)/g.Step)-spare), a.validSteps(m, proof)
+	first, end := max(0, int((g.Start-m.Grid().Start)/g.Step)-spare), a.validSteps(m, withheld, proof)
 	if g.Start < m.Grid().Start || end <= first || m.Grid().At(end) < g.Start {
 		m.Restart(g.Start, g.Step)
 		m.annos = nil
 	} else {
 		m.Keep(first, end)
 	}
+	m.outdated = slices.DeleteFunc(m.outdated, func(t tail) bool { return t.from > m.Grid().End || m.Grid().Len() == 0 })
 	m.positions, m.taken = a.cut.Positions, a.cut.Taken
 	proof.Last = min(m.Grid().End, g.End)
 	proof.Steps = engine.Grid{Start: g.Start, End: proof.Last, Step: g.Step}.Len()
@@ -182,7 +191,7 @@ func (a *cutState) trim(m *resultsCache) (fresh engine.Grid) {
 // trimInstant keeps an earlier value until there is a newer one, as the request may yet move back to it.
 func (a *cutState) trimInstant(m *resultsCache) (fresh engine.Grid) {
 	t, proof := a.grid.End, &a.evidence.Cached
-	if a.validSteps(m, proof) == 0 || t < m.Grid().End {
+	if a.validSteps(m, nil, proof) == 0 || t < m.Grid().End {
 		m.Restart(t, 1)
 		m.annos = nil
 	}
@@ -223,11 +232,11 @@ func (a *attempt) refresh(ctx context.Context, m *resultsCache) (err error) {
 
 // answerWith is refresh, given the result of those steps.
 func (a *attempt) answerWith(m *resultsCache, r results.Result) {
-	g := a.grid
+	g := a.valued()
 	var unkept annotations.Annotations
 	if a.fresh.Len() > 0 {
 		m.Extend(a.fresh, r)
-		m.spared = a.firstSpared()
+		a.noteSpared(m)
 		if len(r.Annotations) > 0 && r.ByStep == nil {
 			m.positions, unkept = nil, r.Annotations
 		}
@@ -268,13 +277,13 @@ func (a *attempt) empty(m *resultsCache) {
 }
 
 // validSteps counts the results cache's steps up to the first that a revision has touched since.
-func (a *cutState) validSteps(m *resultsCache, proof *certificate.Cached) int {
+func (a *cutState) validSteps(m *resultsCache, withheld tails, proof *certificate.Cached) int {
 	// A revision is found by its producer's series, which the roster may forget a CutLife later.
 	if m.positions == nil || a.cut.Taken-m.taken > idleFor {
 		return 0
 	}
 	readsAfter := func() int64 { return a.reads(m.Grid()).From }
-	stable := m.spared
+	stable, added := min(m.spared, m.outdated.firstShown(withheld, a.grid.Start)), batch.Forever
 	if a.query.rules != nil {
 		stable = m.sameBefore
 	}
@@ -284,10 +293,13 @@ func (a *cutState) validSteps(m *resultsCache, proof *certificate.Cached) int {
 		}
 		r := a.shards[i].Roster()
 		if m.positions[i] < a.cut.Positions[i] {
-			stable = min(stable, r.FirstAdded(scope, m.positions[i]))
+			added = min(added, r.FirstAdded(scope, m.positions[i]))
 		}
 		stable = min(stable, r.FirstDeleted(scope, m.positions[i], readsAfter))
 		proof.Revisions.Consulted++
+	}
+	if added < stable {
+		stable = min(stable, a.firstAddedAndShown(m, withheld, added))
 	}
 	proof.Revisions.Needed, proof.FirstRevised = len(a.shards), stable
 	if stable <= m.Grid().Start {

@@ -52,10 +52,11 @@ func (a *attempt) newRuleSource(ctx context.Context) *ruleSource {
 	if deadline, ok := ctx.Deadline(); ok {
 		longest = min(longest, time.Until(deadline)/2)
 	}
+	mayLackShards := a.doubt.Reason() != "" // The steps of an unconfirmed request are for no other.
 	s.session = &recording.Session{
 		State: a.rules, Cache: cache, Source: s,
 		Cut: a.cut.Positions, Taken: a.cut.Taken, Watermark: a.evidence.Watermark, Horizon: a.gaps().Horizon(), Recent: a.now - (RuleHistory - time.Minute).Milliseconds(),
-		Private:  !shared || a.req.Source == certificate.Exact,
+		Private:  !shared || mayLackShards || a.req.Source == certificate.Exact,
 		Urgent:   a.req.Class == exact.Alert,
 		Deadline: time.Now().Add(longest),
 		Charge:   func(bytes int64) error { return a.charge(meter.Cost{Bytes: bytes}) },

@@ -7,8 +7,8 @@ import (
 
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/unconfirmed"
+	"vouch/internal/sched/admission"
 	"vouch/internal/sched/pause"
-	"vouch/internal/storage/lease"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
@@ -28,7 +28,8 @@ const (
 
 // A waitState is how a request waits for summaries. It goes from one of its attempts to the next. The zero value does not wait.
 type waitState struct {
-	left time.Duration
+	left  time.Duration
+	chair admission.Chair
 	// arrived is what the cut must cover, if the cut is not to be the newest. It is then at the served positions, where those are later.
 	arrived []uint64
 	// stopBefore, if not 0, is a step that the views behind some recording rule are about to have.
@@ -55,8 +56,10 @@ func (lateError) Unwrap() error { return errLate }
 // attemptUntilServed returns the last attempt at a request.
 func (e *Engine) attemptUntilServed(ctx context.Context, req Request) (*attempt, error) {
 	wait := waitState{left: servedWait, fixed: req.Cut != ""}
+	var a *attempt
+	defer func() { a.wait.chair.Leave() }()
 	for began := time.Now(); ; {
-		a := e.newAttempt(req)
+		a = e.newAttempt(req)
 		a.doubt = unconfirmed.DoubtOf(ctx)
 		a.wait = wait
 		a.resumeWait()
@@ -91,15 +94,10 @@ func (e *Engine) attemptUntilServed(ctx context.Context, req Request) (*attempt,
 	}
 }
 
-// mayWaitOn is for a request whose servedWait is over. A slow panel is better than a failed one.
-func (a *question) mayWaitOn(ctx context.Context) bool {
-	return a.req.isClients() && a.cfg.Summarize == nil && a.cfg.Gate.MayWait(lease.Asked(ctx))
-}
-
 // retryAfter is longer in a crowd, whose retries would take more of the cores than the work that it waits for.
 func (a *attempt) retryAfter() time.Duration {
 	after := min(firstRetry<<min(a.wait.retries, 8), longestRetry)
-	if a.req.isClients() && a.cfg.Gate.HasCrowd() {
+	if a.req.isClients() && a.cfg.Gate.HasMany() {
 		return 4 * after
 	}
 	return after

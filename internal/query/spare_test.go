@@ -11,6 +11,8 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
+	"vouch/internal/roster/rosterview"
+	"vouch/internal/sched/exact"
 )
 
 // A darkRegion is two shards with 20 hosts in the region lit, and 40 in dark, which have been silent for two minutes.
@@ -109,6 +111,67 @@ func TestAPanelMendsNoHostThatFeedsOnlyWithheldGroups(t *testing.T) {
 	}
 }
 
+func TestStepsThatShowNothingAreNotReadWhateverRanksThem(t *testing.T) {
+	exprs := []string{
+		`topk(2, sum by (n) (sum_over_time(x[5m])))`,
+		`sum by (n) (x) / sum by (n) (count_over_time(x[5m]))`,
+		`topk(45, sum by (instance) (sum_over_time(x{region="dark"}[5m])))`,
+	}
+	r := newDarkRegion(t, exprs...)
+	r.refresh(exprs[0], 0.9)
+	for range 3 {
+		r.drain(1)
+		for _, expr := range exprs {
+			if c, mended := r.refresh(expr, 0.9); mended != 0 || c.WithheldCount == 0 {
+				t.Errorf("%s withholds %d groups, and has mended %d producers", expr, c.WithheldCount, mended)
+			}
+		}
+	}
+	for _, expr := range exprs {
+		r.refresh(expr, 0)
+	}
+}
+
+func TestABacklogEndsNoCachedPointOfAPanelThatWithholdsItsRegion(t *testing.T) {
+	const expr = `sum by (region) (sum_over_time(x[5m]))`
+	r := newDarkRegion(t, expr)
+	r.refresh(expr, 0.9)
+	reads := 0
+	r.AfterDistant = func() { reads++ }
+	for range 3 {
+		r.drain(1)
+		r.refresh(expr, 0.9)
+	}
+	if reads > 0 {
+		t.Errorf("its summaries were read %d times", reads)
+	}
+	r.Push(querytest.Series(t, r.Now()-3*step+1, time.Second, `x{instance="lit0",region="lit",n="0"} 7`)...)
+	r.drain(1)
+	r.refresh(expr, 0.9)
+	r.drain(1)
+	r.refresh(expr, 0.9)
+	r.ServeReaders() // That shows the steps up to where the backlog has come.
+	r.refresh(expr, 0.9)
+	r.drain(1)
+	r.refresh(expr, 0.9)
+	r.refresh(expr, 0)
+}
+
+// No group of the answer's is shown but one that has no producer left, and so is not judged.
+func TestAResultOfSeriesThatHaveEndedIsShownAmongWithheldOnes(t *testing.T) {
+	exprs := []string{`sum by (n) (sum_over_time(x[30m]))`, `sum by (n) (x) or hour()`}
+	r := newDarkRegion(t, exprs...)
+	r.Push(querytest.Series(t, epoch-20*step, time.Second, `x{instance="lit0",region="lit",n="old"} 7`)...)
+	r.Push(querytest.Series(t, epoch-19*step, time.Second, `x{instance="lit0",region="lit",n="old"} stale`)...)
+	r.Backfill()
+	for range 2 {
+		r.drain(1)
+		for _, expr := range exprs {
+			r.refresh(expr, 0.9)
+		}
+	}
+}
+
 func statesOf(c certificate.Certificate) map[string]int {
 	states := map[string]int{}
 	for _, a := range c.Producers.Absent {
@@ -176,6 +239,56 @@ func TestHostsCatchUpForUnderThirtySecondsWithoutAWriter(t *testing.T) {
 			r.scrape("lit", litHosts, r.darkFrom)
 			r.drain(1)
 		}
+	}
+}
+
+func TestACutThatNamesHostsAsCatchingUpLastsAsLongAsAnyOther(t *testing.T) {
+	const expr = `sum by (region) (sum_over_time(x[5m]))`
+	r := newDarkRegion(t, expr)
+	r.refresh(expr, 0.9)
+	r.drain(100)
+	r.Advance(22 * time.Second) // The served position is then about as old as it can be.
+	g := engine.Grid{Start: epoch + 6*step, End: epoch + 10*step, Step: step}
+	cut := ""
+	for waited := time.Duration(0); waited <= rosterview.CutLife; waited += millis(step) {
+		a, err := r.Ask(expr, g, func(req *query.Request) { req.Cut = cut })
+		if err != nil || a.Certificate.Producers.AbsentCount != darkHosts {
+			t.Fatalf("after %v, %d are named: %v", waited, a.Certificate.Producers.AbsentCount, err)
+		}
+		cut = a.Certificate.Cut
+		r.Advance(millis(step)) // A mirror follows only while it is asked.
+	}
+}
+
+func TestARuleMendsNoBacklogThoughOtherViewsHaveHadTheirStepsSince(t *testing.T) {
+	const expr = `sum(sum_over_time(x[5m]))`
+	r := newDarkRegion(t, expr)
+	r.Declare(plan.Query{Expr: expr, Range: time.Hour}, plan.Query{Expr: `count(x)`, Step: 5 * time.Second, Range: time.Minute})
+	watch, err := r.Engine.Watch(r.Readers(), expr)
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.refresh(expr, 0.9)
+	next := r.Now() / step * step
+	r.scrape("lit", litHosts, r.Now())
+	for range 2 {
+		r.Advance(5 * time.Second)
+		r.drain(1)
+		for _, s := range r.Shards {
+			if err := s.Summaries().NewSteps().Run(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	r.Advance(time.Second)
+	vigil, before := watch.Vigil(), r.mended()
+	if !vigil.Arrive(r.Readers(), next) {
+		t.Fatal("the step is not complete")
+	}
+	watch.CutAt(next, vigil.Computed(r.Readers(), next))
+	_, err = r.Ask(expr, querytest.At(next), querytest.From(certificate.Summary), querytest.MinCoverage(0), func(req *query.Request) { req.Watch, req.Class = watch, exact.Alert })
+	if mended := r.mended() - before; err != nil || mended > 0 {
+		t.Errorf("%d producers were mended: %v", mended, err)
 	}
 }
 

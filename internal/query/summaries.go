@@ -51,6 +51,9 @@ func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 	var m *resultsCache
 	if a.variant != nil { // Before the cut is fixed, so that a results cache's cuts only move forward.
 		m = a.resultsCache(a.variant)
+		if a.isPanel(m) {
+			a.takeChair(ctx, a.claimOf(m))
+		}
 		if l := a.loadToAwait(m); l != nil {
 			return nil, l
 		}
@@ -133,7 +136,11 @@ func (a *attempt) answerFrom(ctx context.Context, m *resultsCache) error {
 	if err := a.judgeValues(ctx); err != nil {
 		return err
 	}
-	if m != nil {
+	if a.valued().Len() == 0 {
+		results.NoteValued(&a.evidence.Delivery, a.grid, a.valued())
+		a.finish(a.noValue())
+		return nil
+	} else if m != nil {
 		return a.refresh(ctx, m)
 	}
 	exchanges, err := a.exchanges(ctx)
@@ -148,6 +155,13 @@ func (a *attempt) answerFrom(ctx context.Context, m *resultsCache) error {
 		a.finish(r.Value)
 	}
 	return err
+}
+
+func (a *cutState) noValue() parser.Value {
+	if a.grid.Step == 0 && a.query.Expr.Type() != parser.ValueTypeMatrix {
+		return promql.Vector{}
+	}
+	return promql.Matrix{}
 }
 
 // evaluate fills the placeholders from the read responses, and runs the rest of the query on the fresh steps.

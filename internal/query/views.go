@@ -23,7 +23,7 @@ const cellBytes = 48
 func (a *attempt) readViews(ctx context.Context, candidates [][]plan.Entry, mayDefer int64) (annos []cells.Annotation, deferred int64, err error) {
 	s := a.scratch
 	s.requests, s.responses = s.requests[:0], s.responsesFor(len(candidates))
-	spared := a.foresee()
+	spared := a.spared()
 	for i, h := range a.variant.Placeholders {
 		g := h.Grid(a.fresh)
 		cells := int64(min(g.Len(), math.MaxInt32)) * int64(len(a.shards))
@@ -115,18 +115,18 @@ func (a *attempt) ask(ctx context.Context, requests []slabs.ReadRequest, respons
 			distant = append(distant, shard.Place{Shard: i, Position: a.cut.Positions[i]})
 		}
 	}
-	if err := a.askOwnShards(requests, responses); err != nil || len(distant) == 0 {
+	if err := a.askOwnShards(ctx, requests, responses); err != nil || len(distant) == 0 {
 		return err
 	}
 	return a.pass.Aside(func() error { return a.cfg.Distant(ctx, distant, requests, responses) })
 }
 
 // askOwnShards gives up the attempt's pass for as long as a mend waits for its turns.
-func (a *attempt) askOwnShards(requests []slabs.ReadRequest, responses []slabs.ReadResponse) error {
+func (a *attempt) askOwnShards(ctx context.Context, requests []slabs.ReadRequest, responses []slabs.ReadResponse) error {
 	for i, reader := range a.shards {
 		s, local := reader.(*shard.Shard)
 		for j := 0; a.scratch.matched[i] && local && j < len(requests); j++ {
-			responses[j].Waiter = &a.pass
+			responses[j].Waiter, responses[j].Context = &a.pass, ctx
 			if err := s.Summaries().Read(&requests[j], a.cut.Positions[i], &responses[j]); err != nil {
 				return err
 			}

@@ -76,7 +76,8 @@ func (a *question) coverageRule() *coverage.Rule {
 // finish withholds from a value, and delivers what is left unless that is a refusal.
 func (a *attempt) finish(value parser.Value) {
 	blank := a.decideCoverage()
-	if blank && a.req.isClients() && a.firstSpared() == batch.Forever {
+	isWorthQuoting := blank && a.req.isClients()
+	if isWorthQuoting && a.evidence.HiddenSteps == 0 && a.firstSpared() == batch.Forever {
 		a.quoted = wording.Quote(value)
 	}
 	value, rest := a.withheld.From(value, a.grid)

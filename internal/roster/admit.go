@@ -149,6 +149,9 @@ func (r *Roster) takeResolved(p *Producer, b *batch.Batch, series resolved) batc
 	if p.state == Retired {
 		p.departedAt = 0
 	}
+	if in.sender != nil {
+		in.sender.NoteArrival(b.Samples.Times)
+	}
 	in.grant()
 	in.takeSteady()
 	in.sift()

@@ -88,6 +88,17 @@ func TestASpliceGoesOnceOneSenderIsLeft(t *testing.T) {
 	}
 }
 
+func TestAFailoverAfterAnOlderLogChangesTheOwner(t *testing.T) {
+	s := newPairedTarget()
+	s.ExpectOlder(true)
+	s.scrape(2, 1, 2)
+	s.ExpectOlder(false)
+	s.scrape(3, 2)
+	if x := s.Owners(s.series[1]); x.At(start) != "replica-00000001" || x.At(s.clock) != "replica-00000002" {
+		t.Errorf("x was %s's and is %s's", x.At(start), x.At(s.clock))
+	}
+}
+
 func TestAFullServerTakesNoFurtherReplicaUntilItIsNeeded(t *testing.T) {
 	s := newPairedTarget()
 	s.scrape(1, 1)

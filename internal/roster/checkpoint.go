@@ -2,6 +2,7 @@ package roster
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -46,13 +47,20 @@ func (l *Limits) durations() []*time.Duration {
 }
 
 // Checkpoint encodes all that later records depend on. Replicas give the same bytes at a position.
-func (r *Roster) Checkpoint() []byte { return r.DraftCheckpoint().Finish() }
+func (r *Roster) Checkpoint() []byte {
+	oneByOne := func(jobs []func()) {
+		for _, job := range jobs {
+			job()
+		}
+	}
+	return r.DraftCheckpoint(oneByOne).AppendTo(nil)
+}
 
-// DraftCheckpoint is the part of Checkpoint during which the roster must not change.
-func (r *Roster) DraftCheckpoint() *CheckpointDraft {
+// DraftCheckpoint is the part of Checkpoint during which the roster must not change. It calls run once, which returns when
+// it has done all the jobs. It may do them side by side, and call AppendLate meanwhile.
+func (r *Roster) DraftCheckpoint(run func(jobs []func())) *CheckpointDraft {
 	r.endTail()
-	draft := &CheckpointDraft{lists: make([]placedList, 0, len(r.producers))}
-	e := rosterview.LabelEncoder{Encbuf: encoding.Encbuf{B: make([]byte, 0, r.checkpointSize())}}
+	var e rosterview.LabelEncoder
 	e.PutByte(checkpointFormat)
 	e.PutUvarintStr(r.label)
 	e.PutUvarint64(r.position)
@@ -80,11 +88,8 @@ func (r *Roster) DraftCheckpoint() *CheckpointDraft {
 	e.PutUvarintBytes(r.quotas.Checkpoint())
 	r.descriptions.encode(&e.Encbuf)
 	e.PutUvarint(len(r.producers))
-	for _, p := range r.producers {
-		e.PutUvarintStr(p.ID)
-		draft.lists = append(draft.lists, placedList{e.Len(), p.Labels.List})
-		p.encode(&e.Encbuf)
-	}
+	draft := &CheckpointDraft{head: e.Get(), sections: r.draftProducers(run)}
+	e.B = nil
 	r.encodePostponed(&e)
 	r.encodeHosts(&e.Encbuf)
 	r.rivals.Encode(&e.Encbuf)
@@ -99,17 +104,8 @@ func (r *Roster) DraftCheckpoint() *CheckpointDraft {
 		e.PutVarint64(p.excusedFrom)
 		e.PutVarint64(p.departedAt)
 	}
-	draft.rest = e.Get()
+	draft.tail = e.Get()
 	return draft
-}
-
-// checkpointSize is a little more than most need. Growing to it would leave four times as much garbage.
-func (r *Roster) checkpointSize() (size int) {
-	const perSeries, perProducer = 16, 1024
-	for _, p := range r.producers {
-		size += perProducer + perSeries*p.columns.size
-	}
-	return size
 }
 
 var errDamaged = errors.New("the checkpoint is damaged")
@@ -280,9 +276,11 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 	for _, l := range p.lists.all {
 		e.PutUvarintBytes(l.digest[:])
 		e.PutUvarint(len(l.columns))
+		columns := e.B // Through e, each would take a write barrier.
 		for _, i := range l.columns {
-			e.PutUvarint(int(i))
+			columns = binary.AppendUvarint(columns, uint64(i))
 		}
+		e.B = columns
 		e.PutUvarint64(l.used)
 		e.PutUvarint64(l.saved[0])
 		e.PutUvarint64(l.saved[1])

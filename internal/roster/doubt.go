@@ -58,7 +58,7 @@ func (in *intake) dropReplays() (unsure bool) {
 		differsFromSaved := s.Found == lane.Conflicts && !(s.Start && in.batch.Stream != 0)
 		differsInBatch := s.Found == lane.Vacant && repeated && !s.SameValue(in.samples[kept-1].Sample)
 		if differsFromSaved || differsInBatch {
-			in.refuse(in.nameForReason(s.Series), s.T, secondValue)
+			in.refuseKnown(s, secondValue)
 			in.secondValues = append(in.secondValues, *s)
 			if !old {
 				in.nameSecondValue(s)

@@ -133,6 +133,33 @@ func TestALagThatTheClusterCausesIsNoUsualDelay(t *testing.T) {
 	}
 }
 
+func TestABacklogThatDrainsSlowlyIsNoUsualDelay(t *testing.T) {
+	for _, c := range []struct {
+		name   string
+		takes  [2]int64 // for 10 s of samples, by turns
+		learns bool
+	}{
+		{"a drain at 1.7 times the live rate", [2]int64{6000, 6000}, false},
+		{"one that stalls", [2]int64{2000, 12_000}, false},
+		{"a sender that stays late", [2]int64{10_000, 10_000}, true},
+		{"one that jitters", [2]int64{6000, 14_000}, true},
+	} {
+		s := newSplitTarget()
+		s.until(start + 170_000)
+		learned := false
+		for scrape := range int64(12) {
+			for piece := range 10 {
+				s.send(piece, start+50_000+scrape*10_000, 1)
+			}
+			s.until(s.clock + c.takes[scrape%2])
+			learned = learned || s.producers[0].state == Live
+		}
+		if learned != c.learns {
+			t.Errorf("%s: the producer has been live: %v", c.name, learned)
+		}
+	}
+}
+
 func TestAStandbyThatIsHeldUpStillTakesOverFromADeadLeader(t *testing.T) {
 	for _, behind := range []int64{0, 60_000} {
 		s := newSplitTarget()

@@ -21,7 +21,7 @@ type publishers struct {
 // showPublishers must come before a producer's new samples are in any cut.
 func (p *Producer) showPublishers() {
 	shown := p.publishers.Load()
-	if schedule := p.schedule(); schedule != nil && (shown == nil || shown.schedule == nil) {
+	if schedule := p.schedule(); schedule != nil && (shown == nil || shown.schedule != schedule) { // The end of an older log replaces the schedule.
 		p.publishers.Store(&publishers{schedule: schedule})
 	} else if shown == nil && len(p.senders) > 0 {
 		p.publishers.Store(&publishers{only: p.senders[0].Name})

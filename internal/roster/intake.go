@@ -53,6 +53,12 @@ type intake struct {
 	reasons                     []string
 	ending                      int            // series that the batch ends, or -1 until a limit makes it matter
 	failures                    map[int64]bool // nil until needed; see hasFailure
+
+	lastRefused struct { // see refuseKnown
+		series int32
+		labels labels.Labels
+		team   string
+	}
 }
 
 // timesTaken bounds the times of the samples that are taken from a batch: by their age, by what the retention has left, and ahead.
@@ -157,7 +163,7 @@ func (in *intake) sift() {
 			if in.refused == 0 && !harmless {
 				r.view.NoteRefusal(r.clock, in.batch.Producer, why)
 			}
-			in.refuse(l, s.T, why)
+			in.refuse(l, team, s.T, why)
 			in.sifted = append(in.sifted, next)
 			if s.T > newest {
 				s.T = r.clock // It was really taken about now.
@@ -269,16 +275,20 @@ func (in *intake) countEnding() (n int) {
 	return n
 }
 
-// nameForReason spares the copy of a series' labels once the verdict has no room for them.
-func (in *intake) nameForReason(series int32) labels.Labels {
-	if len(in.reasons) >= maxReasons {
-		return labels.EmptyLabels()
+// refuseKnown refuses a sample of a series that has a column. It looks the series up once for a run of its samples.
+func (in *intake) refuseKnown(s *Sample, why string) {
+	last := &in.lastRefused
+	if last.labels.IsEmpty() || last.series != s.Series {
+		last.series, last.labels = s.Series, in.producer.name(s.Series)
+		last.team = in.roster.teamOfRefused(last.labels)
 	}
-	return in.producer.name(series)
+	in.refuse(last.labels, last.team, s.T, why)
 }
 
-func (in *intake) refuse(l labels.Labels, t int64, why string) {
+// refuse takes the selector of the series' team, or "".
+func (in *intake) refuse(l labels.Labels, team string, t int64, why string) {
 	in.refused++
+	in.roster.countRefusedOf(team)
 	if len(in.reasons) < maxReasons {
 		in.reasons = append(in.reasons, fmt.Sprintf("%.500s at %s: %s", l.String(), time.UnixMilli(t).UTC().Format(time.RFC3339Nano), why))
 	}

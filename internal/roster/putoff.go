@@ -106,10 +106,10 @@ func (p *Producer) newestStored() int64 { return max(p.Through, p.late.keptAt(p.
 // isBeyondSeal reports whether every answer that covers an event names its producer.
 func (p *Producer) isBeyondSeal(e lane.Event) bool { return e.T > p.complete }
 
-// noteUnjudged takes the events of a sender's piece. A standby's mean nothing for answers.
+// noteUnjudged takes the events of a sender's piece. A standby's mean nothing for answers, unless those may yet show them.
 func (r *Roster) noteUnjudged(p *Producer, from *sender, events []lane.Event) {
 	for _, e := range events {
-		if p.splice == nil || !p.splice.IsRivals(from.number, e.Column) {
+		if p.splice == nil || !p.splice.IsRivals(from.number, e.Column) || p.splice.MayShow(from.number, e.Column, e.T) {
 			r.change.unjudged = append(r.change.unjudged, e)
 		}
 	}

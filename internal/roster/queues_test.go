@@ -194,7 +194,7 @@ func (s *queuedShard) checkUnshown(p rosterview.Member, isLive bool, sample *que
 // TestQueuesThatStall holds every position to the promises, for senders that split each scrape and lose nothing. A second
 // replica of the shard restarts now and then, takes no shortcut for steady series, and must publish the same bytes.
 func TestQueuesThatStall(t *testing.T) {
-	seeds := []uint64{261, 1069, 1389} // They once failed.
+	seeds := []uint64{165, 261, 619, 741, 845, 979, 1069, 1351, 1389, 1741, 4527} // They once failed.
 	for seed := range uint64(*queueSeeds) {
 		seeds = append(seeds, seed)
 	}

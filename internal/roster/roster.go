@@ -89,7 +89,8 @@ type Roster struct {
 	quotas      quota.Set
 	standIn     *Producer // or nil; see standInFor
 
-	descriptions descriptions
+	descriptions   descriptions
+	refusedOfTeams map[string]uint64 // see TakeRefusedOfTeams
 
 	witnessRoom   int           // what is left for the producers that have yet to be tidied; see witnesses
 	refusedBytes  int           // see maxRefusedBytes

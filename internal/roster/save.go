@@ -80,7 +80,7 @@ type change struct {
 func (in *intake) save() {
 	p := in.producer
 	refuse := func(s *Sample, err error) {
-		in.refuse(in.nameForReason(s.Series), s.T, err.Error())
+		in.refuseKnown(s, err.Error())
 		in.unsaved = append(in.unsaved, *s)
 	}
 	if p.splice == nil {

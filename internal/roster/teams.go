@@ -89,3 +89,20 @@ func (r *Roster) teamOfRefused(l labels.Labels) string {
 	}
 	return r.quotas.TeamOf(l)
 }
+
+func (r *Roster) countRefusedOf(team string) {
+	if team == "" {
+		return
+	} else if r.refusedOfTeams == nil {
+		r.refusedOfTeams = map[string]uint64{}
+	}
+	r.refusedOfTeams[team]++
+}
+
+// TakeRefusedOfTeams returns how many samples have been refused since the last call, by their teams' selectors.
+// The counts are only for telling people, and so are in no checkpoint.
+func (r *Roster) TakeRefusedOfTeams() map[string]uint64 {
+	counts := r.refusedOfTeams
+	r.refusedOfTeams = nil
+	return counts
+}

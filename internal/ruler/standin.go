@@ -21,6 +21,8 @@ const (
 	standInAfter = 15 * time.Second
 	// standInPoll is how often a stand-in looks at a step that is overdue.
 	standInPoll = time.Second
+	// One that waits for its producers is looked at less often. When a whole fleet is late, that is so of every rule at each of its stand-ins.
+	incompletePoll = standInAfter / 3
 	// A stand-in has so few workers that it adds little to the load of the servers whose shards it reads.
 	standInWorkers, exactStandInWorkers = 2, 1
 )
@@ -40,8 +42,13 @@ func (r *Ruler) neglected(s *slot, shards []shard.Reader, now int64) bool {
 		return true // Only now is it worth finding its producers.
 	}
 	before := s.last
-	ready := r.isDue(s, now) && s.task.Watch.Complete(shards, s.step()) && r.inTurn(s, s.step())
-	if !ready || s.last != before || !r.confirmedLately() {
+	due := r.isDue(s, now)
+	if due && !s.task.Watch.Complete(shards, s.step()) {
+		s.excused = time.Now().Add(incompletePoll - standInPoll) // It may stay so until the next look.
+		s.due = now + incompletePoll.Milliseconds()
+		return false
+	}
+	if ready := due && r.inTurn(s, s.step()); !ready || s.last != before || !r.confirmedLately() {
 		s.excused = time.Now()
 	}
 	s.due = now + standInPoll.Milliseconds()

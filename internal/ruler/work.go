@@ -9,9 +9,9 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/ruler/evaluate"
-	"vouch/internal/ruler/whatif"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/lease"
+	"vouch/internal/storage/shard"
 )
 
 const (
@@ -156,16 +156,23 @@ func restAfterTries(tries int, catchingUp bool) time.Duration {
 // prepare is a worker's job, since finding a rule's producers can take milliseconds.
 func (r *Ruler) prepare(ctx context.Context, s *slot) {
 	shards, err := r.cfg.Engine.ShardsAtHand(ctx)
-	var watch *whatif.Watch
-	expr, shift := s.rule.Shifted()
 	if err == nil {
-		watch, err = r.whatIf.Watch(shards, expr)
+		err = r.watchFor(s, shards)
 	}
 	if err != nil {
 		r.release(s, retryAfter)
 		return
 	}
-	watch.Shift = shift
-	s.equip(watch)
 	r.release(s, 0)
+}
+
+// watchFor finds the producers of a slot's rule.
+func (r *Ruler) watchFor(s *slot, shards []shard.Reader) error {
+	expr, shift := s.rule.Shifted()
+	watch, err := r.whatIf.Watch(shards, expr)
+	if err == nil {
+		watch.Shift = shift
+		s.equip(watch)
+	}
+	return err
 }

@@ -19,5 +19,8 @@ func (s *server) newGate() *admission.Gate {
 		}
 		return 0
 	})
+	promauto.With(s.registry).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "vouch_query_patient", Help: "Queries of panels that are under way, and may wait for up to 25 s however many they are.",
+	}, func() float64 { return float64(gate.Seated()) })
 	return gate
 }

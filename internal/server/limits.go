@@ -17,6 +17,7 @@ import (
 // limits is what a server has last found of its own limits and its teams'.
 type limits struct {
 	uses     []apiv1.ResourceUse
+	refusals []apiv1.TeamRefusals
 	disk     apiv1.Level
 	troubles []headroom.Trouble
 	bucket   bucketTrouble
@@ -35,10 +36,14 @@ func (s *server) watchLimits(ctx context.Context) {
 			disk,
 			headroom.Cores(s.cfg.Name, load.Busy(time.Since(began), processorTime()), s.cfg.cores),
 		}
+		var refusals []apiv1.TeamRefusals
 		if b != nil && b.Control.Ready() {
 			uses = append(uses, s.teamUses(b)...)
+			for _, t := range b.Control.Policy().Teams() {
+				refusals = append(refusals, b.Store.RefusedOf(t.Name, t.Selector)...)
+			}
 		}
-		s.limits.Store(&limits{uses, disk.Level, streaks.Lasting(uses, s.clock.Now()), s.checkBucket(b)})
+		s.limits.Store(&limits{uses, refusals, disk.Level, streaks.Lasting(uses, s.clock.Now()), s.checkBucket(b)})
 	}
 }
 

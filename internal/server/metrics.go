@@ -36,6 +36,9 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	r.gauge("vouch_memory_pressure", "1 while ended series are forgotten early to save memory, and 2 while new ones are refused.", float64(g.pressure()))
 	r.disk(g.cfg.Dir)
 	r.uses(g.lastLimits().uses)
+	for _, t := range g.lastLimits().refusals {
+		r.counter("vouch_team_refused_samples_total", "A team's part of vouch_shard_refused_samples_total.", t.Samples, "team", "shard", t.Team, strconv.Itoa(t.Shard))
+	}
 	r.clock(g.clock)
 	if b := g.Backend(); b != nil {
 		r.shards(b)

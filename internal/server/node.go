@@ -131,6 +131,11 @@ func (s *server) Status() apiv1.Status {
 		status.Outages = besideDisks(s.outages(), status.Servers) // Every probe comes here, and this goes through every log.
 	}
 	status.Uses = s.lastLimits().uses
+	for _, r := range s.lastLimits().refusals {
+		if r.Samples > 0 {
+			status.TeamRefusals = append(status.TeamRefusals, r)
+		}
+	}
 	return status
 }
 

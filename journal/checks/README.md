@@ -24,6 +24,7 @@
 - [The scenarios, the reproductions and the long runs, after the last fixes](fault-check-7.md): The scenarios, the reproductions and the long runs after the last fixes, with one scenario that fails on speed.
 - [The final check](final-check.md): The checks repeated after the last fixes.
 - [The first full run of the tests for 0.6](first-full-run-of-0.6.md): What the whole suite found after the fixes of wrong answers, and the one checker that changed for it.
+- [The last check of 0.6](last-check-of-0.6.md): Every result on the frozen commit, what a rehearsal found before it, and the second readings.
 - [Checks that failed without a bug, missed one, or could hide one](mended-checks.md): Checks that failed without a bug, missed a seeded one, or could hide one.
 - [What a new reader misread](new-reader.md): What somebody who knew only Prometheus misread in the documents.
 - [The independent check of the promises, during the fixes of 0.3.0](promise-check-1.md): The independent check of the promises during the fixes of 0.3.0, with each breach and what was not checked.

@@ -38,12 +38,14 @@
 - [Readings that cost what has changed](completeness/readings.md): Current. Why a query costs no more when thousands of its producers are absent.
 - [How long a refused sample is missing](completeness/refused-samples.md): Current. How long a refused sample is missing, samples out of turn, and what naming a producer costs its acks.
 - [A merged absence keeps the times between its parts](completeness/respites.md): Current. Why one failed scrape a day no longer withholds most of a year.
+- [A slow drain is no usual delay](completeness/slow-drains.md): Current. An absent sender that is far behind, and makes up ground, learns no delay.
 - [Sources that nothing tells apart](completeness/sources.md): Current. Hosts that all scrape `localhost`, senders without a replica label, and OTLP scopes.
 - [Nothing missing goes unnamed](completeness/streams.md): Current. Why each series is judged on its own, and how whatever is missing stays named.
 - [Waiting for a pod's stale markers](completeness/waiting-for-markers.md): Current. What clean answers cost in age, while pods come and go.
 
 ## ingest
 
+- [A new fleet's first calls](ingest/a-new-fleets-first-calls.md): Current. A new collector asks one of many seeds which cluster it is of, and not all.
 - [What a server spends on a sample and on a series](ingest/applying.md): Current. What a server spends on a sample and on a series, in calm, behind and under churn.
 - [Bad input: a limit on inflated bytes is not a limit on memory](ingest/bad-input.md): Current. The worst input that fits each limit.
 - [The format of a batch](ingest/batch-format.md): Current. What a producer sends, with its labels only once.
@@ -54,6 +56,7 @@
 - [A write storm must cost only those who make it](ingest/fairness.md): Replaced in part by recovery. Making a write storm cost only those who make it.
 - [A full server refuses whoever has grown, and not everybody](ingest/full-servers.md): Current. Whose new series a full server refuses, and how a deletion frees room.
 - [A gateway that keeps nothing](ingest/gateway.md): Replaced in part by two-libraries. Taking pushes while keeping nothing.
+- [Importing from a bucket](ingest/import-from-a-bucket.md): Current. `vouch import s3://…` downloads one site's blocks at a time, merges replicas that are copies, and refuses those that are not.
 - [Importing a Prometheus's history](ingest/import.md): Current. A Prometheus's history as marked pushes, and dashboards without their variables.
 - [Keeping connections when acks are slow](ingest/keeping-connections.md): Current. A request that has lost a race lingers until its reply, where we had meant to use HTTP/2.
 - [Scrapes that come in pieces](ingest/pieces.md): Current. Admitting scrapes that a Prometheus has split, in work, memory and cache misses.
@@ -77,6 +80,7 @@
 - [A killed server's tail is applied by its own rules](operating/frozen-rules.md): Current. Why `roster/format7` keeps the old merging of senders, and when it goes.
 - [A guide that a test follows](operating/moving-over.md): Current. The order of the guide's steps, and a test that follows them.
 - [Upgrades that roll, and roll back until they are finalized](operating/rolling-upgrades.md): Current. Two releases serve together from format 8 on.
+- [Unit tests of rules](operating/rule-tests.md): Current. `vouch rules test` plays promtool's files through a real shard, engine and ruler, on a simulated clock.
 - [Rules in the shadow](operating/shadow.md): Current. A file in the shadow is decided like any other, and its alerts enter the outbox only at their first step after it has left.
 - [Upgrading a fleet one process at a time](operating/upgrades.md): Replaced by format-6. One format for the cluster, so that two builds can run side by side.
 - [Saying what a metric costs and feeds, and dropping it](operating/usage.md): Current. What a metric costs and feeds, where a drop acts, and the log of queries.
@@ -85,6 +89,7 @@
 ## pairs
 
 - [What a fleet of pairs costs](pairs/a-fleet-of-pairs.md): Current. Why one sender a turn collapsed with thousands of hosts behind real queues, and what was taken out.
+- [A backlog beside the owner's failure](pairs/backlogs-beside-failures.md): Current. Why the recorder found healthy pairs named and scrapes hidden, which four rules ended most of that, and what must stay hidden.
 - [What one sender a turn costs at admission](pairs/cost-of-turns.md): Current. Two passes that each piece of a pair's backlog paid for, and what is dearer than under the old rule.
 - [Dated series and imports, under one sender a turn](pairs/dated-series-in-turns.md): Current. Why a lane speaks for a kubelet's series from before its term, and why a troubled seam after an import is named.
 - [Where turns end: read what is published, and name what differs](pairs/endings-of-turns.md): Current. Why clean answers of one sender a turn lacked a series, or had a stale one or one too many, and what ended that.
@@ -142,6 +147,7 @@
 - [Shards on three servers, answers from any](replication/mirrors.md): Current. Shards on three servers, and answers from any.
 - [A volume that was rolled back](replication/old-snapshots.md): Current. A volume that was rolled back, and which of two promises had to give way.
 - [Producers are placed by hash](replication/placement.md): Current. Producers in shards by hash, or by depot.
+- [A server that lags gives a promise](replication/promises.md): Current. A late push no longer waits until every server has published it. A server that is behind promises to, and its own queries wait.
 - [A quiet cluster](replication/quiet.md): Current. Making more servers cost little by themselves.
 - [The log: etcd's Raft in place of JetStream](replication/raft.md): Current. The log on etcd's Raft: a new identity for a doubtful disk, recovery, and both logs measured.
 - [A slow server hands over, and a dead one is replaced](replication/slow-and-dead.md): Current. A slow server hands over, and a dead one is replaced.
@@ -154,6 +160,7 @@
 - [Backup and restore](storage/backup.md): Current. Backup and restore.
 - [Old days move to a bucket](storage/bucket.md): Current. `--object-store`: how a day leaves the disks, what goes with it, and who may delete an object.
 - [Checkpoints are folders of hard links](storage/checkpoints.md): Replaced by raw-store. Trimming the log, and how checkpoints were made with the TSDB.
+- [Servers collect their garbage together](storage/collecting-together.md): Current. All servers start their collections at the same moments of a step, since every push and dashboard waits for the slowest.
 - [Deleting series](storage/deletion.md): Current. Deleting series, when every cache assumes that samples are only added.
 - [A final backup loses nothing and names nothing](storage/final-backups.md): Current. Halting a cluster for the backup that moves it to more shards.
 - [Backups in a bucket, which share their segments](storage/incremental-backups.md): Current. Backups in a bucket, which share their segments and run on a schedule.
@@ -166,6 +173,7 @@
 - [A raw store of our own](storage/raw-store.md): Current. The store that replaced Prometheus's TSDB.
 - [The retention goes through the log](storage/retention-in-the-log.md): Current. Making replicas and summaries agree on what has gone.
 - [Repairing damage by content](storage/scrubbing.md): Current. Repairing a damaged file from replicas whose files are all different.
+- [Shorter pauses for checkpoints](storage/short-pauses.md): Current. One replica's pause holds up every late push, so a checkpoint's draft is made on several cores.
 
 ## summaries
 
@@ -184,18 +192,20 @@
 - [Views that the writers hold, outside the plan](summaries/held-views.md): Current. An undeclared panel is built once by the shards' writers, and held while it is read. The plan learns only what lasts.
 - [Does learning work on what is really sent?](summaries/learning.md): Current. Whether learning works on what clients really send.
 - [Grafana's lists of values](summaries/lists.md): Current. Grafana's lists of values.
-- [A reader mends stale steps, and waits for no repair](summaries/mending.md): Current. A read brings stale steps to its own cut, for only the hosts that it will show, and stores nothing.
+- [A reader mends stale steps, and waits for no repair](summaries/mending.md): Current. A read brings stale steps to its own cut, for only the hosts that it will show, and leaves the view as it is.
 - [One writer for each summary, and repairs in rounds](summaries/one-writer.md): Current. One replica computes each summary and repairs in rounds, but readers no longer wait for those: they mend.
 - [A query orders the repair of its own views](summaries/ordered-repairs.md): Replaced by mending. Under a backlog, a query has only its own views repaired.
 - [Partials that pay](summaries/partials-that-pay.md): Current. What collectors' partials save, for how many bytes, and why gateways do not merge them.
 - [A plan changes by differences](summaries/plans-by-differences.md): Current. A change of the plan that costs what it changes.
 - [A rank sketch that replicas agree on](summaries/rank-sketch.md): Current. Quantiles with a bound on the rank, on which replicas agree.
+- [A backlog costs a panel only what it shows](summaries/readers-in-a-drain.md): Current. A panel neither reads nor caches its last steps if all is withheld there, keeps its points through the backlog of a withheld group, and shares what is left to mend.
 - [Older steps on a shelf](summaries/shelves.md): Current. The steps that only an opening dashboard reads leave memory.
 - [Quantile sketches](summaries/sketches.md): Current. Quantiles with a bound on the value.
 - [Slabs in place of tables](summaries/slabs.md): Replaced in part by one-queue. One checked position for a shard in place of a table for each view, repairs on several cores, and files that only grow.
 - [Summaries are a cache that knows when it is out of date](summaries/summaries-as-a-cache.md): Replaced in part by one-writer. Summaries that never hold up the log, are computed once, and are saved.
 - [Pushes are summarized at the store](summaries/summarizing-pushes.md): Current. At the store, or in the gateway.
 - [What a step of the summaries costs](summaries/the-cost-of-a-step.md): Replaced by flat-programs. What made a step of the summaries cheaper, and what it still spends.
+- [The opening, and a server's death: panels wait, and stay where they are](summaries/the-opening.md): Current. A panel waits for up to 25 s, apart from the crowd, unless the overload lasts. A pause no longer moves a server's panels, and a line of viewers shares one read.
 - [One query, several splits](summaries/variants.md): Current. One query, split in several ways.
 - [Who waits, and what goes first](summaries/who-waits.md): Current. A rule sleeps until its step is computed, no query waits for an order, and no work rests for a backlog.
 

@@ -7,12 +7,18 @@
 - [Baseline](baseline.md): The first version that ran end to end.
 - [Both targets on separate machines](both-targets.md): The fleet and the platform on separate machines.
 - [The figures that the manual gave before 0.4](figures-before-0.4.md): The peers, long histories and separate machines, on older builds.
+- [The figures that the manual gave for 0.5](figures-of-0.5.md): The calm fleet, the peers, unplanned queries and 1,000 SLOs, on 0.5's builds.
 - [The first bad days with one writer](first-days-with-one-writer.md): A blackout and a bad day at a quarter of the fleet, and a whole fleet that gave no figure.
 - [The large workloads on a quiet machine](large-runs.md): The whole fleet, its bad day and the platform on a quiet machine.
 - [The versions, measured against one another](past-runs.md): The versions, measured against one another.
 - [Five times the series, and pods that come and go](platform.md): Five times the series, giant producers, and pods that come and go.
+- [Questions for many machines](questions-for-many-machines.md): What each of the last large runs of 0.6 was to find out, written down before it started.
+- [Five runs of scaling out](scale-out.md): The platform, 40,000 real collectors, 12 and 48 servers, and an hour of churn: each figure beside its target.
 - [Showing the fleet on real machines](scale.md): Showing the fleet on real machines.
+- [The last large runs of 0.6](the-last-large-runs.md): The whole fleet's bad day recovers in 39 to 85 s and still fails dashboards, the whole platform runs, and 40,000 collectors start slowly.
+- [Timing 0.6](timing-0.6.md): 0.6 on a quiet machine, in calm and on the bad day, beside 0.5, the first version and VictoriaMetrics: every run.
 - [Upgrading from 0.5](upgrade-from-0.5.md): Whether format 8 gives the same past: real Prometheus servers, generated worlds, and old backups.
+- [What a drain waits for](what-a-drain-waits-for.md): The runs behind promises, collecting together, slow drains and the round of held views, and why a whole fleet that is late still recovers slowly.
 - [Where the bad day's time goes](where-the-bad-days-time-goes.md): The whole fleet's bad day on separate machines, before and after the work on serving: each phase beside its limit.
 - [Getting the whole fleet to start](whole-fleet-start.md): Why the whole fleet could not catch up, though calm had become cheap.
 - [The whole fleet through gateways](whole-fleet.md): 40,000 pushers through gateways, when we first held them.

@@ -141,7 +141,7 @@ Loading the history took 161 to 294 s, with three quarters of all cores idle, an
 
 ## After: `1be4f259`
 
-The question: with hosts that catch up also in a slow drain, does the whole day recover, and where does its time go now? This build held back slow drains, which [was then reverted](../decisions/summaries/catching-up.md#slow-drains-are-still-open).
+The question: with hosts that catch up also in a slow drain, does the whole day recover, and where does its time go now? This build held back slow drains, which [was then reverted](../decisions/summaries/catching-up.md#slow-drains).
 
 **50% of the dashboards failed, and the cluster recovered 178 s after the last fault.** The aim is 45 s. Pages took 5.6 s at the median and 60 s at p99, and none was lost or false.
 No checked answer was wrong, of 400, and no sample was lost or doubled, of 12.5 million audited. The servers took a mean of 31 cores, where the aim is 26. One lost 1.8 of its 8 cores to its host throughout.

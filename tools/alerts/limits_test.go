@@ -137,7 +137,7 @@ func TestATeamIsWarnedBeforeItsLimits(t *testing.T) {
 	}
 	asNear(http.MethodPut, c.Query[0]+"/api/v1/rules/files/own.yml", "groups: [{name: g, rules: [{record: a, expr: x}, {record: b, expr: x}]}]")
 	asNear(http.MethodPut, c.Query[0]+"/api/v1/plan/sets/own", `{"queries": [{"expr": "sum(x)", "step": "15s"}]}`)
-	awaitStatus(t, c, "near 8 of 10 (80%)", "2 of 10 (20%) 1 of 10 (10%) roomy 8 of 100 (8%)", "team near uses 8 of its 10 series", "!team roomy", "!were refused")
+	awaitStatus(t, c, "near 8 of 10 (80%)", "2 of 10 (20%) 1 of 10 (10%) 0 roomy 8 of 100 (8%)", "team near uses 8 of its 10 series", "!team roomy", "!were refused")
 	p.awaitLabels(t, "alertname:VouchTeamNearLimit limit:max-series severity:ticket team:near", "!roomy", "!VouchSamplesRefused")
 	awaitReply(t, c.Query[0]+"/metrics", `vouch_team_series{team="near"} 8`, `vouch_team_limit{limit="max-series",team="near"} 10`,
 		`vouch_team_usage{limit="max-rules",team="near"} 2`, `vouch_server_limit{limit="disk"}`, `!vouch_team_limit{limit="max-exact-samples"`)
@@ -145,6 +145,20 @@ func TestATeamIsWarnedBeforeItsLimits(t *testing.T) {
 	for _, url := range []string{c.Query[0], c.Push[0]} {
 		awaitReply(t, url+"/metrics", `vouch_build_info{format="`)
 	}
+
+	// Hosts in both shards send samples that are too old, and one repeats a time with another value.
+	var beyond []harness.Sample
+	for i := range 6 {
+		beyond = append(beyond, harness.Sample{Labels: labels.FromStrings("__name__", "z", "instance", fmt.Sprint("old", i), "team", "near"), T: 1})
+	}
+	twice := harness.Sample{Labels: labels.FromStrings("__name__", "z", "instance", "near", "team", "near"), T: time.Now().UnixMilli(), V: 1}
+	harness.Must(t, harness.Write(t.Context(), c.Push[0], twice))
+	twice.V = 2
+	if harness.Write(t.Context(), c.Push[0], append(beyond, twice)...) == nil {
+		t.Error("old samples and a second value were taken")
+	}
+	awaitStatus(t, c, "REFUSED SAMPLES", "1 of 10 (10%) 7 roomy", "0 of 100 (0%) 0 Warning")
+	awaitReply(t, c.Query[0]+"/metrics", `vouch_team_refused_samples_total{shard="1",team="roomy"} 0`, `!vouch_team_refused_samples_total{shard="1",team="near"} 0`)
 
 	// Only the gateway knows a team's rate of pushes, and only the sender would hear that it is too high.
 	harness.Eventually(t, func() error {

@@ -32,6 +32,7 @@ func TestWithABucket(t *testing.T) {
 		keepsFiles(t, "s3://backups/some files/")
 	})
 	t.Run("a backup restores", restores)
+	t.Run("the blocks of Thanos and Mimir are imported", importsBlocks)
 	t.Run("a mistake is named", namesMistakes)
 	t.Run("a schedule reports its failures", func(t *testing.T) { reportsFailures(t, server) })
 }

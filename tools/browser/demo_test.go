@@ -51,7 +51,7 @@ func TestBreakingTheDemo(t *testing.T) {
 	b.expect("tbody", "host-1 absent")
 
 	b.click("nav a", "Alerts")
-	b.expect(".rules", "firing DepotDark", "No host of saltmarsh", "unknown ServiceFailing", "withheld, because producers are absent")
+	b.expect(".rules", "firing DepotDark", "No host of saltmarsh", "unknown ServiceFailing", "withheld, because samples of host-1 are missing")
 	b.screenshot("alerts")
 
 	b.click("nav a", "Tallowmere")

@@ -2,6 +2,8 @@ package browser_test
 
 import (
 	"fmt"
+	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -37,6 +39,14 @@ func TestTheClusterTabShowsLimitsBeforeAndAfterTheyRefuse(t *testing.T) {
 		return b.shows(".headline.bad", "Samples were refused", "team search has 10 series")
 	})
 
+	harness.Eventually(t, func() error {
+		counts, err := b.texts("tr:has(.use) td:last-child")
+		if !slices.ContainsFunc(counts, regexp.MustCompile(`^[1-9][0-9,]*$`).MatchString) {
+			return fmt.Errorf("the team's refused samples are not among %q: %w", counts, err)
+		}
+		return nil
+	})
+
 	for _, d := range disks {
 		d.Fill(0)
 	}
@@ -44,5 +54,5 @@ func TestTheClusterTabShowsLimitsBeforeAndAfterTheyRefuse(t *testing.T) {
 	b.expect(".badge.bad", "disk full")
 	b.screenshot("cluster-disks-full")
 	b.click(".headline a", "What to do")
-	b.expect("body", "### VouchDiskFull")
+	b.expect("main", "VouchDiskFull A server has no room")
 }

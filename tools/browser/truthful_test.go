@@ -40,6 +40,7 @@ func TestAHostWithAGapIsNotAlsoCountedComplete(t *testing.T) {
 	b, c := openDemo(t, "--nodes", "1")
 	c.Kill("host-1")
 	b.expect(".panel:first-child", "2 hosts complete, 1 missing")
+	b.expect(".headline", "host-1 has stopped", "this gap will stay")
 	c.Restart("host-1")
 	b.expect(".headline", "3 hosts reporting")
 	b.open(c.Demo)

@@ -39,6 +39,7 @@ func TestASecureClusterGivesEachCallerOnlyItsDue(t *testing.T) {
 	t.Run("a host's batches", c.testBatches)
 	t.Run("pushes", c.testPushes)
 	t.Run("command line", c.testCommandLine)
+	t.Run("commands through a gateway", c.testCommandsThroughAGateway)
 	t.Run("credentials change without a restart", c.testRenewal)
 	t.Run("a server recovers and refuses a revoked token", c.testRecovery)
 }
@@ -100,6 +101,7 @@ func (c secure) testRoutes(t *testing.T) {
 	}
 	for _, base := range []string{c.Query[0], c.Push[0]} {
 		nobody.gets(200, "GET", base+"/-/ready", nil)
+		reader.gets(404, "GET", base+"/graph", nil)
 		nobody.gets(400, "GET", strings.Replace(base, "https", "http", 1)+"/-/ready", nil, "HTTPS")
 	}
 }
@@ -164,7 +166,7 @@ func (c secure) testPushes(t *testing.T) {
 	url := c.Push[0] + "/api/v1/write"
 	anonymous(t, c.Cluster).gets(401, "POST", url, remoteWrite("pushed", "nobody"))
 	c.as(t, "read").gets(403, "POST", url, remoteWrite("pushed", "reader"))
-	c.as(t, "hosts/mine").gets(400, "POST", url, remoteWrite("pushed", "host-0", "mine", ""), `not "host-0"`, `not ""`, "the rest is saved")
+	c.as(t, "hosts/mine").gets(400, "POST", url, remoteWrite("pushed", "host-0", "mine", ""), `not "host-0"`, `not ""`, "the rest is saved: ")
 	c.as(t, "hosts/mine").gets(204, "POST", url, remoteWrite("own", "mine"))
 	c.as(t, "write").gets(204, "POST", url, remoteWrite("pushed", "any"))
 	c.wantWriters(t, "pushed", `["any","mine"]`)
@@ -193,7 +195,7 @@ func (c secure) testCommandLine(t *testing.T) {
 	refused("needs an admin token", "plan", "delete", "x", "--server", testkit.Address(c.Port), "--credentials", read)
 	refused("--credentials", "status", "--server", c.Query[0])
 	refused("never sent in the clear", "status", "--server", clear, "--credentials", read)
-	refused("not one of the cluster's servers", "status", "--server", c.Push[0], "--credentials", read)
+	refused("not one of the cluster's servers", "status", "--server", c.Push[0], "--credentials", filepath.Join(c.Credentials, "admin"))
 	refused("unknown authority", "status", "--server", c.Query[0], "--credentials", filepath.Join(c.foreign, "admin"))
 	refused("needs a token that writes", "collector", "--listen", "127.0.0.1:0", "--servers", c.Query[0], "--credentials", read)
 	refused("not a server's", "server", "--dir", t.TempDir(), "--credentials", filepath.Join(c.Credentials, "gateways/gateway-0"))

@@ -42,6 +42,7 @@ func TestHTTPAPI(t *testing.T) {
 
 	expect("GET /api/v1/query?query=1%2B1&time=4", 200, `{"status":"success","data":{"resultType":"scalar","result":[4,"2"]}`, certified, `"max_staleness":45`)
 	expect("POST /api/v1/query?max_staleness=1m30s query=sum(parcels)"+when, 200, `,"6"]`, `"max_staleness":90`, `"infos":[`)
+	expect("POST /api/v1/query stats=all&source=exact&query=sum(parcels)"+when, 200, `,"6"]}],"stats":{"timings":{"execTotalTime":`, `},"samples":{"totalQueryableSamples":`, `}}},`, certified)
 	expect("POST /api/v1/query query=parcels&limit=2"+when, 200, "truncated")
 	expect(fmt.Sprintf("POST /api/v1/query query=parcels&min_coverage=0&lookback_delta=5s&time=%d", at.Unix()+10), 200, `"result":[]`)
 	expect("GET /api/v1/query_range?query=time()&start=1970-01-01T00:00:01Z&end=2&step=500ms", 200, `"values":[[1,"1"],[1.500,"1.5"],[2,"2"]]`)

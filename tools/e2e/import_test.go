@@ -293,3 +293,15 @@ func TestAnImportOfAPairsOtherReplicaIsRefusedWhereItWouldCountTwice(t *testing.
 	reply, err := c.Ask(0, `count_over_time(queue{instance="old-0",site=""}[2h])`, "time", fmt.Sprint(from.Add(7*time.Hour+20*time.Second).Unix()))
 	harness.Must(t, errors.Join(err, lacks(string(reply.JSON), `"240"]`)))
 }
+
+func TestTheStatusNamesAnImportedMetricThatALiveHostLacks(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--nodes", "1", "--shards", "2")
+	importInto(t, c, oldBlocks(t, time.Now().Add(-6*time.Hour-2*time.Minute)))
+	harness.Eventually(t, func() error {
+		live := harness.Sample{Labels: labels.FromStrings("__name__", "queue", "instance", "old-0", "job", "sorter"), T: time.Now().UnixMilli()}
+		harness.Must(t, harness.Write(t.Context(), c.Push[0], live))
+		status, err := c.Vouch("status")
+		return errors.Join(err, lacks(status, "absent, as in sorted_total "))
+	})
+}

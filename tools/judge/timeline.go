@@ -392,34 +392,47 @@ func (f *Fleet) operands(expr string, t Millis) (all [][]*Host) {
 			all = append(all, s.hosts)
 		}
 	}
+	slices.SortStableFunc(all, func(a, b []*Host) int { return len(a) - len(b) }) // A small one may spare causeOf the others.
 	return all
 }
 
 // causeOf is the most innocent cause that any operand gives.
 func (f *Fleet) causeOf(r refusal, operands [][]*Host, outages [][2]Millis) cause {
 	why := nobodyMissing
-	for _, hosts := range operands {
-		why = min(why, f.causeAmong(r, hosts, outages))
+	for _, catchingUp := range []bool{false, true} {
+		// Hosts that catch up are dear to find, and give no cause more innocent than a backlog.
+		if catchingUp && (!r.catchingUp || why <= inBacklog) {
+			break
+		}
+		for _, hosts := range operands {
+			if why > heldBack {
+				why = min(why, f.causeAmong(r, hosts, outages, catchingUp))
+			}
+		}
 	}
 	return why
 }
 
 // causeAmong asks whether enough of one operand's hosts were behind. To refuse is to withhold every group at every
 // step, and if each group is under min_coverage from its first step, so are all their hosts together.
-func (f *Fleet) causeAmong(r refusal, hosts []*Host, outages [][2]Millis) cause {
+func (f *Fleet) causeAmong(r refusal, hosts []*Host, outages [][2]Millis, countCatchingUp bool) cause {
 	sent, done := Millis(r.sent.UnixMilli()), Millis(r.done.UnixMilli())
 	var behind [nobodyMissing]int
 	all := 0
 	for _, h := range hosts {
 		acked := h.ackedBy(r.sent)
-		if h.sentBy(r.done) == h.first || f.timeOf(h, h.first) > r.End || acked > h.last {
+		unheard := acked <= h.first && h.sentBy(r.done) == h.first
+		if unheard || f.timeOf(h, h.first) > r.End || acked > h.last {
 			continue // It has not come yet, or has gone.
 		}
 		firstStep := min(max(r.Start, f.timeOf(h, h.first))+r.Step, r.End)
 		all++
 		due := f.dueBy(h, min(done, firstStep+f.interval))
-		from, catchesUp := f.catchesUpFrom(h, r.sent, r.done)
-		catchesUp = catchesUp && r.catchingUp && from < due
+		catchesUp := false
+		if countCatchingUp {
+			from, may := f.catchesUpFrom(h, r.sent, r.done)
+			catchesUp = may && from < due
+		}
 		if acked >= due && !catchesUp {
 			continue
 		}

@@ -182,6 +182,20 @@ func TestADisturbedHostIsNamedOnlyForWhatItLacks(t *testing.T) {
 	}
 }
 
+func TestSeedsThatAreNotTraced(t *testing.T) {
+	t.Parallel()
+	for seed, symptom := range map[uint64]string{
+		2800854: "without cause", 2801239: "without cause", 2800793: "is required, but has sealed only",
+		2800210: "but a later one", 2801406: "shown is true",
+	} {
+		_, err := runSeed(t, seed)
+		if err != nil {
+			endsWith(t, seed, err, symptom)
+		}
+		testkit.KnownIssue(t, "five-seeds-are-not-traced", err)
+	}
+}
+
 func TestASlowPusherHoldsNoAnswerBackAfterALongOutage(t *testing.T) { passes(t, 40000689) }
 
 func TestTheOracleAllowsForRefusedSamplesAndRetiredCollectors(t *testing.T) {

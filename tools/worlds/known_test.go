@@ -23,9 +23,6 @@ var knownWorlds = map[string]map[string][]check.Kind{
 		"replica:fffo,uplag=4 replica:oooo,phase=7,lag=25 dated=1 wide=3 counter=1 count=1": {check.NamedWhole},
 		"replica:uuoo,uplag=4 replica:oooo,phase=3,lag=25 dated=1 wide=3 counter=1 count=1": {check.NamedWhole},
 	},
-	"a-late-pairs-dated-series-can-change": {
-		"replica:odoo,lag=25 replica:oooo,phase=3,lag=25 dated=1 wide=3 counter=1 spread=5": {check.Changed},
-	},
 	"a-leaders-marker-outlasts-a-backlog": {
 		"replica:of replica:oo,lag=25,phase=7 noup=1": {check.NamedWhole},
 	},

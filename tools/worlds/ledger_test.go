@@ -22,6 +22,11 @@ func TestABacklogFillsItsHoleAndChangesNoCleanAnswer(t *testing.T) {
 		"a cut has left out a failed scrape":                 "replica:gl,lag=25 replica:fr,phase=3",
 		"its own later pieces are still to come":             "replica:oooooooo,every=6,stall=15,later=0,lag=30 replica:oooooooo,every=6,phase=0,stall=25,later=10,joins=1,lag=8 counter=1 wide=4 spread=5",
 		"a new label comes with a backlog":                   "replica:lf,lag=25 replica:do,phase=3 replica:rl,phase=7,joins=1",
+		"a dated series is on its way as the hold is passed": "replica:odoo,lag=25 replica:oooo,phase=3,lag=25 dated=1 wide=3 counter=1 spread=5",
+		"an import is relabelled in its last scrape":         "import:ldr,lag=0 replica:rll,phase=7,every=5",
+		"an import has failed beside a live sender":          "import:ffo,phase=5 replica:ddo,phase=3,joins=1 replica:fdo,phase=7,joins=1 counter=1",
+		"a filled value ends at a scrape that is in pieces":  "replica:oodo,joins=1,lag=25 replica:fdfo,phase=7,joins=1 count=1 wide=3 spread=5",
+		"a failure's markers have ended one series of two":   "replica:fdoddd replica:ofoooo,phase=3 wide=2 count=1 spread=5 pause=25 cycle=100",
 		"the target has a twin":                              "replica:ld,lag=25 replica:do,phase=3 replica:rl,phase=7,joins=1",
 	} {
 		_, _, failures := judgeStrictly(t, name)

@@ -29,7 +29,12 @@ type Client struct {
 
 // New returns a client that shows the credentials, unless they are nil.
 func New(url string, credentials *access.Credentials) Client {
-	return Client{url, credentials.Scheme(), credentials.APIClient()}
+	return Client{url, credentials.Scheme(), credentials.APIClient(false)}
+}
+
+// TrustingGateways is New for a user who would show any token to a gateway.
+func TrustingGateways(url string, credentials *access.Credentials) Client {
+	return Client{url, credentials.Scheme(), credentials.APIClient(true)}
 }
 
 // Status asks the server how it sees the cluster.

@@ -60,6 +60,11 @@ type Progress struct {
 	Why     string `json:"why,omitempty"` // the first were refused
 }
 
+// Plus adds another job's counts.
+func (p Progress) Plus(other Progress) Progress {
+	return Progress{max(p.Through, other.Through), p.Saved + other.Saved, p.Refused + other.Refused, cmp.Or(p.Why, other.Why)}
+}
+
 // Run does what is left of a job after some progress, and reports each further slice. The link must be connected.
 func Run(ctx context.Context, from storage.Queryable, link *uplink.Uplink, job Job, p Progress, report func(Progress)) (Progress, error) {
 	group, ctx := errgroup.WithContext(ctx)

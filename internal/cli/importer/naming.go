@@ -4,15 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
-	"strings"
 
-	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
-
-	"vouch/internal/collector/receive"
 )
 
 // An imported series must get the name that a gateway gives to the same series when it is pushed, or the two would count twice.
@@ -28,25 +23,6 @@ func (j Job) nameOf(series labels.Labels) (_ labels.Labels, replica string) {
 		return series, ""
 	}
 	return j.ReplicaLabels.Cut(series)
-}
-
-// ExternalLabels returns those that were given, and the others that Thanos has noted in the source's blocks.
-func (s *Source) ExternalLabels(given map[string]string, replicas receive.ReplicaLabels) (map[string]string, error) {
-	all := map[string]string{}
-	for name, value := range s.thanos.Map() {
-		_, isGiven := given[name]
-		isUnclear := replicas.Overlook(name) || strings.HasPrefix(name, model.ReservedLabelPrefix) && !slices.Contains(replicas, name)
-		switch {
-		case isGiven:
-		case !isUnclear:
-			all[name] = value
-		default:
-			return nil, fmt.Errorf("the blocks have the Thanos label %s=%q, which the gateways may not save. If it tells replicas apart, give --replica-label %[1]s, "+
-				"here and to every gateway. Otherwise keep it with --label %[1]s=%[2]s, or leave it out with --label %[1]s=", name, value)
-		}
-	}
-	maps.Copy(all, given)
-	return all, nil
 }
 
 // eachSeries visits those of a job that also fit some matchers, and may have samples between two times.

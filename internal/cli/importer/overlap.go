@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -12,9 +11,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/wire/apiv1"
-	"vouch/internal/wire/batch"
 )
 
 // All imports are one sender. If an earlier one has brought the same series from another replica or site, both would count.
@@ -75,18 +72,12 @@ func (j Job) compareTimes(ctx context.Context, from storage.Queryable, series la
 	if len(times) == 0 {
 		return 0, nil, nil
 	}
-	var own batch.Samples
-	err := j.eachSeries(ctx, from, j.From, j.To, func(s storage.Series) (bool, error) {
-		if !labels.Equal(s.Labels(), series) {
-			return true, nil
-		}
-		return false, appendSamples(&own, s.Iterator(nil), j.From, j.To, math.MaxInt)
-	}, rulebook.Exactly(series)...)
+	own, err := j.samplesOf(ctx, from, series)
 	for _, t := range times {
 		switch i, found := slices.BinarySearch(own.Times, t); {
 		case found:
 			same++
-		case i > 0 && i < len(own.Times) && !isMarker(&own, i-1) && own.Times[i]-own.Times[i-1] <= engine.Lookback.Milliseconds():
+		case i > 0 && i < len(own.Times) && !isMarker(own, i-1) && own.Times[i]-own.Times[i-1] <= engine.Lookback.Milliseconds():
 			between = append(between, t)
 		}
 	}

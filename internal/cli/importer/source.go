@@ -37,10 +37,11 @@ type Source struct {
 type block struct {
 	tsdb.BlockReader
 	first, last int64
+	thanos      labels.Labels
 }
 
 func measure(reader tsdb.BlockReader) (block, error) {
-	b := block{reader, math.MaxInt64, math.MinInt64}
+	b := block{BlockReader: reader, first: math.MaxInt64, last: math.MinInt64}
 	ix, err := reader.Index()
 	if err != nil {
 		return b, err
@@ -87,9 +88,12 @@ func (b block) inheritsEnd() bool {
 var blockName = regexp.MustCompile(`^[0-9A-Z]{26}$`)
 
 // Open changes no file of the folder, but needs to make temporary folders in it. The caller must call Close.
-func Open(dir string) (*Source, error) {
+func Open(dir string) (*Source, error) { return open(dir, true) }
+
+// open takes blocks with different Thanos labels unless they must be of one server.
+func open(dir string, ofOneServer bool) (*Source, error) {
 	s := &Source{First: math.MaxInt64, Last: math.MinInt64}
-	if err := s.open(dir); err != nil {
+	if err := s.open(dir, ofOneServer); err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot read %s as a Prometheus data folder or snapshot: %w", dir, err), s.Close())
 	}
 	return s, nil
@@ -103,7 +107,7 @@ func (s *Source) openDB(dir string) (*tsdb.DBReadOnly, error) {
 	return db, err
 }
 
-func (s *Source) open(dir string) error {
+func (s *Source) open(dir string, ofOneServer bool) error {
 	db, err := s.openDB(dir)
 	if err != nil {
 		return err
@@ -121,7 +125,7 @@ func (s *Source) open(dir string) error {
 		s.First = min(s.First, b.first)
 		s.Last = max(s.Last, b.last)
 	}
-	if err := errors.Join(s.checkBlocks(dir), s.readThanosLabels()); err != nil {
+	if err := errors.Join(s.checkBlocks(dir), s.readThanosLabels(ofOneServer)); err != nil {
 		return err
 	}
 	if _, err := os.Stat(filepath.Join(dir, "wal")); err == nil {
@@ -153,26 +157,22 @@ func (s *Source) checkBlocks(dir string) error {
 	return err
 }
 
-// readThanosLabels finds the external labels, which are only in each meta.json. It fails for blocks that Thanos has uploaded for different servers.
-func (s *Source) readThanosLabels() error {
-	for _, b := range s.blocks {
-		var meta struct {
-			Thanos struct {
-				Labels     map[string]string
-				Downsample struct{ Resolution int64 }
-			}
-		}
-		text, err := os.ReadFile(filepath.Join(b.dir(), "meta.json"))
-		if err := errors.Join(err, json.Unmarshal(text, &meta)); err != nil {
+// readThanosLabels finds the external labels, which are only in each meta.json.
+func (s *Source) readThanosLabels(ofOneServer bool) error {
+	for i, b := range s.blocks {
+		text, err := os.ReadFile(filepath.Join(b.dir(), metaFile))
+		meta, unparsed := parseThanosMeta(text)
+		if err := errors.Join(err, unparsed); err != nil {
 			return err
 		}
-		if meta.Thanos.Downsample.Resolution > 0 {
+		if meta.isDownsampled() {
 			return fmt.Errorf("the block %s is downsampled, and has no raw samples; move such blocks away", filepath.Base(b.dir()))
 		}
-		own := labels.FromMap(meta.Thanos.Labels)
+		own := meta.labels()
+		s.blocks[i].thanos = own
 		if s.thanos.IsEmpty() {
 			s.thanos = own
-		} else if !own.IsEmpty() && !labels.Equal(s.thanos, own) {
+		} else if ofOneServer && !own.IsEmpty() && !labels.Equal(s.thanos, own) {
 			return fmt.Errorf("its blocks are from different servers, with the Thanos labels %s and %s; "+
 				"give each server's blocks a folder of their own, and import only one replica of a pair", s.thanos, own)
 		}

@@ -113,7 +113,11 @@ func Fleet(w io.Writer, f apiv1.Fleet) {
 		t.row("\nPRODUCER\tSTATE\tLAST SAMPLE\tLABELS")
 	}
 	for _, p := range f.Producers {
-		t.row("%s\t%s\t%s\t%s", p.ID, cmp.Or(p.Lacking, p.State), moment(p.Through), p.Labels)
+		state := cmp.Or(p.Lacking, p.State)
+		if len(p.LackingMetrics) > 0 {
+			state += fmt.Sprintf(", as in %.100s", strings.Join(p.LackingMetrics, ", "))
+		}
+		t.row("%s\t%s\t%s\t%s", p.ID, state, moment(p.Through), p.Labels)
 	}
 }
 

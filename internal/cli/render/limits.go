@@ -16,16 +16,17 @@ var teamResources = []apiv1.Resource{apiv1.TeamSeries, apiv1.TeamSamples, apiv1.
 
 // Limits are what the servers and the teams use. A team's use is the highest that any server sees.
 type Limits struct {
-	Servers        map[string]uses `json:"servers"`
-	Teams          map[string]uses `json:"teams,omitempty"`
-	SamplesRefused string          `json:"samples_refused,omitempty"`
+	Servers        map[string]uses   `json:"servers"`
+	Teams          map[string]uses   `json:"teams,omitempty"`
+	RefusedOfTeams map[string]uint64 `json:"refused_of_teams,omitempty"` // samples, since the servers started
+	SamplesRefused string            `json:"samples_refused,omitempty"`
 }
 
 type uses = map[apiv1.Resource]apiv1.ResourceUse
 
 // LimitsOf joins the servers' own accounts.
 func LimitsOf(servers []apiv1.Status) Limits {
-	l := Limits{Servers: map[string]uses{}, Teams: map[string]uses{}}
+	l := Limits{Servers: map[string]uses{}, Teams: map[string]uses{}, RefusedOfTeams: refusedOfTeams(servers)}
 	for _, s := range servers {
 		if len(s.SamplesRefused) > len(l.SamplesRefused) { // Only a shard's owners add why.
 			l.SamplesRefused = s.SamplesRefused
@@ -46,10 +47,28 @@ func LimitsOf(servers []apiv1.Status) Limits {
 	return l
 }
 
+// refusedOfTeams takes of each shard the replica that has counted most, since each counts every sample.
+func refusedOfTeams(servers []apiv1.Status) map[string]uint64 {
+	type part struct {
+		team  string
+		shard int
+	}
+	most, sums := map[part]uint64{}, map[string]uint64{}
+	for _, s := range servers {
+		for _, r := range s.TeamRefusals {
+			most[part{r.Team, r.Shard}] = max(most[part{r.Team, r.Shard}], r.Samples)
+		}
+	}
+	for p, samples := range most {
+		sums[p.team] += samples
+	}
+	return sums
+}
+
 // WriteLimits writes a table of the servers, one of the teams, and every warning.
 func WriteLimits(w io.Writer, l Limits) {
 	var warnings []string
-	write := func(heading string, owners map[string]uses, columns []apiv1.Resource) {
+	write := func(heading string, owners map[string]uses, columns []apiv1.Resource, counts ...map[string]uint64) {
 		if len(owners) == 0 {
 			return
 		}
@@ -65,11 +84,14 @@ func WriteLimits(w io.Writer, l Limits) {
 					warnings = append(warnings, u.Warning)
 				}
 			}
+			for _, column := range counts {
+				cells = append(cells, fmt.Sprint(column[name]))
+			}
 			t.row("%s", strings.Join(cells, "\t"))
 		}
 	}
 	write("SERVER\tMEMORY FOR SERIES\tDISK\tCORES", l.Servers, []apiv1.Resource{apiv1.Memory, apiv1.Disk, apiv1.Cores})
-	write("TEAM\tSERIES\tSAMPLES/S\tEXACT/S\tQUERIES\tRULES\tDECLARED", l.Teams, teamResources)
+	write("TEAM\tSERIES\tSAMPLES/S\tEXACT/S\tQUERIES\tRULES\tDECLARED\tREFUSED SAMPLES", l.Teams, teamResources, l.RefusedOfTeams)
 	for _, warning := range warnings {
 		fmt.Fprintf(w, "Warning: %s.\n", warning)
 	}

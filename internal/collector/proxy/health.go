@@ -27,6 +27,9 @@ const (
 	// others'. It is then passed over for slowFor.
 	lateAfter = 100 * time.Millisecond
 	slowFor   = 5 * time.Second
+	// lateMemory is the least time over which that is judged. A busy server has dozens of requests in any pause, and
+	// moving it makes thousands of panels load anew elsewhere. See journal/decisions/summaries/the-opening.md.
+	lateMemory = 3 * time.Second
 )
 
 // A state says how much to expect of a server. The best comes first.
@@ -46,6 +49,8 @@ type health struct {
 	waiting int       // requests under way
 	quiet   time.Time // since when it has owed a reply and given none
 	late    float64   // the share of recent requests that were
+	lately  float64   // about how many were timed in the last lateMemory
+	timedAt time.Time
 
 	probed    time.Time // when the last probe was sent
 	probing   bool
@@ -75,11 +80,13 @@ func (h *health) failed(now time.Time) {
 	}
 }
 
-// timed notes whether a request was late. It takes eleven in a row to make a prompt server look slow.
-func (h *health) timed(late bool) {
-	h.late -= h.late / 16
+// timed notes whether a request was late. It takes eleven in a row to make a prompt server look slow, and all those of two seconds.
+func (h *health) timed(now time.Time, late bool) {
+	h.lately, h.timedAt = 1+h.lately*max(0, 1-now.Sub(h.timedAt).Seconds()/lateMemory.Seconds()), now
+	weight := 1 / max(16, h.lately)
+	h.late -= weight * h.late
 	if late {
-		h.late += 1.0 / 16
+		h.late += weight
 	}
 }
 

@@ -92,6 +92,27 @@ func TestAServerIsSlowOnlyBesidePromptOnes(t *testing.T) {
 	f(false, 0.8)
 }
 
+func TestABusyServerIsSlowOnlyIfThatLasts(t *testing.T) {
+	for _, perSecond := range []int{50, 500, 5000} {
+		servers, now := []*server{{}, {}}, time.Unix(1e9, 0)
+		isSlowAfter := func(d time.Duration, late bool) bool {
+			for end := now.Add(d); now.Before(end); now = now.Add(time.Second / time.Duration(perSecond)) {
+				servers[0].timed(now, late)
+				markSlow(servers, now)
+			}
+			return servers[0].judge(now) == slow
+		}
+		for range 5 {
+			if isSlowAfter(10*time.Second, false) || isSlowAfter(time.Second, true) {
+				t.Errorf("at %d requests a second, a pause has made a server slow", perSecond)
+			}
+		}
+		if !isSlowAfter(1500*time.Millisecond, true) {
+			t.Errorf("at %d requests a second, a server is not found to be slow", perSecond)
+		}
+	}
+}
+
 func TestRetriesAreBoundedUntilRequestsOrTimeEarnMore(t *testing.T) {
 	var b retryBudget
 	now := time.Unix(1e9, 0)

@@ -28,8 +28,8 @@ const (
 	// room bounds the bodies of reads and their replies. Changes have as much again, so readers cannot keep them out.
 	room      = 512 << 20
 	maxPooled = 1 << 20
-	// maxConnections to one server. More requests than that wait here, where they cost less.
-	maxConnections = 1024
+	// maxConnections to one server. More requests than that wait here, where they cost less. A server lets up to 1,792 wait for long.
+	maxConnections = 2048
 	// clientTimeout is how long a client may take over sending its body, and over reading its reply.
 	clientTimeout = 30 * time.Second
 )

@@ -134,7 +134,7 @@ func (p *Proxy) attempt(ctx context.Context, q *request, s *server) *reply {
 	overdue := time.AfterFunc(lateAfter, func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		s.timed(true)
+		s.timed(time.Now(), true)
 	})
 	r.err = p.exchange(ctx, q, r)
 
@@ -145,7 +145,7 @@ func (p *Proxy) attempt(ctx context.Context, q *request, s *server) *reply {
 	case r.err == nil:
 		s.heard(time.Now())
 		if prompt {
-			s.timed(false)
+			s.timed(time.Now(), false)
 		}
 	case ctx.Err() == nil && !errors.Is(r.err, errNoRoom):
 		s.failed(time.Now())

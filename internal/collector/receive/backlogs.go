@@ -119,16 +119,6 @@ func (b *backlogs) await(ctx context.Context, producer string, now, newest int64
 	}
 }
 
-// mark is await for a push that takes no turn.
-func (b *backlogs) mark(ctx context.Context, producer string, now, newest int64) (sending context.Context) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.lateness(producer, now, newest) < backlogAfter {
-		return ctx
-	}
-	return uplink.AsBacklog(ctx)
-}
-
 // lateness is zero for a sender's first push. So neither an import nor a sender that is always late has to wait.
 func (b *backlogs) lateness(producer string, now, newest int64) time.Duration {
 	if b.senders == nil || len(b.senders) >= maxRemembered {

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"vouch/internal/collector/uplink"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
 )
@@ -54,7 +55,8 @@ func (r *result) err() error {
 	if r.isForbidden() {
 		status = http.StatusForbidden
 	}
-	return statusError{status, fmt.Errorf("these were not taken, and the rest is saved:\n%s", text), r.hasSaved(), r.rejectedPoints}
+	// Prometheus 2 logs only the first line of a reply, so that must have a reason.
+	return statusError{status, fmt.Errorf("these were not taken, and the rest is saved: %s", text), r.hasSaved(), r.rejectedPoints}
 }
 
 // forward saves a push. While it waits it holds only the compressed body and the batches: on the
@@ -107,13 +109,17 @@ func (r *receiver) forward(ctx context.Context, proto protocol, body []byte, hel
 // A sender of many hosts takes no turn. Each queue of a Prometheus has one push under way, with a second or so of its samples,
 // so it gains only while acks come sooner than that. Any wait here would put it further behind.
 func (r *receiver) awaitTurn(ctx context.Context, out *outgoing, bytes int) (sending context.Context, done func(saved bool)) {
-	first, now := out.batches[0].producer, r.cluster.Clock().Now().UnixMilli()
+	const longestFilling = 6000 // a little more than a Prometheus lets a request fill
+	now := r.cluster.Clock().Now().UnixMilli()
 	if out.hasSeveralHosts() {
-		return r.backlogs.mark(ctx, first, now, out.newest), func(bool) {}
+		if mayHaveMore := now > out.newest+longestFilling; mayHaveMore {
+			ctx = uplink.AsBacklog(ctx)
+		}
+		return ctx, func(bool) {}
 	}
 	out.inLine.Store(true)
 	defer out.inLine.Store(false)
-	return r.backlogs.await(ctx, first, now, out.newest, bytes)
+	return r.backlogs.await(ctx, out.batches[0].producer, now, out.newest, bytes)
 }
 
 // A pass is one decoding of a push. The zero value is the first. Any other gives every batch its series list.

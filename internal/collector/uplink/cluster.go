@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"vouch/internal/sched/pause"
 	"vouch/internal/wire/batch"
 )
 
@@ -24,6 +26,10 @@ import (
 // when it has yet to choose, and when it finds only others. It moves to a cluster that has taken the place of its own.
 
 const clusterPath = "/internal/v1/cluster"
+
+// askedAtOnce is how many seeds a new collector may ask together. If each of a new fleet's asked them all, every server would
+// have a handshake and a connection for every host. See journal/decisions/ingest/a-new-fleets-first-calls.md.
+const askedAtOnce = 3
 
 var errUnchosen = errors.New("the servers have yet to say which cluster they are of")
 
@@ -148,7 +154,8 @@ func (u *Uplink) keepMembers(members []string) {
 	}
 }
 
-// callRoll asks every known server at once which cluster it is of, and then chooses. It reports whether it has found the collector's.
+// callRoll asks every known server which cluster it is of, and then chooses. It reports whether it has found the collector's.
+// A new collector with many seeds asks one after another until one answers, and the rest only if that one does not speak for them.
 func (r *route) callRoll(ctx context.Context) bool {
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -157,10 +164,15 @@ func (r *route) callRoll(ctx context.Context) bool {
 	a := r.allegiance
 	a.mu.Lock()
 	urls := slices.Compact(slices.Sorted(slices.Values(slices.Concat(trimmed(a.Seeds), a.Members))))
+	inTurn := a.Cluster == "" && len(a.said) == 0 && len(urls) > askedAtOnce
 	a.mu.Unlock()
+	anyAnswer := make(chan struct{})
 	replies := make(chan attempt, len(urls))
-	for _, url := range urls {
+	for place, url := range shuffledAfter(r.servers.own().url, urls) {
 		wg.Go(func() {
+			if inTurn {
+				pause.Until(ctx, anyAnswer, time.Duration(place)*silentAfter)
+			}
 			s := &server{url: url}
 			reply, err := r.call(ctx, s, clusterPath, nil)
 			replies <- attempt{server: s, reply: reply, err: err}
@@ -176,11 +188,35 @@ func (r *route) callRoll(ctx context.Context) bool {
 		} else if clusters[one.server.url] = clusterOf(nil, clusterPath, one.reply); clusters[one.server.url] != "" {
 			_ = r.learn(ctx, one.reply) // It is ours, and names the rest, whether or not it is serving.
 		}
-		if len(clusters) == 1 { // Some seeds are always down.
-			defer time.AfterFunc(silentAfter, cancel).Stop()
+		if len(clusters) > 1 {
+			continue
+		} else if inTurn && clusters[one.server.url] != "" && speaksFor(one.reply, urls) {
+			break
 		}
+		close(anyAnswer)
+		defer time.AfterFunc(silentAfter, cancel).Stop() // Some seeds are always down.
 	}
 	return r.choose(clusters)
+}
+
+// shuffledAfter lists some URLs from one of them, if it is there, and then in a new order each time.
+func shuffledAfter(first string, urls []string) []string {
+	urls = slices.Clone(urls)
+	rand.Shuffle(len(urls), func(i, j int) { urls[i], urls[j] = urls[j], urls[i] })
+	if i := slices.Index(urls, first); i > 0 {
+		urls[0], urls[i] = urls[i], urls[0]
+	}
+	return urls
+}
+
+// speaksFor reports whether a description is that of a working cluster which has all of some URLs as its members.
+// Another cluster may have got one of those addresses since, but is then the stranger.
+func speaksFor(description []byte, urls []string) bool {
+	var cluster struct {
+		Serving bool
+		Servers []string
+	}
+	return json.Unmarshal(description, &cluster) == nil && cluster.Serving && hasAll(trimmed(cluster.Servers), urls)
 }
 
 func (u *Uplink) choose(clusters map[string]string) (found bool) {

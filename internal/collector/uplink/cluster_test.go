@@ -14,6 +14,7 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+	"unicode"
 
 	"vouch/internal/wire/batch"
 )
@@ -101,6 +102,67 @@ func TestACollectorKeepsToItsClusterUntilAnotherHasTakenItsPlace(t *testing.T) {
 					}
 				}
 			})
+		})
+	}
+}
+
+// manySeeds has a letter for each of the hosts from a on, as clusters has. Each cluster's members are the hosts that have its
+// letter or are down. A small letter stands for a server that is not serving, and believes that all hosts are its members.
+type manySeeds struct {
+	of string
+
+	mu    sync.Mutex
+	asked map[string]bool
+}
+
+func (c *manySeeds) urls(of func(cluster rune) bool) (urls []string) {
+	for i, cluster := range c.of {
+		if of(cluster) {
+			urls = append(urls, "http://"+string(rune('a'+i)))
+		}
+	}
+	return urls
+}
+
+func (c *manySeeds) RoundTrip(req *http.Request) (*http.Response, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.asked[req.URL.Host] = true
+	w, own := httptest.NewRecorder(), rune(c.of[req.URL.Host[0]-'a'])
+	if own == '.' {
+		return nil, errors.New("it is down")
+	}
+	serving := unicode.IsUpper(own)
+	members := c.urls(func(cluster rune) bool { return cluster == own || cluster == '.' || !serving })
+	_ = json.NewEncoder(w).Encode(map[string]any{"producer_label": "host", "serving": serving, "servers": members, "history": string(own) + "/1"})
+	return w.Result(), nil
+}
+
+func TestANewCollectorAsksAllOfManySeedsOnlyIfItMust(t *testing.T) {
+	for _, c := range []struct {
+		of, chosen string
+		runs       time.Duration
+		mostAsked  int
+	}{
+		{"XXXXXXXXX", "X", time.Minute / 2, 1},
+		{"XXXX.XXXX", "X", time.Minute / 2, 3},
+		{"........X", "X", 5 * time.Minute, 9},
+		{"XXXXXXXXY", "", time.Minute, 9},
+		{"XXXXyXXXX", "", time.Minute, 9},
+	} {
+		t.Run(c.of, func(t *testing.T) {
+			for range 20 { // Each has an order of its own.
+				synctest.Test(t, func(t *testing.T) {
+					seeds := &manySeeds{of: c.of, asked: map[string]bool{}}
+					u, _ := New(seeds.urls(func(rune) bool { return true }), &http.Client{Transport: seeds}, slog.New(slog.DiscardHandler))
+					ctx, cancel := context.WithTimeout(t.Context(), c.runs)
+					defer cancel()
+					u.Run(ctx)
+					if chosen, conflict := u.Cluster(); chosen != c.chosen || (conflict != nil) != (c.chosen == "") || len(seeds.asked) > c.mostAsked {
+						t.Fatalf("it has asked %d servers, and chosen %q: %v", len(seeds.asked), chosen, conflict)
+					}
+				})
+			}
 		})
 	}
 }

@@ -192,7 +192,7 @@ func (r *route) call(ctx context.Context, s *server, path string, body []byte) (
 		return nil, err
 	}
 	if err := r.hearCluster(s.url, clusterOf(resp.Header, path, reply)); err != nil {
-		return nil, err
+		return reply, err // A roll call reads it.
 	}
 	if theirs, err := strconv.ParseInt(resp.Header.Get(format.Header), 10, 64); err == nil {
 		r.clusterFormat.Store(theirs)

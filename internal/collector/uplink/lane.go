@@ -16,12 +16,11 @@ const (
 	// spacing is the least time between two requests that are not full. An idle lane sends at
 	// once, and a busy one lets each request, and so each fsync of the log, carry many batches.
 	spacing = 10 * time.Millisecond
-	// spacingPerOrder is added for each caller of the last request, up to crowdedSpacing. That is longer than a
-	// server's group commit, so the batches of a busy gateway wait here once, and not there again.
-	spacingPerOrder, crowdedSpacing = 3 * time.Millisecond, 24 * time.Millisecond
-	// busySpacing takes its place for the usual pushes, whose senders have nothing more to send for seconds. The log's
-	// cost follows the number of records, so this spares the servers a twentieth of their work.
-	busySpacing = 42 * time.Millisecond
+	// spacingPerOrder is added for each caller of the last request, up to busySpacing. That is for the usual pushes, whose senders have
+	// nothing more to send for seconds. The log's cost follows the number of records, so this spares the servers a twentieth of their work.
+	spacingPerOrder, busySpacing = 3 * time.Millisecond, 42 * time.Millisecond
+	// backlogSpacing is for senders that wait with more. A server's group commit gathers their requests, so they need not wait here too.
+	backlogSpacing = 4 * time.Millisecond
 	// spacingPerRequest is added for each request in flight. A slow cluster then gets fewer and
 	// larger requests at an even pace. Bursts would leave silences, which look like a paused server.
 	spacingPerRequest = 2 * time.Millisecond
@@ -37,7 +36,7 @@ type limits struct {
 	queueBytes   int           // beyond it, the last in line are turned away
 	wait         time.Duration // in the queue, after which an order is turned away
 	hedgeDelay   time.Duration // see request
-	spacing      time.Duration // the most between two requests, if that is not crowdedSpacing
+	spacing      time.Duration // the most between two requests, besides spacingPerRequest
 	prompt       bool          // a request of several orders asks for prompt verdicts, and some may be batch.Held
 }
 
@@ -45,10 +44,10 @@ var (
 	// The usual lane turns nobody away: its callers bound it.
 	usualLimits = limits{inFlight: 64, requestBytes: orderBytes, queueBytes: math.MaxInt, wait: giveUpAfter, hedgeDelay: silentAfter, spacing: busySpacing, prompt: true}
 	// What was held, and backlogs, wait in a lane of their own, where they keep nobody waiting who would not wait anyway.
-	heldLimits = limits{inFlight: 16, requestBytes: orderBytes, queueBytes: math.MaxInt, wait: giveUpAfter, hedgeDelay: silentAfter}
+	heldLimits = limits{inFlight: 16, requestBytes: orderBytes, queueBytes: math.MaxInt, wait: giveUpAfter, hedgeDelay: silentAfter, spacing: backlogSpacing}
 	// A server may keep over-quota batches waiting for two seconds, and a second request would only add to the load.
 	// The queue holds a push of each of 900 queues of Prometheus servers that are catching up.
-	overQuotaLimits = limits{inFlight: 16, requestBytes: 256 << 10, queueBytes: 16 << 20, wait: 2 * time.Second, hedgeDelay: 3 * time.Second}
+	overQuotaLimits = limits{inFlight: 16, requestBytes: 256 << 10, queueBytes: 16 << 20, wait: 2 * time.Second, hedgeDelay: 3 * time.Second, spacing: backlogSpacing}
 )
 
 // An order is batches of one caller that go in one request.
@@ -149,7 +148,7 @@ func (l *lane) run(ctx context.Context, deliver deliverFunc) {
 		if p == nil {
 			return
 		}
-		gap := min(spacing+time.Duration(len(p.orders)-1)*spacingPerOrder, max(crowdedSpacing, l.spacing))
+		gap := min(spacing+time.Duration(len(p.orders)-1)*spacingPerOrder, l.spacing)
 		earliest = time.Now().Add(gap + time.Duration(len(slots)-1)*spacingPerRequest)
 		wg.Go(func() {
 			for len(p.orders) > 0 {

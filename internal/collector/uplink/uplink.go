@@ -255,6 +255,7 @@ func (r *route) deliver(ctx context.Context, p *parcel, hedgeDelay time.Duration
 
 // Plan returns the encoded part of the plan that can match the producer.
 func (u *Uplink) Plan(ctx context.Context, producer string) (encoded []byte, err error) {
+	u.servers.serve(producer) // Any other server than its shard's would take a connection, only to pass the question on.
 	path := "/internal/v1/plan?producer=" + url.QueryEscape(producer)
 	err = u.first.exchange(ctx, u.servers.fromPreferred(), request{path: path, hedgeDelay: stuckAfter}, func(reply []byte) error {
 		encoded = reply

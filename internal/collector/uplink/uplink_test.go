@@ -766,7 +766,7 @@ func TestAGatewaySendsEachBatchToAnOwnerOfItsShard(t *testing.T) {
 
 		n.set(paused, "a", "b", "c")
 		for seq := range uint64(100) {
-			if batch.ShardOf(fmt.Sprint(seq), 4)%2 == 1 && mustSave(t, u, seq) > crowdedSpacing {
+			if batch.ShardOf(fmt.Sprint(seq), 4)%2 == 1 && mustSave(t, u, seq) > 2*spacing {
 				t.Fatalf("batch %d waited for the servers of other shards", seq)
 			}
 		}

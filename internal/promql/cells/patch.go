@@ -43,6 +43,17 @@ func (p *Patch) States(group int32) []summary.State {
 	return p.addRow(group)
 }
 
+// AddEach adds a value to each of a group's states from one on. Weighing the row would take as long, and most values cannot make it heavier.
+func (p *Patch) AddEach(group int32, first int, values []float64) {
+	added := 0
+	if int(group) < len(p.rows) && p.rows[group] != nil && p.err == nil {
+		added = summary.AddPlain(p.rows[group][first:], values)
+	}
+	if added < len(values) {
+		summary.AddEach(p.States(group)[first+added:], values[added:])
+	}
+}
+
 func (p *Patch) addRow(group int32) []summary.State {
 	s, steps, kind := p.sheet, p.Grid.Len(), p.View.Def.Merge.Kind
 	if p.err == nil {

@@ -134,7 +134,7 @@ func (f *Frame) deliver(twins []*task, outputs vector) {
 
 // deliverGroup does not ask for the cells of a group that has no value.
 func (f *Frame) deliverGroup(t *task, group int, outputs vector, members []int32) {
-	var states []summary.State
+	number, first := int32(-1), 0
 	for _, i := range members {
 		if outputs[i] == nothing {
 			continue
@@ -143,16 +143,17 @@ func (f *Frame) deliverGroup(t *task, group int, outputs vector, members []int32
 		if t.filtered {
 			values = f.filter(t, values)
 		}
-		if states == nil {
+		if number < 0 {
 			if !slices.ContainsFunc(values, isValue) {
 				continue
 			}
-			states = f.cellsOf(t, group)
+			number, first = f.placeOf(t, group)
 		}
 		if t.routine.kind != summary.Distinct {
-			summary.AddEach(states, values)
+			t.patch.AddEach(number, first, values)
 			continue
 		}
+		states := t.patch.States(number)[first:]
 		for step, v := range values {
 			if isValue(v) {
 				states[step].AddItem(t.routine.items[i])
@@ -177,7 +178,8 @@ func (f *Frame) deliverPartial(twins []*task, group int, outputs vector, members
 		}
 	}
 	for _, t := range twins {
-		states := f.cellsOf(t, group)
+		number, first := f.placeOf(t, group)
+		states := t.patch.States(number)[first:]
 		for step := range f.partials {
 			states[step].Include(&f.partials[step])
 		}
@@ -196,17 +198,16 @@ func (f *Frame) filter(t *task, values []float64) []float64 {
 	return f.passing
 }
 
-// cellsOf returns those of a routine's group, from the machine's first step on.
-func (f *Frame) cellsOf(t *task, group int) []summary.State {
+// placeOf returns the number that a routine's group has in the task's view, and that of the machine's first step in its patch.
+func (f *Frame) placeOf(t *task, group int) (number int32, first int) {
 	known := &f.program.groups[int(t.groups)+group]
-	number := known.Load()
+	number = known.Load()
 	if number == 0 {
 		number = 1 + t.view.Group(t.routine.groups[group].keyIn(f.machine.names))
 		known.Store(number)
 	}
-	states := t.patch.States(number - 1)
-	if all, first := &t.patch.Grid, f.machine.grid.Start; first != all.Start {
-		return states[(first-all.Start)/all.Step:]
+	if all, start := &t.patch.Grid, f.machine.grid.Start; start != all.Start {
+		first = int((start - all.Start) / all.Step)
 	}
-	return states
+	return number - 1, first
 }

@@ -123,15 +123,19 @@ func newestOfEach(results []float64, points []promql.FPoint, t *timing) {
 
 func (m *machine) slopeOfEach(results []float64, kind window.Kind, points []promql.FPoint, t *timing) {
 	resets := m.resets[:0]
-	if kind.OfCounter() {
-		for i := 1; i < len(points); i++ {
-			if points[i].F < points[i-1].F {
-				resets = append(resets, int32(i))
-			}
+	for i := 0; kind.OfCounter() && i < len(points); {
+		if i += untilReset(points[i:]); i < len(points) {
+			resets = append(resets, int32(i))
 		}
 	}
 	m.resets = resets
-	for step, s := range t.spans {
+	for step := 0; step < len(t.spans); step++ {
+		if len(resets) == 0 {
+			if step += plainSlopes(results[step:], points, t.spans[step:], t.slopes[step:]); step == len(t.spans) {
+				break
+			}
+		}
+		s := t.spans[step]
 		if s.to-s.from < 2 {
 			results[step] = window.None()
 			continue
@@ -146,6 +150,41 @@ func (m *machine) slopeOfEach(results []float64, kind window.Kind, points []prom
 		}
 		results[step] = t.slopes[step].Of(oldest, rise)
 	}
+}
+
+// untilReset counts the points before the first that is below the one before it.
+//
+//go:noinline
+func untilReset(points []promql.FPoint) int {
+	last := points[0].F
+	for i := range points {
+		if points[i].F < last {
+			return i
+		}
+		last = points[i].F
+	}
+	return len(points)
+}
+
+// plainSlopes is for windows without a reset. It counts the steps before the first that needs more than its factor.
+// The loop has no call, and so keeps everything in registers.
+//
+//go:noinline
+func plainSlopes(results []float64, points []promql.FPoint, spans []span, slopes []window.Slope) int {
+	results, slopes = results[:len(spans)], slopes[:len(spans)]
+	for step, s := range spans {
+		if s.to-s.from < 2 {
+			results[step] = window.None()
+			continue
+		}
+		oldest := points[s.from].F
+		rise := points[s.to-1].F - oldest
+		if !window.FarFromZero(oldest, rise, int(s.to-s.from)) {
+			return step
+		}
+		results[step] = rise * slopes[step].Factor()
+	}
+	return len(spans)
 }
 
 func (m *machine) runningOfEach(results []float64, kind window.Kind, points []promql.FPoint, t *timing) {

@@ -93,6 +93,9 @@ func (s *Slope) Of(oldest, rise float64) float64 {
 	return rise * s.extrapolation(oldest, rise)
 }
 
+// Factor is what Of multiplies a rise by that is FarFromZero.
+func (s *Slope) Factor() float64 { return s.factor }
+
 func (s *Slope) extrapolation(oldest, rise float64) float64 {
 	return Extrapolation(promql.FPoint{T: s.first, F: oldest}, s.last, s.samples, rise, s.after, s.through, s.per)
 }

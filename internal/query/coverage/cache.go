@@ -19,6 +19,20 @@ type Cache struct {
 	mu     sync.Mutex
 	counts map[string]*producerCount
 	paired *pairing
+
+	inventories map[string]*inventory
+}
+
+func (m *Cache) inventory(o *origin) *inventory {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.inventories[o.key] == nil {
+		if m.inventories == nil || len(m.inventories) == maxCounts {
+			m.inventories = map[string]*inventory{}
+		}
+		m.inventories[o.key] = &inventory{values: map[uint64]struct{}{}}
+	}
+	return m.inventories[o.key]
 }
 
 func (m *Cache) producerCount(o *operand) *producerCount {
@@ -46,8 +60,10 @@ func (m *Cache) Sweep() {
 		t.idle++
 		return t.idle > idleSweeps
 	})
+	maps.DeleteFunc(m.inventories, func(_ string, v *inventory) bool { return !v.isWorthKeeping() })
 	if len(m.counts) == 0 {
 		m.counts = nil
+		m.inventories = nil
 		m.paired = nil
 	}
 }

@@ -44,6 +44,7 @@ type Rule struct {
 	operands      map[parser.Expr]*operand
 	countsValues  bool     // some operand is a count_values
 	merged        sync.Map // *operand by mergedKey, for the aggregations of asone.go
+	origins       sync.Map // *origin by its names
 }
 
 // NewRule analyses an expression in which durations and @ are resolved.

@@ -14,6 +14,7 @@ import (
 // A pool is the newcomers that have not replaced anybody yet.
 type pool struct {
 	producerLabel string
+	newest        int64                         // no newcomer was born later
 	kinds         []*kind                       // those that have had newcomers
 	byKey         map[string]*kind              // the absentees' too
 	byLabel       map[string]map[string][]*kind // kinds by a label of their first job, and its value there or ""
@@ -66,7 +67,7 @@ func newPool(r *rosterview.Completeness, departed []*rosterview.Absentee, since 
 		if k.free == nil {
 			p.kinds = append(p.kinds, k)
 		}
-		k.free = append(k.free, c)
+		k.free, p.newest = append(k.free, c), c.Born
 	}
 	return p
 }
@@ -171,6 +172,13 @@ func (p *pool) kindsBy(label string) map[string][]*kind {
 	}
 	p.byLabel[label] = byValue
 	return byValue
+}
+
+// mayHaveFor is false if take will never return a newcomer for a.
+func (p *pool) mayHaveFor(a *rosterview.Absentee) bool {
+	first := firstSuccessor(a)
+	hasNewer := func(k *kind) bool { return len(k.free) > 0 && k.free[len(k.free)-1].Born >= first }
+	return p.newest >= first && slices.ContainsFunc(p.fitting(p.kindOf(a.Catalog)), hasNewer)
 }
 
 // take removes the oldest newcomer that can have replaced a, and that had started by a time. It may return nil.

@@ -133,7 +133,10 @@ func Replacements(r *rosterview.Completeness, producerLabel string) map[string]R
 	if len(pool.kinds) == 0 {
 		return nil
 	}
-	leavers = slices.DeleteFunc(leavers, func(a *rosterview.Absentee) bool { return max(a.Through+handover, a.Gone) < first })
+	// In an outage nearly all are of kinds that have no newcomer, and need not be sorted.
+	leavers = slices.DeleteFunc(leavers, func(a *rosterview.Absentee) bool {
+		return max(a.Through+handover, a.Gone) < first || !pool.mayHaveFor(a)
+	})
 	slices.SortFunc(leavers, func(a, b *rosterview.Absentee) int {
 		return cmp.Or(cmp.Compare(a.Through, b.Through), cmp.Compare(a.Key(), b.Key()))
 	})

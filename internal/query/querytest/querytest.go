@@ -150,6 +150,18 @@ func (r *Rig) HoldViews() *atomic.Int64 {
 	return reads
 }
 
+// LackLastShard replaces the engine by one that has nothing of the last shard for a request that allows unconfirmed reads.
+func (r *Rig) LackLastShard() {
+	r.config.ShardsFor = func(ctx context.Context, need shard.Need) (_ []shard.Reader, doubt string, _ error) {
+		readers, err := r.mixed(ctx)
+		if err == nil && need.Unconfirmed {
+			readers[len(readers)-1], doubt = shard.Omitted, "it has nothing of a shard"
+		}
+		return readers, doubt, err
+	}
+	r.Engine = query.New(r.config)
+}
+
 // Close frees the raw stores before the test ends.
 func (r *Rig) Close() {
 	for _, db := range r.stores {

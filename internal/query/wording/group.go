@@ -46,7 +46,7 @@ func findGroup(report *rosterview.Completeness, missing int) *certificate.Group 
 	if len(all) == 0 {
 		return nil
 	}
-	for p := range report.Absent {
+	for p := range report.Described {
 		for i := range all {
 			if g := &all[i].Group; p.Common.Get(g.Name) == g.Value {
 				include(g, &p)
@@ -81,7 +81,7 @@ func propose(report *rosterview.Completeness, missing int, complete []labels.Lab
 		}
 		all = append(all, candidate{certificate.Group{Label: l}, others})
 	}
-	for p := range report.Absent {
+	for p := range report.Described {
 		if place%max(1, missing/proposers) == 0 {
 			p.Common.Range(func(l labels.Label) {
 				if l.Value != p.ID {

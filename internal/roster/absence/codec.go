@@ -97,7 +97,9 @@ func ReadUnlisted(d *codec.Decoder, known []*Absence) *Unlisted {
 
 // ReadAll is for a producer with so many series.
 func ReadAll(d *codec.Decoder, known []*Absence, series int) (all []*Absence) {
-	for range d.Count() {
+	count := d.Count()
+	all = slices.Grow(all, count)
+	for range count {
 		var a *Absence
 		if place := d.UpTo(uint64(len(known))); place > 0 {
 			a = known[place-1]
@@ -133,8 +135,11 @@ func readAbsence(d *codec.Decoder, known []*Absence) *Absence {
 		a.Cause = Limited
 		a.Followed = true
 	}
-	for range d.Count() {
-		a.Series = append(a.Series, d.Uvarint64())
+	if words := d.Count(); words > 0 {
+		a.Series = make(Set, words)
+	}
+	for i := range a.Series {
+		a.Series[i] = d.Uvarint64()
 	}
 	if head&1 != 0 {
 		a.Unlisted = ReadUnlisted(d, known)

@@ -33,36 +33,45 @@ func (l *Lane) Encode(e *encoding.Encbuf) {
 		l.stream.encode(e)
 	}
 	e.PutUvarint(l.size)
-	var before series
-	for place, column := range l.columnsInOrder(make([]int32, 0, 1024)) { // Neighbours are mostly alike.
-		s := l.peek(column)
-		same := place > 0 && s.isLike(&before)
-		e.B = binary.AppendVarint(e.B, int64(column-before.column)<<1|int64(bit(same)))
-		before.column = column
-		if same {
-			continue
-		}
-		e.PutVarint64(s.first - before.first)
-		e.PutVarint64(s.last - before.last)
-		e.PutVarint64(int64(s.heard) - int64(before.heard))
-		e.PutVarint64(int64(s.added) - int64(before.added))
-		for _, n := range [...]int32{s.gaps[0], s.gaps[1], s.former, int32(s.delay), int32(s.lastDelay)} {
-			e.PutUvarint32(uint32(n))
-		}
-		e.B = append(e.B, byte(s.flags), s.alike<<4|bit(s.slow)<<3|byte(s.status))
-		before = *s
-	}
+	e.B = l.appendSeries(e.B)
 	absence.AppendAll(e, l.absences, nil)
 	absence.AppendAll(e, l.omissions, nil)
 	l.encodeAway(e)
 	l.encodeRhythms(e)
 	l.encodeCounts(e)
 	e.PutByte(bit(l.confined))
-	e.PutByte(bit(l.promised != 0)<<1 | bit(l.succeeded))
+	e.PutByte(bit(l.drain != drain{})<<2 | bit(l.promised != 0)<<1 | bit(l.succeeded))
+	if l.drain != (drain{}) {
+		e.PutVarint64(l.drain.soonestEnd)
+		e.PutVarint64(l.drain.gained)
+	}
 	if l.promised != 0 {
 		e.PutVarint64(l.promised)
 	}
 	l.scrapes.Encode(e)
+}
+
+// appendSeries takes no Encbuf, through which each number would take a copy and a write barrier.
+func (l *Lane) appendSeries(dst []byte) []byte {
+	var before series
+	for place, column := range l.columnsInOrder(make([]int32, 0, 1024)) { // Neighbours are mostly alike.
+		s := l.peek(column)
+		same := place > 0 && s.isLike(&before)
+		dst = binary.AppendVarint(dst, int64(column-before.column)<<1|int64(bit(same)))
+		before.column = column
+		if same {
+			continue
+		}
+		for _, n := range [...]int64{s.first - before.first, s.last - before.last, int64(s.heard) - int64(before.heard), int64(s.added) - int64(before.added)} {
+			dst = binary.AppendVarint(dst, n)
+		}
+		for _, n := range [...]int32{s.gaps[0], s.gaps[1], s.former, int32(s.delay), int32(s.lastDelay)} {
+			dst = binary.AppendUvarint(dst, uint64(uint32(n)))
+		}
+		dst = append(dst, byte(s.flags), s.alike<<4|bit(s.slow)<<3|byte(s.status))
+		before = *s
+	}
+	return dst
 }
 
 // Decode reads a lane of a producer that has its labels, and leaves any error in d.
@@ -99,6 +108,9 @@ func Decode(d *codec.Decoder, producer *Common) *Lane {
 	l.confined = d.Byte() != 0
 	tail := d.Byte()
 	l.succeeded = tail&1 != 0
+	if tail&4 != 0 {
+		l.drain = drain{d.Varint64(), d.Varint64()}
+	}
 	if tail&2 != 0 {
 		l.promised = d.Varint64()
 	}

@@ -56,9 +56,9 @@ func (in *Intake) extend(sample *Sample, first bool) {
 		s.delay = 0
 		s.lastDelay = 0
 	case !first || b.Kind == batch.Resend:
-	case in.Clock > in.listening()+in.Times.Overdue.Milliseconds():
+	case in.learnsDelays():
 		s.learnDelay(in.Clock - sample.T)
-	default: // Just after an outage, the delay is ours. Those before and after it are not two in a row.
+	default: // The delays before and after such a time are not two in a row.
 		s.lastDelay = s.delay
 	}
 	if sample.IsMarker() {

@@ -123,6 +123,7 @@ type Lane struct {
 	promised       int64 // the newest sample that an import has announced, or 0
 
 	arrears arrears
+	drain   drain
 
 	// See scrapecount.go.
 	counts []dated.Count // by place; nil until a pushed series has had timestamps of its own

@@ -72,7 +72,7 @@ func (l *Lane) mayOfferTimes(column int32) bool {
 // CarryOn takes the values of such series, each once. The rest of their batch must follow in an Intake.
 // It reports whether any was late: then it is not enough to count them towards the next review.
 func (l *Lane) CarryOn(columns []int32, at Turns) (late bool) {
-	learns := l.Clock > l.listening()+l.Times.Overdue.Milliseconds()
+	learns := l.learnsDelays()
 	late = at.First < l.complete
 	carry := func(s *series) {
 		if learns {

@@ -9,6 +9,11 @@ import (
 
 // A failed scrape's up is a clean answer, though the target's own series are named. So a rival's backlog fills only those, beside that up.
 
+// showsUpIn reports whether an up is published in a span. Between two terms that is of a failed scrape, for which a turn may have been passed over.
+func (r *round) showsUpIn(span batch.Span) bool {
+	return slices.ContainsFunc(r.ups, func(up int32) bool { return len(valuesOf(r.source.Read(up, "", span))) > 0 })
+}
+
 // upBeside returns the time of another lane's up that stands for a turn, or batch.Never if the turn's own reports can be published.
 func (r *round) upBeside(o opening, c turn) int64 {
 	if r.leadsUpToOwnScrape(o, c) {

@@ -159,6 +159,9 @@ func (s *Splice) resumeTerm(t *target) {
 		t.terms = nil
 	}
 	t.terms = append(t.terms, m)
+	if m.unproven {
+		s.nameTornMetrics(t)
+	}
 	for _, i := range t.columns { // Where another lane has led, the owner's scrape may be the next that is due.
 		if tail := s.columns[i].tail; tail != owner && tail != nobody && stored.To > t.sealed {
 			s.push(push{t: stored.To, arrived: s.now(), column: i, lane: owner, fills: true})

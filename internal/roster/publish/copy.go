@@ -46,16 +46,27 @@ func (r *reader) hasRoom(lane Lane, t, interval int64) bool {
 	return true
 }
 
-// firstMarker returns the time of the first published stale marker in a span among the target's series, or batch.Forever.
-func (r *round) firstMarker(span batch.Span) int64 {
-	first := batch.Forever
+// cutOffAt returns the time of the first published stale marker in the step before a good scrape, or batch.Forever.
+// If only some of the target's own series have one, it names those, and the step lacks nothing else.
+func (r *round) cutOffAt(step batch.Span) int64 {
+	first, someStand, areOwn := batch.Forever, false, len(r.ups) > 0
+	var marked []Point
 	for _, i := range r.target.columns {
-		published := r.source.Read(i, "", span)
-		if n := slices.IndexFunc(published, Sample.IsMarker); n >= 0 {
-			first = min(first, published[n].T)
+		published := r.source.Read(i, "", batch.Span{From: step.From - widestGap(r.intervalOf(nobody)), To: step.To})
+		inStep, isOwn := within(published, step), r.Splice.columns[i].role == exposed && !r.Splice.columns[i].dated
+		if n := slices.IndexFunc(inStep, Sample.IsMarker); n >= 0 {
+			marked, first, areOwn = append(marked, Point{i, inStep[n]}), min(first, inStep[n].T), areOwn && isOwn
+		} else if before, _ := neighbours(published, step.From+1); isOwn && before.isValue() {
+			someStand = true
 		}
 	}
-	return first
+	if isStep := step.To-step.From <= widestGap(r.intervalOf(nobody)); !isStep || !someStand || !areOwn {
+		return first
+	}
+	for _, marker := range marked {
+		r.source.Name(marker.Column, batch.Span{From: marker.T - 1, To: step.To}, absence.Plain)
+	}
+	return batch.Forever
 }
 
 // flush copies the run that has been gathered.
@@ -223,6 +234,8 @@ func (c *copier) takeOver(inScrape bool) {
 		c.nameMove(before.T, lives)
 	case inScrape || before.IsMarker() || c.isPushed(before.T):
 	case c.isLeftByPiece(c.prev.lane, c.lane, first):
+	case c.failsAt(first) && c.mayGoOn(c.round.target, c.lane, c.column, first): // A failed scrape ends nothing that a backlog may have.
+		c.doubtEnding(c.lane, c.column, first)
 	case mayBeInPiece && !c.isRespelled() && c.isFreeAt(c.column, first-1):
 		c.end(first - 1) // It may be in a piece of this very scrape. Until that is known, the last owner's lane names it.
 	case !lives.Has(first) && !c.round.claims.of(c.lane).Lacks(c.column).Has(first):
@@ -234,6 +247,13 @@ func (c *copier) takeOver(inScrape bool) {
 			c.source.Name(c.column, batch.Span{From: first - 1, To: first + c.interval}, absence.Plain)
 		}
 	}
+}
+
+// failsAt reports whether the lane's scrape of a time has failed, and so says nothing of one of the target's own series.
+func (c *copier) failsAt(t int64) bool {
+	from := c.round.contender(c.lane)
+	isScraped := c.columns[c.column].role == exposed && !c.standing.Dated && c.hasUp(from)
+	return isScraped && Spans(c.round.claims.of(c.lane).Failures(from.witness)).Has(t)
 }
 
 func (c *copier) isLackedBy(lane Lane, t int64) bool {
@@ -322,7 +342,8 @@ func (c *copier) end(t int64) {
 
 // movedMarker returns the time at which to publish a stale marker that the lane has sent.
 func (c *copier) movedMarker(t int64) int64 {
-	followsFirst := c.standing.Last == t && c.standing.Gaps[1] == 0 && c.round.contender(c.lane).interval == 0
+	isSecondSample := c.standing.First < t && c.standing.Last == t && c.standing.Gaps[1] == 0
+	followsFirst := isSecondSample && c.round.contender(c.lane).interval == 0
 	mayChangeAnswers := c.source.Sender(c.lane).Imports
 	followsOwnTurn := !c.begins || (c.prev.lane == c.lane && c.prev.beside)
 	if followsFirst && followsOwnTurn && !mayChangeAnswers && !c.isFreeAt(c.column, t) { // A rival's longer interval was taken for this lane's, so clean answers have its only value.

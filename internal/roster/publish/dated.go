@@ -107,7 +107,7 @@ func (r *round) holdForDated() {
 		return
 	}
 	if slices.ContainsFunc(r.target.columns, isUnawaited) {
-		r.hold = min(r.hold, max(oldest, r.answered()))
+		r.hold = min(r.hold, max(oldest, min(r.answered(), r.ownLedger.lastClean())))
 	}
 }
 

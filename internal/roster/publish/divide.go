@@ -32,17 +32,30 @@ func (s *Splice) uniteAll() {
 		for _, i := range t.columns {
 			s.addColumn(other, i)
 		}
+		for _, w := range t.waiting {
+			other.await(w)
+		}
 		for _, c := range t.contenders {
 			_, joined := s.enter(c.lane, t.columns[0])
 			if c.witness >= 0 {
 				s.hear(joined, c.witness, c.newest, false)
+				s.awaitGiven(other, c)
 			}
-		}
-		for _, w := range t.waiting {
-			other.await(w)
 		}
 		t.columns = nil
 		s.relist()
+	}
+}
+
+// awaitGiven takes a stranger's scrapes for late pieces where their lane has the turn. They may have been passed over before the stranger was parted from a third target.
+func (s *Splice) awaitGiven(t *target, c contender) {
+	for _, m := range t.terms {
+		if m.lane != c.lane {
+			continue
+		}
+		for _, sample := range s.source.Read(c.witness, s.name(c.lane), batch.Span{From: m.first - 1, To: m.last}) {
+			t.await(turn{t: sample.T, arrived: s.now(), lane: c.lane})
+		}
 	}
 }
 

@@ -101,9 +101,13 @@ func (c *copier) endBeforeClean(last int64) {
 	isOwnersThen := c.round.term(c.round.placeOf(clean)).lane == c.lane
 	if wasEndedByGuess && isOwnersThen && c.round.claims.of(c.lane).Lives(c.column).Has(clean) { // A marker would hide the pieces that are still to come.
 		return
-	} else if before.T < last && !before.isValue() {
-		c.put(nobody, markerAt(clean), clean+1)
+	} else if before.T >= last || before.isValue() {
+		return
 	}
+	if isOfScrape := clean == c.next.first && clean-1 > last; isOfScrape { // A late piece of that would have to delete the marker, and so end every cut.
+		clean--
+	}
+	c.put(nobody, markerAt(clean), clean+1)
 }
 
 // markerTime returns the time at which to publish a made-up stale marker. A value cannot replace one without ending every cut.

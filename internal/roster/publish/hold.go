@@ -25,13 +25,13 @@ func (r *round) holdSeal() {
 		return
 	}
 	until, due := m.until, done
+	wasNamed := func() bool { return until < r.answered() && r.ownLedger.firstClean(until+1) == batch.Forever }
 	ownTurn, waits := r.firstWaiting(m.lane, batch.Span{From: m.last, To: batch.Forever})
 	if m.isBehind() {
 		until, due = r.openTurn(m, owner)
 	} else if !m.isNamedAt(batch.Forever - 1) {
 		until, due = r.openTurn(m, owner)
-		wasNamed := until < r.answered() && r.ownLedger.firstClean(until+1) == batch.Forever
-		if !wasNamed && (owner.interval != 0 || len(r.waiting) == 0) { // No answer has waited for a second scrape, so that is named once a rival shows it.
+		if !wasNamed() && (owner.interval != 0 || len(r.waiting) == 0) { // No answer has waited for a second scrape, so that is named once a rival shows it.
 			until = max(until, r.answered())
 		}
 	}
@@ -47,12 +47,24 @@ func (r *round) holdSeal() {
 	isBehind := r.witnessOf(owner).Lacking || !from.Live
 	hasHidden := len(r.waiting) > 0 || owner.newest > m.last
 	isOut := isBehind || hasHidden || from.Collects
+	if laneWaits := !isOut && from.Complete < m.last+owner.interval; laneWaits && wasNamed() { // That holds the seal anyway, but just beyond a standby's turn.
+		holds = due > r.now()
+	}
 	if holds {
 		r.hold, r.due = until, min(r.due, due)
 	} else if !isOut { // Its lane finds nothing amiss, as with a sender that keeps no interval.
 		until = batch.Forever
 	}
 	r.setTail(until, holds)
+}
+
+// overrunOf returns the part of a closed tail that lies beyond the owner's next turn. Answers had got there before the seal could wait.
+func (t *target) overrunOf(m term) batch.Span {
+	interval := t.intervalOf(m.lane)
+	if interval == 0 || m.until < m.last+interval {
+		return batch.Span{}
+	}
+	return batch.Span{From: absence.ShortOf(m.last, interval), To: m.until}
 }
 
 // isInNamedBacklog reports whether answers have long gone past a time, though the seal has not. They do not wait for a host that they name.
@@ -193,4 +205,12 @@ func (s *Splice) StandsBy(lane Lane) bool {
 func (s *Splice) IsRivals(lane Lane, i int32) bool {
 	t := s.targetOf(i)
 	return t.contender(lane) != nil && t.lastTerm().lane != lane && t.lastTerm().lane != nobody
+}
+
+// MayShow reports whether a standby's sample is a late piece of one of its terms, or is of a series that no verdict has named with its target yet.
+func (s *Splice) MayShow(lane Lane, i int32, at int64) bool {
+	t := s.targetOf(i)
+	m, stored := t.term(t.placeOf(at)), s.source.Stored(i)
+	isUnshown := stored.From >= stored.To
+	return (m.lane == lane && at <= m.last) || (isUnshown && m.isNamedAt(at))
 }

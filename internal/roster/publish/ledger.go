@@ -40,6 +40,14 @@ func (l *ledger) firstClean(t int64) int64 {
 	return batch.Forever
 }
 
+// lastClean returns the last clean time, or batch.Never.
+func (l *ledger) lastClean() int64 {
+	if len(l.clean) == 0 {
+		return batch.Never
+	}
+	return l.clean[len(l.clean)-1].To
+}
+
 func (l *ledger) clone() ledger { return ledger{slices.Clone(l.clean), slices.Clone(l.named)} }
 
 // ledgerOf returns the ledger for a kind of series.

@@ -45,6 +45,7 @@ type producer struct {
 	restart     bool            // from a checkpoint, before each batch
 	senders     [2]*batch.Batch // what each lane's batches begin as, if it is no replica
 	afterRecord func()
+	older       bool // its records are of format 7
 
 	roster   *roster.Roster
 	mirror   *rosterview.Mirror
@@ -151,7 +152,11 @@ func (p *producer) record(now int64, messages []message) {
 		p.restore()
 	}
 	p.now, p.position = now, p.position+1
+	p.roster.ExpectOlder(p.older)
 	p.roster.Begin(p.position, start+now)
+	if !p.older {
+		p.roster.Converted()
+	}
 	p.roster.Tick(roster.DefaultLimits(), false)
 	if messages != nil {
 		p.admit(messages)

@@ -82,7 +82,9 @@ func (s *Splice) SettleEndings() {
 				e.t = t.term(place + 1).first
 			}
 		}
-		if isOwn || (m.lane == nobody && e.t <= m.last) {
+		if isOwn && e.hearsay && s.hasSteppedOver(t, e) {
+			return true
+		} else if isOwn || (m.lane == nobody && e.t <= m.last) {
 			s.push(e)
 			return true
 		}
@@ -90,6 +92,16 @@ func (s *Splice) SettleEndings() {
 		return !mayBeOwn || s.now() > e.arrived+apart
 	})
 	s.settlePushes()
+}
+
+// hasSteppedOver reports whether a lane has since sent its own scrapes on both sides of an ending that it took from a rival.
+func (s *Splice) hasSteppedOver(t *target, e push) bool {
+	step := widestGap(t.intervalOf(e.lane))
+	if s.standingOf(e.lane, e.column).Last <= e.t {
+		return false
+	}
+	before, after := neighbours(s.Sent(e.lane, e.column, around(e.t, step)), e.t)
+	return before.isValue() && after.T <= before.T+step
 }
 
 // settleDoubted is for a series whose published value lingers in a term, while the owner lacks it or has yet to speak of it.
@@ -122,6 +134,12 @@ func (s *Splice) settleDoubted(t *target, e push, all *claims) (over bool) {
 			return true
 		}
 		e.t = max(e.t, reached[0].From) // It is just before that scrape, whose late piece would otherwise have to delete it, and so end every cut.
+	case lacks && s.wentOn(t, e, all): // A rival's backlog has the turn of this failure.
+		if t.mayFill(e.lane, around(e.t, t.intervalOf(e.lane))) {
+			return expired
+		} else if until := owner.Lacks(e.column).Within(batch.Span{From: e.t - 1, To: batch.Forever})[0].To; until < absence.Unbounded && owner.Cover(e.column).Has(until+1) {
+			return true
+		}
 	}
 	s.push(e)
 	return true
@@ -131,9 +149,25 @@ func (s *Splice) settleDoubted(t *target, e push, all *claims) (over bool) {
 func (s *Splice) mayGoOn(t *target, owner Lane, i int32, at int64) bool {
 	return slices.ContainsFunc(t.contenders, func(rival contender) bool {
 		theirs := s.standingOf(rival.lane, i)
-		isBehind := theirs.goesOn() && rival.newest < at-rival.interval/2
+		mayHaveIt := theirs.goesOn() || (theirs.Last == batch.Never && s.hasTarget(&rival)) // It may have begun while that one was cut off.
+		isBehind := mayHaveIt && rival.newest < at-rival.interval/2
 		hasIt := (theirs.Open && !theirs.Marker) || isBehind
 		return rival.lane != owner && hasIt && !s.source.Sender(rival.lane).Imports
+	})
+}
+
+// wentOn reports whether a rival has had a series at the time of an ending, whatever has become of it since.
+func (s *Splice) wentOn(t *target, e push, all *claims) bool {
+	return slices.ContainsFunc(t.contenders, func(rival contender) bool {
+		return rival.lane != e.lane && !s.source.Sender(rival.lane).Imports && all.of(rival.lane).Cover(e.column).Has(e.t)
+	})
+}
+
+// mayFill reports whether any rival of a lane has a turn in a span that is not decided yet.
+func (t *target) mayFill(owner Lane, span batch.Span) bool {
+	return slices.ContainsFunc(t.contenders, func(rival contender) bool {
+		_, waits := t.firstWaiting(rival.lane, span)
+		return waits && rival.lane != owner
 	})
 }
 
@@ -170,7 +204,8 @@ func (s *Splice) settlePushes() {
 // A pushReader decides the pushes of one series.
 type pushReader struct {
 	reader
-	claims claims
+	claims  claims
+	leaders map[*target]map[string]turn // see resumed.go
 }
 
 func (r *pushReader) decide(p push) (due int64) {
@@ -180,6 +215,12 @@ func (r *pushReader) decide(p push) (due int64) {
 	sample, sent := sampleAt(r.read(r.name(p.lane), around(p.t, 0)), p.t)
 	own := r.standingOf(p.lane, p.column)
 	scraped := r.scrapes(p.lane) && (!own.Stray || r.isOfFirstScrape(p))
+	if isOfTurn := scraped && !own.Dated && sent; isOfTurn && r.byMetric && sample.isValue() { // Its metric alone cannot tell who has its turn; see Rejoin.
+		return batch.Forever
+	}
+	if t := r.targetOf(p.column); t != nil && sample.isValue() && t.resumesBeside(p.lane, p.t, r.columns[p.column].tail) {
+		p.fills = true
+	}
 	if mayBeOfTurn := scraped && !own.Dated && !p.fills; mayBeOfTurn && sent {
 		t, c := r.enter(p.lane, p.column)
 		if m := t.term(t.placeOf(p.t)); !r.isVacated(p.column, p.t) && (m.lane != nobody || p.t > m.last) { // Its sender has since turned out to scrape.
@@ -263,10 +304,13 @@ func (r *pushReader) decideScraped(p push, sample Sample, own Standing) {
 	_, taken := sampleAt(near, p.t)
 	if taken || (!own.Dated && !r.hasRoom(p.lane, p.t, shorter(interval, r.interval(Standing{})))) {
 		return
+	} else if !own.Dated && r.isBesideResumed(p, near, interval) {
+		return
 	}
 	_, after := neighbours(near, p.t)
 	if own.Dated || (r.fits(p.lane, sample, interval) && !r.isOfOtherView(p, interval) && !r.wouldLinger(p, after, interval)) {
 		r.put(p.lane, sample, min(after.T, p.t+2*interval+1))
+		r.noteLeader(p)
 	} else {
 		r.source.Name(p.column, batch.Span{From: p.t - 1, To: p.t + interval}, absence.Plain)
 	}

@@ -130,8 +130,8 @@ func (p *spellPair) audit(mayHide bool) (faults []string) {
 }
 
 func TestAPairWithSpellsOfTroubleShowsEveryScrapeThatEitherHas(t *testing.T) {
-	missedResets := []uint64{121, 171, 317} // Each replica misses a restart that the other sees.
-	seeds := slices.Clone(missedResets)
+	missedResets := []uint64{121, 171, 317}           // Each replica misses a restart that the other sees.
+	seeds := append(slices.Clone(missedResets), 1055) // In that one a backlog overtakes an ending that its lane took from the other.
 	for seed := range uint64(*spellSeeds) {
 		seeds = append(seeds, seed)
 	}
@@ -158,5 +158,25 @@ func TestAPairWithSpellsOfTroubleShowsEveryScrapeThatEitherHas(t *testing.T) {
 				t.Error(fault)
 			}
 		})
+	}
+}
+
+// In each of these one replica fails or stops while the other is cut off, and the backlog has those scrapes.
+func TestABacklogLeavesNoScrapeHiddenAndNoFailureNamed(t *testing.T) {
+	for _, seed := range []uint64{1, 18, 22, 27, 40, 52, 238, 240, 298} {
+		p := newSpellPair(seed)
+		shared := p.spells("cut", 0, 0, 15, 70)
+		p.play(append(p.messages(0, shared), p.messages(1, shared)...))
+		supplied := publish.TimesOf(slices.DeleteFunc(slices.Concat(p.sent[0][gaugeColumn], p.sent[1][gaugeColumn]), publish.Sample.IsMarker))
+		shown := publish.TimesOf(p.values(gaugeColumn))
+		for n, next := range shown[1:] {
+			last := shown[n]
+			isHidden := func(t int64) bool { return last+p.every*3/4 <= t && t <= next-p.every*3/4 }
+			if isStep := next-last <= p.every*3/2; !isStep && slices.ContainsFunc(supplied, isHidden) {
+				t.Errorf("seed %d: a replica has a scrape between %d and %d", seed, last, next)
+			} else if isStep && !p.isClean(gaugeColumn, next-1) && last > 20*second && next < spellPairEnds-20*second {
+				t.Errorf("seed %d: the step from %d to %d is named", seed, last, next)
+			}
+		}
 	}
 }

@@ -98,6 +98,11 @@ func (s *Splice) learnIntervals(t *target) {
 		if own.Interval != 0 && !goesOnSlower && !s.isPause(t, c, own) {
 			c.interval = own.Interval
 		}
+		for k := 0; c.interval == 0 && k < len(t.ups); k++ { // One batch may have both the end of an up and its successor's first sample.
+			if former := s.standingOf(c.lane, t.ups[k]); t.ups[k] != c.witness && former.Gaps[1] != 0 {
+				c.interval = former.Interval
+			}
+		}
 		for k := 0; isLonger(own.Gaps[0], c.interval) && k < len(t.contenders); k++ {
 			theirs := s.witnessOf(&t.contenders[k])
 			isShownTwice := isAlike(own.Gaps[0], own.Gaps[1]) || isAlike(theirs.Gaps[0], theirs.Gaps[1])

@@ -203,8 +203,19 @@ func (r *round) decide(c turn, forced bool) (due int64) {
 	}
 	if beside == batch.Never || short < failure {
 		r.give(o, c, short, beside)
+		r.bridgeAfter(o.next, c, short)
 	}
 	return done
+}
+
+// bridgeAfter follows a turn that is given just before another lane's failed scrapes. Its lane's next turn may have been passed over already.
+func (r *round) bridgeAfter(next term, c turn, short shortfall) {
+	if !next.failed || next.lane == c.lane || short >= failure {
+		return
+	}
+	if o, found := r.openingFor(turn{t: next.first, lane: c.lane}); found && o.prev.last == c.t {
+		r.bridge(o)
+	}
 }
 
 // endPushed follows a turn that is passed over. If that is a removal, it still ends the series whose last value its sender has published
@@ -256,7 +267,7 @@ func (r *round) hasScrapeOf(lane Lane, t int64) bool {
 func (r *round) bridge(o opening) {
 	isStep := o.next.first-o.prev.last <= r.widestStep(o.prev.lane, o.next.lane) && o.prev.lane != o.next.lane
 	joinsGoodScrapes := o.overFailure && isStep && !o.next.failed
-	if joinsGoodScrapes && r.firstMarker(batch.Span{From: o.prev.last, To: o.next.first}) == batch.Forever {
+	if joinsGoodScrapes && r.cutOffAt(batch.Span{From: o.prev.last, To: o.next.first - 1}) == batch.Forever {
 		r.terms = slices.Replace(r.terms, o.from, o.to, o.prev, o.next)
 		r.link(o.from)
 		r.changed = true
@@ -374,7 +385,7 @@ func (r *round) give(o opening, c turn, short shortfall, besideUp int64) {
 	terms := []term{o.prev, m, o.next}
 	isCutOff := false // by stale markers, so that the step to it is a hole
 	if o.cut {
-		marker := r.firstMarker(batch.Span{From: o.prev.last, To: c.t - 1})
+		marker := r.cutOffAt(batch.Span{From: o.prev.last, To: c.t - 1})
 		isCutOff, terms[0].until = marker < c.t, min(o.prev.until, marker-1)
 		if o.prev == noneBefore || !isCutOff {
 			terms[0] = o.prev
@@ -426,7 +437,7 @@ func (r *round) goesOn(o opening, c turn, short shortfall) bool {
 	case o.prev.lane != c.lane, o.cut, short >= failure && r.mayBeFilledBefore(o, c):
 		return false
 	case r.source.Sender(c.lane).Imports: // No seal was held for history, and its lane knows which series a hole lacks.
-		return true
+		return c.t-o.prev.last <= widestGap(interval) || !r.showsUpIn(batch.Span{From: o.prev.last, To: c.t - 1})
 	case interval == 0 || c.t-o.prev.last <= widestGap(interval):
 		return true
 	}

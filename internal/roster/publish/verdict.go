@@ -65,6 +65,7 @@ func (v *Verdict) Counted(lane Lane, i int32, span batch.Span) (own, common Span
 			own = own.WithAll(part)
 		case m.closed && (span.From == m.last || span.From >= m.until-absence.Jitter(m.until-m.last)): // The turn that it lacks is another's, or the seal waits for it.
 			t.muted = t.muted || place == len(t.terms)-1
+			own = own.WithAll(part.Within(t.overrunOf(m)))
 		default:
 			own = own.WithAll(part).WithAll(t.stepsAround(place, span))
 		}
@@ -153,6 +154,7 @@ func (v *Verdict) Unshown(after int64) []*absence.Absence {
 		}
 		v.nameFirstGaps(t, after, &found)
 		v.nameChangesInTrouble(t, after, &found)
+		v.nameLeadIns(t, after, &found)
 		undecided := t.undecided()
 		for _, series := range v.classesOf(t) {
 			i := series[0]

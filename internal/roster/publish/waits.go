@@ -177,7 +177,7 @@ func (r *round) rivalsDue(o opening, c turn, short shortfall) (due int64) {
 		theirs := r.source.Sender(rival.lane)
 		if w, found := r.firstReported(r.target, rival.lane, turns); found {
 			if whole := r.wholeBy(w); whole > r.now() {
-				due = max(due, whole)
+				due = max(due, min(whole, heldUntil(c, w)))
 			} else if r.shortfallOf(w) < short {
 				return batch.Forever // That one is decided first.
 			}
@@ -189,6 +189,15 @@ func (r *round) rivalsDue(o opening, c turn, short shortfall) (due int64) {
 		}
 	}
 	return due
+}
+
+// heldUntil is when the seal stops waiting for two rival turns that have come in time. That time is then named, whichever gets it.
+func heldUntil(c, rival turn) int64 {
+	ends := max(c.t, rival.t) + holdingDelay
+	if max(c.arrived, rival.arrived) >= ends {
+		return batch.Forever
+	}
+	return max(ends, c.arrived+TurnWait)
 }
 
 // expectedBy is until when a contender that is on time may take to send a turn.

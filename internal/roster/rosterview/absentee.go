@@ -32,6 +32,7 @@ type Absentee struct {
 	clock, retired   int64
 	waited, repaired bool
 	catchingUp       bool
+	isSteady         bool  // its Through and Delay are not kept up, whatever its state
 	interval         int64 // the shortest among its series
 	excuse           Excuse
 	trailing         trailing
@@ -80,6 +81,7 @@ func absenteeOf(producer int, c *Catalog, p *Progress) *Absentee {
 		producer: int32(producer), retired: batch.Forever, waited: p.Waited, repaired: p.Repaired}
 	a.interval, a.excuse = int64(p.Interval), p.Excuse
 	down := c.times.Down.Milliseconds()
+	a.Missing = slices.Grow(a.Missing, len(c.absences)+int(bit(!p.Waited)))
 	for _, one := range c.absences {
 		a.Missing = append(a.Missing, Missing{one.Counted(down), one})
 	}

@@ -133,11 +133,8 @@ func firstFilled(then []*Absence, now []Missing) int64 {
 }
 
 // catchingUp returns a producer's absentee, which may be nil, as one that also lacks all that has come since it was away at a position.
-func (r *View) catchingUp(p *Row, served uint64, now *Progress, c *Catalog, a *Absentee) *Absentee {
-	then, known := p.at(served)
-	if !known || !then.isAway() {
-		return a
-	}
+// then is its progress there.
+func (r *View) catchingUp(p *Row, served uint64, then, now *Progress, c *Catalog, a *Absentee) *Absentee {
 	filled := firstFilled(p.absencesAt(served), p.orComplete(a, c, now).Missing)
 	hasReturned := now.Waited || (now.isAway() && (now.Through > then.Through || filled < batch.Forever))
 	switch {
@@ -150,7 +147,7 @@ func (r *View) catchingUp(p *Row, served uint64, now *Progress, c *Catalog, a *A
 	}
 	named := p.orComplete(a, c, now)
 	named.Missing = slices.Clone(named.Missing)
-	from := min(c.silentFrom(&then), filled)
+	from := min(c.silentFrom(then), filled)
 	if now.Waited {
 		named.catchingUp = !slices.ContainsFunc(named.Missing, Missing.absent)
 		named.Missing = append(named.Missing, Missing{Span: batch.Span{From: from, To: batch.Forever}})

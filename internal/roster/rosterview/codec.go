@@ -25,12 +25,13 @@ func ReadMetadataOfFormat6(d *codec.Decoder) batch.Metadata {
 	return batch.Metadata{Metric: d.Text(), Type: d.Text(), Unit: d.Text(), Help: d.Text()}
 }
 
-func PutLabels(e *encoding.Encbuf, l labels.Labels) {
+func PutLabels(e *encoding.Encbuf, l labels.Labels) { e.PutUvarintBytes(appendSpelling(nil, l)) }
+
+func appendSpelling(dst batch.SeriesList, l labels.Labels) batch.SeriesList {
 	if l.IsEmpty() {
-		e.PutUvarint(0)
-	} else {
-		e.PutUvarintBytes(batch.SeriesList(nil).Append(l))
+		return dst
 	}
+	return dst.Append(l)
 }
 
 func ReadLabels(d *codec.Decoder) labels.Labels {
@@ -46,6 +47,7 @@ type LabelEncoder struct {
 	encoding.Encbuf
 	spelled  map[labels.Labels]int // numbered from 1
 	numbered map[sharedShapes][]byte
+	spelling batch.SeriesList // memory for one set
 }
 
 func (e *LabelEncoder) putLabels(l labels.Labels) {
@@ -58,7 +60,8 @@ func (e *LabelEncoder) putLabels(l labels.Labels) {
 		e.spelled = map[labels.Labels]int{}
 	}
 	e.spelled[l] = len(e.spelled) + 1
-	PutLabels(&e.Encbuf, l)
+	e.spelling = appendSpelling(e.spelling[:0], l)
+	e.PutUvarintBytes(e.spelling)
 }
 
 func (e *LabelEncoder) PutNames(names shape.List) {

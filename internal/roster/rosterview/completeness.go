@@ -166,6 +166,15 @@ func (g *Completeness) Count() (n int) {
 
 // Absent yields, by ID, the producers that could match the query but are not complete for it.
 func (g *Completeness) Absent(yield func(Absentee) bool) {
+	g.eachNamed(func(list int, a *Absentee) bool { return yield(g.Absentee(list, a)) })
+}
+
+// Described is Absent for one who needs no Through or Delay, which take a look at each producer's history.
+func (g *Completeness) Described(yield func(Absentee) bool) {
+	g.eachNamed(func(list int, a *Absentee) bool { return yield(g.described(list, a)) })
+}
+
+func (g *Completeness) eachNamed(yield func(list int, _ *Absentee) bool) {
 	type cursor struct {
 		*Absentee
 		list, place int
@@ -193,7 +202,7 @@ func (g *Completeness) Absent(yield func(Absentee) bool) {
 	}
 	for len(next) > 0 {
 		c := next[len(next)-1]
-		if !yield(g.Absentee(c.list, c.Absentee)) {
+		if !yield(c.list, c.Absentee) {
 			return
 		}
 		next = next[:len(next)-1]
@@ -203,13 +212,9 @@ func (g *Completeness) Absent(yield func(Absentee) bool) {
 
 // Absentee returns a copy of a shared absentee, with what changes too often to be kept in that, and without what is not of concern.
 func (g *Completeness) Absentee(list int, absentee *Absentee) Absentee {
-	a := *absentee
-	from := g.sources[list]
-	a.clock = from.Clock
-	if a.State == Absent && a.clock > a.Gone {
-		a.State = Down
-	}
-	if a.State == Live {
+	a := g.described(list, absentee)
+	if a.State == Live || a.isSteady {
+		from := &g.sources[list]
 		from.roster.mu.RLock()
 		progress, ok := from.roster.published[a.producer].at(from.Position)
 		from.roster.mu.RUnlock()
@@ -217,6 +222,15 @@ func (g *Completeness) Absentee(list int, absentee *Absentee) Absentee {
 		if !ok {
 			g.Err = ErrExpired
 		}
+	}
+	return a
+}
+
+func (g *Completeness) described(list int, absentee *Absentee) Absentee {
+	a := *absentee
+	a.clock = g.sources[list].Clock
+	if a.State == Absent && a.clock > a.Gone {
+		a.State = Down
 	}
 	if idle := func(m Missing) bool { return !g.window.concerns(&a, m) }; a.partial && slices.ContainsFunc(a.Missing, idle) {
 		a.Missing = slices.DeleteFunc(slices.Clone(a.Missing), idle)

@@ -305,7 +305,7 @@ func (r *View) Sources(m Member) (all []Member) {
 	live := r.IsLive(m.ID)
 	for _, c := range m.Catalog.divide().members {
 		own := m
-		own.Labels, own.Series, own.Catalog = c.Common, c.names.Len(), c
+		own.Labels, own.Series, own.Catalog, own.lacks = c.Common, c.names.Len(), c, nil
 		last, silent := c.silentSince()
 		if !c.hasActive() {
 			own.State, own.Through = Retired, min(m.Through, c.lastEnded())

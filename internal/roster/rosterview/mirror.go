@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/prefetch"
 	"vouch/internal/promql/shape"
 	"vouch/internal/roster/absence"
 	"vouch/internal/roster/evidence"
@@ -55,12 +56,14 @@ func (m *Mirror) Apply(delta Delta) error {
 		r = New(m.label)
 		r.SetPrelude(ReadPrelude(&d.Decoder))
 	}
-	b := d.update(r.published)
+	b := d.update(r.published, r.items)
+	defer r.keepMemoryOf(b.items)
 	if d.End() != nil || after != 0 && after != m.position || b.Position <= m.Position() {
 		return errDelta
 	}
 	m.position = b.Position
 	m.roster = r
+	prefetchItems(b.items)
 	transitions := r.transitionsOf(&b)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -68,7 +71,20 @@ func (m *Mirror) Apply(delta Delta) error {
 	return nil
 }
 
-func (d *LabelDecoder) update(has []Row) (b Update) {
+// prefetchItems asks for what showing them will need. A server has far more producers in its mirrors than its caches hold.
+func prefetchItems(items []Row) {
+	for i := range items {
+		prefetch.Of(items[i].Producer)
+		prefetch.Of(items[i].Catalog)
+	}
+	for i := range items {
+		items[i].Producer.Prefetch()
+	}
+}
+
+// update has its items in the given memory, if they fit.
+func (d *LabelDecoder) update(has, memory []Row) (b Update) {
+	b.items = memory[:0]
 	b.Publication = Publication{Position: d.Uvarint64(), Clock: d.Varint64()}
 	b.Awaited = d.Byte() != 0
 	b.Outages = ReadOutages(&d.Decoder)
@@ -140,6 +156,9 @@ func (d *LabelDecoder) catalog(id string, born, forgotten int64, old *Catalog) *
 		return old
 	}
 	old = cmp.Or(old, &Catalog{})
+	for _, a := range old.absences { // A late producer has one for each of its sender's queues, and most of them stay.
+		prefetch.Of(a)
+	}
 	c := &Catalog{ID: id, Born: born, forgotten: forgotten, Common: old.Common, renumbered: old.renumbered + uint64(bit(how == renumberedCatalog))}
 	kept := d.Uvarint64()
 	if kept > uint64(len(old.entries)) {

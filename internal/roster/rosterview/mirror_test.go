@@ -66,9 +66,10 @@ func learnFrom(r *rosterview.View, s rosterview.Selector, position uint64) (line
 // sameMember compares catalogs by their series, since each roster has its own way to store them.
 func sameMember(a, b rosterview.Member) bool {
 	sameSeries := slices.Equal(a.Catalog.Names().All(), b.Catalog.Names().All()) && a.Catalog.HasEntriesOf(b.Catalog)
-	a.Catalog = nil
-	b.Catalog = nil
-	return sameSeries && reflect.DeepEqual(a, b)
+	said := func(m rosterview.Member) []any {
+		return []any{m.ID, m.Labels, m.State, m.Seal, m.Through, m.Series, m.Lacking, m.Interval, m.LackingMetrics()}
+	}
+	return sameSeries && reflect.DeepEqual(said(a), said(b))
 }
 
 func TestAMirrorReadsAsItsRosterDoes(t *testing.T) {

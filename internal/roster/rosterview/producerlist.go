@@ -1,6 +1,7 @@
 package rosterview
 
 import (
+	"iter"
 	"slices"
 
 	"vouch/internal/roster/evidence"
@@ -162,6 +163,26 @@ func Changes(old, now []*Absentee, visit func(a *Absentee, sign int)) {
 		default:
 			visit(now[0], 1)
 			now = now[1:]
+		}
+	}
+}
+
+// CatalogsNotIn yields at least those of its catalogs that an earlier list lacks.
+func (r *ProducerList) CatalogsNotIn(old *ProducerList) iter.Seq[*Catalog] {
+	return func(yield func(*Catalog) bool) {
+		if len(old.Catalogs) == len(r.Catalogs) && (len(r.Catalogs) == 0 || &old.Catalogs[0] == &r.Catalogs[0]) {
+			return
+		}
+		was := 0
+		for i, c := range r.Catalogs {
+			for was < len(old.Catalogs) && old.Producers[was] < r.Producers[i] {
+				was++
+			}
+			if was < len(old.Catalogs) && old.Catalogs[was] == c {
+				was++
+			} else if !yield(c) {
+				return
+			}
 		}
 	}
 }

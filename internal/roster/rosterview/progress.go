@@ -32,6 +32,7 @@ type Trail struct {
 	undos          []catalogUndo
 	rebuilt        atomic.Pointer[rebuiltCatalog] // the last that was made from those
 	decided        atomic.Pointer[decided]        // by the last request, if it is slow
+	returnee       atomic.Pointer[returnee]       // likewise, if that has a Served
 	past           atomic.Pointer[pastState]      // the last that was asked for
 }
 
@@ -94,6 +95,9 @@ func (p *Trail) expire(oldest uint64) {
 	p.history.expire(oldest)
 	if last := p.past.Load(); last != nil && last.askedAt < oldest {
 		p.past.Store(nil)
+	}
+	if last := p.returnee.Load(); last != nil && last.served < oldest {
+		p.returnee.Store(nil)
 	}
 	for len(p.undos) > 0 && p.undos[0].replaced <= oldest {
 		p.undos[0], p.undos = catalogUndo{}, p.undos[1:]

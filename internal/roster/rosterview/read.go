@@ -143,9 +143,11 @@ type Member struct {
 	State         State
 	Seal, Through int64
 	Series        int
-	Lacking       string // see published.lacking
+	Lacking       string // the state in which a certificate would name it for what it lacks, or ""
 	Catalog       *Catalog
 	Interval      int64 // the shortest among its series, or 0
+
+	lacks *Absentee // see Row.lacking; nil for one of a producer's sources
 }
 
 // Members appends the newest published state of every producer that has a series, or is being refused some.
@@ -154,7 +156,10 @@ func (r *View) Members(dst []Member) []Member {
 	defer r.mu.RUnlock()
 	for _, p := range r.published {
 		now := r.publications[len(r.publications)-1]
-		m := Member{p.Catalog.ID, p.Catalog.Common, p.State, p.Seal, p.Through, p.Catalog.names.Len(), p.lacking(now.Clock), p.Catalog, int64(p.Interval)}
+		m := Member{p.Catalog.ID, p.Catalog.Common, p.State, p.Seal, p.Through, p.Catalog.names.Len(), "", p.Catalog, int64(p.Interval), p.lacking(now.Clock)}
+		if m.lacks != nil {
+			m.Lacking, _ = m.lacks.Describe()
+		}
 		if m.State == Absent && now.Clock > m.Through+p.Catalog.times.Down.Milliseconds() {
 			m.State = Down
 		}

@@ -129,6 +129,27 @@ func (r *View) FirstAdded(s *Scope, after uint64) int64 {
 	return min(first, s.sharedScope.firstRevised(r, after), (&sharedScope{producers: s.onlyUnlisted}).firstRevised(r, after))
 }
 
+// FirstAddedBesides is FirstAdded without the producers whose newest catalogs a function picks, which must not call the roster.
+// It looks at each member, and keeps nothing.
+func (r *View) FirstAddedBesides(s *Scope, after uint64, besides func(*Catalog) bool) int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.refresh(r)
+	others := slices.Clone(s.onlyUnlisted)
+	r.mu.RLock()
+	for _, producer := range s.producers() {
+		if p := &r.published[producer]; p.revisedAt > after && !besides(p.Catalog) {
+			others = append(others, producer)
+		}
+	}
+	r.mu.RUnlock()
+	if len(others) == 0 {
+		return r.firstOrphaned(after)
+	}
+	slices.Sort(others)
+	return min(r.firstOrphaned(after), (&sharedScope{producers: others}).firstRevised(r, after))
+}
+
 // revisedSince is a shared scope's revisions between two positions, less each that a later one reaches back as far
 // as. So the first after a position is also the earliest.
 type revisedSince struct {

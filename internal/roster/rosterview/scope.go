@@ -151,6 +151,15 @@ func (s Selector) MissingPlaces(c *Catalog, a *Absence, visit func(place int)) {
 // Values is Missing for one who needs only some labels, in values. It passes over a series that has the
 // same ones as the last, and most producers' series all have the same.
 func (s Selector) Values(c *Catalog, a *Absence, names, values []string, visit func()) {
+	s.values(c, a, a != nil, names, values, visit)
+}
+
+// AllValues is Values for the series that All visits.
+func (s Selector) AllValues(c *Catalog, names, values []string, visit func()) {
+	s.values(c, nil, true, names, values, visit)
+}
+
+func (s Selector) values(c *Catalog, a *Absence, endedToo bool, names, values []string, visit func()) {
 	own := make([]int, 0, 8) // the names whose values are not common
 	for i, name := range names {
 		values[i] = c.Common.Get(name)
@@ -160,7 +169,7 @@ func (s Selector) Values(c *Catalog, a *Absence, names, values []string, visit f
 	}
 	first := true
 	s.each(c, a, func(series int) bool {
-		if a == nil && !c.entries[series].active() {
+		if !endedToo && !c.entries[series].active() {
 			return true
 		}
 		differs := first

@@ -234,7 +234,7 @@ func (c *sharedScope) recount(r *View, place int, edit *listEdit) {
 	now.required = progress.Waited
 	now.repaired = progress.Waited && progress.Repaired
 	if !now.slow && c.served != 0 && p.transitionAt > c.served {
-		now.absentee = r.catchingUp(p, c.served, &progress, catalog, absentee)
+		now.absentee = r.asServed(p, c.served, &progress, catalog, absentee)
 	} else if !now.slow {
 		now.absentee = absentee
 	} else if was.slow {

@@ -111,7 +111,8 @@ func (r *View) show(b *Update, transitions []transition) {
 	r.publications = append(r.publications, b.Publication)
 	r.expirePublications(keptFrom(b.Clock))
 	r.noteStateChanges(b)
-	for i, item := range b.items {
+	for i := range b.items {
+		item := &b.items[i]
 		p := item.Producer
 		if isPublished(r.published, p) {
 			p.history.add(&r.published[p.Index].Progress, &item.Progress)
@@ -123,16 +124,15 @@ func (r *View) show(b *Update, transitions []transition) {
 		}
 		item.derived = r.published[p.Index].derived
 		if len(transitions) > 0 && transitions[0].item == i {
-			r.derive(&r.published[p.Index], &item, &transitions[0], b.Position)
+			r.derive(&r.published[p.Index], item, &transitions[0], b.Position)
 			transitions = transitions[1:]
 		}
-		r.published[p.Index], r.forgotten = item, max(r.forgotten, item.Forgotten)
-		p.expire(r.oldest)
+		r.published[p.Index], r.forgotten = *item, max(r.forgotten, item.Forgotten)
 	}
 	if n := len(r.publications); n > 1 && r.publications[n-2].Clock/TidyEvery != b.Clock/TidyEvery {
 		r.feeds.Expire(b.Clock)
 		r.listeners.Expire(b.Clock)
-		for i := range r.published { // Those that have left are in no update.
+		for i := range r.published { // Doing so with each update would cost it two cache misses.
 			r.published[i].Producer.expire(r.oldest)
 		}
 	}
@@ -146,6 +146,12 @@ func (r *View) show(b *Update, transitions []transition) {
 	r.publications[len(r.publications)-1].forgotten = r.forgotten
 	r.changes.trim(len(r.published))
 	r.transitions.trim(len(r.published))
+}
+
+// keepMemoryOf has the next update use that of some items.
+func (r *View) keepMemoryOf(items []Row) {
+	clear(items)
+	r.items = items[:0]
 }
 
 // enroll gives a new producer its place, which may have been another's.

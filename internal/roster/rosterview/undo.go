@@ -145,6 +145,13 @@ func (p *Row) catalogAt(position uint64) *Catalog {
 	}
 	c := p.Catalog
 	copied := false
+	// What readers have worked out about the series holds for as far back as only the absences differ.
+	if !slices.ContainsFunc(undos, func(e catalogUndo) bool { return e.seriesUndo != nil }) {
+		c = &Catalog{ID: c.ID, names: c.names, entries: c.entries, births: c.births, absences: undos[0].absences, pauses: c.pauses,
+			times: c.times, Common: c.Common, Born: c.Born, forgotten: c.forgotten, base: c.Base()}
+		p.Producer.rebuilt.Store(&rebuiltCatalog{undos[0].replaced, c})
+		return c
+	}
 	for _, e := range slices.Backward(undos) {
 		if e.forgets() {
 			c = e.whole

@@ -61,8 +61,7 @@ func (r *View) Publish(b *Update) {
 	if delta.after > 0 {
 		r.deltas.add(delta)
 	}
-	clear(r.items)
-	r.items = r.items[:0]
+	r.keepMemoryOf(r.items)
 	r.deleting = nil
 }
 

@@ -112,6 +112,30 @@ func (s *State) Unknown(r *rule.Rule, now int64) Cause {
 	return Refused
 }
 
+// RuleStates has the gravest first. A rule is unknown if some part of it could not be decided at its
+// last step, and none of its alerts is known to fire.
+var RuleStates = []string{"firing", "unknown", "pending", "inactive"}
+
+// Standing is one of RuleStates.
+func (a *Alert) Standing() string {
+	if a.UnknownSince != 0 {
+		return "unknown"
+	}
+	return a.Phase()
+}
+
+// Rank is the rule's index in RuleStates. It takes what Unknown has returned.
+func (s *State) Rank(cause Cause) int {
+	rank := slices.Index(RuleStates, "inactive")
+	if cause != "" || !s.Decided {
+		rank = slices.Index(RuleStates, "unknown")
+	}
+	for i := 0; i < len(s.Alerts) && cause != Stalled; i++ {
+		rank = min(rank, slices.Index(RuleStates, s.Alerts[i].Standing()))
+	}
+	return rank
+}
+
 var advice = map[Cause]string{
 	Withheld: "Their groups lack too many producers; see /api/v1/fleet.",
 	Refused:  "Their queries fail or are refused; see lastError in /api/v1/rules.",

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// A query that waits holds a connection, whatever it waits for, and a gateway has 1,024 to each server. So if new dashboards
-// waited for as long as they like, the open ones would not reach the server at all.
+// A query that waits holds a connection, whatever it waits for, and clients and gateways have only so many. So if queries
+// waited for as long as they like in a lasting overload, the open dashboards would not reach the server at all.
 const (
 	// A crowd is more than so many queries in the server. None of them then waits for longer than crowdedWait.
 	crowd       = 256
@@ -18,7 +18,7 @@ const (
 	lookAgain = 250 * time.Millisecond
 )
 
-// Arrive counts a person's query until Depart, with or without a pass.
+// Arrive counts a person's query until Depart, with or without a pass, unless it has a Chair.
 func (g *Gate) Arrive() {
 	if g != nil {
 		g.present.Add(1)
@@ -32,10 +32,15 @@ func (g *Gate) Depart() {
 	}
 }
 
-// HasCrowd reports whether so many queries are in the server that their waits are cut short.
-func (g *Gate) HasCrowd() bool { return g != nil && g.present.Load() > crowd }
+// HasCrowd reports whether so many queries are in the server that their waits are cut short. Those in chairs count once that has lasted.
+func (g *Gate) HasCrowd() bool {
+	return g.HasMany() && (g.present.Load() > crowd || !g.chairs.areFor(HeldRefresh))
+}
 
-// CheckRoom refuses a query that is sure to wait, if the server has nearly as many as there are connections.
+// HasMany is HasCrowd with those that have a Chair.
+func (g *Gate) HasMany() bool { return g != nil && g.present.Load()+int64(g.Seated()) > crowd }
+
+// CheckRoom refuses a query that is sure to wait, if the server has far more than a crowd.
 func (g *Gate) CheckRoom() error {
 	if g != nil && g.present.Load() > fullHouse {
 		return overloaded()
@@ -46,7 +51,7 @@ func (g *Gate) CheckRoom() error {
 // MayWait reports whether a query that arrived at some time may go on waiting.
 func (g *Gate) MayWait(arrived time.Time) bool {
 	waited := time.Since(arrived)
-	return waited < crowdedWait || g != nil && waited < longestWait && g.present.Load() <= crowd
+	return waited < crowdedWait || g != nil && waited < longestWait && !g.HasCrowd()
 }
 
 // LimitWait returns a context for one wait. It ends, with a refusal as its cause, once that holds up a crowd. The caller calls done after the wait.
@@ -54,10 +59,14 @@ func (g *Gate) LimitWait(ctx context.Context, arrived time.Time) (_ context.Cont
 	if g == nil {
 		return ctx, func() {}
 	}
+	return limitWait(ctx, arrived, g.HasCrowd)
+}
+
+func limitWait(ctx context.Context, arrived time.Time, mustEnd func() bool) (_ context.Context, done func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var look func()
 	look = func() {
-		if g.HasCrowd() {
+		if mustEnd() {
 			cancel(overloaded())
 		} else if ctx.Err() == nil {
 			time.AfterFunc(lookAgain, look)

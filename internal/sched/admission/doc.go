@@ -12,6 +12,7 @@
 //     while a refresh waits.
 //   - In a line, the panel that has been open for longest goes first. The panels of one dashboard were opened together, so an
 //     overload refuses a few dashboards whole. Refusing a tenth of all panels by chance would break nine dashboards in ten.
+//   - The viewers of a panel take a [Chair]. They wait far longer than others, and make no crowd, unless the overload lasts.
 //   - If the logs or the summaries fall behind all the same, there are fewer passes until they have caught up.
 //
 // What must hold:

@@ -31,6 +31,7 @@ const (
 // A Gate hands out passes. A nil one lets everybody in. It is safe for concurrent use.
 type Gate struct {
 	present atomic.Int64 // see Arrive
+	chairs  chairs
 
 	mu       sync.Mutex // guards the rest
 	lines    [kinds]line
@@ -60,7 +61,7 @@ type waiter struct {
 
 // NewGate returns one for a server with so many cores.
 func NewGate(cores int) *Gate {
-	return &Gate{lines: [kinds]line{
+	return &Gate{chairs: chairs{most: int64(min(chairsPerCore*cores, mostChairs))}, lines: [kinds]line{
 		// A refresh computes for a tenth of a millisecond, and may hold its pass for a hundred times that while it waits for a core.
 		Refresh:   {passes: 4 * cores, passesIfBehind: max(2, cores/2), mostAside: 256 * cores},
 		FirstLoad: {passes: max(2, cores/2), passesIfBehind: max(1, cores/8), mostAside: 4 * cores},
@@ -73,12 +74,16 @@ func (g *Gate) Enter(ctx context.Context, kind Kind, rank int64) (Pass, error) {
 	if g == nil {
 		return Pass{}, nil
 	}
+	return g.enter(ctx, kind, rank, Chair{})
+}
+
+func (g *Gate) enter(ctx context.Context, kind Kind, rank int64, chair Chair) (Pass, error) {
 	l := &g.lines[kind]
-	pass, w, err := g.arrive(l, rank)
+	pass, w, err := g.arrive(l, rank, chair)
 	if w == nil {
 		return pass, err
 	}
-	g.await(ctx, l, w)
+	g.await(ctx, l, w, chair)
 	if err := g.settle(ctx, l, w); err != nil {
 		return Pass{}, err
 	}
@@ -86,14 +91,15 @@ func (g *Gate) Enter(ctx context.Context, kind Kind, rank int64) (Pass, error) {
 }
 
 // arrive returns a pass, a place in the line or a refusal.
-func (g *Gate) arrive(l *line, rank int64) (Pass, *waiter, error) {
+func (g *Gate) arrive(l *line, rank int64, chair Chair) (Pass, *waiter, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.dispatch() // The server may have caught up.
 	if g.hasRoom(l) {
 		return g.issue(l), nil, nil
 	}
-	if len(l.waiting) > crowd && rank >= l.refusedRank && l.isRefusing() {
+	isBehindTheRefused := rank >= l.refusedRank && l.isRefusing()
+	if len(l.waiting) > crowd && isBehindTheRefused && !chair.IsTaken() {
 		return Pass{}, nil, overloaded()
 	}
 	w := &waiter{rank: rank, granted: make(chan struct{})}
@@ -129,8 +135,8 @@ func (g *Gate) watch(l *line) {
 	})
 }
 
-func (g *Gate) await(ctx context.Context, l *line, w *waiter) {
-	for range longestWait / crowdedWait {
+func (g *Gate) await(ctx context.Context, l *line, w *waiter, chair Chair) {
+	for waited := crowdedWait; ; waited += crowdedWait {
 		select {
 		case <-w.granted:
 			return
@@ -138,7 +144,9 @@ func (g *Gate) await(ctx context.Context, l *line, w *waiter) {
 			return
 		case <-time.After(crowdedWait):
 		}
-		if g.isCrowded(l) {
+		if chair.IsTaken() && chair.MayWait() {
+			continue
+		} else if waited >= longestWait || g.isCrowded(l) {
 			return
 		}
 	}

@@ -19,14 +19,17 @@ import (
 // But Go starts a collection as late as it dares. If garbage then comes faster, as it does at each step, it has
 // every goroutine that allocates help with the marking, and all queries stall until that is done. So we start each
 // collection ourselves, and leave Go a goal so far off that it is in no hurry. That goal and the memory limit still hold.
+//
+// A busy server is slow while it collects, and every push and every dashboard waits for all servers. If each chose its
+// own moment, one of them would nearly always be at it. So they collect together. See journal/decisions/storage/collecting-together.md.
 const (
 	spareShare     = 0.25 // of the live heap
 	leastSpareHeap = 64 << 20
 	lookEvery      = 100 * time.Millisecond
 	// A collection takes about a core-second for each GiB that is live, and takes it just when cores are short. So the
-	// larger the heap, the longer the pause before the next. Meanwhile garbage may grow to the size of the live heap.
-	pauseForGiB              = 6 * time.Second
-	leastPause, longestPause = 4 * time.Second, 15 * time.Second
+	// larger the heap, the longer the pause before the next.
+	// The pause is a step, or a half or a quarter of one, so that the moments of a large heap are also those of a small one.
+	pauseForGiB, mostInStep = 6 * time.Second, 4
 
 	looksInStep = 6
 )
@@ -78,7 +81,7 @@ func (k *HeapMonitor) Run(ctx context.Context, step time.Duration) {
 	}
 	var kept [looksInStep]int64
 	var peak requestPeak
-	pacer := pacer{percent: 100, mostGarbage: float64(k.Size.Garbage())}
+	pacer := pacer{percent: 100, size: k.Size, step: step}
 	for began := time.Now(); pause.Beat(ctx, lookEvery); {
 		h := readHeap()
 		look := time.Since(began) / (step / looksInStep) % looksInStep
@@ -105,21 +108,47 @@ func readHeap() heap {
 }
 
 type pacer struct {
-	mostGarbage float64
-	percent     int
-	collected   time.Time
+	size    Size
+	percent int
+	step    time.Duration
+	looked  time.Time // the end of the last look, and of its collection
+}
+
+// pauseFor is the time between two collections of so much live heap.
+func (p *pacer) pauseFor(live float64) time.Duration {
+	pause := p.step
+	for wanted := time.Duration(live / (1 << 30) * float64(pauseForGiB)); pause > p.step/mostInStep && wanted < pause*3/4; {
+		pause /= 2
+	}
+	return pause
+}
+
+// mostGarbage is so much that it is collected at once. A server that reaches it leaves the beat, which costs most with a large heap.
+func (p *pacer) mostGarbage(live float64) float64 {
+	most := live
+	if p.pauseFor(live) == p.step {
+		most = 2 * live
+	}
+	return min(most, float64(p.size.Garbage(int64(live))))
+}
+
+// isOnBeat reports whether a moment for collecting has come since the last look.
+func (p *pacer) isOnBeat(now time.Time, live float64) bool {
+	pause := p.pauseFor(live)
+	lull := p.step * 2 / 3 // by when a step's summaries and rules are done
+	return !now.Add(-lull).Truncate(pause).Equal(p.looked.Add(-lull).Truncate(pause))
 }
 
 func (p *pacer) pace(h heap) {
+	defer func() { p.looked = time.Now() }()
 	spare := max(leastSpareHeap, h.live*spareShare)
-	most := max(spare, min(h.live, p.mostGarbage))
+	most := max(spare, p.mostGarbage(h.live))
 	if percent := int(min(400, 100*(most+spare)/h.live)); percent > p.percent+10 || percent < p.percent-10 { // Setting it stops the world.
 		debug.SetGCPercent(percent)
 		p.percent = percent
 	}
 	garbage := h.used - h.live
-	isEarly := time.Since(p.collected) < min(max(leastPause, time.Duration(h.live/(1<<30)*float64(pauseForGiB))), longestPause)
-	if garbage < spare || (garbage < most && isEarly) {
+	if garbage < spare || (garbage < most && !p.isOnBeat(time.Now(), h.live)) {
 		return
 	}
 	// Left alone, the runtime takes a minute to give back what a backfill has used. But doing so keeps a core
@@ -129,5 +158,4 @@ func (p *pacer) pace(h heap) {
 	} else {
 		runtime.GC()
 	}
-	p.collected = time.Now()
 }

@@ -1,6 +1,10 @@
 package memory
 
-import "testing"
+import (
+	"slices"
+	"testing"
+	"time"
+)
 
 func TestReadersCannotBringAServerToRefuseSeries(t *testing.T) {
 	const size = Size(1 << 40) // so that the test's own heap is nothing
@@ -23,6 +27,33 @@ func TestARequestCountsUntilACollectionHasRunWithoutIt(t *testing.T) {
 	for i, c := range []struct{ collections, held, want int64 }{{1, 0, 0}, {1, 500, 500}, {2, 0, 500}, {2, 7, 500}, {3, 0, 7}, {4, 0, 0}} {
 		if got := p.note(float64(c.collections), c.held); got != c.want {
 			t.Errorf("at look %d: %d, want %d", i, got, c.want)
+		}
+	}
+}
+
+func TestServersCollectTogetherWheneverTheyStarted(t *testing.T) {
+	const step = 15 * time.Second
+	minute := time.Unix(1_800_000_000, 0)
+	for _, c := range []struct {
+		gib     float64
+		started time.Duration
+		want    []int // seconds into the minute
+	}{
+		{7, 0, []int{10, 25}},
+		{2, 4 * time.Second, []int{10, 25}},
+		{1.2, time.Second, []int{2, 10, 17, 25}},
+		{0.1, 9 * time.Second, []int{10, 13, 17, 21, 25, 28}},
+	} {
+		p := pacer{step: step, looked: minute.Add(c.started)}
+		var got []int
+		for now := p.looked; now.Before(minute.Add(2 * step)); now = now.Add(lookEvery) {
+			if p.isOnBeat(now, c.gib*(1<<30)) {
+				got = append(got, int(now.Sub(minute).Seconds()))
+			}
+			p.looked = now
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("with %g GiB it collects at %v s, want %v", c.gib, got, c.want)
 		}
 	}
 }

@@ -76,8 +76,8 @@ func (s Size) Rules() int64 { return s.heap() / 100 * 30 }
 // Exemplars is their share, in all shards together. A query may go through all of it.
 func (s Size) Exemplars() int64 { return min(s.heap()/100, 128<<20) }
 
-// Garbage is the most that is left to grow, so that collections may be rare.
-func (s Size) Garbage() int64 { return s.heap() / 4 }
+// Garbage is the most that is left to grow beside so much live heap, so that collections may be rare.
+func (s Size) Garbage(live int64) int64 { return max(s.heap()/4, s.heap()/4*3-live) }
 
 // Objects is the share of what has lately been read from the bucket.
 func (s Size) Objects() int64 { return min(s.heap()/50, 512<<20) }

@@ -10,7 +10,7 @@ const (
 	Repairs                // in rounds, each of which spares many mends
 	Awaited                // the larger mends, whose readers are waiting
 	HeldSteps              // of the views that nobody has declared, and their repairs
-	Graphs                 // what the readers of those wait for: first loads, and mends
+	Graphs                 // what the readers of those wait for: first loads, and their mends
 	Recurring              // raw samples for a query that has been asked before
 	NewViews               // the steps of a new view that queries are waiting for
 	History                // its other steps

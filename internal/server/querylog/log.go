@@ -88,6 +88,9 @@ func (q *Query) Pay(ctx context.Context, samples int64) (settle func(read bool),
 	}, nil
 }
 
+// Samples returns how many raw samples the query has been charged for, which is estimated before they are read.
+func (q *Query) Samples() int64 { return q.samples.Load() }
+
 // IsFlooding implements exact.Payer.
 func (q *Query) IsFlooding() bool { return exact.IsFlooding(q.paying.Context) }
 

@@ -3,8 +3,8 @@
 //
 // A node appends a tick to the shard's log, and once it has published that tick it may answer
 // queries until Term after it sent it. A revision is safe to acknowledge when each other node has
-// either published it or cannot be holding a lease from a tick that precedes it: a lease from a
-// later tick already implies the revision. A node that falls silent loses its lease sooner: see Contacts.
+// published it, has promised to answer no later query without it, or cannot be holding a lease from a tick that
+// precedes it: a lease from a later tick already implies the revision. A node that falls silent loses its lease sooner: see Contacts.
 //
 // The package has no clock. Its times are readings of the caller's monotonic one, and no two
 // nodes' clocks need agree on anything but their rate.
@@ -85,9 +85,23 @@ func (h *Holders) ReleaseTime(hold Hold, position uint64) time.Duration {
 // Last is ReleaseTime, and names the node whose lease ends then. No news of another can bring that forward.
 func (h *Holders) Last(hold Hold, position uint64) (name string, at time.Duration) {
 	for i, expires := range hold {
-		if n := h.nodes[i]; n.published < position && n.revoked < expires && expires > at {
+		if n := h.nodes[i]; n.holdsUp(position, expires) && expires > at {
 			name, at = n.name, expires
 		}
 	}
 	return name, at
+}
+
+// Lagging names the nodes that keep such a verdict waiting now.
+func (h *Holders) Lagging(hold Hold, position uint64, now time.Duration) (names []string) {
+	for i, expires := range hold {
+		if n := h.nodes[i]; n.holdsUp(position, expires) && expires > now {
+			names = append(names, n.name)
+		}
+	}
+	return names
+}
+
+func (n holder) holdsUp(position uint64, expires time.Duration) bool {
+	return n.published < position && n.revoked < expires
 }

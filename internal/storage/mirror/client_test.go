@@ -279,16 +279,43 @@ func TestALaggingWritersBuildsGoToAnotherReplicaAndItsRefreshesDoNot(t *testing.
 			}
 		}
 		var first sync.WaitGroup
+		began := time.Now()
 		first.Go(func() { read("sum(m)", true) })
 		time.Sleep(time.Second)
 		read("max(m)", true)
 		first.Wait()
+		if took := time.Since(began); took > moveAfter+time.Second {
+			t.Errorf("the build that came before the writer was seen to lag took %v", took)
+		}
+		time.Sleep(5 * time.Second)
 		read("sum(m)", false)
 		read("min(m)", false) // The writer lacks it, and is asked again to build it.
-		if want := []string{"slow", "idle", "slow", "slow", "slow"}; !slices.Equal(asked, want) {
+		if want := []string{"slow", "idle", "idle", "slow", "slow", "slow"}; !slices.Equal(asked, want) {
 			t.Errorf("asked %v, want %v", asked, want)
 		}
 	})
+}
+
+func TestAShardCountsOnceIfItsWriterAnswersAfterItsBuildHasMoved(t *testing.T) {
+	for _, writerTakes := range []time.Duration{moveAfter + time.Second/10, time.Minute / 3} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			takes := map[string]time.Duration{"slow": writerTakes, "idle": time.Second}
+			h := &Holders{Writers: func(int) []string { return []string{"slow", "idle"} }, Exchange: func(ctx context.Context, server string, request []byte) ([]byte, error) {
+				time.Sleep(takes[server])
+				return f.owner().ReplyOnceBuilt(ctx, nil, request)
+			}}
+			req := slabs.ReadRequest{Grid: f.requests[0].Grid, MayDefer: batch.Forever}
+			req.View, req.Hold = slabs.HoldOf(plan.Build(1, []plan.Query{{Expr: "sum(m)"}}, "instance", nil).Entries[0])
+			req.Hold.IsNew = true
+			x := make([]slabs.ReadResponse, 1)
+			x[0].Reset()
+			if err := h.Read(t.Context(), f.places, []slabs.ReadRequest{req}, x); err != nil || !x[0].Whole() || x[0].Shards != 3 || len(x[0].Blocks) != 1 {
+				t.Errorf("got %+v, %v", x[0], err)
+			}
+			time.Sleep(writerTakes)
+		})
+	}
 }
 
 func TestUnhurriedCallsShareARequestAndHoldUpNoOther(t *testing.T) {

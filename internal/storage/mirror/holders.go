@@ -28,6 +28,8 @@ const (
 	linger = time.Millisecond
 	// A writer is passed over if it lags by slowBy, and by slowTimes as much as another replica does.
 	slowBy, slowTimes = 500 * time.Millisecond, 3
+	// moveAfter is how often a first load looks whether a writer that it waits for has come to that.
+	moveAfter = 2 * time.Second
 )
 
 // Holders reads held views. It is safe for concurrent use.
@@ -59,40 +61,95 @@ type heldRead struct {
 	*Holders
 	ctx      context.Context
 	requests []slabs.ReadRequest
-	isGraph  bool
-	failed   []string // the servers that have given no answer
-	waiting  int
+	isGraph  bool          // its calls go with those for large graphs
+	failed   []string      // the servers that have given no answer
+	slow     []shard.Place // are to be asked patiently, once all the others have answered
+	waiting  []*call       // no two have the same place
+	moves    int           // how many more of those it may give up
 	done     chan *call
 }
 
-// Read adds the shards, each at its position, to the response of each request.
+// Read adds the shards, each at its position, to the response of each request. Once a step has been put off, it may leave some out.
 func (h *Holders) Read(ctx context.Context, places []shard.Place, requests []slabs.ReadRequest, responses []slabs.ReadResponse) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := heldRead{Holders: h, ctx: ctx, requests: requests, isGraph: slices.ContainsFunc(requests, takesLong), done: make(chan *call, len(places))}
-	err := r.ask(places, r.isGraph)
-	for ; err == nil && r.waiting > 0; r.waiting-- {
+	r := heldRead{Holders: h, ctx: ctx, requests: requests, moves: len(places), done: make(chan *call, 2*len(places))}
+	r.isGraph = slices.ContainsFunc(requests, func(r slabs.ReadRequest) bool { return takesLong(r) && !r.Hold.HasFewHosts })
+	needsBuild := slices.ContainsFunc(requests, func(r slabs.ReadRequest) bool { return takesLong(r) && !r.Hold.IsRefresh })
+	err := r.ask(places, needsBuild)
+	var review <-chan time.Time
+	if needsBuild {
+		review = time.Tick(moveAfter)
+	}
+	for err == nil && len(r.waiting) > 0 {
 		select {
 		case c := <-r.done:
 			err = r.settle(c, responses)
+		case <-review:
+			err = r.leaveLaggards()
 		case <-ctx.Done():
 			err = context.Cause(ctx)
+		}
+		if isPutOff(responses) {
+			break
+		} else if err == nil && len(r.waiting) == 0 {
+			err, r.slow = r.ask(r.slow, true), nil
 		}
 	}
 	return err
 }
 
+// isPutOff reports whether the reader is going to ask again for fewer steps, so that whatever else is built or mended for it is in vain.
+func isPutOff(responses []slabs.ReadResponse) bool {
+	for i := range responses {
+		if responses[i].Deferred != batch.Forever {
+			return true
+		}
+	}
+	return false
+}
+
 func takesLong(r slabs.ReadRequest) bool { return r.IsGraph() || r.Hold.IsNew }
 
 func (r *heldRead) settle(c *call, responses []slabs.ReadResponse) error {
+	i := slices.Index(r.waiting, c)
+	if i < 0 { // Its places have been asked for elsewhere.
+		return nil
+	}
+	r.waiting = slices.Delete(r.waiting, i, i+1)
 	switch {
 	case len(c.answer) == 0:
 		r.failed = append(r.failed, c.peer.name)
 		return r.ask(c.places, true)
 	case bytes.Equal(c.answer, askPatiently):
-		return r.ask(c.places, true)
+		r.slow = append(r.slow, c.places...)
+		return nil
 	}
 	return addHeldAnswer(c, responses)
+}
+
+// leaveLaggards asks anew for what it would now send elsewhere. The first dashboards of a rush, which have the most viewers, go to
+// every writer before any is seen to lag.
+func (r *heldRead) leaveLaggards() error {
+	var places []shard.Place
+	r.waiting = slices.DeleteFunc(r.waiting, func(c *call) bool {
+		hasQuicker := func(place shard.Place) bool {
+			names := r.replicasOf(place)
+			return len(names) > 1 && names[0] == c.peer.name && r.quickest(names) != names[0]
+		}
+		if r.moves == 0 || !slices.ContainsFunc(c.places, hasQuicker) {
+			return false
+		}
+		r.moves--
+		places = append(places, c.places...)
+		return true
+	})
+	return r.ask(places, true)
+}
+
+// replicasOf names those that are left to ask, the writer first.
+func (r *heldRead) replicasOf(place shard.Place) []string {
+	return slices.DeleteFunc(slices.Clone(r.Writers(place.Shard)), func(name string) bool { return slices.Contains(r.failed, name) })
 }
 
 // ask sends a call to each server that is to answer for some of the places.
@@ -103,7 +160,7 @@ func (r *heldRead) ask(places []shard.Place, patiently bool) error {
 	}
 	routes := map[route][]shard.Place{}
 	for _, place := range places {
-		names := slices.DeleteFunc(slices.Clone(r.Writers(place.Shard)), func(name string) bool { return slices.Contains(r.failed, name) })
+		names := r.replicasOf(place)
 		if len(names) == 0 {
 			return refusal.New(refusal.Unavailable, "no server that holds shard %d answers; retry shortly", place.Shard)
 		}
@@ -115,12 +172,12 @@ func (r *heldRead) ask(places []shard.Place, patiently bool) error {
 		routes[to] = append(routes[to], place)
 	}
 	for to, places := range routes {
-		c := &call{ctx: r.ctx, peer: &r.holder(to.name).patient, places: places, graph: r.isGraph, done: r.done}
+		c := &call{ctx: r.ctx, peer: &r.holder(to.name).patient, places: places, graph: r.isGraph && patiently, done: r.done}
 		c.question = encodeQuestion(places, r.asAsked(patiently, to.diverted))
 		if !patiently {
 			c.peer, c.question = &r.holder(to.name).prompt, append(c.question, promptly)
 		}
-		r.waiting++
+		r.waiting = append(r.waiting, c)
 		c.peer.send(c)
 	}
 	return nil
@@ -192,13 +249,13 @@ func (h *Responder) ReplyOnceBuilt(ctx context.Context, dst, request []byte) ([]
 	task := turns.TaskOf(ctx)
 	defer task.Stop()
 	for i, q := range questions {
-		if slices.ContainsFunc(q.requests, slabs.ReadRequest.IsGraph) && refused[i] == nil {
+		if slices.ContainsFunc(q.requests, slabs.ReadRequest.IsGraph) && refused[i] == nil && !q.prompt {
 			task.Yield()
 		}
 		q.overdue = i > 0 && time.Since(began) > overdueAfter
 		answer := []byte(busy)
 		if refused[i] == nil {
-			answer = h.respond(q)
+			answer = h.respond(ctx, q)
 		} else if errors.Is(refused[i], slabs.ErrTooDear) {
 			answer = []byte(tooDear)
 		}

@@ -118,7 +118,7 @@ func (h *Responder) Reply(ctx context.Context, dst, request []byte) ([]byte, err
 		if ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
-		answer := h.respond(q)
+		answer := h.respond(ctx, q)
 		dst = append(binary.AppendUvarint(dst, uint64(len(answer))), answer...)
 	}
 	return dst, err
@@ -161,10 +161,11 @@ func (h *Responder) decodeQuestion(d codec.Decoder) question {
 }
 
 // respond returns an answer, which lasts until the next.
-func (h *Responder) respond(q question) []byte {
+func (h *Responder) respond(ctx context.Context, q question) []byte {
 	h.answer.Reset()
 	for i := range q.requests {
 		h.response.Reset()
+		h.response.Context = ctx
 		if q.prompt || q.overdue {
 			h.response.Waiter = impatient{}
 		}

@@ -15,12 +15,15 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"golang.org/x/sys/unix"
 
+	"vouch/internal/roster/rosterview"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
 
 var fleetHosts = flag.Int("fleet-hosts", 1000, "the hosts of BenchmarkFleet; a shard of the whole fleet has 5,000")
+
+var fleetPods = flag.Bool("fleet-pods", false, "give a quarter of BenchmarkFleet's series labels that no other host has, as on the platform")
 
 const (
 	fleetSeries, fleetQueues = 225, 16
@@ -64,6 +67,9 @@ func fleetLabels(host, i int) labels.Labels {
 		own = []string{"__name__", "up"}
 	} else if i == fleetSeries-1 {
 		own = []string{"__name__", "scrape_samples_post_metric_relabeling"}
+	}
+	if *fleetPods && i%4 == 1 {
+		own = append(own, "namespace", "default", "pod", fmt.Sprint("workload-7d9c6b5f4-", host))
 	}
 	return labels.FromStrings(append(own, label, fmt.Sprint("host-", host), "job", "node", "depot", fmt.Sprint("depot-", host%400))...)
 }
@@ -251,6 +257,17 @@ func (f *fleet) checkpoint() {
 	f.b.ReportMetric(liveHeap()/float64(series), "B/series")
 }
 
+// mirror measures what it costs another server to follow the shard to its newest position.
+func (f *fleet) mirror(m *rosterview.Mirror) {
+	deltas, _ := f.Roster().Deltas(nil, m.Position())
+	f.measure(func() {
+		for _, delta := range deltas {
+			f.spent -= evictCaches()
+			must(0, m.Apply(delta))
+		}
+	})
+}
+
 // BenchmarkFleet times the way from a record of the log to the raw store, phase by phase.
 func BenchmarkFleet(b *testing.B) {
 	run := func(name string, queues, replicas int, play func(*fleet)) {
@@ -298,6 +315,25 @@ func BenchmarkFleet(b *testing.B) {
 		f.report("")
 		f.drainRounds(dark, 24)
 		f.report("late")
+	})
+	run("mirror", fleetQueues, 1, func(f *fleet) {
+		m := rosterview.NewMirror(label)
+		follow := func(phase string, delay int64) {
+			var spent time.Duration
+			var garbage uint64
+			for range 6 {
+				f.round(delay)
+				f.spent, f.garbage = spent, garbage
+				f.mirror(m)
+				spent, garbage = f.spent, f.garbage
+			}
+			f.report(phase)
+		}
+		follow("", 0)
+		follow("steady", 0)
+		f.unevenly = 20_000
+		follow("", 60_000)
+		follow("late", 60_000)
 	})
 	run("uneven", fleetQueues, 1, func(f *fleet) {
 		f.rounds(6)

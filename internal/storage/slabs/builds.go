@@ -19,6 +19,9 @@ const (
 	smallJob = 500_000
 )
 
+// FewHosts is the most that a panel of single hosts has. Its graph costs less than a larger panel's step, and goes with those.
+const FewHosts = 2
+
 // longestBuild ends one that is far slower than its series explain.
 const longestBuild = time.Minute
 
@@ -93,7 +96,7 @@ func (s *Summaries) enqueue(b *build) error {
 	l := &all.steps
 	if b.work > DearBuild {
 		l = &all.dear
-	} else if b.req.IsGraph() || b.work > mostWanted {
+	} else if isLarge := b.req.IsGraph() && b.hosts.count > FewHosts; isLarge || b.work > mostWanted {
 		l = &all.graphs
 	}
 	all.mu.Lock()
@@ -105,7 +108,7 @@ func (s *Summaries) enqueue(b *build) error {
 	if slices.ContainsFunc(l.waiting, isShared) || b.view.held.building {
 		b.work = 0 // That of the other build is most likely all that it needs.
 	}
-	const mostWaiting = 4096
+	const mostWaiting = 16_384
 	if l.work+b.work > l.mostWork || len(l.waiting) >= mostWaiting {
 		return ErrBusy
 	}

@@ -59,7 +59,8 @@ func (c *crew) anyLeft() bool { return int(c.taken.Load()) < c.items }
 
 // growEvery is how long the crew runs for each core that it takes on. Queries are waiting for repairs and for what is wanted.
 func (c *crew) growEvery() time.Duration {
-	if c.kind == Repairs || c.kind == Wanted || c.kind == forMend {
+	switch c.kind {
+	case Repairs, heldBacklog, Wanted, forMend:
 		return 2 * time.Millisecond
 	}
 	return 25 * time.Millisecond

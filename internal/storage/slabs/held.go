@@ -28,6 +28,10 @@ type Hold struct {
 	Follow bool
 	// IsNew tells the sender that the view has most likely yet to be built.
 	IsNew bool
+	// IsRefresh tells it that the view has most likely been built, even if the read is of a graph.
+	IsRefresh bool
+	// HasFewHosts tells it that no more than FewHosts feed it.
+	HasFewHosts bool
 }
 
 // HoldOf returns the ID under which an entry's view is held, and what asks for that.
@@ -198,7 +202,12 @@ func (w *Work) findHeldSteps(*validator) {
 }
 
 // HeldRound is Round for the held views that are followed. Each Round wakes it, and nothing waits for it: their readers mend them meanwhile.
-func (s *Summaries) HeldRound() *Work { return s.newWork(HeldRepairs, (*Work).findHeldRepairs) }
+func (s *Summaries) HeldRound() *Work {
+	if s.isTakingBacklog() {
+		return s.newWork(heldBacklog, (*Work).findHeldRepairs)
+	}
+	return s.newWork(HeldRepairs, (*Work).findHeldRepairs)
+}
 
 func (w *Work) findHeldRepairs(x *validator) {
 	s, clock := w.s, w.now.Clock

@@ -88,3 +88,70 @@ func TestOnlyDearBuildsAreRefusedWhenDearOnesAreWaiting(t *testing.T) {
 		t.Errorf("a ruinous build got %v", err)
 	}
 }
+
+func TestWhatIsBuiltForAQueryIsInsideABudget(t *testing.T) {
+	for name, shrink := range map[string]func(*slabs.Budget){
+		"":                    func(*slabs.Budget) {},
+		"its summaries":       func(b *slabs.Budget) { b.ViewBytes = 1000 },
+		"the memory for work": func(b *slabs.Budget) { b.WorkBytes = 1000 },
+		"a producer's series": func(b *slabs.Budget) { b.ProducerSeries = 5 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, budget := newFleet(t), slabs.DefaultBudget()
+			shrink(&budget)
+			f.summaries().SetBudget(budget)
+			req := f.heldRead(`sum by (n, instance) (x)`, 6)
+			<-f.build(req)
+			var x slabs.ReadResponse
+			x.Reset()
+			err := f.summaries().Read(req, f.Shards[0].Position(), &x)
+			if fits := name == ""; err != nil || x.Whole() != fits || (x.OverBudget == "") != fits {
+				t.Errorf("got %+v, %v", x, err)
+			}
+		})
+	}
+}
+
+func TestABacklogIsServedOnlyOnceTheHeldViewsHaveItToo(t *testing.T) {
+	f := newFleet(t, panel(`sum(x)`))
+	s := f.summaries()
+	push := func(at int64, hosts int) {
+		for host := range hosts {
+			f.Push(querytest.Series(t, at, time.Second, fmt.Sprintf(`x{instance="h%d",n="0"} 1`, host))...)
+		}
+	}
+	round := func() *slabs.Work {
+		w := s.Round()
+		if err := w.RunJobs(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		return w
+	}
+	<-f.build(f.heldRead(`max(x)`, 6))
+	push(f.Now()-2*step-1000, 1)
+	if round().AwaitsHeld() {
+		t.Error("a straggler's round waits")
+	}
+
+	dark := f.Now()
+	for range 4 {
+		f.Advance(step * time.Millisecond)
+		round().Done()
+	}
+	push(dark+12_000, 10)
+	w := round()
+	if !w.AwaitsHeld() {
+		t.Error("the backlog would be served before the held views have it")
+	}
+	if err := s.HeldRound().Do(); err != nil || w.AwaitsHeld() {
+		t.Errorf("it still waits after their round: %v", err)
+	}
+
+	w.Done()
+	push(dark+12_000+step, 10)
+	w = round()
+	f.Advance(25 * time.Second)
+	if w.AwaitsHeld() {
+		t.Error("it waits until the hosts may be named no longer")
+	}
+}

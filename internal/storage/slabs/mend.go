@@ -1,6 +1,7 @@
 package slabs
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -14,12 +15,14 @@ import (
 
 // A reader does not wait for a round. If its steps are stale, it mends a copy of them: it takes the producers that have
 // changed out as they were, and puts them in as they are at its own position. It passes over those of which it will show nothing.
-// Nothing is stored, so a mend takes no lock of the shard, and any replica can make one. See journal/decisions/summaries/mending.md.
+// The view's extents stay as they are, so a mend takes no lock of the shard, and any replica can make one. See journal/decisions/summaries/mending.md.
 
 // These are in samples, as a need's work is.
 const (
 	// eachMended is what a producer costs however few its samples are.
 	eachMended = 400
+	// tinyMend takes less than standing in line would: a second request to the owner, and a second search of the change log.
+	tinyMend = 10_000
 	// smallMend takes about two milliseconds. A larger one takes turns with the server's other long work, on several cores.
 	smallMend = 40_000
 	// largestMend is for one view in one shard. Beyond it, the reader waits for the writer, whose work all readers share.
@@ -40,6 +43,7 @@ type mend struct {
 	spares    bool            // some others would have to be, or at other steps, but are withheld
 	spared    []extent        // those other steps, as they are
 	first     int64           // the first step, with those
+	origin    uint64          // see lastMend
 }
 
 func (m *mend) work(f *feeds.Feeds) int64 { return m.need.work(f) + eachMended*int64(len(m.shown)) }
@@ -51,7 +55,8 @@ func (x *validator) planMends(stale []need, withheld feeds.Withheld) (mends []me
 		largest = 0
 	}
 	for _, n := range joinRepairs(x.s.Feeds, slices.Clone(stale)) {
-		m := mend{need: n, stretches: slices.Clone(n.stretches()), first: n.grid.Start}
+		m := mend{need: x.fromLastMend(n), first: n.grid.Start, origin: n.base}
+		m.stretches = slices.Clone(m.need.stretches())
 		if !x.findChanges(m.stretches, n.grid) {
 			return nil, 0
 		}
@@ -124,7 +129,7 @@ func (x *validator) mend(req *ReadRequest, to *ReadResponse) (ok bool) {
 		return false
 	}
 	// On crowded cores, many small mends would starve the round that ends them.
-	inTurns := work > smallMend || (work > 0 && x.s.help.Load().Turns.IsCrowded())
+	inTurns := work > smallMend || (work > tinyMend && x.s.help.Load().Turns.IsCrowded())
 	if !inTurns || to.Waiter == nil {
 		return x.runMends(mends, work, inTurns, req, to)
 	}
@@ -137,18 +142,21 @@ func (x *validator) mend(req *ReadRequest, to *ReadResponse) (ok bool) {
 
 func (x *validator) runMends(mends []mend, work int64, inTurns bool, req *ReadRequest, to *ReadResponse) bool {
 	var mended []extent
+	ctx := cmp.Or(to.Context, context.Background())
 	for i := range mends {
 		m := &mends[i]
-		extents, err := x.runMend(m, inTurns)
+		extents, err := x.runMend(ctx, m, inTurns)
 		if err == errNoRepair {
 			m.chooseAll(x.s.Feeds, req.Withheld)
 			if work += m.work(x.s.Feeds); work <= largestMend {
-				extents, err = x.runMend(m, inTurns || work > smallMend)
+				extents, err = x.runMend(ctx, m, inTurns || work > smallMend)
 			}
 		}
 		if err != nil {
+			x.err = cmp.Or(x.err, ctx.Err())
 			return false
 		}
+		x.keep(m, extents)
 		if m.spares {
 			to.Spared = min(to.Spared, m.first)
 		}
@@ -167,8 +175,10 @@ func (x *validator) kindOfMends() Kind {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	switch {
-	case v.held != nil:
+	case v.held != nil && x.isForGraph:
 		return stepBuild
+	case v.held != nil:
+		return forHeldMend
 	case v.class == forRule && x.mayBeRule:
 		return forRulesMend
 	}
@@ -176,7 +186,7 @@ func (x *validator) kindOfMends() Kind {
 }
 
 // runMend returns extents that have the need's steps.
-func (x *validator) runMend(m *mend, inTurns bool) ([]extent, error) {
+func (x *validator) runMend(ctx context.Context, m *mend, inTurns bool) ([]extent, error) {
 	if len(m.shown) == 0 && !m.missing() {
 		return m.stale, nil
 	}
@@ -196,13 +206,16 @@ func (x *validator) runMend(m *mend, inTurns bool) ([]extent, error) {
 			first.EvaluateAlone(feeder)
 		}
 	} else {
-		(&Work{s: s, kind: x.kindOfMends()}).spread(context.Background(), len(m.shown), nil, func(h *hand, i int) {
+		(&Work{s: s, kind: x.kindOfMends()}).spread(ctx, len(m.shown), nil, func(h *hand, i int) {
 			h.inTurn(func() { evaluatorOf(h.number).EvaluateAlone(m.shown[i]) })
 		})
 	}
 	evaluators = slices.DeleteFunc(evaluators, func(e *feeds.Evaluator) bool { return e == nil })
 	for _, e := range evaluators {
 		defer e.Release()
+	}
+	if inTurns && ctx.Err() != nil { // Some producers have been left out.
+		return nil, ctx.Err()
 	}
 	f := finishers.Get().(*finisher)
 	defer finishers.Put(f)

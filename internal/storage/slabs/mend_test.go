@@ -12,7 +12,7 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-func TestAReaderMendsFromTheLateProducersAloneAndStoresNothing(t *testing.T) {
+func TestAReaderMendsFromTheLateProducersAloneAndTheNextFromThere(t *testing.T) {
 	for expr, want := range map[string]uint64{
 		`sum by (n) (rate(x[1m]))`: 1,
 		`max(x)`:                   1,
@@ -23,7 +23,7 @@ func TestAReaderMendsFromTheLateProducersAloneAndStoresNothing(t *testing.T) {
 			f := newFleet(t, panel(expr))
 			f.WhileWaiting = func() {}
 			f.Push(querytest.Series(t, f.Now()-step-1000, time.Second, `x{instance="h0",n="0"} 1e6`)...)
-			for range 2 {
+			for _, want := range []uint64{want, 0} {
 				before := f.summaries().Counts()
 				evaluated := f.expectRight(expr)
 				if mended := f.summaries().Counts().Mended - before.Mended; mended != want || evaluated != 0 {
@@ -37,9 +37,8 @@ func TestAReaderMendsFromTheLateProducersAloneAndStoresNothing(t *testing.T) {
 func TestAMendPassesOverOnlyWhatIsWithheld(t *testing.T) {
 	const expr = `sum by (n) (x{n=~"1|2"})`
 	f := newFleet(t, panel(expr))
-	f.pushLate(1, 3*step+1000)
 	at := f.Now() - 3*step
-	for _, c := range []struct {
+	for i, c := range []struct {
 		withheld       []labels.Labels
 		from           int64
 		mended, spared bool
@@ -51,6 +50,7 @@ func TestAMendPassesOverOnlyWhatIsWithheld(t *testing.T) {
 		{[]labels.Labels{labels.FromStrings("instance", "h2")}, at, true, false},
 		{[]labels.Labels{labels.EmptyLabels()}, at + step, true, false},
 	} {
+		f.pushLate(1, 3*step+1000+int64(i))
 		req := requestFor(expr, at)
 		for _, group := range c.withheld {
 			var pattern []labels.Label

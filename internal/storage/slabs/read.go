@@ -2,6 +2,7 @@ package slabs
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"vouch/internal/promql/cells"
@@ -64,8 +65,9 @@ type ReadResponse struct {
 	Blocks      []block.Block // to be merged; they never change
 	Loaded      int64         // the bytes of those that were read from a shelf, and so are the reader's own
 
-	// Waiter, which may be nil, is set by the caller after Reset.
-	Waiter Waiter
+	// These may be nil, and are set by the caller after Reset. A mend that takes turns ends with the context.
+	Waiter  Waiter
+	Context context.Context
 
 	validator validator // memory for Read
 }
@@ -118,6 +120,7 @@ func (s *Summaries) Read(req *ReadRequest, position uint64, x *ReadResponse) err
 	sorter.s = s
 	sorter.position = position
 	sorter.mayBeRule = g.Step == 0 && len(req.Withheld) == 0
+	sorter.isForGraph = req.IsGraph()
 	v, oldest := sorter.open(req, clock)
 	if v == nil {
 		s.noteDropped(req.View, x)

@@ -24,6 +24,23 @@ func (s *Summaries) RoundIsDue() bool {
 	return !draining || age >= longest || s.roundAwaited.Load()
 }
 
+// isTakingBacklog reports whether readers name the hosts that have returned since the served position.
+func (s *Summaries) isTakingBacklog() bool {
+	return s.roster.ServedFor(s.Served(), s.roster.Time(), s.roster.ManyReturning()) != 0
+}
+
+// AwaitsHeld reports whether a round whose jobs have run should not be Done yet. Readers would then stop withholding
+// the steps that it has filled, and those of held views would each mend all of that, in the way of the round that spares them.
+func (w *Work) AwaitsHeld() bool {
+	const longest = 23_000 // ms. Soon after, the hosts may be named no longer.
+	s := w.s
+	if !w.besideHeld || s.heldServed.Load() >= w.now.Position || !s.isTakingBacklog() {
+		return false
+	}
+	_, age := s.roster.IsDraining(s.Served(), 0)
+	return age < longest && s.Holds()
+}
+
 // Round returns the repairs for all samples that have come since the last one. Its cost follows the producers that
 // have sent some for steps that were already computed. One goroutine at a time may call it, and must finish the work.
 func (s *Summaries) Round() *Work { return s.newWork(Repairs, (*Work).findRepairs) }
@@ -31,6 +48,7 @@ func (s *Summaries) Round() *Work { return s.newWork(Repairs, (*Work).findRepair
 func (w *Work) findRepairs(x *validator) {
 	s := w.s
 	s.roundAwaited.Store(false)
+	w.besideHeld = s.Holds()
 	s.wake(HeldRepairs)
 	s.editor.sweep(w.now.Position, w.task)
 	w.lookForRepairs(x, w.takeStale())

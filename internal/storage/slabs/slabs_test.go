@@ -30,6 +30,10 @@ type fleet struct {
 
 func newFleet(t *testing.T, queries ...plan.Query) fleet {
 	t.Parallel()
+	return startFleet(t, queries...)
+}
+
+func startFleet(t *testing.T, queries ...plan.Query) fleet {
 	f := fleet{querytest.New(t, 1, epoch), t}
 	f.Declare(queries...)
 	for range 8 {

@@ -14,6 +14,8 @@ type Stepped struct {
 	Whole, Through int64
 	// Position is where the newest were computed. No late sample has to be added to them at that cut.
 	Position uint64
+	// First is where the newest usual step up to Through was computed, for the views that had not to wait for their producers.
+	First uint64
 }
 
 // Has reports whether a step is there, for a view whose producers had reached it at a position.
@@ -26,11 +28,12 @@ func (p Stepped) Encode(e *encoding.Encbuf) {
 	e.PutVarint64(p.Whole)
 	e.PutVarint64(p.Through)
 	e.PutUvarint64(p.Position)
+	e.PutUvarint64(p.First)
 }
 
 // DecodeStepped leaves any error in the decoder.
 func DecodeStepped(d *codec.Decoder) Stepped {
-	return Stepped{Whole: d.Varint64(), Through: d.Varint64(), Position: d.Uvarint64()}
+	return Stepped{Whole: d.Varint64(), Through: d.Varint64(), Position: d.Uvarint64(), First: d.Uvarint64()}
 }
 
 // Stepped is this replica's, which may be a moment behind the writer's.
@@ -45,8 +48,12 @@ func (s *Summaries) takeStepped(p Stepped) {
 
 // isNewsAfter is false if only time has passed, in which no usual step fell due.
 func (p Stepped) isNewsAfter(was Stepped) bool {
+	return p.Position != was.Position || p.hasUsualStepAfter(was)
+}
+
+func (p Stepped) hasUsualStepAfter(was Stepped) bool {
 	step := plan.BaseStep.Milliseconds()
-	return p.Position != was.Position || p.Through/step != was.Through/step
+	return p.Through/step != was.Through/step
 }
 
 // noteStepped follows a look for new steps, and their jobs.
@@ -54,6 +61,10 @@ func (w *Work) noteStepped() {
 	s, was := w.s, w.s.Stepped()
 	if isWaiting := w.stepped.Whole < w.stepped.Through; !w.started && !isWaiting {
 		w.stepped.Position = was.Position
+	}
+	w.stepped.First = was.First
+	if w.stepped.hasUsualStepAfter(was) {
+		w.stepped.First = w.stepped.Position
 	}
 	s.takeStepped(w.stepped)
 	if w.stepped.isNewsAfter(was) {

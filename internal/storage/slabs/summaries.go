@@ -32,7 +32,8 @@ type Summaries struct {
 	outbox   outbox
 	doingAll sync.Mutex
 
-	roundAwaited atomic.Bool // by a reader that has found too much to mend
+	heldServed   atomic.Uint64 // the position of the last round of held views
+	roundAwaited atomic.Bool   // by a reader that has found too much to mend
 
 	checked atomic.Uint64 // only the editor moves it, once it has pinned what does not hold there
 	editor  editor        // its lock is taken before the next

@@ -18,7 +18,8 @@ type validator struct {
 	// A sweep pins all the steps between two that have changed. If unpins, bringForward looks at those again.
 	unpins bool
 	// mayBeRule is false for most of the panels that share a rule's view.
-	mayBeRule bool
+	mayBeRule  bool
+	isForGraph bool
 
 	// These are of the view in hand.
 	view    *view

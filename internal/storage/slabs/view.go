@@ -28,6 +28,8 @@ type view struct {
 	held   *holding                    // nil if it is a plan's
 	number int32                       // as in cells.View
 
+	lastMend atomic.Pointer[lastMend] // or nil
+
 	// A Read takes only this lock, since Summaries.mu is taken for each of a step's many thousand views.
 	// The next fields are changed with both locks held, and may be read with either.
 	mu        sync.Mutex

@@ -130,6 +130,7 @@ func (all *views) setExtents(v *view, extents []extent) {
 	if v.closed {
 		return
 	}
+	v.lastMend.Store(nil)
 	all.grow(v, sizeOf(extents)-v.bytes)
 	all.shelvedBytes += shelvedSizeOf(extents) - shelvedSizeOf(v.extents)
 	v.mu.Lock()

@@ -23,15 +23,17 @@ const (
 	HeldSteps
 	HeldRepairs
 	kinds
-	stepBuild // see builds, like the next two
+	heldBacklog // HeldRepairs, while the served position waits for them
+	stepBuild   // see builds, like the next two
 	graphBuild
 	dearBuild
+	forHeldMend
 	forMend
 	forRulesMend
 )
 
 // isOfHeld reports whether the work is on held views, whose slabs go to no other replica.
-func (k Kind) isOfHeld() bool { return HeldSteps <= k && k <= dearBuild }
+func (k Kind) isOfHeld() bool { return HeldSteps <= k && k <= forHeldMend }
 
 // follows reports whether its steps are those that follow one another as samples arrive.
 func (k Kind) follows() bool { return k == NewSteps || k == HeldSteps }
@@ -66,11 +68,11 @@ func (h *Help) taskFor(kind Kind) *turns.Task {
 	switch kind {
 	case NewSteps:
 		return h.Turns.Task(turns.NewSteps)
-	case Repairs:
+	case Repairs, heldBacklog:
 		return h.Turns.Task(turns.Repairs)
 	case forRulesMend:
 		return h.Turns.Task(turns.Alerts)
-	case forMend:
+	case forMend, forHeldMend: // An open panel must not wait behind the builds of new ones.
 		return h.Turns.Task(turns.Awaited)
 	case History:
 		return h.Turns.Task(turns.History)
@@ -86,15 +88,16 @@ func (h *Help) taskFor(kind Kind) *turns.Task {
 
 // Work is what some views need, as of one position. It is for one goroutine.
 type Work struct {
-	s       *Summaries
-	now     feeds.Publication
-	kind    Kind
-	task    *turns.Task
-	find    func(*Work, *validator) // appends to needs
-	needs   []need
-	started bool
-	stepped Stepped          // that new steps will have reached
-	answers map[plan.ID]mark // of the replica that was last asked
+	s          *Summaries
+	now        feeds.Publication
+	kind       Kind
+	task       *turns.Task
+	find       func(*Work, *validator) // appends to needs
+	needs      []need
+	started    bool
+	besideHeld bool             // a round of held views has begun with this one
+	stepped    Stepped          // that new steps will have reached
+	answers    map[plan.ID]mark // of the replica that was last asked
 }
 
 func (s *Summaries) newWork(kind Kind, find func(*Work, *validator)) *Work {
@@ -141,6 +144,9 @@ func (w *Work) Done() {
 	if w.kind == NewSteps && w.started {
 		w.noteStepped()
 	}
+	if w.kind == HeldRepairs || w.kind == heldBacklog {
+		w.s.heldServed.Store(w.now.Position)
+	}
 	if w.kind != Repairs {
 		return
 	}
@@ -155,11 +161,16 @@ func (w *Work) Done() {
 func (w *Work) Do() error { return w.Run(context.Background()) }
 
 // Run is Do, unless ctx ends first.
-func (w *Work) Run(ctx context.Context) (err error) {
+func (w *Work) Run(ctx context.Context) error {
+	defer w.Done()
+	return w.RunJobs(ctx)
+}
+
+// RunJobs is Run without Done.
+func (w *Work) RunJobs(ctx context.Context) (err error) {
 	for !w.Empty() && ctx.Err() == nil {
 		err = cmp.Or(err, w.Start().Run(ctx))
 	}
-	w.Done()
 	return err
 }
 

@@ -109,9 +109,15 @@ func TestARoundRepairsWhatWasStoredBehindTheLastAndWhatANewSeriesFeeds(t *testin
 	}
 }
 
+// The clock stands still while the writer works, so that a slow machine does not use up the query's patience.
 func TestAQueryWaitsForTheWriterAndThenGets429AndNoRawSamples(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, waitForTheWriter)
+}
+
+func waitForTheWriter(t *testing.T) {
 	const long = `sum(sum_over_time(x[1h]))`
-	f := newFleet(t, panel(long), panel(`sum(x{instance="h2"})`))
+	f := startFleet(t, panel(long), panel(`sum(x{instance="h2"})`))
 	var tooManyToMend strings.Builder
 	for i := range 12_000 {
 		fmt.Fprintf(&tooManyToMend, "x{instance=\"h1\",m=\"%d\"} 1 stale\n", i)

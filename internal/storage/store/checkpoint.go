@@ -3,7 +3,10 @@ package store
 import (
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/storage/rawstore"
@@ -23,7 +26,8 @@ const (
 // A checkpointer saves a shard now and then. The follower calls its methods, right after Publish,
 // and pauses only while the roster is drafted: its labels are encoded, and the disk work is done, beside it.
 type checkpointer struct {
-	summaries summaryFile // belongs to the checkpoint that is being saved
+	summaries summaryFile // belongs to the checkpoint that is being saved,
+	size      int         // as do the bytes of the last one's roster
 	replica   *replica
 	db        *rawstore.DB
 	core      *shard.Shard
@@ -88,15 +92,22 @@ func (c *checkpointer) start() error {
 		return err
 	}
 	working := c.core.WorkingRoster()
-	draft, late := working.DraftCheckpoint(), working.AppendLate(nil, c.replica.trimmed.Load())
-	late = working.AppendSilences(late, c.replica.silences.all())
-	late = working.View().Prelude().AppendTo(late)
+	var late []byte
+	draftLate := func() {
+		late = working.AppendLate(nil, c.replica.trimmed.Load())
+		late = working.AppendSilences(late, c.replica.silences.all())
+	}
+	var prelude []byte
+	draftPrelude := func() { prelude = working.View().Prelude().AppendTo(nil) }
+	draft := working.DraftCheckpoint(func(jobs []func()) { runOnHalfTheCores(append([]func(){draftLate, draftPrelude}, jobs...)) })
 	state := rawstore.State{Position: c.core.Position(), Format: c.core.Format(), Halt: c.core.Halt()}
 	saving := make(chan error, 1)
 	go func() {
 		c.summaries.save(c.replica, c.core.Summaries())
 		c.replica.saveExemplars(c.core, state.Position)
-		state.Data = append(draft.Finish(), late...)
+		state.Data = draft.AppendTo(make([]byte, 0, c.size+c.size/8))
+		state.Data = append(append(state.Data, late...), prelude...)
+		c.size = len(state.Data)
 		err := mark.Save(state)
 		if err == nil {
 			c.replica.addCheckpoint(state.Position)
@@ -106,6 +117,22 @@ func (c *checkpointer) start() error {
 	c.saving = saving
 	c.schedule()
 	return nil
+}
+
+// runOnHalfTheCores leaves the others to queries and to the other shards.
+func runOnHalfTheCores(jobs []func()) {
+	var next atomic.Int64
+	work := func() {
+		for i := next.Add(1); i <= int64(len(jobs)); i = next.Add(1) {
+			jobs[i-1]()
+		}
+	}
+	var helpers sync.WaitGroup
+	for range min(runtime.GOMAXPROCS(0)/2, len(jobs)) - 1 {
+		helpers.Go(work)
+	}
+	work()
+	helpers.Wait()
 }
 
 // wait returns the outcome of the checkpoint that was last started, if it has not been taken yet.

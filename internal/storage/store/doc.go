@@ -9,7 +9,7 @@
 //
 // So a server answers only while it holds a lease, which it earns by appending a tick to the shard's log and applying
 // everything up to it. In return, a batch that could change an answer is not acknowledged until each lease holder has
-// applied it, or its lease has run out.
+// applied it, has promised that its queries will wait for it, or has lost its lease.
 //
 // # An example
 //
@@ -33,7 +33,7 @@
 // # What must hold
 //
 //  1. A verdict comes only from applying a record, and is given only when every server that may
-//     answer queries has published what it depends on (see package lease).
+//     answer queries has published or promised what it depends on (see package lease).
 //  2. A lease comes only from publishing a tick of this server's, and all that the server has reported.
 //  3. The log is trimmed only behind positions that two stores have lately said are checkpointed.
 //  4. After any error, a shard is reopened from its checkpoint, or from a peer's.

@@ -141,6 +141,7 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 	f.store.noteBacklog(f.late, f.record.Time)
 	f.late = lateBatches{}
 	f.advanced.Raise()
+	f.handle.advanced.Raise()
 	if f.core.Roster().LastRevision() >= entries[0].Position {
 		f.revised.Raise()
 	}
@@ -270,9 +271,11 @@ func (f *follower) admit(b *batch.Batch, undecoded error) (d logwriter.Decision,
 		plain.Partial = true // The lost one may have had a part of its scrapes.
 		_, _, err = f.core.Admit(&plain)
 	}
+	ofTeams := f.core.WorkingRoster().TakeRefusedOfTeams()
 	if d.Verdict.Outcome == batch.Saved && f.caughtUp { // Before that, it is replaying what was counted.
 		f.samples.Add(uint64(max(0, len(b.Samples.Times)-d.Verdict.Refused)))
 		f.refused.Add(uint64(d.Verdict.Refused))
+		f.countRefusedOfTeams(ofTeams)
 	}
 	return d, err
 }
@@ -303,9 +306,13 @@ func (f *follower) settle() {
 		return
 	}
 	hold := f.peers.hold()
+	var awaited uint64
 	for _, a := range f.ours {
 		if !f.handle.has(f.core) { // The handle has gone to a mirror, which may not have this record yet.
 			a.decisions = nil
+		}
+		for _, d := range a.decisions {
+			awaited = max(awaited, d.After)
 		}
 		p := f.writer.Settle(a.nonce, a.position, a.decisions, hold)
 		if p != nil && (p.Header.Has(logrecord.IsTick) || f.store.cfg.BarrierReads) {
@@ -315,6 +322,10 @@ func (f *follower) settle() {
 		if p != nil && (p.Header.Has(logrecord.ClaimsLease) || f.store.cfg.BarrierReads) {
 			f.handle.confirm(f.core, p.Sent)
 		}
+	}
+	if len(f.peers.lagging(hold, awaited)) > 0 {
+		r := f.replica // The timer may outlast the follower.
+		time.AfterFunc(askAfter, func() { r.askForPromises(hold, awaited) })
 	}
 	clear(f.ours)
 	f.ours = f.ours[:0]

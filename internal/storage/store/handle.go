@@ -32,6 +32,9 @@ type handle struct {
 	confirmation pause.Signal
 	majority     atomic.Pointer[majorityCheck]
 
+	promises promises
+	advanced pause.Signal // the reader has published more, or has changed
+
 	mu      sync.Mutex // guards the rest
 	reader  shard.Reader
 	pending shard.Reader // takes over once it has reached floor; until then, nobody serves the handle
@@ -71,6 +74,7 @@ func (t *handle) offer(r shard.Reader) {
 func (t *handle) setReader(r shard.Reader) {
 	t.reader, t.pending = r, nil
 	t.store.setReader(t.index, r)
+	t.advanced.Raise()
 }
 
 // vacate is called when r has stopped following the shard.

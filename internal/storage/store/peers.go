@@ -16,7 +16,7 @@ import (
 // acknowledgements, and does no other harm.
 type progress struct {
 	Store     string
-	Published uint64  // to that node's queries
+	Published uint64  // to that node's queries, or promised to be
 	Applied   *uint64 // by its replica, if that is keeping up
 }
 
@@ -97,7 +97,13 @@ func (p *peers) hold() lease.Hold {
 	return p.leases.Hold()
 }
 
-// awaitRelease reports whether, before ctx ended, everyone in hold published position or lost their lease.
+func (p *peers) lagging(hold lease.Hold, position uint64) []string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.leases.Lagging(hold, position, now())
+}
+
+// awaitRelease reports whether, before ctx ended, everyone in hold published or promised position, or lost their lease.
 func (p *peers) awaitRelease(ctx context.Context, hold lease.Hold, position uint64, lapsed func() time.Duration) bool {
 	for {
 		p.mu.Lock()

@@ -58,15 +58,16 @@ func (s *Store) confirmedShards(ctx context.Context, need shard.Need) (_ []shard
 	if !need.Timely {
 		s.contacts.AwaitEcho(ctx, began)
 	}
-	readers, behind := s.confirmedSince(s.confirmAfter(began, need))
+	s.awaitPromised(ctx, began, need)
+	readers, behind := s.current(s.confirmAfter(began, need), began, need)
 	if behind == nil {
 		return readers, "", nil
 	}
 	since, err := s.awaitConfirmed(ctx, began, need)
-	if err != nil {
+	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return nil, "", err
 	}
-	readers, behind = s.confirmedSince(since)
+	readers, behind = s.current(since, began, need)
 	if behind == nil {
 		return readers, "", nil
 	}
@@ -81,12 +82,13 @@ func (s *Store) confirmAfter(began time.Duration, need shard.Need) time.Duration
 	return s.contacts.TickAfter(began)
 }
 
-// confirmedSince returns the shards, and those among them that have published no record of ours that was sent after since.
-func (s *Store) confirmedSince(since time.Duration) (readers []shard.Reader, behind []*handle) {
+// current returns the shards, and those among them that have published no record of ours that was sent after since,
+// or not all that was promised before a read began.
+func (s *Store) current(since, began time.Duration, need shard.Need) (readers []shard.Reader, behind []*handle) {
 	for {
 		loaded := s.readers.Load()
 		for _, t := range s.handles {
-			if !t.confirmedSince(since) {
+			if !t.confirmedSince(since) || t.owes((*loaded)[t.index], began, need) {
 				behind = append(behind, t)
 			}
 		}

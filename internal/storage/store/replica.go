@@ -66,6 +66,7 @@ type replica struct {
 	scrubbed, repaired atomic.Uint64 // bytes and segments, for operators
 	samples, refused   atomic.Uint64 // for operators
 	wanted             atomic.Uint64 // a backup waits for a checkpoint of this position
+	refusedOfTeams     sync.Map      // an *atomic.Uint64 for a team's selector; for operators
 
 	trimmed   atomic.Uint64 // the log is known to be trimmed behind this position
 	source    string        // the peer that gave the last snapshot; belongs to run

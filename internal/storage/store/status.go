@@ -1,7 +1,10 @@
 package store
 
 import (
+	"sync/atomic"
+
 	"vouch/internal/storage/lease"
+	"vouch/internal/storage/shard"
 	"vouch/internal/storage/store/logwriter"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
@@ -10,7 +13,7 @@ import (
 // Ready reports whether every shard has a lease, and the time is known. Heartbeats that are a little late
 // do not count against it, since queries then only wait for the next tick.
 func (s *Store) Ready() bool {
-	_, behind := s.confirmedSince(max(s.contacts.TickAfter(now()-logwriter.TickEvery), now()-lease.Term))
+	_, behind := s.current(max(s.contacts.TickAfter(now()-logwriter.TickEvery), now()-lease.Term), never, shard.Need{})
 	return behind == nil && s.cfg.Clock.Doubt() == nil
 }
 
@@ -21,6 +24,28 @@ func (s *Store) Status() apiv1.StoreStatus {
 		status.Shards = append(status.Shards, t.status())
 	}
 	return status
+}
+
+// RefusedOf counts the samples of a team that each replica on this server has refused since the server started.
+func (s *Store) RefusedOf(team, selector string) (counts []apiv1.TeamRefusals) {
+	for _, t := range s.handles {
+		if !t.kept.Load() {
+			continue
+		}
+		count := apiv1.TeamRefusals{Team: team, Shard: t.index}
+		if n, some := t.replica.refusedOfTeams.Load(selector); some {
+			count.Samples = n.(*atomic.Uint64).Load()
+		}
+		counts = append(counts, count)
+	}
+	return counts
+}
+
+func (r *replica) countRefusedOfTeams(bySelector map[string]uint64) {
+	for selector, samples := range bySelector {
+		n, _ := r.refusedOfTeams.LoadOrStore(selector, new(atomic.Uint64))
+		n.(*atomic.Uint64).Add(samples)
+	}
 }
 
 var outcomeNames = [...]string{

@@ -212,7 +212,7 @@ func (s *Store) Run(ctx context.Context) error {
 	defer cancel()
 	defer context.AfterFunc(s.closing, cancel)()
 
-	for topic, hear := range map[string]func([][]byte){inventory.Topic: s.hearInventories, heartbeatTopic: s.contacts.HearHeartbeats} {
+	for topic, hear := range map[string]func([][]byte){inventory.Topic: s.hearInventories, heartbeatTopic: s.contacts.HearHeartbeats, promiseTopic: s.givePromises} {
 		stopListening, err := s.cfg.Log.ListenAll(s.topic(topic), hear)
 		if err != nil {
 			return fmt.Errorf("cannot listen to the other stores: %w", err)

@@ -172,6 +172,9 @@ func TestAcknowledgedRevisionsAreOnEveryNodeThatAnswers(t *testing.T) {
 			resume := c.stall("new-0", a)
 			defer resume()
 			saved := a.save("new-", 1)
+			if name == "leases" && !c.store.Load().Ready() {
+				t.Error("the ack waited for the lease to run out, though a promise would have done")
+			}
 			wantUnavailable(t, c)
 			resume()
 			c.wantAtOnce(saved)

@@ -98,8 +98,13 @@ func (s *summarizer) keepRounds(ctx context.Context) {
 			continue
 		}
 		revised, began := s.revised.Next(), now()
-		s.warnOf(s.summaries.Round().Run(ctx))
-		s.restFromRounds(ctx, now()-began)
+		round := s.summaries.Round()
+		s.warnOf(round.RunJobs(ctx))
+		took := now() - began
+		for round.AwaitsHeld() && pause.For(ctx, lookEvery) {
+		}
+		round.Done()
+		s.restFromRounds(ctx, took)
 		select {
 		case <-revised:
 		case <-s.summaries.Woken(slabs.Repairs):

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,8 @@ const (
 	feedStall    = 1500 * time.Millisecond
 	maxFeedStall = 12 * time.Second
 	feedBackoff  = 50 * time.Millisecond
+	// A feed that has had leastTrial is left once it has kept queries waiting for longestOwed.
+	leastTrial, longestOwed = time.Second, 150 * time.Millisecond
 )
 
 var errFeedBehind = errors.New("its feed is behind the log")
@@ -32,8 +35,15 @@ type watcher struct {
 	handle   *handle
 	mayServe atomic.Bool
 	advanced pause.Signal
-	abandon  atomic.Pointer[context.CancelCauseFunc] // ends the present feed
-	reported uint64                                  // belongs to the goroutine that follows
+	feed     atomic.Pointer[feed]   // the present one, or the last
+	ahead    atomic.Pointer[string] // an owner to turn to next
+	reported uint64                 // belongs to the goroutine that follows
+}
+
+type feed struct {
+	owner   string
+	since   time.Duration
+	abandon context.CancelCauseFunc
 }
 
 func newWatcher(t *handle) *watcher { return &watcher{handle: t, Shard: mirror.New(t.mirrorConfig())} }
@@ -56,6 +66,9 @@ func (w *watcher) run(ctx context.Context) {
 			if owners[i] == last {
 				i = (i + 1) % len(owners)
 			}
+			if ahead := w.ahead.Swap(nil); ahead != nil {
+				i = max(0, slices.Index(owners, *ahead))
+			}
 			last = owners[i]
 			from := w.Position()
 			err := w.follow(ctx, last, min(feedStall<<min(failures/len(owners), 3), maxFeedStall))
@@ -71,7 +84,7 @@ func (w *watcher) run(ctx context.Context) {
 func (w *watcher) follow(ctx context.Context, owner string, timeout time.Duration) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	w.abandon.Store(&cancel)
+	w.feed.Store(&feed{owner, now(), cancel})
 	watchdog := time.AfterFunc(timeout, func() { cancel(errors.New("its feed has stalled")) })
 	defer watchdog.Stop()
 	feed, err := w.handle.store.open(ctx, owner, http.MethodGet, fmt.Sprintf("shards/%d/feed?after=%d", w.handle.index, w.Position()), nil)
@@ -82,6 +95,16 @@ func (w *watcher) follow(ctx context.Context, owner string, timeout time.Duratio
 	return w.Follow(&stallReader{feed, watchdog, timeout, feedStall}, w.applied)
 }
 
+// turnIfBehind follows a promise to an owner, which has that position. A slow owner would otherwise hold up the queries of all that it feeds.
+func (w *watcher) turnIfBehind(asker string, t time.Duration) {
+	present := w.feed.Load()
+	mayTurn := present != nil && present.owner != asker && t >= present.since+leastTrial
+	if mayTurn && w.Position() > 0 && !w.handle.promises.areKept(w.Position(), t-longestOwed) {
+		w.ahead.Store(&asker)
+		present.abandon(errFeedBehind)
+	}
+}
+
 func (w *watcher) applied() {
 	if w.mayServe.Load() && w.handle.empty() {
 		w.handle.offer(w)
@@ -90,6 +113,7 @@ func (w *watcher) applied() {
 		w.reported = w.handle.report(w)
 	}
 	w.advanced.Raise()
+	w.handle.advanced.Raise()
 }
 
 // tick sends the next one only after the last has come back: each holds up everyone's revisions.
@@ -116,7 +140,7 @@ func (w *watcher) tick(ctx context.Context) {
 			continue
 		}
 		if !awaitPosition(ctx, w, &w.advanced, position, feedStall) {
-			(*w.abandon.Load())(errFeedBehind)
+			w.feed.Load().abandon(errFeedBehind)
 		}
 		for ctx.Err() == nil && !awaitPosition(ctx, w, &w.advanced, position, time.Minute) {
 		}

@@ -29,17 +29,20 @@ const (
 // newcomer is never turned away, and health checks are answered. A request with credentials moves its
 // connection to the pool of the known, which makes room by closing the one that has been idle longest.
 // No token may fill that pool, since its connections could then stay busy and keep out all others.
+// Those of peers and administrators do not make way, up to an eighth of the pool: a new one would wait in line behind the crowd.
 type connections struct {
 	*net.TCPListener
 	maxKnown          int
 	maxAnonymousBytes int
 	leastIdle         time.Duration
 	heads             arrivingHeads
+	wasFull           atomic.Bool // a client has found no free place among the known, and nobody has been told yet
 
 	mu             sync.Mutex // guards the rest, and the same in each connection
 	anonymous      list.List  // the oldest first
 	anonymousBytes int
 	known          int
+	lasting        int           // of those
 	byHolder       map[Grant]int // of the known
 	idle           list.List     // of the known, the longest idle first
 }
@@ -58,6 +61,7 @@ type connection struct {
 	closed   bool
 	active   bool      // it has a request that has not been answered
 	stranger bool      // it has had a reply, and has shown no credentials
+	lasting  bool      // it is never closed to make room
 	holder   Grant     // that it has shown
 	since    time.Time // when it took its place
 }
@@ -203,6 +207,9 @@ func (c *connection) recognize(holder Grant, administers bool) bool {
 	defer cs.mu.Unlock()
 	c.holder = holder
 	c.stranger = false
+	if cs.known >= cs.maxKnown {
+		cs.wasFull.Store(true)
+	}
 	switch over := cs.byHolder[holder] >= cs.shareOf(holder); {
 	case c.closed:
 		return false
@@ -218,6 +225,10 @@ func (c *connection) recognize(holder Grant, administers bool) bool {
 	}
 	cs.known++
 	cs.byHolder[holder]++
+	if administers && cs.lasting < cs.maxKnown/8 {
+		c.lasting = true
+		cs.lasting++
+	}
 	return true
 }
 
@@ -258,7 +269,7 @@ func (c *connection) note(state http.ConnState) {
 	c.active = state == http.StateActive
 	switch known := c.known.Load(); {
 	case c.closed:
-	case known && state == http.StateIdle:
+	case known && state == http.StateIdle && !c.lasting:
 		c.place, c.since = cs.idle.PushBack(c), time.Now()
 	case known:
 		c.leavePlace()
@@ -282,6 +293,9 @@ func (c *connection) Close() error {
 func (c *connection) forget() *connection {
 	if !c.closed && c.known.Load() {
 		c.of.known--
+		if c.lasting {
+			c.of.lasting--
+		}
 		c.of.byHolder[c.holder]--
 		if c.of.byHolder[c.holder] == 0 {
 			delete(c.of.byHolder, c.holder)

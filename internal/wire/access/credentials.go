@@ -301,11 +301,21 @@ func (c *Credentials) Client() *http.Client {
 	return &http.Client{Transport: c.Transport(base)}
 }
 
-// APIClient is Client for the public API. A team's token may also be shown to a gateway, which is often all that a team can reach.
-func (c *Credentials) APIClient() *http.Client {
+// APIClient is Client for the public API. A gateway is the most exposed node, so unless it is trusted, it is shown only the tokens
+// that it sees anyway: the read token, which Grafana sends it, and a team's, since a gateway is often all that a team can reach.
+func (c *Credentials) APIClient(trustsGateways bool) *http.Client {
 	client := c.Client()
-	if h, secure := client.Transport.(*holder); secure && c.Grant().Team() != "" {
-		h.TLSClientConfig.VerifyConnection = nil
+	h, secure := client.Transport.(*holder)
+	if !secure {
+		return client
+	}
+	verifyMember := h.TLSClientConfig.VerifyConnection
+	mayShowGateways := trustsGateways || c.Grant().Team() != "" || c.Grant().Role == Read
+	h.TLSClientConfig.VerifyConnection = func(s tls.ConnectionState) error {
+		if err := verifyMember(s); err != nil && !mayShowGateways {
+			return fmt.Errorf("%w, and could keep this token; ask a server, or give --trust-gateway", err)
+		}
+		return nil
 	}
 	return client
 }

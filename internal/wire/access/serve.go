@@ -19,10 +19,15 @@ type connectionKey struct{}
 // Serve answers on a listener from Listen until ctx ends. Clients that then get no reply ask again.
 // The handler must come from Guard, or every connection stays anonymous.
 func (p Port) Serve(ctx context.Context, handler http.Handler, listener net.Listener, log *slog.Logger) error {
+	warnIfFull := fullPortWarning(log)
 	server := &http.Server{
 		Handler: underOurPaths(p.RefuseWebPages(handler)), ReadHeaderTimeout: headTimeout, IdleTimeout: 5 * time.Minute,
-		ErrorLog:  slog.NewLogLogger(&rateLimitedLog{Handler: log.Handler()}, slog.LevelWarn),
-		ConnState: func(conn net.Conn, state http.ConnState) { connectionOf(conn).note(state) },
+		ErrorLog: slog.NewLogLogger(&rateLimitedLog{Handler: log.Handler()}, slog.LevelWarn),
+		ConnState: func(conn net.Conn, state http.ConnState) {
+			c := connectionOf(conn)
+			c.note(state)
+			warnIfFull(c)
+		},
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(ctx, connectionKey{}, connectionOf(conn))
 		},
@@ -47,6 +52,21 @@ func (p Port) Serve(ctx context.Context, handler http.Handler, listener net.List
 	_ = server.Shutdown(grace) // Close cuts off what is left.
 	<-failed
 	return nil
+}
+
+// fullPortWarning returns a function that says so, now and then, if a connection's port has had no free place.
+func fullPortWarning(log *slog.Logger) func(*connection) {
+	const every = 10 * time.Minute
+	var last atomic.Pointer[time.Time]
+	return func(c *connection) {
+		if c == nil || !c.of.wasFull.CompareAndSwap(true, false) {
+			return
+		}
+		if before := last.Load(); (before == nil || time.Since(*before) > every) && last.CompareAndSwap(before, new(time.Now())) {
+			log.Warn("the port is full, so clients lose their connections and new ones wait; raise this process's limit on open files, or else its memory, or spread the clients over more nodes",
+				"connections", c.of.maxKnown)
+		}
+	}
 }
 
 // rateLimitedLog logs one failed handshake a second, or a stranger could fill the disk with them.

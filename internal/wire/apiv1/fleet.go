@@ -20,4 +20,6 @@ type Producer struct {
 	Through float64       `json:"through"`
 	Series  int           `json:"series"`
 	Lacking string        `json:"lacking,omitempty"` // if it is incomplete, its state in certificates
+
+	LackingMetrics []string `json:"lacking_metrics,omitempty"` // then a few of those whose series it lacks
 }

@@ -43,6 +43,13 @@ type ResourceUse struct {
 	Runbook  string   `json:"runbook,omitempty"` // likewise: the name of the alert, and of its entry
 }
 
+// TeamRefusals are the samples of a team that one server's replica of a shard has refused for good, since that server started.
+type TeamRefusals struct {
+	Team    string `json:"team"`
+	Shard   int    `json:"shard"`
+	Samples uint64 `json:"samples"`
+}
+
 // IsOfDisk reports whether a server is not ready because it cannot write.
 func (s State) IsOfDisk() bool { return s == DiskFull || s == DiskFailing }
 

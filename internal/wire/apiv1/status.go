@@ -65,8 +65,9 @@ type Status struct {
 	RefusedLately       map[string]int `json:"refused_lately,omitempty"`        // as in Queries
 	ArchiveFilesMissing int            `json:"archive_files_missing,omitempty"` // that no server could give it
 
-	Uses           []ResourceUse `json:"uses,omitempty"`            // its own, and the teams'
-	SamplesRefused string        `json:"samples_refused,omitempty"` // what VouchSamplesRefused says, while that fires
+	Uses           []ResourceUse  `json:"uses,omitempty"`            // its own, and the teams'
+	TeamRefusals   []TeamRefusals `json:"team_refusals,omitempty"`   // those that have samples
+	SamplesRefused string         `json:"samples_refused,omitempty"` // what VouchSamplesRefused says, while that fires
 }
 
 // Founded is the reply to /api/v1/init, once there is a cluster.

@@ -547,6 +547,7 @@
 - [A gateway's replica labels did not reach the server that answered a remote read](pairs/a-gateway-kept-its-replica-labels-to-itself.md)
 - [Quantiles were refused once a pair's standby was upgraded to Prometheus 3](pairs/a-half-upgraded-pair-lost-its-quantiles.md)
 - [A healthy pair can be named while series come and go](pairs/a-healthy-pair-is-named.md)
+- [A clean answer about a late pair's dated series changed](pairs/a-late-pairs-dated-series-can-change.md)
 - [A replica's late queue can revise a clean answer beside a collector](pairs/a-late-queue-revises-an-answer.md)
 - [A pair's late value was missing from clean answers while it waited for the leader](pairs/a-late-value-waited-unnamed.md)
 - [A leader's backlog that comes just after its standby's changes a clean answer](pairs/a-leaders-backlog-overtakes-its-standbys.md)
@@ -574,6 +575,8 @@
 - [A replica's backlog of over 15 minutes was not held to one view](pairs/an-old-backlog-was-not-compared.md)
 - [A reset from before a replica's start let a false one through](pairs/an-old-reset-explained-a-false-one.md)
 - [Answers did not wait for a replica whose `up` was far ahead of its series](pairs/an-up-far-ahead-of-its-series.md)
+- [An upgrade tore a pair's scrape](pairs/an-upgrade-tore-a-pairs-scrape.md)
+- [A clean answer lacked a sample after both replicas had stalled](pairs/both-replicas-stall-in-a-first-scrape.md)
 - [A collector's host was named for nothing after a pusher had copied its scrapes (fixed)](pairs/copies-of-a-collectors-scrapes-were-named.md)
 - [A deleted series came back from the standby of a pair](pairs/deleted-series-returns-from-standby.md)
 - [A pair's deleted time could not be filled](pairs/deleted-time-of-a-pair.md)
@@ -602,6 +605,7 @@
 - [A pair's slow target began twice](pairs/slow-target-of-a-pair-began-twice.md)
 - [The judge finds a pair's acknowledged samples left out](pairs/the-judge-finds-a-pairs-samples-left-out.md)
 - [A standby's backlog changes a clean answer at a long interval, or if its host has two jobs](pairs/the-seal-misses-some-stand-ins.md)
+- [Three wrong worlds of new seeds](pairs/three-wrong-worlds-of-new-seeds.md)
 - [One sender a turn broke imports, and closed the hole of a damaged spool](pairs/turns-broke-imports-and-damaged-spools.md)
 - [Where two senders met, a counter seemed to be reset, and a clean rate was thousands of times too high](pairs/two-senders-faked-a-counter-reset.md)
 - [Two senders of one target that are in trouble got a wrong clean answer](pairs/two-senders-in-trouble-get-wrong-answers.md)
@@ -670,6 +674,7 @@
 - [An import erased archived steps whose samples had been deleted](recording-rules/an-import-made-up-for-a-deletion.md)
 - [An import straight after a deletion invents archived points](recording-rules/an-import-straight-after-a-deletion-invents-points.md)
 - [An archive missed an import if all servers crashed within a second of it, and could not replay it in time](recording-rules/an-import-that-no-archive-saw.md)
+- [An unconfirmed read spoiled later answers about a recorded name](recording-rules/an-unconfirmed-read-spoils-a-recorded-name.md)
 - [An import of another metric erased the archived steps of a rule that had been edited, or whose samples had been deleted](recording-rules/an-unrelated-import-erased-an-archive.md)
 - [An edit of any recording rule ended the corrections of every alerting rule](recording-rules/any-edit-of-a-recording-rule-ended-all-corrections.md)
 - [History that came after its steps were archived never got into the archive](recording-rules/archive-hides-later-history.md)

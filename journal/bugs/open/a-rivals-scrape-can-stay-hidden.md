@@ -4,7 +4,7 @@
 
 **Found by.** [A tester](../../checks/promise-check-16.md).
 
-**Cause.** There are three. Around a target's restart, a turn that might fake a reset is withheld. A good scrape that has the very timestamp of the other's failure finds its place taken.
-And a scrape just before the owner's failure is for a time that may have been clean, which the rule forbids. Only the first two can be mended.
+**Cause.** Around a target's restart, a turn that might fake a reset is withheld. And a good scrape that has the very timestamp of the other's failure is passed over.
+A third kind, a scrape just before the owner's hole, [is mended](../../decisions/pairs/backlogs-beside-failures.md) but for about one generated pair in 500.
 
-**Test.** None for the first two.
+**Test.** `TestABacklogLeavesNoScrapeHiddenAndNoFailureNamed` has the third kind. There is none for the first two.

@@ -20,7 +20,7 @@ Each row is one run of `tools/scale` at 0.05, with `crowd`, 400 shapes and 10 mi
 | after | open | 310 s | 312 s |
 | after | closed | 93 s | |
 
-**What is left.** The exact path takes a fifth of the cores meanwhile, and new steps as much, since they are computed for each view from its first. The backfill has a tenth. The whole fleet has not been run again.
+**What is left.** The exact path takes a fifth of the cores meanwhile, and new steps as much, since they are computed for each view from its first. The backfill has a tenth. The platform's plan and 100,000 rules [have since loaded in two minutes](../../runs/the-last-large-runs.md#the-whole-platform). The fleet's 400 shapes have not been built again at full size.
 We did not refuse such queries outright, since a small cluster with busy neighbours answers them well from raw samples.
 
 **Test.** `TestReadersLeaveALargeBackfillItsCoresIfThoseAreShort`. No test of CI is large enough to show what is left.

@@ -11,3 +11,5 @@
 **Test.** `TestTheFleetRidesOutABadDay`, which is [timed](../../decisions/testing/showing-slowness.md) and expected to fail. It has one core's share of the fleet, and neither twelve servers nor collectors.
 
 **Since the work on serving,** 32% fail other than as incomplete, nearly all while the backlog drains. [Where the time goes](../../runs/where-the-bad-days-time-goes.md#what-stands-in-the-way) says what stands in the way.
+
+**Since the work on backlogs,** 1.3 to 15% do, for about a minute. [The last runs](../../runs/the-last-large-runs.md) have that, and what is left.

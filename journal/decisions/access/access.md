@@ -25,6 +25,8 @@ The cost of TLS itself under load has not been measured.
 **"Signed by our authority" is not "a member".** The log's TLS trusts any certificate of the authority, and a gateway needs
 one to serve. So a server's certificate is marked, both ends of a connection between servers demand the mark, and
 collectors and the command line send their token only to a port that shows it.
+That kept `vouch compare` and `vouch export` from the one address that most people can reach, to guard a read token which Grafana sends there all day.
+So the command line shows a gateway the read token and a team's, and any other only with `--trust-gateway`.
 
 **Roles go by the route that the mux picks**, not by the path's text, and a route that nobody listed needs an admin unless it is a GET under
 `/api/v1`. The routes that change rules were written at the same time, and were closed without being named.

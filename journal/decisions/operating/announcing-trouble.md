@@ -31,9 +31,13 @@ They are reasoned, and not measured on a fleet.
 - **Only a gateway knows a team's pushes.** It already fetches the teams once a second while they push, and now names the rates of its 60 fullest in that request.
 - **`--max-queries`** is shown and never warns, since every dashboard that loads takes all the places.
 
-## What is not there
+## A team's refused samples
 
-No counter has a team's refused samples. A verdict counts them by batch, which may hold several teams' series and several reasons, so the roster would have to count them. `VouchTeamNearLimit` has the label to route by instead.
+A verdict counts them by batch, which may hold several teams' series. A gateway could count by the token, but would miss collectors, and pushes with the cluster's token.
+So the roster counts them, where it already finds a refused series' team. Taken samples pay nothing for it. The counts are by shard, since every replica has the same: the status takes the highest of each shard, and adds those.
+They start again with the server, and with a change of the team's selector. A push over `--max-samples` is not counted, since its sender is told to keep it.
+
+## What was tried
 
 `TestDisksThatFillAreAnnouncedWithNoRules` and `TestTheClusterTabShowsLimitsBeforeAndAfterTheyRefuse` give three real servers a tmpfs each.
 In one flood of 10 MB of new labels a second into a server of 512 MiB, the page warned at push 177, said that memory was full at 207, and the first push was refused at 225. The alert's minute is too slow for a flood like that.

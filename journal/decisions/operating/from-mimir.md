@@ -19,4 +19,6 @@
 
 **`vouch retire --match`** takes only producers that are absent or down. Retiring a live one would end its series until its next sample. `--dry-run` lists them first.
 
-**Not done.** The requests were written from Mimir's documents and its client's source, and `mimirtool` itself was not run. `vouch import` does not yet read a bucket. Nothing was timed at size.
+**Not done.** The requests were written from Mimir's documents and its client's source, and `mimirtool` itself was not run. [Their buckets](../ingest/import-from-a-bucket.md) have an entry of their own.
+
+**Timed,** once each, with one server on three busy cores: `retire --match` took 0.06 s for 5 producers and 1.3 s for 10,000. For 5 rules and 10,000, `rules apply --shadow` took 0.07 and 1.9 s, and `rules get` 0.05 and 0.3 s.

@@ -71,3 +71,15 @@ host has no samples to catch up with, and the gap filling is the point.
   it before the change, so the cause is inferred, and no test guards it.
 - A 401 that offers basic auth makes a browser put up its own dialog, even for a script. Scripts are now offered bearer tokens only.
   That also keeps a token out of the browser's store of passwords that it sends by itself, where another site's form could use it.
+
+## Marking the steps that lack a host
+
+A group may lack one host, so a line could dip from 60 to 38 and look solid. The certificate names the host, but not the lines and steps that it is behind.
+The server could list those, at a cost to every answer and to the API. Instead the page asks again at the same cut with `min_coverage=1`, only if somebody is named, and rings the points that go.
+That follows the server's rule: only steps inside the missing time count, and not later ones whose windows reach into it, nor those after a host is presumed down. The caption says the first.
+
+## Links, floods and the runbook
+
+- A copied link had only the end of the graph, so an answer that had been short of it grew. It now has each query's cut, and the watermark for when that has expired.
+- Series kept every value of every label, and was refused in just the flood that it is for. It now keeps hashes, but for metrics and producers. On a server of 512 MiB it counts 420,000 series with an ID in 0.7 s, and 76,000 with labels of 1.5 KB, which fill the server, in 0.7 s. If it is refused all the same, the tab shows `/api/v1/usage`.
+- The runbook's links led to pages that the binary lacked. It now has the whole manual, and goldmark renders it for a browser. Links to the rest of the repository become plain text.

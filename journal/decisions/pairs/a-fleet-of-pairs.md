@@ -58,7 +58,7 @@ Twelve new seeds of the recorder, 270001 to 270012, held every promise and hid n
 Nothing was aimed at [the three known causes](../../bugs/open/a-rivals-scrape-can-stay-hidden.md), so that entry stays open.
 
 Seed 20270110 of the enumeration had six of 24,654 worlds wrong at its first try, of which four fail at `4f36dc75` too. In the other two, a marker that was made up after a filled hole hid its own sender's later pieces.
-My first fix for that broke another world, and the second leaves two of the six: [a dated series](../../bugs/open/a-late-pairs-dated-series-can-change.md) and an unfilled hole. That seed is now tuned for. It names a host needlessly in 445 worlds, about as many as before.
+My first fix for that broke another world, and the second leaves two of the six: [a dated series](../../bugs/fixed/pairs/a-late-pairs-dated-series-can-change.md) and an unfilled hole. That seed is now tuned for. It names a host needlessly in 445 worlds, about as many as before.
 
 ## What the fleet showed besides
 
@@ -83,4 +83,4 @@ My first fix for that broke another world, and the second leaves two of the six:
 - **A backlog's sample still costs four to seven times a single sender's.** Once some queue is on time, the producer is added up at nearly every tick, about three times for each scrape. No pass has over 15% of that. Fewer of them would need the seal to move without a verdict.
 - **A second replica's first minute is dear.** It creates every hidden series at once, and nothing is gathered until its lane has all series. With all of 2,400 hosts at once on six cores, pushes are still refused for some seconds.
 - **The package has grown,** by about 350 lines, where it was meant to shrink.
-- Of 750 seeds of `TestQueuesThatStall` with a pair, six still fail, where 13 did. One of them is new. Five show a marker or a first sample later than it allows. [Seed 165](../../bugs/open/two-senders-in-several-troubles.md) has a clean answer that lacks a sample.
+- Of 750 seeds of `TestQueuesThatStall` with a pair, six still fail, where 13 did. One of them is new. Five show a marker or a first sample later than it allows. [Seed 165](../../bugs/fixed/pairs/both-replicas-stall-in-a-first-scrape.md) has a clean answer that lacks a sample.

@@ -9,7 +9,7 @@ A dashboard asks all eight servers, so about half of them met a collection. A ga
 | --- | --- |
 | every 15 s on any server | Not taken. A small server would pay up to twice its memory, to save a tenth of a core. |
 | by the share of the machine's cores | Not built. Servers that share a machine each take all its cores for their own. |
-| **a pause of 6 s for each GiB that is live, from 4 to 15 s** | Under 0.7 GiB nothing changes. Garbage may still reach only the size of the live heap, and now a quarter of `--memory` at most. |
+| **a pause of 6 s for each GiB that is live, from 4 to 15 s** | The moments have since [become the same on all servers](collecting-together.md). Under 0.7 GiB nothing changes. Garbage may still reach only the size of the live heap, and now a quarter of `--memory` at most. |
 | **a gateway gets room for garbage by its goroutines' stacks** | Connections are what make its collections dear. One with few takes no more memory than before. |
 
 A gateway also gave each read that took over 20 ms a second goroutine, and woke them all whenever any server's state changed. Now a read gets one only when its own server is in trouble.

@@ -33,13 +33,17 @@ A certificate gives a named producer's newest sample. So for 30 s after a return
 A round is put off while that many returning hosts have sent in the last 1.5 s, until the served position is 15 s old. So a backlog of 15 s is read once, and one of a minute five times, each time for the steps that it has changed since.
 A reader that finds too much to mend ends the wait.
 
+**The served position also waits for the round of [held views](held-views.md),** until it is 23 s old, and that round then has the turns of the planned one. At first it moved with the planned views alone.
+In two drains at full size, held rounds were then under way on 10 to 15 of 16 shards at most looks, with half a core between them, and 99% of the 1,000 to 4,000 waiting mends were of held views.
+Each panel that nobody had declared had a whole round's backlog to mend, in the way of the round that would have spared it.
+
 ## What was wrong on the way
 
 - **A mend counted steps twice.** Where an old version of a view gave some steps of a need, the rest kept all the stale extents. A repair trims those, but a mend that passes over every host shows them as they are.
   The 8 seeds of `TestReturns` passed, and 80 more found it in a minute.
 - **The checkpoints of 0.4 and 0.5 were misread.** A producer gained a number, and the reader took one from older checkpoints too. That spoiled the times of the series after it, and the reader then fell into step again, so nothing failed.
   The test of upgrades showed it only as two of 400 hosts named as gaps, and only on an idle machine. We first took it for an old fault that quicker queries had uncovered, and then for a change in gathering. Bisecting, and asking the old build, disproved both.
-  An older log's tail is now also gathered as it was. The test should compare each series' first and last times, and does not yet.
+  An older log's tail is now also gathered as it was. `TestReleasedCheckpointsHaveTheTimesOfTheirSamples` now compares each series' first and last times, and finds 2,757 wrong without the fix.
 - **Most mends were for nothing.** `x{region="a"} * on (instance) build_info` was fed by every host, since all have the right side. That was a quarter of all mends in a drain, and its new steps evaluated the whole fleet too.
 - **A draining host has no one front.** It sends through several queues, and its seal is that of the foremost. So after a backlog's first round, its changes began up to two minutes before what was withheld, and every panel mended every host.
   It now lacks what its slowest queue lacked. In `backlog.yaml` at 3%, on four cores with the judge, mends fell from 176,000 to 90,000 and the drain from over 50 s to 30 s. Failed dashboards fell from 27 to none. Those are single runs on a busy machine.
@@ -54,8 +58,8 @@ A reader that finds too much to mend ends the wait.
 `bad-day.yaml` at 5%, on four servers that shared four cores with the judge, in one run: recovered 15 s after the last fault, with no wrong answer.
 In the worst minute the p99 of open dashboards was 812 ms, and 43 that had opened in the rush were refused in the drain. During the drain no round ran, and then one did.
 
-## Slow drains are still open
+## Slow drains
 
 Holding back hosts that are far behind went beyond what an answer may withhold, and so was reverted. A sender that is always over 45 s late has no backlog and never was away, yet it too was held back by up to 26 s while many others returned. No value changed.
-A cut must give the same on every server, and the roster publishes nothing that tells such a sender from a slow drain. The cure is a flag in `Progress`, or a roster that learns no delay from a backlog.
+A cut must give the same on every server, and the roster publishes nothing that tells such a sender from a slow drain. So the roster [now learns no delay from a backlog](../completeness/slow-drains.md).
 [The whole fleet's runs](../../runs/where-the-bad-days-time-goes.md) have the day with that change and without it.

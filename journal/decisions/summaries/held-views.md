@@ -60,6 +60,6 @@ A first look that finds the exact budget idle now goes to raw samples. We kept v
 
 ## What stands in the way
 
-The opening has no one large cost. At full size the builds took 201 core-seconds, among them 52 to read samples, 36 to evaluate, 35 to deliver, 26 to bind series, 19 to fill the stores of recent samples and 16 to finish.
+[Viewers now wait](the-opening.md) where they were refused. The opening has no one large cost. At full size the builds took 201 core-seconds, among them 52 to read samples, 36 to evaluate, 35 to deliver, 26 to bind series, 19 to fill the stores of recent samples and 16 to finish.
 A flood of new queries that could be held is refused only once their producers have been found.
 A rush does not hold once the whole fleet is late. Readers' mends of held views then wait for turns, and unlike those of planned views are not declined when the line is long.

@@ -1,6 +1,6 @@
 # A reader mends stale steps, and waits for no repair
 
-> Current. A read brings stale steps to its own cut, for only the hosts that it will show, and stores nothing.
+> Current. A read brings stale steps to its own cut, for only the hosts that it will show, and leaves the view as it is.
 
 ## The problem
 
@@ -14,7 +14,7 @@ That works forwards and backwards, on any replica, and behind a mirror. Where a 
 
 | choice | why |
 | --- | --- |
-| It stores nothing | Storing takes the editor's lock, which a sweep holds for long. It would also leave each view at a position of its own, and a round then pays one more pass for each |
+| It stores nothing, but for [the last mend](readers-in-a-drain.md) | Storing takes the editor's lock, which a sweep holds for long. It would also leave each view at a position of its own, and a round then pays one more pass for each |
 | Each producer gets a program of that one view | A replica that copies has bound nothing, and binding one more view into a program copies all the others |
 | Coverage is judged first, and the request lists the withheld groups | A producer is passed over if each of its series in the view has the labels of a withheld group, at each step that it has changed. Steps before and after all that is shown stay as they are |
 | Only labels that the query `Separates` count | Under `topk(5, sum by (instance) (x))` a withheld host still takes a place, so it is mended |

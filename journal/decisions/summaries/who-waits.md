@@ -108,6 +108,5 @@ The first build and `2b2324de` then ran alternately, twice each, for 175 s. **Th
 - **The whole fleet does not pass.** In the last run that we read, before rules kept their turns, they were decided in 3 to 4 s throughout the rush, on average. After the region's return that was 11 to 34 s, readers mended 40,000 hosts a second, and most panels were refused.
   Finding who is missing and what to withhold then took as much as all evaluating of new steps and rounds.
 - **Nothing paces a backlog for the readers' sake.** It takes what its senders' round trips allow. Where that fills the cores, dashboards that must mend take seconds.
-- **A rule whose hosts are late mends all that have returned,** once for each reading. That is half of the mends in a drain. A round for the rules' newest step would share that work, as their orders did.
-- **A mend is not ended when its reader leaves,** and the line of held views' mends has no bound.
+- **A rule whose hosts are late mends all that have returned.** Its readings, and the rules of one view, [now share that](readers-in-a-drain.md).
 - We weighed leaving a step unrepaired until its live hosts have all come, and not computing it before. The first moves the work to the rules' mends, and the second reads each host up to four times. Neither was built.

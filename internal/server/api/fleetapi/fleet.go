@@ -16,7 +16,8 @@ import (
 )
 
 func describeProducer(m *rosterview.Member, state string) apiv1.Producer {
-	return apiv1.Producer{ID: m.ID, Labels: m.Labels, State: state, Seal: certificate.Seconds(max(m.Seal, 0)), Through: certificate.Seconds(max(m.Through, 0)), Series: m.Series, Lacking: m.Lacking}
+	return apiv1.Producer{ID: m.ID, Labels: m.Labels, State: state, Seal: certificate.Seconds(max(m.Seal, 0)), Through: certificate.Seconds(max(m.Through, 0)),
+		Series: m.Series, Lacking: m.Lacking, LackingMetrics: m.LackingMetrics()}
 }
 
 // fleet lists producers: at most `limit` of them, in any of the given `state`s.

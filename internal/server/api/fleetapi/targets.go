@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -55,6 +56,10 @@ func (a *handler) targets(ctx context.Context, c *call.Call, b *dispatch.Backend
 		return err
 	}
 	found, _ := answer.Value.(promql.Vector)
+	if search := p.Get("search"); search != "" {
+		producer := a.Node.Status().ProducerLabel
+		found = slices.DeleteFunc(found, func(s promql.Sample) bool { return !strings.Contains(s.Metric.Get(producer), search) })
+	}
 	slices.SortFunc(found, func(a, b promql.Sample) int { return labels.Compare(a.Metric, b.Metric) })
 	if limit == 0 {
 		limit = call.MaxListed

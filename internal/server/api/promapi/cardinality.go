@@ -3,6 +3,7 @@ package promapi
 import (
 	"cmp"
 	"context"
+	"hash/maphash"
 	"slices"
 	"strings"
 	"time"
@@ -22,6 +23,8 @@ const (
 	activeFor = 5 * time.Minute
 	// valueBytes is what a map takes for each distinct value, besides its text.
 	valueBytes = 64
+	// hashBytes is what a set takes for each hash.
+	hashBytes = 24
 )
 
 // Cardinality is the data of /api/v1/status/cardinality. Its size does not grow with the fleet's.
@@ -44,10 +47,16 @@ type Counted struct {
 type labelCounts struct {
 	series int
 	values map[string]map[string]*int
+
+	// only, unless nil, names the labels that are in values. The rest have just their values' hashes, since one that leaks may have a million long ones.
+	only   []string
+	hashes map[string]map[uint64]struct{}
 }
 
-func countLabels(ctx context.Context, b *dispatch.Backend, matchers []*labels.Matcher, at time.Time) (labelCounts, error) {
-	c := labelCounts{values: map[string]map[string]*int{}}
+var valueSeed = maphash.MakeSeed()
+
+func countLabels(ctx context.Context, b *dispatch.Backend, matchers []*labels.Matcher, at time.Time, only ...string) (labelCounts, error) {
+	c := labelCounts{values: map[string]map[string]*int{}, only: only, hashes: map[string]map[uint64]struct{}{}}
 	span := storage.SelectHints{Start: at.Add(-activeFor).UnixMilli(), End: at.UnixMilli(), Func: "series"}
 	err := eachSeries(ctx, b.Engine, matchers, span, false, func(s storage.Series) error {
 		if added := c.add(s.Labels()); added > 0 {
@@ -62,6 +71,10 @@ func countLabels(ctx context.Context, b *dispatch.Backend, matchers []*labels.Ma
 func (c *labelCounts) add(series labels.Labels) (bytes int64) {
 	c.series++
 	series.Range(func(l labels.Label) {
+		if c.only != nil && !slices.Contains(c.only, l.Name) {
+			bytes += c.addHash(l)
+			return
+		}
 		if c.values[l.Name] == nil {
 			c.values[strings.Clone(l.Name)], bytes = map[string]*int{}, bytes+8*valueBytes
 		}
@@ -72,6 +85,16 @@ func (c *labelCounts) add(series labels.Labels) (bytes int64) {
 		*values[l.Value]++
 	})
 	return bytes
+}
+
+func (c *labelCounts) addHash(l labels.Label) (bytes int64) {
+	if c.hashes[l.Name] == nil {
+		c.hashes[strings.Clone(l.Name)], bytes = map[uint64]struct{}{}, 8*valueBytes
+	}
+	hashes := c.hashes[l.Name]
+	had := len(hashes)
+	hashes[maphash.String(valueSeed, l.Value)] = struct{}{}
+	return bytes + int64(len(hashes)-had)*hashBytes
 }
 
 func compareCounts[T any](now, before map[string]T, count func(T) int) (all []Counted) {
@@ -97,11 +120,12 @@ func (a *handler) cardinality(ctx context.Context, c *call.Call, b *dispatch.Bac
 	if err != nil {
 		return err
 	}
-	now, err := countLabels(ctx, b, matchers, a.Clock.Now())
+	label := a.Node.Status().ProducerLabel
+	now, err := countLabels(ctx, b, matchers, a.Clock.Now(), model.MetricNameLabel, label)
 	if err != nil {
 		return err
 	}
-	before, err := countLabels(ctx, b, matchers, a.Clock.Now().Add(-since))
+	before, err := countLabels(ctx, b, matchers, a.Clock.Now().Add(-since), model.MetricNameLabel, label)
 	if err != nil {
 		return err
 	}
@@ -117,10 +141,11 @@ func (a *handler) cardinality(ctx context.Context, c *call.Call, b *dispatch.Bac
 	seriesBy := func(label string) []Counted {
 		return top(compareCounts(now.values[label], before.values[label], func(n *int) int { return *n }))
 	}
-	label := a.Node.Status().ProducerLabel
 	return c.SendData(Cardinality{
 		Series: Counted{Now: now.series, Before: before.series}, ProducerLabel: label,
 		Metrics: seriesBy(model.MetricNameLabel), Producers: seriesBy(label),
-		Labels: top(compareCounts(now.values, before.values, func(values map[string]*int) int { return len(values) })),
+		Labels: top(slices.Concat(
+			compareCounts(now.values, before.values, func(values map[string]*int) int { return len(values) }),
+			compareCounts(now.hashes, before.hashes, func(hashes map[uint64]struct{}) int { return len(hashes) }))),
 	})
 }

@@ -3,8 +3,8 @@ package promapi
 import (
 	"context"
 	"net/http"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/clock"
@@ -13,18 +13,38 @@ import (
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/querylog"
 	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/promjson"
 	"vouch/internal/wire/refusal"
 )
 
 var replies = sync.Pool{New: func() any { return new([]byte) }}
 
+// latelyReady returns a function that believes for a moment that the server is ready. Asking takes the log's lock, and in a rush
+// dozens of queries would stand in line for that with the log itself. No answer rests on it.
+func (a *handler) latelyReady() func(now time.Time) bool {
+	const holds = 20 * time.Millisecond
+	var until atomic.Int64
+	start := time.Now()
+	return func(now time.Time) bool {
+		at := now.Sub(start)
+		if at < time.Duration(until.Load()) {
+			return true
+		} else if !a.Node.Ready() {
+			return false
+		}
+		until.Store(int64(at + holds))
+		return true
+	}
+}
+
 // queries serves instant or range queries, as grid reads them. It is the hot path: the engine
 // appends its data to a pooled buffer, the rest follows it there, and one write sends it.
 func (a *handler) queries(grid func(*call.Params) engine.Grid) http.HandlerFunc {
+	isReady := a.latelyReady()
 	return func(w http.ResponseWriter, r *http.Request) {
 		began := time.Now()
 		c := call.New(w, r)
-		early := !a.Node.Ready()
+		early := !isReady(began)
 		req, timeout, err := a.readQuery(c, grid)
 		if err != nil {
 			a.Fail(c, call.Classify(err), query.Unanswered(req.Options).Certificate)
@@ -67,7 +87,7 @@ func (a *handler) queries(grid func(*call.Params) engine.Grid) http.HandlerFunc 
 			return
 		}
 		if c.AsksStats {
-			answer.Warnings = slices.Concat([]string{"The parameter stats is not supported; `vouch queries` lists what queries cost."}, answer.Warnings)
+			answer.Data = withStats(answer.Data, time.Since(began), c.Logged.Samples())
 		}
 		body := call.EndAnswer(answer)
 		c.Send(http.StatusOK, call.JsonType, body)
@@ -76,6 +96,13 @@ func (a *handler) queries(grid func(*call.Params) engine.Grid) http.HandlerFunc 
 			*buf = body
 		}
 	}
+}
+
+// withStats puts into the data object that ends a reply so far those of Prometheus's statistics that are measured here.
+func withStats(data []byte, took time.Duration, samples int64) []byte {
+	data = append(data[:len(data)-1], `,"stats":{"timings":{"execTotalTime":`...)
+	data = append(promjson.AppendNumber(data, took.Seconds()), `},"samples":{"totalQueryableSamples":`...)
+	return append(promjson.AppendNumber(data, float64(samples)), "}}}"...)
 }
 
 func (a *handler) readQuery(c *call.Call, grid func(*call.Params) engine.Grid) (query.Request, time.Duration, error) {

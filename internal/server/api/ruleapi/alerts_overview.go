@@ -20,10 +20,6 @@ const shownAlerts = 20
 // behindAfter is how long a step may take to be decided: a collector's two batches, and the evaluation.
 const behindAfter = 15 * time.Second
 
-// ruleStates has the gravest first. A rule is unknown if some part of it could not be decided at its
-// last step, and none of its alerts is known to fire.
-var ruleStates = []string{"firing", "unknown", "pending", "inactive"}
-
 // AlertsOverview is the data of /api/v1/alerts/overview. Its size does not grow with the rules'.
 type AlertsOverview struct {
 	Builtin   []apiv1.Alert  `json:"builtin"` // Vouch's own, which come from no rule
@@ -38,32 +34,14 @@ type RuleOverview struct {
 	apiv1.Rule
 	Group      string      `json:"group"`
 	AlertCount int         `json:"alert_count"`
-	Cause      alert.Cause `json:"cause,omitempty"` // why some part of it is unknown
-}
-
-func alertState(a *alert.Alert) string {
-	if a.UnknownSince != 0 {
-		return "unknown"
-	}
-	return a.Phase()
-}
-
-// ruleRank is an index of ruleStates.
-func ruleRank(s *alert.State, cause alert.Cause) int {
-	rank := slices.Index(ruleStates, "inactive")
-	if cause != "" || !s.Decided {
-		rank = slices.Index(ruleStates, "unknown")
-	}
-	for i := 0; i < len(s.Alerts) && cause != alert.Stalled; i++ {
-		rank = min(rank, slices.Index(ruleStates, alertState(&s.Alerts[i])))
-	}
-	return rank
+	Cause      alert.Cause `json:"cause,omitempty"`   // why some part of it is unknown
+	Missing    string      `json:"missing,omitempty"` // some of the producers for lack of which it is. A team is not told, since they may be another's
 }
 
 func alertsOverview(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 	p := c.Params()
 	search := strings.ToLower(p.Get("search"))
-	state := call.Choice(&p, "state", "", ruleStates...)
+	state := call.Choice(&p, "state", "", alert.RuleStates...)
 	offset := call.Param(&p, "offset", 0, call.ParseLimit)
 	limit := call.PageSize(&p)
 	if p.Err != nil {
@@ -78,24 +56,28 @@ func alertsOverview(ctx context.Context, c *call.Call, b *dispatch.Backend) erro
 	for _, a := range b.BuiltinAlerts(c, l) {
 		o.Builtin = append(o.Builtin, describeAlert(a))
 	}
-	byRank := make([][]*rule.Rule, len(ruleStates))
+	byRank := make([][]*rule.Rule, len(alert.RuleStates))
 	for _, r := range c.Rules(l) {
 		if r.Records || !strings.Contains(strings.ToLower(r.Name), search) {
 			continue
 		}
 		s := l.States[r.ID]
-		rank := ruleRank(s, s.Unknown(r, now))
-		o.States[ruleStates[rank]]++
+		rank := s.Rank(s.Unknown(r, now))
+		o.States[alert.RuleStates[rank]]++
 		if now-s.Due(r) > behindAfter.Milliseconds() {
 			o.Behind++
 		}
-		if state == "" || state == ruleStates[rank] {
+		if state == "" || state == alert.RuleStates[rank] {
 			byRank[rank] = append(byRank[rank], r)
 		}
 	}
 	listed := slices.Concat(byRank...)
 	for _, r := range call.Page(listed, offset, limit) {
-		o.Rules = append(o.Rules, ruleOverview(r, l, now))
+		one := ruleOverview(r, l, now)
+		if c.Team() == nil {
+			one.Missing = l.States[r.ID].Missing
+		}
+		o.Rules = append(o.Rules, one)
 	}
 	o.RuleCount = len(listed)
 	return c.SendData(o)
@@ -104,11 +86,11 @@ func alertsOverview(ctx context.Context, c *call.Call, b *dispatch.Backend) erro
 func ruleOverview(r *rule.Rule, l *alert.Ledger, now int64) RuleOverview {
 	_, servers := l.Live()
 	s := l.States[r.ID]
-	o := RuleOverview{describeRule(r, l, servers, true), r.Group.Name, len(s.Alerts), s.Unknown(r, now)}
-	o.State = ruleStates[ruleRank(s, o.Cause)]
+	o := RuleOverview{Rule: describeRule(r, l, servers, true), Group: r.Group.Name, AlertCount: len(s.Alerts), Cause: s.Unknown(r, now)}
+	o.State = alert.RuleStates[s.Rank(o.Cause)]
 	alerts := slices.Clone(s.Alerts)
 	slices.SortStableFunc(alerts, func(a, b alert.Alert) int {
-		return cmp.Compare(slices.Index(ruleStates, alertState(&a)), slices.Index(ruleStates, alertState(&b)))
+		return cmp.Compare(slices.Index(alert.RuleStates, a.Standing()), slices.Index(alert.RuleStates, b.Standing()))
 	})
 	for _, a := range call.Page(alerts, 0, shownAlerts) {
 		o.Alerts = append(o.Alerts, describeAlert(a))

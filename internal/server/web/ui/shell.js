@@ -28,10 +28,11 @@ export function start(pages) {
   function show(name, title, open) {
     visit.abort();
     visit = new AbortController();
+    const focused = document.activeElement?.name; // A control that changes the address is made anew.
     document.title = `${title} · Vouch`;
     patch(document.querySelector('header'), navigation(pages, name, () => signIn('')));
     document.querySelector('main').replaceChildren(h(`div.page.${name}`, open(visit.signal)));
-    document.querySelector('[autofocus]')?.focus();
+    ((focused && document.getElementsByName(focused)[0]) || document.querySelector('[autofocus]'))?.focus();
   }
 
   function follow() {

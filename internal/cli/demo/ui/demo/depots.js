@@ -22,7 +22,8 @@ export function depotControls(signal, onHosts, isRefused) {
     show([{ data: hosts }, { data: fleet }, { data: alerts }]) {
       depots = fleet.groups.filter(group => group.value).sort((a, b) => a.value.localeCompare(b.value)).map(({ value: name, states }) => {
         const running = hosts.filter(host => host.depot === name);
-        return { name, states, running: running.length, cut: running.some(host => host.cut) };
+        const stopped = fleet.producers.filter(p => p.labels.depot === name && p.state !== 'retired' && !hosts.some(host => host.name === p.id)).map(p => p.id);
+        return { name, states, running: running.length, cut: running.some(host => host.cut), stopped };
       });
       retell();
       patch(list, depots.map(depot => row(depot, toggle)));
@@ -67,6 +68,8 @@ function story(depots, refused) {
   const live = depots.reduce((sum, depot) => sum + depot.states.live, 0);
   if (waiting) return headline('warn', `Vouch is waiting for ${waiting}`, 'The graphs stop at the watermark instead of dipping. In a few seconds, the silent hosts will be declared absent.');
   if (dark) return headline('bad', `Vouch goes on without ${dark}, and says so`, 'Totals that would be wrong are withheld, and rules on them are unknown. Reconnect, and the gaps fill from what the hosts have kept.');
+  const stopped = depots.filter(depot => missing(depot) > 0).flatMap(depot => depot.stopped);
+  if (stopped.length) return headline('bad', `${listOf(stopped)} ${stopped.length === 1 ? 'has' : 'have'} stopped`, 'Answers go on, and say who is missing. A host takes no samples while it is stopped, so this gap will stay.');
   if (others) return headline('warn', `Hosts of ${others} are absent`, 'Once they have sent what they kept meanwhile, the gaps fill.');
   if (!live) return headline('', 'Tallowmere Logistics is starting', 'Its simulated hosts report every five seconds.');
   if (refused) return headline('bad', 'Vouch refuses to answer', 'Each panel says why.');

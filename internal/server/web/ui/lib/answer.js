@@ -28,6 +28,22 @@ export async function ask(params, signal) {
   return { params, series, certificate, annotations, truncated: warnings.includes(truncation) };
 }
 
+// markLacking gives each series of a graph the times at which it is shown though a host behind it is missing. Those are the
+// points that go if nobody may be missing. Where that cannot be asked, the answer says why in `unmarked`.
+export async function markLacking(answer, signal) {
+  const { params, certificate: { cut, producers } } = answer;
+  if (!params.step || !cut || !producers.absent_count || params.min_coverage === '1') return answer;
+  let whole = new Map();
+  try {
+    const strict = await ask({ ...params, cut, min_coverage: '1', certificate: null }, signal);
+    whole = new Map(strict.series.map(s => [s.name, s.points]));
+  } catch (error) {
+    if (error.certificate?.refused !== 'incomplete') return { ...answer, unmarked: error.message };
+  }
+  const lacking = ({ name, points }) => new Set([...points.keys()].filter(time => !whole.get(name)?.has(time)));
+  return { ...answer, series: answer.series.map(s => ({ ...s, lacking: lacking(s) })) };
+}
+
 // whereWhole returns an answer's series without the steps at which some group is withheld. A total there would count it as zero.
 export function whereWhole({ series, certificate: { withheld } }) {
   const times = new Set(series.flatMap(s => [...s.points.keys()]));

@@ -28,8 +28,11 @@ function setAttribute(element, name, value) {
   else element.setAttribute(name, value);
 }
 
+// visible spells out the characters that would turn the rest of a line around.
+const visible = text => String(text).replace(/[\u202a-\u202e\u2066-\u2069]/g, mark => `\\u${mark.charCodeAt(0).toString(16)}`);
+
 function nodes(children) {
-  return children.flat(Infinity).filter(present).map(child => (child instanceof Node ? child : new Text(child)));
+  return children.flat(Infinity).filter(present).map(child => (child instanceof Node ? child : new Text(visible(child))));
 }
 
 // patch gives parent these children. It changes only what differs, so that a refresh does not take
@@ -55,6 +58,8 @@ function update(old, node) {
       if (old.getAttribute(name) !== value) setAttribute(old, name, value);
     }
     for (const name of handlers) old[name] = node[name];
+    const { value } = node;
     patch(old, [...node.childNodes]);
+    if (old instanceof HTMLSelectElement) old.value = value; // Once the reader has chosen, its options' attributes no longer count.
   }
 }

@@ -20,13 +20,22 @@ export function alertsPage(route, signal) {
   const { trouble, regions: [top, lists], refresh } = live({
     signal,
     regions: [h('div.stack'), h('div.stack')],
-    load: signal => Promise.all([get('alerts/overview', { ...route.params, limit: pageSize }, signal), get('alerts/corrections', {}, signal)]),
-    render: ([{ data: overview }, { data: { corrections } }]) => [
+    load: signal => Promise.all([overviewOf(route, signal), get('alerts/corrections', {}, signal)]),
+    render: ([overview, { data: { corrections } }]) => [
       [summary(overview, route.params), overview.builtin.map(builtin), stateTiles(route, states, overview.states)],
       [rules(overview, route, refresh), corrections.length > 0 && corrected(corrections)],
     ],
   });
   return [trouble, top, h('div.toolbar', field('Rule', searchBox(route, 'Part of a name', () => refresh()))), lists];
+}
+
+// overviewOf gives each rule, in `lacking`, those of its missing producers that are there, and lack only some samples.
+async function overviewOf(route, signal) {
+  const { data: overview } = await get('alerts/overview', { ...route.params, limit: pageSize }, signal);
+  if (!overview.rules.some(r => r.missing)) return overview;
+  const { data: { producers } } = await get('fleet/overview', { state: 'incomplete', limit: 500 }, signal);
+  const isNamed = (r, { id }) => r.missing?.replace(/ and \d+ more$/, '').split(', ').includes(id);
+  return { ...overview, rules: overview.rules.map(r => ({ ...r, lacking: producers.filter(p => isNamed(r, p)) })) };
 }
 
 function summary({ states: counts, builtin, behind }, { search }) {
@@ -66,11 +75,21 @@ function whyUnknown(r) {
   if (!r.cause) return 'It has not been evaluated yet.';
   const since = `Since ${clock(unix(r.unknownSince))}`;
   if (r.cause === 'refused') return `${since} its query gets no answer. ${sentence(r.lastError ?? '')}`;
-  return [`${since} some of its groups are withheld, because `, h('a', { href: link('fleet', { state: 'absent' }) }, 'producers are absent'), '.'];
+  const toFleet = (text, params) => h('a', { href: link('fleet', params) }, text);
+  const failing = (r.lacking ?? []).filter(p => p.lacking === 'failing').map(p => p.id).join(', ');
+  const because = failing ? ['the scrapes of ', toFleet(failing, { state: 'incomplete' }), ' fail', failing !== r.missing && `. It lacks ${r.missing}`]
+    : ['samples of ', toFleet(r.missing ?? 'some producers'), ' are missing'];
+  return [`${since} some of its groups are withheld, because `, because, '.'];
 }
 
 // A template may fill a runbook_url from labels, which any sender chooses. So only a web address is linked.
 const runbook = url => /^https?:\/\//i.test(url) && h('a.runbook', { href: url, target: '_blank', rel: 'noreferrer' }, 'Runbook');
+
+// texts leaves out Vouch's own annotations, which the rule's state and certificate show.
+const texts = ({ summary, description, runbook_url, ...others }) => [
+  [summary, description].map(text => text && h('p', text)),
+  Object.entries(others).map(([name, text]) => !name.startsWith('vouch_') && h('p', h('span.muted', `${name}: `), text)),
+];
 
 function alerts(r) {
   const own = ({ alertname, ...labels }) => labels;
@@ -78,9 +97,9 @@ function alerts(r) {
   return [
     table([
       ['State', a => (isUnknown(a) ? [ruleBadge('unknown'), h('span.muted', ` was ${a.state}`)] : ruleBadge(a.state))],
-      ['Alert', a => [[a.annotations.summary, a.annotations.description].map(text => text && h('p', text)), labelChips(own(a.labels))], 'wide'],
+      ['Alert', a => [texts(a.annotations), labelChips(own(a.labels))], 'wide'],
       ['', a => runbook(a.annotations.runbook_url)],
-      ['Value', a => number(Number(a.value)), 'number'],
+      ['Value', a => (Number.isFinite(Number(a.value)) ? number(Number(a.value)) : a.value), 'number'],
       ['Since', a => `${age(now() - unix(a.unknownSince ?? a.activeAt))} ago`, 'number'],
     ], r.alerts),
     r.alert_count > r.alerts.length && h('a', { href: link('query', { expr: seriesName({ __name__: 'ALERTS', alertname: r.name }), view: 'table' }) },

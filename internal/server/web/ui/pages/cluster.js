@@ -3,6 +3,7 @@ import { get } from '../lib/api.js';
 import { h } from '../lib/dom.js';
 import { bytes, count, number, percent, sentence, whole } from '../lib/format.js';
 import { limitHeadlines, limitsOf, limitTables } from '../parts/limits.js';
+import { queryLog } from '../parts/querylog.js';
 import { badge, card, headline, live, meter, table } from '../parts/widgets.js';
 
 const tones = { ready: 'good', serving: 'good', unreachable: 'bad', failed: 'bad', stopped: 'bad', 'disk full': 'bad', 'disk failing': 'bad' };
@@ -25,7 +26,7 @@ export function clusterPage(route, signal) {
       ]];
     },
   });
-  return [trouble, regions];
+  return [trouble, regions, queryLog(signal)];
 }
 
 function describeServer(server, reports, placement) {

@@ -33,9 +33,11 @@ export function fleetPage(route, signal) {
     },
   });
   const { match } = route.params;
-  const toolbar = h('div.toolbar', field('Group by', grouping), field('Name', searchBox(route, 'Part of a name', () => refresh())),
+  const targets = failingTargets(route, signal);
+  const search = () => [refresh, targets.refresh].forEach(again => again());
+  const toolbar = h('div.toolbar', field('Group by', grouping), field('Name', searchBox(route, 'Part of a name', search)),
     match && h('a.button', { href: route.with({ match: '', offset: 0, group_offset: 0 }), title: 'Remove this filter' }, h('code', match), ' ×'));
-  return [trouble, top, failingTargets(route, signal), toolbar, lists];
+  return [trouble, top, toolbar, targets.trouble, targets.regions, lists];
 }
 
 // A producer may have several targets, and each has an error of its own.
@@ -43,7 +45,7 @@ function failingTargets(route, signal) {
   const { trouble, regions, refresh } = live({
     signal,
     every: 10,
-    load: signal => get('targets', { health: 'down', match: route.params.match, offset: route.params.target_offset, limit: pageSize }, signal),
+    load: signal => get('targets', { health: 'down', match: route.params.match, search: route.params.search, offset: route.params.target_offset, limit: pageSize }, signal),
     render: ({ data: { activeTargets: targets, activeTargetCount: size } }) => [size > 0 && h('section.card.targets',
       h('h2', badge('bad', `${count(size, 'target')} ${size === 1 ? 'is' : 'are'} down`)),
       table([
@@ -53,7 +55,7 @@ function failingTargets(route, signal) {
       pager(route, 'target_offset', size, refresh))],
   });
   patch(trouble); // Mostly there is nothing to wait for.
-  return [trouble, regions];
+  return { trouble, regions, refresh };
 }
 
 const total = counts => counts.live + counts.late + counts.incomplete + counts.absent + counts.down;
@@ -78,7 +80,7 @@ function groups({ groups, group_count: size, now }, route, refresh) {
   const within = value => `{${[match?.slice(1, -1), matcher(by, value)].filter(Boolean).join(', ')}}`;
   const counted = state => [state, g => (g.states[state] ? h(`b.${states[state].tone}.tinted`, whole(g.states[state])) : h('span.muted', '–')), 'number'];
   return card(`By ${by}`, null, table([
-    ['Group', ({ value = '' }) => h('a', { href: route.with({ match: within(value), by: '', offset: 0, group_offset: 0 }) }, value || '(none)')],
+    ['Group', ({ value = '' }) => h('a', { href: route.with({ match: within(value), by: '', offset: 0, group_offset: 0 }) }, value || '(none)'), 'name'],
     ['live', g => whole(g.states.live), 'number'], counted('late'), counted('incomplete'), counted('absent'), counted('down'),
     ['Watermark', g => (g.watermark ? `${age(now - g.watermark)} ago` : h('span.muted', 'none')), 'number'],
     ['', g => meter(['live', 'late', 'incomplete', 'absent', 'down'].map(state => [states[state].tone, g.states[state]]), total(g.states)), 'wide'],
@@ -98,9 +100,9 @@ function producers({ producers, producer_count: size, labels, now }, route, refr
   };
   return card(state ? `Producers that are ${state}` : 'Producers', null,
     size === 0 ? empty('None', 'Choose another state, or clear the filters.') : table([
-      ['Name', p => h('a', { href: history(p) }, p.id || '(unnamed)')],
+      ['Name', p => h('a', { href: history(p) }, p.id || '(unnamed)'), 'name'],
       ['State', p => producerBadge(p.state, p.lacking)],
-      ['Labels', p => labelChips(others(p)), 'wide'],
+      ['Labels', p => [labelChips(others(p)), p.lacking_metrics && h('p.muted', `It lacks series such as ${p.lacking_metrics.join(', ')}.`)], 'wide'],
       ['Complete to', p => ago(p.seal), 'number'],
       ['Last sample', p => ago(p.through), 'number'],
       ['Series', p => whole(p.series), 'number'],

@@ -1,5 +1,5 @@
 // Some queries, as a graph or a table, beside their certificates.
-import { ask, grid, toNumber, upToWatermark, whereWhole } from '../lib/answer.js';
+import { ask, grid, markLacking, toNumber, upToWatermark, whereWhole } from '../lib/answer.js';
 import { now } from '../lib/api.js';
 import { h, patch } from '../lib/dom.js';
 import { clock, count, duration, percent, sentence, seriesName, whole } from '../lib/format.js';
@@ -19,6 +19,7 @@ const defaultRange = 3600;
 const ranges = [300, 900, 3600, 3 * 3600, 6 * 3600, 86400, 7 * 86400];
 const steps = [15, 30, 60, 300, 1800, 3600];
 const [mostDrawn, mostListed] = [200, 20_000]; // series
+const lastTime = Date.UTC(9999, 0) / 1000;
 const fadeFor = 1000; // milliseconds for which the last result stays, faded, so that a quick answer does not flicker
 const slots = ['expr', 'expr2', 'expr3', 'expr4', 'expr5']; // the address's parameter for each query
 const views = { '': 'Graph', stacked: 'Stacked', heatmap: 'Heatmap', table: 'Table' };
@@ -41,13 +42,15 @@ export function queryPage(route, signal) {
   const chart = new Chart(signal, {
     label: ({ name }) => (name === '{}' ? 'the result' : name),
     onZoom: (from, to) => change({ range: Math.max(60, Math.round(to - from)), end: Math.ceil(to) }),
+    alone: route.params.only,
+    onPick: only => route.amend({ only }),
   });
   const [toolbar, result, aside, help] = [h('div.toolbar'), h('section.card.result'), h('aside.card.certificate'), h('div.help')];
   const outcome = h('div.split', result, aside);
   let asking = new AbortController();
 
   function change(changes) {
-    route.amend({ ...Object.fromEntries(slots.map((slot, i) => [slot, editors[i].value])), offset: 0, ...changes }, { undoable: true });
+    route.amend({ ...Object.fromEntries(slots.map((slot, i) => [slot, editors[i].value])), offset: 0, cut: '', upto: '', ...changes }, { undoable: true });
     run();
   }
 
@@ -78,18 +81,19 @@ export function queryPage(route, signal) {
     patch(actions, shortcuts(route, add, recall));
     metricHelp(exprs, superseded).then(lines => superseded.aborted || patch(help, lines));
     if (!exprs.length) return show(welcome());
+    if (route.params.end && !isTime(route.params.end)) return show(notice('bad', 'The address has an end that is no time', 'It must be in Unix seconds. Choose another above.'));
     const end = Number(route.params.end) || now();
     outcome.ariaBusy = 'true';
     const meanwhile = [
       [fadeFor, h('p.muted', 'Asking…')],
       [timeout, notice('bad', 'No reply yet', `The server at ${location.host} is not replying, or this query is slow. Any other server of the cluster has this page too.`)],
     ].map(([after, content]) => setTimeout(() => superseded.aborted || show(content), after));
-    const replies = await askAll(exprs.map(expr => request(expr, route.params, end)), superseded);
+    const replies = await askAll(exprs.map((expr, i) => request(expr, route.params, end, i)), superseded);
     meanwhile.forEach(timer => clearTimeout(timer));
     if (superseded.aborted) return;
     const numbered = (i, content) => content && [exprs.length > 1 && h('p.muted', `Query ${i + 1}`), content];
     const all = together(replies);
-    patch(actions, shortcuts(route, add, recall, all && !all.params.step ? upToWatermark(all).time : end));
+    patch(actions, shortcuts(route, add, recall, pin(replies, all, end)));
     show([
       replies.map((reply, i) => numbered(i, reply instanceof Error ? failure(reply, exprs[i], change) : annotations(reply))),
       all && values(all, route, chart, end),
@@ -107,9 +111,26 @@ export function queryPage(route, signal) {
   return [h('div', rows, help, toolbar), outcome];
 }
 
+const isTime = text => Number(text) >= 0 && Number(text) < lastTime;
+
+// pin returns the parameters by which an address shows these very replies: at their cuts, and once those have expired, up to their watermarks.
+const pin = (replies, all, end) => ({
+  end: all && !all.params.step ? upToWatermark(all).time : end,
+  cut: replies.map(reply => (reply.series && reply.certificate.cut) || '').join(' ').trimEnd(),
+  upto: all?.params.step && replies.map(reply => (reply.series ? upToWatermark(reply).end : '')).join(' '),
+});
+
+async function askOne({ upto, ...params }, signal) {
+  const answer = await ask(params, signal).catch(async error => {
+    if (!params.cut || error.certificate?.refused !== 'cut_expired') throw error;
+    return { ...await ask({ ...params, cut: null, end: upto || params.end }, signal), expired: true };
+  });
+  return markLacking(answer, signal);
+}
+
 // askAll returns an answer or an error for each request. Instant queries end up at one time, though each has its own watermark.
 async function askAll(requests, signal) {
-  const attempt = params => ask(params, signal).catch(error => error);
+  const attempt = params => askOne(params, signal).catch(error => error);
   const replies = await Promise.all(requests.map(attempt));
   const instants = replies.filter(reply => reply.series && !reply.params.step);
   const time = Math.min(...instants.map(answer => upToWatermark(answer).time));
@@ -123,7 +144,8 @@ function together(replies) {
   const certificates = answers.map(answer => answer.certificate);
   const { params } = answers[0];
   const watermark = Math.min(...certificates.map(c => c.watermark));
-  const numbered = (reply, i) => (reply.series ?? []).map(({ labels, name, points }) => ({
+  const numbered = (reply, i) => (reply.series ?? []).map(({ labels, name, points, lacking }) => ({
+    lacking,
     labels: { ...labels, __query__: i },
     name: `${i + 1}: ${name === '{}' ? reply.params.query : name}`,
     points: new Map([...points].filter(([time]) => !params.step || time <= watermark)),
@@ -144,9 +166,9 @@ function together(replies) {
 
 const rangeOf = params => (Number(params.range) > 0 ? Number(params.range) : defaultRange);
 
-function request(expr, params, end) {
+function request(expr, params, end, place) {
   return {
-    query: expr, certificate: 'full',
+    query: expr, certificate: 'full', cut: params.cut?.split(' ')[place], upto: Number(params.upto?.split(' ')[place]) || null,
     ...(params.view === 'table' ? { limit: mostListed, time: Number(params.end) || null }
       : { limit: mostDrawn, ...grid(end, rangeOf(params), Number(params.step) > 0 ? Number(params.step) : undefined) }),
     ...Object.fromEntries(Object.keys(demands).map(name => [name, params[name]])),
@@ -155,7 +177,7 @@ function request(expr, params, end) {
 
 function controls(route, change) {
   const { params } = route;
-  const select = (name, pairs, chosen) => h('select', { name, key: chosen, onchange: ({ target }) => change({ [name]: target.value }) }, choices(pairs, chosen));
+  const select = (name, pairs, chosen) => h('select', { name, onchange: ({ target }) => change({ [name]: target.value }) }, choices(pairs, chosen));
   const tab = ([view, text]) => h('button', { 'aria-pressed': String((params.view || '') === view), onclick: () => change({ view }) }, text);
   const durations = (usual, chosen) => [...new Set([...usual, chosen])].filter(Boolean).sort((a, b) => a - b).map(span => [span, duration(span)]);
   return [
@@ -169,12 +191,12 @@ function controls(route, change) {
   ];
 }
 
-// shownEnd is the time of what is on the screen, if anything is. A link has it, so that whoever opens it sees the same.
-const shortcuts = (route, add, recall, shownEnd) => [
-  h('select.history', { name: 'history', 'aria-label': 'History', key: location.hash, onchange: ({ target }) => recall(target.value) },
+// pinned is for what is on the screen, if anything is. A link has it, so that whoever opens it sees the same.
+const shortcuts = (route, add, recall, pinned) => [
+  h('select.history', { name: 'history', 'aria-label': 'History', onchange: ({ target }) => recall(target.value) },
     choices([['', 'History'], ...pastQueries().map(expr => [expr, expr.slice(0, 120)])], '')),
   h('button', { onclick: add }, 'Add a query'),
-  h('button', { key: location.hash, disabled: !shownEnd, onclick: ({ target }) => share(route.with({ end: shownEnd }), target) }, 'Copy link'),
+  h('button', { key: location.hash, disabled: !pinned, onclick: ({ target }) => share(route.with(pinned), target) }, 'Copy link'),
 ];
 
 function endPicker(end, change) {
@@ -195,7 +217,9 @@ async function share(view, button) {
   }
 }
 
-const annotations = answer => (answer.truncated || answer.annotations.length > 0) && [
+const annotations = answer => (answer.truncated || answer.expired || answer.unmarked || answer.annotations.length > 0) && [
+  answer.expired && notice('warn', 'This link is too old for its certificate', 'These are the same times, asked again. Late samples may have changed them.'),
+  answer.unmarked && notice('warn', 'Cannot mark the steps that lack a host', sentence(answer.unmarked)),
   answer.truncated && notice('warn', `Only the first ${whole(answer.params.limit)} series are shown. Aggregate, or add a matcher.`),
   answer.annotations.map((annotation, i) => notice(i === 0 && answer.certificate.certified === false ? 'bad' : 'warn', sentence(annotation.replace(/^Vouch: /, '')))),
 ];
@@ -219,7 +243,9 @@ function graph(answer, view, chart, end) {
   if (!series.length) return empty('These are no histograms', 'A heatmap needs native histograms, or buckets as in ', h('code', 'sum by (le) (rate(NAME_bucket[5m]))'), '.');
   chart.show({ ...answer, series }, answer.params.start, end, view);
   const undrawn = series.some(s => [...s.points.values()].some(value => !Number.isFinite(toNumber(value))));
-  return [chart.element, undrawn && h('p.muted', 'Some values are NaN, infinite or histograms. They are not drawn, but the table has them.')];
+  const lacks = drawn.some(s => s.lacking?.size > 0);
+  return [chart.element, lacks && h('p.muted', view === 'heatmap' ? 'Some steps lack a host. The plain graph marks them.' : 'Steps with a ring lack a host. So may the next ones, if their windows reach back that far.'),
+    undrawn && h('p.muted', 'Some values are NaN, infinite or histograms. They are not drawn, but the table has them.')];
 }
 
 // pagedTable pages through one answer, so that every page is of the same cut.

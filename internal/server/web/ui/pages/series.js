@@ -13,7 +13,12 @@ export function seriesPage(route, signal) {
   const select = (name, pairs, chosen) => h('select', { name, onchange: ({ target }) => (location.hash = route.with({ [name]: target.value })) }, choices(pairs, chosen));
   get('status/cardinality', { match, order, since, limit: mostRows }, signal).then(
     ({ data }) => patch(body, summary(data.series, match, Number(since)), lists(data, route)),
-    error => patch(body, notice('bad', 'Cannot count the series', sentence(error.message))));
+    async error => {
+      const failed = () => notice('bad', 'Cannot count the series', sentence(error.message));
+      patch(body, failed());
+      const { data } = await get('usage', { match, limit: mostRows }, signal).catch(() => ({}));
+      if (data) patch(body, failed(), largest(data.metrics ?? [], route));
+    });
   return [
     h('div.toolbar',
       field('Selector', h('input', { name: 'match', size: 50, placeholder: '{job="node"}', value: match, onchange: ({ target }) => (location.hash = route.with({ match: target.value.trim() })) })),
@@ -29,12 +34,21 @@ const summary = (series, match, since) =>
   headline('', count(series.now, match ? 'matching series' : 'series', match ? 'matching series' : 'series'),
     `These have had a sample in the last 5 minutes. The count was ${whole(series.before)}, ${duration(since)} ago.`);
 
-function lists({ metrics, producers, labels, producer_label: producerLabel }, route) {
+function within(route, label, value) {
   const { match = '' } = route.params;
-  const within = (label, value) => route.with({ match: /^[\w:]+$/.test(match) ? `${match}{${matcher(label, value)}}`
+  return route.with({ match: /^[\w:]+$/.test(match) ? `${match}{${matcher(label, value)}}`
     : match.includes('{') ? match.replace('{', () => `{${matcher(label, value)}, `) : `{${matcher(label, value)}}` });
+}
+
+// largest reads no labels, so it works in the very flood that makes them too many to count.
+const largest = (metrics, route) => card('By metric', 'These are the series that have not ended.', table([
+  ['Name', row => h('a', { href: within(route, '__name__', row.name) }, h('code', row.name)), 'wide'],
+  ['Series', row => whole(row.series), 'number'],
+], metrics));
+
+function lists({ metrics, producers, labels, producer_label: producerLabel }, route) {
   const list = (title, unit, rows, label) => card(title, null, table([
-    ['Name', row => h(label ? 'a' : 'span', { href: label && within(label, row.name) }, h('code', row.name)), 'wide'],
+    ['Name', row => h(label ? 'a' : 'span', { href: label && within(route, label, row.name) }, h('code', row.name)), 'wide'],
     [unit, row => whole(row.now), 'number'],
     ['Growth', growth, 'number'],
   ], rows));

@@ -29,8 +29,9 @@ export class Chart {
   #dragFrom;
 
   // Charts that are given the same palette, a Map, give the same colour to the same label.
-  constructor(signal, { format = number, label, palette = new Map(), onZoom }) {
-    this.#options = { format, label, palette, onZoom };
+  constructor(signal, { format = number, label, palette = new Map(), onZoom, alone, onPick }) {
+    this.#options = { format, label, palette, onZoom, onPick };
+    this.#alone = alone;
     const resizing = new ResizeObserver(() => this.#draw());
     resizing.observe(this.#area);
     signal.addEventListener('abort', () => resizing.disconnect());
@@ -66,6 +67,7 @@ export class Chart {
 
   #pick({ name }) {
     this.#alone = this.#alone === name ? undefined : name;
+    this.#options.onPick?.(this.#alone);
     this.#draw();
   }
 
@@ -107,7 +109,7 @@ export class Chart {
     const shown = this.#series.filter(this.#isShown);
     const rows = [
       ...shown.filter(s => !s.points.has(t) && isWithheld(s)).map(s => [s, h('em', 'withheld')]),
-      ...shown.filter(s => s.points.has(t)).map(s => [s, toNumber(s.points.get(t))]).sort((a, b) => b[1] - a[1]).map(([s, value]) => [s, write(value)]),
+      ...shown.filter(s => s.points.has(t)).map(s => [s, toNumber(s.points.get(t))]).sort((a, b) => b[1] - a[1]).map(([s, value]) => [s, [write(value), s.lacking?.has(t) && h('em', ' lacks a host')]]),
     ];
     return [
       rows.slice(0, mostReadings).map(([series, value]) => h('p', swatch(series), h('span', series.text), h('b', value))),

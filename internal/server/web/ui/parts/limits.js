@@ -13,8 +13,12 @@ const teamColumns = [
 
 // limitsOf joins the servers' own accounts. A team's use is the highest that any server sees.
 export function limitsOf(reports) {
-  const servers = new Map(), teams = new Map();
+  const servers = new Map(), teams = new Map(), refusals = new Map();
   for (const { server, data } of reports) {
+    for (const { team, shard, samples } of data?.team_refusals ?? []) { // Every replica counts them.
+      if (!refusals.has(team)) refusals.set(team, []);
+      refusals.get(team)[shard] = Math.max(refusals.get(team)[shard] ?? 0, samples);
+    }
     for (const use of data?.uses ?? []) {
       const [owners, name] = use.team ? [teams, use.team] : [servers, server];
       if (!owners.has(name)) owners.set(name, {});
@@ -23,7 +27,7 @@ export function limitsOf(reports) {
   }
   // Only a shard's owners add why samples were refused.
   const [refused] = reports.map(({ data }) => data?.samples_refused ?? '').sort((a, b) => b.length - a.length);
-  return { servers, teams, refused };
+  return { servers, teams, refusals, refused };
 }
 
 const warned = owners => [...owners.values()].flatMap(Object.values).filter(use => use.level);
@@ -49,13 +53,14 @@ function gauge(use, format) {
   return h('div.use', h(use.level ? `b.${tone}.tinted` : 'span', `${format(use.used)} of ${format(use.limit)}`), meter([[tone, Math.min(use.used, use.limit)]], use.limit));
 }
 
-function limitTable(title, about, heading, owners, columns) {
+function limitTable(title, about, heading, owners, columns, ...more) {
   return owners.size > 0 && card(title, about,
-    table([[heading, ([name]) => name], ...columns.map(([column, resource, format]) => [column, ([, uses]) => gauge(uses[resource], format)])], [...owners]),
+    table([[heading, ([name]) => name], ...columns.map(([column, resource, format]) => [column, ([, uses]) => gauge(uses[resource], format)]), ...more], [...owners]),
     warned(owners).map(use => notice(tones[use.level], use.runbook, [sentence(use.warning), ' ', advice(use.runbook)])));
 }
 
-export const limitTables = ({ servers, teams }) => [
+export const limitTables = ({ servers, teams, refusals }) => [
   limitTable('Servers’ limits', 'A server refuses new series once its memory for them is full. Cores are the last minute’s.', 'Server', servers, serverColumns),
-  limitTable('Teams’ limits', 'Rates and queries are those of the busiest server or gateway.', 'Team', teams, teamColumns),
+  limitTable('Teams’ limits', 'Rates and queries are those of the busiest server or gateway. Refused samples are counted since the servers started.', 'Team', teams, teamColumns,
+    ['Refused samples', ([name]) => whole((refusals.get(name) ?? []).reduce((sum, n) => sum + n, 0))]),
 ];

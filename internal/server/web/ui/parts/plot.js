@@ -51,7 +51,7 @@ function withheldSpans(withheld, step) {
 
 // plot returns the picture, and the frame that maps between its pixels and times.
 export function plot({ series, certificate, step, from, to, style, format, width, height }) {
-  const lines = series.map(s => ({ colour: s.colour, runs: runs(s, from, step) }));
+  const lines = series.map(s => ({ colour: s.colour, lacking: s.lacking, runs: runs(s, from, step) }));
   if (style === 'stacked') stack(lines);
   let [low, high] = style === 'stacked' ? [0, 0] : [Infinity, -Infinity];
   for (const [, value] of lines.flatMap(line => line.runs.flat())) {
@@ -81,6 +81,7 @@ export function plot({ series, certificate, step, from, to, style, format, width
       style === 'stacked' && lines.map(line => layer(frame, line)),
       certificate.error.kind === 'relative' && lines.map(line => band(frame, line, certificate.error)),
       lines.map(line => stroke(frame, line)),
+      lines.map(line => line.lacking && rings(frame, line)),
     ],
     gaps.map(gap => gap.caption),
     certificate.watermark <= to && certificate.watermark >= from && watermark(frame, certificate));
@@ -98,6 +99,12 @@ const stroke = (frame, { colour, runs }) => [
   svg('path.line', { style: `color: ${colour}`, d: runs.map(run => `M${path(frame, run)}`).join('') }),
   svg('path.dots', { style: `color: ${colour}`, d: runs.filter(run => run.length === 1).map(run => `M${path(frame, run)}h0`).join('') }),
 ];
+
+// rings marks the steps that lack a host.
+const rings = (frame, { colour, runs, lacking }) => svg('path.lacking', {
+  style: `color: ${colour}`,
+  d: runs.flat().filter(([t]) => lacking.has(t)).map(point => `M${path(frame, [point])}m-3,0a3,3 0 1 0 6,0a3,3 0 1 0 -6,0`).join(''),
+});
 
 const layer = (frame, { colour, runs }) =>
   svg('path.layer', { style: `color: ${colour}`, d: runs.map(run => `M${path(frame, [...run, ...run.map(([t, , base]) => [t, base]).reverse()])}Z`).join('') });

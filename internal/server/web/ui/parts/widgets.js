@@ -68,7 +68,7 @@ export const choices = (pairs, chosen) => pairs.map(([value, text]) => h('option
 export const searchBox = (route, placeholder, refresh) => h('input', {
   type: 'search', placeholder, 'aria-label': placeholder, value: route.params.search,
   oninput({ target }) {
-    route.amend({ search: target.value.trim(), offset: 0, group_offset: 0 });
+    route.amend({ search: target.value.trim(), offset: 0, group_offset: 0, target_offset: 0 });
     refresh();
   },
 });
