@@ -22,6 +22,7 @@ import (
 	"vouch/internal/roster/sendername"
 	"vouch/internal/roster/sources"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 const (
@@ -109,10 +110,10 @@ type Roster struct {
 	lateBytes int // of all producers
 }
 
-// New returns an empty roster. label is the producer label's name.
+// New returns an empty roster, which goes by the newest rules. label is the producer label's name.
 func New(label string) *Roster {
 	r := &Roster{label: label, view: rosterview.New(label), change: change{from: unrevised}, lateWanted: math.MaxUint64,
-		byID: map[string]*Producer{}, hosts: hostload.New()}
+		byID: map[string]*Producer{}, hosts: hostload.New(), log: lane.Log{Format: format.Current}}
 	r.descriptions = descriptions{set: rosterview.MetadataSet{}, heard: map[batch.Metadata]int64{}}
 	r.setLimits(DefaultLimits())
 	return r
@@ -188,11 +189,17 @@ func (r *Roster) Tick(limits Limits, pauses bool) {
 
 // tellLanes must follow each change to what lanes know of their shard.
 func (r *Roster) tellLanes() {
-	r.log = lane.Log{Position: r.position, Clock: r.clock, Listening: r.listening, Outages: r.outages, Restored: int64(r.epochFloor),
+	r.log = lane.Log{Format: r.log.Format, Position: r.position, Clock: r.clock, Listening: r.listening, Outages: r.outages, Restored: int64(r.epochFloor),
 		Wait: r.limits.Wait.Milliseconds(), Late: r.limits.Late.Milliseconds(), Ahead: r.limits.Ahead.Milliseconds(), MaxSeries: r.limits.MaxSeries,
 		NoShortcuts: r.log.NoShortcuts, OnEnd: r.log.OnEnd, TeamOf: r.log.TeamOf}
 	r.tellLanesOfTeams()
 }
+
+// Format is the one whose rules the roster goes by.
+func (r *Roster) Format() int { return r.log.Format }
+
+// SetFormat takes that of the log. It is no part of the roster's checkpoint.
+func (r *Roster) SetFormat(to int) { r.log.Format = to }
 
 // View is what the roster has published. Any goroutine may read it.
 func (r *Roster) View() *rosterview.View { return r.view }

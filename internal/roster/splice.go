@@ -27,7 +27,7 @@ type spliceSource struct {
 }
 
 func (s spliceSource) Clock() publish.Clock {
-	return publish.Clock{Now: s.roster.clock, Ahead: s.roster.limits.Ahead.Milliseconds()}
+	return publish.Clock{Format: s.roster.Format(), Now: s.roster.clock, Ahead: s.roster.limits.Ahead.Milliseconds()}
 }
 
 func (s spliceSource) Labels(column int32) labels.Labels { return s.producer.name(column) }

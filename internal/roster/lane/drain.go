@@ -1,6 +1,10 @@
 package lane
 
-import "slices"
+import (
+	"slices"
+
+	"vouch/internal/wire/format"
+)
 
 // A backlog that comes little faster than it grows has nearly the same delay from one sample to the next, as a sender has that is
 // always late. Were that learned, its producer would be live long before it had caught up, and every piece would change its
@@ -17,6 +21,9 @@ type drain struct {
 
 // NoteArrival comes before a batch's samples are taken, with their times.
 func (l *Lane) NoteArrival(times []int64) {
+	if !l.GoesBy(format.SlowDrains) {
+		return
+	}
 	d := &l.drain
 	if l.state != Absent && !l.isDraining() {
 		*d = drain{}

@@ -14,10 +14,12 @@ import (
 	"vouch/internal/roster/member"
 	"vouch/internal/roster/scrapes"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // A Log is what all lanes of a shard know of it at the current record.
 type Log struct {
+	Format    int // whose rules it goes by
 	Position  uint64
 	Clock     int64
 	Listening int64        // timers count from here at the earliest
@@ -32,6 +34,9 @@ type Log struct {
 
 	NoShortcuts bool // for the tests that compare steady.go with the whole way
 }
+
+// GoesBy reports whether the log has a rule.
+func (l *Log) GoesBy(rule format.Gate) bool { return rule.IsOpenIn(l.Format) }
 
 // Times are the limits that may differ from one producer to the next.
 type Times struct{ Overdue, Down, Retire time.Duration }

@@ -5,6 +5,7 @@ import (
 
 	"vouch/internal/roster/scrapes"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // A Splice decides what one producer's lanes publish. A producer with one lane needs none.
@@ -29,10 +30,11 @@ type Splice struct {
 	changed bool  // see TakeChanged
 }
 
-// A Clock is what a Splice knows of the time.
+// A Clock is what a Splice knows of its log at the current record.
 type Clock struct {
-	Now   int64 // the log's
-	Ahead int64 // how far a sender's clock may be fast
+	Format int   // whose rules it goes by
+	Now    int64 // its time
+	Ahead  int64 // how far a sender's clock may be fast
 }
 
 type laneSet uint64
@@ -118,6 +120,9 @@ func (s *Splice) start(first Lane) {
 func (s *Splice) AddColumn() { s.columns = append(s.columns, column{tail: nobody}) }
 
 func (s *Splice) now() int64 { return s.source.Clock().Now }
+
+// goesBy reports whether the log has a rule.
+func (s *Splice) goesBy(rule format.Gate) bool { return rule.IsOpenIn(s.source.Clock().Format) }
 
 // Due is the log time from which Settle may have something to do, though no lane has had news.
 func (s *Splice) Due() int64 { return s.due }

@@ -18,7 +18,6 @@ import (
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
-	"vouch/internal/wire/format"
 )
 
 // Raw is the store of raw samples.
@@ -51,7 +50,6 @@ type Shard struct {
 	OnEffect func(evidence.Effect)
 
 	label     string
-	format    int
 	roster    *roster.Roster
 	raw       rawSamples
 	summaries *slabs.Summaries
@@ -85,7 +83,7 @@ func Restore(producerLabel string, raw Raw, checkpoint []byte) (*Shard, error) {
 }
 
 func open(label string, raw Raw, r *roster.Roster) *Shard {
-	s := &Shard{label: label, format: format.OldestLive, roster: r, raw: rawSamples{store: raw}}
+	s := &Shard{label: label, roster: r, raw: rawSamples{store: raw}}
 	s.SetBucket(nil, 0, 1)
 	s.raw.watch(r.Moving().Move)
 	r.Attach(&s.raw, s.apply)
@@ -122,10 +120,13 @@ func (s *Shard) Roster() *rosterview.View { return s.roster.View() }
 func (s *Shard) WorkingRoster() *roster.Roster { return s.roster }
 
 // Format is the one whose rules the shard goes by: the highest of its records. A checkpoint must keep it.
-func (s *Shard) Format() int { return s.format }
+func (s *Shard) Format() int { return s.roster.Format() }
 
-// RaiseFormat takes that of the current record, or of the checkpoint.
-func (s *Shard) RaiseFormat(to int) { s.format = max(s.format, to) }
+// SetFormat takes that of the checkpoint, or of the log's start. Without it a shard goes by the newest rules.
+func (s *Shard) SetFormat(to int) { s.roster.SetFormat(to) }
+
+// RaiseFormat takes that of the current record.
+func (s *Shard) RaiseFormat(to int) { s.SetFormat(max(s.Format(), to)) }
 
 // Halt names the halt that the shard is in, or is empty. Any goroutine may ask.
 func (s *Shard) Halt() string {

@@ -270,6 +270,7 @@ func (r *replica) open(convert bool) (*rawstore.DB, *shard.Shard, error) {
 	r.lacksBefore.Store(db.Usage().LacksBefore)
 	if saved.Position == 0 {
 		core := shard.New(cfg.ProducerLabel, db)
+		core.SetFormat(format.OldestLive)
 		r.equip(core)
 		return db, core, nil
 	}
@@ -286,7 +287,7 @@ func (r *replica) open(convert bool) (*rawstore.DB, *shard.Shard, error) {
 		err = fmt.Errorf("cannot restore the roster; delete %s to fetch it from a peer: %w", r.dir, err)
 		return nil, nil, errors.Join(err, db.Close())
 	}
-	core.RaiseFormat(saved.Format)
+	core.SetFormat(max(saved.Format, format.OldestLive))
 	core.SetHalt(saved.Halt)
 	r.equip(core)
 	return db, core, nil

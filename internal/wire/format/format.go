@@ -7,7 +7,7 @@ import (
 
 const (
 	// Current is the newest format that this build knows.
-	Current = 8
+	Current = 9
 	// OldestLive is the first that it can serve in. Its servers write that until an upgrade is finalized, and its collectors always do.
 	OldestLive = 8
 	// Oldest is the first whose folders, spools and collectors it reads.
