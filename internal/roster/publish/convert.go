@@ -5,6 +5,7 @@ import (
 
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
+	"vouch/internal/wire/format"
 )
 
 // In formats 6 and 7 each metric had a leader of its own. So a Splice that takes over from one of theirs begins with each metric
@@ -159,7 +160,7 @@ func (s *Splice) resumeTerm(t *target) {
 		t.terms = nil
 	}
 	t.terms = append(t.terms, m)
-	if m.unproven {
+	if m.unproven && s.goesBy(format.WholeResumedScrapes) {
 		s.nameTornMetrics(t)
 	}
 	for _, i := range t.columns { // Where another lane has led, the owner's scrape may be the next that is due.

@@ -7,6 +7,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/roster/absence"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // A turn that has waited is published by copying its samples from its sender's hidden series.
@@ -49,6 +50,9 @@ func (r *reader) hasRoom(lane Lane, t, interval int64) bool {
 // cutOffAt returns the time of the first published stale marker in the step before a good scrape, or batch.Forever.
 // If only some of the target's own series have one, it names those, and the step lacks nothing else.
 func (r *round) cutOffAt(step batch.Span) int64 {
+	if !r.goesBy(format.BacklogsBesideFailures) {
+		return r.firstMarker(step)
+	}
 	first, someStand, areOwn := batch.Forever, false, len(r.ups) > 0
 	var marked []Point
 	for _, i := range r.target.columns {
@@ -67,6 +71,18 @@ func (r *round) cutOffAt(step batch.Span) int64 {
 		r.source.Name(marker.Column, batch.Span{From: marker.T - 1, To: step.To}, absence.Plain)
 	}
 	return batch.Forever
+}
+
+// firstMarker is cutOffAt in format 8.
+func (r *round) firstMarker(span batch.Span) int64 {
+	first := batch.Forever
+	for _, i := range r.target.columns {
+		published := r.source.Read(i, "", span)
+		if n := slices.IndexFunc(published, Sample.IsMarker); n >= 0 {
+			first = min(first, published[n].T)
+		}
+	}
+	return first
 }
 
 // flush copies the run that has been gathered.
@@ -234,7 +250,7 @@ func (c *copier) takeOver(inScrape bool) {
 		c.nameMove(before.T, lives)
 	case inScrape || before.IsMarker() || c.isPushed(before.T):
 	case c.isLeftByPiece(c.prev.lane, c.lane, first):
-	case c.failsAt(first) && c.mayGoOn(c.round.target, c.lane, c.column, first): // A failed scrape ends nothing that a backlog may have.
+	case c.goesBy(format.BacklogsBesideFailures) && c.failsAt(first) && c.mayGoOn(c.round.target, c.lane, c.column, first): // A failed scrape ends nothing that a backlog may have.
 		c.doubtEnding(c.lane, c.column, first)
 	case mayBeInPiece && !c.isRespelled() && c.isFreeAt(c.column, first-1):
 		c.end(first - 1) // It may be in a piece of this very scrape. Until that is known, the last owner's lane names it.
@@ -342,7 +358,8 @@ func (c *copier) end(t int64) {
 
 // movedMarker returns the time at which to publish a stale marker that the lane has sent.
 func (c *copier) movedMarker(t int64) int64 {
-	isSecondSample := c.standing.First < t && c.standing.Last == t && c.standing.Gaps[1] == 0
+	followsSample := c.standing.First < t || !c.goesBy(format.SeamsOfShortLives)
+	isSecondSample := followsSample && c.standing.Last == t && c.standing.Gaps[1] == 0
 	followsFirst := isSecondSample && c.round.contender(c.lane).interval == 0
 	mayChangeAnswers := c.source.Sender(c.lane).Imports
 	followsOwnTurn := !c.begins || (c.prev.lane == c.lane && c.prev.beside)

@@ -7,6 +7,7 @@ import (
 	"vouch/internal/roster/absence"
 	"vouch/internal/roster/dated"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // A dated series has its target's timestamps. All senders read the same samples, and a sample is older than the scrape that has it.
@@ -107,7 +108,11 @@ func (r *round) holdForDated() {
 		return
 	}
 	if slices.ContainsFunc(r.target.columns, isUnawaited) {
-		r.hold = min(r.hold, max(oldest, min(r.answered(), r.ownLedger.lastClean())))
+		answered := r.answered()
+		if r.goesBy(format.SealsAwaitStandbys) {
+			answered = min(answered, r.ownLedger.lastClean())
+		}
+		r.hold = min(r.hold, max(oldest, answered))
 	}
 }
 

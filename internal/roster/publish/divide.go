@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // A job and member are only a first guess at a target. What senders do may show that to be several, or two to be one.
@@ -32,13 +33,17 @@ func (s *Splice) uniteAll() {
 		for _, i := range t.columns {
 			s.addColumn(other, i)
 		}
-		for _, w := range t.waiting {
-			other.await(w)
-		}
 		for _, c := range t.contenders {
 			_, joined := s.enter(c.lane, t.columns[0])
 			if c.witness >= 0 {
 				s.hear(joined, c.witness, c.newest, false)
+			}
+		}
+		for _, w := range t.waiting {
+			other.await(w)
+		}
+		for _, c := range t.contenders {
+			if c.witness >= 0 && s.goesBy(format.SeamsOfShortLives) {
 				s.awaitGiven(other, c)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/roster/absence"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // A time is free if no ledger has it. Only there is anything published that a sender alone would not have had published.
@@ -104,7 +105,7 @@ func (c *copier) endBeforeClean(last int64) {
 	} else if before.T >= last || before.isValue() {
 		return
 	}
-	if isOfScrape := clean == c.next.first && clean-1 > last; isOfScrape { // A late piece of that would have to delete the marker, and so end every cut.
+	if isOfScrape := clean == c.next.first && clean-1 > last; isOfScrape && c.goesBy(format.SeamsOfShortLives) { // A late piece of that would have to delete the marker, and so end every cut.
 		clean--
 	}
 	c.put(nobody, markerAt(clean), clean+1)

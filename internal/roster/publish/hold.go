@@ -5,6 +5,7 @@ import (
 
 	"vouch/internal/roster/absence"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // No rival gets a time of which an answer may have been clean. So the seal waits at each turn that may yet be published: the owner's
@@ -47,7 +48,7 @@ func (r *round) holdSeal() {
 	isBehind := r.witnessOf(owner).Lacking || !from.Live
 	hasHidden := len(r.waiting) > 0 || owner.newest > m.last
 	isOut := isBehind || hasHidden || from.Collects
-	if laneWaits := !isOut && from.Complete < m.last+owner.interval; laneWaits && wasNamed() { // That holds the seal anyway, but just beyond a standby's turn.
+	if laneWaits := !isOut && from.Complete < m.last+owner.interval; laneWaits && r.goesBy(format.SealsAwaitStandbys) && wasNamed() { // That holds the seal anyway, but just beyond a standby's turn.
 		holds = due > r.now()
 	}
 	if holds {
@@ -209,6 +210,9 @@ func (s *Splice) IsRivals(lane Lane, i int32) bool {
 
 // MayShow reports whether a standby's sample is a late piece of one of its terms, or is of a series that no verdict has named with its target yet.
 func (s *Splice) MayShow(lane Lane, i int32, at int64) bool {
+	if !s.goesBy(format.SealsAwaitStandbys) {
+		return false
+	}
 	t := s.targetOf(i)
 	m, stored := t.term(t.placeOf(at)), s.source.Stored(i)
 	isUnshown := stored.From >= stored.To

@@ -210,7 +210,7 @@ func (o *Offering) Offer(i int32, sample Sample) (straight bool) {
 	mayLinger := t.term(t.placeOf(max(at, m.first))+1).first-at <= engine.Lookback.Milliseconds() && at > o.source.Stored(i).To // See copier.handOver.
 	switch {
 	case isOwn && m.beside && o.columns[i].role != exposed:
-	case !marker && t.resumesBeside(o.lane, at, o.columns[i].tail):
+	case !marker && o.resumesBeside(t, o.lane, at, o.columns[i].tail):
 		o.push(push{t: at, arrived: o.now(), column: i, lane: o.lane})
 	case isOwn && !mayBeFailure && !mayLinger && o.takes(at):
 		return true

@@ -8,6 +8,7 @@ import (
 
 	"vouch/internal/roster/absence"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // Some samples are of no turn, and are decided one by one. Those of a sender that does not scrape are all published, since no other
@@ -97,7 +98,7 @@ func (s *Splice) SettleEndings() {
 // hasSteppedOver reports whether a lane has since sent its own scrapes on both sides of an ending that it took from a rival.
 func (s *Splice) hasSteppedOver(t *target, e push) bool {
 	step := widestGap(t.intervalOf(e.lane))
-	if s.standingOf(e.lane, e.column).Last <= e.t {
+	if !s.goesBy(format.BacklogsBesideFailures) || s.standingOf(e.lane, e.column).Last <= e.t {
 		return false
 	}
 	before, after := neighbours(s.Sent(e.lane, e.column, around(e.t, step)), e.t)
@@ -134,7 +135,7 @@ func (s *Splice) settleDoubted(t *target, e push, all *claims) (over bool) {
 			return true
 		}
 		e.t = max(e.t, reached[0].From) // It is just before that scrape, whose late piece would otherwise have to delete it, and so end every cut.
-	case lacks && s.wentOn(t, e, all): // A rival's backlog has the turn of this failure.
+	case lacks && s.goesBy(format.BacklogsBesideFailures) && s.wentOn(t, e, all): // A rival's backlog has the turn of this failure.
 		if t.mayFill(e.lane, around(e.t, t.intervalOf(e.lane))) {
 			return expired
 		} else if until := owner.Lacks(e.column).Within(batch.Span{From: e.t - 1, To: batch.Forever})[0].To; until < absence.Unbounded && owner.Cover(e.column).Has(until+1) {
@@ -149,8 +150,8 @@ func (s *Splice) settleDoubted(t *target, e push, all *claims) (over bool) {
 func (s *Splice) mayGoOn(t *target, owner Lane, i int32, at int64) bool {
 	return slices.ContainsFunc(t.contenders, func(rival contender) bool {
 		theirs := s.standingOf(rival.lane, i)
-		mayHaveIt := theirs.goesOn() || (theirs.Last == batch.Never && s.hasTarget(&rival)) // It may have begun while that one was cut off.
-		isBehind := mayHaveIt && rival.newest < at-rival.interval/2
+		mayHaveBegun := theirs.Last == batch.Never && s.goesBy(format.BacklogsBesideFailures) && s.hasTarget(&rival) // while that one was cut off
+		isBehind := (theirs.goesOn() || mayHaveBegun) && rival.newest < at-rival.interval/2
 		hasIt := (theirs.Open && !theirs.Marker) || isBehind
 		return rival.lane != owner && hasIt && !s.source.Sender(rival.lane).Imports
 	})
@@ -215,10 +216,11 @@ func (r *pushReader) decide(p push) (due int64) {
 	sample, sent := sampleAt(r.read(r.name(p.lane), around(p.t, 0)), p.t)
 	own := r.standingOf(p.lane, p.column)
 	scraped := r.scrapes(p.lane) && (!own.Stray || r.isOfFirstScrape(p))
-	if isOfTurn := scraped && !own.Dated && sent; isOfTurn && r.byMetric && sample.isValue() { // Its metric alone cannot tell who has its turn; see Rejoin.
+	awaitsRejoin := r.byMetric && r.goesBy(format.WholeResumedScrapes)
+	if isOfTurn := scraped && !own.Dated && sent; isOfTurn && awaitsRejoin && sample.isValue() { // Its metric alone cannot tell who has its turn; see Rejoin.
 		return batch.Forever
 	}
-	if t := r.targetOf(p.column); t != nil && sample.isValue() && t.resumesBeside(p.lane, p.t, r.columns[p.column].tail) {
+	if t := r.targetOf(p.column); t != nil && sample.isValue() && r.resumesBeside(t, p.lane, p.t, r.columns[p.column].tail) {
 		p.fills = true
 	}
 	if mayBeOfTurn := scraped && !own.Dated && !p.fills; mayBeOfTurn && sent {

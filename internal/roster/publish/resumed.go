@@ -5,6 +5,7 @@ import (
 
 	"vouch/internal/roster/absence"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // Rejoin begins a target's first term with the newest scrape of which anything is published. Pieces of that one, and of the rivals' before it,
@@ -27,18 +28,18 @@ func (s *Splice) nameTornMetrics(t *target) {
 }
 
 // resumesBeside reports whether a lane's value is of that scrape, and another lane has led its series until then.
-func (t *target) resumesBeside(lane Lane, at int64, leader Lane) bool {
+func (s *Splice) resumesBeside(t *target, lane Lane, at int64, leader Lane) bool {
 	place := t.placeOf(at)
 	m := t.term(place)
 	beginsTerm := m.unproven && m.lane == lane && m.first == at
 	isLedByOther := leader != lane && leader != nobody
-	return beginsTerm && isLedByOther && t.term(place-1).lane == nobody
+	return beginsTerm && isLedByOther && t.term(place-1).lane == nobody && s.goesBy(format.WholeResumedScrapes)
 }
 
 // isBesideResumed reports whether a value is of a turn around that scrape which another lane has begun to supply.
 func (r *pushReader) isBesideResumed(p push, near []Sample, interval int64) bool {
 	t := r.targetOf(p.column)
-	if t == nil {
+	if t == nil || !r.goesBy(format.WholeResumedScrapes) {
 		return false
 	}
 	resumed := t.term(t.placeOf(p.t))

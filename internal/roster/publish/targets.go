@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // A target is the series that change hands together: those of one job and member. Other labels do not count, so that a
@@ -98,7 +99,7 @@ func (s *Splice) learnIntervals(t *target) {
 		if own.Interval != 0 && !goesOnSlower && !s.isPause(t, c, own) {
 			c.interval = own.Interval
 		}
-		for k := 0; c.interval == 0 && k < len(t.ups); k++ { // One batch may have both the end of an up and its successor's first sample.
+		for k := 0; c.interval == 0 && k < len(t.ups) && s.goesBy(format.SeamsOfShortLives); k++ { // One batch may have both the end of an up and its successor's first sample.
 			if former := s.standingOf(c.lane, t.ups[k]); t.ups[k] != c.witness && former.Gaps[1] != 0 {
 				c.interval = former.Interval
 			}

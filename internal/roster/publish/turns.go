@@ -6,6 +6,7 @@ import (
 
 	"vouch/internal/roster/absence"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // This file has the rule by which a waiting turn is published or passed over.
@@ -210,7 +211,7 @@ func (r *round) decide(c turn, forced bool) (due int64) {
 
 // bridgeAfter follows a turn that is given just before another lane's failed scrapes. Its lane's next turn may have been passed over already.
 func (r *round) bridgeAfter(next term, c turn, short shortfall) {
-	if !next.failed || next.lane == c.lane || short >= failure {
+	if !r.goesBy(format.BacklogsBesideFailures) || !next.failed || next.lane == c.lane || short >= failure {
 		return
 	}
 	if o, found := r.openingFor(turn{t: next.first, lane: c.lane}); found && o.prev.last == c.t {
@@ -267,7 +268,11 @@ func (r *round) hasScrapeOf(lane Lane, t int64) bool {
 func (r *round) bridge(o opening) {
 	isStep := o.next.first-o.prev.last <= r.widestStep(o.prev.lane, o.next.lane) && o.prev.lane != o.next.lane
 	joinsGoodScrapes := o.overFailure && isStep && !o.next.failed
-	if joinsGoodScrapes && r.cutOffAt(batch.Span{From: o.prev.last, To: o.next.first - 1}) == batch.Forever {
+	step := batch.Span{From: o.prev.last, To: o.next.first - 1}
+	if !r.goesBy(format.BacklogsBesideFailures) {
+		step.To++
+	}
+	if joinsGoodScrapes && r.cutOffAt(step) == batch.Forever {
 		r.terms = slices.Replace(r.terms, o.from, o.to, o.prev, o.next)
 		r.link(o.from)
 		r.changed = true
@@ -437,7 +442,8 @@ func (r *round) goesOn(o opening, c turn, short shortfall) bool {
 	case o.prev.lane != c.lane, o.cut, short >= failure && r.mayBeFilledBefore(o, c):
 		return false
 	case r.source.Sender(c.lane).Imports: // No seal was held for history, and its lane knows which series a hole lacks.
-		return c.t-o.prev.last <= widestGap(interval) || !r.showsUpIn(batch.Span{From: o.prev.last, To: c.t - 1})
+		isHole := c.t-o.prev.last > widestGap(interval) && r.goesBy(format.BacklogsBesideFailures)
+		return !isHole || !r.showsUpIn(batch.Span{From: o.prev.last, To: c.t - 1})
 	case interval == 0 || c.t-o.prev.last <= widestGap(interval):
 		return true
 	}

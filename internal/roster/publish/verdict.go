@@ -6,6 +6,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/roster/absence"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // The verdict for a time is that of the lane which has the turn. Besides, whatever some lane has and answers do not show is named.
@@ -65,7 +66,9 @@ func (v *Verdict) Counted(lane Lane, i int32, span batch.Span) (own, common Span
 			own = own.WithAll(part)
 		case m.closed && (span.From == m.last || span.From >= m.until-absence.Jitter(m.until-m.last)): // The turn that it lacks is another's, or the seal waits for it.
 			t.muted = t.muted || place == len(t.terms)-1
-			own = own.WithAll(part.Within(t.overrunOf(m)))
+			if v.goesBy(format.SealsAwaitStandbys) {
+				own = own.WithAll(part.Within(t.overrunOf(m)))
+			}
 		default:
 			own = own.WithAll(part).WithAll(t.stepsAround(place, span))
 		}
@@ -154,7 +157,9 @@ func (v *Verdict) Unshown(after int64) []*absence.Absence {
 		}
 		v.nameFirstGaps(t, after, &found)
 		v.nameChangesInTrouble(t, after, &found)
-		v.nameLeadIns(t, after, &found)
+		if v.goesBy(format.SealsAwaitStandbys) {
+			v.nameLeadIns(t, after, &found)
+		}
 		undecided := t.undecided()
 		for _, series := range v.classesOf(t) {
 			i := series[0]

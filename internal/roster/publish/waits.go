@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // A turn waits for the rest of its pieces, for the owner, and for a better one. Each wait is the log time at which it ends, or done.
@@ -177,7 +178,7 @@ func (r *round) rivalsDue(o opening, c turn, short shortfall) (due int64) {
 		theirs := r.source.Sender(rival.lane)
 		if w, found := r.firstReported(r.target, rival.lane, turns); found {
 			if whole := r.wholeBy(w); whole > r.now() {
-				due = max(due, min(whole, heldUntil(c, w)))
+				due = max(due, min(whole, r.heldUntil(c, w)))
 			} else if r.shortfallOf(w) < short {
 				return batch.Forever // That one is decided first.
 			}
@@ -192,9 +193,9 @@ func (r *round) rivalsDue(o opening, c turn, short shortfall) (due int64) {
 }
 
 // heldUntil is when the seal stops waiting for two rival turns that have come in time. That time is then named, whichever gets it.
-func heldUntil(c, rival turn) int64 {
+func (s *Splice) heldUntil(c, rival turn) int64 {
 	ends := max(c.t, rival.t) + holdingDelay
-	if max(c.arrived, rival.arrived) >= ends {
+	if max(c.arrived, rival.arrived) >= ends || !s.goesBy(format.SealsAwaitStandbys) {
 		return batch.Forever
 	}
 	return max(ends, c.arrived+TurnWait)
