@@ -103,6 +103,7 @@ func (s *server) start() {
 		}
 		r.core.OnEffect = r.noteEffect
 		r.core.Summaries().AuditEvenly()
+		r.core.Summaries().Stopwatch = s.newStopwatch()
 		r.subscription = r.core.Summaries().Subscribe()
 		for other := range s.setup.servers { // A tick that the checkpoint covers may have given a lease.
 			if name := fmt.Sprint("server-", other); name != s.name {

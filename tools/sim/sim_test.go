@@ -29,7 +29,7 @@ var rare = []string{
 	"fenced", "restored", "checkpoints compared",
 	"leases waited out", "summary answers", "exact answers", "stale answers", "incomplete answers", "groups withheld",
 	"named as absent", "named as down", "named as gap", "cuts repeated from summary", "cuts repeated from exact", "cuts expired", "clock steps",
-	"mirrors fed by a peer",
+	"mirrors fed by a peer", "pauses in the work on summaries",
 }
 
 func runSeed(t *testing.T, seed uint64) (*scenario, error) {

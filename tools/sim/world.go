@@ -53,6 +53,7 @@ type world struct {
 	// summaryRandom is apart, so that a seed means the same events however summaries are computed.
 	summaryRandom *rand.Rand
 	skips         []byte
+	stopwatches   uint64 // how many have been made
 	now           int64
 	events        events
 	oracle        *oracle.Oracle

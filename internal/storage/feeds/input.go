@@ -63,7 +63,7 @@ func (f *Feeds) OpenInput(view *plan.View) *Input {
 			all.free = all.free[:n-1]
 		}
 		if in.Slow {
-			in.matching = new(matchTimer)
+			in.matching = &matchTimer{stopwatch: f.Stopwatch}
 		}
 		all.byID[view.Input] = in
 		f.leave(in, false)
@@ -231,7 +231,7 @@ func (in *Input) count(list *seriesList) int32 {
 		return 0
 	}
 	if in.Slow {
-		in.matching.last = time.Now()
+		in.matching.last = in.matching.stopwatch()
 	}
 	series := int32(len(in.match(make([]int32, 0, 64), list, in.matching)))
 	if series == 1 && in.view.Def.NeedsAll && !in.Slow && !in.matchesAll(list) { // Several could be duplicates, which fail the join.

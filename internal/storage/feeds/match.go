@@ -12,10 +12,12 @@ import (
 
 // A matchTimer times an input's regular expressions. What they cost depends on the values, and so cannot be told from the text.
 type matchTimer struct {
+	stopwatch func() time.Duration
+
 	leeway time.Duration // how many times the usual allowance it has; zero if the input is not timed
 	tried  time.Duration // series
 	took   time.Duration
-	last   time.Time
+	last   time.Duration
 }
 
 // tick comes before a series is tried, and reports whether it may be. A nil timer lets everything go on.
@@ -30,8 +32,8 @@ func (m *matchTimer) tick() bool {
 	}
 	m.tried++
 	if m.tried%every == 0 {
-		now := time.Now()
-		m.took, m.last = m.took+min(now.Sub(m.last), longest), now
+		now := m.stopwatch()
+		m.took, m.last = m.took+min(now-m.last, longest), now
 	}
 	return !m.overrun()
 }

@@ -2,6 +2,7 @@ package slabs_test
 
 import (
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,5 +50,32 @@ func TestAReplicaThatCopiesDoesNotWaitForTheHistoryOfAViewThatIsTooCostly(t *tes
 	err = errors.Join(err, history.Adopt(reply, nil))
 	if s := other.summaries().Status(); err != nil || s.Shed != 1 || s.Backfilling {
 		t.Errorf("it has %+v, and the writer %+v: %v", s, writer.summaries().Status(), err)
+	}
+}
+
+func TestOnePauseMakesNoViewCostly(t *testing.T) {
+	t.Parallel()
+	for pausedAt := int64(1); ; pausedAt++ {
+		f := startFleet(t)
+		f.summaries().Tend(false, 0.001)
+		var looks atomic.Int64
+		f.summaries().Stopwatch = func() time.Duration {
+			n := looks.Add(1)
+			if n >= pausedAt {
+				return time.Minute + time.Duration(n)
+			}
+			return time.Duration(n)
+		}
+		f.Declare(panel(`sum(x)`))
+		for range 3 {
+			if costly := f.summaries().Costly(); costly != 0 {
+				t.Fatalf("a pause at look %d has made %d views costly", pausedAt, costly)
+			}
+			f.scrape()
+			f.Backfill()
+		}
+		if looks.Load() < pausedAt {
+			return
+		}
 	}
 }

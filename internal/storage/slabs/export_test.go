@@ -30,3 +30,13 @@ func (s *Summaries) WhileEditing(do func()) {
 	defer s.mu.Unlock()
 	do()
 }
+
+// Costly counts the views that pass for costly.
+func (s *Summaries) Costly() (n int) {
+	for _, v := range s.views.byID {
+		if v.costly() {
+			n++
+		}
+	}
+	return n
+}

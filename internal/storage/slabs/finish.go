@@ -194,8 +194,22 @@ func (v *view) measure(n *need, p *cells.Patch) {
 	}
 	v.plainCost = feeds.PlainCost(v.Def, n.feeders...)
 	// It is single steps that the budget is about. Several cost less each, but a view that is too slow to keep up has no others.
-	if each := p.Took / time.Duration(n.grid.Len()); n.grid.Len() == 1 || each > v.cost {
+	if each, sure := v.confirm(p.Took / time.Duration(n.grid.Len())); sure && (n.grid.Len() == 1 || each > v.cost) {
 		old := cmp.Or(v.cost, each)
 		v.cost = (3*old + min(each, 4*old+time.Microsecond)) / 4
 	}
+}
+
+// confirm keeps a measurement that could make the view costly until the next, and then gives the lesser. One alone may have met a pause of the process.
+func (v *view) confirm(took time.Duration) (_ time.Duration, sure bool) {
+	doubted := v.doubtedCost
+	v.doubtedCost = 0
+	switch {
+	case doubted != 0:
+		return min(took, doubted), true
+	case took > v.plainCost && !v.costly():
+		v.doubtedCost = took
+		return 0, false
+	}
+	return took, true
 }

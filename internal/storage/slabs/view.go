@@ -67,6 +67,8 @@ type view struct {
 	weight    weight        // when it was last computed
 	cost      time.Duration // of one step
 	plainCost time.Duration // what that may be before the view counts as costly
+
+	doubtedCost time.Duration // see confirm
 }
 
 // A class says whose work goes first.

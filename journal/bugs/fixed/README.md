@@ -816,6 +816,7 @@
 - [Learning kept a server from becoming ready](summaries/learning-kept-a-server-unready.md)
 - [One dashboard of native histograms could kill every server](summaries/making-summaries-had-no-bound.md)
 - [One import crashed every server, or ended the wrong series](summaries/one-import-crashed-every-server.md)
+- [One pause of the process made a healthy view costly](summaries/one-pause-made-a-view-costly.md)
 - [Owners went on merging after the query had ended](summaries/owners-merged-after-the-query-had-ended.md)
 - [Replicas diverged after one had dropped an old file](summaries/replicas-diverge-after-retention.md)
 - [A second import crashed every server](summaries/second-import-crashed-every-server.md)
