@@ -45,6 +45,24 @@ func (r *replica) relabel(team string) {
 	r.Signal(syscall.SIGHUP)
 }
 
+// explain logs how some times are answered now, and what each replica has sent.
+func explain(t *testing.T, c *harness.Cluster, expr string, times []model.Time) {
+	const mostTimes = 6
+	show := func(expr string, at model.Time) {
+		if reply, err := c.Ask(1, expr, "time", at.String(), "certificate", "full", "min_coverage", "0"); reply != nil {
+			t.Logf("%s at %v: %s", expr, at, reply.JSON)
+		} else {
+			t.Logf("%s at %v: %v", expr, at, err)
+		}
+	}
+	for _, at := range times[:min(len(times), mostTimes)] {
+		show(expr, at)
+	}
+	for _, sender := range []string{"", `,__sender__=~".+"`} {
+		show(`{__name__=~"up|node_time_seconds|promhttp_metric_handler_requests_total",code=~"|200"`+sender+`}[10m]`, model.Now())
+	}
+}
+
 // Every clean answer must count the one host once, while it is asked for and in the history.
 func TestARealPairSurvivesAFailoverAndARelabelling(t *testing.T) {
 	t.Parallel()
@@ -60,6 +78,12 @@ func TestARealPairSurvivesAFailoverAndARelabelling(t *testing.T) {
 
 	const hosts, requests = `count(node_time_seconds) or vector(0)`, `promhttp_metric_handler_requests_total{code="200"}`
 	var counts []model.SamplePair // of the clean answers
+	var suspect []model.Time
+	defer func() {
+		if t.Failed() {
+			explain(t, c, hosts, suspect)
+		}
+	}()
 	await := func(condition string) {
 		t.Helper()
 		harness.Eventually(t, func() error {
@@ -99,6 +123,7 @@ func TestARealPairSurvivesAFailoverAndARelabelling(t *testing.T) {
 		if err == nil && len(warnings) == 0 {
 			counts = append(counts, model.SamplePair{Timestamp: at, Value: v.(model.Vector)[0].Value})
 		} else if at < relabelled-2000 || at > settled-1000 {
+			suspect = append(suspect, at)
 			t.Errorf("the replicas agree at %v, and one has every scrape, but the answer is not clean: %v %v", at, warnings, err)
 		}
 	}
@@ -113,6 +138,7 @@ func TestARealPairSurvivesAFailoverAndARelabelling(t *testing.T) {
 			return err == nil && len(v.(model.Vector)) > 0
 		}
 		if explained := p.Value == 2 && slices.ContainsFunc([]*replica{&a, &b}, own); !explained || p.Timestamp < relabelled {
+			suspect = append(suspect, p.Timestamp)
 			t.Errorf("a clean answer counts %v hosts at %v; the labels began to change at %v", p.Value, p.Timestamp, relabelled)
 		}
 	}
