@@ -18,4 +18,20 @@ const (
 	SealsAwaitStandbys Gate = 9
 	// SeamsOfShortLives mends the joins of series and targets that have had only a scrape or two, as around a relabelling.
 	SeamsOfShortLives Gate = 9
+	// HoldsHaveDeadlines ends any hold of a target's seal that the lanes have left far behind, and names the target.
+	HoldsHaveDeadlines Gate = 9
+	// ResultsOfRules takes no result of a sender's rule for a series that its target dates, and no end of an alert for a failure.
+	ResultsOfRules Gate = 9
+	// DoubtsCostOneSeries publishes a turn in spite of an untyped series that falls, and names only that one.
+	DoubtsCostOneSeries Gate = 9
+	// RestartsHideNoTurns lets a busy counter speak for the quiet ones, and offers a withheld turn again once its lane has gone on.
+	RestartsHideNoTurns Gate = 9
+	// OddScrapesAreNoConflict holds a scrape out of turn against no sender that has a replica label.
+	OddScrapesAreNoConflict Gate = 9
+	// MarkersKeepCleanAnswers keeps an owner's late marker out of clean time, and a failure's marker waiting only for a rival that is behind.
+	MarkersKeepCleanAnswers Gate = 9
+	// EarlyTurnsAreWhole awaits all of a scrape that comes before its time, and lets it end the series that it lacks.
+	EarlyTurnsAreWhole Gate = 9
+	// DropsEndAllSenders names no pair for the steps around a drop of its series, or the end of one.
+	DropsEndAllSenders Gate = 9
 )
