@@ -9,6 +9,7 @@ import (
 	"vouch/internal/roster/publish"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // Each lane says what its own sender lacks. Where senders take turns at a target, answers name what the one that has the turn lacks;
@@ -32,7 +33,11 @@ func (r *Roster) addUp(p *Producer, settled publish.Verdict) {
 	if !p.Changed && !respared {
 		return
 	}
+	wasNamed := len(p.verdict) > 0
 	p.verdict = p.judgeLanes(p.weighAfter(settled))
+	if wasNamed && len(p.verdict) == 0 && r.log.GoesBy(format.LiftedNames) { // A server that is behind would name it, with an older newest sample.
+		r.holdAcks(p)
+	}
 	p.Changed = false
 	p.recatalog = true
 	p.addedUp = true

@@ -182,19 +182,12 @@ func TestADisturbedHostIsNamedOnlyForWhatItLacks(t *testing.T) {
 	}
 }
 
-func TestSeedsThatAreNotTraced(t *testing.T) {
-	t.Parallel()
-	for seed, symptom := range map[uint64]string{
-		2800854: "without cause", 2801239: "without cause", 2800793: "is required, but has sealed only",
-		2800210: "but a later one", 2801406: "shown is true",
-	} {
-		_, err := runSeed(t, seed)
-		if err != nil {
-			endsWith(t, seed, err, symptom)
-		}
-		testkit.KnownIssue(t, "five-seeds-are-not-traced", err)
-	}
-}
+// A name is lifted while a server is cut off from the log. That server still gives the host's newest sample.
+func TestAnAckWaitsForAServerThatStillNamesItsHost(t *testing.T) { passes(t, 2800210) }
+
+func TestTheOracleAllowsForMarkersThatChangeNoCleanAnswer(t *testing.T) { passes(t, 2800854, 2801239) }
+
+func TestTheOracleAllowsForAFirstSampleWithNoInterval(t *testing.T) { passes(t, 2800793, 2801406) }
 
 func TestASlowPusherHoldsNoAnswerBackAfterALongOutage(t *testing.T) { passes(t, 40000689) }
 

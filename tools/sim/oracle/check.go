@@ -369,11 +369,12 @@ func (v *view) standing(t int64, group labels.Labels, away bool) (complete, miss
 	if !away {
 		return true, missing
 	}
-	if t > v.shownThrough+v.limits.Down {
-		return false, missing
+	isUntimed := slices.ContainsFunc(v.within(group), series.untimed)
+	if t > v.shownThrough+v.limits.Down { // It may be down before a first sample's successor is due.
+		return isUntimed && t <= v.shownThrough+firstRhythm+v.limits.Overdue, missing
 	}
 	rhythm := v.rhythm
-	if slices.ContainsFunc(v.within(group), series.untimed) {
+	if isUntimed {
 		rhythm = max(rhythm, firstRhythm+v.limits.Overdue)
 	}
 	complete = t <= max(v.sealed, v.newest()+rhythm, v.allPushedTo(group)) || v.pushedTurn(group, t)

@@ -133,7 +133,7 @@ func (p *producer) store(in *series, s sample, hidden bool, log []moment) error 
 		in.shown = slices.Insert(in.shown, i, shown)
 	case i == 0 || in.shown[i-1].marker():
 		return fmt.Errorf("%s was marked stale at %d, after no value", in.labels, s.t)
-	case !p.mayMark(in, s.t) && !p.signsOff(in, s) && !p.lapses(in, s, log):
+	case !p.hasCause(in, s, log):
 		return fmt.Errorf("%s was marked stale at %d without cause", in.labels, s.t)
 	default:
 		s.unsent = true
@@ -154,6 +154,31 @@ func (p *producer) hasRival(a arrived) bool {
 		isRivals := func(other sample) bool { return !other.sameSender(a.sample) }
 		return (shares(model.MetricNameLabel) || shares(model.JobLabel)) && slices.ContainsFunc(s.kept, isRivals)
 	})
+}
+
+// hasCause reports whether a shard may write a stale marker that nobody has sent.
+func (p *producer) hasCause(in *series, marker sample, log []moment) bool {
+	endsForASender := p.mayMark(in, marker.t) || p.signsOff(in, marker) || p.lapses(in, marker, log)
+	return endsForASender || p.isLeftByTakeover(in, marker.t) || in.keepsAnswers(marker)
+}
+
+// isLeftByTakeover reports whether a series has missed a turn, and a pusher's scrape of the next millisecond has come without it.
+func (p *producer) isLeftByTakeover(in *series, t int64) bool {
+	isRecent := func(x sample) bool { return t-p.interval < x.t && x.t <= t+1 }
+	isOfScrape := func(x sample) bool { return x.pushed && x.t == t+1 }
+	hasPiece := slices.ContainsFunc(p.series, func(s *series) bool { return slices.ContainsFunc(s.kept, isOfScrape) })
+	return p.pushesUp() && hasPiece && !slices.ContainsFunc(in.kept, isRecent)
+}
+
+// keepsAnswers reports whether a marker only keeps a value of its own record from a time at which the series has had none.
+func (s *series) keepsAnswers(marker sample) bool {
+	i, _ := search(s.shown, marker.t)
+	for _, x := range slices.Backward(s.shown[:i]) {
+		if x.position < marker.position {
+			return s.shown[i-1].position == marker.position && (x.marker() || x.t <= marker.t-lookback)
+		}
+	}
+	return false
 }
 
 // mayMark reports whether a shard may write a stale marker of its own: at the time of a scrape that lacked the series.

@@ -42,15 +42,18 @@ func (p *producer) viewAt(log []moment, limits Limits, selectors [][]*labels.Mat
 	for _, s := range p.series {
 		v.add(s, selectors)
 	}
-	if slices.ContainsFunc(v.saved, func(s series) bool { return s.last().pushed && s.untimed() }) {
-		v.rhythm = max(v.rhythm, min(p.longestGap(), firstRhythm)) // A new series is taken to be like the others.
-	}
 	for _, a := range p.arrivals {
 		if a.position <= v.position() {
 			v.heard = append(v.heard, a)
 			if a.kind == batch.Sequenced {
 				v.sealed = max(v.sealed, a.seal)
 			}
+		}
+	}
+	if slices.ContainsFunc(v.saved, func(s series) bool { return s.last().pushed && s.untimed() }) {
+		v.rhythm = max(v.rhythm, min(p.longestGap(), firstRhythm)) // A new series is taken to be like the others.
+		if slices.ContainsFunc(v.saved, func(s series) bool { return len(v.takenOver(s)) > 0 }) {
+			v.rhythm = max(v.rhythm, firstRhythm) // Those are its pusher's too, and have nothing of their collector's interval.
 		}
 	}
 	return v
