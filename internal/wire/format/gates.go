@@ -36,4 +36,6 @@ const (
 	EarlyTurnsAreWhole Gate = 9
 	// DropsEndAllSenders names no pair for the steps around a drop of its series, or the end of one.
 	DropsEndAllSenders Gate = 9
+	// SalvagedDays gives up only what two owners find damaged of a moved day, and keeps its object.
+	SalvagedDays Gate = 9
 )
