@@ -82,6 +82,16 @@ func (s spliceSource) Complete(number publish.Lane, column int32) int64 {
 	return s.lane(number).CompleteOf(column)
 }
 
+func (s spliceSource) Unheld() (seal, lateSeal int64) {
+	seal, lateSeal = batch.Forever, batch.Forever
+	for from := range s.producer.lanes {
+		if g := from.Progress(); g.State == lane.Live && !from.spare {
+			seal, lateSeal = min(seal, s.producer.awaitedOf(from)), min(lateSeal, g.LateSeal)
+		}
+	}
+	return seal, lateSeal
+}
+
 func (s spliceSource) Claim(number publish.Lane) *publish.Claim {
 	return s.producer.senders[number].claim()
 }

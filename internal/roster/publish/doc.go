@@ -35,7 +35,7 @@
 //	offer.go      rule 1, for each batch
 //	turns.go      rule 2. shortfall.go says how bad a scrape is, and waits.go how long another is waited for
 //	free.go       rule 3, by the times in ledger.go; beside.go keeps a failed scrape's up
-//	hold.go       rule 4; leadins.go names what the seal can no longer wait for
+//	hold.go       rule 4; deadline.go ends every hold, and leadins.go names what the seal can no longer wait for
 //	seam.go       rule 5, with resets.go; order.go applies it to a whole scrape, and overlaps.go to the series that fall all the same
 //	verdict.go    rule 6, with holes.go and firstgaps.go; audit.go names whatever is published otherwise than that assumes
 //	classes.go    sorts the series that fare alike, so that those rules judge one of each sort

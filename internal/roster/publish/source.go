@@ -91,6 +91,8 @@ type Source interface {
 	Standing(lane Lane, column int32) Standing
 	// Complete is just short of the next sample that a lane awaits of a series.
 	Complete(lane Lane, column int32) int64
+	// Unheld is where the lanes alone would have the two seals of Splice.Hold.
+	Unheld() (seal, lateSeal int64)
 	// Claim takes a pass over all of a lane's series. Failures is the part of it that takes none.
 	Claim(Lane) *Claim
 	Failures(lane Lane, up int32) []batch.Span

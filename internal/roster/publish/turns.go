@@ -50,6 +50,7 @@ func (s *Splice) Settle(news bool) Verdict {
 		r.holdSeal()
 		r.holdForPieces()
 		r.holdForDated()
+		r.limitHold()
 	}
 	if news || s.changed {
 		s.settleDoubts()

@@ -547,6 +547,7 @@
 - [A gateway's replica labels did not reach the server that answered a remote read](pairs/a-gateway-kept-its-replica-labels-to-itself.md)
 - [Quantiles were refused once a pair's standby was upgraded to Prometheus 3](pairs/a-half-upgraded-pair-lost-its-quantiles.md)
 - [A healthy pair can be named while series come and go](pairs/a-healthy-pair-is-named.md)
+- [One host of a pair could hold the watermark for ever](pairs/a-hold-had-no-deadline.md)
 - [A clean answer about a late pair's dated series changed](pairs/a-late-pairs-dated-series-can-change.md)
 - [A replica's late queue can revise a clean answer beside a collector](pairs/a-late-queue-revises-an-answer.md)
 - [A pair's late value was missing from clean answers while it waited for the leader](pairs/a-late-value-waited-unnamed.md)
