@@ -94,7 +94,8 @@ func (m *members) urlsInOtherZones() (urls []string) {
 	all := placement.Map{Members: m.all()}
 	self := all.Member(m.cfg.Name)
 	for _, p := range m.others() {
-		if other := all.Member(p.Name); self != nil && other != nil && other.Zone != self.Zone && !other.Dead {
+		other := all.Member(p.Name)
+		if areKnown := self != nil && other != nil; areKnown && other.Zone != self.Zone && !other.Dead {
 			urls = append(urls, p.url)
 		}
 	}

@@ -20,7 +20,7 @@ func TestACollectorIsDeniedWhileTheServersAreTooOld(t *testing.T) {
 		fmt.Fprint(w, `{"producer_label": "host", "serving": true, "history": "X/1"}`)
 	}))
 	defer servers.Close()
-	theirs.Store(format.Current - 1)
+	theirs.Store(format.OldestLive - 1)
 	u, err := New([]string{servers.URL}, servers.Client(), slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
@@ -31,13 +31,13 @@ func TestACollectorIsDeniedWhileTheServersAreTooOld(t *testing.T) {
 		if err := u.Denied(); (err != nil) != denied {
 			t.Errorf("with servers of format %d: %v", theirs.Load(), err)
 		}
-		theirs.Store(format.Current)
+		theirs.Store(format.OldestLive)
 	}
 }
 
 func TestServersThatAreTooOldHearWhomTheyKeepWaiting(t *testing.T) {
 	servers := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set(format.Header, fmt.Sprint(format.Current-1))
+		w.Header().Set(format.Header, fmt.Sprint(format.OldestLive-1))
 		w.WriteHeader(http.StatusServiceUnavailable)
 	}))
 	defer servers.Close()

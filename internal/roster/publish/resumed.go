@@ -33,7 +33,8 @@ func (s *Splice) resumesBeside(t *target, lane Lane, at int64, leader Lane) bool
 	m := t.term(place)
 	beginsTerm := m.unproven && m.lane == lane && m.first == at
 	isLedByOther := leader != lane && leader != nobody
-	return beginsTerm && isLedByOther && t.term(place-1).lane == nobody && s.goesBy(format.WholeResumedScrapes)
+	isBeside := beginsTerm && isLedByOther && t.term(place-1).lane == nobody
+	return isBeside && s.goesBy(format.WholeResumedScrapes)
 }
 
 // isBesideResumed reports whether a value is of a turn around that scrape which another lane has begun to supply.

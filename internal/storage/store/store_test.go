@@ -305,7 +305,7 @@ func TestAReplicaStopsAtWhatALaterBuildWrote(t *testing.T) {
 	t.Parallel()
 	n := startCluster(t, 1, func(cfg *Config) { cfg.Shards = 5 })[0]
 	newerRecord, newerBatch := (&logrecord.Record{}).Encode(), batch.Probe("a")
-	newerRecord[0]++
+	newerRecord[0] = format.Current + 1
 	newerBatch[0] = 99
 	newerFlag := (&logrecord.Record{Flags: 1 << 15}).Encode()
 	newerLimit := bytes.Replace((&logrecord.Record{Flags: logrecord.IsTick}).Encode(), []byte("Retire"), []byte("Future"), 1)
