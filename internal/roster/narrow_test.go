@@ -27,7 +27,11 @@ func pushedBy(producers ...string) *Roster {
 
 func narrowed(t *testing.T, r *Roster, to ...string) *Roster {
 	t.Helper()
-	checkpoint, err := Narrow("instance", r.Checkpoint(), func(id string) bool { return slices.Contains(to, id) }, " too")
+	r, err := Restore("instance", r.Checkpoint())
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkpoint, err := r.Narrow(func(id string) bool { return slices.Contains(to, id) }, " too")
 	if err == nil {
 		r, err = Restore("instance", checkpoint)
 	}

@@ -17,7 +17,7 @@ import (
 // eachFixture runs a test on what each older version made of TestMakeFixture.
 func eachFixture(t *testing.T, test func(*site, facts)) {
 	t.Parallel()
-	for _, commit := range []string{"e4d012a", "58391f9b", "7b64f192", "7ea33814"} {
+	for _, commit := range []string{"e4d012a", "58391f9b", "7b64f192", "7ea33814", "46ae9285"} {
 		t.Run(commit, func(t *testing.T) {
 			s := unpack(t, "testdata/senders-of-"+commit+".zip")
 			text, err := os.ReadFile(filepath.Join(s.dir, "facts.json"))

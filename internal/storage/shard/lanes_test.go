@@ -11,10 +11,10 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/roster"
 	"vouch/internal/roster/evidence"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/storage/rawstore"
+	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
 
@@ -189,10 +189,9 @@ func TestAHostWithTwoSendersIsConverted(t *testing.T) {
 	r := &replica{dir: t.TempDir()}
 	must(0, os.CopyFS(r.dir, os.DirFS("testdata/two-senders-in-format-5")))
 	db, state, err := rawstore.Open(rawstore.Config{Dir: r.dir, ProducerLabel: label})
+	must(0, err)
+	_, err = shard.Narrow(label, db, state, func(string) bool { return true }, "")
 	must(0, errors.Join(err, db.Close()))
-	if _, err := roster.Narrow(label, state.Data, func(string) bool { return true }, ""); err != nil {
-		t.Fatal(err)
-	}
 	r.open(t)
 	defer r.db.Close()
 	for second := int64(21); second <= 40; second++ {

@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"vouch/internal/roster"
 	"vouch/internal/storage/backup"
 	"vouch/internal/storage/rawstore"
+	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
 
@@ -54,7 +54,7 @@ func (r *replica) narrow(ctx context.Context, dir string) (err error) {
 	}
 	defer func() { err = errors.Join(err, db.Close()) }()
 	stays := func(producer string) bool { return batch.ShardOf(producer, cfg.Shards) == r.handle.index }
-	if state.Data, err = roster.Narrow(cfg.ProducerLabel, state.Data, stays, fmt.Sprint(" of ", r.stream)); err != nil {
+	if state.Data, err = shard.Narrow(cfg.ProducerLabel, db, state, stays, fmt.Sprint(" of ", r.stream)); err != nil {
 		return err
 	}
 	if err := db.Narrow(ctx, stays); err != nil {
