@@ -55,6 +55,8 @@ func newBlockWriter(dir string) (b *blockWriter, err error) {
 	b = &blockWriter{dir: dir, symbols: map[string]struct{}{}, meta: tsdb.BlockMeta{
 		ULID: id, MinTime: math.MaxInt64, MaxTime: math.MinInt64, Version: 1, Compaction: tsdb.BlockMetaCompaction{Level: 1, Sources: []ulid.ULID{id}},
 	}}
+	// Without this hint, a Prometheus takes the block for its own, and discards all in its log that precedes the block's end.
+	b.meta.Compaction.SetOutOfOrder()
 	if err := os.RemoveAll(dir); err != nil {
 		return b, err
 	} else if b.chunks, err = chunks.NewWriter(filepath.Join(dir, "chunks"), chunks.WithSegmentSize(segmentBytes)); err != nil {

@@ -19,6 +19,9 @@ import (
 // mostAhead is how far in the future a sample may be, in milliseconds.
 const mostAhead = 60_000
 
+// A Prometheus keeps up to headLength in its log, and cuts its blocks from that at multiples of headBlock.
+const headLength, headBlock = 3 * 3600_000, 2 * 3600_000
+
 // A Job says what to export.
 type Job struct {
 	Matchers []*labels.Matcher
@@ -44,6 +47,9 @@ type plan struct {
 	From        int64 `json:"from"`
 	To          int64 `json:"to"`
 	BlockLength int64 `json:"block_length"`
+	// Recent is the time from which on blocks also end where a Prometheus cuts its head, or zero. That merges a block with any of its own that
+	// it overlaps, and at its next start discards all in its log that precedes the merged block's end.
+	Recent int64 `json:"recent,omitzero"`
 	// Beyond has the times that were asked for, and that the cluster no longer had or had yet to have.
 	Beyond []apiv1.Gap `json:"beyond,omitempty"`
 }
@@ -89,6 +95,7 @@ func TimeText(ms int64) string { return time.UnixMilli(ms).UTC().Format(time.RFC
 // planAt takes what the cluster says now.
 func (j Job) planAt(now apiv1.Gaps) *plan {
 	p := &plan{Arguments: j.arguments(), origin: originOf(now), From: max(now.Earliest, now.KeptFrom), To: now.Taken, BlockLength: j.BlockLength.Milliseconds()}
+	p.Recent = (now.Taken - headLength) / headBlock * headBlock
 	if j.Until != nil {
 		p.To = min(*j.Until, now.Taken+mostAhead)
 		if p.To < *j.Until {
@@ -119,6 +126,9 @@ func (p *plan) periods() iter.Seq2[int64, int64] {
 	return func(yield func(int64, int64) bool) {
 		for from := p.From; from <= p.To; {
 			next := (from/p.BlockLength + 1) * p.BlockLength
+			if p.Recent != 0 {
+				next = min(next, max(p.Recent, (from/headBlock+1)*headBlock))
+			}
 			if !yield(from, min(next-1, p.To)) {
 				return
 			}
