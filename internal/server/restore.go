@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"vouch/internal/log/shardlog"
 	"vouch/internal/query/control"
 	"vouch/internal/ruler"
+	"vouch/internal/sched/pause"
 	"vouch/internal/storage/backup"
 	"vouch/internal/storage/store"
 	"vouch/internal/storage/store/retention"
@@ -56,6 +58,37 @@ func (c Config) openBackup(ctx context.Context) (*backup.Backup, map[string]uint
 		}
 	}
 	return b, bases, nil
+}
+
+// A final backup says that nothing was acknowledged after it. That ends as soon as a restored cluster serves, so the claim is good for one
+// restore: the founders note it in their history, and void it before they open a shard.
+
+// takesClaim reports whether the backup is final, and this server could void that.
+func (s *server) takesClaim() bool {
+	if !s.restore.IsFinal() {
+		return false
+	}
+	err := s.restore.CheckSpendable()
+	if err != nil {
+		s.log.Warn("cannot write to the final backup, so a cluster that this server founds names the time since as lost", "err", err)
+	}
+	return err == nil
+}
+
+// spendClaim follows the opening of the log, which refuses another cluster's backup.
+func (s *server) spendClaim(ctx context.Context) error {
+	const retry = time.Second
+	for s.holdsClaim {
+		if err := s.restore.SpendClaim(); err == nil {
+			s.holdsClaim = false
+		} else {
+			s.log.Error("this server waits until it can mark the final backup as restored; let it write there, or delete its final.json", "err", err)
+			if !pause.For(ctx, retry) {
+				return ctx.Err()
+			}
+		}
+	}
+	return nil
 }
 
 // readStates returns the snapshots that the plan's and the rules' streams start from, unless they have newer ones.

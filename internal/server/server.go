@@ -49,18 +49,19 @@ import (
 )
 
 type server struct {
-	cfg      Config
-	log      *slog.Logger
-	members  *members
-	clock    *clock.Clock
-	memory   memory.HeapMonitor
-	capacity capacity.Keeper
-	registry *prometheus.Registry
-	archives *filestore.Store
-	restore  *backup.Backup    // nil without --restore, like the next
-	bases    map[string]uint64 // its position in each stream
-	founding shardlog.Founding
-	formats  formats
+	cfg        Config
+	log        *slog.Logger
+	members    *members
+	clock      *clock.Clock
+	memory     memory.HeapMonitor
+	capacity   capacity.Keeper
+	registry   *prometheus.Registry
+	archives   *filestore.Store
+	restore    *backup.Backup    // nil without --restore, like the next
+	bases      map[string]uint64 // its position in each stream
+	holdsClaim bool              // the backup is final, and this server has yet to void that
+	founding   shardlog.Founding
+	formats    formats
 
 	backend    atomic.Pointer[dispatch.Backend]
 	served     atomic.Bool // it has caught up with the log at least once
@@ -115,6 +116,7 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 	}
 	if s.restore != nil {
 		s.clock.Restored(s.restore.Began, s.restore.Leaps[:]...)
+		s.holdsClaim = s.takesClaim()
 	}
 	s.resume(was)
 	if err := s.meetPeers(ctx, was.Format); err != nil || ctx.Err() != nil {
@@ -225,6 +227,9 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 		}
 		err = errors.Join(err, b.Log.Close())
 	}()
+	if err := s.spendClaim(ctx); err != nil {
+		return err
+	}
 	restored, err := s.readStates(ctx, b.Log)
 	if errors.Is(err, shardlog.ErrClosed) {
 		return errSuperseded
@@ -363,7 +368,7 @@ func (s *server) openLog(ctx context.Context) (_ *shardlog.Log, err error) {
 	}
 	if s.restore != nil {
 		cfg.Cluster, _, _ = strings.Cut(s.restore.History, "/")
-		cfg.Final = s.restore.IsFinal()
+		cfg.Final = s.holdsClaim
 	}
 	if s.cfg.alone() {
 		cfg.Members = []shardlog.Member{{Name: s.cfg.Name, Zone: s.cfg.Zone}}

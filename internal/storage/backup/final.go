@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,8 +12,8 @@ import (
 	"vouch/internal/storage/backup/place"
 )
 
-// claimFile says that the backup's cluster has taken no samples since. It is written before the halt begins, and made void before
-// that ends. It is apart from the manifest, so that a backup which is still being written cannot undo the voiding.
+// claimFile says that no cluster has taken samples since the backup. It is written before the halt begins, and made void before
+// that ends, or a restored cluster serves. It is apart from the manifest, so that a backup which is still being written cannot undo the voiding.
 const claimFile = "final.json"
 
 type claim struct {
@@ -42,6 +43,28 @@ func (w *Writer) ClaimFinal(halt string) error { return claim{Halt: halt}.put(w.
 func (b *Backup) IsFinal() bool {
 	c, err := readClaim(b.at)
 	return err == nil && c.Halt != "" && !c.Void
+}
+
+// CheckSpendable fails if SpendClaim could not write. It leaves the claim alone, which another server may be voiding.
+func (b *Backup) CheckSpendable() error {
+	name := claimFile + "." + rand.Text()
+	err := b.at.Put(name, func(io.Writer) error { return nil })
+	if err == nil {
+		_ = b.at.Remove(name) // An empty file does no harm.
+	}
+	return err
+}
+
+// SpendClaim makes an ordinary backup of a final one. Several servers may do that at once.
+func (b *Backup) SpendClaim() error {
+	c, err := readClaim(b.at)
+	if err == nil && !c.Void {
+		err = claim{Halt: c.Halt, Void: true}.put(b.at)
+	}
+	if errors.Is(err, fs.ErrNotExist) && !b.IsFinal() {
+		return nil
+	}
+	return err
 }
 
 // LacksManifest reports whether it is sure that a location has no whole backup.
