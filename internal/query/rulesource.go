@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/prometheus/promql"
+
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/cut"
@@ -171,17 +173,28 @@ func (s *ruleSource) Evaluate(ctx context.Context, r *rulebook.Rule, g engine.Gr
 		s.note(a)
 		return nil
 	})
-	if isOfExpression(ctx, err) || errors.Is(err, meter.ErrLimit) {
+	switch {
+	case isOverLimit(err) && g.Len() > 1:
+		return nil, recording.ErrTooLarge
+	case isOverLimit(err): // Another request, or a larger server, may have the room.
+		return nil, refusal.New(refusal.Overloaded, "a step of the recording rule %s is too large: %v; narrow the rule, or raise --memory", r.Name, err).ForGood()
+	case isOfExpression(ctx, err):
 		return nil, recording.Fail(err)
 	}
 	return result, err
+}
+
+// isOverLimit reports whether work has failed for want of memory or time, which says nothing of a rule's results.
+func isOverLimit(err error) bool {
+	_, tooMany := errors.AsType[promql.ErrTooManySamples](err)
+	return tooMany || errors.Is(err, meter.ErrLimit)
 }
 
 // isOfExpression reports whether an error follows from a rule and its samples. That is kept, and even pinned, so trouble in reading them must not pass for it.
 func isOfExpression(ctx context.Context, err error) bool {
 	_, isBug := errors.AsType[*Bug](err)
 	isOfStorage := engine.IsOfStorage(err) || errors.Is(err, rawstore.ErrDamaged)
-	return Failed(err) && ctx.Err() == nil && !isBug && !isOfStorage && !errors.Is(err, recording.ErrFilling)
+	return Failed(err) && ctx.Err() == nil && !isBug && !isOfStorage && !isOverLimit(err) && !errors.Is(err, recording.ErrFilling)
 }
 
 // note takes what the request is to know of a nested attempt.

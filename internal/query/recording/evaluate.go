@@ -63,7 +63,7 @@ func (s *Session) evaluate(ctx context.Context, h *held, g engine.Grid, basis ti
 	}
 	_, failed := errors.AsType[Failure](err)
 	switch {
-	case failed && g.Len() > 1:
+	case failed && g.Len() > 1, errors.Is(err, ErrTooLarge):
 		return s.evaluateHalves(ctx, h, g, basis)
 	case failed:
 		result = &Result{Notes: r.Failure(err, g.Start)}

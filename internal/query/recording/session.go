@@ -67,6 +67,9 @@ func Fail(err error) error { return Failure{err} }
 
 func (f Failure) Unwrap() error { return f.error }
 
+// ErrTooLarge is Evaluate's error for several steps of which fewer may fit into a request's budget.
+var ErrTooLarge = errors.New("the steps are too large to evaluate together")
+
 // ErrFilling means that a session has evaluated as much as one may. The next goes on from there.
 var ErrFilling = errors.New("the history of its recording rules is still being evaluated")
 

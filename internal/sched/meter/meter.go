@@ -13,6 +13,7 @@
 package meter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,14 +91,7 @@ func (m *Meter) Charge(ctx context.Context, c Cost) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	total := Cost{m.spent.Bytes + c.Bytes, m.spent.Work + c.Work}
-	limit := m.Limit
-	if limit == (Cost{}) {
-		limit = DefaultLimit
-	}
-	if m.Room != nil { // A large claim gets no more than half of it, so retrying would be in vain.
-		limit.Bytes = min(limit.Bytes, m.Room.Bytes/2)
-	}
-	if err := limit.Allows(total); err != nil {
+	if err := m.limit().Allows(total); err != nil {
 		return err
 	}
 	// Waiting comes first, so that those who wait hold no room.
@@ -112,6 +106,17 @@ func (m *Meter) Charge(ctx context.Context, c Cost) error {
 	m.spent = total
 	return nil
 }
+
+func (m *Meter) limit() Cost {
+	limit := cmp.Or(m.Limit, DefaultLimit)
+	if m.Room != nil { // A large claim gets no more than half of it, so retrying would be in vain.
+		limit.Bytes = min(limit.Bytes, m.Room.Bytes/2)
+	}
+	return limit
+}
+
+// Spare returns the bytes that the request may yet be charged.
+func (m *Meter) Spare() int64 { return m.limit().Bytes - m.Held() }
 
 // Allows says how a cost is over this limit, if it is.
 func (limit Cost) Allows(c Cost) error {
