@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"vouch/internal/cli/render"
+	"vouch/internal/roster/moved"
 	"vouch/internal/ruler"
 	"vouch/internal/storage/backup"
 	"vouch/internal/storage/history"
@@ -166,10 +167,11 @@ func (j backupJob) check() error {
 	if err := j.readThrough(b); err != nil {
 		return err
 	}
-	if err := probeMoved(j.cmd.Context(), b); err != nil {
+	expired, err := probeMoved(j.cmd.Context(), b)
+	if err != nil {
 		return err
 	}
-	return j.report(b, b.Bytes())
+	return j.report(b, b.Bytes(), expired...)
 }
 
 func (j backupJob) readThrough(b *backup.Backup) error {
@@ -189,8 +191,8 @@ func (j backupJob) readThrough(b *backup.Backup) error {
 	return nil
 }
 
-// report says what a backup has. Checked is how many of its bytes this command has seen.
-func (j backupJob) report(b *backup.Backup, checked int64) error {
+// report says what a backup has. Checked is how many of its bytes this command has seen, and expired the days that its bucket has let go since.
+func (j backupJob) report(b *backup.Backup, checked int64, expired ...moved.Date) error {
 	shortfalls, err := store.Shortfalls(b)
 	if err != nil {
 		return err
@@ -222,6 +224,9 @@ func (j backupJob) report(b *backup.Backup, checked int64) error {
 		fmt.Fprintln(w, ".")
 		if dates, where := movedDates(shortfalls); dates != nil {
 			fmt.Fprintf(w, "It only lists what has moved to %s: %s. A restore needs that as its --object-store.\n", where, history.NameDates(dates))
+		}
+		if expired != nil {
+			fmt.Fprintf(w, "The bucket no longer has %s. That time has passed the retention since, and a restore lacks it.\n", history.NameDates(expired))
 		}
 		if b.IsFinal() {
 			fmt.Fprintln(w, "It is final: its cluster takes no more samples. Stop that and restore the backup, or run `vouch resume`.")

@@ -20,9 +20,9 @@ import (
 func giveUpCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "give-up-day DATE", GroupID: "run", Args: arguments(1, 1),
-		Short: "Do without a day's missing or damaged objects in the bucket, for good",
-		Long: `Queries that need such an object are refused. If you cannot put it back, this has them answered without it,
-and with a warning. It reads the day's objects first, and keeps those that are sound.`,
+		Short: "Do without what is missing or damaged of a day in the bucket",
+		Long: `Queries that need such an object are refused. If you cannot put it back, this has them answered from what still
+passes its checksums, and with a warning. Two owners of the shard must find the damage. No object is deleted for it.`,
 		Example: "  vouch give-up-day 2026-03-14 --server https://10.0.0.1:9090 --credentials certs/admin",
 	}
 	r := newRemote(cmd)
@@ -33,7 +33,7 @@ and with a warning. It reads the day's objects first, and keeps those that are s
 		}
 		return show(cmd, r, shards, func(w io.Writer, shards []int) {
 			if len(shards) == 0 {
-				fmt.Fprintf(w, "No object of %s is missing or damaged, so nothing was changed.\n", args[0])
+				fmt.Fprintf(w, "No object of %s is newly missing or damaged, so nothing was changed.\n", args[0])
 			} else {
 				fmt.Fprintf(w, "Gave up %s in %s.\n", args[0], render.Count(len(shards), "shard"))
 			}
@@ -53,23 +53,27 @@ func movedDates(shards []store.Shortfall) (dates []moved.Date, where string) {
 	return slices.Compact(dates), where
 }
 
-// probeMoved fails unless the objects that a backup lists are there. It leaves out those that have passed the retention since.
-func probeMoved(ctx context.Context, b *backup.Backup) error {
+// probeMoved fails unless the objects that a backup lists are there. It returns those that are gone, but have passed the retention since.
+func probeMoved(ctx context.Context, b *backup.Backup) (expired []moved.Date, _ error) {
 	shards, err := store.Shortfalls(b)
 	dates, where := movedDates(shards)
 	if err != nil || dates == nil {
-		return err
+		return nil, err
 	}
 	var days []moved.Day
+	keptFrom := batch.Never
 	for _, s := range shards {
-		kept := batch.Span{From: batch.Never, To: batch.Forever}
 		if s.KeptFrom > 0 {
-			kept.From = s.KeptFrom + time.Since(b.Began).Milliseconds()
+			keptFrom = max(keptFrom, s.KeptFrom+time.Since(b.Began).Milliseconds())
 		}
-		days = append(days, s.Moved.During(kept)...)
+		days = append(days, s.Moved.During(batch.Span{From: batch.Never, To: batch.Forever})...)
 	}
-	if err := history.New(history.Config{Location: where}).Probe(ctx, days); err != nil {
-		return fmt.Errorf("the backup's own files are whole, but it also needs %s: %w", where, err)
+	lacking, err := history.New(history.Config{Location: where}).Lacking(ctx, days)
+	if err != nil {
+		return nil, fmt.Errorf("the backup's own files are whole, but it also needs %s: %w", where, err)
+	} else if slices.ContainsFunc(lacking, func(d moved.Date) bool { return d.End() > keptFrom }) {
+		return nil, fmt.Errorf("the backup's own files are whole, but a restore cannot read %s from the bucket %s, whose objects are missing or damaged; "+
+			"put those back from its versions, or use a newer backup", history.NameDates(lacking), where)
 	}
-	return nil
+	return lacking, nil
 }

@@ -413,6 +413,12 @@ func (m *month) restoreBeside(flags []string) {
 	m.awaitOthers(day, before)
 	output, err := m.Vouch("backup", dir, "--check")
 	harness.Must(t, lacks(fmt.Sprint(output, err), "cannot read "+day+" from the bucket", "exit status 1"))
+	late := harness.Up(t, append(flags, "--nodes", "1", "--restore", dir)...)
+	harness.Eventually(t, func() error {
+		status, _ := late.Vouch("status")
+		return lacks(status, "the objects of "+day+" in", "missing or damaged")
+	})
+	late.Up.Stop(syscall.SIGTERM)
 }
 
 func (m *month) giveUp() {

@@ -51,12 +51,28 @@ type Object struct {
 	Reach          int64 `json:",omitzero"` // the oldest time that those tell of, which may be long before the day
 }
 
-// A Day is one that has moved. Its Name is empty if its object has been given up.
+// A Damage is how much of an object fails to be read. Each takes in the one before.
+type Damage int
+
+const (
+	Sound        Damage = iota
+	InSamples           // or in their index
+	InDepartures        // as when it is missing
+)
+
+// A Day is one that has moved. Its Name is empty if format 8 has given up its object.
 type Day struct {
 	Date Date
 	Object
 	Listed uint64 // the position at which the object took its samples' place
 	Clean  uint64 // no erasure up to this position concerns the object
+	// GivenUp is what reads do without, wherever they find it damaged. Its time is named as lost.
+	GivenUp Damage `json:",omitzero"`
+}
+
+// DoesWithout reports whether a read passes over a part of its object that is missing or damaged.
+func (d Day) DoesWithout(p Part) bool {
+	return d.GivenUp == InDepartures || d.GivenUp == InSamples && p != d.Departures
 }
 
 // An Erasure is a deletion that some objects still have the samples of.

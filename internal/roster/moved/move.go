@@ -38,7 +38,8 @@ const (
 	Confirm Kind = "confirm" // another has read that back, and found its own samples
 	Abandon Kind = "abandon"
 	Clear   Kind = "clear"   // a day's object has none of the series that the erasures up to a position delete
-	GiveUp  Kind = "give up" // by an operator's order, a day does without its object
+	GiveUp  Kind = "give up" // a day does without its object. Only servers of format 8 write that
+	Salvage Kind = "salvage" // by an operator's order, a day does without what is damaged of its object, and keeps that listed
 )
 
 // A Step is a record of a shard's log.
@@ -50,8 +51,9 @@ type Step struct {
 	WithoutStandby bool    `json:",omitzero"`
 	Object         *Object `json:",omitempty"` // of Upload
 	Where          string  `json:",omitempty"` // of Confirm
-	Name           string  `json:",omitempty"` // of the object that Clear or GiveUp is about
+	Name           string  `json:",omitempty"` // of the object that Clear, GiveUp or Salvage is about
 	Through        uint64  `json:",omitzero"`  // of Clear
+	Damage         Damage  `json:",omitzero"`  // of Salvage
 }
 
 // State is all that a shard's replica knows at one moment.

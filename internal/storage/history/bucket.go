@@ -54,7 +54,7 @@ type Bucket struct {
 	opened  place.Place
 
 	mu      sync.Mutex
-	damaged map[string]string // why, by object
+	damaged map[damagedKey]bool
 }
 
 // New does not reach the bucket, so a server starts while that is down.
@@ -63,7 +63,7 @@ func New(cfg Config) *Bucket {
 	if cfg.Open == nil {
 		cfg.Open = place.Of
 	}
-	return &Bucket{cfg: cfg, cache: newCache(cfg.CacheBytes), slots: make(chan struct{}, requestsAtOnce), opening: make(chan struct{}, 1), damaged: map[string]string{}}
+	return &Bucket{cfg: cfg, cache: newCache(cfg.CacheBytes), slots: make(chan struct{}, requestsAtOnce), opening: make(chan struct{}, 1), damaged: map[damagedKey]bool{}}
 }
 
 // Location is as in the Config.
@@ -168,13 +168,19 @@ func (b *Bucket) note(err error, size int64) error {
 	return err
 }
 
-// noteDamage remembers what a read has found of an object, if that is damage.
-func (b *Bucket) noteDamage(name string, err error) {
+// A damagedKey is an object, as far as it has not been given up.
+type damagedKey struct {
+	name    string
+	givenUp moved.Damage
+}
+
+// noteDamage remembers that a read has found some in a day's object.
+func (b *Bucket) noteDamage(d moved.Day) {
 	const most = 10_000 // A wrong prefix has all objects missing.
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if errors.Is(err, ErrDamaged) && len(b.damaged) < most {
-		b.damaged[name] = err.Error()
+	if len(b.damaged) < most {
+		b.damaged[damagedKey{d.Name, d.GivenUp}] = true
 	}
 }
 
@@ -186,7 +192,7 @@ func (b *Bucket) Damaged(days []moved.Day) (found []moved.Day) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, d := range days {
-		if b.damaged[d.Name] != "" {
+		if b.damaged[damagedKey{d.Name, d.GivenUp}] {
 			found = append(found, d)
 		}
 	}

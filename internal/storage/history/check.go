@@ -119,6 +119,26 @@ func (b *Bucket) Probe(ctx context.Context, days []moved.Day) error {
 	return source{b, true}.each(ctx, wants, func(int, []byte) error { return nil })
 }
 
+// Lacking probes all of some days, and returns those whose objects are missing or damaged, in order. It fails if it cannot tell.
+func (b *Bucket) Lacking(ctx context.Context, days []moved.Day) (dates []moved.Date, _ error) {
+	const together = 32
+	for some := range slices.Chunk(days, together) {
+		err := b.Probe(ctx, some)
+		for i := 0; i < len(some) && errors.Is(err, ErrDamaged); i++ {
+			if own := b.Probe(ctx, some[i:i+1]); errors.Is(own, ErrDamaged) {
+				dates = append(dates, some[i].Date)
+			} else if own != nil {
+				return nil, own
+			}
+		}
+		if err != nil && !errors.Is(err, ErrDamaged) {
+			return nil, err
+		}
+	}
+	slices.Sort(dates)
+	return slices.Compact(dates), nil
+}
+
 // Scrub reads all of a day's object, past the cache, and checks every checksum. It calls pace with the bytes of each round.
 func (b *Bucket) Scrub(ctx context.Context, day moved.Day, pace func(bytes int64)) error {
 	from := source{b, true}
@@ -146,13 +166,41 @@ func (b *Bucket) Scrub(ctx context.Context, day moved.Day, pace func(bytes int64
 	if err == nil {
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		delete(b.damaged, day.Name)
+		delete(b.damaged, damagedKey{day.Name, day.GivenUp})
 	}
 	return err
 }
 
+// Survey reads all of a day's object, and says how much of it is damaged. It fails if it cannot tell, as when this is not
+// where the days were moved to, and has none of the others.
+func (b *Bucket) Survey(ctx context.Context, days *moved.Days, day moved.Day) (moved.Damage, error) {
+	if b == nil {
+		return moved.Sound, errNoBucket
+	}
+	day.GivenUp = moved.Sound
+	err := b.Scrub(ctx, day, func(int64) {})
+	if !errors.Is(err, ErrDamaged) {
+		return moved.Sound, err
+	}
+	isThere := func(d moved.Day) bool {
+		d.GivenUp = moved.Sound
+		return d.Name != "" && b.Probe(ctx, []moved.Day{d}) == nil
+	}
+	if b.Location() != days.Where && !slices.ContainsFunc(days.List, isThere) {
+		return moved.Sound, fmt.Errorf("its --object-store is %s, which has none of the days that were moved to %s", b.Location(), days.Where)
+	}
+	day.Contents = moved.Part{}
+	if err := b.Probe(ctx, []moved.Day{day}); !errors.Is(err, ErrDamaged) {
+		return moved.InSamples, err
+	}
+	return moved.InDepartures, nil
+}
+
 // IsErased reports whether some erasure has deleted a sample, or may have, that a day's object still has.
 func (r Reading) IsErased(ctx context.Context, day moved.Day) (bool, error) {
+	if day.GivenUp != moved.Sound { // What cannot be read now may be put back.
+		return true, nil
+	}
 	erasures, err := r.erasures()
 	found := errors.New("found")
 	for i := 0; i < len(erasures) && err == nil; i++ {

@@ -29,7 +29,8 @@
 // # What must hold
 //
 //  1. No sample leaves a replica's disk before a second replica has found it in the object, to the bit.
-//  2. A read has all that the listed objects hold, less what was deleted since, or it is refused and names the days.
+//  2. A read has all that the listed objects hold, less what was deleted since, or it is refused and names the days. Once an
+//     operator has given up a day, it has all of that which passes its checksums, and the time is named as lost.
 //  3. An object never changes, and none is deleted while some cluster's shard lists it or may yet do so.
 //  4. Who waits for the bucket holds no slot that a query of recent time needs.
 package history

@@ -20,9 +20,17 @@ const (
 	cheapBytes = 64 << 10
 	// requestBytes is the most that one request is for, unless a part is larger.
 	requestBytes = 4 << 20
-	// roundBytes are fetched together, and held until they have been used.
+	// A round is fetched together, and held until it has been used. It has at most roundBytes, unless a part is larger.
 	roundBytes = 32 << 20
+	// fewShards is the least number of rounds that a request is taken to hold at once.
+	fewShards = 8
 )
+
+// roundSize lets the rounds of all a cluster's shards take a quarter of the memory that a request has left. Reading ahead
+// only saves time, and must not be why a query is refused.
+func roundSize(ctx context.Context, shards int) int64 {
+	return min(roundBytes, meter.Of(ctx).Spare()/int64(4*max(fewShards, shards)))
+}
 
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -37,6 +45,9 @@ type want struct {
 	moved.Part
 	data []byte
 }
+
+// isLost reports whether it has been fetched, and is damage that its day does without.
+func (w *want) isLost() bool { return w.data != nil && len(w.data) == 0 }
 
 func (w *want) key() cacheKey { return cacheKey{w.day.Name, w.At} }
 
@@ -71,10 +82,7 @@ func (s source) fetch(ctx context.Context, wants []*want, peak *meter.Peak) (err
 		return nil
 	}
 	runs := runsOf(lacking)
-	var bytes int64
-	for _, run := range runs {
-		bytes += spread(run)
-	}
+	bytes := spreadOfAll(runs)
 	if err := peak.Reach(ctx, bytes); err != nil {
 		return err
 	}
@@ -85,7 +93,9 @@ func (s source) fetch(ctx context.Context, wants []*want, peak *meter.Peak) (err
 	aside(func() { err = s.fetchRuns(ctx, runs) })
 	isWorthKeeping := !s.uncached && bytes <= s.cache.limit/4 // A long read would push out all that short ones need.
 	for i := 0; err == nil && isWorthKeeping && i < len(lacking); i++ {
-		s.cache.add(lacking[i].key(), lacking[i].data)
+		if !lacking[i].isLost() {
+			s.cache.add(lacking[i].key(), lacking[i].data)
+		}
 	}
 	return err
 }
@@ -113,6 +123,13 @@ func spread(run []*want) int64 {
 	return last.At + last.Bytes - run[0].At
 }
 
+func spreadOfAll(runs [][]*want) (bytes int64) {
+	for _, run := range runs {
+		bytes += spread(run)
+	}
+	return bytes
+}
+
 // fetchRuns goes on after damage, so as to name every day that has some. After any other failure, all the days are in doubt.
 func (s source) fetchRuns(ctx context.Context, runs [][]*want) error {
 	var mu sync.Mutex // guards the next two
@@ -129,7 +146,7 @@ func (s source) fetchRuns(ctx context.Context, runs [][]*want) error {
 			if !errors.Is(err, ErrDamaged) {
 				return err
 			}
-			s.noteDamage(run[0].day.Name, err)
+			s.noteDamage(*run[0].day)
 			mu.Lock()
 			defer mu.Unlock()
 			damaged[run[0].day.Date] = true
@@ -152,14 +169,19 @@ func (s source) fetchRuns(ctx context.Context, runs [][]*want) error {
 
 func (s source) fetchRun(ctx context.Context, run []*want) error {
 	data, err := s.request(ctx, run[0].day.Name, run[0].At, spread(run))
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrDamaged) {
 		return err
 	}
 	for _, w := range run {
-		w.data = data[w.At-run[0].At:][:w.Bytes]
-		if crc32.Checksum(w.data, castagnoli) != w.CRC {
-			return errChecksum
+		if err == nil {
+			w.data = data[w.At-run[0].At:][:w.Bytes]
 		}
+		if err == nil && crc32.Checksum(w.data, castagnoli) == w.CRC {
+			continue
+		} else if !w.day.DoesWithout(w.Part) {
+			return cmp.Or(err, errChecksum)
+		}
+		w.data = []byte{}
 	}
 	return nil
 }
@@ -178,8 +200,8 @@ func (s source) each(ctx context.Context, wants []*want, use func(i int, inflate
 	defer peak.Release()
 	var inflated []byte
 	for first := 0; first < len(wants); {
-		end := first + 1
-		for bytes := wants[first].Bytes; end < len(wants) && bytes < roundBytes; end++ {
+		end, most := first+1, roundSize(ctx, wants[first].day.Shards)
+		for bytes := wants[first].Bytes; end < len(wants) && bytes < most; end++ {
 			bytes += wants[end].Bytes
 		}
 		if err := s.fetch(ctx, wants[first:end], &peak); err != nil {
@@ -187,7 +209,9 @@ func (s source) each(ctx context.Context, wants []*want, use func(i int, inflate
 		}
 		for ; first < end; first++ {
 			var err error
-			if inflated, err = inflater.DecodeAll(wants[first].data, inflated[:0]); err != nil {
+			if wants[first].isLost() {
+				continue
+			} else if inflated, err = inflater.DecodeAll(wants[first].data, inflated[:0]); err != nil {
 				return malformed(wants[first].day, err)
 			}
 			wants[first].data = nil

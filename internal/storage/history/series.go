@@ -44,24 +44,34 @@ func (s *series) fetch() error {
 	if s.pieces[0].data != nil {
 		return nil
 	}
-	drop := func() {
-		for _, w := range q.fetched {
-			w.data = nil
+	q.dropRound()
+	round, most := s.set.all[s.place:], roundSize(s.set.ctx, q.Shards)
+	for {
+		taken := 0
+		for bytes := int64(0); taken == 0 || taken < len(round) && bytes < most; taken++ {
+			for n := range round[taken].pieces {
+				w := &round[taken].pieces[n].want
+				q.fetched, bytes = append(q.fetched, w), bytes+w.Bytes
+			}
 		}
-		q.fetched = q.fetched[:0]
-	}
-	drop()
-	for i, bytes := s.place, int64(0); i < len(s.set.all) && bytes < roundBytes; i++ {
-		for n := range s.set.all[i].pieces {
-			w := &s.set.all[i].pieces[n].want
-			q.fetched, bytes = append(q.fetched, w), bytes+w.Bytes
+		if taken == 1 || spreadOfAll(runsOf(q.fetched)) <= 2*most { // A request also brings what lies between its parts.
+			break
 		}
+		round, q.fetched = round[:taken/2], q.fetched[:0]
 	}
 	err := source{q.Bucket, q.once}.fetch(s.set.ctx, q.fetched, &q.round)
 	if err != nil {
-		drop()
+		q.dropRound()
 	}
 	return err
+}
+
+func (q *querier) dropRound() {
+	for _, w := range q.fetched {
+		w.data = nil
+	}
+	q.fetched = q.fetched[:0]
+	q.round.Release()
 }
 
 // readLocal returns the disk's samples, which last until the next call.
@@ -93,7 +103,9 @@ func (s *series) read(p *bundle.Points) error {
 	q.buffer.Want(0, s.set.span)
 	points := &q.buffer.Points[0]
 	for _, piece := range s.pieces {
-		if err := q.decoder.Decode(points, piece.data, int64(piece.day.Date), s.set.span); err != nil {
+		if piece.isLost() {
+			continue
+		} else if err := q.decoder.Decode(points, piece.data, int64(piece.day.Date), s.set.span); err != nil {
 			return malformed(piece.day, err)
 		} else if err := q.points.Reach(s.set.ctx, 2*int64(points.Bytes())); err != nil { // Its reader still has the series before.
 			return err
@@ -144,6 +156,9 @@ func (s *series) Aggregate(into *window.Series) (ok bool, _ error) {
 	into.Rewind()
 	into.Hide(q.Shown.Last, nil)
 	for _, piece := range s.pieces {
+		if piece.isLost() {
+			continue
+		}
 		err := q.cursor.Open(piece.data, int64(piece.day.Date))
 		if err == nil {
 			err = q.cursor.Advance(into, chunk.Done-1)

@@ -107,7 +107,13 @@ func (s *Shard) Move(step *moved.Step) error {
 		}
 	case moved.GiveUp:
 		if isListed {
-			s.giveUp(day, state.Days.Where)
+			s.giveUp(day, moved.InDepartures, moved.Day{Date: day.Date})
+		}
+	case moved.Salvage:
+		if isListed && step.Damage > day.GivenUp {
+			rest := day
+			rest.GivenUp = step.Damage
+			s.giveUp(day, step.Damage, rest)
 		}
 	default:
 		s.err = moved.Unknown(step.Kind)
@@ -150,14 +156,15 @@ func (s *Shard) confirm(db *rawstore.DB, where string) {
 	s.err = errors.Join(s.roster.Depart(m.Departures, m.Date.End()), s.roster.Err())
 }
 
-// giveUp names the loss for as far back as the object's departures told of.
-func (s *Shard) giveUp(day moved.Day, where string) {
+// giveUp lists what is left of a day. It names the loss for as far back as the object's departures told of, unless those are sound.
+func (s *Shard) giveUp(day moved.Day, damage moved.Damage, rest moved.Day) {
 	lost := day.Date.Span()
-	if day.Departures.Bytes > 0 {
+	if damage == moved.InDepartures && day.Departures.Bytes > 0 {
 		lost.From = min(lost.From, day.Reach)
 	}
 	s.endMoveDuring(day.Date.Span())
-	s.roster.ListDay(moved.Day{Date: day.Date, Listed: s.roster.Position()}, where)
+	rest.Listed = s.roster.Position()
+	s.roster.ListDay(rest, s.Moving().Days.Where)
 	s.roster.Lose(lost)
 }
 

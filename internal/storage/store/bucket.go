@@ -19,7 +19,6 @@ import (
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/store/logwriter"
 	"vouch/internal/wire/batch"
-	"vouch/internal/wire/refusal"
 )
 
 // History says which days a store keeps in a bucket.
@@ -41,6 +40,7 @@ func (s *Store) runBucket(ctx context.Context) {
 	var wg sync.WaitGroup
 	wg.Go(func() { s.poll(ctx, (*replica).moveNext) })
 	wg.Go(func() { s.poll(ctx, (*replica).checkNext) })
+	wg.Go(func() { s.poll(ctx, (*replica).probeRestored) })
 	wg.Go(func() { s.inTurn(ctx, time.Second, (*replica).keepListed) })
 	wg.Go(func() { s.inTurn(ctx, min(time.Minute, s.cfg.History.upkeepEvery()), (*replica).scrubBucket) })
 	for pause.For(ctx, s.cfg.History.upkeepEvery()) {
@@ -59,6 +59,7 @@ type bucketState struct {
 	listing  sync.Mutex   // is held while a list is saved
 	listedAt atomic.Int64 // by the uptime; 0 before the first
 	scrubbed int64        // the last round; belongs to scrubBucket
+	probed   bool         // belongs to probeRestored
 
 	mu           sync.Mutex // guards the rest
 	due          int
@@ -119,6 +120,23 @@ func (r *replica) isFirstOwner() bool {
 	return r.serving() && !slices.ContainsFunc(others, func(name string) bool { return name < r.store.cfg.Name })
 }
 
+// probe leaves the bucket knowing which of some days' objects are gone, which the status then says.
+func (r *replica) probe(ctx context.Context, days []moved.Day) error {
+	lacking, err := r.store.cfg.History.Bucket.Lacking(unmetered(ctx), days)
+	if lacking != nil {
+		r.logger.Error("the bucket does not have some moved days, so queries of that time are refused; see VouchBucketFailing in the runbook", "days", history.NameDates(lacking))
+	}
+	return err
+}
+
+// probeRestored says at once what an old backup lists in vain. If the bucket is down, the scrub does that later.
+func (r *replica) probeRestored(ctx context.Context) {
+	if r.store.cfg.Restore != nil && !r.bucket.probed && r.serving() {
+		r.bucket.probed = true
+		_ = r.probe(ctx, r.movedDays().During(batch.Span{From: batch.Never, To: batch.Forever}))
+	}
+}
+
 // scrubBucket looks whether every object is there four times a day, and reads each through once a month. It needs no memory of that.
 func (r *replica) scrubBucket(ctx context.Context) {
 	const roundsToReadAll = 120
@@ -130,7 +148,7 @@ func (r *replica) scrubBucket(ctx context.Context) {
 	read := cfg.History.Bucket.Damaged(days) // They may have been put back.
 	var err error
 	if round := cfg.Clock.Now().UnixMilli() / (6 * cfg.History.upkeepEvery()).Milliseconds(); round != r.bucket.scrubbed && r.isFirstOwner() {
-		r.bucket.scrubbed, err = round, cfg.History.Bucket.Probe(unmetered(ctx), days)
+		r.bucket.scrubbed, err = round, r.probe(ctx, days)
 		read = append(read, slices.DeleteFunc(days, func(d moved.Day) bool { return (int64(d.Date)/moved.DayLength+round)%roundsToReadAll != 0 })...)
 	}
 	for _, d := range read {
@@ -152,6 +170,7 @@ func (s *Store) sweepBucket(ctx context.Context) {
 	}
 	shards, err := s.Shards(ctx)
 	if err != nil {
+		s.bucketFailure.note("sweep", err)
 		return
 	}
 	var current []*moved.Days
@@ -232,35 +251,6 @@ func (s *Store) BucketStatus() (status BucketStatus) {
 	slices.Sort(status.Damaged)
 	status.Damaged, status.KeptForOthers = slices.Compact(status.Damaged), s.keptForOthers.Load()
 	return status
-}
-
-// GiveUp has each shard whose object of a day is missing or damaged do without it, and returns those shards. Their answers warn from then on.
-func (s *Store) GiveUp(ctx context.Context, date moved.Date) (shards []int, _ error) {
-	readers, err := s.Shards(ctx)
-	if err != nil {
-		return nil, err
-	} else if s.cfg.History.Bucket == nil {
-		return nil, refusal.New(refusal.Unavailable, "%s has no --object-store; ask another server", s.cfg.Name)
-	}
-	for i, r := range readers {
-		day := r.Roster().Moved().On(date)
-		if day.Name == "" {
-			continue
-		}
-		err := s.cfg.History.Bucket.Probe(ctx, []moved.Day{day})
-		if err == nil {
-			err = s.cfg.History.Bucket.Scrub(unmetered(ctx), day, func(int64) {})
-		}
-		if errors.Is(err, history.ErrDamaged) {
-			s.cfg.Logger.Warn("giving up a day of a shard, by an operator's order", "shard", i, "day", date, "err", err)
-			_, err = s.appendStep(ctx, s.handles[i].stream, moved.Step{Kind: moved.GiveUp, Date: date, Name: day.Name})
-			shards = append(shards, i)
-		}
-		if err != nil {
-			return shards, err
-		}
-	}
-	return shards, nil
 }
 
 // LocalFrom returns the time from which on no shard has moved a day, or batch.Never.

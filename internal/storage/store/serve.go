@@ -44,6 +44,7 @@ func (s *Store) newMux() *http.ServeMux {
 	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/stream", s.ofShard(serveStream))
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/views", s.ofShard(serveViews))
 	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/exemplars", s.ofShard(serveExemplars))
+	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/survey", s.ofShard(serveSurvey))
 	mux.HandleFunc("POST "+PathPrefix+"summaries", exchanges(s.serveReads))
 	mux.HandleFunc("POST "+PathPrefix+"held", exchanges(s.serveHeld))
 	mux.HandleFunc("POST "+PathPrefix+"batches", s.serveBatches)

@@ -494,6 +494,7 @@
 - [An administrator's rule file was read into a tree outside the budget](operating/an-administrators-yaml-is-outside-the-budget.md)
 - [In an upgrade, an emptied server of the old version kept the new ones from starting](operating/an-emptied-old-server-stopped-the-new-ones.md)
 - [An eviction lost a collector's spool](operating/an-eviction-lost-the-spool.md)
+- [An export wiped the recent samples of the Prometheus that took it](operating/an-export-wiped-a-prometheus-head.md)
 - [An import into a cluster in format 4 was misjudged for good](operating/an-import-during-the-upgrade-lost-its-notes.md)
 - [An upgrade changed the last minutes of an unruly pair](operating/an-upgrade-changes-an-unruly-pairs-last-minutes.md)
 - [An upgrade of the chart that left out its rules removed them all](operating/an-upgrade-of-the-chart-removed-every-rule.md)
@@ -735,9 +736,11 @@
 - [A collector whose folder was damaged left an ended series absent](storage/a-damaged-collector-left-a-series-absent.md)
 - [An import brought back deleted samples if the last block's `maxTime` was damaged](storage/a-damaged-end-of-a-block-undid-a-deletion.md)
 - [A damaged replica that had to replay a deletion stayed out for minutes](storage/a-damaged-replica-waited-for-a-checkpoint.md)
+- [A final backup named no loss when it was restored a second time](storage/a-final-backup-was-final-twice.md)
 - [With one server frozen, late samples of many hosts were never acknowledged](storage/a-frozen-server-held-up-late-samples.md)
 - [The receipt for a held verdict could show a loss that never was](storage/a-held-verdicts-receipt-showed-a-false-loss.md)
 - [A server without the shard refused a query with U+FFFD](storage/a-mirror-refused-the-replacement-character.md)
+- [A moved day was refused for memory, and an archive kept that failure](storage/a-moved-day-needed-more-memory.md)
 - [A node that was paused while it waited for a client's close carried out a deletion when it woke](storage/a-pause-in-the-wait-for-a-close.md)
 - [A lone query with a very long list was refused for memory](storage/a-query-is-refused-by-its-own-parts.md)
 - [A repair deleted history that was imported after a raised retention](storage/a-repair-deleted-history-below-the-horizon.md)
@@ -752,6 +755,7 @@
 - [History that an import left out for the retention was a clean zero](storage/an-import-cut-by-the-retention-was-clean.md)
 - [An import that does not fit in `--retention-bytes` pushes newer samples out](storage/an-import-pushes-newer-samples-out.md)
 - [History that an import left out for the retention is clean, if no sample marks the cut](storage/an-import-whose-cut-cannot-be-seen.md)
+- [An old backup was called whole, though its bucket had let days go](storage/an-old-backup-lacked-days-in-silence.md)
 - [A log from before a recovery had the newer store set aside](storage/an-old-log-set-the-store-aside.md)
 - [Once the last founder was drained, an old and smaller `--retention-bytes` came back](storage/an-old-size-limit-came-back.md)
 - [A server that did not know the time could certify an answer](storage/an-unknown-time-was-certified.md)
@@ -762,6 +766,7 @@
 - [One damaged small file kept a server down](storage/damaged-identity-kept-a-server-down.md)
 - [A deletion missed the summaries whose samples the retention had dropped](storage/deletion-missed-summaries-past-retention.md)
 - [Servers whose disks were all emptied, or rolled back together, gave clean answers](storage/disks-that-fail-together-said-nothing.md)
+- [A backup of 0.5 crashed every server that restored it into more shards](storage/dividing-an-old-backup-crashed.md)
 - [Once the last founder was drained, one joined server's flag shortened the retention for all](storage/draining-the-last-founder-shortened-the-retention.md)
 - [A read error was blamed on the query, and so on the rule](storage/failed-read-blamed-the-query.md)
 - [Full disks could take minutes to be freed](storage/full-disks-are-freed-late.md)
@@ -776,6 +781,7 @@
 - [Damage to the same samples on every replica exhausted the servers' memory](storage/lost-spans-multiplied.md)
 - [Series that each lacked another label filled the memory](storage/narrowing-labels-ate-memory.md)
 - [New folders were not synced into their parents](storage/new-folders-were-not-synced.md)
+- [`vouch give-up-day` deleted a sound day's only copy](storage/one-server-gave-up-a-sound-day.md)
 - [One server's absence halted the retention](storage/one-servers-absence-halted-the-retention.md)
 - [Pruning deleted the last backup that had lost samples](storage/pruning-deleted-the-last-whole-backup.md)
 - [Pruning could delete the last backup from before a loss](storage/pruning-goes-by-counts.md)

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"net/http"
 	"path"
+	"strconv"
 	"strings"
 	"time"
 
@@ -118,14 +119,9 @@ func (b bucket) ReadAt(name string, p []byte, offset int64) (err error) {
 		if failed != nil {
 			return b.explain(failed)
 		}
-		switch size := aws.ToInt64(object.ContentLength); {
-		case object.ContentRange == nil || size > int64(len(p)):
-			err = errNoRange
-		case size < int64(len(p)):
-			err = ErrShort
-		default:
+		if err = checkRange(aws.ToString(object.ContentRange), offset, int64(len(p))); err == nil {
 			_, err = io.ReadFull(object.Body, p)
-			io.Copy(io.Discard, object.Body) // Only a reply that is read to its end leaves its connection for the next.
+			io.CopyN(io.Discard, object.Body, 1) // Only a reply that is read to its end leaves its connection for the next.
 		}
 		object.Body.Close()
 		if err == nil || err == ErrShort {
@@ -133,6 +129,21 @@ func (b bucket) ReadAt(name string, p []byte, offset int64) (err error) {
 		}
 	}
 	return err
+}
+
+// checkRange fails unless a Content-Range is of the bytes that were asked for. Only the whole size in it can show that an object is
+// short: a reply need not have a length, and a proxy may send less than there is.
+func checkRange(header string, offset, size int64) error {
+	var first, last int64
+	var whole string
+	if _, err := fmt.Sscanf(header, "bytes %d-%d/%s", &first, &last, &whole); err != nil {
+		return errNoRange
+	} else if total, err := strconv.ParseInt(whole, 10, 64); err == nil && total < offset+size {
+		return ErrShort
+	} else if first != offset || last != offset+size-1 {
+		return errNoRange
+	}
+	return nil
 }
 
 func (b bucket) List() (map[string]int64, error) {

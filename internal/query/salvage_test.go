@@ -1,0 +1,77 @@
+package query_test
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"vouch/internal/query/querytest"
+	"vouch/internal/roster/moved"
+	"vouch/internal/wire/batch"
+)
+
+func TestADayThatIsGivenUpKeepsWhatVerifies(t *testing.T) {
+	w := newTwoStores(t, 2)
+	for range 3 {
+		w.night()
+	}
+	r := w.moves
+	r.MoveDays(midnight(1))
+	day := r.Shards[0].Moving().Days.On(moved.Date(midnight(0)))
+	path := filepath.Join(r.Bucket.Location(), day.Name)
+	sound, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	counts := func() querytest.Numbers {
+		t.Helper()
+		a, err := r.Ask(`count_over_time(up[1d])`, querytest.At(day.Date.End()-1), querytest.MinCoverage(0))
+		if err != nil {
+			t.Fatal(err)
+		} else if isGivenUp := r.Shards[0].Moving().Days.On(day.Date).Listed != day.Listed; isGivenUp != strings.Contains(fmt.Sprint(a.Warnings), "may have lost samples") {
+			t.Errorf("given up: %v; the warnings are %q", isGivenUp, a.Warnings)
+		}
+		return querytest.Flatten(a.Value)
+	}
+	salvage := func(want moved.Damage) {
+		t.Helper()
+		damage, err := r.Bucket.Survey(t.Context(), r.Shards[0].Moving().Days, day)
+		if damage != want || err != nil {
+			t.Fatalf("the damage is %d, want %d: %v", damage, want, err)
+		}
+		r.Step(0, moved.Step{Kind: moved.Salvage, Date: day.Date, Name: day.Name, Damage: damage})
+	}
+	whole := counts()
+
+	flipped := slices.Clone(sound)
+	flipped[len("vouch day 1\n")] ^= 1 // That is in the first series of up.
+	os.WriteFile(path, flipped, 0o666)
+	salvage(moved.InSamples)
+	if rest := counts(); len(rest) != len(whole)-1 || len(rest.Differences(whole, 0)) != 1 {
+		t.Errorf("one series is damaged, and %d of %d are left", len(rest), len(whole))
+	}
+	if days := r.Shards[0].Moving().Days.List; r.Bucket.Damaged(days) != nil {
+		t.Error("what is given up still pages")
+	}
+
+	os.Remove(path)
+	salvage(moved.InDepartures)
+	if rest := counts(); len(rest) >= len(whole)-1 {
+		t.Errorf("without an object, %d series of %d are left", len(rest), len(whole))
+	}
+	os.WriteFile(path, sound, 0o666)
+	if !maps.Equal(counts(), whole) {
+		t.Error("an object that is put back is not read")
+	}
+
+	os.WriteFile(path, flipped, 0o666)
+	r.Delete("y", batch.Span{From: batch.Never, To: day.Date.End() - 1})
+	r.MoveDays(midnight(1))
+	if r.Shards[0].Moving().Days.On(day.Date).GivenUp != moved.Sound || len(counts()) != len(whole)-1 {
+		t.Error("what was left has not moved to a sound object")
+	}
+}
