@@ -234,3 +234,40 @@ func TestDistinctCountsAreEstimatedOnlyForThoseWhoAllowIt(t *testing.T) {
 		t.Errorf("exact summaries give %v with the error %+v, want %v", got, b, want)
 	}
 }
+
+// NaNs sort first, and are on no side of any threshold. So the ends of an interval that reaches them say nothing of its middle.
+func TestARankSketchDecidesNothingByAnIntervalThatReachesTheNaNs(t *testing.T) {
+	t.Parallel()
+	const now, idle, bad = querytest.Epoch, 186, 14
+	r, g, n := querytest.New(t, 1, now), querytest.At(now), 0
+	r.Push(parcels(1, 2001, func() float64 {
+		switch n++; {
+		case n <= idle:
+			return math.NaN()
+		case n <= idle+bad:
+			return 0.2 + float64(n)/10_000
+		}
+		return 0.95 + float64(n)/100_000
+	}, now)...)
+	r.Declare(plan.Query{Expr: "quantile(0.5, weight)", Variant: plan.Variant{Ranks: true}})
+	decided := 0
+	for _, format := range []string{"quantile(%v, weight) < 0.9", "quantile(%v, weight) < bool 0.9"} {
+		for q := 0.07; q < 0.14; q += 0.001 {
+			expr := fmt.Sprintf(format, q)
+			a, err := r.Ask(expr, g, byRank, querytest.From(certificate.Summary), querytest.MinCoverage(0))
+			if err != nil {
+				wantRefused(t, r, refusal.Accuracy, expr, g, byRank)
+				continue
+			}
+			decided++
+			got := querytest.Flatten(a.Value)
+			want, _ := answerFrom(t, r, certificate.Exact, expr, g)
+			if len(got) != len(want) || (a.Certificate.Error == certificate.NoError && !maps.Equal(got, want)) {
+				t.Errorf("%s is %v with the error %+v, want %v", expr, got, a.Certificate.Error, want)
+			}
+		}
+	}
+	if decided == 0 {
+		t.Error("no comparison was decided")
+	}
+}

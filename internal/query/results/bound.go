@@ -21,10 +21,23 @@ type Bound struct {
 // Include takes in what only a group's own state can tell.
 func (b *Bound) Include(h *plan.Placeholder, s *summary.State) {
 	if h.Op == parser.QUANTILE {
-		b.rank = max(b.rank, s.RankBound(h.Rank))
+		rank := s.RankBound(h.Rank)
+		b.rank = max(b.rank, rank)
+		if math.IsInf(rank, 1) && !spansItsMiddle(s.Quantile(h.Rank)) {
+			b.relative = math.Inf(1)
+		}
 	} else if s.Estimated() {
 		b.risk += summary.DistinctRisk
 	}
+}
+
+// spansItsMiddle reports whether all that operators make of an interval's middle lies between what they make of its ends.
+// A NaN is on no side of a threshold, and arithmetic makes NaNs of infinities.
+func spansItsMiddle(_, lo, hi float64) bool {
+	if math.IsNaN(lo) || math.IsNaN(hi) {
+		return math.IsNaN(lo) && math.IsNaN(hi)
+	}
+	return !math.IsInf(lo, -1) || !math.IsInf(hi, 1)
 }
 
 // Widest returns the widest of the steps' errors. Their risks add up, since the certificate speaks

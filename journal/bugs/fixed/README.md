@@ -264,6 +264,7 @@
 - [A late OTLP export passed for a lost one, and a series that had simply ended was named](completeness/a-late-export-passed-for-a-lost-one.md)
 - [A failure whose zeros came late ended with the last of them, though its `up` was missing after that](completeness/a-late-failure-ended-at-its-last-zero.md)
 - [A late sample kept a host named as `limited` for five minutes after its refusals](completeness/a-late-sample-kept-a-refusal-open.md)
+- [A server that was behind named a host with an older newest sample than was acknowledged](completeness/a-lifted-name-let-an-ack-pass.md)
 - [A limit on other series kept an OTLP export from ending the one that it left out](completeness/a-limit-kept-an-export-from-ending-a-series.md)
 - [One forgotten series had a panel count the whole fleet at each refresh](completeness/a-look-up-counted-the-fleet-at-each-refresh.md)
 - [Samples that were lost just after a series came back were clean](completeness/a-loss-after-a-return-was-clean.md)
@@ -625,6 +626,7 @@
 - [A fixed time was moved back as if it were a lagging panel's](queries/a-fixed-time-passed-for-a-panels.md)
 - [A forwarded refusal lost the header with its reason](queries/a-forwarded-refusal-lost-its-reason.md)
 - [A query that panicked killed every server, again at each start](queries/a-query-that-panicked-killed-every-server.md)
+- [A rank sketch decided a comparison wrongly beside NaNs](queries/a-rank-sketch-decided-beside-nans.md)
 - [A range query for a time before 1678 took all memory](queries/an-ancient-start-took-all-memory.md)
 - [The bodies of requests were outside `--memory`](queries/bodies-outside-memory.md)
 - [Summaries and caches outlived an import](queries/caches-outlived-an-import.md)
