@@ -47,6 +47,7 @@
 - [Power loss and partitions on separate machines](real-machines.md): Power loss and partitions on separate machines.
 - [Checks for returning hosts, and a second rush](returning-hosts.md): Three checks, written before backlogs and undeclared panels are rebuilt, and what they do not see.
 - [What more seeds found](seeds.md): What forty times as many seeds found once the rewritten parts met.
+- [The seven failures of the last check of 0.6](seven-failures.md): What each was: two bugs that are fixed, one that is open, and four faults of the simulation's oracle.
 - [The limits of 0.2 that took back a promise](small-print.md): The limits of 0.2 that took back a promise, and what became of each.
 - [What became of the suspicions about answers](suspicions.md): What became of the things about answers that were only suspected.
 - [What testers found in the last batch of fixes](testers-2.md): The same for the last batch of fixes, two of which were undone.

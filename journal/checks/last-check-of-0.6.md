@@ -3,7 +3,7 @@
 > Every result on the frozen commit, what a rehearsal found before it, and the second readings.
 
 Somebody who wrote none of the system checked `968dbe71`, once. **It found one wrong answer, which 0.5 has too:** [an unconfirmed read spoils later answers about a recorded name](../bugs/fixed/recording-rules/an-unconfirmed-read-spoils-a-recorded-name.md). It was fixed afterwards in `97f63ea1`, on which nothing here was run.
-No acknowledged sample was lost. [Five seeds of the simulation, one answer of the fault suite and one run of the recorder](../bugs/open/five-seeds-are-not-traced.md) are not traced, and may be wrong answers.
+No acknowledged sample was lost. [Five seeds of the simulation, one answer of the fault suite and one run of the recorder](seven-failures.md) are not traced, and may be wrong answers.
 
 **The machine was overloaded, and not all of the check was run.** I had planned for 31 idle cores, and began the seeded bugs too near the rest. The host then took 20 to 55% of the cores' time, and the load was 75 to 250.
 So nothing here shows speed. Failures of naming or progress may be the machine's. Whatever was run twice has both results here.
@@ -38,10 +38,10 @@ With `--next`, each start is on either of two releases, and half-way the upgrade
 | `realpair.py`, after SIGTERM and after SIGKILL | Both passed. The past was the same, and no scrape was torn or under the wrong sender. |
 | `bucket.py`, on a folder twice and on SeaweedFS three times | No wrong read, graph or naming in 331 moves. In two runs days stayed due, since SeaweedFS could not find its volumes after a restart. Those stayed on the disks. The third had no restarts, and passed. |
 | the judge, `fleet.yaml --scale 0.125 --declare --senders 1000 --pairs --ruler` | It exits with 0. All checked answers were right, and no sample or page was lost or false. **It did not report `held`:** a dashboard's p99 was 1.7 s, at a load of up to 200. A second run was stopped for lack of time. |
-| the fault suite, of 96 scenarios | 84 passed. `clocks` failed: [a named pusher's group was shown](../bugs/open/five-seeds-are-not-traced.md) at `min_coverage=1`, in one answer of 3,311. Not run, since each needs about ten idle cores: `blackout`, `rollout`, `query-flood`, `dashboards`, `cardinality`, `alerts-flood`, `write-flood`, `write-storm`, `many-storm`, `storm-kill`, `many-storm-kill`. |
+| the fault suite, of 96 scenarios | 84 passed. `clocks` failed: [a named pusher's group was shown](seven-failures.md) at `min_coverage=1`, in one answer of 3,311. Not run, since each needs about ten idle cores: `blackout`, `rollout`, `query-flood`, `dashboards`, `cardinality`, `alerts-flood`, `write-flood`, `write-storm`, `many-storm`, `storm-kill`, `many-storm-kill`. |
 | its 40 seeded bugs, on `a92ec6f0` | 39 were caught. `mirror-without-lease` was not. A mirror's promise now probably refuses what that bug would answer, but I did not show that. |
 | `tools/alerts -long` | **Once, and not ten times.** It passed, and so did a run on `9d21573d`. With 19 incidents at once, which was my mistake, twelve lacked ports or began late. All 19 passed in three processes. |
-| the simulation, seeds 2800000 to 2801999 | 31 failed. In 26 a host was named, a group withheld or a watermark held needlessly, and those were not traced one by one. [Five may be worse.](../bugs/open/five-seeds-are-not-traced.md) |
+| the simulation, seeds 2800000 to 2801999 | 31 failed. In 26 a host was named, a group withheld or a watermark held needlessly, and those were not traced one by one. [Five may be worse.](seven-failures.md) |
 | `tools/worlds -family all -several -sample 770 -seed 280000` | Of 24,654 worlds, none has a wrong answer or a loss. It fails all the same: 466 name a host needlessly, and 92 take over slowly. |
 | 411 reproductions of earlier bugs | 406 passed, with all of losses, wrong answers, pages and guards. Two failed, as below. Three that need a large fleet on idle cores were not run. |
 | the older reproductions | All 10 of hostile clients passed. Of the 20 on promises, 16 passed, and time ran out for the rest. On `75c25985` 19 had passed, all but `bit_rot one`. |
@@ -61,7 +61,7 @@ With `--next`, each start is on either of two releases, and half-way the upgrade
 | 280009 | wrong clocks | Held. |
 | 280010 | the basic load alone | P51. Only 64 of 135 undeclared queries came from summaries, and it wants half. Queries are now learned after ten minutes, which is longer than a run. That is the likely cause. |
 | 280011 | nine servers | **P1, the wrong answer,** in nine answers of one server. P9: two scrapes 0.485 intervals apart. |
-| 280012 | a large plan, and hosts that retire after 25 s | P35 and P125: pairs are not named after a silence, and their answers then change. In the seven answers that I read, the newest sample was 34 to 66 s old, so the host may have retired. But its backlog was arriving. [That is not traced.](../bugs/open/five-seeds-are-not-traced.md) |
+| 280012 | a large plan, and hosts that retire after 25 s | P35 and P125: pairs are not named after a silence, and their answers then change. In the seven answers that I read, the newest sample was 34 to 66 s old, so the host may have retired. But its backlog was arriving. [That is not traced.](seven-failures.md) |
 
 ### Reproductions that fail
 

@@ -187,6 +187,16 @@ func TestAnAckWaitsForAServerThatStillNamesItsHost(t *testing.T) { passes(t, 280
 
 func TestTheOracleAllowsForMarkersThatChangeNoCleanAnswer(t *testing.T) { passes(t, 2800854, 2801239) }
 
+func TestAReplayedPieceEndsNoSeriesEarly(t *testing.T) {
+	t.Parallel()
+	const seed = 2700014
+	_, err := runSeed(t, seed)
+	if err != nil {
+		endsWith(t, seed, err, "without cause")
+	}
+	testkit.KnownIssue(t, "a-replayed-piece-ends-a-series-early", err)
+}
+
 func TestTheOracleAllowsForAFirstSampleWithNoInterval(t *testing.T) { passes(t, 2800793, 2801406) }
 
 func TestASlowPusherHoldsNoAnswerBackAfterALongOutage(t *testing.T) { passes(t, 40000689) }
