@@ -42,7 +42,7 @@ func importCommand() *cobra.Command {
 		Short: "Copy the history in a Prometheus data folder or snapshot, or in a bucket of Thanos or Mimir, into the cluster",
 		Long: `Import sends every sample that is within the cluster's retention, however much older than --max-late, and
 needs the write token. Stop Prometheus first, or take a snapshot. If the import is interrupted, the same command
-carries on, and running it twice saves nothing twice.
+carries on, and running it twice saves nothing twice. It fails if it leaves out samples that it was not asked to.
 
 Where Vouch's collectors have scraped the same targets, queries see each scrape once.
 
@@ -82,6 +82,9 @@ func (in importing) fromFolder(cmd *cobra.Command, r *remote, dir string) error 
 		return err
 	}
 	defer source.Close()
+	if len(source.Marked) > 0 {
+		cmd.PrintErrf("Leaving out %s marked for deletion, such as %s.\n", render.Count(len(source.Marked), "block"), source.Marked[0])
+	}
 	job, err := in.job(source.First, source.Last)
 	if err != nil {
 		return err
@@ -110,30 +113,50 @@ func oldestImported(link *uplink.Uplink) int64 {
 
 // send checks a job on the source in a folder, and then does what its bookmark has left of it.
 func (in importing) send(cmd *cobra.Command, r *remote, link *uplink.Uplink, dir string, source *importer.Source, job importer.Job) (p importer.Progress, err error) {
-	if oldest := oldestImported(link); oldest > job.From {
-		cmd.PrintErrf("Leaving out what is from before %s, which is beyond the cluster's --retention.\n", timeText(oldest))
-		job.From = oldest
-		job.Cut = true
-	}
+	job = job.Within(oldestImported(link))
 	dir, _ = filepath.Abs(dir) // It has been opened.
 	mark := bookmark{Job: fmt.Sprint(r.URL, " ", dir, " ", in.choice(), " ", source.Blocks()), From: job.From, History: link.History()}
 	mark = mark.resumed(cmd, in.bookmark)
 	left := job
 	left.From = max(job.From, mark.Through+1)
-	if err := checkImport(cmd, r, source, left, in.allowGaps); err != nil {
+	if err := in.check(cmd, r, source, left, link.Clock().Now()); err != nil {
 		return p, fmt.Errorf("nothing is imported: %w", err)
+	} else if err := mark.noteExpired(cmd, source, job); err != nil {
+		return p, err
 	} else if p, err = mark.run(cmd, in.bookmark, source, link, job); err != nil {
 		return p, err
 	}
 	return p, checkHistory(cmd.Context(), r, mark.History)
 }
 
+// noteExpired looks for samples that a job is to leave out for the retention, and that no earlier run has sent.
+func (b *bookmark) noteExpired(cmd *cobra.Command, source *importer.Source, job importer.Job) error {
+	unsent, last := max(job.Wanted(), b.Through+1), min(job.From-1, job.To)
+	if unsent > last {
+		return nil
+	}
+	some, err := job.HasSampleIn(cmd.Context(), source, unsent, last)
+	if some {
+		cmd.PrintErrf("Leaving out what is from before %s, which is beyond the cluster's --retention.\n", timeText(job.From))
+		b.Expired = job.From
+	}
+	return err
+}
+
+// reportImport fails unless all is saved that was asked for.
 func reportImport(cmd *cobra.Command, r *remote, p importer.Progress) error {
 	err := show(cmd, r, p, func(w io.Writer, p importer.Progress) {
 		fmt.Fprintf(w, "Imported %s.\n", render.Count(p.Saved, "sample"))
 	})
-	if err == nil && p.Refused > 0 {
-		return fmt.Errorf("the cluster refused %s, such as %s", render.Count(p.Refused, "sample"), p.Why)
+	if p.Refused > 0 {
+		err = errors.Join(err, fmt.Errorf("the cluster refused %s, such as %s", render.Count(p.Refused, "sample"), p.Why))
+	}
+	if p.Expired != 0 {
+		err = errors.Join(err, fmt.Errorf("the samples from before %s are not imported, since they are beyond the cluster's --retention. "+
+			"Raise that and run the same command again. To do without them, nothing more is needed, and a later --from asks for that", timeText(p.Expired)))
+	}
+	if err == nil && p.Saved == 0 {
+		return errors.New("there is nothing to import; check --match, --from and --until")
 	}
 	return err
 }
@@ -164,8 +187,8 @@ func (in importing) job(first, last int64) (job importer.Job, err error) {
 	return job, err
 }
 
-// checkImport fails if a job would count some scrapes twice, or be missing from an archive.
-func checkImport(cmd *cobra.Command, r *remote, source *importer.Source, job importer.Job, allowGaps bool) error {
+// check fails if a job would count some scrapes twice, or be missing from an archive.
+func (in importing) check(cmd *cobra.Command, r *remote, source *importer.Source, job importer.Job, now time.Time) error {
 	if job.From > job.To {
 		return nil
 	} else if err := importer.CheckReplicas(cmd.Context(), source, job); err != nil {
@@ -174,8 +197,10 @@ func checkImport(cmd *cobra.Command, r *remote, source *importer.Source, job imp
 		return err
 	} else if err := importer.CheckEarlierImports(cmd.Context(), source, job, r.ImportedTimes); err != nil {
 		return err
+	} else if err := importer.CheckNotedLabels(cmd.Context(), source, job, in.labels, now.UnixMilli(), r.LackedLabels); err != nil {
+		return err
 	}
-	return checkArchives(cmd, r, source, job, allowGaps)
+	return checkArchives(cmd, r, source, job, in.allowGaps)
 }
 
 // checkArchives fails if a job has samples that an archive cannot take in, or else has those steps named.

@@ -60,11 +60,7 @@ func (flags fromBucket) run(cmd *cobra.Command, r *remote, in importing, locatio
 	defer stop()
 	b.link = link
 	b.dir = filepath.Join(flags.downloadDir, "vouch-import-"+shortHash(r.URL, b.bucket, in.choice(), flags.blocks))
-	needed := b.job
-	if oldest := oldestImported(link); oldest > needed.From {
-		needed.From, needed.Cut = oldest, true
-	}
-	survey, err := importer.SurveyBucket(cmd.Context(), b.bucket, needed, matchers)
+	survey, err := importer.SurveyBucket(cmd.Context(), b.bucket, b.job.Within(oldestImported(link)), matchers)
 	if err != nil {
 		return fmt.Errorf("nothing is imported: %w", err)
 	} else if flags.dryRun {
@@ -74,7 +70,7 @@ func (flags fromBucket) run(cmd *cobra.Command, r *remote, in importing, locatio
 	if err := b.checkRoom(survey, flags.downloadDir); err != nil {
 		return fmt.Errorf("nothing is imported: %w", err)
 	}
-	var total importer.Progress
+	total := importer.Progress{Expired: survey.Expired}
 	for i, site := range survey.Sites {
 		p, err := b.importSite(site)
 		if err != nil {
@@ -82,7 +78,16 @@ func (flags fromBucket) run(cmd *cobra.Command, r *remote, in importing, locatio
 		}
 		total = total.Plus(p)
 	}
-	return errors.Join(os.RemoveAll(b.dir), reportImport(cmd, r, total))
+	return errors.Join(os.RemoveAll(b.dir), reportImport(cmd, r, total), lacksRaw(survey))
+}
+
+// lacksRaw is the error for the times that have only downsampled blocks.
+func lacksRaw(s importer.Survey) (err error) {
+	for _, site := range s.OnlyDownsampled {
+		err = errors.Join(err, fmt.Errorf("some times of %s between %s and %s are not imported, since they have only downsampled blocks. "+
+			"To do without them, nothing more is needed, and --from and --until ask for that", site.Labels, timeText(site.From), timeText(site.To)))
+	}
+	return err
 }
 
 func shortHash(of ...any) string {

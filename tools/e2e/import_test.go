@@ -219,8 +219,12 @@ func TestAnImportLeavesOutWhatIsBeyondTheRetentionAndNeedsTheWriteToken(t *testi
 	if output, err := c.Vouch(append(command, filepath.Join(c.Credentials, "hosts/old-0"))...); err == nil || lacks(output, "needs the write token") != nil {
 		t.Errorf("as a host: %v %s", err, output)
 	}
-	succeeds(t, c, append(command, filepath.Join(c.Credentials, "write")), "beyond the cluster's --retention", "Imported")
+	command = append(command, filepath.Join(c.Credentials, "write"))
+	if output, err := c.Vouch(command...); err == nil || lacks(output, "beyond the cluster's --retention", "Imported") != nil {
+		t.Errorf("without --from: %v %s", err, output)
+	}
 	awaitValue(t, c, 0, 3, `count(queue{site="north",job="sorter"})`, "time", fmt.Sprint(time.Now().Add(-46*time.Hour).Unix()))
+	succeeds(t, c, append(command, "--from", fmt.Sprint(time.Now().Add(-47*time.Hour).Unix())), "Imported")
 }
 
 func TestAnImportThatAnArchiveCannotTakeInIsRefusedOrNamed(t *testing.T) {

@@ -23,6 +23,12 @@ func (c Client) NameGaps(ctx context.Context, gaps []apiv1.ArchivedSteps) error 
 	return err
 }
 
+// LackedLabels returns those of a probe's optional labels without which the cluster has one of its series.
+func (c Client) LackedLabels(ctx context.Context, probe apiv1.ImportProbe) ([]string, error) {
+	reply, err := call[struct{ Data struct{ Lacked []string } }](ctx, c, http.MethodPost, "import/probe", probe)
+	return reply.Data.Lacked, err
+}
+
 // ImportedTimes returns, for each of some series, the times of some samples that imports have brought.
 func (c Client) ImportedTimes(ctx context.Context, probe apiv1.ImportProbe) ([][]int64, error) {
 	reply, err := call[struct{ Data struct{ Times [][]int64 } }](ctx, c, http.MethodPost, "import/probe", probe)

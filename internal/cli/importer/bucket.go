@@ -60,6 +60,8 @@ type Site struct {
 type Survey struct {
 	Sites   []*Site
 	Skipped map[string]int // blocks, by the reason
+	// Expired is the time before which it skips wanted blocks for the cluster's retention, or 0 if it skips none.
+	Expired int64 `json:",omitempty"`
 	// OnlyDownsampled has the times for which a site's raw samples are gone.
 	OnlyDownsampled []Site `json:",omitempty"`
 }
@@ -76,10 +78,11 @@ func SurveyBucket(ctx context.Context, from place.Place, job Job, matchers []*la
 		switch {
 		case !engine.Matches(matchers, b.labels()):
 			survey.Skipped["with other labels"]++
-		case b.MaxTime <= job.From && job.Cut:
-			survey.Skipped["from before the cluster's retention"]++
-		case b.MaxTime <= job.From || b.MinTime > job.To:
+		case b.MaxTime <= job.Wanted() || b.MinTime > job.To:
 			survey.Skipped["of other times"]++
+		case b.MaxTime <= job.From:
+			survey.Skipped["from before the cluster's retention"]++
+			survey.Expired = job.From
 		case b.isDownsampled():
 			survey.Skipped["downsampled"]++
 			err = addToSite(downsampled, b, job)

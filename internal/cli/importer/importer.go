@@ -36,20 +36,33 @@ const (
 	timeout = 2 * time.Minute
 )
 
-var (
-	everySeries = labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, "")
-	// Vouch keeps the state of alerts itself.
-	notAlerts = labels.MustNewMatcher(labels.MatchNotRegexp, model.MetricNameLabel, "ALERTS|ALERTS_FOR_STATE")
-)
+var everySeries = labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, "")
 
 // A Job says what to import.
 type Job struct {
 	From, To int64 // both included
 	Cut      bool  // From is later than was asked for, because of the retention
+	Asked    int64 // that, if it is Cut
 	Matchers []*labels.Matcher
 	Labels   map[string]string // for each series that lacks them, like Prometheus's external labels
 
 	ReplicaLabels receive.ReplicaLabels // as the gateways have them
+}
+
+// Within returns the part of a job that begins no sooner than the oldest time that a cluster takes.
+func (j Job) Within(oldest int64) Job {
+	if oldest > j.From {
+		j.Asked, j.From, j.Cut = j.Wanted(), oldest, true
+	}
+	return j
+}
+
+// Wanted is the time from which it was asked for.
+func (j Job) Wanted() int64 {
+	if j.Cut {
+		return j.Asked
+	}
+	return j.From
 }
 
 // Progress is how far a job has come.
@@ -58,11 +71,13 @@ type Progress struct {
 	Saved   int    `json:"saved"`   // now or before
 	Refused int    `json:"refused"`
 	Why     string `json:"why,omitempty"` // the first were refused
+	// Expired is the time before which it has left samples out for the cluster's retention, or 0 if it has not.
+	Expired int64 `json:"left_out_before,omitempty"`
 }
 
 // Plus adds another job's counts.
 func (p Progress) Plus(other Progress) Progress {
-	return Progress{max(p.Through, other.Through), p.Saved + other.Saved, p.Refused + other.Refused, cmp.Or(p.Why, other.Why)}
+	return Progress{max(p.Through, other.Through), p.Saved + other.Saved, p.Refused + other.Refused, cmp.Or(p.Why, other.Why), max(p.Expired, other.Expired)}
 }
 
 // Run does what is left of a job after some progress, and reports each further slice. The link must be connected.

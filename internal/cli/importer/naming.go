@@ -8,6 +8,8 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/storage"
+
+	"vouch/internal/wire/batch"
 )
 
 // An imported series must get the name that a gateway gives to the same series when it is pushed, or the two would count twice.
@@ -32,13 +34,24 @@ func (j Job) eachSeries(ctx context.Context, from storage.Queryable, start, end 
 		return err
 	}
 	defer querier.Close()
-	set := selectIn(ctx, querier, start, end, slices.Concat(j.Matchers, matchers, []*labels.Matcher{everySeries, notAlerts})...)
+	set := selectIn(ctx, querier, start, end, slices.Concat(j.Matchers, matchers, []*labels.Matcher{everySeries})...)
 	for more := true; more && set.Next(); {
 		if more, err = visit(set.At()); err != nil {
 			return err
 		}
 	}
 	return set.Err()
+}
+
+// HasSampleIn reports whether any of a job's series has one from one time to another.
+func (j Job) HasSampleIn(ctx context.Context, from storage.Queryable, start, end int64) (found bool, _ error) {
+	err := j.eachSeries(ctx, from, start, end, func(s storage.Series) (bool, error) {
+		var first batch.Samples
+		err := appendSamples(&first, s.Iterator(nil), start, end, 1)
+		found = len(first.Times) > 0
+		return !found, err
+	})
+	return found, err
 }
 
 // CheckReplicas fails if a job has one series from several replicas. An import is one sender, so both would count.

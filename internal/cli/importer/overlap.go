@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 )
 
 // All imports are one sender. If an earlier one has brought the same series from another replica or site, both would count.
-// The sign is that its samples lie between this one's. That holds for nearly all series or none, so some are enough to tell.
+// The shards refuse such samples, of every series. But most overlaps concern nearly all, so a look at some stops those before anything is sent.
 
 // A probe is one of those series, as the source has it and as it is saved.
 type probe struct {
@@ -32,11 +33,7 @@ func CheckEarlierImports(ctx context.Context, from storage.Queryable, job Job, a
 	if err != nil || len(probes) == 0 {
 		return err
 	}
-	request := apiv1.ImportProbe{From: job.From, To: job.To}
-	for _, p := range probes {
-		request.Series = append(request.Series, p.saved)
-	}
-	imported, err := ask(ctx, request)
+	imported, err := ask(ctx, apiv1.ImportProbe{Series: savedNames(probes), From: job.From, To: job.To})
 	if err != nil {
 		return fmt.Errorf("cannot check for earlier imports, which needs the write token: %w", err)
 	}
@@ -52,6 +49,47 @@ func CheckEarlierImports(ctx context.Context, from storage.Queryable, job Job, a
 		}
 	}
 	return nil
+}
+
+// LackedLabels returns those of a probe's optional labels without which the cluster has one of its series.
+type LackedLabels func(context.Context, apiv1.ImportProbe) ([]string, error)
+
+// CheckNotedLabels fails if the cluster has a job's series without a label that only its blocks give. A receiver of Thanos notes some that no
+// sender has, and the history would be other series than the live samples. given has the labels that the user has decided on.
+func CheckNotedLabels(ctx context.Context, from storage.Queryable, job Job, given map[string]string, now int64, ask LackedLabels) error {
+	var noted []string
+	for _, name := range slices.Sorted(maps.Keys(job.Labels)) {
+		if _, isGiven := given[name]; !isGiven && !slices.Contains(job.ReplicaLabels, name) {
+			noted = append(noted, name)
+		}
+	}
+	if noted == nil {
+		return nil
+	}
+	const hour = 3600_000
+	latest := job
+	latest.From = max(job.From, job.To-hour) // Those series are the likeliest to be live.
+	probes, err := latest.probes(ctx, from)
+	if err != nil || len(probes) == 0 {
+		return err
+	}
+	for _, times := range [][2]int64{{now - hour, now}, {latest.From, job.To}, {job.From, now}} {
+		lacked, err := ask(ctx, apiv1.ImportProbe{Series: savedNames(probes), From: times[0], To: max(times[0], times[1]), Optional: noted})
+		if err != nil {
+			return fmt.Errorf("cannot check the blocks' labels, which needs the write token: %w", err)
+		} else if len(lacked) > 0 {
+			return fmt.Errorf("the blocks have the Thanos label %s=%q, and the cluster has the same series without it, so both would count. "+
+				"Leave it out with --label %[1]s=, or keep it with --label %[1]s=%[2]s if those are another site's", lacked[0], job.Labels[lacked[0]])
+		}
+	}
+	return nil
+}
+
+func savedNames(probes []probe) (names []labels.Labels) {
+	for _, p := range probes {
+		names = append(names, p.saved)
+	}
+	return names
 }
 
 // probes returns the job's series with the lowest hashes.

@@ -69,7 +69,7 @@ func (r *reader) read(ctx context.Context, start, end int64) (_ *slice, err erro
 		one batch.Samples
 		s   = &slice{end: end, producers: map[string]*history{}}
 	)
-	set := selectIn(ctx, querier, start, end+peek, append(slices.Clone(r.job.Matchers), everySeries, notAlerts)...)
+	set := selectIn(ctx, querier, start, end+peek, append(slices.Clone(r.job.Matchers), everySeries)...)
 	for set.Next() {
 		one.Reset()
 		it = set.At().Iterator(it)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"math"
 	"os"
@@ -24,6 +25,8 @@ import (
 type Source struct {
 	// First and Last bound the times of its samples.
 	First, Last int64
+	// Marked has the names of the blocks that are left out, since they are marked for deletion. Others have taken their place.
+	Marked []string
 
 	blocks   []block
 	thanos   labels.Labels   // the external labels in its blocks
@@ -116,7 +119,14 @@ func (s *Source) open(dir string, ofOneServer bool) error {
 	if err != nil {
 		return err
 	}
+	marks, _ := fs.Glob(os.DirFS(dir), "*/"+deletionMark) // The pattern is valid.
+	for _, mark := range marks {
+		s.Marked = append(s.Marked, filepath.Dir(mark))
+	}
 	for _, reader := range readers {
+		if slices.Contains(s.Marked, filepath.Base(block{BlockReader: reader}.dir())) {
+			continue
+		}
 		b, err := measure(reader)
 		if err != nil {
 			return fmt.Errorf("the index of the block %s: %w", filepath.Base(b.dir()), err)
@@ -133,7 +143,9 @@ func (s *Source) open(dir string, ofOneServer bool) error {
 			return err
 		}
 	}
-	if s.First > s.Last {
+	if s.First > s.Last && s.Marked != nil {
+		return errors.New("all its blocks are marked for deletion; copy those that have replaced them")
+	} else if s.First > s.Last {
 		return errors.New("it has no samples")
 	}
 	return nil
@@ -150,7 +162,7 @@ func (s *Source) checkBlocks(dir string) error {
 	}
 	entries, err := os.ReadDir(dir)
 	for _, e := range entries {
-		if blockName.MatchString(e.Name()) && !taken[e.Name()] {
+		if blockName.MatchString(e.Name()) && !taken[e.Name()] && !slices.Contains(s.Marked, e.Name()) {
 			return fmt.Errorf("the block %s is not a folder with a readable meta.json; copy it again, or move it away to do without its samples", e.Name())
 		}
 	}

@@ -10,6 +10,8 @@ type ImportProbe struct {
 	Series []labels.Labels `json:"series"`
 	From   int64           `json:"from_ms"`
 	To     int64           `json:"to_ms"`
+	// Optional asks instead which of these labels the cluster has those series without, from any sender.
+	Optional []string `json:"optional,omitempty"`
 }
 
 // MostProbed bounds its series.

@@ -7,6 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
 	"vouch/internal/query/recording/rulebook"
@@ -40,23 +44,58 @@ func probeImports(ctx context.Context, c *call.Call, b *dispatch.Backend) error 
 		return call.BadRequest("a probe has at most %d series, and a span of time in Unix milliseconds", apiv1.MostProbed)
 	}
 	g := engine.Grid{Start: probe.From, End: min(probe.To, b.Engine.Now()), Step: max(1000, (probe.To-probe.From)/probedSteps)}
-	times := make([][]int64, len(probe.Series))
-	for i := 0; i < len(times) && g.Start <= g.End; i++ {
-		selector := rulebook.Selector(append(rulebook.Exactly(probe.Series[i]), rulebook.Equal(engine.SenderLabel, "import")))
-		req := query.Request{Expr: "timestamp(" + selector + ")", Grid: g, Options: query.Defaults(), Quiet: true}
-		req.MinCoverage, req.MaxStaleness = 0, time.Hour
-		answer, err := b.Engine.Query(ctx, req)
+	if len(probe.Optional) > 0 {
+		lacked, err := lackedLabels(ctx, b, probe, g)
 		if err != nil {
 			return err
 		}
-		for _, s := range engine.ToMatrix(answer.Value) {
-			for j := 0; j < len(s.Floats) && s.Metric.Len() == probe.Series[i].Len(); j++ { // It has lost its name, and gained its sender.
+		return c.SendData(map[string]any{"lacked": lacked})
+	}
+	times := make([][]int64, len(probe.Series))
+	for i, series := range probe.Series {
+		found, err := timestamps(ctx, b, append(rulebook.Exactly(series), rulebook.Equal(engine.SenderLabel, "import")), g)
+		if err != nil {
+			return err
+		}
+		for _, s := range found {
+			for j := 0; j < len(s.Floats) && s.Metric.Len() == series.Len(); j++ { // It has lost its name, and gained its sender.
 				times[i] = append(times[i], int64(math.Round(1000*s.Floats[j].F)))
 			}
 		}
 		times[i] = slices.Compact(times[i])
 	}
 	return c.SendData(map[string]any{"times": times})
+}
+
+// timestamps returns the times of a selector's samples on a grid. Its series have lost their names.
+func timestamps(ctx context.Context, b *dispatch.Backend, selector []*labels.Matcher, g engine.Grid) (promql.Matrix, error) {
+	if g.Start > g.End {
+		return nil, nil
+	}
+	req := query.Request{Expr: "timestamp(" + rulebook.Selector(selector) + ")", Grid: g, Options: query.Defaults(), Quiet: true}
+	req.MinCoverage, req.MaxStaleness = 0, time.Hour
+	answer, err := b.Engine.Query(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	return engine.ToMatrix(answer.Value), nil
+}
+
+// lackedLabels returns the optional labels that some series lacks, which is otherwise one of a probe's.
+func lackedLabels(ctx context.Context, b *dispatch.Backend, probe apiv1.ImportProbe, g engine.Grid) ([]string, error) {
+	for _, series := range probe.Series {
+		found, err := timestamps(ctx, b, rulebook.Exactly(labels.NewBuilder(series).Del(probe.Optional...).Labels()), g)
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range found {
+			lacked := slices.DeleteFunc(slices.Clone(probe.Optional), func(name string) bool { return s.Metric.Has(name) || !series.Has(name) })
+			if len(lacked) > 0 && labels.Equal(s.Metric, labels.NewBuilder(series).Del(lacked...).Del(model.MetricNameLabel).Labels()) {
+				return lacked, nil
+			}
+		}
+	}
+	return []string{}, nil
 }
 
 func nameGaps(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
