@@ -202,6 +202,7 @@ func (in *intake) passToLane() {
 	learner.Begin(in.sender.Lane, b, in.columns, in.samples, in.carried)
 	in.hearAddresses()
 	learner.Unsure = in.dropReplays()
+	in.refuseOverlaps()
 	if p.Shared && in.sender.Sender.Kind == evidence.Anonymous {
 		learner.Samples = in.samples
 		learner.FindStrays()

@@ -18,6 +18,7 @@
 //	steady.go     takes the samples that only carry their series on, by a short way
 //	intake.go     applies the limits, and gives new series their columns
 //	doubt.go      drops what the sender has sent before
+//	imports.go    refuses what would double another import
 //	save.go       stores the samples: with one sender straight in the published series, with several as package publish decides
 //	lane          learns from them, and package scrapes says what its stale markers mean
 //	verdict.go    adds the lanes up to what answers must name

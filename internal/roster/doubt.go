@@ -66,7 +66,9 @@ func (in *intake) dropReplays() (unsure bool) {
 		}
 		surelyConflicts := s.Found == lane.Conflicts && p.splice != nil  // sentBy then reads only what every replica has.
 		explainsMarkers := in.batch.Imported && in.sender.IsUp(s.Series) // An import repeats an up for the stale markers in its batch.
-		isReplay := s.Found != lane.Vacant && !old && !explainsMarkers
+		mayFill := p.splice != nil && !mayBeForgotten && in.isHistory()  // What kept it hidden may have been deleted since.
+		isNeeded := explainsMarkers || mayFill
+		isReplay := s.Found != lane.Vacant && !old && !isNeeded
 		if repeated || surelyConflicts || isReplay {
 			if mayBeForgotten {
 				replayed.Add(s.Series)

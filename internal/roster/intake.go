@@ -43,8 +43,9 @@ type intake struct {
 	zeros   []startZero // apart from those, until weighMadeUp
 	unsaved []Sample    // those that the store has refused
 
-	secondValues []Sample // those that dropReplays has refused
-	sifted       []int    // the places in the batch of those that sift has
+	secondValues []Sample        // those that dropReplays and refuseOverlaps have refused
+	placesOf     map[int32][]int // in the batch's list, by column; nil until needed
+	sifted       []int           // the places in the batch of those that sift has
 
 	doubtful                    bool // some sample may have been sent before
 	notedPublished, notedHidden bool // see notePiece

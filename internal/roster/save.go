@@ -86,6 +86,8 @@ func (in *intake) save() {
 	if p.splice == nil {
 		in.roster.displaceMarkers(p, in.samples, refuse)
 		in.roster.publishSamples(p, in.sender, in.samples, refuse)
+	} else if in.roster.days != nil && in.isHistory() {
+		in.offerBesideBucket(refuse)
 	} else {
 		in.offer(refuse)
 	}

@@ -54,7 +54,7 @@ func (in *intake) steadyTurns() (at lane.Turns, ok bool) {
 	r := in.roster
 	p := in.producer
 	b := in.batch
-	isNewToSplice := in.list == nil && p.splice != nil
+	isNewToSplice := p.splice != nil && (in.list == nil || in.isHistory())
 	if isNewToSplice || p.former != nil || in.sender == nil || !in.sender.HasSteadyScrapes() {
 		return at, false
 	}

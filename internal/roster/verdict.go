@@ -166,6 +166,9 @@ func (w *weighing) uncoveredParts(a *Absence, column int32, own claim, others []
 			goesOn = max(goesOn, cover[len(cover)-1].To)
 		}
 		common = common.WithoutAll(cover)
+		if filled := w.turns.Filled(other.number, column); filled != nil && inTurn != nil && a.Cause != Failing { // A failure leaves markers.
+			inTurn = own.lessFilled(inTurn, a.Extent, cover.WithoutAll(cover.WithoutAll(filled)))
+		}
 		if !w.turns.Contends(other.number, column) || other.IsStray(column) { // All of its samples are published.
 			inTurn = inTurn.WithoutAll(cover)
 		} else if w.final { // A backlog may yet get that time, and its lane must know what it lacks there.

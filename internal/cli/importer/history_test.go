@@ -203,7 +203,7 @@ func TestALossIsNamedInQuickHistoryThatJitters(t *testing.T) {
 	}
 }
 
-// The live sender keeps less than the Prometheus that is imported. The turns are its own, so the series ends when it does.
+// The live sender keeps less than the Prometheus that is imported. The series is named until the import has brought the rest of it.
 func TestASeriesThatALiveSenderHasEndedIsNamedWhileAnImportMayHaveIt(t *testing.T) {
 	const target = `{instance="a",job="j"} `
 	live := querytest.Series(t, began+16*step+4000, step*time.Millisecond, "up"+target+"1x30\nqueue"+target+"1x5 stale")
@@ -224,7 +224,7 @@ func TestASeriesThatALiveSenderHasEndedIsNamedWhileAnImportMayHaveIt(t *testing.
 				}
 			}
 		})
-		if series, named := ask(m); series != 0 || named != want || stops == 0 {
+		if series, named := ask(m); series != want || named != 0 || stops == 0 {
 			t.Errorf("%s: after %d stops there are %d series, and %d producers are named", history, stops, series, named)
 		}
 	}

@@ -208,7 +208,7 @@ func (r *Rig) Send(b *batch.Batch) batch.Verdict {
 	var refused history.Refusal
 	if days := s.Moving().Days; days != nil && b.MayBeOld() && len(b.Samples.Times) > 0 { // A store does the same.
 		var err error
-		refused, err = s.Reading(days, batch.Forever).Sift(r.t.Context(), b)
+		refused, err = s.Reading(days, batch.Forever).Sift(r.t.Context(), b, s.Format())
 		r.must(err)
 		b.Plan = days.Changed
 	}

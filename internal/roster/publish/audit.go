@@ -64,6 +64,7 @@ func (v *Verdict) isOnlyInTurns(t *target, i int32) bool {
 func (v *Verdict) audit(t *target, i int32, after int64) Spans {
 	from, stored := after-engine.Lookback.Milliseconds(), v.source.Stored(i)
 	due, unjudged := v.dueOf(t, i, from)
+	unjudged = unjudged.WithAll(v.filledIn(t, i))
 	if v.isUnbroken(t, i, slices.Clone(due).WithAll(unjudged), from) {
 		return nil
 	}

@@ -9,10 +9,11 @@ import (
 // An import may have the very scrapes that its Prometheus has sent live, with series that remote write left out. They are of the
 // same scrape, so it stays one sender's when they are added.
 
-// completeScrape follows an import's turn whose time is the owner's.
+// completeScrape follows an import's turn whose time is the owner's. From format 9 on, fill.go has its place.
 func (r *round) completeScrape(c turn) {
 	owner := r.contender(r.term(r.placeOf(c.t)).lane)
-	if !r.source.Sender(c.lane).Imports || owner == nil || !r.hasUp(owner) {
+	completes := r.source.Sender(c.lane).Imports && !r.fillsIn(c.lane)
+	if !completes || owner == nil || !r.hasUp(owner) {
 		return
 	}
 	var lacked []int32
@@ -52,6 +53,8 @@ func (s *Splice) completed(c contender, i int32) (shown Spans) {
 	stored.To += c.interval
 	if !from.Imports {
 		return shown
+	} else if s.fillsIn(c.lane) {
+		return shown.WithAll(s.filledIn(s.targetOf(i), i))
 	}
 	for sender, part := range s.Owners(i).During(stored) {
 		if t := s.targetOf(i); sender == from.Name && t.term(t.placeOf(part.From+1)).lane != c.lane { // What begins in its own term ends with that.

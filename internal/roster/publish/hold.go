@@ -155,7 +155,9 @@ func (r *round) openTurn(m term, owner *contender) (until, due int64) {
 // Hold lowers a producer's two seals to where they are held: that for all requests, and that for those which wait for delayed series.
 func (s *Splice) Hold(seal, lateSeal int64) (held, lateHeld int64) {
 	for _, p := range s.pushes {
-		seal = min(seal, p.t-1)
+		if p.ends || !s.fillsIn(p.lane) { // No seal is held for history.
+			seal = min(seal, p.t-1)
+		}
 	}
 	for _, t := range s.targets {
 		switch {

@@ -179,10 +179,21 @@ func (s *Splice) Offering(lane Lane) Offering {
 // Offer takes a sample. Those of one series come in order. If it reports true, the caller adds the sample to the published
 // series, and otherwise to its sender's hidden one.
 func (o *Offering) Offer(i int32, sample Sample) (straight bool) {
+	straight = o.offer(i, sample)
+	if !straight && o.sender.Imports && o.fillsIn(o.lane) {
+		o.Fill(i, sample.T)
+	}
+	return straight
+}
+
+func (o *Offering) offer(i int32, sample Sample) (straight bool) {
 	if i != o.column {
 		o.column, o.standing, o.owners, o.unstored = i, o.standingOf(o.lane, i), nil, batch.Never
 	}
 	at, marker := sample.T, sample.IsMarker()
+	if o.meetsPushes(i, at) {
+		return false
+	}
 	isPushed := !o.scrapers.has(o.lane) || o.standing.Stray
 	if isPushed || (o.standing.Dated && o.hasNoTurns(i)) {
 		return o.offerPushed(at, marker)
@@ -212,7 +223,7 @@ func (o *Offering) Offer(i int32, sample Sample) (straight bool) {
 	case isOwn && m.beside && o.columns[i].role != exposed:
 	case !marker && o.resumesBeside(t, o.lane, at, o.columns[i].tail):
 		o.push(push{t: at, arrived: o.now(), column: i, lane: o.lane})
-	case isOwn && !mayBeFailure && !mayLinger && o.takes(at):
+	case isOwn && !mayBeFailure && !mayLinger && o.takesInTurn(at):
 		return true
 	case m.lane == nobody && at <= m.last, m.lane != o.lane && o.isVacated(i, at):
 		o.push(push{t: at, arrived: o.now(), column: i, lane: o.lane})

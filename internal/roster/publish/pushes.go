@@ -181,6 +181,7 @@ func (s *Splice) settlePushes() {
 	all := s.pushes
 	s.pushes = nil
 	slices.SortStableFunc(all, func(a, b push) int { return cmp.Or(cmp.Compare(a.column, b.column), cmp.Compare(a.t, b.t)) })
+	all = s.settleHistory(all)
 	var points []Point
 	r := pushReader{claims: claims{source: s.source}}
 	for n, p := range all {
@@ -237,6 +238,7 @@ func (r *pushReader) decide(p push) (due int64) {
 		r.decideMarker(p, sample, p.lane)
 	case scraped && own.Dated && r.targetOf(p.column) != nil:
 		r.decideDated(p, sample)
+	case scraped && (r.givesWay(p.lane, sample) || r.isRefilled(p.lane, sample)):
 	case scraped:
 		r.decideScraped(p, sample, own)
 	default:
@@ -352,7 +354,7 @@ func (r *pushReader) decidePushed(p push, sample Sample, own Standing) (due int6
 		}
 		return done
 	}
-	if own.Stray && r.repeatsScrape(p, near) {
+	if (own.Stray && r.repeatsScrape(p, near)) || r.givesWay(p.lane, sample) {
 		return done
 	}
 	// It is acknowledged, so it may wait only while it keeps answers from covering its time.

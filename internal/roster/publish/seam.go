@@ -153,8 +153,10 @@ func (r *reader) conductOf(old, next reading, reach int64) conduct {
 
 // KindOf says whether a column, of which s is a value, is a counter, a gauge or of unknown type.
 func KindOf(source Source, i int32, s Sample) model.MetricType {
-	name := source.Metric(i)
-	declared := source.Type(i)
+	return kindOf(source.Metric(i), source.Type(i), s)
+}
+
+func kindOf(name string, declared model.MetricType, s Sample) model.MetricType {
 	cumulative := declared == model.MetricTypeHistogram || declared == model.MetricTypeSummary
 	switch {
 	case s.H != nil && s.H.CounterResetHint == histogram.GaugeType, declared == model.MetricTypeGaugeHistogram:

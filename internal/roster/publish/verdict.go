@@ -147,6 +147,7 @@ func (v *Verdict) unspoken(t *target, owner Lane, i int32, parts Spans) Spans {
 func (v *Verdict) Unshown(after int64) []*absence.Absence {
 	var found absence.Builder
 	v.nameFalls(&found)
+	v.nameUnfilled(&found)
 	for _, t := range v.targets {
 		v.nameTwins(t, after, &found)
 		v.nameUncounted(t, &found)

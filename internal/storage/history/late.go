@@ -3,10 +3,11 @@ package history
 import (
 	"context"
 	"fmt"
-	"github.com/prometheus/common/model"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/storage"
@@ -16,6 +17,7 @@ import (
 	"vouch/internal/roster/publish"
 	"vouch/internal/storage/rawstore/bundle"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // A shard decides on a late sample by what is on its disk. For a moved day, the server that takes the batch first compares it with the objects.
@@ -33,7 +35,9 @@ type Refusal struct {
 
 // Sift takes out of a batch the samples that would change a saved value, or count a scrape twice. It leaves those that merely repeat
 // one, since their lane learns from them, and reads show such a sample once. The batch must have the labels of all its series.
-func (r Reading) Sift(ctx context.Context, b *batch.Batch) (refused Refusal, _ error) {
+// If the log's format lets it, an import gets notes on those of the rest that are not simply to be shown.
+func (r Reading) Sift(ctx context.Context, b *batch.Batch, logFormat int) (refused Refusal, _ error) {
+	b.Samples.Notes = slices.DeleteFunc(b.Samples.Notes, func(n batch.Note) bool { return n.Kind.IsOfBucket() })
 	names, err := b.Samples.SeriesList.Decode()
 	if err != nil || len(names) != len(b.Samples.Ends) { // The shard will say what is wrong with it.
 		return refused, nil
@@ -43,8 +47,8 @@ func (r Reading) Sift(ctx context.Context, b *batch.Batch) (refused Refusal, _ e
 	for i, l := range names {
 		places[l], metrics[i] = append(places[l], i), keyOf(l, r.ProducerLabel).metric
 	}
-	around := 2 * engine.Lookback.Milliseconds() // for the saved samples' interval
-	q := r.Over(storage.NoopQuerier(), max(slices.Min(b.Samples.Times), batch.Never)-around, min(slices.Max(b.Samples.Times), batch.Forever)+around)
+	around := publish.ComparedWith(batch.Span{From: slices.Min(b.Samples.Times), To: slices.Max(b.Samples.Times)})
+	q := r.Over(storage.NoopQuerier(), around.From, around.To)
 	defer q.Close()
 	matchers := append(engine.OneOf(model.MetricNameLabel, metrics, len(metrics)), labels.MustNewMatcher(labels.MatchEqual, r.ProducerLabel, b.Producer),
 		labels.MustNewMatcher(labels.MatchEqual, engine.SenderLabel, ""))
@@ -59,6 +63,9 @@ func (r Reading) Sift(ctx context.Context, b *batch.Batch) (refused Refusal, _ e
 			return refused, err
 		}
 		times := valueTimes(&saved.Points)
+		if b.Imported && format.ImportedHistory.IsOpenIn(logFormat) {
+			noteFits(&b.Samples, name.Get(model.MetricNameLabel), places[name], &saved.Points)
+		}
 		for _, series := range places[name] {
 			for i, end := b.Samples.Bounds(series); i < end; i++ {
 				why := objection(sampleOf(&b.Samples, i), &saved.Points, times)
@@ -77,6 +84,43 @@ func (r Reading) Sift(ctx context.Context, b *batch.Batch) (refused Refusal, _ e
 	}
 	return refused, set.Err()
 }
+
+// noteFits adds notes on one series of an import, which has some places in its list.
+func noteFits(all *batch.Samples, metric string, places []int, points *bundle.Points) {
+	var own, saved []publish.Sample
+	for _, place := range places {
+		own = publish.AppendSamples(own, all, place)
+	}
+	for _, p := range points.Floats {
+		saved = append(saved, publish.Sample{T: p.T, F: p.F})
+	}
+	for _, p := range points.Histograms {
+		saved = append(saved, publish.Sample{T: p.T, H: p.H})
+	}
+	own, saved = publish.InOrder(own), publish.InOrder(saved)
+	compared, times := publish.Compare(metric, "", own, saved), publish.TimesOf(saved)
+	isInRun := false
+	for _, s := range own {
+		fit := publish.Vacant
+		if _, isRepeat := slices.BinarySearch(times, s.T); isRepeat {
+			fit = publish.Doubles
+		} else if !s.IsMarker() {
+			fit = compared.Fit(s)
+		}
+		note := batch.Note{T: s.T, Series: uint32(places[0]), Kind: noteKinds[fit]}
+		if note.Kind != batch.Shown {
+			note.Interval = uint32(min(compared.Interval(s.T), math.MaxUint32))
+		}
+		if last := len(all.Notes) - 1; note.Kind == batch.Shown && isInRun && s.T-all.Notes[last].T <= math.MaxUint32 {
+			all.Notes[last].Interval = uint32(s.T - all.Notes[last].T)
+		} else if fit != publish.Vacant {
+			all.Notes = append(all.Notes, note)
+		}
+		isInRun = note.Kind == batch.Shown
+	}
+}
+
+var noteKinds = map[publish.Fit]batch.NoteKind{publish.CutShort: batch.CutShort, publish.Adjoins: batch.Shown, publish.Doubles: batch.Shown, publish.Unordered: batch.Unordered}
 
 func sampleOf(s *batch.Samples, i int) publish.Sample {
 	sample := publish.Sample{T: s.Times[i], F: s.Floats[i]}

@@ -323,7 +323,7 @@ func (r *replica) sift(ctx context.Context, encoded []byte) (_ []byte, refused h
 		return nil, refused, batch.Verdict{Outcome: batch.Busy}
 	}
 	days := core.Moving().Days
-	refused, err := core.Reading(days, batch.Forever).Sift(ctx, &b)
+	refused, err := core.Reading(days, batch.Forever).Sift(ctx, &b, r.store.cfg.InUse.Format())
 	if err != nil {
 		return nil, refused, batch.Verdict{Outcome: batch.Busy, Detail: err.Error()}
 	}

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"vouch/internal/roster"
+	"vouch/internal/roster/publish"
 	"vouch/internal/storage/store/logwriter"
 	"vouch/internal/wire/batch"
 )
@@ -122,7 +123,7 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 		}
 		replica := s.handles[index].replica
 		span := h.Span(encoded)
-		isOld := h.MayBeOld() && len(replica.movedDays().During(span)) > 0
+		isOld := h.MayBeOld() && len(replica.movedDays().During(publish.ComparedWith(span))) > 0
 		if rereads := !isOld && replica.rereads(h.Producer, span, began); how.promptly && (isOld || rereads || slices.Contains(held, h.Producer)) {
 			r.verdicts[i].Outcome, held = batch.Held, append(held, h.Producer) // It comes again, in a request that nobody else waits for.
 		} else {

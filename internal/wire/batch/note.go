@@ -40,7 +40,19 @@ const (
 	// Left is Removed, or Gone for a stamped series, from a collector that is signing off. That cannot wait for another to show
 	// by a newer sample that it has the target.
 	Left
+
+	// The rest are a server's, on an import, for what moved days have of a series. See format.ImportedHistory.
+
+	// Shown says that they have the scrapes from T through Interval after it.
+	Shown
+	// Unordered says that the value at T, which stands for Interval, would fake a reset beside theirs.
+	Unordered
+	// CutShort says that a stale marker of theirs hides the value at T for some of its Interval.
+	CutShort
 )
+
+// IsOfBucket reports whether it is one of the last three.
+func (k NoteKind) IsOfBucket() bool { return k >= Shown }
 
 // NoteBytes is what a note counts for against MaxBytes. That is more than its encoding takes, and so bounds what decoding allocates.
 const NoteBytes = 32
@@ -85,7 +97,7 @@ func readNotes(r *codec.Decoder, series int) (notes []Note) {
 				n.Kind, n.Before = n.Kind&^hasBefore, uint32(block.UpTo(math.MaxUint32))
 			}
 		}
-		if !r.Require(block.Err() == nil && 0 <= place && place < int64(series) && n.Kind <= Left && len(notes) < MaxBytes/NoteBytes) {
+		if !r.Require(block.Err() == nil && 0 <= place && place < int64(series) && n.Kind <= CutShort && len(notes) < MaxBytes/NoteBytes) {
 			return nil
 		}
 		n.Series = uint32(place)

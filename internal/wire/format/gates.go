@@ -38,4 +38,6 @@ const (
 	DropsEndAllSenders Gate = 9
 	// SalvagedDays gives up only what two owners find damaged of a moved day, and keeps its object.
 	SalvagedDays Gate = 9
+	// ImportedHistory shows what an import has of a series wherever that has no scrape, and refuses what would double another import's.
+	ImportedHistory Gate = 9
 )
