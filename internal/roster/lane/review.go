@@ -192,6 +192,9 @@ func (l *Lane) Review(news, accompanied bool) {
 	v.proves = l.Clock/proofEvery != l.reviewed/proofEvery || l.Shared && l.Changed && (l.isSilent() || l.Sender.Kind == evidence.Import)
 	l.reviewed = l.Clock
 	l.unreviewed = 0
+	if news && l.state == Absent {
+		l.shareDelay()
+	}
 	v.weighAll()
 	v.awaitOpening()
 	for _, s := range v.stopped {

@@ -10,6 +10,8 @@ func (g Gate) IsOpenIn(format int) bool { return format >= int(g) }
 const (
 	// SlowDrains keeps an absent lane from learning the delay of a backlog that is making up ground.
 	SlowDrains Gate = 9
+	// SharedDelays gives a series that began before its lane had a usual delay the delay of the others.
+	SharedDelays Gate = 9
 	// LiftedNames has acknowledgements wait for the servers that may still name their producer.
 	LiftedNames Gate = 9
 	// WholeResumedScrapes decides the scrapes around a target's first term after a rejoin as wholes, and not series by series.

@@ -264,6 +264,7 @@
 - [A late OTLP export passed for a lost one, and a series that had simply ended was named](completeness/a-late-export-passed-for-a-lost-one.md)
 - [A failure whose zeros came late ended with the last of them, though its `up` was missing after that](completeness/a-late-failure-ended-at-its-last-zero.md)
 - [A late sample kept a host named as `limited` for five minutes after its refusals](completeness/a-late-sample-kept-a-refusal-open.md)
+- [A late sender's new series was named, and withheld nothing](completeness/a-late-senders-new-series-withheld-nothing.md)
 - [A server that was behind named a host with an older newest sample than was acknowledged](completeness/a-lifted-name-let-an-ack-pass.md)
 - [A limit on other series kept an OTLP export from ending the one that it left out](completeness/a-limit-kept-an-export-from-ending-a-series.md)
 - [One forgotten series had a panel count the whole fleet at each refresh](completeness/a-look-up-counted-the-fleet-at-each-refresh.md)
