@@ -86,6 +86,9 @@ func (s *server) teamUses(b *dispatch.Backend) (uses []apiv1.ResourceUse) {
 			headroom.Team(t.Name, apiv1.TeamRules, float64(rules[t.Name]), t.MostRules()),
 			headroom.Team(t.Name, apiv1.TeamDeclared, float64(declared[t.Prefix()]), t.MostRules()),
 		)
+		if share.Foreign > 0 {
+			uses = append(uses, headroom.Foreign(t.Name, t.Selector, share.Foreign))
+		}
 	}
 	return uses
 }

@@ -29,6 +29,7 @@ type share struct {
 	team       *Team
 	any, exact line
 	samples    Rate
+	foreign    peak
 	pushed     peak
 }
 

@@ -9,17 +9,23 @@ import (
 type Use struct {
 	Queries, MostQueries int
 	Exact, Pushed        float64
+	Foreign              float64 // the most samples that a gateway has lately told of at once, as refused for not being the team's
 }
 
 // UseOf is for showing, and limits nothing.
 func (l *Limiter) UseOf(t *Team, now time.Time) Use {
 	s := l.shareOf(t)
-	return Use{Queries: len(s.any.places), MostQueries: cap(s.any.places), Exact: s.samples.Lately(now), Pushed: s.pushed.highest(now)}
+	return Use{Queries: len(s.any.places), MostQueries: cap(s.any.places), Exact: s.samples.Lately(now), Pushed: s.pushed.highest(now), Foreign: s.foreign.highest(now)}
 }
 
 // NotePushed takes a gateway's word on the samples a second that a team pushes to it.
 func (l *Limiter) NotePushed(t *Team, perSecond float64, now time.Time) {
 	l.shareOf(t).pushed.note(perSecond, now)
+}
+
+// NoteForeign takes a gateway's word that it has refused samples which were pushed as the team's, and are not.
+func (l *Limiter) NoteForeign(t *Team, samples float64, now time.Time) {
+	l.shareOf(t).foreign.note(samples, now)
 }
 
 // A peak is the highest of several gateways' rates, since each has the limit to itself. A gateway reports only as the

@@ -117,6 +117,24 @@ func TestADiskThatHasRoomAndTakesNoWritesIsCalledFailing(t *testing.T) {
 	awaitStatus(t, c, "ready", "!the disk")
 }
 
+func TestOnePushThatIsNotItsTeamsRaisesATicket(t *testing.T) {
+	t.Parallel()
+	p := startPager(t)
+	c := harness.Up(t, "--nodes", "1", "--shards", "1", "--alertmanager", "http://"+p.address)
+	_, err := c.Vouch("teams", "set", "shop", `{namespace=~"shop-.+"}`)
+	harness.Must(t, err)
+	const export = `{"resourceMetrics":[{"scopeMetrics":[{"metrics":[{"name":"orders","gauge":{"dataPoints":[{"asInt":"1","timeUnixNano":"1"}]}}]}]}]}`
+	harness.Eventually(t, func() error {
+		reply, err := harness.Do(t.Context(), http.MethodPost, c.Push[0]+"/v1/metrics", []byte(export), "Content-Type", "application/json", "THANOS-TENANT", "shop")
+		if err == nil && reply.StatusCode != http.StatusForbidden {
+			err = fmt.Errorf("the push gets %d: %s", reply.StatusCode, reply.Text)
+		}
+		return err
+	})
+	awaitStatus(t, c, "pushed as team shop's were refused")
+	p.awaitLabels(t, "alertname:VouchSamplesRefused limit:selector severity:ticket team:shop")
+}
+
 func TestATeamIsWarnedBeforeItsLimits(t *testing.T) {
 	t.Parallel()
 	p := startPager(t)

@@ -25,6 +25,10 @@ func (c shared) testTenants(t *testing.T) {
 				t.Errorf("%s reads %s", holder, reply)
 			}
 		}
+		if reply := ask("read", "GET", query, nil, "THANOS-TENANT", "ours"); lacks(reply, "HTTP 200", "ours-host") != nil || strings.Contains(reply, "zebra") {
+			t.Errorf("a tenant of Thanos reads %s", reply)
+		}
+		harness.Must(t, lacks(ask("read", "GET", query, nil, "THANOS-TENANT", "ours", tenantHeader, "zebra"), "HTTP 403", "must name one team"))
 		for tenant, why := range map[string]string{"anonymous": "there is no team", "ours|zebra": "must name one team", "": "must name one team"} {
 			harness.Must(t, lacks(ask("read", "GET", query, nil, tenantHeader, tenant), "HTTP 403", why, tenantHeader))
 		}
@@ -54,7 +58,9 @@ func (c shared) testTenants(t *testing.T) {
 	harness.Must(t, lacks(push("teams/ours/write", "zebra", foreign), "HTTP 503", "team ours's token"))
 	harness.Must(t, lacks(push("hosts/mine", "ours", `of_tenant{team="ours",instance="mine"}`), "HTTP 503", "a host's token"))
 	harness.Must(t, lacks(push("read", "ours", own), "HTTP 403"))
-	otlp := `{"resourceMetrics":[{"scopeMetrics":[{"metrics":[{"name":"of_tenant","gauge":{"dataPoints":[{"asInt":"1","timeUnixNano":"1"}]}}]}]}]}`
+	otlp := `{"resourceMetrics":[{"scopeMetrics":[{"metrics":[{"name":"of_tenant","gauge":{"dataPoints":[{"asInt":"1","timeUnixNano":"1","attributes":[{"key":"team","value":{"stringValue":"zebra"}}]}]}}]}]}]}`
 	harness.Must(t, lacks(ask("write", "POST", c.Push[0]+"/v1/metrics", []byte(otlp), "Content-Type", "application/json", tenantHeader, "ours"), "HTTP 403", "only team ours"))
+	harness.Must(t, lacks(push("write", "ours", `of_mimir{instance="t3"}`), "HTTP 204"))
+	c.await(t, "teams/ours/read", `count(count_over_time(of_mimir{team="ours"}[1h])) # min_coverage=0`, `"1"]`)
 	c.await(t, "read", `count(count_over_time(of_tenant[1h])) # min_coverage=0`, `"1"]`)
 }

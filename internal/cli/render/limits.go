@@ -78,9 +78,10 @@ func WriteLimits(w io.Writer, l Limits) {
 		for _, name := range slices.SortedFunc(maps.Keys(owners), byNumber) {
 			cells := []string{name}
 			for _, resource := range columns {
-				u := owners[name][resource]
-				cells = append(cells, useOfLimit(u))
-				if u.Warning != "" {
+				cells = append(cells, useOfLimit(owners[name][resource]))
+			}
+			for _, resource := range append(slices.Clip(columns), apiv1.TeamSelector) {
+				if u := owners[name][resource]; u.Warning != "" {
 					warnings = append(warnings, u.Warning)
 				}
 			}

@@ -168,7 +168,12 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, thi
 	p.team = ""
 	if sender != nil {
 		p.team = sender.Selector
-		p.confineToTeam(sender, !isFirst, r.cluster.Clock().Now().UnixMilli())
+		if access.GrantOf(ctx).IsTenant {
+			p.labelFor(sender.Team)
+		}
+		if foreign := p.confineToTeam(sender, !isFirst, r.cluster.Clock().Now().UnixMilli()); foreign > 0 && isFirst {
+			r.noteForeign(sender, foreign)
+		}
 	} else {
 		p.confine(access.GrantOf(ctx))
 	}

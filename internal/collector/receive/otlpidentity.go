@@ -114,4 +114,10 @@ func (d *otlpDialect) scopeOf(s *series) string { return d.metrics[s.about].scop
 func (d *otlpDialect) metadataOf(s *series) batch.Metadata { return d.metrics[s.about].metadata }
 
 // isOwnInfo reports whether an entry is the target_info that the gateway has made for a resource.
-func (p *push) isOwnInfo(s *series) bool { return p.dialect == &p.otlp && p.otlp.scopeOf(s) == "" }
+func (p *push) isOwnInfo(s *series) bool {
+	sent := p.dialect
+	if d, ok := sent.(*tenantDialect); ok {
+		sent = d.dialect
+	}
+	return sent == &p.otlp && p.otlp.scopeOf(s) == ""
+}

@@ -8,8 +8,12 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/common/model"
+
+	"vouch/internal/roster/scrapes"
 	"vouch/internal/team"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
@@ -25,7 +29,7 @@ const (
 
 // A TeamLister is a Cluster that has teams. With any other, their tokens are refused.
 type TeamLister interface {
-	// Teams tells a server how many samples a second some teams push here, so that it can warn them.
+	// Teams tells a server how many samples a second some teams push here, and how many were not theirs, so that it can warn them.
 	Teams(ctx context.Context, pushed map[string]float64) ([]apiv1.Team, error)
 }
 
@@ -40,6 +44,7 @@ type knownTeams struct {
 type pushingTeam struct {
 	*team.Team
 	samples team.Rate
+	foreign atomic.Int64 // samples that were refused as not its own, and of which no server has been told
 
 	mu      sync.Mutex      // guards checked
 	checked map[uint64]bool // the fingerprints of pieces that have only its series
@@ -59,7 +64,7 @@ func (r *receiver) teamOf(ctx context.Context) (*pushingTeam, error) {
 	}
 	found, known := r.teams.byName.Load(name)
 	if !known {
-		return nil, fmt.Errorf("nothing was taken: this gateway knows no team %q; an administrator makes it with `vouch teams set`. If the header %s has named it, you may leave that out instead", name, apiv1.TenantHeader)
+		return nil, fmt.Errorf("nothing was taken: this gateway knows no team %q; an administrator makes it with `vouch teams set`. If the header %s or %s has named it, you may leave that out instead", name, apiv1.TenantHeader, apiv1.ThanosTenantHeader)
 	}
 	return found.(*pushingTeam), nil
 }
@@ -81,10 +86,17 @@ func (r *receiver) refreshTeams(ctx context.Context) {
 	if !ok || time.Since(k.fetched) < teamsLife {
 		return
 	}
-	all, err := lister.Teams(ctx, k.pushed(time.Now()))
+	report, told := k.pushed(time.Now()), k.foreign()
+	for t, samples := range told {
+		report[apiv1.ForeignPrefix+t.Name] = float64(samples)
+	}
+	all, err := lister.Teams(ctx, report)
 	k.fetched = time.Now()
 	if err != nil {
 		return
+	}
+	for t, samples := range told {
+		t.foreign.Add(-samples)
 	}
 	for _, definition := range all {
 		if old, known := k.byName.Load(definition.Name); known && old.(*pushingTeam).Team.Team == definition {
@@ -121,8 +133,33 @@ func (k *knownTeams) pushed(now time.Time) map[string]float64 {
 	return rates
 }
 
-// confineToTeam refuses the series that are not the team's. It reads the labels only of pieces that it has not seen before.
-func (p *push) confineToTeam(t *pushingTeam, isRetry bool, now int64) {
+// foreign returns the counts of some teams that have any. The others' go with a later report.
+func (k *knownTeams) foreign() map[*pushingTeam]int64 {
+	const most = 20
+	counts := map[*pushingTeam]int64{}
+	for _, found := range k.byName.Range {
+		if t := found.(*pushingTeam); t.foreign.Load() > 0 && len(counts) < most {
+			counts[t] = t.foreign.Load()
+		}
+	}
+	return counts
+}
+
+// noteForeign has a server told soon, even if the team never pushes again.
+func (r *receiver) noteForeign(t *pushingTeam, samples int64) {
+	if t.foreign.Add(samples) == samples {
+		time.AfterFunc(teamsLife, func() {
+			r.teams.fetching.Lock()
+			if t.foreign.Load() > 0 { // A fetch that has ended meanwhile may have begun before.
+				r.teams.fetched = time.Time{}
+			}
+			r.refreshTeams(context.Background())
+		})
+	}
+}
+
+// confineToTeam refuses the series that are not the team's, and counts their samples. It reads the labels only of pieces that it has not seen before.
+func (p *push) confineToTeam(t *pushingTeam, isRetry bool, now int64) (foreign int64) {
 	if !isRetry {
 		t.samples.Use(int64(len(p.samples.Times)))
 	}
@@ -131,7 +168,7 @@ func (p *push) confineToTeam(t *pushingTeam, isRetry bool, now int64) {
 		g := &p.pieces[i]
 		g.exemplars = slices.DeleteFunc(g.exemplars, func(e batch.Exemplar) bool { return !t.Owns(e.Series) })
 		if !t.hasChecked(g) {
-			p.refuseOthersSeries(g, t, now)
+			foreign += p.refuseOthersSeries(g, t, now)
 		}
 		onlyDescribes := len(g.metadata) > 0 && g.producer == ""
 		if len(g.series)+len(g.exemplars) > 0 || onlyDescribes {
@@ -140,6 +177,7 @@ func (p *push) confineToTeam(t *pushingTeam, isRetry bool, now int64) {
 		}
 	}
 	p.pieces = p.pieces[:kept]
+	return foreign
 }
 
 func (t *pushingTeam) hasChecked(g *piece) bool {
@@ -148,7 +186,8 @@ func (t *pushingTeam) hasChecked(g *piece) bool {
 	return t.checked[g.fingerprint]
 }
 
-func (p *push) refuseOthersSeries(g *piece, t *pushingTeam, now int64) {
+// refuseOthersSeries does not count a scraper's reports, which lack the labels that a healthy target gives its own series.
+func (p *push) refuseOthersSeries(g *piece, t *pushingTeam, now int64) (foreign int64) {
 	g.fingerprint = 0
 	g.series = slices.DeleteFunc(g.series, func(s series) bool {
 		set, err := p.parser.parse(p.dialect.labelsOf(&s))
@@ -162,6 +201,9 @@ func (p *push) refuseOthersSeries(g *piece, t *pushingTeam, now int64) {
 			err = fmt.Errorf("this sender writes only team %s's series, which match %s", t.Name, t.Selector)
 			p.refusals.forbidden = true
 			p.noteForeignUp(g, &s, set, t.Selector, now)
+			if !scrapes.IsReport(set.Get(model.MetricNameLabel)) {
+				foreign += int64(s.to - s.from)
+			}
 		}
 		p.refusals.add("%s: %v", seriesName{p.dialect, s.wire}, err)
 		p.incomplete[g.stream] = true
@@ -173,4 +215,5 @@ func (p *push) refuseOthersSeries(g *piece, t *pushingTeam, now int64) {
 		clear(t.checked)
 	}
 	t.checked[g.fingerprint] = true
+	return foreign
 }

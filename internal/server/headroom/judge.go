@@ -97,6 +97,12 @@ func Team(team string, resource apiv1.Resource, used float64, limit int) apiv1.R
 	return u
 }
 
+// Foreign is for a team in whose name a gateway has been pushed samples that are not its own.
+func Foreign(team, selector string, samples float64) apiv1.ResourceUse {
+	return warn(apiv1.ResourceUse{Resource: apiv1.TeamSelector, Team: team, Used: samples}, apiv1.Full, "VouchSamplesRefused",
+		"samples that were pushed as team %s's were refused and are lost, since they do not match %s; correct their labels, or the selector", team, selector)
+}
+
 func warn(u apiv1.ResourceUse, level apiv1.Level, alert, format string, args ...any) apiv1.ResourceUse {
 	u.Level, u.Runbook, u.Warning = level, alert, fmt.Sprintf(format, args...)
 	return u

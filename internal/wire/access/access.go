@@ -61,6 +61,7 @@ func (r Role) includes(lesser Role) bool {
 type Grant struct {
 	Role     Role
 	Producer string // a Host's. With a team's role it is the team, which is one sender as a host is
+	IsTenant bool   // a header has named the team of a push, whose series may then lack the team's labels
 }
 
 // Team returns the name of the team that the grant is confined to, or "".

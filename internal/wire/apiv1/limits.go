@@ -20,6 +20,7 @@ const (
 	TeamQueries  Resource = "max-queries"       // at this moment, on this server
 	TeamRules    Resource = "max-rules"
 	TeamDeclared Resource = "max-declared-queries" // which --max-rules sets too
+	TeamSelector Resource = "selector"             // samples that a gateway has lately refused since they do not match it; only listed while there are any
 )
 
 // A Level says how close to its limit a ResourceUse is. It is empty while there is room.

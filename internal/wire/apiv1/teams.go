@@ -11,6 +11,12 @@ const TeamHeader = "Vouch-Team"
 // TenantHeader is what clients of Mimir, Cortex and Loki send. It names a team as TeamHeader does, and for a push too.
 const TenantHeader = "X-Scope-OrgID"
 
+// ThanosTenantHeader is the same for clients of Thanos.
+const ThanosTenantHeader = "THANOS-TENANT"
+
+// ForeignPrefix comes before a team's name in a gateway's parameters to TeamsPath, for the samples that it has lately refused as not the team's.
+const ForeignPrefix = "!"
+
 // A Team is a name for the series that a selector matches, and its limits. A limit of zero is the default.
 type Team struct {
 	Name     string `json:"name"`

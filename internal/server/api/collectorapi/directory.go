@@ -2,6 +2,7 @@ package collectorapi
 
 import (
 	"strconv"
+	"strings"
 	"time"
 
 	"vouch/internal/server/api/call"
@@ -65,7 +66,8 @@ func (a *handler) directory(c *call.Call) error {
 	return c.SendJSON(d)
 }
 
-// teamsForGateway confirms nothing, since gateways ask all the time. Their parameters say how many samples a second some teams push.
+// teamsForGateway confirms nothing, since gateways ask all the time. Their parameters say how many samples a second some teams push,
+// and how many have been refused as not theirs.
 func (a *handler) teamsForGateway(c *call.Call) error {
 	b := a.Node.Backend()
 	if b == nil || !b.Control.Ready() {
@@ -73,9 +75,14 @@ func (a *handler) teamsForGateway(c *call.Call) error {
 	}
 	policy := b.Control.Policy()
 	for name, values := range c.R.URL.Query() {
-		perSecond, err := strconv.ParseUint(values[0], 10, 63)
-		if t := policy.Team(name); t != nil && err == nil {
-			b.Teams.NotePushed(t, float64(perSecond), time.Now())
+		samples, err := strconv.ParseUint(values[0], 10, 63)
+		name, isForeign := strings.CutPrefix(name, apiv1.ForeignPrefix)
+		switch t := policy.Team(name); {
+		case t == nil || err != nil:
+		case isForeign:
+			b.Teams.NoteForeign(t, float64(samples), time.Now())
+		default:
+			b.Teams.NotePushed(t, float64(samples), time.Now())
 		}
 	}
 	return c.SendJSON(policy.Definitions())
