@@ -20,6 +20,7 @@
 - [A team's failing rule showed its series to other teams](access/a-teams-rule-error-reached-other-teams.md)
 - [A team's rule was held to its selector only by its text](access/a-teams-rule-was-held-only-by-its-text.md)
 - [A team's text could control the administrator's terminal](access/a-teams-text-controlled-the-terminal.md)
+- [A tenant's samples were all dropped in silence, and Thanos's tenants were not kept apart](access/a-tenants-samples-were-dropped.md)
 - [A token with more connections than its share kept a port from taking new ones](access/a-token-over-its-share-held-up-newcomers.md)
 - [A write token could make up witnesses and receipts](access/a-write-token-was-believed.md)
 - [`vouch rules apply` replaced another team's file without a word](access/apply-replaced-rules-in-silence.md)
