@@ -91,7 +91,8 @@ func (c shared) testGRPC(t *testing.T) {
 	c.await(t, "teams/ours/read", "unheard_of", `"absent_count":0`)
 	harness.Must(t, lacks(export(c.as(t, "teams/ours/write").authorization, "mine"), "PermissionDenied", "only team ours"))
 	tenant := c.as(t, "write").authorization + "\nx-scope-orgid\n"
-	harness.Must(t, lacks(export(tenant+"ours", "mine"), "PermissionDenied", "only team ours"))
+	harness.Must(t, lacks(export(tenant+"ours", "of-tenant"), "rejected 0"))
+	c.await(t, "read", `by_grpc{instance="of-tenant"} # min_coverage=0`, `"team":"ours"`)
 	harness.Must(t, lacks(export(tenant+"nobody", "mine"), "Unavailable", "knows no team"))
 }
 
