@@ -46,7 +46,7 @@ func Feed(ctx context.Context, w io.Writer, s *shard.Shard, after uint64, mirror
 		}
 		clear(deltas)
 		if len(buffer) > 0 || stepped.Position != toldStepped.Position {
-			buffer = appendProgress(buffer, served, stepped)
+			buffer = appendProgress(buffer, served, stepped, s.Summaries().TellsFirst())
 			toldStepped = stepped
 		}
 		if len(buffer) > 0 {
@@ -93,10 +93,10 @@ func (s *Shard) Follow(feed io.Reader, applied func()) error {
 }
 
 // appendProgress appends a zero, and then the two behind their length.
-func appendProgress(dst []byte, served uint64, stepped slabs.Stepped) []byte {
+func appendProgress(dst []byte, served uint64, stepped slabs.Stepped, withFirst bool) []byte {
 	e := encoding.Encbuf{B: append(dst, 0, 0)}
 	e.PutUvarint64(served)
-	stepped.Encode(&e)
+	stepped.Encode(&e, withFirst)
 	e.B[len(dst)+1] = byte(e.Len() - len(dst) - 2)
 	return e.Get()
 }

@@ -18,6 +18,7 @@ import (
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // Raw is the store of raw samples.
@@ -123,7 +124,10 @@ func (s *Shard) WorkingRoster() *roster.Roster { return s.roster }
 func (s *Shard) Format() int { return s.roster.Format() }
 
 // SetFormat takes that of the checkpoint, or of the log's start. Without it a shard goes by the newest rules.
-func (s *Shard) SetFormat(to int) { s.roster.SetFormat(to) }
+func (s *Shard) SetFormat(to int) {
+	s.roster.SetFormat(to)
+	s.summaries.SetTellsFirst(format.FirstSteps.IsOpenIn(to))
+}
 
 // RaiseFormat takes that of the current record.
 func (s *Shard) RaiseFormat(to int) { s.SetFormat(max(s.Format(), to)) }

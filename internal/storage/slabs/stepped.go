@@ -23,18 +23,36 @@ func (p Stepped) Has(step int64, reached uint64) bool {
 	return step <= p.Whole || step <= p.Through && reached <= p.Position
 }
 
-// Encode is undone by DecodeStepped.
-func (p Stepped) Encode(e *encoding.Encbuf) {
+// Encode is undone by DecodeStepped. withFirst is [Summaries.TellsFirst].
+func (p Stepped) Encode(e *encoding.Encbuf, withFirst bool) {
 	e.PutVarint64(p.Whole)
 	e.PutVarint64(p.Through)
 	e.PutUvarint64(p.Position)
-	e.PutUvarint64(p.First)
+	if withFirst {
+		e.PutUvarint64(p.First)
+	}
 }
 
-// DecodeStepped leaves any error in the decoder.
+// DecodeStepped reads to the end of a decoder, and leaves any error in it.
 func DecodeStepped(d *codec.Decoder) Stepped {
-	return Stepped{Whole: d.Varint64(), Through: d.Varint64(), Position: d.Uvarint64(), First: d.Uvarint64()}
+	p := decodeWithoutFirst(d)
+	if d.Len() > 0 {
+		p.First = d.Uvarint64()
+	}
+	return p
 }
+
+func decodeWithoutFirst(d *codec.Decoder) Stepped {
+	p := Stepped{Whole: d.Varint64(), Through: d.Varint64(), Position: d.Uvarint64()}
+	p.First = p.Position
+	return p
+}
+
+// TellsFirst reports whether every server can read Stepped.First.
+func (s *Summaries) TellsFirst() bool { return !s.hidesFirst.Load() }
+
+// SetTellsFirst follows the shard's format. At first it is true.
+func (s *Summaries) SetTellsFirst(tells bool) { s.hidesFirst.Store(!tells) }
 
 // Stepped is this replica's, which may be a moment behind the writer's.
 func (s *Summaries) Stepped() Stepped { return *s.stepped.Load() }

@@ -79,6 +79,9 @@ func (s *Summaries) announce() {
 	s.outbox.post(post{slab: w.end(), clock: s.Clock()})
 }
 
+// dialectWithFirst begins a reply that has Stepped.First.
+var dialectWithFirst = dialect + " first"
+
 // Stream appends the reply to a Subscription's request. If there is nothing new, it first calls wait, which
 // may be nil, with a channel that is closed once there is.
 func (s *Summaries) Stream(dst, request []byte, wait func(news <-chan struct{})) ([]byte, error) {
@@ -109,11 +112,16 @@ func (s *Summaries) Stream(dst, request []byte, wait func(news <-chan struct{}))
 		stepped = Stepped{}
 	}
 	e := encoding.Encbuf{B: dst}
-	e.PutUvarintStr(dialect)
+	withFirst := s.TellsFirst()
+	if withFirst {
+		e.PutUvarintStr(dialectWithFirst)
+	} else {
+		e.PutUvarintStr(dialect)
+	}
 	e.PutBE64(s.outbox.incarnation)
 	e.PutUvarint64(first)
 	e.PutUvarint64(served)
-	stepped.Encode(&e)
+	stepped.Encode(&e, withFirst)
 	var helped []byte
 	if slices.ContainsFunc(posts, func(p post) bool { return p.first }) {
 		helped = s.Helped()
@@ -152,13 +160,17 @@ func (sub *Subscription) Request() []byte {
 // Take installs what a reply brings, and keeps none of its memory. It calls await, which may be nil, with a position that this replica has yet to reach.
 func (sub *Subscription) Take(reply []byte, await func(position uint64)) error {
 	s, d := sub.s, codec.NewDecoder(reply)
-	if d.Text() != dialect {
+	theirs := d.Text()
+	if theirs != dialect && theirs != dialectWithFirst {
 		return ErrDialect
 	}
 	incarnation := d.Be64()
 	first := d.Uvarint64()
 	position := d.Uvarint64()
-	stepped := DecodeStepped(&d)
+	stepped := decodeWithoutFirst(&d)
+	if theirs == dialectWithFirst {
+		stepped.First = d.Uvarint64()
+	}
 	helped := d.Bytes()
 	if d.Err() != nil {
 		return d.Err()

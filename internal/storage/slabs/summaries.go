@@ -23,14 +23,15 @@ type Summaries struct {
 	help     atomic.Pointer[Help]
 	counts   counts
 
-	served   atomic.Uint64
-	stepped  atomic.Pointer[Stepped]
-	woken    [kinds]chan struct{}
-	wants    wants
-	heldLook heldLook
-	builds   builds
-	outbox   outbox
-	doingAll sync.Mutex
+	served     atomic.Uint64
+	stepped    atomic.Pointer[Stepped]
+	hidesFirst atomic.Bool // see TellsFirst
+	woken      [kinds]chan struct{}
+	wants      wants
+	heldLook   heldLook
+	builds     builds
+	outbox     outbox
+	doingAll   sync.Mutex
 
 	heldServed   atomic.Uint64 // the position of the last round of held views
 	roundAwaited atomic.Bool   // by a reader that has found too much to mend

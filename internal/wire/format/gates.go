@@ -12,6 +12,10 @@ const (
 	SlowDrains Gate = 9
 	// SharedDelays gives a series that began before its lane had a usual delay the delay of the others.
 	SharedDelays Gate = 9
+	// FirstSteps tells replicas and mirrors where the newest step of the summaries was first computed.
+	FirstSteps Gate = 9
+	// SettledTimeKeepsItsAnswers lets a late scrape into the time of nobody only where that has a hole which no clean answer has covered.
+	SettledTimeKeepsItsAnswers Gate = 9
 	// LiftedNames has acknowledgements wait for the servers that may still name their producer.
 	LiftedNames Gate = 9
 	// WholeResumedScrapes decides the scrapes around a target's first term after a rejoin as wholes, and not series by series.
