@@ -230,6 +230,9 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 	if err := s.spendClaim(ctx); err != nil {
 		return err
 	}
+	if err := s.beginInFounded(b.Log.History().Cluster); err != nil {
+		return err
+	}
 	restored, err := s.readStates(ctx, b.Log)
 	if errors.Is(err, shardlog.ErrClosed) {
 		return errSuperseded

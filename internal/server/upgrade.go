@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -20,12 +21,17 @@ type formats struct {
 	saving    sync.Mutex // orders the writes of the identity
 	consented atomic.Int64
 	inUse     format.InUse
+	skips     bool // its data is from before OldestLive, so there is no release to go back to
 }
 
 // resume takes up the formats of the server's folder, or else that of its backup.
 func (s *server) resume(was identity) {
 	if was.Format == 0 && s.restore != nil {
 		was.Format, was.InUse = s.restore.Format, s.restore.Format
+	}
+	s.formats.skips = was.Format != 0 && was.Format < format.OldestLive
+	if s.formats.skips {
+		was.Format = format.Current
 	}
 	s.formats.consented.Store(int64(max(was.Format, format.OldestLive)))
 	s.formats.inUse.Raise(was.InUse)
@@ -68,7 +74,10 @@ func (s *server) followUpgrade(ctx context.Context) {
 			others = append(others, p.seen.Load().ofOurHistory())
 		}
 		own := s.ownFormats()
-		next := nextFormats(own, others, format.Founded(b.Log.History().Cluster))
+		if s.formats.skips {
+			others = heardMajority(others)
+		}
+		next := nextFormats(own, others)
 		if next == own {
 			continue
 		}
@@ -80,10 +89,31 @@ func (s *server) followUpgrade(ctx context.Context) {
 	}
 }
 
-// nextFormats is a server's next step. A member that is not heard has zeros. A cluster has no way back beyond
-// the format in which it was founded, so that counts as an order.
-func nextFormats(own apiv1.Formats, others []apiv1.Formats, founded int) apiv1.Formats {
-	ordered := max(own.Consented, founded)
+// beginInFounded comes before anything is written to a log. A cluster has no way back beyond the format in which it was founded,
+// so that needs nobody's consent.
+func (s *server) beginInFounded(cluster string) error {
+	founded := format.Founded(cluster)
+	if founded <= s.formats.inUse.Format() {
+		return nil
+	} else if err := checkLive(founded, "the cluster"); err != nil {
+		return err
+	}
+	return s.markFolder(founded, founded)
+}
+
+// heardMajority leaves out the members that are not heard, if the rest make a majority with this one.
+// A cluster that is being converted then gets the newest rules, though a server is down. That one has to be upgraded in any case.
+func heardMajority(others []apiv1.Formats) []apiv1.Formats {
+	heard := slices.DeleteFunc(slices.Clone(others), func(f apiv1.Formats) bool { return f.Consented == 0 })
+	if 2*(len(heard)+1) > len(others)+1 {
+		return heard
+	}
+	return others
+}
+
+// nextFormats is a server's next step. A member that is not heard has zeros.
+func nextFormats(own apiv1.Formats, others []apiv1.Formats) apiv1.Formats {
+	ordered := own.Consented
 	for _, other := range others {
 		ordered = max(ordered, other.Consented)
 	}

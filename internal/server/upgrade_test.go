@@ -19,7 +19,7 @@ func TestNoServerWritesAFormatBeforeAllHaveConsented(t *testing.T) {
 		for i := range heard {
 			heard[i] = make([]apiv1.Formats, len(servers))
 		}
-		step := func(i int) { servers[i] = nextFormats(servers[i], slices.Delete(slices.Clone(heard[i]), i, i+1), old) }
+		step := func(i int) { servers[i] = nextFormats(servers[i], slices.Delete(slices.Clone(heard[i]), i, i+1)) }
 		ordered := false
 		for range rng.IntN(400) {
 			i, j := rng.IntN(len(servers)), rng.IntN(len(servers))

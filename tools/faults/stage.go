@@ -18,6 +18,7 @@ import (
 	"vouch/tools/faults/record"
 	"vouch/tools/faults/rig"
 	"vouch/tools/faults/workload"
+	"vouch/tools/testkit"
 )
 
 // playCommand is how the suite has its children run one scenario.
@@ -59,10 +60,9 @@ func play(ctx context.Context, args []string) error {
 		return err
 	}
 	if chosen[0].older {
-		if s.oldBuild, err = s.buildLastRelease(); err != nil {
+		if s.oldBuild, err = testkit.BuildRelease(s.ctx, convertedRelease); err != nil {
 			return err
 		}
-		defer os.Remove(s.oldBuild)
 		s.newBuild = s.vouch
 		s.vouch = s.oldBuild
 	}

@@ -2,39 +2,21 @@ package main
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
+	"vouch/internal/wire/format"
 	"vouch/tools/faults/rig"
 )
 
-// lastRelease is the commit of the last version with an older format.
-const lastRelease = "7ea33814"
+// convertedRelease is the commit of the last version whose upgrade does not roll. tools/upgrades has the one that does.
+const convertedRelease = "7ea33814"
 
-// ofUpgrades are the scenarios that begin on the last release.
+// ofUpgrades are the scenarios that begin on that release.
 var ofUpgrades = []scenario{
 	{name: "upgrade", about: "one of five servers is upgraded and goes back, then all are, and then the collectors", script: upgrade, older: true, servers: 5, shards: 10, demands: healthyFleet},
 	{name: "upgrade-early", about: "two collectors and a gateway are upgraded before the servers, and are refused until those are", script: upgradeEarly, older: true},
 	{name: "upgrade-killed", about: "the servers are killed before an upgrade and in it, and one misses it", script: upgradeKilled, older: true},
-}
-
-// buildLastRelease takes its source from the repository's history.
-func (s *stage) buildLastRelease() (binary string, _ error) {
-	source, err := os.MkdirTemp("", "vouch-release")
-	if err != nil {
-		return "", err
-	}
-	defer os.RemoveAll(source)
-	binary, err = filepath.Abs(s.dir + "-vouch-" + lastRelease)
-	if err != nil {
-		return "", err
-	}
-	if err := command(s.ctx, ".", "sh", "-c", `git archive "$0" | tar -x -C "$1"`, lastRelease, source); err != nil {
-		return "", err
-	}
-	return binary, command(s.ctx, source, "go", "build", "-trimpath", "-o", binary, "./cmd/vouch")
 }
 
 // install restarts the processes in turn on a build.
@@ -77,7 +59,7 @@ func upgrade(s *stage) {
 	s.awaitFormat(before)
 	s.settle()
 	s.install(s.newBuild, s.Servers...)
-	s.awaitFormat(before + 1)
+	s.awaitFormat(format.Current)
 
 	s.settle()
 	s.Stop(s.Servers[1])
@@ -86,7 +68,7 @@ func upgrade(s *stage) {
 	s.Kill(s.Servers[2])
 	s.Wipe(s.Servers[2])
 	s.revive(2)
-	s.awaitFormat(before + 1)
+	s.awaitFormat(format.Current)
 	s.install(s.newBuild, slices.Concat(s.Hosts[1:], s.Gateways)...)
 	s.settle()
 	s.lean(3)
@@ -94,7 +76,6 @@ func upgrade(s *stage) {
 
 // upgradeEarly has the wrong order. The collectors must say why they cannot send, and keep their scrapes through a restart.
 func upgradeEarly(s *stage) {
-	before := s.status(s.Servers[0]).Format
 	s.install(s.newBuild, s.Hosts[0], s.Hosts[1], s.Gateways[0])
 	for _, collector := range s.Hosts[:2] {
 		s.awaitLog(collector, "upgrade the servers first")
@@ -102,13 +83,12 @@ func upgradeEarly(s *stage) {
 	s.wait(15)
 	s.install(s.newBuild, s.Hosts[1])
 	s.install(s.newBuild, s.Servers...)
-	s.awaitFormat(before + 1)
+	s.awaitFormat(format.Current)
 	s.settle()
 }
 
 // upgradeKilled leaves each replica with a checkpoint of its own, and a tail of the log to apply by the new rules.
 func upgradeKilled(s *stage) {
-	before := s.status(s.Servers[0]).Format
 	for _, server := range s.Servers {
 		s.settle()
 		s.install(s.oldBuild, server)
@@ -127,7 +107,7 @@ func upgradeKilled(s *stage) {
 	s.awaitLog(s.Servers[0], "installed a peer's checkpoint")
 	s.wait(10)
 	s.refusedOnOldBuild(s.Servers[2])
-	s.awaitFormat(before + 1)
+	s.awaitFormat(format.Current)
 	s.settle()
 	s.lean(2)
 }

@@ -18,6 +18,7 @@ import (
 	"vouch/internal/storage/store/logrecord"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // A build has one set of rules, and those of an older format made something else of the same records. Replicas have
@@ -36,7 +37,7 @@ import (
 const (
 	// conversionWait is how long nobody must have had a shard before it is converted. The others may still be starting.
 	conversionWait = 2 * time.Second
-	// shortConversionWait is enough if every owner is waiting.
+	// shortConversionWait is enough if every owner is waiting, and the servers have agreed on the newest format.
 	shortConversionWait = 500 * time.Millisecond
 )
 
@@ -62,7 +63,7 @@ func (r *replica) awaitConversion(ctx context.Context) (mustConvert bool) {
 		switch {
 		case rank == 0 && !found.Opening && !r.handle.lacksMajority():
 			wait := conversionWait
-			if len(found.Converters) == len(s.cfg.Log.Owners(r.stream)) {
+			if allWait := len(found.Converters) == len(s.cfg.Log.Owners(r.stream)); allWait && s.cfg.InUse.Format() == format.Current {
 				wait = shortConversionWait
 			}
 			if now()-unattendedSince >= wait {
@@ -166,6 +167,12 @@ func (f *follower) replay(ctx context.Context, end uint64) error {
 			return err
 		}
 		for _, e := range entries[:min(uint64(len(entries)), end+1-next)] {
+			if f.record.Decode(e.Data) == nil && f.record.OlderFormat == 0 { // The others go on from this replica's checkpoint, which has the format.
+				if err := f.core.Publish(); err != nil {
+					return fmt.Errorf("cannot publish: %w", err)
+				}
+				f.core.RaiseFormat(f.store.cfg.InUse.Format())
+			}
 			if err := f.applyRecord(e); err != nil {
 				return fmt.Errorf("cannot apply record %d: %w", e.Position, err)
 			}

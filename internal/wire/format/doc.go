@@ -14,11 +14,12 @@
 //	all have consented      each server that sees so writes format 9, as does each that hears of one which does
 //	each log                goes by the rules of 9 from its first record of that format, and its checkpoints say so
 //
-// A cluster in a format before OldestLive is converted instead, after a restart of all servers (see package store).
+// A cluster in a format before OldestLive is converted instead, after a restart of all servers (see package store). It has no
+// release to go back to, so it goes straight to Current. A new cluster begins there.
 //
 // # What must hold
 //
-//  1. No server writes a format before every member has consented to it, and a consent is never withdrawn.
+//  1. No server writes a format before every member that has served in an earlier live one has consented, and a consent is never withdrawn.
 //  2. The rules for a record depend on its log alone, and never on what the server that applies it has heard.
 //  3. A process that meets a format, a record or a flag that it does not know stops or refuses, and discards
 //     nothing. Above all, a replica never skips a record that its peers can apply: see [ErrNewer].
@@ -28,7 +29,7 @@
 // If the last release had Current, set OldestLive to that, raise Current, and delete the old gates. A gate is a constant here
 // that names one change, with Current as its value. An encoding compares it with [InUse], and keeps the reader for the old
 // one. A rule compares it with the format of its shard, plan or ledger. Collectors write OldestLive, so their encodings
-// change a release after servers can read them. tools/upgrades/testdata/next-release.patch is an example.
+// change a release after servers can read them.
 //
-// Add what the last release wrote to the fixtures in tools/upgrades.
+// Add what the last release wrote to the fixtures in tools/upgrades, and its logs to those in internal/storage/store/testdata.
 package format
