@@ -6,6 +6,7 @@ import (
 	"vouch/internal/roster/absence"
 	"vouch/internal/roster/lane"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // That some lane has a series is not yet to say that answers show it. The splice works out where they do not, from its terms and
@@ -75,6 +76,9 @@ func (r *Roster) rejoin(p *Producer) {
 	r.keepUnshown(p, p.Through, nil)
 	p.settleAbsences(p.Through)
 	p.splice.Rejoin(p.seal)
+	if r.log.GoesBy(format.SettledTimeKeepsItsAnswers) {
+		p.weigh().turns.Rejoined(p.verdict, p.absences)
+	}
 	r.conclude(p)
 }
 

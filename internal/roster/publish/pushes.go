@@ -310,6 +310,8 @@ func (r *pushReader) decideScraped(p push, sample Sample, own Standing) {
 		return
 	} else if !own.Dated && r.isBesideResumed(p, near, interval) {
 		return
+	} else if !own.Dated && r.isLateForSettled(p) && r.keepsOutOfSettled(p, near, interval) {
+		return
 	}
 	_, after := neighbours(near, p.t)
 	if own.Dated || (r.fits(p.lane, sample, interval) && !r.isOfOtherView(p, interval) && !r.wouldLinger(p, after, interval)) {
@@ -340,7 +342,8 @@ func (r *pushReader) isOfOtherView(p push, interval int64) bool {
 		if t.term(t.placeOf(p.t)).lane == rival.lane {
 			reach = 0
 		}
-		return rival.lane != p.lane && claim.Lives(p.column).Within(around(p.t, reach)) == nil && slices.ContainsFunc(t.ups, has)
+		lacksOnlyIt := rival.lane != p.lane && claim.Lives(p.column).Within(around(p.t, reach)) == nil && slices.ContainsFunc(t.ups, has)
+		return lacksOnlyIt && !r.hasFailedNear(rival.lane, p, interval)
 	})
 }
 
