@@ -66,7 +66,7 @@ func TestMakeFixture(t *testing.T) {
 	s.found()
 	collector := s.startCollector(fmt.Sprintf("scrape_configs: [{job_name: node, scrape_interval: 1s, static_configs: [{targets: [%q], labels: {instance: target}}]}]", target.Listener.Addr()))
 	s.vouch("rules", "apply", harness.File(t, "fixture.yml", fixtureRules))
-	s.importHistory()
+	s.importHistory("history", 3000*time.Second)
 
 	f := facts{Start: time.Now().Unix()}
 	for round := 1; round <= rounds; round++ {
@@ -135,10 +135,10 @@ func (s *site) pushRound(round int, at int64) {
 	})
 }
 
-func (s *site) importHistory() {
+func (s *site) importHistory(host string, age time.Duration) {
 	var text strings.Builder
 	for i := range int64(importedCount) {
-		fmt.Fprintf(&text, "imported{job=\"app\",instance=\"history\"} %d %d\n", i+1, time.Now().Unix()-3000+15*i)
+		fmt.Fprintf(&text, "imported{job=\"app\",instance=%q} %d %d\n", host, i+1, time.Now().Add(-age).Unix()+15*i)
 	}
 	blocks := s.t.TempDir()
 	_, err := harness.Run(s.t, harness.Installed(s.t, "promtool"), "tsdb", "create-blocks-from", "openmetrics", harness.File(s.t, "history", text.String()+"# EOF\n"), blocks)

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"net/http"
 	"os"
@@ -28,16 +29,17 @@ import (
 	"vouch/tools/testkit"
 )
 
-const nextFormat = format.Current + 1
+// lastRelease is the commit that ended format.OldestLive.
+const lastRelease = "46ae9285"
 
-var buildNext = sync.OnceValues(func() (string, error) { return harness.BuildPatched("testdata/next-release.patch", "next") })
+var buildLast = sync.OnceValues(func() (string, error) { return testkit.BuildRelease(context.Background(), lastRelease) })
 
-// releases builds the next one before the test runs beside others, whose servers that would starve.
-func releases(t *testing.T) (this, next string) {
-	next, err := buildNext()
+// releases builds the last one before the test runs beside others, whose servers that would starve.
+func releases(t *testing.T) (last, next string) {
+	last, err := buildLast()
 	harness.Must(t, err)
 	t.Parallel()
-	return harness.Vouch(), next
+	return last, harness.Vouch()
 }
 
 // replace restarts servers in turn on a release. It stops each as soon as the one before says that it is ready.
@@ -88,14 +90,14 @@ func (s *site) wantRefused(argv []string, texts ...string) {
 	harness.Must(s.t, lacks(output, texts...))
 }
 
-// wantOldRefused stops a server and starts it on this release, which must end and give the remedy.
+// wantOldRefused stops a server and starts it on the last release, which must end and give the remedy.
 func (s *site) wantOldRefused(i int) {
 	s.t.Helper()
 	s.servers[i].Stop(syscall.SIGTERM)
-	s.binary = harness.Vouch()
+	s.binary, _ = buildLast() // It has been built.
 	s.startServer(i)
 	testkit.Within(harness.Timeout)(s.t, "the old release has ended", func() bool { return !s.servers[i].Running() })
-	harness.Must(s.t, lacks(s.servers[i].Output(), fmt.Sprint("run a version that knows ", nextFormat), "vouch upgrade finalize"))
+	harness.Must(s.t, lacks(s.servers[i].Output(), fmt.Sprint("run a version that knows ", format.Current), "vouch upgrade finalize"))
 }
 
 // A checkpoint is all that one holds, in a form that is the same on every replica.
@@ -118,7 +120,7 @@ func readCheckpoint(dir, snapshot string) (c checkpoint, err error) {
 	if err != nil {
 		return c, err
 	}
-	q, err := db.Querier(0, math.MaxInt64)
+	q, err := db.Querier(time.Now().Add(-48*time.Hour).UnixMilli(), math.MaxInt64) // Each replica drops a moved day in its own time.
 	if err != nil {
 		return c, err
 	}
@@ -141,7 +143,7 @@ func (s *site) wantEqualCheckpoints(inFormat int) {
 	status, err := client.New(s.url(0), nil).Status(s.t.Context())
 	harness.Must(s.t, err)
 	for shard := range status.Shards {
-		var all [len(s.servers)]checkpoint
+		var all [3]checkpoint
 		harness.Eventually(s.t, func() error {
 			var taking errgroup.Group
 			for i := range all {
@@ -180,50 +182,106 @@ func (s *site) alertBegan() time.Time {
 	return reply.Data.Alerts[0].ActiveAt
 }
 
+const rollingRules = `groups:
+- name: g
+  interval: 1s
+  rules:
+  - {alert: Busy, expr: sum(parcels) > 0}
+  - {record: parcels:count, expr: count(parcels)}
+`
+
 func TestAnUpgradeRollsForwardAndBackUnderLoad(t *testing.T) {
-	this, next := releases(t)
-	s := newSite(t, this)
+	last, next := releases(t)
+	s := newSite(t, last)
+	bucket := t.TempDir()
+	s.flags = []string{"--retention", "400d", "--object-store", bucket, "--local-retention", "2d"}
 	s.found()
+	imports := 0
+	importOld := func() { // The first day moves to the bucket.
+		for _, age := range []time.Duration{5 * 24 * time.Hour, time.Hour} {
+			s.importHistory(fmt.Sprint("history-", imports), age)
+			imports++
+		}
+	}
+	importOld()
 	traffic := s.startTraffic()
-	s.vouch("rules", "apply", harness.File(t, "rules.yml", "groups: [{name: g, interval: 1s, rules: [{alert: Busy, expr: sum(parcels) > 0}]}]"))
+	pair := traffic.startPair()
+	s.vouch("rules", "apply", harness.File(t, "rules.yml", rollingRules))
 	alertBegan := s.alertBegan()
+	harness.Eventually(t, func() error { return hasMovedDay(bucket) })
 	finalize := []string{next, "upgrade", "finalize", "--server", s.url(0)}
+	roll := func(binary string, signal syscall.Signal, servers ...int) {
+		pair.noteCleanAnswers()
+		s.replace(binary, signal, servers...)
+	}
 
-	s.replace(next, syscall.SIGTERM, 0)
-	s.awaitStatus("Release next runs on server-0.", "runs on server-1, server-2.", "is pending, and any server may go back")
+	roll(next, syscall.SIGTERM, 0)
+	s.awaitStatus("runs on server-0.", "Release "+lastRelease+" runs on server-1, server-2.", "is pending, and any server may go back")
 	s.wantRefused(finalize, "nothing was changed", "server-1 runs", "server-2 runs")
-	s.wantEqualCheckpoints(format.Current)
-	s.replace(next, syscall.SIGTERM, 1, 2)
+	importOld()
+	s.wantEqualCheckpoints(format.OldestLive)
+	roll(next, syscall.SIGTERM, 1, 2)
+	importOld()
 
-	s.replace(this, syscall.SIGKILL, 2) // It applies the tail of the next release's log.
-	s.wantEqualCheckpoints(format.Current)
-	s.replace(this, syscall.SIGTERM, 1, 0)
-	s.awaitStatus(fmt.Sprintf("in format %d, and no upgrade is pending", format.Current))
+	roll(last, syscall.SIGKILL, 2) // It applies the tail of the next release's log.
+	s.wantEqualCheckpoints(format.OldestLive)
+	roll(last, syscall.SIGTERM, 1, 0)
+	s.awaitStatus(fmt.Sprintf("in format %d, and no upgrade is pending", format.OldestLive))
 
-	s.replace(next, syscall.SIGTERM, 0, 1, 2)
+	roll(next, syscall.SIGTERM, 0, 1, 2)
 	s.awaitStatus("until `vouch upgrade finalize`")
-	before := time.Now().Unix()
+	pair.noteCleanAnswers()
 	s.vouch("upgrade", "finalize")
-	s.awaitStatus(fmt.Sprintf("in format %d, and no upgrade is pending", nextFormat))
+	s.awaitStatus(fmt.Sprintf("in format %d, and no upgrade is pending", format.Current))
 	s.wantOldRefused(1)
-	s.replace(next, syscall.SIGTERM, 1)
-	s.wantEqualCheckpoints(nextFormat)
+	roll(next, syscall.SIGTERM, 1)
+	importOld()
+	s.wantEqualCheckpoints(format.Current)
 
 	traffic.judge(t)
-	const quarters = "sum(parcels - floor(parcels))"
-	s.await(0.25*float64(*trafficHosts*linesOfHost), before-2, quarters)
-	s.await(0, traffic.next-1, quarters)
+	pair.judge()
+	s.await(float64(imports*importedCount), traffic.next-1, "sum(count_over_time(imported[10d]))")
+	steps := traffic.next - 1 - alertBegan.Unix()
+	s.await(float64(steps*int64(*trafficHosts*linesOfHost)), traffic.next-1, fmt.Sprintf("sum_over_time(parcels:count[%ds])", steps))
 	if began := s.alertBegan(); !began.Equal(alertBegan) {
 		t.Errorf("the alert began at %s, and now at %s", alertBegan, began)
 	}
 }
 
+func hasMovedDay(bucket string) error {
+	found := errors.New("no day is in the bucket")
+	err := filepath.WalkDir(bucket, func(path string, _ fs.DirEntry, err error) error {
+		if filepath.Ext(path) == ".day" {
+			found = nil
+		}
+		return err
+	})
+	return errors.Join(err, found)
+}
+
+// Of five servers, two have only a mirror of each shard. Each of them in turn is the only one of its release.
+func TestEitherReleaseMirrorsTheOther(t *testing.T) {
+	last, next := releases(t)
+	s := newSite(t, last)
+	s.servers = make([]*harness.Program, 5)
+	s.found()
+	traffic := s.startTraffic()
+	for _, step := range []struct {
+		binary  string
+		servers []int
+	}{{next, []int{4}}, {next, []int{0, 1, 2, 3}}, {last, []int{4}}} {
+		s.replace(step.binary, syscall.SIGTERM, step.servers...)
+		harness.Eventually(t, func() error { return traffic.ask(s.url(4), 0) })
+	}
+	traffic.judge(t)
+}
+
 func TestFinalizingOutlastsAKillOfAllServers(t *testing.T) {
-	this, next := releases(t)
+	last, next := releases(t)
 	for name, point := range map[string]string{"after the first consent": "consented to finalizing", "after the first has finalized": "the upgrade is finalized"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			s := newSite(t, this)
+			s := newSite(t, last)
 			s.found()
 			s.replace(next, syscall.SIGTERM, 0, 1, 2)
 			harness.Eventually(t, func() error { return client.New(s.url(0), nil).Finalize(t.Context()) })
@@ -240,15 +298,15 @@ func TestFinalizingOutlastsAKillOfAllServers(t *testing.T) {
 				s.startServer(i)
 			}
 			s.vouch("status", "--wait", "1m")
-			s.awaitStatus(fmt.Sprintf("in format %d, and no upgrade is pending", nextFormat))
+			s.awaitStatus(fmt.Sprintf("in format %d, and no upgrade is pending", format.Current))
 			s.wantOldRefused(2)
 		})
 	}
 }
 
 func TestAMemberThatIsAwayKeepsAnUpgradeFromBeingFinalized(t *testing.T) {
-	this, next := releases(t)
-	s := newSite(t, this)
+	last, next := releases(t)
+	s := newSite(t, last)
 	s.found()
 	s.replace(next, syscall.SIGTERM, 0, 1, 2)
 	s.vouch("backup", filepath.Join(s.dir, "backup"))
@@ -258,24 +316,24 @@ func TestAMemberThatIsAwayKeepsAnUpgradeFromBeingFinalized(t *testing.T) {
 	// A backup from before finalizing is the old release's too.
 	s.servers[0].Stop(syscall.SIGKILL)
 	s.servers[1].Stop(syscall.SIGKILL)
-	s.binary = this
+	s.binary = last
 	s.restore()
 	s.vouch("status", "--wait", "1m")
 }
 
 func TestAClusterThatTheNextReleaseFoundsAdmitsNoOldServer(t *testing.T) {
-	this, next := releases(t)
+	last, next := releases(t)
 	s := newSite(t, next)
 	s.found()
-	s.awaitStatus(fmt.Sprintf("in format %d, and no upgrade is pending", nextFormat))
-	s.wantRefused([]string{this, "server", "--dir", t.TempDir(), "--name", "late", "--listen", testkit.Address(s.port + 5), "--join", s.url(0)}, fmt.Sprint("the cluster has format ", nextFormat))
+	s.awaitStatus(fmt.Sprintf("in format %d, and no upgrade is pending", format.Current))
+	s.wantRefused([]string{last, "server", "--dir", t.TempDir(), "--name", "late", "--listen", testkit.Address(s.port + 5), "--join", s.url(0)}, fmt.Sprint("the cluster has format ", format.Current))
 	backup := filepath.Join(s.dir, "backup")
 	s.vouch("backup", backup)
-	s.wantRefused([]string{this, "server", "--dir", t.TempDir(), "--shards", "2", "--restore", backup}, fmt.Sprint("run a version that knows ", nextFormat))
+	s.wantRefused([]string{last, "server", "--dir", t.TempDir(), "--shards", "2", "--restore", backup}, fmt.Sprint("run a version that knows ", format.Current))
 
 	s.servers[2].Stop(syscall.SIGTERM)
 	harness.Must(t, os.RemoveAll(filepath.Join(s.dir, "server-2")))
 	s.wantOldRefused(2)
 	s.replace(next, syscall.SIGTERM, 2)
-	s.awaitStatus("Release next runs on server-0, server-1, server-2.", "no upgrade is pending")
+	s.awaitStatus("runs on server-0, server-1, server-2.", "no upgrade is pending")
 }

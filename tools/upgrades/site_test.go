@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -19,20 +20,21 @@ import (
 
 func TestMain(m *testing.M) { harness.MainWithClocks(m) }
 
-// A site is three servers, and a collector that is also a gateway.
+// A site is three servers or more, and a collector that is also a gateway.
 type site struct {
 	t       *testing.T
 	binary  string
 	dir     string
 	port    int
 	ahead   time.Duration // of the true time
-	servers [3]*harness.Program
+	servers []*harness.Program
+	flags   []string // of every server
 
 	collector *harness.Program // if it has traffic
 }
 
 func newSite(t *testing.T, binary string) *site {
-	return &site{t: t, binary: binary, dir: t.TempDir(), port: testkit.Ports(t)}
+	return &site{t: t, binary: binary, dir: t.TempDir(), port: testkit.Ports(t), servers: make([]*harness.Program, 3)}
 }
 
 func unpack(t *testing.T, fixture string) *site {
@@ -77,7 +79,7 @@ func (s *site) startServer(i int, flags ...string) {
 		members = append(members, fmt.Sprintf("server-%d=%s", j, testkit.Address(s.port+j)))
 	}
 	name := fmt.Sprint("server-", i)
-	s.servers[i] = s.start("server", name, append([]string{"--name", name, "--members", strings.Join(members, ","), "--shards", "2"}, flags...)...)
+	s.servers[i] = s.start("server", name, slices.Concat([]string{"--name", name, "--members", strings.Join(members, ","), "--shards", "2"}, s.flags, flags)...)
 }
 
 func (s *site) startServers(flags ...string) {

@@ -35,7 +35,7 @@ const (
 )
 
 // A traffic pushes a sample of each series for every second, and asks for panels whose every point it knows.
-// A sample's value is its time and a quarter, which the next release's gate takes off.
+// A sample's value is its time and a quarter.
 type traffic struct {
 	*site
 	first, next int64           // the seconds that are acknowledged, and the one after. The pusher has next until it is stopped

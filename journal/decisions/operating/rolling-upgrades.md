@@ -27,6 +27,16 @@ Unknown fields are excused in records from before format 8, where they can only 
 Consent is about service, and safety does not rest on it. The command looks at all members, and one may go back just after that. The cluster then stays in the old format, and finishes when that member is upgraded.
 A member that consents and returns on an empty folder and the old release is refused by its peers' probes and greetings, and would stop at the first new record.
 
+## Clusters with no release to go back to
+
+A new cluster writes the format in its name from its first record. Waiting for consents would let it take its first samples by the old rules. A founder on the last release is refused, and says why.
+
+A cluster of 0.5 or before is converted, and never ran 0.6. The rules that mend a conversion run on every replica after it, so they need format 9 at that very record.
+Its servers therefore consent as they start, and a majority is enough if the rest is not heard. The converter applies the old tail by the rules of 8, and the rest by the format in use, which its checkpoint carries to the others.
+To stay in 8 until the operator finalizes would have kept a way back to a release that the cluster never had, at the price of torn and doubled scrapes.
+
+A backup of format 8 restores into format 8, since that may be somebody's way back.
+
 ## Readiness
 
 `/-/ready` waited for the backfill, but not for the newest steps, nor for the cluster to count the server's replicas as whole. In one restart of ten, the server was ready while `vouch status` said that the next must not stop.
@@ -36,7 +46,7 @@ Releases with different engines cannot use each other's summaries. A replica use
 
 ## Measured
 
-`tools/upgrades` builds [the next release](../../../tools/upgrades/testdata/next-release.patch) from a patch: its one gate rounds values down, and it shares no summaries with this one.
+For 0.6, `tools/upgrades` built the next release from a patch: its one gate rounded values down, and it shared no summaries with that one. It now begins on the binary of 46ae9285.
 Three servers go forward, back (one by a kill), forward again, and are finalized. Each of the ten restarts begins as soon as `/-/ready` of the last allows.
 A gateway takes a sample of each series every second, and 100 panels a second that must come from summaries, clean and right. All ran on three cores.
 
@@ -56,7 +66,6 @@ We expected the old readiness to fail panels here, as it had at half the fleet, 
 ## What is not shown
 
 - The roll at half the fleet was not repeated, so the manual still asks for a minute between restarts on a busy cluster. The writer still moves back to a restarted server, whose first step is cold.
-- Both builds come from one source, so a change that forgets its gate is in both. From the next release on, the test should begin on the last release's binary.
-- The gate is a shard's rule. No gate of an encoding, of the plan or of the alerts has been run.
+- No gate of the plan or of the alerts has been run. Nor does a test still roll between releases whose summaries differ.
 - The new rules first run after finalizing. Going back covers the binary, and not them.
 - Running replicas do not compare their verdicts.
