@@ -18,7 +18,6 @@ import (
 	"vouch/tools/faults/record"
 	"vouch/tools/faults/rig"
 	"vouch/tools/faults/workload"
-	"vouch/tools/testkit"
 )
 
 // playCommand is how the suite has its children run one scenario.
@@ -60,7 +59,7 @@ func play(ctx context.Context, args []string) error {
 		return err
 	}
 	if chosen[0].older {
-		if s.oldBuild, err = testkit.BuildRelease(s.ctx, convertedRelease); err != nil {
+		if s.oldBuild, err = rig.BuildRelease(s.ctx, convertedRelease); err != nil {
 			return err
 		}
 		s.newBuild = s.vouch

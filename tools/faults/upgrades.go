@@ -5,12 +5,14 @@ import (
 	"slices"
 	"strings"
 
-	"vouch/internal/wire/format"
 	"vouch/tools/faults/rig"
 )
 
 // convertedRelease is the commit of the last version whose upgrade does not roll. tools/upgrades has the one that does.
 const convertedRelease = "7ea33814"
+
+// newestFormat is the one that a converted cluster goes straight to.
+const newestFormat = 9
 
 // ofUpgrades are the scenarios that begin on that release.
 var ofUpgrades = []scenario{
@@ -59,7 +61,7 @@ func upgrade(s *stage) {
 	s.awaitFormat(before)
 	s.settle()
 	s.install(s.newBuild, s.Servers...)
-	s.awaitFormat(format.Current)
+	s.awaitFormat(newestFormat)
 
 	s.settle()
 	s.Stop(s.Servers[1])
@@ -68,7 +70,7 @@ func upgrade(s *stage) {
 	s.Kill(s.Servers[2])
 	s.Wipe(s.Servers[2])
 	s.revive(2)
-	s.awaitFormat(format.Current)
+	s.awaitFormat(newestFormat)
 	s.install(s.newBuild, slices.Concat(s.Hosts[1:], s.Gateways)...)
 	s.settle()
 	s.lean(3)
@@ -83,7 +85,7 @@ func upgradeEarly(s *stage) {
 	s.wait(15)
 	s.install(s.newBuild, s.Hosts[1])
 	s.install(s.newBuild, s.Servers...)
-	s.awaitFormat(format.Current)
+	s.awaitFormat(newestFormat)
 	s.settle()
 }
 
@@ -107,7 +109,7 @@ func upgradeKilled(s *stage) {
 	s.awaitLog(s.Servers[0], "installed a peer's checkpoint")
 	s.wait(10)
 	s.refusedOnOldBuild(s.Servers[2])
-	s.awaitFormat(format.Current)
+	s.awaitFormat(newestFormat)
 	s.settle()
 	s.lean(2)
 }

@@ -25,6 +25,7 @@ import (
 	"vouch/internal/roster"
 	"vouch/internal/storage/rawstore"
 	"vouch/internal/wire/format"
+	"vouch/tools/faults/rig"
 	"vouch/tools/harness"
 	"vouch/tools/testkit"
 )
@@ -32,7 +33,7 @@ import (
 // lastRelease is the commit that ended format.OldestLive.
 const lastRelease = "46ae9285"
 
-var buildLast = sync.OnceValues(func() (string, error) { return testkit.BuildRelease(context.Background(), lastRelease) })
+var buildLast = sync.OnceValues(func() (string, error) { return rig.BuildRelease(context.Background(), lastRelease) })
 
 // releases builds the last one before the test runs beside others, whose servers that would starve.
 func releases(t *testing.T) (last, next string) {

@@ -24,7 +24,9 @@ func (v *Verdict) Rejoined(lists ...[]*absence.Absence) {
 // isLateForSettled reports whether a value is of a settled time, and of a scrape that has had no turn there.
 func (r *pushReader) isLateForSettled(p push) bool {
 	t := r.targetOf(p.column)
-	if t == nil || !r.goesBy(format.SettledTimeKeepsItsAnswers) || r.source.Sender(p.lane).Imports || r.isVacated(p.column, p.t) {
+	if t == nil || !r.goesBy(format.SettledTimeKeepsItsAnswers) {
+		return false
+	} else if mayChangeAnswers := r.source.Sender(p.lane).Imports || r.isVacated(p.column, p.t); mayChangeAnswers {
 		return false
 	} else if m := t.term(t.placeOf(p.t)); m.lane != nobody || p.t > m.last {
 		return false

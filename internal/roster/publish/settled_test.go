@@ -39,7 +39,8 @@ func TestALateStandbyFillsOnlyTheHolesOfSettledTime(t *testing.T) {
 						case !inHole && !isMissed:
 							scrape(0, at, at, 1, 1)
 						}
-						if t := at + phase*second; at < cutAt {
+						t := at + phase*second
+						if at < cutAt {
 							scrape(1, t, t, 1, 2)
 						} else {
 							scrape(1, t, max(t, back), 1, 2)

@@ -1,4 +1,4 @@
-package testkit
+package rig
 
 import (
 	"context"
