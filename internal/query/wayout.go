@@ -11,6 +11,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/query/paging"
 	"vouch/internal/query/recording/tile"
+	"vouch/internal/roster/absence"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/apiv1"
@@ -96,6 +97,9 @@ func (a *attempt) gapsIn(start, end int64) []apiv1.Gap {
 			inRange = p.Missing
 		}
 		for _, m := range inRange {
+			if m.Of != nil && m.Of.Reason == absence.Unordered {
+				continue
+			}
 			one := p
 			one.Missing = []rosterview.Missing{m}
 			if m.Of != nil { // What the producer is now says nothing of that time.

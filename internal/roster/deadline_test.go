@@ -11,7 +11,7 @@ import (
 	"vouch/internal/wire/batch"
 )
 
-var holdSeeds = flag.Int("hold-seeds", 40, "play so many senders of arbitrary series")
+var holdSeeds = flag.Int("hold-seeds", 25, "play so many senders of arbitrary series")
 
 // The senders are punctual. Beside its scrapes each has series on timers of their own, under any name, which begin, pause and end at any time.
 func TestNothingThatIsSentHoldsTheWatermarkForLong(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/roster/sources"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // Sources that no label tells apart are named as a conflict. Package sources weighs the evidence, and this file gathers it.
@@ -46,7 +47,8 @@ func (in *intake) witnessed(yield func([]Sample) bool) {
 func (in *intake) isLivePush() bool { return in.batch.Kind == batch.Push && !in.batch.Imported }
 
 func (in *intake) traits() sources.Traits {
-	return sources.Traits{Scraped: in.sender.HasUp(), Exported: in.sender.Sender.Kind == evidence.Export, Loopback: in.batch.Machine != 0}
+	return sources.Traits{Scraped: in.sender.HasUp(), Exported: in.sender.Sender.Kind == evidence.Export, Loopback: in.batch.Machine != 0,
+		Labelled: isReplica(in.sender) && in.sender.GoesBy(format.OddScrapesAreNoConflict)}
 }
 
 // hearAddresses learns from where a batch has come. It goes before the replays are dropped, since two senders may have the same times.

@@ -45,6 +45,7 @@ const (
 	Finished           // its sender is a job that has finished, so it does not count against coverage
 	Lost               // a Gap that a restore has left. Its sender may have sent every sample
 	Guessed            // a Gap after a restore, whose series has probably ended. One of a millisecond has a stale marker that format 7 made up
+	Unordered          // a Gap of a millisecond that lacks no sample. Its series falls there between two senders, who may have read it in the other order
 )
 
 // An Absence says that some of a producer's series lack samples for a time. It never changes once published.

@@ -120,7 +120,7 @@ func readAbsence(d *codec.Decoder, known []*Absence) *Absence {
 		a.Interval = ^a.Interval
 		reason := d.Byte()
 		a.Reason = Reason(reason &^ respitesFollow)
-		if d.Require(a.Reason <= Guessed) && reason&respitesFollow != 0 {
+		if d.Require(a.Reason <= Unordered) && reason&respitesFollow != 0 {
 			a.Respites = Respites(d.Text())
 		}
 	}

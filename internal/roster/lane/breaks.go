@@ -11,6 +11,7 @@ import (
 	"vouch/internal/roster/absence"
 	"vouch/internal/roster/scrapes"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // The rest of this package judges the time after a value, and takes every stale marker for final. What the time after a
@@ -245,7 +246,8 @@ func (in *Intake) hearMarker(marker *Sample, follows int64) {
 	if marker.T <= in.at(i).last {
 		b = in.around(marker)
 	}
-	b.Proven = in.stamped.Has(i) // Its collector's notes judge it.
+	endsAlert := in.GoesBy(format.ResultsOfRules) && in.isRemoteWrite() && scrapes.IsAlert(in.metric(i)) // whatever its host's scrapes do
+	b.Proven = endsAlert || in.stamped.Has(i)                                                            // Its collector's notes judge such a one.
 	in.scrapes.Stop(i, b)
 }
 

@@ -2,7 +2,9 @@ package lane
 
 import (
 	"vouch/internal/roster/absence"
+	"vouch/internal/roster/scrapes"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // Dismiss ends some series now, on an administrator's word, and asks for their stale markers if marked is set.
@@ -16,13 +18,23 @@ func (l *Lane) Dismiss(series absence.Set, marked bool) {
 		}
 		l.end(i, l.Clock)
 		if marked && !s.has(stale) {
-			l.endings = append(l.endings, Ending{Column: i, T: max(l.Clock, s.last+1)})
+			l.markDismissed(i, max(l.Clock, s.last+1))
 		}
 	}
 	l.derive()
 	l.record()
 	if !left && l.state == Absent {
 		l.Retire(l.Clock)
+	}
+}
+
+// markDismissed asks for a stale marker. Beside other senders each lane takes that for its own, so that all agree on the time, and none seems to have fallen silent.
+func (l *Lane) markDismissed(i int32, at int64) {
+	l.endings = append(l.endings, Ending{Column: i, T: at})
+	s := l.at(i)
+	if mayHaveBreak := s.last != batch.Never && !s.has(isUp|stamped); mayHaveBreak && l.Shared && l.GoesBy(format.DropsEndAllSenders) {
+		l.scrapes.Stop(i, scrapes.Break{Follows: s.last, At: at, Next: batch.Forever, Proven: true})
+		s.last, s.flags = at, s.flags|stale
 	}
 }
 

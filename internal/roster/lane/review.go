@@ -8,6 +8,7 @@ import (
 	"vouch/internal/roster/evidence"
 	"vouch/internal/roster/scrapes"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 const (
@@ -87,7 +88,14 @@ func (v *review) weigh(i int32) {
 	}
 	_, due := v.expectOf(i)
 	timely, late := v.timeliness(s, due, v.state == Live)
-	if late && v.endWithResource(i) || (late || v.isPassedOver(s)) && s.last < v.newest && (v.endOnProof(i) || v.endIfMarkerWasLost(i)) {
+	mayBeLacked := late || v.isPassedOver(s)
+	if missedTurn := s.last < v.earlyTurn && !mayBeLacked; missedTurn && v.isOnTurn(i) && v.endOnProof(i) {
+		return
+	}
+	if late && v.endWithResource(i) {
+		return
+	}
+	if isBehind := mayBeLacked && s.last < v.newest; isBehind && (v.endOnProof(i) || v.endIfMarkerWasLost(i)) {
 		return
 	}
 	if late && s.last < v.newest && (s.status != overdue || v.proves) {
@@ -102,6 +110,19 @@ func (v *review) weigh(i int32) {
 		v.late = v.late || late
 		v.waiting++
 	}
+}
+
+// newestEarlyTurn is for a pusher whose turns have moved, as in a reload. Such a scrape ends the series that it lacks before those are due.
+func (l *Lane) newestEarlyTurn() int64 {
+	newest := batch.Never
+	for n := 0; n < len(l.upList) && l.GoesBy(format.EarlyTurnsAreWhole); n++ {
+		up := l.peek(l.upList[n])
+		isEarly := up.has(early) || int64(up.gaps[0]) < shortOf(0, int64(up.gaps[1]))
+		if isScraped := up.status <= delayed && !up.has(stale); isEarly && isScraped && up.remoteWritten() {
+			newest = max(newest, up.last)
+		}
+	}
+	return newest
 }
 
 // behind reports whether a series of an absent producer stopped before the rest did. One that is judged by its
@@ -148,6 +169,7 @@ type review struct {
 	punctualAfter int64 // a steady series that is due after this is well in time
 	hasPlain      bool  // see isPlain
 	upInDoubt     bool  // some up is held to a former interval
+	earlyTurn     int64 // the newest that an up has had before its time, or batch.Never
 
 	timely, late bool  // some series is well in time; one that was waited for has become overdue
 	waiting      int   // series that were waited for
@@ -182,7 +204,8 @@ func (l *Lane) Review(news, accompanied bool) {
 	defer v.release()
 	*v = review{Lane: l, now: l.Clock, overdue: l.Times.Overdue.Milliseconds(), complete: batch.Forever, next: batch.Forever}
 	v.punctualAfter = batch.Forever
-	v.hasPlain = l.HasSteadyScrapes()
+	v.earlyTurn = l.newestEarlyTurn()
+	v.hasPlain = l.HasSteadyScrapes() && v.earlyTurn == batch.Never
 	if l.state == Live && v.hasPlain {
 		v.punctualAfter = v.now - v.overdue*3/4
 	}

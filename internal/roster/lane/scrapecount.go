@@ -9,8 +9,10 @@ import (
 	"vouch/internal/roster/absence"
 	"vouch/internal/roster/dated"
 	"vouch/internal/roster/publish"
+	"vouch/internal/roster/scrapes"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
+	"vouch/internal/wire/format"
 )
 
 // Package dated judges the pushed series that have their targets' own timestamps. This file finds those, gives that package
@@ -181,6 +183,9 @@ func (in *Intake) pacemaker(h *hearing) int32 {
 	counted := in.isCounted(h.series)
 	mayBegin := !s.has(regular) && !h.older && in.Clock-h.newest <= MaxDelay && (h.newest != s.last || s.gaps[0] == 0)
 	if s.has(isUp|stale) || s.status > overdue || !counted && !mayBegin {
+		return -1
+	}
+	if in.GoesBy(format.ResultsOfRules) && scrapes.IsResult(in.metric(h.series)) { // A rule has a timer of its own.
 		return -1
 	}
 	j := in.judge()

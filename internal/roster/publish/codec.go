@@ -129,11 +129,11 @@ func (t *target) encode(e *encoding.Encbuf) {
 		putTimes(e, m.first, m.last, m.until)
 		putFlags(e, m.closed, m.failed, m.unproven, m.beside)
 	}
-	e.PutUvarint(len(t.waiting))
-	for _, w := range t.waiting {
+	e.PutUvarint(len(t.waiting) + len(t.shelved))
+	for n, w := range slices.Concat(t.waiting, t.shelved) {
 		e.PutByte(byte(w.lane))
 		putTimes(e, w.t, w.arrived)
-		putFlags(e, w.failed, w.reported)
+		putFlags(e, w.failed, w.reported, n >= len(t.waiting))
 	}
 	for _, spans := range []Spans{t.deleted, t.ownLedger.clean, t.ownLedger.named, t.upLedger.clean, t.upLedger.named} {
 		e.PutUvarint(len(spans))
@@ -169,8 +169,13 @@ func (s *Splice) decodeTarget(d *codec.Decoder) {
 	for range d.Count() {
 		w := turn{lane: readLane(d)}
 		readTimes(d, &w.t, &w.arrived)
-		readFlags(d, &w.failed, &w.reported)
-		t.waiting = append(t.waiting, w)
+		shelved := false
+		readFlags(d, &w.failed, &w.reported, &shelved)
+		if shelved {
+			t.shelved = append(t.shelved, w)
+		} else {
+			t.waiting = append(t.waiting, w)
+		}
 	}
 	for _, spans := range []*Spans{&t.deleted, &t.ownLedger.clean, &t.ownLedger.named, &t.upLedger.clean, &t.upLedger.named} {
 		for range d.Count() {

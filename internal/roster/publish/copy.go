@@ -100,6 +100,9 @@ func (r *round) flush() {
 	points := make([]Point, 0, len(r.target.columns))
 	for read := range r.readers(r.target.columns, wanted...) {
 		i := read.column
+		if r.isUnordered(i) {
+			continue
+		}
 		series := copier{reader: read, round: r, run: job, standing: r.standingOf(job.lane, i)}
 		series.interval = cmp.Or(series.standing.Interval, r.intervalOf(job.lane), guessedInterval)
 		if series.standing.Dated {
@@ -140,6 +143,12 @@ func (c *copier) copy() {
 	if c.standing.Dated {
 		samples = slices.DeleteFunc(slices.Clone(samples), Sample.isValue)
 		c.pushDated()
+	}
+	isOvertaken := func(s Sample) bool {
+		return s.IsMarker() && s.T < c.standing.Last && c.comesTooLate(c.lane, c.column, s.T)
+	}
+	if slices.ContainsFunc(samples, isOvertaken) {
+		samples = slices.DeleteFunc(slices.Clone(samples), isOvertaken)
 	}
 	if len(samples) == 0 && !changesHands {
 		return
@@ -367,6 +376,9 @@ func (c *copier) movedMarker(t int64) int64 {
 	followsOwnTurn := !c.begins || (c.prev.lane == c.lane && c.prev.beside)
 	if followsFirst && followsOwnTurn && !mayChangeAnswers && !c.isFreeAt(c.column, t) { // A rival's longer interval was taken for this lane's, so clean answers have its only value.
 		c.source.Name(c.column, batch.Span{From: t - 1, To: c.round.answered()}, absence.Plain)
+		return c.round.answered() + 1
+	}
+	if c.comesTooLate(c.lane, c.column, t) {
 		return c.round.answered() + 1
 	}
 	if c.source.Sender(c.lane).Collects && len(c.round.ups) == 0 && !c.isLackedBy(c.lane, t) {

@@ -11,11 +11,23 @@ import (
 
 // Each reason to hold the seal should end by itself. The deadline does not rely on that, and knows none of them.
 
-// limitHold comes after all that may hold a target's seal. A hold ends within an interval and holdingDelay, and the target is named from
-// there. The lanes must have gone on too, since a backlog or a pause of the log is no reason to name anybody.
-func (r *round) limitHold() {
-	if r.hold == batch.Forever || !r.goesBy(format.HoldsHaveDeadlines) {
-		return
+// holdAll follows a target's decisions. Each reason lowers the hold, unless its deadline has passed.
+func (r *round) holdAll() {
+	r.hold = batch.Forever
+	for _, reason := range [...]func(*round){(*round).holdSeal, (*round).holdForPieces, (*round).holdForDated} {
+		before := r.hold
+		reason(r)
+		if r.hold < before && r.isHoldOverdue() {
+			r.nameHeld()
+			r.hold = before
+		}
+	}
+}
+
+// isHoldOverdue is true within an interval and holdingDelay. The lanes must have gone on too, since a backlog or a pause of the log is no reason to name anybody.
+func (r *round) isHoldOverdue() bool {
+	if !r.goesBy(format.HoldsHaveDeadlines) {
+		return false
 	}
 	deadline := r.hold + holdingDelay
 	if r.intervalOf(nobody) != 0 { // The rest of the interval is for the timers.
@@ -26,15 +38,13 @@ func (r *round) limitHold() {
 	}
 	if r.now() <= deadline {
 		r.due = min(r.due, deadline+1)
-		return
+		return false
 	}
 	seal, lateSeal := r.source.Unheld()
 	if r.isDelayed(r.target, Standing.goesOn) {
 		seal = min(seal, lateSeal)
 	}
-	if seal > deadline-holdingDelay/2 { // A punctual lane may be that far behind while it waits. If it is further, its news or its timer comes next.
-		r.giveUpHold()
-	}
+	return seal > deadline-holdingDelay/2 // A punctual lane may be that far behind while it waits. If it is further, its news or its timer comes next.
 }
 
 // hasDatedScrapes reports whether the age of some samples is a part of their usual delay.
@@ -42,14 +52,16 @@ func (r *round) hasDatedScrapes() bool {
 	return len(r.ups) > 0 && slices.ContainsFunc(r.target.columns, func(i int32) bool { return r.Splice.columns[i].dated })
 }
 
-// giveUpHold names whatever the seal has waited for.
-func (r *round) giveUpHold() {
+// nameHeld names whatever the seal has waited for.
+func (r *round) nameHeld() {
 	m := r.lastTerm()
-	for n := 0; r.hold < m.last && n < len(r.target.columns); n++ {
-		r.source.Name(r.target.columns[n], batch.Span{From: r.hold, To: m.last}, absence.Plain)
-	}
-	if m.lane != nobody {
+	held := batch.Span{From: r.hold, To: m.last}
+	if isFormerOwners := r.hold < m.first-1 && !r.hasDatedScrapes(); isFormerOwners {
+		held.To = m.first - 1
+	} else if m.lane != nobody {
 		r.setTail(min(m.until, max(r.hold, m.last)), false)
 	}
-	r.hold = batch.Forever
+	for n := 0; held.From < held.To && n < len(r.target.columns); n++ {
+		r.source.Name(r.target.columns[n], held, absence.Plain)
+	}
 }

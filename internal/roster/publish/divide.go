@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"vouch/internal/roster/scrapes"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/format"
 )
@@ -68,7 +69,7 @@ func (s *Splice) awaitGiven(t *target, c contender) {
 func (s *Splice) divideAll() {
 	for n := 0; n < len(s.targets) && !s.byMetric; n++ {
 		t := s.targets[n]
-		if !slices.Contains(s.dividers[t.member], model.MetricNameLabel) && !isRecorded(s.source.Metric(t.columns[0])) && s.hasSchedules(t) {
+		if !slices.Contains(s.dividers[t.member], model.MetricNameLabel) && !scrapes.IsResult(s.source.Metric(t.columns[0])) && s.hasSchedules(t) {
 			s.dividers[t.member] = []string{model.MetricNameLabel}
 			s.divide(t.member)
 			n = -1
@@ -184,9 +185,7 @@ func (s *Splice) divide(member uint64) {
 		for _, i := range whole.columns {
 			key := s.keyOf(member, i)
 			if parts[key] == nil {
-				parts[key] = &target{member: member, key: key, seal: whole.seal, sealed: whole.sealed, hold: whole.hold, solid: whole.solid, deleted: slices.Clone(whole.deleted)}
-				parts[key].ownLedger, parts[key].upLedger = whole.ownLedger.clone(), whole.upLedger.clone()
-				s.list(parts[key])
+				parts[key] = s.addPart(whole, member, key)
 			}
 			s.addColumn(parts[key], i)
 		}
@@ -196,6 +195,13 @@ func (s *Splice) divide(member uint64) {
 		whole.columns = nil
 	}
 	s.relist()
+}
+
+func (s *Splice) addPart(whole *target, member, key uint64) *target {
+	part := &target{member: member, key: key, seal: whole.seal, sealed: whole.sealed, hold: whole.hold, solid: whole.solid, deleted: slices.Clone(whole.deleted)}
+	part.ownLedger, part.upLedger = whole.ownLedger.clone(), whole.upLedger.clone()
+	s.list(part)
+	return part
 }
 
 func (s *Splice) inherit(part, whole *target) {

@@ -31,12 +31,14 @@
 // # The files
 //
 //	targets.go    which series change hands together, and who contends for them; divide.go parts those that turn out to be several
+//	timers.go     the results of senders' rules, which are targets of their own
 //	terms.go      who has had which turns
 //	offer.go      rule 1, for each batch
 //	turns.go      rule 2. shortfall.go says how bad a scrape is, and waits.go how long another is waited for
 //	free.go       rule 3, by the times in ledger.go; beside.go keeps a failed scrape's up
 //	hold.go       rule 4; deadline.go ends every hold, and leadins.go names what the seal can no longer wait for
-//	seam.go       rule 5, with resets.go; order.go applies it to a whole scrape, and overlaps.go to the series that fall all the same
+//	seam.go       rule 5, with resets.go; order.go applies it to a whole scrape, restarts.go to quiet counters, and overlaps.go to the series
+//	              that fall all the same; shelf.go offers a withheld turn again
 //	verdict.go    rule 6, with holes.go and firstgaps.go; audit.go names whatever is published otherwise than that assumes
 //	classes.go    sorts the series that fare alike, so that those rules judge one of each sort
 //	troubles.go   names the series that begin or stop while all senders are in trouble

@@ -89,6 +89,18 @@ func (s *Splice) isFreeAt(i int32, at int64) bool {
 	return !s.targetOf(i).ledgerOf(s.columns[i].role).clean.Has(at)
 }
 
+// comesTooLate reports whether an owner's stale marker is for a time that has been clean, and within half an interval of its last value.
+// A Prometheus may write such ones after a reload, and then go on. While a rival has the series, they end it only after the answers.
+func (s *Splice) comesTooLate(lane Lane, i int32, at int64) bool {
+	t := s.targetOf(i)
+	goesOn := func(rival contender) bool { return rival.lane != lane && s.standingOf(rival.lane, i).isAwaited() }
+	isOfScrapes := !s.columns[i].dated && !s.source.Sender(lane).Imports && s.goesBy(format.MarkersKeepCleanAnswers)
+	if !isOfScrapes || s.isFreeAt(i, at) || !slices.ContainsFunc(t.contenders, goesOn) {
+		return false
+	}
+	return len(valuesOf(s.Sent(lane, i, batch.Span{From: at - leastGap(t.intervalOf(lane)), To: at}))) > 0
+}
+
 // endBeforeClean follows a value that has filled a hole. It would linger into the next clean answers, and those have lacked its series.
 func (c *copier) endBeforeClean(last int64) {
 	lookback := engine.Lookback.Milliseconds()
@@ -119,7 +131,8 @@ func (s *Splice) markerTime(i int32, lane Lane, at int64, all *claims) int64 {
 		return at
 	}
 	isInStep := func(rival contender) bool { // Replicas evaluate a rule in the same millisecond.
-		mayCome := rival.lane != lane && !s.source.Sender(rival.lane).Imports
+		hasEndedIt := len(t.ups) == 0 && s.goesBy(format.ResultsOfRules) && !s.standingOf(rival.lane, i).goesOn()
+		mayCome := rival.lane != lane && !s.source.Sender(rival.lane).Imports && !hasEndedIt
 		return mayCome && rival.newest < at && rival.turnAfter(at-1) == at
 	}
 	if slices.ContainsFunc(t.contenders, isInStep) && !all.viewOf(s, t, lane).shown.Has(at) {

@@ -10,6 +10,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/roster/absence"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // A sample in the body of its lane's term goes straight into the published series. Any other is hidden, and its turn waits.
@@ -107,7 +108,7 @@ func (s *Splice) grantScrapes(g grant, owner *contender, columns []int32, sample
 	for n := 0; sent != nil && n < len(g.columns); n++ {
 		switch i := g.columns[n]; {
 		case sent.Has(i):
-		case !s.keepsUp(owner, i, nil, g.span.To):
+		case !s.keepsUp(owner, i, nil, g.span.To), s.isOwed(owner, i, last.last, g.span.To):
 			return
 		case s.standingOf(owner.lane, i).Lacking || s.isLeftOut(g.target, owner, i):
 			lacked++
@@ -145,6 +146,16 @@ func (s *Splice) keepsUp(owner *contender, i int32, times []int64, through int64
 		last = max(last, t)
 	}
 	return absence.ShortOf(last, interval) >= through
+}
+
+// isOwed reports whether a series was in a contender's last turn, and has yet to come for the next, which is so early that its lane does not miss it.
+func (s *Splice) isOwed(c *contender, i int32, last, next int64) bool {
+	own := s.standingOf(c.lane, i)
+	if isEarly := last < next && next <= absence.ShortOf(last, c.interval); !isEarly || own.Last != last || !s.goesBy(format.EarlyTurnsAreWhole) {
+		return false
+	}
+	isInScrapes := s.hasUp(c) && !s.isOutOfTurn(c, own) && !s.source.Sender(c.lane).Collects
+	return isInScrapes && own.isAwaited() && !own.Marker
 }
 
 // isOutOfTurn reports whether a series has no part in a contender's turns: its target dates it, or it usually comes long after the rest.
@@ -188,6 +199,9 @@ func (o *Offering) Offer(i int32, sample Sample) (straight bool) {
 
 func (o *Offering) offer(i int32, sample Sample) (straight bool) {
 	if i != o.column {
+		if o.columns[i].dated {
+			o.undate(o.lane, i)
+		}
 		o.column, o.standing, o.owners, o.unstored = i, o.standingOf(o.lane, i), nil, batch.Never
 	}
 	at, marker := sample.T, sample.IsMarker()
@@ -217,13 +231,15 @@ func (o *Offering) offer(i int32, sample Sample) (straight bool) {
 	m := t.term(t.placeOf(at))
 	isOwn := m.lane == o.lane && (at <= m.last || dated)
 	isContestedMarker := marker && (len(t.contenders) > 1 || o.sender.Claimed)
+	isOvertaken := isContestedMarker && isOwn && o.comesTooLate(o.lane, i, at)
 	mayBeFailure := isContestedMarker && (at <= t.solid || dated)                                                               // See copier.mayGoOn.
 	mayLinger := t.term(t.placeOf(max(at, m.first))+1).first-at <= engine.Lookback.Milliseconds() && at > o.source.Stored(i).To // See copier.handOver.
+	mayGoStraight := !mayBeFailure && !mayLinger && !isOvertaken
 	switch {
 	case isOwn && m.beside && o.columns[i].role != exposed:
 	case !marker && o.resumesBeside(t, o.lane, at, o.columns[i].tail):
 		o.push(push{t: at, arrived: o.now(), column: i, lane: o.lane})
-	case isOwn && !mayBeFailure && !mayLinger && o.takesInTurn(at):
+	case isOwn && mayGoStraight && o.takesInTurn(at):
 		return true
 	case m.lane == nobody && at <= m.last, m.lane != o.lane && o.isVacated(i, at):
 		o.push(push{t: at, arrived: o.now(), column: i, lane: o.lane})
@@ -246,7 +262,9 @@ func (o *Offering) learnDating(c *contender, at int64) {
 	column := &o.columns[o.column]
 	column.dated = o.standing.Dated
 	if !column.dated && o.source.Standing(o.lane, o.column).Dated && (!o.hasUp(c) || o.lacksUp(c, o.standing.Last)) {
-		column.dated, o.standing.Dated = true, true
+		_, isResult := o.resultOf(o.column)
+		column.dated = !isResult || !o.goesBy(format.ResultsOfRules) || o.sender.Collects
+		o.standing.Dated = column.dated
 	}
 	isPlain := at == c.phase && !column.dated
 	canTell := o.standing.Last != batch.Never && c.interval != 0 && o.hasUp(c)

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // Only two scrapes that were read in the wrong order can fake a reset, and a turn is withheld whole if it may. Remote write 1.0 says
@@ -32,9 +33,11 @@ type candidate struct {
 // fitsAll reports whether each series of a turn has room for its value, and would show no reset that has not happened.
 func (r *round) fitsAll(c turn) bool {
 	r.flush()
+	r.unordered = nil
 	interval := r.paceOf(r.term(r.placeOf(c.t)).lane, c.lane)
 	shown := order{batch.Never, batch.Forever}
-	var untyped, doubtful, falling []int32
+	var counters, untyped, doubtful, falling []int32
+	var unfit []candidate
 	for series := range r.candidates(c, r.target.columns, interval) {
 		i := series.column
 		switch kind := KindOf(r.source, i, series.sample); {
@@ -43,10 +46,18 @@ func (r *round) fitsAll(c turn) bool {
 		case kind == model.MetricTypeUnknown:
 			untyped = append(untyped, i)
 		case !series.fits(c.lane, series.sample, interval):
-			return false
+			if !r.goesBy(format.RestartsHideNoTurns) || series.isBusy(c.lane, interval) {
+				return false
+			}
+			series.reader = nil // It does not last.
+			unfit = append(unfit, series)
 		case kind == model.MetricTypeCounter:
 			shown.learn(series)
+			counters = append(counters, i)
 		}
+	}
+	if unfit != nil && !r.isExplainedByRestart(c, unfit, counters, interval) {
+		return false
 	}
 	byType := shown
 	for series := range r.candidates(c, untyped, interval) {
@@ -57,7 +68,9 @@ func (r *round) fitsAll(c turn) bool {
 		case !series.keepsRising(interval):
 			doubtful = append(doubtful, i)
 		case !series.fits(c.lane, series.sample, interval):
-			return false
+			if !r.leavesOut(series) {
+				return false
+			}
 		default:
 			shown.learn(series)
 		}
@@ -65,7 +78,9 @@ func (r *round) fitsAll(c turn) bool {
 	for series := range r.candidates(c, doubtful, interval) {
 		switch i := series.column; {
 		case !shown.covers(series) && !series.fits(c.lane, series.sample, interval):
-			return false
+			if !r.leavesOut(series) {
+				return false
+			}
 		case series.falls():
 			falling = append(falling, i)
 		}

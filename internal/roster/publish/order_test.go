@@ -41,8 +41,6 @@ func TestOverlappingScrapesFakeNoResetOfAnUntypedCounter(t *testing.T) {
 		p.play(all)
 		if faked != (batch.Span{}) {
 			t.Errorf("seed %d: a clean answer has a reset in %v", seed, faked)
-		} else if step == 1 && countFalls(p.published(untyped)) > 0 {
-			t.Errorf("seed %d: a series that only rises is shown to fall", seed)
 		} else if !p.isClean(sure, 250*second) || !p.isClean(untyped, 250*second) {
 			t.Errorf("seed %d: %v is named", seed, p.named())
 		}

@@ -1,8 +1,12 @@
 package publish
 
 import (
+	"cmp"
+	"slices"
+
 	"vouch/internal/roster/absence"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // A target may gather its metrics side by side. A slow scrape can then read one counter before a rival does, and another after.
@@ -20,13 +24,44 @@ func (series candidate) fallsOutOf() bool {
 	return series.after.isValue() && isFall(series.sample, series.after)
 }
 
+// leavesOut is for an untyped series that does not fit, where no counter shows the order of its scrape. If it falls, the turn is published
+// without its metric, or its histogram. Any other doubt may pass, so that turn is withheld and shelved.
+func (r *round) leavesOut(series candidate) bool {
+	if !r.goesBy(format.DoubtsCostOneSeries) || !series.falls() {
+		return false
+	}
+	if metric := stem(r.source.Metric(series.column)); !slices.Contains(r.unordered, metric) {
+		r.unordered = append(r.unordered, metric)
+	}
+	return true
+}
+
+func (r *round) isUnordered(i int32) bool {
+	return r.unordered != nil && slices.Contains(r.unordered, stem(r.source.Metric(i)))
+}
+
+// nameLeftOut follows a turn that is given. If it lacks some series, the next must be held against the last owner's too.
+func (r *round) nameLeftOut(c turn) {
+	if r.unordered == nil {
+		return
+	}
+	r.flush()
+	r.terms[r.placeOf(c.t)].unproven = true
+	interval := cmp.Or(r.intervalOf(c.lane), guessedInterval)
+	for _, i := range r.target.columns {
+		if own := r.standingOf(c.lane, i); r.isUnordered(i) && own.First <= c.t && c.t <= own.Last {
+			r.source.Name(i, batch.Span{From: c.t - 1, To: c.t + interval - 1}, absence.Plain)
+		}
+	}
+}
+
 // admitsFalls reports whether a turn may be published though some of its untyped series fall, and then doubts those falls.
 func (r *round) admitsFalls(c turn, columns []int32, interval int64) bool {
 	var unexplained []candidate
 	for series := range r.candidates(c, columns, interval) {
 		if series.fits(c.lane, series.sample, interval) {
 			continue
-		} else if falls, rises := series.steps(interval); falls == 0 && rises >= leastRises { // It has only ever counted.
+		} else if falls, rises := series.steps(interval); falls == 0 && rises >= leastRises && !r.goesBy(format.DoubtsCostOneSeries) {
 			return false
 		}
 		series.reader = &reader{Splice: r.Splice, column: series.column}
@@ -46,7 +81,7 @@ func (r *round) admitsFalls(c turn, columns []int32, interval int64) bool {
 // doubtFall takes the lane and the time of the lower reading.
 func (s *Splice) doubtFall(lane Lane, i int32, t int64) {
 	if lane == nobody {
-		s.source.Name(i, around(t, 0), absence.Plain)
+		s.source.Name(i, around(t, 0), s.doubtedReason())
 		return
 	}
 	s.doubted = append(s.doubted, push{t: t, arrived: s.now(), column: i, lane: lane})
@@ -62,7 +97,7 @@ func (s *Splice) settleFall(fall push) (over bool) {
 	higher, _ := neighbours(valuesOf(s.source.Read(fall.column, "", near)), fall.t)
 	_, next := neighbours(s.Sent(fall.lane, fall.column, batch.Span{From: fall.t, To: near.To}), fall.t)
 	if staysBelow := next.isValue() && isFall(higher, next); higher.isValue() && !staysBelow {
-		s.source.Name(fall.column, around(fall.t, 0), absence.Plain)
+		s.source.Name(fall.column, around(fall.t, 0), s.doubtedReason())
 	}
 	return true
 }
@@ -71,8 +106,15 @@ func (s *Splice) settleFall(fall push) (over bool) {
 func (v *Verdict) nameFalls(found *absence.Builder) {
 	for _, fall := range v.doubted {
 		if !fall.ends {
-			found.Add(absence.Extent{Cause: absence.Gap, Span: around(fall.t, 0)}, fall.column)
+			found.Add(absence.Extent{Cause: absence.Gap, Span: around(fall.t, 0), Reason: v.doubtedReason()}, fall.column)
 			v.targetOf(fall.column).muted = true // Its next scrape settles that, though no lane has news.
 		}
 	}
+}
+
+func (s *Splice) doubtedReason() absence.Reason {
+	if s.goesBy(format.DoubtsCostOneSeries) {
+		return absence.Unordered
+	}
+	return absence.Plain
 }

@@ -153,8 +153,18 @@ func (s *Splice) mayGoOn(t *target, owner Lane, i int32, at int64) bool {
 		mayHaveBegun := theirs.Last == batch.Never && s.goesBy(format.BacklogsBesideFailures) && s.hasTarget(&rival) // while that one was cut off
 		isBehind := (theirs.goesOn() || mayHaveBegun) && rival.newest < at-rival.interval/2
 		hasIt := (theirs.Open && !theirs.Marker) || isBehind
-		return rival.lane != owner && hasIt && !s.source.Sender(rival.lane).Imports
+		isLiveRival := rival.lane != owner && !s.source.Sender(rival.lane).Imports
+		return isLiveRival && hasIt && !s.hasPassed(t, rival, theirs, at)
 	})
+}
+
+// hasPassed reports whether a rival can no longer bring a series' sample for a time. Each series comes in order.
+func (s *Splice) hasPassed(t *target, rival contender, series Standing, at int64) bool {
+	if _, waits := t.firstWaiting(rival.lane, around(at, rival.interval)); waits || !s.goesBy(format.MarkersKeepCleanAnswers) {
+		return false
+	}
+	next := at + rival.interval
+	return series.Last != batch.Never && (series.First > next || (rival.interval != 0 && series.Last > next))
 }
 
 // wentOn reports whether a rival has had a series at the time of an ending, whatever has become of it since.

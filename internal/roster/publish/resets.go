@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // hasResetSince reports whether the new lane has seen a reset that the old one's reading may be from before.
@@ -26,7 +27,7 @@ func (r *reader) joinsAfterReset(old, next reading, doubt, interval int64) bool 
 		return false
 	}
 	last := oldFalls[len(oldFalls)-1]
-	if met, ok := lastInStep(olds, nexts, last); ok && r.mayHaveMissed(olds[0].T, within(nexts, batch.Span{From: from, To: met}), interval) {
+	if met, ok := lastInStep(olds, nexts, last); ok && !r.mayBeSlower(old.sender, next.sender, interval) && r.mayHaveMissed(olds[0].T, within(nexts, batch.Span{From: from, To: met}), interval) {
 		fellSince := slices.ContainsFunc(nextFalls, func(fall batch.Span) bool { return fall.To > max(met, old.T) })
 		if fellSince || !isFall(old.Sample, next.Sample) {
 			return true
@@ -76,6 +77,20 @@ func (r *reader) mayHaveMissed(since int64, values []Sample, interval int64) boo
 		since = s.T
 	}
 	return false
+}
+
+// mayBeSlower reports whether one sender's clock may be over a step behind another's, which shows as a delay. Falls of one date need not be the same then.
+func (r *reader) mayBeSlower(sender, other string, interval int64) bool {
+	var later int64
+	for lane, standing := range r.standings {
+		switch r.name(lane) {
+		case sender:
+			later += standing.Delay
+		case other:
+			later -= standing.Delay
+		}
+	}
+	return later > max(widestGap(interval), TurnWait) && r.goesBy(format.RestartsHideNoTurns)
 }
 
 // startOfBurst goes back from the fall at t for as long as another is within doubt. No reset has its falls on both sides of the result.

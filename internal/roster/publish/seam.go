@@ -36,10 +36,14 @@ func (r *reader) fits(lane Lane, sample Sample, interval int64) bool {
 	before, after := neighbours(valuesOf(r.published(around(sample.T, doubt-1))), sample.T)
 	// A scraper loses no sample for what somebody else has pushed into its series.
 	matters := func(s Sample) bool { return s.isValue() && (!r.source.Sender(lane).Scrapes || r.isRivals(lane, s.T)) }
-	if matters(before) && !r.mayFollow(reading{before, r.publisher(before.T)}, own, doubt, interval) {
+	falls := candidate{sample: sample, before: before, after: after}.falls()
+	follows := func(old, next reading) bool {
+		return r.mayFollow(old, next, doubt, interval) || (!falls && r.hadNoResetAhead(next, doubt, interval))
+	}
+	if matters(before) && !follows(reading{before, r.publisher(before.T)}, own) {
 		return false
 	}
-	return !matters(after) || r.mayFollow(own, reading{after, r.publisher(after.T)}, doubt, interval)
+	return !matters(after) || follows(own, reading{after, r.publisher(after.T)})
 }
 
 // mayFollow reports whether one reading may follow another that is within doubt of it.

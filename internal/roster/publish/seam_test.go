@@ -217,11 +217,9 @@ func TestAStandbyThatHasNoSignOfAResetCanTakeOver(t *testing.T) {
 	all := failover{phase: 3, reset: 280, step: 1}.messages()
 	p := newProducer(named("x_total"))
 	p.play(slices.DeleteFunc(all, func(m message) bool { return m.lane == 1 && m.T < 300*second }))
-	var symptom error
 	if len(p.named()) > 0 {
-		symptom = fmt.Errorf("%d of 60 scrapes are published", len(p.published(0)))
+		t.Errorf("%d of 60 scrapes are published", len(p.published(0)))
 	}
-	testkit.KnownIssue(t, "a-standby-with-no-sign-of-a-reset", symptom)
 }
 
 // Each untyped gauge is flat but for a few steps, as most of a real target's are. By itself it passes for a counter.

@@ -1,8 +1,6 @@
 package publish
 
 import (
-	"strings"
-
 	"vouch/internal/roster/scrapes"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/format"
@@ -67,11 +65,6 @@ func roleOf(metric string) role {
 		return report
 	}
 	return exposed
-}
-
-// isRecorded reports whether a metric is the result of a rule. Such a one has its input's job and instance, and is in no scrape.
-func isRecorded(metric string) bool {
-	return strings.Contains(metric, ":") || strings.HasPrefix(metric, "ALERTS")
 }
 
 // New returns the Splice of a producer that is about to get another lane. All that first has sent is published.

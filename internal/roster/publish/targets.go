@@ -22,6 +22,7 @@ type target struct {
 
 	terms   []term // in order; see terms.go
 	waiting []turn // by time, and then by lane
+	shelved []turn // those that might have faked a reset; see shelve
 	deleted Spans  // the times of which samples have been deleted
 
 	solid               int64 // the last term has lacked nothing after this time
@@ -195,12 +196,19 @@ func (s *Splice) hasNoTurns(i int32) bool {
 	if (t != nil && len(t.ups) > 0) || s.source.Target(i) != i {
 		return false
 	}
-	if t != nil {
+	if t == nil && s.goesBy(format.ResultsOfRules) && s.isBesideUp(i) {
+		return false
+	} else if t != nil {
 		t.columns = slices.DeleteFunc(t.columns, func(other int32) bool { return other == i })
 		s.columns[i].target, t.spellings = 0, nil
 		s.relist()
 	}
 	return true
+}
+
+// isBesideUp reports whether a series that has no target yet has the job and member of one with an up.
+func (s *Splice) isBesideUp(i int32) bool {
+	return slices.ContainsFunc(s.byKey[s.keyOf(s.memberOf(i), i)], func(t *target) bool { return len(t.ups) > 0 })
 }
 
 // enter gives a series a target, and makes a lane one of its contenders, unless that has been done.
@@ -244,8 +252,8 @@ func (s *Splice) isScrapedBy(t *target, lane Lane) bool {
 }
 
 func (s *Splice) memberOf(i int32) uint64 {
-	if metric := s.source.Metric(i); s.byMetric || isRecorded(metric) {
-		return s.source.Member(i) + xxhash.Sum64String(metric)
+	if member, isResult := s.resultOf(i); isResult || s.byMetric {
+		return member
 	}
 	return s.source.Member(i)
 }

@@ -109,7 +109,8 @@ func (s *Splice) Release(lane Lane) {
 	}
 	for _, t := range s.targets {
 		t.contenders = slices.DeleteFunc(t.contenders, func(c contender) bool { return c.lane == lane })
-		t.waiting = slices.DeleteFunc(t.waiting, func(w turn) bool { return w.lane == lane })
+		isOfLane := func(w turn) bool { return w.lane == lane }
+		t.waiting, t.shelved = slices.DeleteFunc(t.waiting, isOfLane), slices.DeleteFunc(t.shelved, isOfLane)
 		for place, m := range t.terms {
 			if m.lane == lane && place+1 < len(t.terms) {
 				t.terms[place] = newTerm(nobody, m.first, t.spanOf(place).To)

@@ -26,6 +26,8 @@ type round struct {
 	*target
 	claims *claims
 	run    run // see copy.go
+
+	unordered []string // the metrics that the turn in hand is published without; see leavesOut
 }
 
 // Settle decides what can be decided by now. Every offered sample must be readable, and its lane have been reviewed since.
@@ -45,12 +47,10 @@ func (s *Splice) Settle(news bool) Verdict {
 		s.keepLedgers(t)
 		s.learnIntervals(t)
 		r := round{Splice: s, target: t, claims: &all}
+		r.unshelve()
 		r.decideAll()
 		r.flush()
-		r.holdSeal()
-		r.holdForPieces()
-		r.holdForDated()
-		r.limitHold()
+		r.holdAll()
 	}
 	if news || s.changed {
 		s.settleDoubts()
@@ -196,6 +196,8 @@ func (r *round) decide(c turn, forced bool) (due int64) {
 	}
 	meets := r.meetsRival(o, c)
 	if meets && !r.fitsAll(c) {
+		r.unordered = nil
+		r.shelve(c)
 		r.withhold(o, c)
 		return done
 	}
@@ -205,8 +207,10 @@ func (r *round) decide(c turn, forced bool) (due int64) {
 	}
 	if beside == batch.Never || short < failure {
 		r.give(o, c, short, beside)
+		r.nameLeftOut(c)
 		r.bridgeAfter(o.next, c, short)
 	}
+	r.unordered = nil
 	return done
 }
 

@@ -85,6 +85,8 @@ func (r *round) ownersDue(o opening, c turn) int64 {
 // wholeBy is until when more of a turn may come.
 func (r *round) wholeBy(c turn) int64 {
 	switch from, view := r.source.Sender(c.lane), r.viewOf(c.lane); {
+	case !from.Imports && !view.awaits(c.t) && r.lacksOwed(c):
+		return c.arrived + TurnWait
 	case from.Imports || !view.awaits(c.t):
 		return r.unannouncedDue(c)
 	case from.Live && (from.Collects || r.witnessOf(r.contender(c.lane)).Dated): // Only its lane's seal can tell, and that has a timer.
@@ -92,6 +94,12 @@ func (r *round) wholeBy(c turn) int64 {
 	default:
 		return max(c.arrived, c.t+view.delay) + TurnWait
 	}
+}
+
+// lacksOwed reports whether a turn is the owner's, and some series of its last has yet to come for it.
+func (r *round) lacksOwed(c turn) bool {
+	m := r.lastTerm()
+	return m.lane == c.lane && slices.ContainsFunc(r.target.columns, func(i int32) bool { return r.isOwed(r.contender(c.lane), i, m.last, c.t) })
 }
 
 // HasWholeTurn reports whether a lane owns a target, and has sent all of its first turn from a time on that waits.

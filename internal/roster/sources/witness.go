@@ -42,6 +42,7 @@ type Traits struct {
 	Scraped  bool // the series is an up
 	Exported bool // it is from OTLP
 	Loopback bool // its producer has a name like localhost
+	Labelled bool // its sender has a replica label
 }
 
 // Hear takes the time and the origin of a sample, which may be a replay. isSaved looks that up. Hear reports whether Conflict has grown.
@@ -153,6 +154,9 @@ func (w *Witness) Judge(samples batch.Span, count int, near int64, timesIn func(
 	}
 	times := timesIn(batch.Span{From: t - Reach, To: t})
 	period := sharedPeriod(times, repeats)
+	if first, _ := slices.BinarySearch(times, t-period); is.Labelled && period != 0 && slices.Min(gapsOf(times[max(first-1, 0):])) <= 2*timerPrecision {
+		return false // It has thawed just before its turn, and both scrapes pass for the same one of an earlier period.
+	}
 	return period != 0 && !isThinned(times, period) && w.Prove(t-int64(repeats+1)*period, t, period, is)
 }
 
@@ -199,6 +203,9 @@ func (w *Witness) Conflict() batch.Span { return w.conflict }
 // DoubtedUntil is the time up to which it may have had several.
 func (w *Witness) DoubtedUntil(is Traits) int64 {
 	until := w.doubt.To
+	if is.Labelled && until > w.conflict.To { // It has said who it is, and a busy server scrapes out of turn too.
+		until = max(w.conflict.To, 0)
+	}
 	for _, a := range w.addresses {
 		if is.Scraped && a.turns > 0 {
 			until = max(until, a.last+2*a.gap)

@@ -567,18 +567,24 @@
 - [A new series of a pair's second scrape can wait, though both replicas have sent it](pairs/a-pairs-new-series-waits.md)
 - [A second value from one of a pair gets a 2xx, and not a 400](pairs/a-pairs-second-value.md)
 - [A pod that returned to a pair, and failed its first scrape, was named for all the time it had been gone](pairs/a-pod-that-returned-to-a-pair-was-named.md)
+- [A quiet counter hid whole scrapes around its target's restart](pairs/a-quiet-counter-hid-scrapes-after-a-restart.md)
+- [A reload's stale markers changed a clean answer, and a failure's were kept back](pairs/a-reloads-marker-changed-a-clean-answer.md)
 - [A replaced series was counted twice, and paged](pairs/a-replaced-series-was-counted-twice.md)
 - [One Prometheus of a pair read nothing by remote read](pairs/a-replica-read-nothing-back.md)
 - [A reset showed twice after two slow scrapes](pairs/a-reset-showed-twice-after-slow-scrapes.md)
 - [Quantiles were refused once a standby was rolled back to Prometheus 2](pairs/a-rolled-back-standby-lost-its-quantiles.md)
+- [A pair's recorded series and alerts passed for a kubelet's](pairs/a-rules-result-passed-for-a-dated-series.md)
 - [Where two senders of one series meet, a sample that got a 2xx could be left out](pairs/a-sample-between-two-senders-is-left-out.md)
+- [A standby with no sign of a reset was hidden](pairs/a-standby-with-no-sign-of-a-reset.md)
 - [A standby's backlog changed a clean answer if its leader was cut off too](pairs/a-standbys-backlog-revises-an-answer.md)
 - [A target that went while a pair of Prometheus servers and a collector all scraped it could stay in clean answers](pairs/a-target-that-goes-from-a-pair-and-a-collector.md)
 - [A target without an `up` was divided, and its scrapes were torn](pairs/a-target-without-an-up-was-divided.md)
 - [A thawed sender's next scrape was torn](pairs/a-thawed-senders-next-scrape-was-torn.md)
+- [A scrape that came early ended no series, and passed for whole at its first piece](pairs/an-early-scrape-ended-no-series.md)
 - [A series that ended while a pair's leader was cut off had its host withheld](pairs/an-ending-during-a-cut-is-named.md)
 - [A replica's backlog of over 15 minutes was not held to one view](pairs/an-old-backlog-was-not-compared.md)
 - [A reset from before a replica's start let a false one through](pairs/an-old-reset-explained-a-false-one.md)
+- [Undoing a drop named every healthy pair](pairs/an-undone-drop-named-every-pair.md)
 - [Answers did not wait for a replica whose `up` was far ahead of its series](pairs/an-up-far-ahead-of-its-series.md)
 - [An upgrade tore a pair's scrape](pairs/an-upgrade-tore-a-pairs-scrape.md)
 - [A clean answer lacked a sample after both replicas had stalled](pairs/both-replicas-stall-in-a-first-scrape.md)
@@ -587,7 +593,9 @@
 - [A pair's deleted time could not be filled](pairs/deleted-time-of-a-pair.md)
 - [A target that a pair could not scrape was a clean zero](pairs/failure-in-a-pair.md)
 - [An Operator's shards can count a moved group twice, or a divided host by half](pairs/labels-do-not-tell-a-shards-total.md)
+- [One gauge that dipped hid whole scrapes at a failover](pairs/one-gauge-hid-a-failovers-scrapes.md)
 - [A pair was named though one replica was healthy](pairs/one-healthy-replica-was-not-enough.md)
+- [One scrape out of turn made a labelled replica a conflict](pairs/one-odd-scrape-made-a-replica-a-conflict.md)
 - [A series that only one of a pair has ended is clean and absent until the other's next scrape arrives](pairs/one-of-a-pair-ends-a-series.md)
 - [When one of a pair let go of a target, it was a clean zero for good until the other's next scrape](pairs/one-of-a-pair-left-a-clean-zero.md)
 - [A series that one of a pair had ended stayed a clean zero if the other was behind, or restarted](pairs/one-of-a-pair-was-behind-the-others-ending.md)

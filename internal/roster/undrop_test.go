@@ -1,0 +1,32 @@
+package roster_test
+
+import (
+	"fmt"
+	"testing"
+
+	"vouch/internal/query/querytest"
+	"vouch/internal/roster/quota"
+	"vouch/internal/wire/batch"
+)
+
+func TestADropAndItsUndoingNameNoPair(t *testing.T) {
+	for _, phase := range []int{2, 5, 8} {
+		for _, from := range []int{101, 104, 107, 109} {
+			for _, until := range []int{141, 144, 149} {
+				s := &story{t: t, rig: querytest.New(t, 1, querytest.Epoch), due: map[int][]*batch.Batch{}}
+				s.do("push 10..240/10 by=a : up x y")
+				s.do(fmt.Sprintf("push %d..240/10 by=b : up x y", 10+phase))
+				s.runUntil(from)
+				s.rig.Limits.Quotas = quota.Encode(quota.Basis{}, []quota.Quota{{Kind: quota.Drop, Selector: "x"}})
+				s.runUntil(until)
+				s.rig.Limits.Quotas = quota.Encode(quota.Basis{}, nil)
+				s.runUntil(230)
+				got := s.do("named 60..220 : x") + "; " + s.do(fmt.Sprintf("ask 231 at=%d : x", from+2)) + "; " + s.do("ask 232 at=200 : x")
+				if want := "never; 231: empty, clean; 232: x=200, clean"; got != want {
+					t.Errorf("b is %d s after a, and x is dropped from %d to %d: %s", phase, from, until, got)
+				}
+				s.rig.Close()
+			}
+		}
+	}
+}
