@@ -61,15 +61,19 @@ func (s *site) awaitFixture(f facts, pushed, scraped int64) {
 func TestKilledServersAndASpoolOpenWithEverySampleThoughOneIsKilledAgain(t *testing.T) {
 	eachFixture(t, func(s *site, f facts) {
 		s.startServers()
+		point := "converting the shard"
+		if strings.HasSuffix(s.t.Name(), lastRelease) { // Its folders need no conversion.
+			point = "msg=starting"
+		}
 		harness.Eventually(s.t, func() error {
 			for i, server := range s.servers {
-				if strings.Contains(server.Output(), "converting the shard") {
+				if strings.Contains(server.Output(), point) {
 					server.Stop(syscall.SIGKILL)
 					s.startServer(i)
 					return nil
 				}
 			}
-			return errors.New("no server has begun to convert a shard")
+			return errors.New("no server says: " + point)
 		})
 		s.startCollector("scrape_configs: []")
 		s.awaitFixture(f, rounds, f.Scrapes)

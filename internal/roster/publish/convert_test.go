@@ -110,3 +110,23 @@ func upgradePair(seed uint64) error {
 	}
 	return nil
 }
+
+func TestReadersKnowWhoseSamplesArePublishedAfterAnUpgradeAndAFailover(t *testing.T) {
+	p, rng := newProducer(named("up"), named("g")), rand.New(rand.NewPCG(1, 8))
+	play := func(from, until int64, lanes ...publish.Lane) {
+		var messages []message
+		for _, lane := range lanes {
+			messages = append(messages, queuedScrapes(rng, lane, 2, from+int64(lane)*3*second, until, interval)...)
+		}
+		p.play(messages)
+	}
+	p.older = true
+	play(0, 8*interval, 0, 1)
+	p.older = false
+	play(8*interval, 12*interval, 0, 1)
+	play(12*interval, 20*interval, 1)
+	last := p.values(1)[len(p.values(1))-1].T
+	if sender := p.roster.Owners(p.names[1]).At(start + last); last < 15*interval || sender != senderOf(1) {
+		t.Errorf("the sample of %d is given to %q", last, sender)
+	}
+}

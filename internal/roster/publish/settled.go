@@ -39,7 +39,7 @@ func (r *pushReader) isLateForSettled(p push) bool {
 	return !leadsMetric && !slices.ContainsFunc(t.ups, showsScrape)
 }
 
-// keepsOutOfSettled reports whether such a value would double a turn, or change a clean answer. If no other scrape stands for its time, that is named.
+// keepsOutOfSettled reports whether such a value would double a turn, or change a clean answer. It names the hole that this leaves.
 func (r *pushReader) keepsOutOfSettled(p push, near []Sample, interval int64) bool {
 	before, after := neighbours(near, p.t)
 	followsRival := before.isValue() && r.isRivals(p.lane, before.T)
@@ -50,9 +50,12 @@ func (r *pushReader) keepsOutOfSettled(p push, near []Sample, interval int64) bo
 	if r.targetOf(p.column).ledgerOf(r.columns[p.column].role).firstClean(p.t) > stands {
 		return false
 	}
-	isInStep := (before.isValue() && p.t-before.T <= widestGap(interval)) || after.T <= p.t+interval
-	if !isInStep {
-		r.source.Name(p.column, batch.Span{From: p.t - 1, To: p.t + interval}, absence.Plain)
+	unshown := batch.Span{From: p.t - 1, To: min(p.t+interval, after.T) - 1}
+	if before.isValue() && p.t-before.T <= widestGap(interval) {
+		unshown.From = absence.ShortOf(before.T, interval)
+	}
+	if isStep := before.isValue() && unshown.To < before.T+widestGap(interval); !isStep {
+		r.source.Name(p.column, unshown, absence.Plain)
 	}
 	return true
 }

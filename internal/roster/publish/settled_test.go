@@ -56,6 +56,8 @@ func TestALateStandbyFillsOnlyTheHolesOfSettledTime(t *testing.T) {
 						gap, isInHole := times[n]-times[n-1], times[n] > holeFrom-interval && times[n-1] < holeTo
 						if gap > 2*interval || (gap != interval && !isInHole) {
 							t.Fatalf("g is shown for %v", times)
+						} else if isStep := gap <= interval*152/100; isStep != p.isClean(1, times[n]-1) {
+							t.Errorf("g is shown for %v, and %v is named", times, p.named()[:min(3, len(p.named()))])
 						}
 					}
 					if p.changes > 0 {
