@@ -554,6 +554,7 @@
 - [One host of a pair could hold the watermark for ever](pairs/a-hold-had-no-deadline.md)
 - [A clean answer about a late pair's dated series changed](pairs/a-late-pairs-dated-series-can-change.md)
 - [A replica's late queue can revise a clean answer beside a collector](pairs/a-late-queue-revises-an-answer.md)
+- [A late standby counted twice in settled time, and filled no failed scrapes there](pairs/a-late-standby-counted-twice-in-settled-time.md)
 - [A pair's late value was missing from clean answers while it waited for the leader](pairs/a-late-value-waited-unnamed.md)
 - [A leader's backlog that comes just after its standby's changes a clean answer](pairs/a-leaders-backlog-overtakes-its-standbys.md)
 - [A failover in a pair's first moments was named](pairs/a-new-pairs-failover-was-named.md)
@@ -586,6 +587,7 @@
 - [A reset from before a replica's start let a false one through](pairs/an-old-reset-explained-a-false-one.md)
 - [Undoing a drop named every healthy pair](pairs/an-undone-drop-named-every-pair.md)
 - [Answers did not wait for a replica whose `up` was far ahead of its series](pairs/an-up-far-ahead-of-its-series.md)
+- [After an upgrade, a pair's samples went to the wrong sender](pairs/an-upgrade-gave-samples-to-the-wrong-sender.md)
 - [An upgrade tore a pair's scrape](pairs/an-upgrade-tore-a-pairs-scrape.md)
 - [A clean answer lacked a sample after both replicas had stalled](pairs/both-replicas-stall-in-a-first-scrape.md)
 - [A collector's host was named for nothing after a pusher had copied its scrapes (fixed)](pairs/copies-of-a-collectors-scrapes-were-named.md)
@@ -716,6 +718,7 @@
 - [A drain never ended if the server that was to take over left first](replication/a-drain-lost-its-only-heir.md)
 - [A server on a folder of another cluster restarted for good](replication/a-folder-of-another-cluster-spun.md)
 - [A virtual machine that was rolled back with its memory forked the log](replication/a-machine-rolled-back-with-its-memory.md)
+- [A new number would have broken the feeds between 0.6 and 0.7](replication/a-new-number-broke-the-feeds-between-releases.md)
 - [A recovery could state too late a position for its loss](replication/a-recovery-overstates-what-it-keeps.md)
 - [`vouch recover` told the operator to start a server that was running, or to do without it](replication/a-recovery-waited-for-a-running-server.md)
 - [A server went over to the other side of two recoveries, and took its side's only copy of a shard](replication/a-server-changed-sides.md)
