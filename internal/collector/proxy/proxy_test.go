@@ -45,6 +45,8 @@ type network struct {
 	*Proxy
 	moods [3]atomic.Int32
 	asked atomic.Int32
+
+	pausedUntil atomic.Int64 // all servers are, in Unix nanoseconds
 }
 
 func (n *network) set(server string, m mood) { n.moods[server[0]-'a'].Store(int32(m)) }
@@ -54,7 +56,7 @@ func (n *network) RoundTrip(r *http.Request) (*http.Response, error) {
 	if m == dead {
 		return nil, &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}
 	}
-	takes := time.Millisecond
+	takes := max(time.Millisecond, time.Until(time.Unix(0, n.pausedUntil.Load())))
 	if r.URL.Path != "/-/ready" {
 		n.asked.Add(1)
 		switch m {
@@ -148,6 +150,27 @@ func TestAReadGetsThroughAServersFailure(t *testing.T) {
 			if status, second := n.query(1); status != 200 || len(second) != 1 || second == first || time.Since(began) > 75*time.Millisecond {
 				t.Errorf("mood %d of %s: %d %q after %s", m, first, status, second, time.Since(began))
 			}
+		})
+	}
+}
+
+func TestAReadWaitsOutAPauseOfTheServersThatAreLeft(t *testing.T) {
+	for _, pause := range []time.Duration{300 * time.Millisecond, 2 * time.Second} {
+		onNetwork(t, func(t *testing.T, n *network) {
+			n.set("a", dead)
+			var clients sync.WaitGroup
+			for i := range 300 {
+				if i == 100 {
+					n.pausedUntil.Store(time.Now().Add(pause).UnixNano())
+				}
+				clients.Go(func() {
+					if status, reply := n.query(i); status != 200 {
+						t.Errorf("query %d, with a pause of %s: %d %s", i, pause, status, reply)
+					}
+				})
+				time.Sleep(10 * time.Millisecond)
+			}
+			clients.Wait()
 		})
 	}
 }

@@ -153,9 +153,13 @@ func (p *Proxy) advance(ctx context.Context, a *routing) (changed <-chan struct{
 		hope = min(hope, s.state)
 	}
 	next := p.best(a.key, a.asked)
+	hopeless := silent
+	if a.best != nil && a.best.err != nil { // With no reply at all to give, a server that may only have paused is worth the wait.
+		hopeless = gone
+	}
 	switch {
 	case next == nil:
-	case len(a.pending) == 0 && next.state < silent && (a.free || p.retries.spend(now)):
+	case len(a.pending) == 0 && next.state < hopeless && (a.free || p.retries.spend(now)):
 		hope = p.start(ctx, a, next, p.retried)
 	case len(a.pending) > 0 && a.read && next.state < min(hope, silent) && (hope >= stopped || p.retries.spend(now)):
 		hope = p.start(ctx, a, next, p.hedged)

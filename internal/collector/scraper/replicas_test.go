@@ -49,3 +49,61 @@ func TestAFederatedPairCountsOnceAndOutlastsOneOfItsServers(t *testing.T) {
 		}
 	})
 }
+
+// relay scrapes one server of a pair, which gives the newest sample that it has of one series.
+func (l *loop) relay(name string, scrapes int, newest func(scrape int) (t int64, f float64)) {
+	series := labels.NewBuilder(named(name)).Set("prometheus_replica", l.target.GetValue("instance")).Labels()
+	for n := range scrapes {
+		a := l.sink.AppenderV2(scrape.ContextWithTarget(l.Context(), l.target))
+		at, f := newest(n)
+		_, _ = a.Append(0, series, 0, at, f, nil, nil, storage.AOptions{})
+		_, _ = a.Append(0, l.named("up"), 0, ago(0), 1, nil, nil, storage.AOptions{})
+		if err := a.Commit(); err != nil {
+			l.Error(err)
+		}
+		time.Sleep(l.interval)
+	}
+}
+
+// relayed returns what is saved of a series that two servers give for twenty scrapes. The first leads.
+func relayed(s *site, name string, first, second func(scrape int) (int64, float64)) []promql.FPoint {
+	s.sink.ReplicaLabels, s.sink.CutReplica = receive.DefaultReplicaLabels, receive.DefaultReplicaLabels.Cut
+	s.twoTargets(2*time.Second, func(a *loop) { a.relay(name, 20, first) }, func(b *loop) { b.relay(name, 20, second) })
+	s.expectNamed("host", "")
+	return s.cluster.Saved()[named(name).String()].Floats
+}
+
+func TestAFederatedPairLeavesAServerThatRepeatsItsLastSamples(t *testing.T) {
+	withSite(t, func(s *site) {
+		var last int64
+		saved := relayed(s, "x@host", func(scrape int) (int64, float64) {
+			if scrape < 5 {
+				last = ago(time.Second)
+			}
+			return last, 1
+		}, func(int) (int64, float64) { return ago(time.Second), 100 })
+		if len(saved) < 18 || saved[4].F != 1 || saved[5].F != 100 {
+			t.Errorf("five scrapes of the first should be followed by nearly all the second's: %v", saved)
+		}
+	})
+}
+
+func TestAFederatedHostIsDownOnlyIfBothServersSaySo(t *testing.T) {
+	downFrom := func(first int) func(int) (int64, float64) {
+		return func(scrape int) (int64, float64) {
+			if scrape >= first {
+				return ago(time.Second), 0
+			}
+			return ago(time.Second), 1
+		}
+	}
+	for _, c := range []struct{ first, second, zeros int }{{5, 20, 0}, {20, 5, 0}, {5, 12, 8}, {12, 12, 8}} {
+		withSite(t, func(s *site) {
+			saved := relayed(s, "up@host", downFrom(c.first), downFrom(c.second))
+			down := slices.DeleteFunc(slices.Clone(saved), func(p promql.FPoint) bool { return p.F != 0 })
+			if len(saved) < 19 || len(down) > c.zeros || len(down) < c.zeros-1 {
+				t.Errorf("%+v: %v", c, saved)
+			}
+		})
+	}
+}

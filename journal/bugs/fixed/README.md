@@ -548,6 +548,7 @@
 - [A failover takes a histogram's buckets and its count from two replicas](pairs/a-failover-parts-buckets-from-their-count.md)
 - [A failover in mid-scrape gave a clean quantile from two replicas' buckets](pairs/a-failover-splits-a-histogram.md)
 - [A Pushgateway's last failure was clean if it came in one backlog with its removal](pairs/a-failure-before-a-removal-was-clean.md)
+- [A federated pair was read from its broken server](pairs/a-federated-pair-followed-its-broken-server.md)
 - [A gateway's replica labels did not reach the server that answered a remote read](pairs/a-gateway-kept-its-replica-labels-to-itself.md)
 - [Quantiles were refused once a pair's standby was upgraded to Prometheus 3](pairs/a-half-upgraded-pair-lost-its-quantiles.md)
 - [A healthy pair can be named while series come and go](pairs/a-healthy-pair-is-named.md)
@@ -632,6 +633,7 @@
 ## queries
 
 - [A cut was called expired while the server that kept it was away](queries/a-cut-was-called-expired-while-its-keeper-was-away.md)
+- [With one server dead, a pause of the others failed queries at once](queries/a-dead-server-and-a-pause-failed-queries.md)
 - [A declared query was `unplanned` while its summaries were out of reach](queries/a-declared-query-is-unplanned-out-of-reach.md)
 - [A declared query was refused as `unplanned` just after `backfilling` had turned false](queries/a-declared-query-was-briefly-unplanned.md)
 - [A duplicate match was no error from summaries](queries/a-duplicate-match-is-no-error-from-summaries.md)
