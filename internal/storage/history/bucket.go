@@ -22,7 +22,7 @@ import (
 const (
 	// requestsAtOnce is for all of a server's queries. At 30 ms each, that is 2,000 a second.
 	requestsAtOnce = 64
-	// A request may take defaultTimeout, and longer by its size at leastRate bytes a second.
+	// A request may bring nothing for defaultTimeout, and longer by its size at leastRate bytes a second.
 	defaultTimeout, leastRate = 5 * time.Second, 1 << 20
 )
 
@@ -42,9 +42,10 @@ type Config struct {
 
 // A Bucket is safe for concurrent use. A nil one refuses every read.
 type Bucket struct {
-	cfg   Config
-	cache *cache
-	slots chan struct{} // has one for each request that is under way
+	cfg    Config
+	cache  *cache
+	slots  chan struct{} // has one for each request that is under way
+	chores chan struct{} // likewise, for all other work
 
 	silent atomic.Bool // the last request to end has timed out
 
@@ -63,7 +64,8 @@ func New(cfg Config) *Bucket {
 	if cfg.Open == nil {
 		cfg.Open = place.Of
 	}
-	return &Bucket{cfg: cfg, cache: newCache(cfg.CacheBytes), slots: make(chan struct{}, requestsAtOnce), opening: make(chan struct{}, 1), damaged: map[damagedKey]bool{}}
+	return &Bucket{cfg: cfg, cache: newCache(cfg.CacheBytes), slots: make(chan struct{}, requestsAtOnce), chores: make(chan struct{}, choresAtOnce),
+		opening: make(chan struct{}, 1), damaged: map[damagedKey]bool{}}
 }
 
 // Location is as in the Config.
@@ -98,12 +100,12 @@ func (b *Bucket) request(ctx context.Context, name string, at, size int64) ([]by
 		within = context.WithoutCancel(ctx)
 	}
 	limit := b.cfg.Timeout + time.Duration(size)*time.Second/leastRate
+	shared, cancel := context.WithTimeoutCause(within, requestsAtOnce*limit, errSilent) // It may have only its share of the link.
+	limited, _, stop := untilSilent(shared, limit)
 	data := make([]byte, size, size+int64(decodingSlack))
 	done := make(chan error, 1)
 	go func() {
-		defer func() { <-b.slots }()
-		limited, cancel := context.WithTimeoutCause(within, limit, errSilent)
-		defer cancel()
+		defer func() { stop(); cancel(); <-b.slots }()
 		from, err := b.place(limited)
 		if err == nil {
 			err = from.ReadAt(name, data, at)
@@ -119,7 +121,10 @@ func (b *Bucket) request(ctx context.Context, name string, at, size int64) ([]by
 	select {
 	case err = <-done:
 	case <-ctx.Done():
-	case <-time.After(limit):
+	case <-limited.Done():
+		if len(done) > 0 { // It has ended by itself.
+			err = <-done
+		}
 	}
 	if err != nil && ctx.Err() != nil {
 		return nil, ctx.Err()

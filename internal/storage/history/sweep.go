@@ -56,25 +56,14 @@ func ListOf(o Owner, position uint64, state moved.State) List {
 	return l
 }
 
-// limited returns the folder of a cluster, for work that may take a while but not for ever. A hung folder still holds up its caller.
-func (b *Bucket) limited(ctx context.Context, l Lineage, timeouts time.Duration) (place.Place, context.CancelFunc, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeouts*b.cfg.Timeout)
-	at, err := b.place(ctx)
-	if err != nil {
-		cancel()
-		return nil, nil, err
-	}
-	return at.At(l.Cluster), cancel, nil
-}
-
 // SaveList replaces a server's earlier list of that shard.
 func (b *Bucket) SaveList(ctx context.Context, l Lineage, server string, list List) error {
-	at, done, err := b.limited(ctx, l, 2)
-	if err != nil {
-		return err
-	}
-	defer done()
-	return putJSON(at, fmt.Sprintf("lists/%s/shard-%d-%s.json", l.History, list.Shard, url.PathEscape(server)), list)
+	ctx, cancel := context.WithTimeoutCause(ctx, 2*b.cfg.Timeout, errSilent)
+	defer cancel()
+	_, err := chore(ctx, b, func(at place.Place) (any, error) {
+		return nil, putJSON(at.At(l.Cluster), fmt.Sprintf("lists/%s/shard-%d-%s.json", l.History, list.Shard, url.PathEscape(server)), list)
+	})
+	return err
 }
 
 func putJSON(at place.Place, name string, v any) error {
@@ -155,13 +144,14 @@ type Swept struct {
 
 // Sweep deletes the objects that no list has had for the longest grace that any asks for. leapt is by how much the clock may be ahead.
 // current has the days that this cluster's shards list now. If anything cannot be read, it deletes nothing.
-func (b *Bucket) Sweep(ctx context.Context, l Lineage, current []*moved.Days, now time.Time, leapt time.Duration) (swept Swept, _ error) {
+func (b *Bucket) Sweep(ctx context.Context, l Lineage, current []*moved.Days, now time.Time, leapt time.Duration) (Swept, error) {
 	const timeouts = 120
-	at, done, err := b.limited(ctx, l, timeouts)
-	if err != nil {
-		return swept, err
-	}
-	defer done()
+	ctx, cancel := context.WithTimeoutCause(ctx, timeouts*b.cfg.Timeout, errSilent)
+	defer cancel()
+	return chore(ctx, b, func(at place.Place) (Swept, error) { return sweep(ctx, at.At(l.Cluster), l, current, now, leapt) })
+}
+
+func sweep(ctx context.Context, at place.Place, l Lineage, current []*moved.Days, now time.Time, leapt time.Duration) (swept Swept, _ error) {
 	objects, err := at.At("days").List() // This comes first, since a server saves a list before its first object.
 	if err != nil {
 		return swept, err
@@ -199,6 +189,8 @@ func (b *Bucket) Sweep(ctx context.Context, l Lineage, current []*moved.Days, no
 	for name, since := range unlisted {
 		if now.Sub(since)-leapt < n.grace || since.Equal(now) {
 			continue
+		} else if ctx.Err() != nil { // After a hang, what it has read is out of date.
+			return swept, ctx.Err()
 		} else if err := at.Remove("days/" + name); err != nil {
 			return swept, err
 		}

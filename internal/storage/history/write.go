@@ -6,11 +6,11 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
 	"slices"
-	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -22,6 +22,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/roster/moved"
 	"vouch/internal/roster/rosterview"
+	"vouch/internal/storage/backup/place"
 	"vouch/internal/storage/rawstore/bundle"
 	"vouch/internal/storage/rawstore/chunk"
 	"vouch/internal/wire/batch"
@@ -204,15 +205,24 @@ func (o Owner) eachDeparture(ctx context.Context, from source, days []moved.Day,
 // Upload saves it as an object. It gives up once the bucket has taken nothing for long.
 func (c Cargo) Upload(ctx context.Context, name string) (moved.Object, error) {
 	const timeouts = 12 // An upload sends some parts of 16 MiB at a time.
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	w := &objectWriter{date: c.Move.Date, Object: moved.Object{Name: name, Shards: c.Shards}, timeout: timeouts * c.Bucket.cfg.Timeout}
-	w.watchdog = time.AfterFunc(w.timeout, func() { cancel(errSilent) })
-	defer w.watchdog.Stop()
-	to, err := c.Bucket.place(ctx)
-	if err == nil {
-		err = to.Put(name, func(file io.Writer) error { return w.write(ctx, c, file) })
+	ctx, progress, stop := untilSilent(ctx, timeouts*c.Bucket.cfg.Timeout)
+	defer stop()
+	body, file := io.Pipe()
+	saved := make(chan error, 1)
+	go func() {
+		_, err := chore(ctx, c.Bucket, func(to place.Place) (any, error) {
+			return nil, to.Put(name, func(w io.Writer) error { _, err := io.Copy(w, body); return err })
+		})
+		body.CloseWithError(err)
+		saved <- err
+	}()
+	w := &objectWriter{date: c.Move.Date, Object: moved.Object{Name: name, Shards: c.Shards}, progress: progress}
+	err := w.write(ctx, c, file)
+	if err != nil {
+		file.CloseWithError(errors.New("the object broke off")) // Not err itself: io.EOF would pass for its end.
 	}
+	file.Close()
+	err = cmp.Or(err, <-saved)
 	if err != nil && context.Cause(ctx) == errSilent {
 		err = errSilent
 	}
@@ -224,8 +234,7 @@ type objectWriter struct {
 	moved.Object
 	date     moved.Date
 	out      *bufio.Writer // its first error stays
-	watchdog *time.Timer
-	timeout  time.Duration
+	progress func()
 
 	encoder chunk.Encoder
 	samples []byte
@@ -263,7 +272,7 @@ func (w *objectWriter) write(ctx context.Context, c Cargo, file io.Writer) error
 func deflate(data []byte) []byte { return deflater.EncodeAll(data, nil) }
 
 func (w *objectWriter) put(data []byte) moved.Part {
-	w.watchdog.Reset(w.timeout)
+	w.progress()
 	w.out.Write(data)
 	w.Bytes += int64(len(data))
 	return moved.Part{At: w.Bytes - int64(len(data)), Bytes: int64(len(data)), CRC: crc32.Checksum(data, castagnoli)}

@@ -58,6 +58,7 @@ func openBucket(ctx context.Context, location string) (Place, error) {
 	}
 	client := s3.NewFromConfig(cfg, func(o *s3.Options) {
 		o.UsePathStyle = o.BaseEndpoint != nil // A server of one's own seldom has a DNS name for each bucket.
+		o.HTTPClient = watchedClient{o.HTTPClient}
 		o.DisableLogOutputChecksumValidationSkipped = true
 	})
 	return bucket{ctx, client, name, path.Join("/", dir)}, nil

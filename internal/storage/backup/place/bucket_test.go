@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"testing"
 )
 
@@ -30,5 +31,17 @@ func TestOnlyAnObjectsOwnSizeMakesItShort(t *testing.T) {
 		if err := at.ReadAt("day", read, 2); !errors.Is(err, c.want) || err == nil && string(read) != "2345" {
 			t.Errorf("%+v gives %q: %v", c, read, err)
 		}
+	}
+}
+
+func TestAnUploadTellsOfTheBytesThatGo(t *testing.T) {
+	var moves atomic.Int32
+	at := bucketOf(t, func(_ http.ResponseWriter, r *http.Request) { io.Copy(io.Discard, r.Body) })
+	err := at.Within(WithProgress(t.Context(), func() { moves.Add(1) })).Put("day", func(w io.Writer) error {
+		_, err := w.Write(make([]byte, 1<<20))
+		return err
+	})
+	if err != nil || moves.Load() < 2 {
+		t.Errorf("it has told %d times: %v", moves.Load(), err)
 	}
 }
