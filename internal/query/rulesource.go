@@ -57,7 +57,7 @@ func (a *attempt) newRuleSource(ctx context.Context) *ruleSource {
 	mayLackShards := a.doubt.Reason() != "" // The steps of an unconfirmed request are for no other.
 	s.session = &recording.Session{
 		State: a.rules, Cache: cache, Source: s,
-		Cut: a.cut.Positions, Taken: a.cut.Taken, Watermark: a.evidence.Watermark, Horizon: a.gaps().Horizon(), Recent: a.now - (RuleHistory - time.Minute).Milliseconds(),
+		Cut: a.cut.Positions, Taken: a.cut.Taken, Watermark: a.evidence.Watermark, Horizon: a.gaps().Horizon(), Founded: a.cfg.Founded, Recent: a.now - (RuleHistory - time.Minute).Milliseconds(),
 		Private:  !shared || mayLackShards || a.req.Source == certificate.Exact,
 		Urgent:   a.req.Class == exact.Alert,
 		Deadline: time.Now().Add(longest),

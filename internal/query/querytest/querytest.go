@@ -150,6 +150,12 @@ func (r *Rig) HoldViews() *atomic.Int64 {
 	return reads
 }
 
+// FoundAt replaces the engine with one whose cluster began at a time.
+func (r *Rig) FoundAt(t int64) {
+	r.config.Founded = t
+	r.Engine = query.New(r.config)
+}
+
 // LackLastShard replaces the engine by one that has nothing of the last shard for a request that allows unconfirmed reads.
 func (r *Rig) LackLastShard() {
 	r.config.ShardsFor = func(ctx context.Context, need shard.Need) (_ []shard.Reader, doubt string, _ error) {

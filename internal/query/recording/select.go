@@ -117,6 +117,11 @@ func (q *querier) Select(ctx context.Context, sorted bool, hints *storage.Select
 			return storage.ErrSeriesSet(err)
 		}
 	}
+	if founded := q.view.session.Founded; founded != 0 && times.From-copyLag < founded {
+		if err := q.view.yieldToImported(rd, own, originals); err != nil {
+			return storage.ErrSeriesSet(err)
+		}
+	}
 	if q.only == nil { // An export has no warnings, so it must leave nothing out.
 		var err error
 		if own, err = q.view.withoutCopies(rd, own, originals); err != nil {

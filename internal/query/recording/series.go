@@ -28,6 +28,7 @@ type selected struct {
 	runs     []run           // in order for each rule
 	saved    storage.Series  // nil unless samples were sent with the same labels
 	earlier  int64           // see findEarlier; 0 if it has none
+	yielded  sight           // the rule's steps that give way to imported results
 	mask     *mask           // nil unless it may be a copy
 }
 
@@ -75,14 +76,22 @@ func (s *selected) eachRun(yield func(run, tile.StepSet) bool) {
 			steps = steps.And(r.piece.Between(s.from-r.piece.Interval, tile.Forever))
 		}
 		for _, gap := range gaps {
-			if gap.To >= r.piece.Start && gap.From < r.piece.Time(tile.Steps) {
-				steps = steps.Without(r.piece.Between(gap.From, gap.To))
-			}
+			steps = withoutSpan(steps, r.piece, gap)
+		}
+		for i := 0; i < len(s.yielded) && !r.part.rule.Sent; i++ {
+			steps = withoutSpan(steps, r.piece, s.yielded[i])
 		}
 		if !yield(r, steps) {
 			return
 		}
 	}
+}
+
+func withoutSpan(steps tile.StepSet, piece *tile.Piece, span tile.Span) tile.StepSet {
+	if span.To < piece.Start || span.From >= piece.Time(tile.Steps) {
+		return steps
+	}
+	return steps.Without(piece.Between(span.From, span.To))
 }
 
 func (s *selected) floats(r run, steps tile.StepSet, visit func(t int64, f float64)) {
@@ -130,7 +139,12 @@ type failedIterator struct {
 func (it failedIterator) Err() error { return it.err }
 
 func (s *selected) points() ([]point, error) {
-	var own, sent []point
+	own, sent, err := s.ownAndSent()
+	return s.read.prefer(own, sent), err
+}
+
+// ownAndSent returns the rules' points, and those that were sent with the same labels.
+func (s *selected) ownAndSent() (own, sent []point, _ error) {
 	for r, steps := range s.eachRun {
 		into := &own
 		if r.part.rule.Sent {
@@ -149,11 +163,11 @@ func (s *selected) points() ([]point, error) {
 		it := s.saved.Iterator(nil)
 		samples = engine.AppendSamples(samples, it)
 		if it.Err() != nil {
-			return nil, it.Err()
+			return nil, nil, it.Err()
 		}
 	}
 	saved := pointsOf(append([]promql.Series{samples}, s.archived...))
-	return s.read.prefer(own, s.read.prefer(s.withoutRepeats(sent, saved), saved)), nil
+	return own, s.read.prefer(s.withoutRepeats(sent, saved), saved), nil
 }
 
 // withoutRepeats leaves out the archived points that only repeat a sample which is still saved. Formats 6 and 7 archived one at each step of the rule,
