@@ -17,7 +17,11 @@ func TestImportedResultsStandWhereTheSamplesDoNotFillTheWindow(t *testing.T) {
 		d := deskOn(t, rig)
 		d.Push(querytest.Series(t, epoch, time.Minute, fmt.Sprintf(`x{instance="a",depot="a"%[1]s} 1x100
 			x{instance="b",depot="b"%[1]s} 1x100`, mark))...)
-		d.Push(querytest.Series(t, epoch+7000, time.Minute, fmt.Sprintf(`r{depot="a"%s} 60x59 1000x38 stale`, mark))...)
+		results := querytest.Series(t, epoch, time.Minute, fmt.Sprintf(`r{depot="a"%s} 60x59 1000x38 stale`, mark))
+		for i := range 60 { // Prometheus evaluates at times of its own.
+			results[0].Floats[i].T += 7000
+		}
+		d.Push(results...)
 		d.load("rules", `groups: [{name: g, interval: 1m, rules: [{record: r, expr: 'sum by (depot) (count_over_time(x[1h]))'}, {record: twice, expr: 2 * sum(r)}]}]`)
 		for expr, want := range map[string]func(minute int64) float64{
 			`sum(r{depot="a"})`:                     func(int64) float64 { return 60 },
