@@ -674,6 +674,7 @@
 - [A raised retention missed what a team had archived before it was widened](recording-rules/a-raise-missed-a-widened-teams-archive.md)
 - [A ratio of two recorded names never paged while hosts were missing](recording-rules/a-ratio-of-recorded-names-never-paged.md)
 - [A recording rule on `__sender__` missed a standby's backlog](recording-rules/a-rule-on-senders-missed-a-backlog.md)
+- [Loading a rule replaced right imported results with wrong ones](recording-rules/a-rule-replaced-imported-results.md)
 - [A recording rule that has `end()` inside a subquery and keeps its own results always fails](recording-rules/a-rule-with-end-cannot-keep-its-results.md)
 - [An alerting rule on a selector with no name lacks the recorded series that merely keep its label](recording-rules/a-selector-with-no-name-in-a-rule.md)
 - [A stopped copy withheld a recorded name](recording-rules/a-stopped-copy-withheld-a-recorded-name.md)
@@ -767,6 +768,7 @@
 - [Deleting a rule emptied its steps since the deletion of its input](storage/a-second-deletion-emptied-the-past.md)
 - [A backup with `--keep` stayed with a replica that had dropped history](storage/a-series-of-backups-stayed-with-the-smallest-replica.md)
 - [A rollback of under 2 s was not noticed](storage/a-short-rollback-was-not-noticed.md)
+- [On a slow link no large day moved, and a hung folder kept a server from stopping](storage/a-slow-bucket-was-called-silent.md)
 - [A view that was slow to match could skip series, and stay open](storage/a-slow-match-skipped-series.md)
 - [One start with a wrong flag, on a damaged `server.json`, had the right flag refused for good](storage/a-wrong-flag-was-written-over-a-damaged-identity.md)
 - [History that an import left out for the retention was a clean zero](storage/an-import-cut-by-the-retention-was-clean.md)
