@@ -63,6 +63,19 @@ func explain(t *testing.T, c *harness.Cluster, expr string, times []model.Time) 
 	}
 }
 
+// hasEveryScrape reports whether a replica's scrapes before and after a time have succeeded, and were punctual. On busy cores they may time out.
+func hasEveryScrape(ups model.Matrix, at model.Time) bool {
+	const widestGap = 1500
+	return slices.ContainsFunc(ups, func(up *model.SampleStream) bool {
+		next := slices.IndexFunc(up.Values, func(p model.SamplePair) bool { return p.Timestamp > at })
+		if next < 1 {
+			return false
+		}
+		before, after := up.Values[next-1], up.Values[next]
+		return before.Value == 1 && after.Value == 1 && after.Timestamp-before.Timestamp <= widestGap
+	})
+}
+
 // Every clean answer must count the one host once, while it is asked for and in the history.
 func TestARealPairSurvivesAFailoverAndARelabelling(t *testing.T) {
 	t.Parallel()
@@ -118,11 +131,13 @@ func TestARealPairSurvivesAFailoverAndARelabelling(t *testing.T) {
 	settled := model.Now()
 	await(fmt.Sprintf(`node_time_seconds{team="new"} > %d unless on () up{team="old"}`, settled.Unix()+2))
 
+	ups, _, _, err := promClient(t, c.Query[1]).Query(t.Context(), `up{__sender__=~".+"}[10m]`, time.Time{})
+	harness.Must(t, err)
 	for at := began; at <= settled; at += 500 {
 		v, warnings, _, err := promClient(t, c.Query[1]).Query(t.Context(), hosts, at.Time())
 		if err == nil && len(warnings) == 0 {
 			counts = append(counts, model.SamplePair{Timestamp: at, Value: v.(model.Vector)[0].Value})
-		} else if at < relabelled-2000 || at > settled-1000 {
+		} else if agree := at < relabelled-2000 || at > settled-1000; agree && hasEveryScrape(ups.(model.Matrix), at) {
 			suspect = append(suspect, at)
 			t.Errorf("the replicas agree at %v, and one has every scrape, but the answer is not clean: %v %v", at, warnings, err)
 		}

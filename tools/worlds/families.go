@@ -29,6 +29,12 @@ var Families = []Family{
 		"replica:o{f|ff|fff}o,every=15 replica:oooo,every=15,phase={0|1|3|5|7|9|11|14} counter=1 count=1 wide=4 spread=5",
 		"replica:o{f|ff|fff}o,every=60 replica:oooo,every=60,phase={0|5|20|29|31|45|55} counter=1 count=1 wide=4 spread=5",
 	}},
+	{"alerting", []string{
+		"replica:[ofd][ofd][ofd] replica:[ofd][ofd][ofd],phase=[37] rules={10|15|20} tail=60",
+	}},
+	{"mixed", []string{
+		"replica:o{o|d|dd|f}[od] replica:oooo,phase=[2357] counter=1 mixed={60|70|80} {|reset=55|reset=68} {|rules=10}",
+	}},
 	{"restarts", []string{
 		"replica:o[of]oo,every=15 replica:o[of]oo,every=15,phase={1|3|5|7|9|11|14} counter=1 count=1 wide=4 spread=5 reset={121|126|134}",
 	}},

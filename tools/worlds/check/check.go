@@ -33,6 +33,7 @@ const (
 	CutChanged   Kind = "W cut-changed"          // a cut does not repeat its answer
 	Unsummarized Kind = "W summary-differs"      // summaries and raw samples disagree at one cut
 	OrderMatters Kind = "W order-matters"        // the history depends on delays, repeats or restarts
+	Held         Kind = "W held"                 // the watermark stays behind for longer than any sender's interval and delay explain
 	NamedWhole   Kind = "C named-though-whole"   // one sender had every scrape, and none disagrees
 	NamedCovered Kind = "C named-though-covered" // one sender had every scrape for two intervals before and after, and none disagrees
 	SlowTakeover Kind = "C slow-takeover"        // a whole scrape waits too long for another sender's
@@ -75,6 +76,7 @@ func Judge(w world.World, r *world.Record, alone func(sender int) *world.Record)
 		o.heard = append(o.heard, map[world.Sample]int{})
 	}
 	o.deliveries()
+	o.watermarkMoves()
 	if o.indistinct() {
 		o.cleanFalls()
 		return o.failures

@@ -48,7 +48,7 @@ func (s *stage) pusher(sender int, gateway http.Handler) player {
 
 func (s *stage) push(sender int, gateway http.Handler, samples []world.Sample) {
 	s.beforeRequest(sender, samples)
-	refusal := s.write(sender, gateway, samples, "")
+	refusal := s.write(sender, gateway, s.withMixedPage(samples), "")
 	s.delivered(world.Delivery{Now: s.now(), Sender: sender, Samples: samples, Refusal: refusal})
 	if len(s.cuts) > 0 {
 		s.readAgain(len(s.cuts) - 1)

@@ -57,6 +57,9 @@ func (s *stage) play() {
 			players = append(players, s.importer(i))
 		default:
 			players = append(players, s.pusher(i, gateway))
+			if s.Rules != 0 {
+				players = append(players, s.rules(i, gateway))
+			}
 		}
 	}
 	for i := range s.Senders {

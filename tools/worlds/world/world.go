@@ -104,6 +104,8 @@ type World struct {
 	Dated   int // if 1, they have the target's own timestamps
 	Beside  int // if not 0, the first sender also pushes a healthy target of the same instance, which differs by one of Neighbours
 	Both    int // if 1, every Prometheus scrapes that one too, whenever it is running
+	Mixed   int // if not 0, its page also has a quiet counter, and a gauge that peaks at this time. No count has those
+	Rules   int // if not 0, every Prometheus has a recording rule and an alert on the target, at this interval
 	Tail    int // how much longer than usual the world goes on
 
 	Only    int // if not 0, only the sender with this number is heard, counting from 1
@@ -137,7 +139,7 @@ func (s *Sender) settings() map[string]*int {
 func (w *World) settings() map[string]*int {
 	return map[string]*int{
 		"wide": &w.Wide, "from": &w.From, "until": &w.Until, "spread": &w.Spread, "count": &w.Count, "counter": &w.Counter, "reset": &w.Reset, "via": &w.Via, "tail": &w.Tail, "beside": &w.Beside,
-		"noup": &w.NoUp, "dated": &w.Dated, "both": &w.Both, "pause": &w.Pause, "cycle": &w.Cycle,
+		"mixed": &w.Mixed, "rules": &w.Rules, "noup": &w.NoUp, "dated": &w.Dated, "both": &w.Both, "pause": &w.Pause, "cycle": &w.Cycle,
 		"only": &w.Only, "watched": &w.Watched, "repeat": &w.Repeat, "restart": &w.Restart, "backup": &w.Backup, "restore": &w.Restore, "planned": &w.Planned, "again": &w.Again, "delete": &w.Delete, "upto": &w.UpTo,
 	}
 }
