@@ -251,7 +251,11 @@ func (m *recalling) recall(list *ProducerList, series []Recalled, answered map[*
 	m.absent.Missing = slices.Clone(m.absent.Missing)
 	for i, missing := range m.absent.Missing {
 		if answered[missing.Of] {
-			m.absent.Missing[i].Of = missing.listing(series, len(m.catalog.entries)-len(series))
+			listed := missing.listing(series, len(m.catalog.entries)-len(series))
+			m.absent.Missing[i].Of = listed
+			if listed != missing.Of { // A member gets its part only of the absences in the catalog.
+				m.catalog.absences = append(slices.Clip(m.catalog.absences), listed)
+			}
 		}
 	}
 }

@@ -1,0 +1,61 @@
+package query_test
+
+import (
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/promql/engine"
+	"vouch/internal/query/querytest"
+	"vouch/internal/roster/moved"
+	"vouch/internal/wire/batch"
+)
+
+// podScrape is what the pod p of a cluster has at a time.
+func podScrape(cluster string, at int64, v float64) *batch.Batch {
+	b := &batch.Batch{Producer: "p", Kind: batch.Push}
+	for _, metric := range []string{"up", "x"} {
+		b.Samples.Add(labels.FromStrings("__name__", metric, "cluster", cluster, "instance", "p", "job", "web"), []promql.FPoint{{T: at, F: v}}, nil)
+	}
+	return b
+}
+
+// withDepartedPod has p live for 30 minutes in each of some clusters, and lack the scrapes of minutes 10 to 14 there. It has left with its day.
+func withDepartedPod(t *testing.T, clusters ...string) (_ *twoStores, lives engine.Grid) {
+	w := newTwoStores(t, 1)
+	start := midnight(0) + 60*minuteMillis
+	w.both(func(r *querytest.Rig) {
+		r.Jump(start)
+		for _, cluster := range clusters {
+			for minute := range 45 {
+				if minute == 30 {
+					r.Send(podScrape(cluster, r.Now(), math.Float64frombits(value.StaleNaN)))
+				} else if minute < 10 || 15 <= minute && minute < 30 {
+					r.Send(podScrape(cluster, r.Now(), 1))
+				}
+				r.Advance(time.Minute)
+			}
+		}
+		r.Jump(midnight(2))
+		r.Advance(time.Minute)
+	})
+	w.moves.MoveDays(midnight(1))
+	if w.moves.ShardOf("p").Moving().Days.On(moved.Date(midnight(0))).Departures.Bytes == 0 {
+		t.Fatal("the pod has not left")
+	}
+	return w, engine.Grid{Start: start, End: start + int64(len(clusters))*45*minuteMillis, Step: minuteMillis}
+}
+
+func TestADepartedPodOfTwoClustersIsWithheldAsBefore(t *testing.T) {
+	w, lives := withDepartedPod(t, "east", "west")
+	for _, expr := range []string{`x`, `sum by (cluster) (x)`, `count_over_time(x[3m])`} {
+		if _, text := w.wantAlike(expr, lives); !strings.Contains(text, "withheld [{") {
+			t.Errorf("nothing of %s is withheld: %s", expr, text)
+		}
+	}
+}
