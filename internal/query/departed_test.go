@@ -59,3 +59,28 @@ func TestADepartedPodOfTwoClustersIsWithheldAsBefore(t *testing.T) {
 		}
 	}
 }
+
+func TestAnImportClosesOnlyTheGapsThatItFillsOfADepartedPod(t *testing.T) {
+	for _, c := range []struct {
+		minutes  []int64
+		isFilled bool
+	}{{[]int64{10, 11, 12, 13, 14}, true}, {[]int64{10, 11, 13, 14}, false}, {[]int64{11, 12, 13, 14}, false}, {[]int64{10, 11, 12, 13}, false}} {
+		w, life := withDepartedPod(t, "east")
+		r, b := w.moves, &batch.Batch{Producer: "p", Kind: batch.Push, Imported: true}
+		var points []promql.FPoint
+		for _, minute := range c.minutes {
+			points = append(points, promql.FPoint{T: life.Start + minute*minuteMillis, F: 1})
+		}
+		b.Samples.Add(labels.FromStrings("__name__", "x", "cluster", "east", "instance", "p", "job", "web"), points, nil)
+		if v := r.Send(b); v.Outcome != batch.Saved || v.Refused > 0 {
+			t.Fatal(v)
+		}
+		r.Advance(time.Second)
+		life.End = life.Start + 18*minuteMillis
+		for expr, wantClean := range map[string]bool{`count_over_time(x[3m])`: c.isFilled, `count_over_time(up[3m])`: false} {
+			if _, text := outcome(r, expr, life); strings.HasSuffix(text, "withheld [], absent") != wantClean {
+				t.Errorf("with the minutes %v, %s gives: %s", c.minutes, expr, text)
+			}
+		}
+	}
+}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"vouch/internal/certificate"
 	"vouch/internal/query/coverage"
 	"vouch/internal/roster/rosterview"
@@ -100,10 +102,12 @@ func (a *attempt) findLacking(ctx context.Context, p *pastShard) error {
 	}
 	reading := history.Reading{Bucket: a.cfg.Bucket, Days: a.shards[p.index].Roster().Moved(),
 		Owner: history.Owner{ProducerLabel: a.cfg.ProducerLabel, Index: p.index, Shards: len(a.shards)}}
-	return reading.EachDeparture(ctx, p.reads, func(d rosterview.Departure) error {
+	var lives []life
+	err := reading.EachDeparture(ctx, p.reads, func(d rosterview.Departure) error {
 		if !a.query.need.MayMatch(d.ID) {
 			return nil
 		}
+		lives = append(lives, life{xxhash.Sum64String(d.ID), d.Time})
 		if mayLack := d.Lacks.From < p.reads.To && d.Lacks.To > p.reads.From; !mayLack && !named[d.ID] {
 			p.passed++
 			return nil
@@ -116,6 +120,10 @@ func (a *attempt) findLacking(ctx context.Context, p *pastShard) error {
 		p.departed = append(p.departed, row)
 		return a.charge(meter.Cost{Bytes: departedBytes + 8*int64(len(d.Encoded)), Work: departedBytes / 8})
 	})
+	if err != nil || len(p.departed) == 0 {
+		return err
+	}
+	return a.forgiveFilled(ctx, p, lives)
 }
 
 // findComplete adds those that had selected series. That also finds the producers that are still in the roster, and have forgotten such series.

@@ -91,6 +91,11 @@ func (p *Row) MayLack(selectors []Selector) bool {
 	})
 }
 
+// Forgive takes from a departed producer the absences for which a test is true.
+func (p *Row) Forgive(isFilled func(*Absence) bool) {
+	p.Catalog.absences = slices.DeleteFunc(p.Catalog.absences, isFilled)
+}
+
 // join adds another life of the same producer, one that has departed. It may also be the same life, if a move was begun twice.
 func (p *Row) join(departed *Row) {
 	was, other := p.Catalog, departed.Catalog
