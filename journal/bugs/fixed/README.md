@@ -236,6 +236,7 @@
 - [A dead host counted as complete in a join, once its partner there had ended](completeness/a-dead-host-was-complete-in-a-join.md)
 - [A pushed target that failed and was then removed could stay named as absent](completeness/a-dead-pod-was-named-after-its-removal.md)
 - [Two stray samples of a dead pusher held every answer back by up to 50 s](completeness/a-dead-pushers-turns-held-answers-back.md)
+- [The gaps of a pod that had left with its day were no longer withheld](completeness/a-departed-pod-was-not-withheld.md)
 - [A reboot beside one bad disk named healthy hosts, and left rules undecided](completeness/a-doubt-was-taken-for-a-loss.md)
 - [A sibling that was down all along ended a removed target's up early](completeness/a-down-sibling-ended-a-removed-targets-up.md)
 - [A failing target is clean if it leaves its collector before the next has reported it](completeness/a-failing-target-that-is-moved-in-haste.md)
@@ -246,6 +247,7 @@
 - [A healthy host stayed failing if its collector had lost its folder during a failure](completeness/a-failure-outlived-its-collector.md)
 - [A failing target that dates its samples was clean for a while, if its collector had started in an outage](completeness/a-failure-spooled-without-notes-was-clean.md)
 - [A group that was deleted during an outage stayed failing](completeness/a-feed-forgot-its-good-turns.md)
+- [An import did not close the gap of a pod that had left with its day](completeness/a-filled-gap-of-a-departed-pod.md)
 - [An OTLP sender that filtered out zeros passed for one that splits its exports](completeness/a-filtered-zero-proved-a-split.md)
 - [A loss just after a first scrape was clean if the series had other labels than its up](completeness/a-first-gap-under-honor-labels-was-clean.md)
 - [A new producer was absent though its first sample was not yet overdue](completeness/a-first-sample-was-overdue-too-soon.md)
