@@ -131,6 +131,9 @@ func (p *faultyPair) messagesWith(lane publish.Lane, troubles faults) (all []mes
 	return all
 }
 
+// errChanged is the only failure that one sender's can excuse. Nobody awaits a scrape that comes before its time.
+var errChanged = errors.New("a clean answer has changed")
+
 // check holds every clean answer to one whole scrape, which never changes.
 func (p *faultyPair) check() error {
 	for t := int64(30 * second); t < p.now; t += second {
@@ -150,7 +153,7 @@ func (p *faultyPair) check() error {
 		} else if len(shown) != 4 || slices.Min(shown) != slices.Max(shown) {
 			return fmt.Errorf("at %d, a clean answer for %d is mixed: %v", p.now, t, shown)
 		} else if was, given := p.given[t]; given && was != shown[0] {
-			return fmt.Errorf("at %d, a clean answer for %d has changed from %v to %v", p.now, t, was, shown[0])
+			return fmt.Errorf("at %d, for %d, %w from %v to %v", p.now, t, errChanged, was, shown[0])
 		}
 		p.given[t] = shown[0]
 	}
@@ -181,10 +184,10 @@ func TestAFaultyPairIsWrongOnlyWhereOneOfItsReplicasIsAlone(t *testing.T) {
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if err := playFaults(seed, 0, 1); err != nil && playFaults(seed, 0) == nil && playFaults(seed, 1) == nil {
+			err := playFaults(seed, 0, 1)
+			isLikeOneSender := errors.Is(err, errChanged) && errors.Join(playFaults(seed, 0), playFaults(seed, 1)) != nil
+			if err != nil && !isLikeOneSender {
 				t.Error(err)
-			} else if err != nil {
-				t.Log("so is one alone:", err)
 			}
 		})
 	}

@@ -13,7 +13,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/roster/publish"
-	"vouch/tools/testkit"
 )
 
 var oneWorldIn = flag.Int("one-in", 211, "try one world in so many, which should be a prime; 1 tries all, in seven minutes")
@@ -281,9 +280,7 @@ func TestACollectorThatGetsAnOlderFolderBackIsShown(t *testing.T) {
 		if shown := len(p.published(0)); shown < len(all) {
 			symptom = fmt.Errorf("%d of %d scrapes are published", shown, len(all))
 		}
-		if last != 0 {
-			testkit.KnownIssue(t, "an-older-folder-hides-scrapes-after-a-reset", symptom)
-		} else if symptom != nil {
+		if isLimit := last != 0 && len(p.named()) > 0; symptom != nil && !isLimit { // After two resets, a fast clock would look the same.
 			t.Error(symptom)
 		}
 	}

@@ -579,6 +579,7 @@
 - [Quantiles were refused once a standby was rolled back to Prometheus 2](pairs/a-rolled-back-standby-lost-its-quantiles.md)
 - [A pair's recorded series and alerts passed for a kubelet's](pairs/a-rules-result-passed-for-a-dated-series.md)
 - [Where two senders of one series meet, a sample that got a 2xx could be left out](pairs/a-sample-between-two-senders-is-left-out.md)
+- [Two resets showed as three beside a slow clock](pairs/a-slow-clock-faked-a-third-reset.md)
 - [A standby with no sign of a reset was hidden](pairs/a-standby-with-no-sign-of-a-reset.md)
 - [A standby's backlog changed a clean answer if its leader was cut off too](pairs/a-standbys-backlog-revises-an-answer.md)
 - [A target that went while a pair of Prometheus servers and a collector all scraped it could stay in clean answers](pairs/a-target-that-goes-from-a-pair-and-a-collector.md)

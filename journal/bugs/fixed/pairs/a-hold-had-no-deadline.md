@@ -10,6 +10,6 @@
 It needs the lanes to have gone on too, so that a backlog or a pause of the log names nobody. It costs a comparison for each target that holds.
 
 **Tried.** Counting from the target's last published turn let a hold last as long as other turns came, and cut short the hold of a target that had been away.
-A deadline without a timer came only with the next scrape.
+A deadline without a timer came only with the next scrape. Naming all up to the newest turn named a healthy owner for a former one's lost piece.
 
 **Test.** `TestNothingThatIsSentHoldsTheWatermarkForLong`. Without the deadline about half of its seeds failed.

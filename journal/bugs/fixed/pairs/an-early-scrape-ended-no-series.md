@@ -11,4 +11,4 @@ Until its next scrape, such a lane's reviews take no shortcut.
 
 **Tried.** Awaiting all of the last turn's series at any turn slowed a takeover after a relabelling.
 
-**Test.** The script `pairs/busy_senders.txt`.
+**Test.** The script `pairs/busy_senders.txt`. `TestAFaultyPairIsWrongOnlyWhereOneOfItsReplicasIsAlone` no longer excuses a mixed answer or a wrong count.
