@@ -164,7 +164,8 @@ func (s *Splice) hasPassed(t *target, rival contender, series Standing, at int64
 		return false
 	}
 	next := at + rival.interval
-	return series.Last != batch.Never && (series.First > next || (rival.interval != 0 && series.Last > next))
+	beganLater := series.Last != batch.Never && series.First > next
+	return beganLater || (rival.interval != 0 && series.Last > next)
 }
 
 // wentOn reports whether a rival has had a series at the time of an ending, whatever has become of it since.
