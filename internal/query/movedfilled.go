@@ -33,7 +33,8 @@ func (a *attempt) forgiveFilled(ctx context.Context, p *pastShard, lives []life)
 		hash, present := xxhash.Sum64String(id), a.shards[p.index].Roster().Catalog(id)
 		first, _ := slices.BinarySearchFunc(lives, hash, func(l life, hash uint64) int { return cmp.Compare(l.producer, hash) })
 		p.departed[i].Forgive(func(gap *rosterview.Absence) (isFilled bool) {
-			if gap.Cause != rosterview.Gap || gap.Merged || !gap.Reason.IsSilence() || !gap.Overlaps(p.reads) || err != nil {
+			isPlain := gap.Cause == rosterview.Gap && !gap.Merged && gap.Reason.IsSilence()
+			if !isPlain || !gap.Overlaps(p.reads) || err != nil {
 				return false
 			}
 			during := 0
@@ -42,7 +43,8 @@ func (a *attempt) forgiveFilled(ctx context.Context, p *pastShard, lives []life)
 					during++
 				}
 			}
-			if during > 1 || present != nil && present.Names().Len() > 0 && present.Born <= gap.To {
+			isBack := present != nil && present.Names().Len() > 0 && present.Born <= gap.To
+			if during > 1 || isBack {
 				isFilled, err = a.isFilled(ctx, p.index, id, gap)
 			}
 			return isFilled

@@ -1,10 +1,12 @@
 package ruler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,12 +27,21 @@ func TestALackOfMemoryOrOfABucketIsNeverArchived(t *testing.T) {
 		d.MoveDays(epoch + day)
 		d.load("rules", `groups: [{name: g, interval: 1h, labels: {vouch_retention: 30d}, rules: [{record: r, expr: 'sum(x)'}]}]`)
 
-		fail := func(context.Context) error { return lack }
+		var left atomic.Int64
+		fail := func(context.Context) error {
+			if left.Add(-1) < 0 {
+				return lack
+			}
+			return nil
+		}
 		d.BeforeRead.Store(&fail)
 		p := d.pinningOf("r")
 		var err error
-		for g := must(p.due()); g.Len() > 0 && err == nil; g = must(p.due()) {
-			err = p.add(t.Context(), g)
+		for reads := range int64(40) { // Each attempt gets one read further.
+			left.Store(reads)
+			if g := must(p.due()); g.Len() > 0 {
+				err = cmp.Or(p.add(t.Context(), g), err)
+			}
 		}
 		d.BeforeRead.Store(nil)
 		d.archiveAll()

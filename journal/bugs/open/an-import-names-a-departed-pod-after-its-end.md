@@ -1,4 +1,4 @@
-# An import for a pod that has left with its day names it after the import's end
+# An import for a pod that has left with its day names it after the import's end (open)
 
 **How it shows.** A part of such a pod's life is imported. The pod is then named as `down` from the last imported sample on, though its object has the rest.
 
