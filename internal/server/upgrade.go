@@ -98,7 +98,14 @@ func (s *server) beginInFounded(cluster string) error {
 	} else if err := checkLive(founded, "the cluster"); err != nil {
 		return err
 	}
-	return s.markFolder(founded, founded)
+	s.formats.saving.Lock()
+	s.formats.consented.Store(max(s.formats.consented.Load(), int64(founded)))
+	s.formats.inUse.Raise(founded)
+	s.formats.saving.Unlock()
+	if s.cfg.hasLostIdentity() {
+		return nil
+	}
+	return s.markFolder(0, 0)
 }
 
 // heardMajority leaves out the members that are not heard, if the rest make a majority with this one.

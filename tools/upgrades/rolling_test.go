@@ -326,6 +326,11 @@ func TestAClusterThatTheNextReleaseFoundsAdmitsNoOldServer(t *testing.T) {
 	last, next := releases(t)
 	s := newSite(t, next)
 	s.found()
+	for i, server := range s.servers {
+		if strings.Contains(server.Output(), "finaliz") {
+			t.Errorf("server %d has begun in the older format", i)
+		}
+	}
 	s.awaitStatus(fmt.Sprintf("in format %d, and no upgrade is pending", format.Current))
 	s.wantRefused([]string{last, "server", "--dir", t.TempDir(), "--name", "late", "--listen", testkit.Address(s.port + 5), "--join", s.url(0)}, fmt.Sprint("the cluster has format ", format.Current))
 	backup := filepath.Join(s.dir, "backup")
