@@ -109,7 +109,7 @@ func TestMakeArchives(t *testing.T) {
 
 func TestTheArchivesOfEachFormatAnswerAsTheyDidAndAreCarriedOn(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"e4d012a", "58391f9b", "7b64f192", "7ea33814", "e4d012a/backup", "58391f9b/backup", "7b64f192/backup", "7ea33814/backup"} {
+	for _, name := range []string{"e4d012a", "58391f9b", "7b64f192", "7ea33814", "46ae9285", "e4d012a/backup", "58391f9b/backup", "7b64f192/backup", "7ea33814/backup", "46ae9285/backup"} {
 		t.Run(name, func(t *testing.T) {
 			commit, _, fromBackup := strings.Cut(name, "/")
 			s, flags := unpack(t, "testdata/archives-of-"+commit+".zip"), archiveFlags
