@@ -21,12 +21,12 @@ const pairedHosts = 4
 // Those are the troubles that the two releases judge differently.
 type pair struct {
 	*traffic
-	sent  [2]int            // the values that are acknowledged, by replica. It belongs to the pushers until they are stopped
-	clean map[string]string // answers, by their parameters
+	sent  [2]int // the values that are acknowledged, by replica. It belongs to the pushers until they are stopped
+	clean map[instantOf]string
 }
 
 func (tr *traffic) startPair() *pair {
-	p := &pair{traffic: tr, clean: map[string]string{}}
+	p := &pair{traffic: tr, clean: map[instantOf]string{}}
 	for replica := range p.sent {
 		tr.running.Go(func() { p.keepScraping(tr.ctx, replica) })
 	}
@@ -71,14 +71,21 @@ func (p *pair) send(waiting *[]harness.Sample) {
 	*waiting = nil
 }
 
-// ask returns nothing for an answer that is refused, or that ends before its time.
-func (p *pair) ask(server int, params string) (answer string, isClean bool) {
-	values, _ := url.ParseQuery(params)
-	reply, err := client.New(p.url(server), nil).Query(p.t.Context(), values)
-	if err != nil || reply.Err() != nil || fmt.Sprint(int64(min(reply.Certificate.Watermark, math.MaxInt32))) < values.Get("time") {
-		return "", false
+type instantOf struct {
+	host int
+	at   int64
+}
+
+// ask gives the whole reply in place of an answer that is refused, or that ends before its time.
+func (p *pair) ask(server int, q instantOf) (answer string, isClean bool) {
+	reply, err := client.New(p.url(server), nil).Query(p.t.Context(), url.Values{
+		"query": {fmt.Sprintf(`paired_total{instance="paired-%d"}`, q.host)}, "time": {fmt.Sprint(q.at)}, "min_coverage": {"0"}})
+	if err != nil {
+		return err.Error(), false
+	} else if reply.Err() != nil || reply.Certificate.Watermark < float64(q.at) {
+		return string(reply.JSON), false
 	}
-	return fmt.Sprint(reply.Data.Series), len(reply.Warnings) == 0
+	return fmt.Sprint("[", reply.Data.Series, "]"), len(reply.Warnings) == 0
 }
 
 // noteCleanAnswers asks about the last seconds, for which backlogs may still come.
@@ -86,9 +93,9 @@ func (p *pair) noteCleanAnswers() {
 	now := time.Now().Unix()
 	for at := now - 20; at < now; at++ {
 		for host := range pairedHosts {
-			params := url.Values{"query": {fmt.Sprintf(`paired_total{instance="paired-%d"}`, host)}, "time": {fmt.Sprint(at)}, "min_coverage": {"0"}}.Encode()
-			if answer, isClean := p.ask(host%len(p.servers), params); isClean && p.clean[params] == "" {
-				p.clean[params] = answer
+			q := instantOf{host, at}
+			if answer, isClean := p.ask(host%len(p.servers), q); isClean && p.clean[q] == "" {
+				p.clean[q] = answer
 			}
 		}
 	}
@@ -102,10 +109,10 @@ func (p *pair) judge() {
 	if len(p.clean) < 10*pairedHosts {
 		p.t.Errorf("only %d answers about the pair were clean", len(p.clean))
 	}
-	for params, was := range p.clean {
+	for q, was := range p.clean {
 		for server := range p.servers {
-			if is, _ := p.ask(server, params); is != was {
-				p.t.Fatalf("%s gave %s, and on server %d now gives %s", params, was, server, is)
+			if is, _ := p.ask(server, q); is != was {
+				p.t.Errorf("%+v gave %s, and on server %d now gives %s", q, was, server, is)
 			}
 		}
 	}
