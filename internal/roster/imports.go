@@ -111,7 +111,7 @@ func (in *intake) compareWithEarlier(samples []Sample) {
 func compareTime(s publish.Sample, t int64) int { return cmp.Compare(s.T, t) }
 
 func isInStep(gap, interval int64) bool {
-	return max(gap-interval, interval-gap) <= absence.Jitter(interval)
+	return max(gap-interval, interval-gap) <= absence.Jitter(interval)/4
 }
 
 // samplesAsSent returns all that the batch has of a column, with the repeats, in order.

@@ -1,6 +1,8 @@
 package importer
 
 import (
+	"cmp"
+	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -20,6 +22,7 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/roster/quota"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 var (
@@ -300,7 +303,7 @@ func (m *mix) isNamed(metric string, from, to int64) bool {
 }
 
 // check holds one series to the model.
-func (m *mix) check(metric string) {
+func (m *mix) check(metric string) (first error) {
 	judged := batch.Span{From: mixBegan - 1, To: mixBegan + (mixTurns-1)*step}
 	shown := m.read(batch.Span{From: judged.From, To: judged.To + 2*step}, metric)
 	fail := func(t int64, format string, args ...any) {
@@ -310,7 +313,7 @@ func (m *mix) check(metric string) {
 				text = append(text, fmt.Sprint(float64(p.T-mixBegan)/1000))
 			}
 		}
-		m.t.Fatalf("%s at %g s: %s. It is shown at %v", metric, float64(t-mixBegan)/1000, fmt.Sprintf(format, args...), text)
+		first = cmp.Or(first, fmt.Errorf("%s at %g s: %s. It is shown at %v", metric, float64(t-mixBegan)/1000, fmt.Sprintf(format, args...), text))
 	}
 	for _, s := range m.acked[metric] {
 		hasScrape := slices.ContainsFunc(shown, func(p promql.FPoint) bool { return max(p.T-s.T, s.T-p.T) <= step*3/4+500 })
@@ -343,9 +346,10 @@ func (m *mix) check(metric string) {
 			fail(p.T, "a scrape counts twice in a clean answer")
 		}
 	}
+	return first
 }
 
-func (m *mix) play() {
+func (m *mix) play() (err error) {
 	for m.turn < mixTurns {
 		m.scrape(min(10+m.random.IntN(60), mixTurns-m.turn))
 		[]func(){m.runImport, m.delete, m.drop, func() {}, func() {}}[m.random.IntN(5)]()
@@ -377,16 +381,23 @@ func (m *mix) play() {
 	}
 	m.scrape(4)
 	for _, metric := range m.metrics {
-		m.check(metric)
+		err = errors.Join(err, m.check(metric))
 	}
+	return err
 }
 
 func TestWhateverAnImportHasAcknowledgedIsShownOnce(t *testing.T) {
 	for seed := *firstMix; seed < *firstMix+*mixes; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			newMix(t, seed).play()
+			check(t, newMix(t, seed).play())
 		})
+	}
+}
+
+func TestABacklogsScrapeAtTheEdgeOfAnImportIsShownOrNamed(t *testing.T) {
+	for _, seed := range []uint64{579, 2727, 10855} {
+		testkit.KnownIssue(t, "a-backlog-loses-a-scrape-at-an-imports-edge", newMix(t, seed).play())
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/roster/absence"
 	"vouch/internal/wire/batch"
 )
 
@@ -21,7 +22,7 @@ type Fit uint8
 // The fits. A value is shown if it has one of the first two.
 const (
 	Vacant    Fit = iota // nobody has its scrape
-	CutShort             // nor here, but a saved stale marker hides it until the import's next value
+	CutShort             // nor here, but a saved stale marker hides it before its interval is over
 	Adjoins              // a saved value is within half an interval, and so of the same scrape
 	Doubles              // it lies between two saved values that lack none
 	Unordered            // it would fake a reset
@@ -29,6 +30,7 @@ const (
 
 // A Comparison holds what an import has of one series against what is saved of it.
 type Comparison struct {
+	interval int64 // the target's, or 0
 	metric   string
 	declared model.MetricType
 	own      []Sample // values, like the next
@@ -56,8 +58,7 @@ func (c Comparison) Fit(s Sample) Fit {
 	case c.FakesReset(s):
 		return Unordered
 	}
-	_, next := neighbours(c.own, s.T)
-	if _, marker := neighbours(c.saved, s.T); marker.IsMarker() && marker.T < next.T && next.T <= s.T+widestGap(c.Interval(s.T)) {
+	if _, marker := neighbours(c.saved, s.T); marker.IsMarker() && marker.T < absence.ShortOf(s.T, c.Interval(s.T)) {
 		return CutShort
 	}
 	return Vacant
@@ -65,7 +66,7 @@ func (c Comparison) Fit(s Sample) Fit {
 
 // Interval is the import's around a time.
 func (c Comparison) Interval(t int64) int64 {
-	return cmp.Or(usualGap(c.own, t), usualGap(c.values, t), guessedInterval)
+	return cmp.Or(usualGap(c.own, t), usualGap(c.values, t), c.interval, guessedInterval)
 }
 
 // has reports whether the import has a sample at a saved one's time.
@@ -80,7 +81,7 @@ func (c Comparison) lacksNone(before, after Sample) bool {
 	return isOneStep && after.T-before.T <= min(widestGap(usual), engine.Lookback.Milliseconds())
 }
 
-// usualGap is the lower median of the few gaps around a time, or 0 if there are not two.
+// usualGap is the median of the few gaps around a time, or 0 if there are not three.
 func usualGap(values []Sample, t int64) int64 {
 	const each = 3
 	n, _ := placeOf(values, t)
@@ -90,11 +91,11 @@ func usualGap(values []Sample, t int64) int64 {
 	for k := 1; k < len(near); k++ {
 		gaps = append(gaps, near[k].T-near[k-1].T)
 	}
-	if len(gaps) < 2 {
+	if len(gaps) < 3 {
 		return 0
 	}
 	slices.Sort(gaps)
-	return gaps[(len(gaps)-1)/2]
+	return gaps[len(gaps)/2]
 }
 
 // FakesReset reports whether one of the import's values was read in another order than it and a saved neighbour are dated.

@@ -214,7 +214,7 @@ func (c *copier) insert(s Sample) {
 	replacesMadeUp := there.IsMarker() && !s.IsMarker() && c.publisher(s.T) == ""
 	if taken && !replacesMadeUp {
 		return
-	} else if c.givesWay(c.lane, s) || c.isReported(c.lane, s) {
+	} else if c.givesWay(c.lane, s) || c.isRefilled(c.lane, s) {
 		return
 	}
 	endsReport := s.IsMarker() && c.columns[c.column].role != exposed && before.isValue()

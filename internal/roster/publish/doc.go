@@ -43,7 +43,7 @@
 //	classes.go    sorts the series that fare alike, so that those rules judge one of each sort
 //	troubles.go   names the series that begin or stop while all senders are in trouble
 //	copy.go       publishes a turn that has waited, and ends the series that a new owner lacks
-//	history.go    what an import adds to the scrapes that are shown
+//	history.go    an import's turns. fill.go shows what it has outside those, by comparison.go and aliases.go; see also besidefills.go
 //	pushes.go     samples that are of no turn; conflict.go names two sources that write one series
 //	resumed.go    the pieces that are on their way at an upgrade
 //	schedule.go   whose each published sample is, for readers

@@ -99,7 +99,7 @@ func (f *filler) fill(pushes []push) {
 	published := f.published(span)
 	own := f.sentBy(name, span)
 	others := slices.DeleteFunc(slices.Clone(published), func(s Sample) bool { return f.publisher(s.T) == name })
-	compared := Compare(f.source.Metric(f.column), f.source.Type(f.column), own, others)
+	compared := f.comparison(f.lane, own, others)
 	var (
 		shown       []Sample
 		runs, named Spans
@@ -131,8 +131,8 @@ func (f *filler) fill(pushes []push) {
 			if !found || alias.isNamed {
 				named = named.With(stands)
 			}
-			if _, isJustShown := placeOf(shown, before.T); found && isJustShown && before.isValue() { // That lingers beside the alias.
-				named = named.With(shownUntilNext(published, before.T))
+			if found && followsOwn && before.isValue() { // That lingers beside the alias.
+				named = named.WithAll(Spans{shownUntilNext(published, before.T)}.Without(batch.Span{From: batch.Never, To: p.t - 1}))
 			}
 			continue
 		} else if f.awaitsRival(p, interval) {
@@ -143,6 +143,7 @@ func (f *filler) fill(pushes []push) {
 		} else if fit == CutShort {
 			named = named.With(batch.Span{From: after.T - 1, To: stands.To})
 		}
+		named = named.WithAll(f.lackedAfter(sample, own, published, interval))
 		run := batch.Span{From: p.t - 1, To: p.t}
 		if followsOwn && p.t <= before.T+widestGap(interval) {
 			run.From = before.T
@@ -153,6 +154,19 @@ func (f *filler) fill(pushes []push) {
 	for _, span := range named {
 		f.source.Name(f.column, span, absence.Plain)
 	}
+}
+
+// lackedAfter returns the steps for which a sample is shown while its own lane lacks the series. No term lets that lane say so.
+func (f *filler) lackedAfter(s Sample, own, published []Sample, interval int64) Spans {
+	shown := shownUntilNext(published, s.T)
+	_, next := neighbours(own, s.T)
+	shown.To = min(shown.To, next.T-1)
+	if next.T == batch.Forever && s.IsMarker() {
+		shown.To = min(shown.To, s.T+interval)
+	} else if next.T == batch.Forever || (s.isValue() && next.T <= s.T+widestGap(interval)) { // The next batch may go on.
+		return nil
+	}
+	return f.claims.of(f.lane).Lacks(f.column).Within(shown)
 }
 
 // shownUntilNext returns the steps for which a value would be shown among some samples.
@@ -209,14 +223,17 @@ func (v *Verdict) Filled(lane Lane, i int32) (filled Spans) {
 	return v.filled(lane, i)
 }
 
-func (s *Splice) filled(lane Lane, i int32) (filled Spans) {
-	stored, own := s.source.Stored(i), s.standingOf(lane, i)
+func (v *Verdict) filled(lane Lane, i int32) (filled Spans) {
+	stored, own := v.source.Stored(i), v.standingOf(lane, i)
 	if stored.From >= stored.To || own.Last == batch.Never {
 		return nil
 	}
-	for sender, part := range s.Owners(i).During(stored) {
-		if sender == s.name(lane) {
-			part.To += cmp.Or(own.Interval, guessedInterval)
+	for sender, part := range v.Owners(i).During(stored) {
+		if sender == v.name(lane) {
+			stands := v.claims.of(lane).Cover(i).Within(batch.Span{From: part.To - 1, To: part.To + cmp.Or(own.Interval, guessedInterval)})
+			if stands != nil && stands[0].From < part.To { // A run may end with its last value.
+				part.To = stands[0].To
+			}
 			filled = filled.With(part)
 		}
 	}
@@ -224,12 +241,12 @@ func (s *Splice) filled(lane Lane, i int32) (filled Spans) {
 }
 
 // filledIn returns those for which they have it from an import, in other lanes' terms.
-func (s *Splice) filledIn(t *target, i int32) (filled Spans) {
-	for _, lane := range s.source.Lanes() {
-		if !s.fillsIn(lane) {
+func (v *Verdict) filledIn(t *target, i int32) (filled Spans) {
+	for _, lane := range v.source.Lanes() {
+		if !v.fillsIn(lane) {
 			continue
 		}
-		parts := s.filled(lane, i)
+		parts := v.filled(lane, i)
 		for place := -1; parts != nil && place < len(t.terms); place++ {
 			if t.term(place).lane != lane {
 				filled = filled.WithAll(parts.Within(t.spanOf(place)))
@@ -237,75 +254,4 @@ func (s *Splice) filledIn(t *target, i int32) (filled Spans) {
 		}
 	}
 	return filled
-}
-
-// importer returns the lane whose samples are decided here, or nobody.
-func (s *Splice) importer() Lane {
-	if n := slices.IndexFunc(s.source.Lanes(), s.fillsIn); n >= 0 {
-		return s.source.Lanes()[n]
-	}
-	return nobody
-}
-
-func (o *Offering) takesInTurn(at int64) bool { return !o.meetsFill(o.column, at) && o.takes(at) }
-
-// meetsFill reports whether an import's published samples may be near a live sender's. That one cannot then go straight.
-func (o *Offering) meetsFill(i int32, at int64) bool {
-	if carriesOn := o.columns[i].tail == o.lane && at > o.source.Stored(i).To; carriesOn || o.sender.Imports {
-		return false
-	}
-	imports, near := o.importer(), around(at, slowestClock)
-	if imports == nobody || !o.hasSentIn(imports, i, near) {
-		return false
-	}
-	for sender := range o.Owners(i).During(near) {
-		if sender == o.name(imports) {
-			return true
-		}
-	}
-	return false
-}
-
-func (s *Splice) hasSentIn(lane Lane, i int32, span batch.Span) bool {
-	own := s.standingOf(lane, i)
-	return own.First <= span.To && own.Last > span.From
-}
-
-// givesWay reports whether a live sender's value is to stay hidden, since an import has filled its time outside the turns.
-func (r *reader) givesWay(lane Lane, s Sample) bool {
-	imports, t, span := r.importer(), r.targetOf(r.column), around(s.T, slowestClock)
-	hasImport := imports != nobody && imports != lane && r.hasSentIn(imports, r.column, span)
-	if !hasImport || s.IsMarker() {
-		return false
-	}
-	filled := slices.DeleteFunc(slices.Clone(r.published(span)), func(p Sample) bool {
-		isJudgedByTurns := t.contender(lane) != nil && t.term(t.placeOf(p.T)).lane == imports
-		return r.publisher(p.T) != r.name(imports) || isJudgedByTurns
-	})
-	if len(filled) == 0 {
-		return false
-	}
-	compared := Compare(r.source.Metric(r.column), r.source.Type(r.column), r.sentBy(r.name(lane), span), filled)
-	fit := compared.Fit(s)
-	if fit == Unordered {
-		r.source.Name(r.column, batch.Span{From: s.T - 1, To: s.T + compared.Interval(s.T)}, absence.Plain)
-	}
-	return fit >= Adjoins
-}
-
-// doubles reports whether a value lies between two of other senders' that lack none.
-func (r *reader) doubles(lane Lane, s Sample) bool {
-	span := around(s.T, readAhead)
-	rivals := slices.DeleteFunc(slices.Clone(r.published(span)), func(p Sample) bool { return !r.isRivals(lane, p.T) })
-	return s.isValue() && Compare(r.source.Metric(r.column), r.source.Type(r.column), r.sentBy(r.name(lane), span), rivals).Fit(s) == Doubles
-}
-
-// isRefilled reports whether a rival has filled a deleted time again. Half an interval cannot tell, if that is how far the two are apart.
-func (r *reader) isRefilled(lane Lane, s Sample) bool {
-	return r.isVacated(r.column, s.T) && r.goesBy(format.ImportedHistory) && r.doubles(lane, s)
-}
-
-// isReported reports whether an import's turn is beside failed scrapes, whose reports stand for its own.
-func (r *reader) isReported(lane Lane, s Sample) bool {
-	return r.columns[r.column].role != exposed && r.fillsIn(lane) && r.doubles(lane, s)
 }

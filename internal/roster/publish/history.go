@@ -44,20 +44,20 @@ func (r *round) completeScrape(c turn) {
 
 // completed returns the times for which answers show a series outside any turn. Those are of the values that were pushed before the
 // target's first term, and of a contender's if that is an import.
-func (s *Splice) completed(c contender, i int32) (shown Spans) {
-	from, stored := s.source.Sender(c.lane), s.source.Stored(i)
+func (v *Verdict) completed(c contender, i int32) (shown Spans) {
+	from, stored := v.source.Sender(c.lane), v.source.Stored(i)
 	if stored.From >= stored.To {
 		return nil
 	}
-	shown = Spans{stored}.Within(batch.Span{From: batch.Never, To: s.targetOf(i).term(0).first - 1})
+	shown = Spans{stored}.Within(batch.Span{From: batch.Never, To: v.targetOf(i).term(0).first - 1})
 	stored.To += c.interval
 	if !from.Imports {
 		return shown
-	} else if s.fillsIn(c.lane) {
-		return shown.WithAll(s.filledIn(s.targetOf(i), i))
+	} else if v.fillsIn(c.lane) {
+		return shown.WithAll(v.filledIn(v.targetOf(i), i))
 	}
-	for sender, part := range s.Owners(i).During(stored) {
-		if t := s.targetOf(i); sender == from.Name && t.term(t.placeOf(part.From+1)).lane != c.lane { // What begins in its own term ends with that.
+	for sender, part := range v.Owners(i).During(stored) {
+		if t := v.targetOf(i); sender == from.Name && t.term(t.placeOf(part.From+1)).lane != c.lane { // What begins in its own term ends with that.
 			shown = shown.With(part)
 		}
 	}

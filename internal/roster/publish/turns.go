@@ -165,6 +165,7 @@ func (r *round) decide(c turn, forced bool) (due int64) {
 			return due
 		}
 		r.completeScrape(c)
+		r.completeImport(c)
 		return done
 	}
 	own := o.prev.lane == c.lane && !o.cut
@@ -172,6 +173,7 @@ func (r *round) decide(c turn, forced bool) (due int64) {
 		return due
 	} else if r.isSupplied(o, c) {
 		r.bridge(o)
+		r.completeImport(c)
 		return done
 	}
 	if !own && !forced {
@@ -380,6 +382,7 @@ func (r *round) meetsRival(o opening, c turn) bool {
 
 // withhold has the time named of a turn that cannot be published, if that is the owner's.
 func (r *round) withhold(o opening, c turn) {
+	r.nameBeforeImport(o, c)
 	if o.prev.lane == c.lane && !o.cut {
 		m := &r.terms[o.from]
 		m.until, m.closed = min(m.until, c.t-1), false

@@ -501,6 +501,7 @@
 - [An eviction lost a collector's spool](operating/an-eviction-lost-the-spool.md)
 - [An export wiped the recent samples of the Prometheus that took it](operating/an-export-wiped-a-prometheus-head.md)
 - [An import into a cluster in format 4 was misjudged for good](operating/an-import-during-the-upgrade-lost-its-notes.md)
+- [`vouch import` left history out and succeeded, or took blocks that count twice](operating/an-import-left-samples-out-or-took-too-many.md)
 - [An upgrade changed the last minutes of an unruly pair](operating/an-upgrade-changes-an-unruly-pairs-last-minutes.md)
 - [An upgrade of the chart that left out its rules removed them all](operating/an-upgrade-of-the-chart-removed-every-rule.md)
 - [An upgrade that went on after an unreleased build had written to the log left it useless to both](operating/an-upgrade-went-on-over-a-draft.md)
@@ -587,6 +588,7 @@
 - [A thawed sender's next scrape was torn](pairs/a-thawed-senders-next-scrape-was-torn.md)
 - [A scrape that came early ended no series, and passed for whole at its first piece](pairs/an-early-scrape-ended-no-series.md)
 - [A series that ended while a pair's leader was cut off had its host withheld](pairs/an-ending-during-a-cut-is-named.md)
+- [An import was acknowledged, and stayed hidden](pairs/an-import-stayed-hidden.md)
 - [A replica's backlog of over 15 minutes was not held to one view](pairs/an-old-backlog-was-not-compared.md)
 - [A reset from before a replica's start let a false one through](pairs/an-old-reset-explained-a-false-one.md)
 - [Undoing a drop named every healthy pair](pairs/an-undone-drop-named-every-pair.md)
@@ -598,6 +600,7 @@
 - [A deleted series came back from the standby of a pair](pairs/deleted-series-returns-from-standby.md)
 - [A pair's deleted time could not be filled](pairs/deleted-time-of-a-pair.md)
 - [A target that a pair could not scrape was a clean zero](pairs/failure-in-a-pair.md)
+- [Two imports counted a target twice, and one faked a reset](pairs/imports-counted-twice-or-faked-a-reset.md)
 - [An Operator's shards can count a moved group twice, or a divided host by half](pairs/labels-do-not-tell-a-shards-total.md)
 - [One gauge that dipped hid whole scrapes at a failover](pairs/one-gauge-hid-a-failovers-scrapes.md)
 - [A pair was named though one replica was healthy](pairs/one-healthy-replica-was-not-enough.md)
