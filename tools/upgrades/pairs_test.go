@@ -77,9 +77,10 @@ type instantOf struct {
 }
 
 // ask gives the whole reply in place of an answer that is refused, or that ends before its time.
+// It reads raw samples, since summaries would move a recent time to their last step.
 func (p *pair) ask(server int, q instantOf) (answer string, isClean bool) {
 	reply, err := client.New(p.url(server), nil).Query(p.t.Context(), url.Values{
-		"query": {fmt.Sprintf(`paired_total{instance="paired-%d"}`, q.host)}, "time": {fmt.Sprint(q.at)}, "min_coverage": {"0"}})
+		"query": {fmt.Sprintf(`paired_total{instance="paired-%d"}`, q.host)}, "time": {fmt.Sprint(q.at)}, "min_coverage": {"0"}, "source": {"exact"}})
 	if err != nil {
 		return err.Error(), false
 	} else if reply.Err() != nil || reply.Certificate.Watermark < float64(q.at) {
