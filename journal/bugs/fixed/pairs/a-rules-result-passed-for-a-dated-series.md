@@ -13,3 +13,6 @@ A result whose name has no colon is known once two senders have it at exactly on
 **Tried.** Going by the name alone left a quarter of the generated failovers of such a series with a result twice, a hole or a needless name.
 
 **Test.** `TestAPairsResultsAreShownOnce`, `TestPairsThatReadAMixedPage`, and the script `pairs/alerts.txt`.
+
+**With the other fixes of pairs,** 5,134 worlds of a new seed have no wrong answer, and 88 name a host needlessly, as before. Of 300 worlds with rules, alerts and mixed pages, 148 were wrong or held the watermark, and none is now. Needless names there fell from 11 to 2.
+`BenchmarkAdmit` with two senders took 112 to 179 ns a sample under the old rules, and 113 to 192 under the new. In 50 pieces it was 187 to 307, and 195 to 300. Those are three alternated runs on a busy machine, which would hide a small cost.
