@@ -11,6 +11,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/partial"
 	"vouch/internal/sched/exact"
+	"vouch/internal/sched/ration"
 	"vouch/internal/storage/shard"
 )
 
@@ -83,7 +84,7 @@ func (a *attempt) noteRecurrence(m *resultsCache) {
 
 // leavesToPrefetcher reports whether a client had better do without the fresh steps for a moment.
 func (a *attempt) leavesToPrefetcher(m *resultsCache, mayDefer int64) bool {
-	if m == nil || m.recurring == nil || a.req.Quiet || m.Grid().Len() == 0 || len(a.plan.Entries) < manyViews {
+	if m == nil || m.recurring == nil || a.req.Quiet || m.Grid().Len() == 0 || len(a.plan.Entries) < manyViews || a.Rations().Bounds(ration.People) {
 		return false
 	}
 	r := m.recurring
@@ -127,7 +128,7 @@ func (e *Engine) Prefetch(ctx context.Context) {
 	p.queries = slices.DeleteFunc(p.queries, func(r *recurring) bool { return now-r.askedAt.Load() > recursWithin })
 	queries := p.queries // Others only append to it.
 	p.mu.Unlock()
-	if len(queries) == 0 {
+	if len(queries) == 0 || e.Rations().Bounds(ration.People) {
 		return
 	}
 	shards, err := e.cfg.Shards(ctx)

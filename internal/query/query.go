@@ -69,7 +69,7 @@ type Config struct {
 	Budget *exact.Budget
 	// Gate, if not nil, bounds the work on clients' queries outside that budget.
 	Gate *admission.Gate
-	// Turns, if not nil, is where the finishing of held graphs takes its own.
+	// Turns, if not nil, is where the finishing of held graphs takes its own. It also has the rations, by which the Gate then goes.
 	Turns *turns.Queue
 	// IsHome, if not nil, says whether gateways send an expression to this server.
 	IsHome func(expr string) bool
@@ -112,6 +112,7 @@ func New(cfg Config) *Engine {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
+	cfg.Gate.GoBy(cfg.Turns.Rations())
 	size := cmp.Or(cfg.Memory, math.MaxInt64)
 	e := &Engine{cfg: cfg, history: xxhash.Sum64String(cfg.History), scatterCost: scatterCost,
 		ruleBytes: new(atomic.Int64), cache: cache{limit: min(maxCacheBytes, size.Results())}, room: share.Room{Bytes: min(roomBytes(), size.Requests())}}

@@ -9,11 +9,13 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/plan"
 	"vouch/internal/query/ownseries"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/scopes"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/memory"
+	"vouch/internal/sched/ration"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
@@ -36,6 +38,9 @@ type Watch struct {
 func (w *Watch) Another() *Watch {
 	return &Watch{MaxStaleness: Defaults().MaxStaleness, engine: w.engine, written: w.written}
 }
+
+// ForgetCut undoes CutAt.
+func (w *Watch) ForgetCut() { w.arrival = arrival{} }
 
 // A WatchedScope is equal for watches that are complete together.
 type WatchedScope struct {
@@ -103,6 +108,9 @@ func (e *Engine) CountShards(ctx context.Context) (all, held int) {
 // Memory is the server's, or 0 if it has no bound.
 func (e *Engine) Memory() memory.Size { return e.cfg.Memory }
 
+// Rations are the server's. They may be nil.
+func (e *Engine) Rations() *ration.Rations { return e.cfg.Turns.Rations() }
+
 // ProducerLabel is the cluster's.
 func (e *Engine) ProducerLabel() string { return e.cfg.ProducerLabel }
 
@@ -161,6 +169,17 @@ func (w *Watch) FirstRevised(shards []shard.Reader, after []uint64, oldest int64
 		}
 	}
 	return first
+}
+
+// HasBacklog reports whether some of the query's producers have sent samples that are over a step old, which no round has dealt with.
+func (w *Watch) HasBacklog(shards []shard.Reader) bool {
+	old := w.engine.Now() - plan.BaseStep.Milliseconds()
+	for i, scope := range w.Query().awaitedScopes(len(shards)) {
+		if s := shards[i]; s != shard.Omitted && s.Roster().FirstAdded(scope, s.Served()) < old {
+			return true
+		}
+	}
+	return false
 }
 
 // FirstAdded is like FirstRevised, but only for samples that have come, however long ago.

@@ -14,6 +14,7 @@ import (
 	"vouch/internal/ruler/rule"
 	"vouch/internal/ruler/whatif"
 	"vouch/internal/sched/pause"
+	"vouch/internal/sched/ration"
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/shard"
 )
@@ -223,9 +224,14 @@ func (c *scheduler) handOut(ctx context.Context, ready []*slot, shards []shard.R
 	if len(ready) > 1 && c.cfg.Awake != nil {
 		c.cfg.Awake(lease.AskedAt(ctx, dispatched), rulesTerm)
 	}
+	isRationed := c.cfg.Engine.Rations().Bounds(ration.LateRules)
 	for _, s := range ready {
 		s.dispatched = dispatched
-		c.hand(queue, s)
+		if isRationed && s.task.Watch.HasBacklog(shards) {
+			c.hand(c.rationed, s)
+		} else {
+			c.hand(queue, s)
+		}
 	}
 }
 

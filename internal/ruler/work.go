@@ -10,6 +10,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/ruler/evaluate"
 	"vouch/internal/sched/pause"
+	"vouch/internal/sched/ration"
 	"vouch/internal/storage/lease"
 	"vouch/internal/storage/shard"
 )
@@ -34,11 +35,12 @@ type queues struct {
 	slow, late               *queue // they need raw samples; late if they are catching up
 	slowOnUp                 *queue // those of slow that read nothing but up
 	standInFast, standInSlow *queue
+	rationed                 *queue // their own hosts are sending a backlog, which is short of cores
 	decided                  chan *slot
 }
 
 func newQueues() (q queues) {
-	for _, each := range []**queue{&q.unprepared, &q.fast, &q.far, &q.slow, &q.late, &q.slowOnUp, &q.standInFast, &q.standInSlow} {
+	for _, each := range []**queue{&q.unprepared, &q.fast, &q.far, &q.slow, &q.late, &q.slowOnUp, &q.standInFast, &q.standInSlow, &q.rationed} {
 		*each = newQueue()
 	}
 	q.decided = make(chan *slot, maxAlerting)
@@ -98,8 +100,27 @@ func (r *Ruler) work(ctx context.Context) {
 	pool(max(2, runtime.GOMAXPROCS(0)/2), r.unprepared, r.unprepared, certificate.Summary)
 	pool(exactWorkers, r.slow, r.slowOnUp, certificate.Auto)
 	pool(catchUpWorkers, r.late, r.late, certificate.Auto)
+	for range max(1, runtime.GOMAXPROCS(0)/2) {
+		wg.Go(func() { r.workInRation(ctx) })
+	}
 	standInPool(standInWorkers, r.standInFast, certificate.Summary, r.fastIsWanted)
 	standInPool(exactStandInWorkers, r.standInSlow, certificate.Auto, r.exactIsWanted)
+}
+
+// workInRation takes the steps that a backlog makes dear. Each would have to guess at samples that are on their way, and would keep them from coming.
+// Once there is no ration, the scheduler has them back.
+func (r *Ruler) workInRation(ctx context.Context) {
+	rations := r.cfg.Engine.Rations()
+	for s, done := takeSlot(ctx, r.rationed, r.rationed); s != nil && rations.Await(ctx, ration.LateRules); s, done = takeSlot(ctx, r.rationed, r.rationed) {
+		if began := time.Now(); rations.Bounds(ration.LateRules) {
+			s.task.Watch.ForgetCut() // More has come while it waited.
+			r.evaluate(ctx, s, certificate.Summary)
+			rations.Charge(ration.LateRules, time.Since(began))
+		} else {
+			r.release(s, 0)
+		}
+		done()
+	}
 }
 
 func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source) {

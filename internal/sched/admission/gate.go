@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/sched/ration"
 	"vouch/internal/wire/refusal"
 )
 
@@ -32,10 +33,12 @@ const (
 type Gate struct {
 	present atomic.Int64 // see Arrive
 	chairs  chairs
+	rations *ration.Rations
 
 	mu       sync.Mutex // guards the rest
 	lines    [kinds]line
 	behindAt time.Time
+	resting  bool // a timer is about to dispatch, once the ration allows
 }
 
 type line struct {
@@ -68,6 +71,13 @@ func NewGate(cores int) *Gate {
 	}}
 }
 
+// GoBy has passes charged to people's ration, and none given while that is spent. It comes before any other call.
+func (g *Gate) GoBy(r *ration.Rations) {
+	if g != nil {
+		g.rations = r
+	}
+}
+
 // Enter waits for a pass. The lowest rank goes first: it is usually the time since which the query has been asked.
 // The error is a *refusal.Error, or the context's.
 func (g *Gate) Enter(ctx context.Context, kind Kind, rank int64) (Pass, error) {
@@ -95,7 +105,7 @@ func (g *Gate) arrive(l *line, rank int64, chair Chair) (Pass, *waiter, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.dispatch() // The server may have caught up.
-	if g.hasRoom(l) {
+	if len(l.waiting) == 0 && g.hasRoom(l) {
 		return g.issue(l), nil, nil
 	}
 	isBehindTheRefused := rank >= l.refusedRank && l.isRefusing()
@@ -111,7 +121,11 @@ func (g *Gate) arrive(l *line, rank int64, chair Chair) (Pass, *waiter, error) {
 
 func (g *Gate) issue(l *line) Pass {
 	l.running++
-	return Pass{g, l, l.stalls}
+	p := Pass{gate: g, line: l, stalls: l.stalls}
+	if g.rations.Bounds(ration.People) {
+		p.issued = time.Now()
+	}
+	return p
 }
 
 // watch keeps a few holders that wait for a lock or a disk from shutting a line. The caller holds the lock.
@@ -199,10 +213,27 @@ func (g *Gate) hasRoom(l *line) bool {
 	if l.aside >= l.mostAside {
 		return false
 	}
-	return l.running < l.passesIfBehind || l.running < l.passes && !g.isBehind()
+	return (l.running < l.passesIfBehind || l.running < l.passes && !g.isBehind()) && !g.mustRest()
 }
 
-func (g *Gate) isBehind() bool { return time.Since(g.behindAt) < lately }
+// mustRest reports whether the ration is spent, and then has the lines looked at again. The caller holds the lock.
+func (g *Gate) mustRest() bool {
+	rest := g.rations.Rest(ration.People)
+	if rest > 0 && !g.resting {
+		g.resting = true
+		time.AfterFunc(rest, func() {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			g.resting = false
+			g.dispatch()
+		})
+	}
+	return rest > 0
+}
+
+func (g *Gate) isBehind() bool {
+	return time.Since(g.behindAt) < lately || g.rations.Bounds(ration.People)
+}
 
 func (l *line) isRefusing() bool { return time.Since(l.refusedAt) < lately }
 
@@ -230,7 +261,8 @@ func (g *Gate) Overloaded() bool {
 type Pass struct {
 	gate   *Gate
 	line   *line
-	stalls int // of the line, when it was issued
+	stalls int       // of the line, when it was issued
+	issued time.Time // zero unless there was a ration then
 }
 
 // Leave gives the pass back.
@@ -251,6 +283,9 @@ func (p *Pass) Aside(wait func() error) error {
 }
 
 func (p *Pass) giveBack(aside int) {
+	if !p.issued.IsZero() {
+		p.gate.rations.Charge(ration.People, time.Since(p.issued))
+	}
 	p.gate.mu.Lock()
 	defer p.gate.mu.Unlock()
 	if p.stalls == p.line.stalls {

@@ -120,12 +120,15 @@ func (b *Budget) acquire(ctx context.Context, class Class, firstTime bool, sampl
 	b.mu.Lock()
 	s.idle = idle
 	s.arrive(t)
-	wait := s.Wait
+	mustWait, wait := !t.started, s.Wait
 	if deadline, ok := ctx.Deadline(); ok { // After a later start, all its work would be thrown away.
 		wait = min(wait, deadline.Sub(arrived)-s.timeFor(t.cost))
 	}
 	b.mu.Unlock()
 
+	if mustWait && class == Alert {
+		defer s.Turns.Hurry()()
+	}
 	timeout := time.NewTimer(wait)
 	defer timeout.Stop()
 	select {

@@ -25,5 +25,11 @@ var weights = [classes]float64{NewSteps: 96, Alerts: 32, Repairs: 24, Awaited: 2
 // nor the round that would make those queries cheap again.
 func (c Class) keepsTurns() bool { return c == NewSteps || c == Alerts || c == Repairs }
 
+// isForPeople reports whether a class's work has a ration. That of new views has none, since rules wait for it too.
+func (c Class) isForPeople() bool { return !c.keepsTurns() && c != NewViews }
+
+// holdsSlot reports whether a class's work has a place in the exact path's budget.
+func (c Class) holdsSlot() bool { return c == Recurring || c == OneOff }
+
 // leavesRoom reports whether a class keeps to the usual cores. Such work comes in bursts that would fill any number, and can wait a moment.
 func (c Class) leavesRoom() bool { return c == NewSteps || c == NewViews || c == History }

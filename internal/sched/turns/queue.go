@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"vouch/internal/sched/ration"
 )
 
 const (
@@ -21,6 +23,7 @@ type Queue struct {
 	usual, most int
 	contention  func() float64
 	hasIdle     func() bool // or nil
+	rations     *ration.Rations
 	// How long tasks have run, and then waited for the process's other goroutines, since the turns were last adjusted.
 	ran, stoodBack atomic.Int64
 	wasCrowded     atomic.Bool // when they were
@@ -32,6 +35,8 @@ type Queue struct {
 	spent    [classes]float64 // the time that each has had, over its weight
 	level    float64          // that of the class which last got a turn
 	watched  bool             // a timer is about to call watch
+	resting  bool             // one is about to dispatch, once the ration allows
+	hurried  int              // see Hurry
 
 	adjusted time.Time // belongs to watch
 }
@@ -39,19 +44,43 @@ type Queue struct {
 // New returns a queue with usual turns for work that can wait a moment, and most in all. contention, which may be nil,
 // returns how long the process's threads have waited for a core since its last call, over how long they have run.
 func New(usual, most int, contention func() float64) *Queue {
-	return &Queue{usual: usual, most: most, contention: contention, afforded: most}
+	return &Queue{usual: usual, most: most, contention: contention, afforded: most, rations: ration.New(most)}
 }
 
 // ForProcess returns a queue that leaves one of the process's cores free, and half of them where it can.
 func ForProcess() *Queue {
 	cores := runtime.GOMAXPROCS(0)
 	q := New(max(2, (cores+1)/2), max(2, cores-1), new(threadTimes).contention)
+	q.rations = ration.New(cores)
 	q.hasIdle = (&idleTimes{cores: cores}).hasIdleCores
 	return q
 }
 
 // Cores is how many tasks usually run at once.
 func (q *Queue) Cores() int { return q.usual }
+
+// Rations are those by which it goes, for the rest of the server to share.
+func (q *Queue) Rations() *ration.Rations {
+	if q == nil {
+		return nil
+	}
+	return q.rations
+}
+
+// Hurry is for a rule that waits for a place in the exact path's budget. Until done, the queries that have those go without a ration.
+func (q *Queue) Hurry() (done func()) {
+	if q == nil {
+		return func() {}
+	}
+	change := func(by int) {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.hurried += by
+		q.dispatch()
+	}
+	change(1)
+	return func() { change(-1) }
+}
 
 // IsCrowded reports whether work has lately had to wait for cores.
 func (q *Queue) IsCrowded() bool { return q != nil && q.wasCrowded.Load() }
@@ -89,7 +118,7 @@ func (q *Queue) usualFor(t *Task) int {
 	return q.most
 }
 
-// await ends a task's turn, if it has one, and waits for its next.
+// await ends a task's turn, if it has one, and waits for its next, unless its work has ended.
 func (q *Queue) await(t *Task) {
 	if t.granted == nil {
 		t.granted = make(chan struct{}, 1)
@@ -100,12 +129,22 @@ func (q *Queue) await(t *Task) {
 	t.queuedAt = time.Now()
 	q.waiting[t.class] = append(q.waiting[t.class], t)
 	q.dispatch()
-	if !q.watched {
-		q.watched = true
-		time.AfterFunc(stalledAfter, q.watch)
-	}
 	q.mu.Unlock()
-	<-t.granted
+	select {
+	case <-t.granted:
+	case <-t.ended:
+		q.withdraw(t)
+	}
+}
+
+func (q *Queue) withdraw(t *Task) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if i := slices.Index(q.waiting[t.class], t); i >= 0 {
+		q.waiting[t.class] = slices.Delete(q.waiting[t.class], i, i+1)
+	} else {
+		<-t.granted
+	}
 }
 
 func (q *Queue) leave(t *Task) {
@@ -119,13 +158,18 @@ func (q *Queue) leave(t *Task) {
 func (q *Queue) release(t *Task) {
 	if i := slices.Index(q.running, t); i >= 0 {
 		q.running = slices.Delete(q.running, i, i+1)
-		q.spent[t.class] += time.Since(t.grantedAt).Seconds() / weights[t.class]
+		took := time.Since(t.grantedAt)
+		q.spent[t.class] += took.Seconds() / weights[t.class]
+		if t.class.isForPeople() {
+			q.rations.Charge(ration.People, took)
+		}
 	}
 }
 
 // dispatch gives out the turns that are free.
 func (q *Queue) dispatch() {
-	for t := q.next(); t != nil; t = q.next() {
+	rest := q.rations.Rest(ration.People)
+	for t := q.next(rest > 0); t != nil; t = q.next(rest > 0) {
 		line := q.waiting[t.class]
 		line[0], q.waiting[t.class] = nil, line[1:]
 		q.running = append(q.running, t)
@@ -133,11 +177,29 @@ func (q *Queue) dispatch() {
 		t.grantedAt = time.Now()
 		t.granted <- struct{}{}
 	}
+	if !q.watched && len(q.running) > 0 {
+		q.watched = true
+		time.AfterFunc(stalledAfter, q.watch)
+	}
+	if rest > 0 && !q.resting {
+		q.resting = true
+		time.AfterFunc(rest, q.endRest)
+	}
+}
+
+func (q *Queue) endRest() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.resting = false
+	q.dispatch()
 }
 
 // next returns the waiting task that may run now, or nil. Of two classes that have had as much, the more urgent goes first.
-func (q *Queue) next() (best *Task) {
+func (q *Queue) next(rationIsSpent bool) (best *Task) {
 	for class, line := range &q.waiting {
+		if c := Class(class); rationIsSpent && c.isForPeople() && (q.hurried == 0 || !c.holdsSlot()) {
+			continue
+		}
 		if len(line) > 0 && (best == nil || q.spent[class] < q.spent[best.class]) && q.hasRoom(line[0]) {
 			best = line[0]
 		}
@@ -171,11 +233,8 @@ func (q *Queue) watch() {
 			q.release(t)
 		}
 	}
+	q.watched = false
 	q.dispatch()
-	q.watched = len(q.running) > 0
-	if q.watched {
-		time.AfterFunc(stalledAfter, q.watch)
-	}
 }
 
 func (q *Queue) noteYield(ran, stoodBack time.Duration) {

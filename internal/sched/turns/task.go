@@ -20,12 +20,19 @@ type Task struct {
 	since   time.Time // zero unless it is running
 	slice   time.Duration
 	granted chan struct{}
+	ended   <-chan struct{} // or nil
 
 	queuedAt, grantedAt time.Time // guarded by the queue's lock
 }
 
 // Task returns one that is not running.
 func (q *Queue) Task(class Class) *Task { return &Task{queue: q, class: class, began: time.Now()} }
+
+// Within has the task wait for no turn once a context has ended. Its work must then end too.
+func (t *Task) Within(ctx context.Context) *Task {
+	t.ended = ctx.Done()
+	return t
+}
 
 // Yield comes before each small piece of work. It waits for a turn, unless the task's last one has only just begun.
 func (t *Task) Yield() {
@@ -72,5 +79,5 @@ func (q *Queue) Context(ctx context.Context, class Class) context.Context {
 // TaskOf returns a new task for some of a context's work. Unless that is from Context, the task never waits.
 func TaskOf(ctx context.Context) *Task {
 	l, _ := ctx.Value(contextKey{}).(line)
-	return l.queue.Task(l.class)
+	return l.queue.Task(l.class).Within(ctx)
 }

@@ -45,7 +45,7 @@ func (w *Work) spread(ctx context.Context, items int, admit func(hand int) bool,
 }
 
 func (c *crew) run(number int) {
-	h := &hand{c, number, c.help.taskFor(c.kind)}
+	h := &hand{c, number, c.help.taskFor(c.kind).Within(c.ctx)}
 	defer h.task.Stop()
 	for c.anyLeft() {
 		h.task.Yield() // One that gets no turn must not hold an item back.

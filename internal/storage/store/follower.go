@@ -43,6 +43,7 @@ type follower struct {
 	reportDue bool
 	ours      []applied   // since the last Publish
 	late      lateBatches // likewise
+	gain      gain
 
 	record logrecord.Record
 }
@@ -138,7 +139,7 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 	if err := f.core.Publish(); err != nil {
 		return fmt.Errorf("cannot publish: %w", err)
 	}
-	f.store.noteBacklog(f.late, f.record.Time)
+	f.store.noteBacklog(f.late, f.record.Time, f.gain.isSlow(f.record.Time))
 	f.late = lateBatches{}
 	f.advanced.Raise()
 	f.handle.advanced.Raise()
@@ -263,7 +264,9 @@ func (f *follower) admit(b *batch.Batch, undecoded error) (d logwriter.Decision,
 	if f.converting {
 		f.lists.complete(b)
 	}
-	f.late.note(b, f.record.Time)
+	if f.late.note(b, f.record.Time) {
+		f.gain.note(b, f.record.Time)
+	}
 	f.checkpointer.samples += len(b.Samples.Times)
 	d.Verdict, d.After, err = f.core.Admit(b)
 	if b.Kind == batch.Sequenced && f.mayHaveBeenSaved(d.Verdict.Outcome) { // Then its collector will not send it again.

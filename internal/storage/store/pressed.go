@@ -49,16 +49,18 @@ func (p *pressure) press(t, waited time.Duration) {
 // lateBatches counts those of a backlog, and those of its tail, which are only a little late and still as dear.
 type lateBatches struct{ ofBacklog, ofTail int }
 
-// note takes a batch that was written at a time of the cluster's.
-func (l *lateBatches) note(b *batch.Batch, written int64) {
+// note takes a batch that was written at a time of the cluster's, and reports whether it is of a backlog.
+func (l *lateBatches) note(b *batch.Batch, written int64) bool {
 	if b.Imported || len(b.Samples.Times) == 0 {
-		return
+		return false
 	}
 	if age := written - b.Samples.Times[0]; age > plan.BaseStep.Milliseconds() {
 		l.ofBacklog++
+		return true
 	} else if age > tailAfter.Milliseconds() {
 		l.ofTail++
 	}
+	return false
 }
 
 // isLatePiece reports whether a pushed batch is one queue's share of a backlog. If its sender has few hosts, that is of several scrapes.
@@ -66,14 +68,17 @@ func isLatePiece(h batch.Header, span batch.Span, now int64) bool {
 	return h.Kind == batch.Push && !h.Imported && span.To-span.From <= longestPiece.Milliseconds() && span.To < now-tailAfter.Milliseconds()
 }
 
-// noteBacklog follows the publication of some such batches at once.
+// noteBacklog follows the publication of some such batches at once. If their backlog is slow, readers give way to it.
 // A slow disk or link does not count, since convoys would not help.
-func (s *Store) noteBacklog(late lateBatches, written int64) {
+func (s *Store) noteBacklog(late lateBatches, written int64, isSlow bool) {
 	if late.ofBacklog+late.ofTail <= mostStragglers || !s.pressure.isBacklog(late, now()) {
 		return
 	}
 	if waited := s.cfg.Clock.Now().Sub(time.UnixMilli(written)); waited > promptWait/2 && (s.cfg.Turns.IsCrowded() || s.cfg.Spare.Busy()) {
 		s.pressure.press(now(), waited)
+		if isSlow {
+			s.cfg.Turns.Rations().Tighten()
+		}
 	}
 }
 

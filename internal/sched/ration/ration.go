@@ -1,0 +1,147 @@
+// Package ration bounds the time that a server gives to readers, for as long as a backlog is short of cores.
+//
+// # The problem
+//
+// A sender's queue has one push in flight, so it makes up ground only while acknowledgements are quick. Its late samples make every
+// reader dearer, and readers then take the cores that acknowledging needs. Bounding how many of them run at once does not end
+// that: one that always runs has a core. So what is bounded here is their time.
+//
+// # How it works
+//
+// Whoever sees late samples wait for cores calls [Rations.Tighten], which halves the share of the cores that each [Line] may use. The
+// shares double again by themselves, and soon there is no bound. Work is charged once it has run, and the next waits until that is paid off.
+//
+// # What must hold
+//
+//  1. However many readers there are, a line takes its share and what it had begun, and no more.
+//  2. People give way before rules do, and no line is ever stopped.
+//  3. Only rules whose own hosts are sending the backlog are in a line.
+//
+// See journal/decisions/queries/rations.md.
+package ration
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"vouch/internal/sched/pause"
+)
+
+// A Line is some work that has one share.
+type Line int
+
+// The lines.
+const (
+	People    Line = iota // their queries, and all long work that is done for those
+	LateRules             // whose own hosts are sending a backlog
+	lines
+)
+
+const (
+	// halveEvery lets a smaller share take effect before the next, and doubleEvery is how fast shares come back.
+	halveEvery, doubleEvery = 250 * time.Millisecond, 2 * time.Second
+	// People's share is halved so many times at most, and that of late rules so many times less.
+	mostHalvings, rulesLead = 6, 2
+	// lookAgain bounds a wait, during which the share grows.
+	lookAgain = 100 * time.Millisecond
+)
+
+// Rations are one server's. A nil one bounds nothing. It is safe for concurrent use.
+type Rations struct {
+	cores float64
+	until atomic.Pointer[time.Time] // when the shares will have come back; nil once they have
+
+	mu        sync.Mutex // guards the rest, and changes of the above
+	tightened time.Time
+	owed      [lines]float64 // in seconds of one core
+	paid      time.Time
+}
+
+// New returns those of a server with so many cores.
+func New(cores int) *Rations { return &Rations{cores: float64(cores)} }
+
+// Tighten says that a backlog which shrinks too slowly has just had to wait for cores.
+func (r *Rations) Tighten() {
+	if r == nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	if now.Sub(r.tightened) >= halveEvery {
+		halvings := min(r.settle(now)+1, mostHalvings)
+		r.tightened = now
+		r.until.Store(new(now.Add(time.Duration(halvings * float64(doubleEvery)))))
+	}
+}
+
+// settle pays off what the time since the last call allows, and returns how often people's share is halved. The caller holds the lock.
+func (r *Rations) settle(now time.Time) (halvings float64) {
+	if until := r.until.Load(); until != nil && until.After(now) {
+		halvings = float64(until.Sub(now)) / float64(doubleEvery)
+	} else {
+		r.until.Store(nil)
+	}
+	for line := range lines {
+		if share := r.share(line, halvings); share < r.cores {
+			r.owed[line] = max(0, r.owed[line]-share*now.Sub(r.paid).Seconds())
+		} else {
+			r.owed[line] = 0
+		}
+	}
+	r.paid = now
+	return halvings
+}
+
+// share is in cores.
+func (r *Rations) share(line Line, halvings float64) float64 {
+	if line == LateRules {
+		halvings -= rulesLead
+	}
+	return r.cores / math.Exp2(max(0, halvings))
+}
+
+func (r *Rations) areOff() bool { return r == nil || r.until.Load() == nil }
+
+// Bounds reports whether a line has less than all the cores.
+func (r *Rations) Bounds(line Line) bool {
+	if r.areOff() {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.share(line, r.settle(time.Now())) < r.cores
+}
+
+// Charge takes the time for which some of a line's work has had a core, or has stood in line for one.
+func (r *Rations) Charge(line Line, took time.Duration) {
+	if r.areOff() {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.settle(time.Now())
+	r.owed[line] += took.Seconds()
+}
+
+// Rest is 0 if a line may begin more work, and otherwise says when to ask again.
+func (r *Rations) Rest(line Line) time.Duration {
+	if r.areOff() {
+		return 0
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	share := r.share(line, r.settle(time.Now()))
+	return min(time.Duration(r.owed[line]/share*float64(time.Second)), lookAgain)
+}
+
+// Await returns once a line may begin more work. It reports false if ctx has ended.
+func (r *Rations) Await(ctx context.Context, line Line) bool {
+	for rest := r.Rest(line); rest > 0 && pause.For(ctx, rest); {
+		rest = r.Rest(line)
+	}
+	return ctx.Err() == nil
+}
