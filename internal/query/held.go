@@ -256,9 +256,9 @@ func (a *attempt) askWriters(ctx context.Context, requests []slabs.ReadRequest, 
 	if err := a.readHeld(ctx, places, a.withHolds(requests), responses); err != nil || !isGraph {
 		return err
 	}
-	a.turn = a.cfg.Turns.Task(turns.Graphs) // The graphs of a dashboard all come back together.
+	a.turn = a.cfg.Turns.Task(turns.Graphs).Within(ctx) // The graphs of a dashboard all come back together.
 	a.turn.Yield()
-	return nil
+	return ctx.Err()
 }
 
 // readHeld gives up in a crowd, unless it has a chair. The writers' builds go on, so a retry finds them done.

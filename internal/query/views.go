@@ -9,6 +9,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/cells"
 	"vouch/internal/promql/plan"
+	"vouch/internal/sched/exact"
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
@@ -102,8 +103,13 @@ func (a *cutState) matchedShards() (n int) {
 
 // ask puts the requests to every shard in which a producer can match.
 func (a *attempt) ask(ctx context.Context, requests []slabs.ReadRequest, responses []slabs.ReadResponse) error {
+	asker := slabs.Person
+	if a.req.Class == exact.Alert {
+		asker = slabs.Rule
+	}
 	for i := range responses {
 		responses[i].Reset()
+		requests[i].Asker = asker
 		requests[i].Unhurried = a.req.prefetch || a.req.isWatched()
 	}
 	if a.held != nil {

@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
+	"vouch/internal/wire/format"
 	"vouch/internal/wire/refusal"
 )
 
@@ -25,6 +26,7 @@ type Client struct {
 	Owners func(shard int) []string
 	// Exchange has a server's Responder reply to a request.
 	Exchange func(ctx context.Context, server string, request []byte) ([]byte, error)
+	InUse    *format.InUse // may be nil
 
 	peers   sync.Map // by name
 	menders sync.Map // by mender
@@ -151,12 +153,9 @@ func (r *read) dispatch(retry bool) {
 		}
 	}
 	for _, c := range r.waiting[first:] {
-		c.question = encodeQuestion(c.places, r.requests)
+		c.question = r.appendManner(encodeQuestion(c.places, r.requests))
 		c.graph = slices.ContainsFunc(r.requests, slabs.ReadRequest.IsGraph)
 		c.unhurried = !r.patient && len(r.requests) > 0 && r.requests[0].Unhurried
-		if !r.patient {
-			c.question = append(c.question, promptly)
-		}
 		r.lineTo(c).send(c)
 	}
 }

@@ -252,6 +252,9 @@ func (h *Responder) ReplyOnceBuilt(ctx context.Context, dst, request []byte) ([]
 		if slices.ContainsFunc(q.requests, slabs.ReadRequest.IsGraph) && refused[i] == nil && !q.prompt {
 			task.Yield()
 		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
 		q.overdue = i > 0 && time.Since(began) > overdueAfter
 		answer := []byte(busy)
 		if refused[i] == nil {

@@ -153,7 +153,9 @@ func (h *Responder) decodeQuestion(d codec.Decoder) question {
 		req.Hold = decodeHold(&d)
 		q.requests = append(q.requests, req)
 	}
-	q.prompt = d.Len() > 0 && d.Byte() == promptly
+	if d.Len() > 0 {
+		q.takeManner(d.Byte())
+	}
 	if d.End() != nil {
 		return question{}
 	}

@@ -80,7 +80,9 @@ func (s *Summaries) Build(req *ReadRequest, position uint64) (done <-chan struct
 	v.use(s.Clock())
 	x := validator{s: s, position: position}
 	needs := x.needsOfReader(v, req)
-	if len(needs) == 0 {
+	if mends := len(x.needs) > 0; len(needs) == 0 && mends {
+		return nil, s.checkHeldLine(req)
+	} else if len(needs) == 0 {
 		return nil, nil
 	}
 	feeders := needs[0].feeders

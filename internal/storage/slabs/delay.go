@@ -40,9 +40,10 @@ func (s *Summaries) fallShort(v *view, req *ReadRequest, position uint64, needs 
 		s.schedule.lookAt(v)
 		s.mu.Unlock()
 	}
+	isPutOff := len(extras) == 0 && isOfBacklog(first, clock) && s.givesWay() // It comes with the others, and must not be computed alone.
 	if resumes || imminent {
 		x.Deferred = min(x.Deferred, first)
-		if !resumes && !awaitsRound && first < clock-overdueAfter {
+		if !resumes && !awaitsRound && !isPutOff && first < clock-overdueAfter {
 			s.want(v, needs)
 		}
 		return
@@ -58,7 +59,7 @@ func (s *Summaries) fallShort(v *view, req *ReadRequest, position uint64, needs 
 	case len(extras) > 0:
 		delay = Coming
 	}
-	if delay <= Late && !awaitsRound {
+	if delay <= Late && !awaitsRound && !isPutOff {
 		s.want(v, needs)
 	}
 	x.Delay = max(x.Delay, delay)

@@ -32,6 +32,9 @@ const (
 // longestLine is the wait for a turn from which readers leave all mending to the writer. Most would have given up before their mends were done.
 const longestLine = 2 * time.Second
 
+// longestHeldLine is that wait for a held view. Its readers are refused instead, since a build would do more than their mends.
+const longestHeldLine = 10 * time.Second
+
 // A Waiter is a reader that has something to give up while its mend takes turns. It may decline with an error, which Read then returns.
 type Waiter interface{ Aside(mend func() error) error }
 
@@ -169,6 +172,18 @@ func (x *validator) runMends(mends []mend, work int64, inTurns bool, req *ReadRe
 	return true
 }
 
+// checkHeldLine refuses a reader that would have to mend a held view behind too many others.
+func (s *Summaries) checkHeldLine(req *ReadRequest) error {
+	class := turns.Awaited
+	if req.IsGraph() {
+		class = turns.Graphs
+	}
+	if s.help.Load().Turns.Delay(class) > longestHeldLine {
+		return ErrBusy
+	}
+	return nil
+}
+
 // kindOfMends keeps a rule from waiting behind people's mends.
 func (x *validator) kindOfMends() Kind {
 	v := x.view
@@ -179,7 +194,7 @@ func (x *validator) kindOfMends() Kind {
 		return stepBuild
 	case v.held != nil:
 		return forHeldMend
-	case v.class == forRule && x.mayBeRule:
+	case x.asker == Rule, v.class == forRule && x.mayBeRule:
 		return forRulesMend
 	}
 	return forMend

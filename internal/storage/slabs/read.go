@@ -25,7 +25,18 @@ type ReadRequest struct {
 	// Withheld are the series whose groups may be out of date at some steps.
 	Withheld feeds.Withheld
 	Hold     *Hold // nil for a view of the plan
+	Asker    Asker
 }
+
+// An Asker says whose turns a mend takes.
+type Asker uint8
+
+// The askers.
+const (
+	Unnamed Asker = iota // it is guessed from the request
+	Person
+	Rule
+)
 
 // FewSteps is the most that a refresh asks for. More are a graph.
 const FewSteps = 16
@@ -119,7 +130,8 @@ func (s *Summaries) Read(req *ReadRequest, position uint64, x *ReadResponse) err
 	sorter := &x.validator
 	sorter.s = s
 	sorter.position = position
-	sorter.mayBeRule = g.Step == 0 && len(req.Withheld) == 0
+	sorter.asker = req.Asker
+	sorter.mayBeRule = req.Asker == Unnamed && g.Step == 0 && len(req.Withheld) == 0
 	sorter.isForGraph = req.IsGraph()
 	v, oldest := sorter.open(req, clock)
 	if v == nil {

@@ -7,6 +7,7 @@ import (
 
 	"vouch/internal/promql/cells"
 	"vouch/internal/promql/plan"
+	"vouch/internal/sched/ration"
 	"vouch/internal/wire/batch"
 )
 
@@ -103,6 +104,8 @@ func (w *Work) findNewSteps(*validator) {
 		return
 	}
 	seals := gather(s.Feeds, w.now.Clock)
+	base := plan.BaseStep.Milliseconds()
+	w.leavesLate = s.givesWay() && cells.Floor(seals.limit, base) <= s.schedule.limit.Load()
 	pending := w.takePending(seals.limit)
 	w.needs = make([]need, 0, len(pending))
 	w.stepped = Stepped{Whole: seals.limit, Through: seals.limit, Position: w.now.Position}
@@ -114,6 +117,13 @@ func (w *Work) findNewSteps(*validator) {
 		w.noteStepped()
 	}
 }
+
+// givesWay reports whether a backlog is short of cores, though people have given way. The views that wait for it then get their steps
+// together with the next usual one. Each would otherwise have them once its own hosts had come, and every host would be read for each of its groups.
+func (s *Summaries) givesWay() bool { return s.help.Load().Turns.Rations().Bounds(ration.LateRules) }
+
+// isOfBacklog reports whether a step that has only now become due is late by more than a usual step.
+func isOfBacklog(step, clock int64) bool { return step < clock-plan.BaseStep.Milliseconds() }
 
 // anyDue spares most calls a look at every producer.
 func (w *Work) anyDue() bool {
@@ -193,6 +203,9 @@ func (w *Work) findSteps(views []*view, seals *seals) {
 			v.unfedAt = n.grid.End
 			continue
 		} else if n.grid.Start > n.grid.End {
+			continue
+		} else if w.leavesLate && isOfBacklog(n.grid.End, clock) {
+			w.stepped.Whole = min(w.stepped.Whole, n.grid.Start-1)
 			continue
 		}
 		if !v.isNew(n, clock) { // All but the newest are left to History.

@@ -17,6 +17,7 @@ type validator struct {
 	asked map[feeds.Search]feeds.Changes
 	// A sweep pins all the steps between two that have changed. If unpins, bringForward looks at those again.
 	unpins bool
+	asker  Asker
 	// mayBeRule is false for most of the panels that share a rule's view.
 	mayBeRule  bool
 	isForGraph bool

@@ -95,6 +95,7 @@ type Work struct {
 	find       func(*Work, *validator) // appends to needs
 	needs      []need
 	started    bool
+	leavesLate bool             // see givesWay
 	besideHeld bool             // a round of held views has begun with this one
 	stepped    Stepped          // that new steps will have reached
 	answers    map[plan.ID]mark // of the replica that was last asked

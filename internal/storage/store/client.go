@@ -26,7 +26,7 @@ import (
 func (s *Store) connect() {
 	client := *s.cfg.Client
 	client.Timeout, client.Transport, s.client = 0, peerTransport{cmp.Or(client.Transport, http.DefaultTransport), s}, &client
-	s.responses = &mirror.Client{Owners: s.route, Exchange: func(ctx context.Context, name string, request []byte) ([]byte, error) {
+	s.responses = &mirror.Client{Owners: s.route, InUse: s.cfg.InUse, Exchange: func(ctx context.Context, name string, request []byte) ([]byte, error) {
 		return s.exchange(ctx, name, http.MethodPost, "summaries", request)
 	}}
 	s.holders = &mirror.Holders{Writers: func(shard int) []string { return s.routes.Load().writers[shard] }, Exchange: s.sendHeld}

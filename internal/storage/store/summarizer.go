@@ -91,7 +91,7 @@ func (s *summarizer) restFromRounds(ctx context.Context, took time.Duration) {
 
 // restForBacklog follows a round that took a time. While readers are rationed, it would be out of date before many had read it.
 func (s *summarizer) restForBacklog(ctx context.Context, took time.Duration) {
-	const longest = 15 * time.Second // as between the rounds of any drain
+	const longest = time.Minute
 	for until := now() + min(32*took, longest); now() < until && s.store.cfg.Turns.Rations().Bounds(ration.LateRules); {
 		if !pause.For(ctx, lookEvery) {
 			return

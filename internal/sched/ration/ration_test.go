@@ -1,0 +1,54 @@
+package ration
+
+import (
+	"math"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// coresTaken has one worker use all that a line may have of a server's one core, while a backlog is or is not waiting.
+func coresTaken(t *testing.T, r *Rations, line Line, waits bool) float64 {
+	const long, piece = 20 * time.Second, 5 * time.Millisecond
+	var took time.Duration
+	for end := time.Now().Add(long); time.Now().Before(end); time.Sleep(piece) {
+		if waits {
+			r.Tighten()
+		}
+		if r.Rest(line) == 0 {
+			r.Charge(line, piece)
+			took += piece
+		}
+	}
+	t.Logf("line %d took %s", line, took)
+	return float64(took) / float64(long)
+}
+
+func TestSharesFallWhileABacklogWaitsAndComeBackByThemselves(t *testing.T) {
+	for line, least := range map[Line]float64{People: 1.0 / 64, LateRules: 1.0 / 16} {
+		synctest.Test(t, func(t *testing.T) {
+			r := New(1)
+			for _, phase := range []struct {
+				waits bool
+				want  float64
+			}{{false, 1}, {true, least}, {false, 1}} {
+				coresTaken(t, r, line, phase.waits)
+				if got := coresTaken(t, r, line, phase.waits); math.Abs(got/phase.want-1) > 0.15 {
+					t.Errorf("line %d has %.3f of the core in %+v", line, got, phase)
+				}
+			}
+		})
+	}
+}
+
+func TestPeopleGiveWayBeforeRules(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := New(8)
+		for range 100 { // They are of one moment.
+			r.Tighten()
+		}
+		if !r.Bounds(People) || r.Bounds(LateRules) {
+			t.Errorf("people are bounded: %t; rules: %t", r.Bounds(People), r.Bounds(LateRules))
+		}
+	})
+}
