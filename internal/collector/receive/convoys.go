@@ -150,7 +150,7 @@ func (s *lateSender) admit(p *passenger) {
 	}
 	took := max(s.took, time.Since(s.underWay.left))
 	isAhead := p.span.From+(p.span.To-p.span.From)/2 > s.underWay.hindmost
-	needsCheaperRequests := took.Milliseconds() > 2*(p.span.To-p.span.From) // Nothing else would let it gain.
+	needsCheaperRequests := 2*took.Milliseconds() > p.span.To-p.span.From // Nothing else would let it gain a second in each.
 	if soon := gatheredBy(took); !isAhead && !needsCheaperRequests && soon.Before(s.until) {
 		s.until = soon
 	}

@@ -246,7 +246,7 @@ func (p *Plan) needsOfAll(queries []Query, queue *turns.Queue) [][]need {
 		queue = nil
 	}
 	parse := func(some []int) {
-		own, task := map[ID]*Definition{}, queue.Task(turns.History)
+		own, task := map[ID]*Definition{}, queue.Task(turns.NewViews)
 		defer task.Stop()
 		for _, i := range some {
 			task.Yield()

@@ -44,7 +44,7 @@ const (
 	// halveEvery lets a smaller share take effect before the next, and doubleEvery is how fast shares come back.
 	halveEvery, doubleEvery = 250 * time.Millisecond, 2 * time.Second
 	// People's share is halved so many times at most, and that of late rules so many times less.
-	mostHalvings, rulesLead = 6, 2
+	mostHalvings, rulesLead = 7, 2
 	// lookAgain bounds a wait, during which the share grows.
 	lookAgain = 100 * time.Millisecond
 )

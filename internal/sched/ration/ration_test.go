@@ -25,7 +25,7 @@ func coresTaken(t *testing.T, r *Rations, line Line, waits bool) float64 {
 }
 
 func TestSharesFallWhileABacklogWaitsAndComeBackByThemselves(t *testing.T) {
-	for line, least := range map[Line]float64{People: 1.0 / 64, LateRules: 1.0 / 16} {
+	for line, least := range map[Line]float64{People: 1.0 / 128, LateRules: 1.0 / 32} {
 		synctest.Test(t, func(t *testing.T) {
 			r := New(1)
 			for _, phase := range []struct {

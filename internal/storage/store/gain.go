@@ -2,33 +2,42 @@ package store
 
 import (
 	"hash/maphash"
+	"maps"
 	"slices"
 
 	"vouch/internal/wire/batch"
 )
 
-// A gain follows some of a shard's late producers, to tell whether their backlog shrinks. An upload of history, or a drain that
+// A gain follows a shard's late producers, to tell whether their backlog shrinks. An upload of history, or a drain that
 // will soon be over, must cost readers nothing however busy it keeps the cores. It is for one goroutine.
 type gain struct {
 	followed map[uint64]lastAdvance // by the hashes of their names
 
-	began          int64 // the count of the next two
+	began          int64 // the count of the next three
+	batches        int
 	advanced, took int64 // by their samples' times, and by the cluster's
-	slowUntil      int64
+
+	wellAt    int64 // when there last was no backlog, or a quick one
+	slowUntil int64
 }
 
 // A lastAdvance is a producer's newest sample, and when that was written.
 type lastAdvance struct{ newest, at int64 }
 
-// These are in milliseconds, but for the first two.
 const (
-	mostFollowed = 64
+	mostFollowed = 4096
 	// leastPace is how many times faster than it was made a backlog must come. It is then over in no more time than the fault took.
-	leastPace  = 2
+	leastPace = 2
+)
+
+// These are in milliseconds.
+const (
 	countEvery = 2000
+	// slowAfter is what a usual scrape takes at that pace. A backlog that has not shown it by then is slow, however little has come.
+	slowAfter = 15_000 / leastPace
 	// slowFor outlasts the quick pace that rations bring about, or they would end themselves.
 	slowFor = 30_000
-	// followedFor is the pause after which a producer's next late sample is of another backlog.
+	// followedFor is the pause after which the next late sample is of another backlog.
 	followedFor = 60_000
 )
 
@@ -39,33 +48,29 @@ func (g *gain) note(b *batch.Batch, written int64) {
 	if written >= g.began+countEvery {
 		g.count(written)
 	}
-	key := maphash.String(gainSeed, b.Producer)
-	last, isFollowed := g.followed[key]
-	if !isFollowed && len(g.followed) >= mostFollowed {
-		return
-	}
-	newest := slices.Max(b.Samples.Times)
-	if isFollowed && newest <= last.newest {
-		return
-	} else if isFollowed {
+	g.batches++
+	key, newest := maphash.String(gainSeed, b.Producer), slices.Max(b.Samples.Times)
+	switch last, isFollowed := g.followed[key]; {
+	case isFollowed && newest > last.newest:
 		g.advanced += newest - last.newest
 		g.took += written - last.at
+	case isFollowed, len(g.followed) >= mostFollowed:
+		return
 	}
 	g.followed[key] = lastAdvance{newest, written}
 }
 
 func (g *gain) count(now int64) {
-	if g.advanced < leastPace*g.took {
-		g.slowUntil = g.began + countEvery + slowFor
+	isBacklog := g.batches > mostStragglers && now < g.began+slowFor
+	if isQuick := g.advanced > 0 && g.advanced >= leastPace*g.took; isQuick || !isBacklog {
+		g.wellAt = now
+	} else if now >= g.wellAt+slowAfter {
+		g.slowUntil = now + slowFor
 	}
-	g.began, g.advanced, g.took = now, 0, 0
-	if g.followed == nil {
+	g.began, g.batches, g.advanced, g.took = now, 0, 0, 0
+	maps.DeleteFunc(g.followed, func(_ uint64, last lastAdvance) bool { return now > last.at+followedFor })
+	if len(g.followed) == 0 {
 		g.followed = map[uint64]lastAdvance{}
-	}
-	for key, last := range g.followed {
-		if now > last.at+followedFor {
-			delete(g.followed, key)
-		}
 	}
 }
 

@@ -10,10 +10,10 @@ import (
 // Each of 500 hosts is five minutes behind, and sends its scrapes in four pieces.
 func TestOnlyABacklogThatShrinksSlowlyCountsAsSlow(t *testing.T) {
 	const start, hosts, interval = 1_800_000_000_000, 500, 15_000
-	for pace, want := range map[float64]bool{0.5: true, 1: true, 1.7: true, 2.5: false, 30: false} {
+	for pace, want := range map[float64]bool{0.1: true, 0.5: true, 1: true, 1.7: true, 2.5: false, 30: false} {
 		var g gain
 		now, wasSlow := int64(start), false
-		for piece := int64(0); now < start+60_000; piece++ {
+		for piece := int64(0); now < start+20_000; piece++ {
 			scrape := piece / 4 * interval / hosts
 			now = start + int64(float64(scrape)/pace)
 			g.note(&batch.Batch{Producer: fmt.Sprint(piece / 4 % hosts), Samples: batch.Samples{Times: []int64{start - 300_000 + scrape}}}, now)

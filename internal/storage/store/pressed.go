@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"vouch/internal/promql/plan"
-	"vouch/internal/storage/store/logwriter"
 	"vouch/internal/wire/batch"
 )
 
@@ -77,7 +76,7 @@ func (s *Store) noteBacklog(late lateBatches, written int64, isSlow bool) {
 	}
 	if waited := s.cfg.Clock.Now().Sub(time.UnixMilli(written)); waited > promptWait/2 && (s.cfg.Turns.IsCrowded() || s.cfg.Spare.Busy()) {
 		s.pressure.press(now(), waited)
-		if isSlow || waited > logwriter.MaxLag/2 { // A pace takes two scrapes to tell, and the worse it is, the longer.
+		if isSlow {
 			s.cfg.Turns.Rations().Tighten()
 		}
 	}
