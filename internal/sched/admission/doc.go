@@ -14,6 +14,7 @@
 //     overload refuses a few dashboards whole. Refusing a tenth of all panels by chance would break nine dashboards in ten.
 //   - The viewers of a panel take a [Chair]. They wait far longer than others, and make no crowd, unless the overload lasts.
 //   - If the logs or the summaries fall behind all the same, there are fewer passes until they have caught up.
+//   - While a backlog is short of cores, the time for which passes are held is bounded too, by package ration.
 //
 // What must hold:
 //

@@ -27,7 +27,7 @@ func TestReadersLeaveABacklogItsCoresHoweverManyTheyAre(t *testing.T) {
 				}
 			})
 			time.Sleep(2 * time.Second)
-			var queries, mends, rules atomic.Int64
+			var queries, mends, rounds, rules atomic.Int64
 			compute := func(had *atomic.Int64) {
 				time.Sleep(piece)
 				had.Add(int64(piece))
@@ -50,12 +50,16 @@ func TestReadersLeaveABacklogItsCoresHoweverManyTheyAre(t *testing.T) {
 					}
 				})
 			}
+			all.Go(func() { inTurns(turns.Repairs, &rounds) })
 			all.Go(func() { inTurns(turns.Alerts, &rules) })
 			time.Sleep(long)
 			cancel()
 			all.Wait()
 			if people := time.Duration(queries.Load() + mends.Load()); people > cores*long/50 || queries.Load() == 0 || mends.Load() == 0 {
 				t.Errorf("the queries of %d readers had %s, and their mends %s", readers, time.Duration(queries.Load()), time.Duration(mends.Load()))
+			}
+			if had := time.Duration(rounds.Load()); had == 0 || had > cores*long/25 {
+				t.Errorf("rounds had %s", had)
 			}
 			if had := time.Duration(rules.Load()); had < long*95/100 {
 				t.Errorf("beside %d readers, a rule had only %s of %s", readers, had, long)

@@ -1,5 +1,7 @@
 package turns
 
+import "vouch/internal/sched/ration"
+
 // A Class is a kind of work.
 type Class uint8
 
@@ -25,8 +27,13 @@ var weights = [classes]float64{NewSteps: 96, Alerts: 32, Repairs: 24, Awaited: 2
 // nor the round that would make those queries cheap again.
 func (c Class) keepsTurns() bool { return c == NewSteps || c == Alerts || c == Repairs }
 
-// isForPeople reports whether a class's work has a ration. That of new views has none, since rules wait for it too.
-func (c Class) isForPeople() bool { return !c.keepsTurns() && c != NewViews }
+// line returns the ration that a class's work comes out of. What punctual rules wait for has none.
+func (c Class) line() (_ ration.Line, isRationed bool) {
+	if c == Repairs {
+		return ration.Rounds, true
+	}
+	return ration.People, c != NewSteps && c != Alerts && c != NewViews
+}
 
 // holdsSlot reports whether a class's work has a place in the exact path's budget.
 func (c Class) holdsSlot() bool { return c == Recurring || c == OneOff }

@@ -19,6 +19,8 @@
 // fewer turns for as long as a task that offers its core has to wait to get it back, or the kernel keeps the process's threads waiting,
 // unless the machine has idle cores all the same.
 //
+// While a backlog is short of cores, rounds and people's work also keep to the queue's [ration.Rations], and may have no turn for a while.
+//
 // # What must hold
 //
 //  1. No task waits for ever. One that keeps its turn without yielding, because it waits for a disk or a lock, soon stops counting.

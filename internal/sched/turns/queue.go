@@ -160,16 +160,15 @@ func (q *Queue) release(t *Task) {
 		q.running = slices.Delete(q.running, i, i+1)
 		took := time.Since(t.grantedAt)
 		q.spent[t.class] += took.Seconds() / weights[t.class]
-		if t.class.isForPeople() {
-			q.rations.Charge(ration.People, took)
+		if line, isRationed := t.class.line(); isRationed {
+			q.rations.Charge(line, took)
 		}
 	}
 }
 
 // dispatch gives out the turns that are free.
 func (q *Queue) dispatch() {
-	rest := q.rations.Rest(ration.People)
-	for t := q.next(rest > 0); t != nil; t = q.next(rest > 0) {
+	for t := q.next(); t != nil; t = q.next() {
 		line := q.waiting[t.class]
 		line[0], q.waiting[t.class] = nil, line[1:]
 		q.running = append(q.running, t)
@@ -181,26 +180,31 @@ func (q *Queue) dispatch() {
 		q.watched = true
 		time.AfterFunc(stalledAfter, q.watch)
 	}
-	if rest > 0 && !q.resting {
-		q.resting = true
-		time.AfterFunc(rest, q.endRest)
-	}
 }
 
-func (q *Queue) endRest() {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.resting = false
-	q.dispatch()
+// mustRest reports whether a class's ration is spent, and then has the lines looked at again.
+func (q *Queue) mustRest(c Class) bool {
+	line, isRationed := c.line()
+	if !isRationed || q.hurried > 0 && c.holdsSlot() {
+		return false
+	}
+	rest := q.rations.Rest(line)
+	if rest > 0 && !q.resting {
+		q.resting = true
+		time.AfterFunc(rest, func() {
+			q.mu.Lock()
+			defer q.mu.Unlock()
+			q.resting = false
+			q.dispatch()
+		})
+	}
+	return rest > 0
 }
 
 // next returns the waiting task that may run now, or nil. Of two classes that have had as much, the more urgent goes first.
-func (q *Queue) next(rationIsSpent bool) (best *Task) {
+func (q *Queue) next() (best *Task) {
 	for class, line := range &q.waiting {
-		if c := Class(class); rationIsSpent && c.isForPeople() && (q.hurried == 0 || !c.holdsSlot()) {
-			continue
-		}
-		if len(line) > 0 && (best == nil || q.spent[class] < q.spent[best.class]) && q.hasRoom(line[0]) {
+		if len(line) > 0 && (best == nil || q.spent[class] < q.spent[best.class]) && q.hasRoom(line[0]) && !q.mustRest(Class(class)) {
 			best = line[0]
 		}
 	}

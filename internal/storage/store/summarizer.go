@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"vouch/internal/sched/pause"
-	"vouch/internal/sched/ration"
 	"vouch/internal/sched/turns"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
@@ -81,19 +80,8 @@ func restAfter(took time.Duration) time.Duration {
 func (s *summarizer) restFromRounds(ctx context.Context, took time.Duration) {
 	began, rest := now(), restAfter(took)
 	pause.For(ctx, min(took, rest))
-	s.restForBacklog(ctx, took)
 	for now() < began+rest && s.store.cfg.Turns.Delay(turns.Awaited) < lookEvery {
 		if !pause.For(ctx, min(lookEvery, began+rest-now())) {
-			return
-		}
-	}
-}
-
-// restForBacklog follows a round that took a time. While readers are rationed, it would be out of date before many had read it.
-func (s *summarizer) restForBacklog(ctx context.Context, took time.Duration) {
-	const longest = time.Minute
-	for until := now() + min(32*took, longest); now() < until && s.store.cfg.Turns.Rations().Bounds(ration.LateRules); {
-		if !pause.For(ctx, lookEvery) {
 			return
 		}
 	}
@@ -152,9 +140,7 @@ func (s *summarizer) keepHeldRounds(ctx context.Context) {
 	const rest = 3 * time.Second
 	for pause.Until(ctx, s.summaries.Woken(slabs.HeldRepairs), time.Minute) {
 		if s.summaries.Holds() {
-			began := now()
 			s.warnOf(s.summaries.HeldRound().Run(ctx))
-			s.restForBacklog(ctx, now()-began)
 		}
 		pause.For(ctx, rest)
 	}
