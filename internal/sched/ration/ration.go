@@ -44,7 +44,7 @@ const (
 const (
 	// halveEvery lets a smaller share take effect before the next, and doubleEvery is how fast shares come back.
 	halveEvery, doubleEvery = 250 * time.Millisecond, 2 * time.Second
-	// People's share is halved so many times at most, and that of the others so many times less.
+	// A share is halved so many times at most, and that of late rules so many times less.
 	mostHalvings, rulesLead = 7, 2
 	// lookAgain bounds a wait, during which the share grows.
 	lookAgain = 100 * time.Millisecond
@@ -99,7 +99,7 @@ func (r *Rations) settle(now time.Time) (halvings float64) {
 
 // share is in cores.
 func (r *Rations) share(line Line, halvings float64) float64 {
-	if line != People {
+	if line == LateRules {
 		halvings -= rulesLead
 	}
 	return r.cores / math.Exp2(max(0, halvings))

@@ -120,7 +120,7 @@ func (w *Work) findNewSteps(*validator) {
 
 // givesWay reports whether a backlog is short of cores, though people have given way. The views that wait for it then get their steps
 // together with the next usual one. Each would otherwise have them once its own hosts had come, and every host would be read for each of its groups.
-func (s *Summaries) givesWay() bool { return s.help.Load().Turns.Rations().Bounds(ration.Rounds) }
+func (s *Summaries) givesWay() bool { return s.help.Load().Turns.Rations().Bounds(ration.LateRules) }
 
 // isOfBacklog reports whether a step that has only now become due is late by more than a usual step.
 func isOfBacklog(step, clock int64) bool { return step < clock-plan.BaseStep.Milliseconds() }
