@@ -38,6 +38,9 @@ func (r *Ruler) neglected(s *slot, shards []shard.Reader, now int64) bool {
 	s.due = s.rule.Next(state.Last) + s.rule.Group.Offset + delay.Milliseconds()
 	if s.due > now {
 		return false
+	} else if r.rationed.len() > 0 { // It would give way to those, and a backlog makes even a look dear.
+		s.excused, s.due = time.Now(), now+incompletePoll.Milliseconds()
+		return false
 	} else if s.watch.Load() == nil {
 		return true // Only now is it worth finding its producers.
 	}
