@@ -118,6 +118,7 @@
 - [No one type for all caches](queries/one-cache-type.md): Current. The caches keep their own maps, since a library's costs more and fits only two of them.
 - [One queue for all long work](queries/one-queue.md): Current. All long work takes turns, by weight.
 - [Twelve servers, and no dashboard waits for more than one](queries/prefetching.md): Current. Twelve servers, of which a dashboard waits for only one.
+- [Readers' time is rationed while a backlog is short of cores](queries/rations.md): Current. While a slow backlog waits for cores, people, rounds and the rules of its own hosts each get a share of the time, which halves until it waits no longer.
 - [One URL for queries](queries/read-proxy.md): Replaced in part by two-libraries. One URL for queries, through a server's failure.
 - [Reads in a rush](queries/reads-in-a-rush.md): Current. A results cache for exact answers, and how long a query may wait.
 - [Writing replies](queries/replies.md): Current. Writing JSON fast, and byte for byte.
@@ -207,7 +208,7 @@
 - [What a step of the summaries costs](summaries/the-cost-of-a-step.md): Replaced by flat-programs. What made a step of the summaries cheaper, and what it still spends.
 - [The opening, and a server's death: panels wait, and stay where they are](summaries/the-opening.md): Current. A panel waits for up to 25 s, apart from the crowd, unless the overload lasts. A pause no longer moves a server's panels, and a line of viewers shares one read.
 - [One query, several splits](summaries/variants.md): Current. One query, split in several ways.
-- [Who waits, and what goes first](summaries/who-waits.md): Current. A rule sleeps until its step is computed, no query waits for an order, and no work rests for a backlog.
+- [Who waits, and what goes first](summaries/who-waits.md): Current. A rule sleeps until its step is computed, and no query waits for an order. Work rests for a backlog only by rations.
 
 ## testing
 

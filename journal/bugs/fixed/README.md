@@ -480,6 +480,7 @@
 - [Scrapes of one replica got a 2xx, though the cluster had them from neither](ingest/pair-drops-scrapes.md)
 - [Many replicas, resources or attributes in one push cost by their square](ingest/pushes-that-cost-by-the-square.md)
 - [When a shard lost its majority, pushes for the others could wait long enough to be named](ingest/pushes-wait-when-another-shard-is-lost.md)
+- [Readers kept a backlog from shrinking](ingest/readers-kept-a-backlog-from-shrinking.md)
 - [Replies to remote write 2.0 and OTLP miscounted](ingest/replies-miscounted.md)
 - [A collector whose servers were of two clusters sent to either](ingest/seeds-of-two-clusters.md)
 - [Signing off left no stale markers, so a clean sum counted hosts twice](ingest/signing-off-left-no-stale-markers.md)

@@ -1,6 +1,6 @@
 # Who waits, and what goes first
 
-> Current. A rule sleeps until its step is computed, no query waits for an order, and no work rests for a backlog.
+> Current. A rule sleeps until its step is computed, and no query waits for an order. Work rests for a backlog only by [rations](../queries/rations.md).
 
 ## The problem
 
