@@ -84,7 +84,9 @@ func (a *attempt) noteRecurrence(m *resultsCache) {
 
 // leavesToPrefetcher reports whether a client had better do without the fresh steps for a moment.
 func (a *attempt) leavesToPrefetcher(m *resultsCache, mayDefer int64) bool {
-	if m == nil || m.recurring == nil || a.req.Quiet || m.Grid().Len() == 0 || len(a.plan.Entries) < manyViews || a.Rations().Bounds(ration.People) {
+	if m == nil || m.recurring == nil || a.req.Quiet || m.Grid().Len() == 0 || len(a.plan.Entries) < manyViews {
+		return false
+	} else if a.Rations().Bounds(ration.People) { // Nothing is prefetched then.
 		return false
 	}
 	r := m.recurring

@@ -112,7 +112,8 @@ func (r *Ruler) work(ctx context.Context) {
 func (r *Ruler) workInRation(ctx context.Context) {
 	rations := r.cfg.Engine.Rations()
 	for s, done := takeSlot(ctx, r.rationed, r.rationed); s != nil && rations.Await(ctx, ration.LateRules); s, done = takeSlot(ctx, r.rationed, r.rationed) {
-		if began := time.Now(); rations.Bounds(ration.LateRules) {
+		if rations.Bounds(ration.LateRules) {
+			began := time.Now()
 			s.task.Watch.ForgetCut() // More has come while it waited.
 			r.evaluate(ctx, s, certificate.Summary)
 			rations.Charge(ration.LateRules, time.Since(began))

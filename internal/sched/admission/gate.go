@@ -34,11 +34,11 @@ type Gate struct {
 	present atomic.Int64 // see Arrive
 	chairs  chairs
 	rations *ration.Rations
+	rested  ration.Alarm
 
 	mu       sync.Mutex // guards the rest
 	lines    [kinds]line
 	behindAt time.Time
-	resting  bool // a timer is about to dispatch, once the ration allows
 }
 
 type line struct {
@@ -75,6 +75,11 @@ func NewGate(cores int) *Gate {
 func (g *Gate) GoBy(r *ration.Rations) {
 	if g != nil {
 		g.rations = r
+		g.rested.Ring = func() {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			g.dispatch()
+		}
 	}
 }
 
@@ -213,22 +218,8 @@ func (g *Gate) hasRoom(l *line) bool {
 	if l.aside >= l.mostAside {
 		return false
 	}
-	return (l.running < l.passesIfBehind || l.running < l.passes && !g.isBehind()) && !g.mustRest()
-}
-
-// mustRest reports whether the ration is spent, and then has the lines looked at again. The caller holds the lock.
-func (g *Gate) mustRest() bool {
-	rest := g.rations.Rest(ration.People)
-	if rest > 0 && !g.resting {
-		g.resting = true
-		time.AfterFunc(rest, func() {
-			g.mu.Lock()
-			defer g.mu.Unlock()
-			g.resting = false
-			g.dispatch()
-		})
-	}
-	return rest > 0
+	hasPass := l.running < l.passesIfBehind || (l.running < l.passes && !g.isBehind())
+	return hasPass && !g.rations.MustRest(ration.People, &g.rested)
 }
 
 func (g *Gate) isBehind() bool {

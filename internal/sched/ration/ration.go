@@ -139,6 +139,24 @@ func (r *Rations) Rest(line Line) time.Duration {
 	return min(time.Duration(r.owed[line]/share*float64(time.Second)), lookAgain)
 }
 
+// An Alarm belongs to whoever hands out some work, and cannot sleep through a rest itself.
+type Alarm struct {
+	Ring  func()
+	isSet atomic.Bool
+}
+
+// MustRest reports whether a line may begin no work, and then has an alarm rung when it is worth asking again.
+func (r *Rations) MustRest(line Line, a *Alarm) bool {
+	rest := r.Rest(line)
+	if rest > 0 && !a.isSet.Swap(true) {
+		time.AfterFunc(rest, func() {
+			a.isSet.Store(false)
+			a.Ring()
+		})
+	}
+	return rest > 0
+}
+
 // Await returns once a line may begin more work. It reports false if ctx has ended.
 func (r *Rations) Await(ctx context.Context, line Line) bool {
 	for rest := r.Rest(line); rest > 0 && pause.For(ctx, rest); {

@@ -24,6 +24,7 @@ type Queue struct {
 	contention  func() float64
 	hasIdle     func() bool // or nil
 	rations     *ration.Rations
+	rested      ration.Alarm
 	// How long tasks have run, and then waited for the process's other goroutines, since the turns were last adjusted.
 	ran, stoodBack atomic.Int64
 	wasCrowded     atomic.Bool // when they were
@@ -35,7 +36,6 @@ type Queue struct {
 	spent    [classes]float64 // the time that each has had, over its weight
 	level    float64          // that of the class which last got a turn
 	watched  bool             // a timer is about to call watch
-	resting  bool             // one is about to dispatch, once the ration allows
 	hurried  int              // see Hurry
 
 	adjusted time.Time // belongs to watch
@@ -44,7 +44,13 @@ type Queue struct {
 // New returns a queue with usual turns for work that can wait a moment, and most in all. contention, which may be nil,
 // returns how long the process's threads have waited for a core since its last call, over how long they have run.
 func New(usual, most int, contention func() float64) *Queue {
-	return &Queue{usual: usual, most: most, contention: contention, afforded: most, rations: ration.New(most)}
+	q := &Queue{usual: usual, most: most, contention: contention, afforded: most, rations: ration.New(most)}
+	q.rested.Ring = func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.dispatch()
+	}
+	return q
 }
 
 // ForProcess returns a queue that leaves one of the process's cores free, and half of them where it can.
@@ -185,26 +191,15 @@ func (q *Queue) dispatch() {
 // mustRest reports whether a class's ration is spent, and then has the lines looked at again.
 func (q *Queue) mustRest(c Class) bool {
 	line, isRationed := c.line()
-	if !isRationed || q.hurried > 0 && c.holdsSlot() {
-		return false
-	}
-	rest := q.rations.Rest(line)
-	if rest > 0 && !q.resting {
-		q.resting = true
-		time.AfterFunc(rest, func() {
-			q.mu.Lock()
-			defer q.mu.Unlock()
-			q.resting = false
-			q.dispatch()
-		})
-	}
-	return rest > 0
+	isHurried := q.hurried > 0 && c.holdsSlot()
+	return isRationed && !isHurried && q.rations.MustRest(line, &q.rested)
 }
 
 // next returns the waiting task that may run now, or nil. Of two classes that have had as much, the more urgent goes first.
 func (q *Queue) next() (best *Task) {
 	for class, line := range &q.waiting {
-		if len(line) > 0 && (best == nil || q.spent[class] < q.spent[best.class]) && q.hasRoom(line[0]) && !q.mustRest(Class(class)) {
+		goesFirst := best == nil || q.spent[class] < q.spent[best.class]
+		if len(line) > 0 && goesFirst && q.hasRoom(line[0]) {
 			best = line[0]
 		}
 	}
@@ -212,6 +207,9 @@ func (q *Queue) next() (best *Task) {
 }
 
 func (q *Queue) hasRoom(t *Task) bool {
+	if q.mustRest(t.class) {
+		return false
+	}
 	others, leavingRoom := 0, 0
 	for _, other := range q.running {
 		if !other.class.keepsTurns() {

@@ -41,9 +41,10 @@ func (s *Summaries) fallShort(v *view, req *ReadRequest, position uint64, needs 
 		s.mu.Unlock()
 	}
 	isPutOff := len(extras) == 0 && isOfBacklog(first, clock) && s.givesWay() // It comes with the others, and must not be computed alone.
+	isComing := awaitsRound || isPutOff
 	if resumes || imminent {
 		x.Deferred = min(x.Deferred, first)
-		if !resumes && !awaitsRound && !isPutOff && first < clock-overdueAfter {
+		if !resumes && !isComing && first < clock-overdueAfter {
 			s.want(v, needs)
 		}
 		return
@@ -59,7 +60,7 @@ func (s *Summaries) fallShort(v *view, req *ReadRequest, position uint64, needs 
 	case len(extras) > 0:
 		delay = Coming
 	}
-	if delay <= Late && !awaitsRound && !isPutOff {
+	if delay <= Late && !isComing {
 		s.want(v, needs)
 	}
 	x.Delay = max(x.Delay, delay)
