@@ -64,6 +64,8 @@ The first build had the people's and the rules' lines, and a rest between rounds
 | whole convoys, and half the least shares | 1.4 | Taking samples in has two thirds of the cores, and garbage a tenth |
 | rounds in a line, in place of their rests | 1.2 | The same. It gained nothing that one run shows, but it is a bound, and less code |
 
+With the last build, 2,400 hosts by pairs had no gateway for 60 s. Their backlog then came at 1.4 times the live rate, so it shrank, but was not in after two minutes.
+
 **A wrong guess:** parsing a new plan took the turns of history, and so was rationed. A fleet of pairs that began with a backlog could then not load its rules. It now has no ration.
 
 ## What it costs, and what stands in the way
