@@ -13,9 +13,10 @@ Every dashboard failed, and 104 of 125 pages never came. At 77% the backlog near
 - A read says whether it is a rule's, so a panel on a rule's view no longer gets the alerts' turns. Between servers that is behind the gate `NamedAskers`.
 - The readers of a held view are refused once its line of mends is 10 s long. Rules' mends are bounded by their workers.
 
-With calm at 66 to 68%, the same fault now ends in 60 to 90 s, after which no dashboard fails. No page is lost.
+With calm at 63 to 68%, the same fault's backlog was drained in three runs of three, and no page was lost. Dashboards were back after about 90 and 120 s in two.
+**In the third, 39% still failed from 130 s on.** A build shared its cores for two minutes, and it was not repeated.
 
-**What is left.** At 77% the backlog shrinks, but [takes over two minutes](../../open/a-backlog-sustains-itself.md). A whole fleet that is late in a rush at that load still falls behind.
+**What is left.** Dashboards can stay away for a minute after the backlog is in, and we have not traced why. Under `--memory 1664MiB`, a server still called itself full after that fault, and refused 161 of 400 new pods. At 77% the backlog shrinks, but [takes over two minutes](../../open/a-backlog-sustains-itself.md). A whole fleet that is late in a rush at that load still falls behind.
 
 **Test.** `TestReadersLeaveABacklogItsCoresHoweverManyTheyAre` has the rule, on a fake clock. The parts are in `TestOnlyABacklogThatShrinksSlowlyCountsAsSlow`, `TestOnlyTheRulesWhoseOwnHostsAreLateGiveWayToABacklog`,
 `TestViewsThatWaitForABacklogGetTheirStepsTogether`, `TestATaskLeavesItsLineWithItsReader`, `TestARuleMendsBesideALongLineAndAPanelOnItsViewDoesNot` and `TestTheLineOfHeldViewsMendsHasABound`.
