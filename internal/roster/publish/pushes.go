@@ -249,6 +249,8 @@ func (r *pushReader) decide(p push) (due int64) {
 		r.decideMarker(p, sample, p.lane)
 	case scraped && own.Dated && r.targetOf(p.column) != nil:
 		r.decideDated(p, sample)
+	case scraped && own.Dated && r.goesBy(format.FederatedSeries):
+		return r.decideTurnless(p, sample, own)
 	case scraped && (r.givesWay(p.lane, sample) || r.isRefilled(p.lane, sample)):
 	case scraped:
 		r.decideScraped(p, sample, own)

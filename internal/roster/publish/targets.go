@@ -189,26 +189,45 @@ func (s *Splice) scrapes(lane Lane) bool {
 // Date says that a collector's scrape has had a series with its target's own timestamp.
 func (s *Splice) Date(i int32) { s.columns[i].dated = true }
 
-// hasNoTurns reports whether a dated series has no up beside it, and then takes it out of its target. No time shows which scrape a sample
-// is of. But all senders read the same samples, so each of those is simply published once.
+// hasNoTurns reports whether a dated series has no up beside it that tells turns, and then takes it out of its target. No time shows
+// which scrape a sample is of, so each is decided by itself; see turnless.go.
 func (s *Splice) hasNoTurns(i int32) bool {
-	t := s.targetOf(i)
-	if (t != nil && len(t.ups) > 0) || s.source.Target(i) != i {
+	t, up := s.targetOf(i), s.source.Target(i)
+	if (t != nil && slices.ContainsFunc(t.ups, s.tellsTurns)) || (up != i && s.tellsTurns(up)) {
 		return false
 	}
 	if t == nil && s.goesBy(format.ResultsOfRules) && s.isBesideUp(i) {
 		return false
 	} else if t != nil {
-		t.columns = slices.DeleteFunc(t.columns, func(other int32) bool { return other == i })
-		s.columns[i].target, t.spellings = 0, nil
-		s.relist()
+		s.dropColumn(t, i)
 	}
 	return true
 }
 
+// tellsTurns reports whether an up has the times of its senders' scrapes. One that is federated has another scraper's.
+func (s *Splice) tellsTurns(up int32) bool {
+	isDatedFor := func(lane Lane) bool { return s.source.Standing(lane, up).Dated && s.source.Sender(lane).Collects }
+	return !s.goesBy(format.FederatedSeries) || !(s.columns[up].dated || slices.ContainsFunc(s.source.Lanes(), isDatedFor))
+}
+
+func (s *Splice) dropColumn(t *target, i int32) {
+	isIt := func(other int32) bool { return other == i }
+	t.columns = slices.DeleteFunc(t.columns, isIt)
+	if slices.Contains(t.ups, i) {
+		t.ups = slices.DeleteFunc(t.ups, isIt)
+		for n := range t.contenders {
+			if t.contenders[n].witness == i {
+				t.contenders[n].witness = -1
+			}
+		}
+	}
+	s.columns[i].target, t.spellings = 0, nil
+	s.relist()
+}
+
 // isBesideUp reports whether a series that has no target yet has the job and member of one with an up.
 func (s *Splice) isBesideUp(i int32) bool {
-	return slices.ContainsFunc(s.byKey[s.keyOf(s.memberOf(i), i)], func(t *target) bool { return len(t.ups) > 0 })
+	return slices.ContainsFunc(s.byKey[s.keyOf(s.memberOf(i), i)], func(t *target) bool { return slices.ContainsFunc(t.ups, s.tellsTurns) })
 }
 
 // enter gives a series a target, and makes a lane one of its contenders, unless that has been done.

@@ -48,4 +48,6 @@ const (
 	SalvagedDays Gate = 9
 	// ImportedHistory shows what an import has of a series wherever that has no scrape, and refuses what would double another import's.
 	ImportedHistory Gate = 9
+	// FederatedSeries takes no dated up for a target's turns, and shows a dated series that has none from one sender at a time.
+	FederatedSeries Gate = 9
 )

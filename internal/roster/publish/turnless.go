@@ -1,0 +1,61 @@
+package publish
+
+import (
+	"slices"
+
+	"vouch/internal/roster/absence"
+	"vouch/internal/wire/batch"
+)
+
+// A dated series without an up that tells turns has no owner. Nor need its senders read the same samples: they may federate
+// different servers of a pair, or one server at different times. So the sender whose value was published last goes on, and
+// another's value is published only in a step that has none.
+
+// decideTurnless publishes such a value or passes it over, or returns when to look at it again.
+func (r *pushReader) decideTurnless(p push, sample Sample, own Standing) (due int64) {
+	interval := r.interval(own)
+	if _, taken := sampleAt(r.published(around(p.t, 0)), p.t); taken || r.givesWay(p.lane, sample) || r.isRefilled(p.lane, sample) {
+		return done
+	}
+	sent := valuesOf(r.sentBy(r.name(p.lane), around(p.t, longestTurn)))
+	step := max(interval, shortestGapNear(sent, p.t))
+	near := r.published(around(p.t, 2*step))
+	before, after := neighbours(near, p.t)
+	isOthers := func(s Sample) bool { // A sample that both have sent is one source's, as is the lane's next.
+		_, isShared := sampleAt(sent, s.T)
+		return s.isValue() && !isShared && r.isRivals(p.lane, s.T)
+	}
+	isUp := roleOf(r.source.Metric(p.column)) == up
+	supplies := func(s Sample, within int64) bool {
+		if isUp && s.F == 0 && sample.F != 0 { // A target is down only if no sender finds it up.
+			within = 0
+		} else if isUp && s.F != 0 && sample.F == 0 {
+			within = widestGap(step)
+		}
+		return isOthers(s) && max(s.T-p.t, p.t-s.T) < within
+	}
+	// The two add up to more than a step, so that senders which are half a step apart do not both find room.
+	if supplies(before, step*3/5) || supplies(after, step/2) {
+		return done
+	}
+	if meetsOther := isOthers(before) || isOthers(after); !meetsOther || isUp || r.fits(p.lane, sample, step) {
+		r.put(p.lane, sample, min(after.T, p.t+2*step+1))
+		return done
+	}
+	if due := p.arrived + interval + TurnWait; due > r.now() && after.T == batch.Forever { // The other's next may take its place.
+		return due
+	}
+	if after.T == batch.Forever || before.T < after.T-widestGap(step) {
+		r.source.Name(p.column, batch.Span{From: p.t - 1, To: min(p.t+step, after.T-1)}, absence.Plain)
+	}
+	return done
+}
+
+// shortestGapNear is that between the few samples around a time, or 0.
+func shortestGapNear(samples []Sample, t int64) (gap int64) {
+	place := slices.IndexFunc(samples, func(s Sample) bool { return s.T >= t })
+	for n := max(place-1, 1); n <= place+1 && n < len(samples); n++ {
+		gap = shorter(gap, samples[n].T-samples[n-1].T)
+	}
+	return gap
+}
