@@ -62,7 +62,7 @@ func (r *result) err() error {
 // forward saves a push. While it waits it holds only the compressed body and the batches: on the
 // rare occasion that a shard has forgotten a series list, the body is decoded again.
 func (r *receiver) forward(ctx context.Context, proto protocol, body []byte, held *reservation) (counts, error) {
-	out, err := r.prepare(ctx, proto, body, pass{})
+	out, err := r.prepareFirst(ctx, proto, body)
 	if err != nil {
 		return counts{}, err
 	}
@@ -128,6 +128,29 @@ type pass struct {
 	recount *recount        // takes the batches, and nothing is sent
 }
 
+// prepareFirst refuses series as not a team's only by a definition that is confirmed.
+func (r *receiver) prepareFirst(ctx context.Context, proto protocol, body []byte) (*outgoing, error) {
+	for isAgain := false; ; isAgain = true {
+		out, err := r.prepare(ctx, proto, body, pass{})
+		if err != nil || out.decoded.refusedFor == nil {
+			return out, err
+		}
+		t, foreign := out.decoded.refusedFor, out.decoded.foreign
+		stands, err := r.confirmTeam(ctx, t)
+		if stands {
+			if foreign > 0 {
+				r.noteForeign(t, foreign)
+			}
+			return out, nil
+		}
+		out.release()
+		if err != nil || isAgain {
+			r.heldUp(ctx, 0, false)
+			return nil, unconfirmedTeam(t)
+		}
+	}
+}
+
 // prepare turns a push into batches.
 func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, this pass) (*outgoing, error) {
 	isFirst := this.only == nil && this.recount == nil
@@ -171,8 +194,8 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, thi
 		if access.GrantOf(ctx).IsTenant {
 			p.labelFor(sender.Team)
 		}
-		if foreign := p.confineToTeam(sender, !isFirst, r.cluster.Clock().Now().UnixMilli()); foreign > 0 && isFirst {
-			r.noteForeign(sender, foreign)
+		if found.foreign = p.confineToTeam(sender, !isFirst, r.cluster.Clock().Now().UnixMilli()); p.refusals.forbidden {
+			found.refusedFor = sender
 		}
 	} else {
 		p.confine(access.GrantOf(ctx))

@@ -32,6 +32,9 @@ type decoded struct {
 	exemplars    int // fit to be saved or not
 	untranslated int // OTLP points that gave no sample
 	refusals     int
+
+	refusedFor *pushingTeam // if some series are not its own
+	foreign    int64        // their samples
 }
 
 func (o *outgoing) hasSeveralHosts() bool {

@@ -35,9 +35,10 @@ type TeamLister interface {
 
 // knownTeams are the cluster's. They are fetched only while some team's token pushes.
 type knownTeams struct {
-	fetching sync.Mutex // guards fetched
+	fetching sync.Mutex // guards the next two
 	fetched  time.Time
-	byName   sync.Map // a *pushingTeam
+	failed   time.Time // when the list last could not be confirmed
+	byName   sync.Map  // a *pushingTeam
 }
 
 // A pushingTeam is what a gateway keeps for one.
@@ -45,6 +46,8 @@ type pushingTeam struct {
 	*team.Team
 	samples team.Rate
 	foreign atomic.Int64 // samples that were refused as not its own, and of which no server has been told
+
+	confirmed atomic.Pointer[time.Time] // when a majority last had this definition
 
 	mu      sync.Mutex      // guards checked
 	checked map[uint64]bool // the fingerprints of pieces that have only its series
@@ -78,22 +81,62 @@ func (r *receiver) admitTeam(ctx context.Context, isRetry bool) (*pushingTeam, e
 	return t, err
 }
 
+// confirmTeam comes before series are refused as not a team's, which their sender then drops. The list may be that of a server which is cut off.
+// It reports false if the team has changed.
+func (r *receiver) confirmTeam(ctx context.Context, t *pushingTeam) (stands bool, err error) {
+	k := &r.teams
+	if t.isConfirmed() {
+		return true, nil
+	}
+	k.fetching.Lock()
+	defer k.fetching.Unlock()
+	if current, _ := k.byName.Load(t.Name); current != t || t.isConfirmed() {
+		return current == t, nil
+	} else if time.Since(k.failed) < teamsLife {
+		return false, unconfirmedTeam(t)
+	} else if !r.fetchTeams(ctx, true) {
+		k.failed = time.Now()
+		return false, unconfirmedTeam(t)
+	}
+	current, _ := k.byName.Load(t.Name)
+	return current == t, nil
+}
+
+func unconfirmedTeam(t *pushingTeam) error {
+	return fmt.Errorf("nothing was taken: some series seem not to be team %s's, and the cluster has not confirmed that it is still %s; send again later", t.Name, t.Selector)
+}
+
+func (t *pushingTeam) isConfirmed() bool {
+	at := t.confirmed.Load()
+	return at != nil && time.Since(*at) < teamsLife
+}
+
 // refreshTeams unlocks fetching. It keeps the old list while the cluster is away.
 func (r *receiver) refreshTeams(ctx context.Context) {
+	defer r.teams.fetching.Unlock()
+	if time.Since(r.teams.fetched) >= teamsLife {
+		r.fetchTeams(ctx, false)
+	}
+}
+
+// fetchTeams needs fetching, and reports whether the cluster has answered.
+func (r *receiver) fetchTeams(ctx context.Context, confirm bool) bool {
 	k := &r.teams
-	defer k.fetching.Unlock()
 	lister, ok := r.cluster.(TeamLister)
-	if !ok || time.Since(k.fetched) < teamsLife {
-		return
+	if !ok {
+		return false
 	}
 	report, told := k.pushed(time.Now()), k.foreign()
+	if confirm {
+		report[apiv1.ConfirmTeams] = 1
+	}
 	for t, samples := range told {
 		report[apiv1.ForeignPrefix+t.Name] = float64(samples)
 	}
 	all, err := lister.Teams(ctx, report)
 	k.fetched = time.Now()
 	if err != nil {
-		return
+		return false
 	}
 	for t, samples := range told {
 		t.foreign.Add(-samples)
@@ -109,8 +152,11 @@ func (r *receiver) refreshTeams(ctx context.Context) {
 	for name, old := range k.byName.Range {
 		if !slices.Contains(all, old.(*pushingTeam).Team.Team) {
 			k.byName.Delete(name)
+		} else if confirm {
+			old.(*pushingTeam).confirmed.Store(new(k.fetched))
 		}
 	}
+	return true
 }
 
 // pushed returns the rates of the teams that are closest to their limits.

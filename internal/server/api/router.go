@@ -13,6 +13,7 @@ import (
 	"vouch/internal/team"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
+	"vouch/internal/wire/refusal"
 )
 
 // A router knows which of its routes keep a team to its own. Every other route refuses a team's token, so a
@@ -61,7 +62,8 @@ func (routes *router) HandleForTeams(pattern string, h http.Handler) {
 			h.ServeHTTP(w, r)
 			return
 		}
-		t, err := routes.findTeam(r.Context(), cmp.Or(name, r.Header.Get(apiv1.TeamHeader)))
+		name = cmp.Or(name, r.Header.Get(apiv1.TeamHeader))
+		t, err := routes.findTeam(r.Context(), name)
 		ctx := team.With(r.Context(), t)
 		if err == nil && isRead {
 			var visit *team.Visit
@@ -73,7 +75,10 @@ func (routes *router) HandleForTeams(pattern string, h http.Handler) {
 		}
 		if err != nil {
 			refused := call.New(w, r.WithContext(ctx))
-			_ = refused.ReadBody() // It is only for the log.
+			isWhole := refused.ReadBody() == nil
+			if isUnsure := t == nil && call.Classify(err).Refused == refusal.Unavailable; isUnsure && isWhole && routes.dispatcher.ForwardForTeam(refused, name, !isRead) {
+				return
+			}
 			routes.dispatcher.Fail(refused, call.Classify(err), certificate.Certificate{Error: certificate.NoError})
 			return
 		}

@@ -14,6 +14,9 @@ const TenantHeader = "X-Scope-OrgID"
 // ThanosTenantHeader is the same for clients of Thanos.
 const ThanosTenantHeader = "THANOS-TENANT"
 
+// ConfirmTeams is a parameter of TeamsPath that is no team's name. With it a server answers only once a majority has confirmed its list.
+const ConfirmTeams = "?confirm"
+
 // ForeignPrefix comes before a team's name in a gateway's parameters to TeamsPath, for the samples that it has lately refused as not the team's.
 const ForeignPrefix = "!"
 

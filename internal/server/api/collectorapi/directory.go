@@ -66,12 +66,17 @@ func (a *handler) directory(c *call.Call) error {
 	return c.SendJSON(d)
 }
 
-// teamsForGateway confirms nothing, since gateways ask all the time. Their parameters say how many samples a second some teams push,
+// teamsForGateway confirms only on request, since gateways ask all the time. Their parameters say how many samples a second some teams push,
 // and how many have been refused as not theirs.
 func (a *handler) teamsForGateway(c *call.Call) error {
 	b := a.Node.Backend()
 	if b == nil || !b.Control.Ready() {
 		return call.ErrStarting
+	}
+	if c.R.URL.Query().Has(apiv1.ConfirmTeams) {
+		if err := b.ConfirmPlan(c.R.Context()); err != nil {
+			return err
+		}
 	}
 	policy := b.Control.Policy()
 	for name, values := range c.R.URL.Query() {

@@ -49,6 +49,22 @@ func (d *Dispatcher) Forward(ctx context.Context, c *call.Call) bool {
 	return len(peers) > 0 && d.forwardTo(ctx, c, peers[0], false)
 }
 
+// ForwardForTeam is Forward for a call whose team this server cannot look up. The peer keeps it to the team of that name.
+func (d *Dispatcher) ForwardForTeam(c *call.Call, name string, isChange bool) bool {
+	ctx, timeout := c.R.Context(), d.Timeout
+	if isChange {
+		var err error
+		if ctx, err = c.BeginChange(); err != nil {
+			return false
+		}
+		timeout = ChangeTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	c.R.Header.Set(apiv1.TeamHeader, name)
+	return name != "" && d.Forward(ctx, c)
+}
+
 // ForwardOldCut looks for a peer that keeps a cut from before this server joined or restarted.
 func (d *Dispatcher) ForwardOldCut(ctx context.Context, c *call.Call) bool {
 	c.PeersLacking = 0
@@ -77,6 +93,8 @@ func (d *Dispatcher) forwardTo(ctx context.Context, c *call.Call, peer Peer, nee
 	req.Header.Set(ForwardedHeader, "1")
 	if t := c.Team(); t != nil { // The peer sees only this server's certificate.
 		req.Header.Set(apiv1.TeamHeader, t.Name)
+	} else if name := c.R.Header.Get(apiv1.TeamHeader); name != "" {
+		req.Header.Set(apiv1.TeamHeader, name)
 	}
 	req.Header.Set(apiv1.AddressHeader, c.R.RemoteAddr)
 	for _, name := range []string{"Accept", "Content-Type", batch.ReplicaLabelHeader, apiv1.AddressHeader, apiv1.AgentHeader, apiv1.DashboardHeader} {
