@@ -78,3 +78,33 @@ func TestAServerHearsOnceOfWhatIsNotATeams(t *testing.T) {
 		}
 	})
 }
+
+// clusterCutOff has an old list of teams at the server that a gateway prefers.
+type clusterCutOff struct {
+	*shardtest.Cluster
+	hasMajority *atomic.Bool
+}
+
+func (c clusterCutOff) Teams(_ context.Context, report map[string]float64) ([]apiv1.Team, error) {
+	if _, confirms := report[apiv1.ConfirmTeams]; !confirms {
+		return []apiv1.Team{{Name: "wide", Selector: `{k=~"w.+"}`}}, nil
+	} else if !c.hasMajority.Load() {
+		return nil, context.DeadlineExceeded
+	}
+	return []apiv1.Team{{Name: "wide", Selector: `{k=~"w.+|new"}`}}, nil
+}
+
+func TestOnlyAConfirmedListOfTeamsMakesASenderDropSamples(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, hasMajority := newGateway(t), new(atomic.Bool)
+		inner := Handler(clusterCutOff{g.cluster, hasMajority}, defaults)
+		g.handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { inner.ServeHTTP(w, access.WithGrant(r, tenant("wide"))) })
+		g.write(http.StatusServiceUnavailable, "has not confirmed", sample(g.now, 1, "__name__", "x", "instance", "h", "k", "new"))
+		g.write(http.StatusNoContent, "", sample(g.now, 1, "__name__", "x", "instance", "h", "k", "w1"))
+		hasMajority.Store(true)
+		time.Sleep(teamsLife)
+		g.write(http.StatusNoContent, "", sample(g.now, 1, "__name__", "x", "instance", "h", "k", "new"))
+		g.write(http.StatusForbidden, "|new", sample(g.now, 1, "__name__", "x", "instance", "h", "k", "other"))
+		time.Sleep(3 * teamsLife)
+	})
+}

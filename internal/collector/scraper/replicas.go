@@ -2,7 +2,6 @@ package scraper
 
 import (
 	"maps"
-	"slices"
 	"sync"
 
 	"github.com/prometheus/common/model"
@@ -22,8 +21,8 @@ const readsWithin = 10_000
 // A replicated is a sample that has had a replica label.
 type replicated struct {
 	stream.Sample
-	producer, replica string
-	scraped           labels.Labels // with that label
+	replica string
+	scraped labels.Labels // with that label
 }
 
 // leaders says from which replica each such series is taken. The zero value is ready.
@@ -32,150 +31,162 @@ type leaders struct {
 	bySeries map[labels.Labels]leader
 }
 
-type leader struct {
+// An offer is the newest sample that one replica has had of a series.
+type offer struct {
 	target  *target
 	replica string
 	until   int64 // it has missed a scrape by then
-	given   int64 // the target's last scrape that has had a sample of the series
-	slow    int64 // until then the servers are taken to scrape more seldom than the target is scraped
-	t       int64 // its newest sample
+	t       int64
 	f       float64
 	h       *histogram.FloatHistogram
-	rival   rival
 }
 
-// A rival is the newest sample that another replica has offered.
-type rival struct {
-	t, step int64 // the latter is the time since the one before, or 0
-	f       float64
-	until   int64
+func offerOf(t *target, s replicated) offer {
+	return offer{t, s.replica, t.last + t.interval*11/10, s.T, s.F, s.H}
 }
 
-func (r *rival) hear(s stream.Sample, until int64) {
-	if s.T > r.t && r.t != 0 {
-		r.step = s.T - r.t
-	}
-	if s.T >= r.t {
-		r.t, r.f, r.until = s.T, s.F, until
-	}
+func (o offer) isFrom(other offer) bool {
+	return o.target == other.target && o.replica == other.replica
 }
 
-// outdoes reports whether the rival has a scrape that the leader's server has missed or failed. Such a server goes on answering,
-// with its last samples or with an up of 0.
-func (r rival) outdoes(s stream.Sample, now int64) bool {
-	if r.step == 0 || now > r.until {
-		return false
-	}
-	widestStep := r.step * 3 / 2
-	differsOnZero := s.F == 0 && r.f != 0 && s.T <= r.t+widestStep
-	return r.t > s.T+widestStep || (differsOnZero && isUp(s))
+type leader struct {
+	offer
+	rival offer // the newest of the other replicas
+	step  int64 // the time since the rival's one before, or 0
+	given int64 // the last scrape that has had a sample of the series
+	slow  int64 // until then the servers are taken to scrape more seldom than they are federated
 }
 
-func isUp(s stream.Sample) bool { return s.Labels.Get(model.MetricNameLabel) == "up" }
+func isUp(l labels.Labels) bool { return l.Get(model.MetricNameLabel) == "up" }
 
 // elect adds to a target's last scrape the samples that no other replica supplies, and has the target forget the others' series.
-func (l *leaders) elect(t *target, offered []replicated, found scrapes) {
+func (l *leaders) elect(t *target, offered []replicated, found scrapes, producerLabel string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.bySeries == nil {
 		l.bySeries = map[labels.Labels]leader{}
 	}
-	give := func(s replicated) { found.of(s.producer).Samples = append(found.of(s.producer).Samples, s.Sample) }
+	give := func(s stream.Sample) {
+		scrape := found.of(s.Labels.Get(producerLabel))
+		scrape.Samples = append(scrape.Samples, s)
+	}
+	var others []replicated
 	for _, s := range offered {
 		if former := t.series[s.scraped]; former != nil { // An earlier run has saved the label. Without a marker, both would count.
 			former.stamped = 0
 		}
+		if l.goesOn(t, s) {
+			give(s.Sample)
+		} else {
+			others = append(others, s)
+		}
 	}
-	for _, takes := range []func(*target, *replicated) bool{l.goesOn, l.takesOver, l.repeats} {
-		offered = slices.DeleteFunc(offered, func(s replicated) bool {
-			taken := takes(t, &s)
-			if taken {
-				give(s)
-			}
-			return taken
-		})
+	isPassedOver := map[labels.Labels]bool{}
+	for _, s := range others {
+		if takes, isOwn := l.takesOver(t, s); takes {
+			give(s.Sample)
+		} else if isOwn {
+			isPassedOver[s.Labels] = true
+		}
 	}
 	if len(l.bySeries) == 0 {
 		return
 	}
 	for name := range t.series {
-		if present, led := l.bySeries[name]; led && present.target != t && t.last <= present.until {
+		switch present, led := l.bySeries[name]; {
+		case !led:
+		case present.target != t && t.last <= present.until:
 			delete(t.series, name)
 			t.changed = true
+		case present.target == t && present.given != t.last && !t.failed && (isPassedOver[name] || present.hasRival(t.last)): // It has not ended.
+			present.standIn(t, name)
+			l.bySeries[name] = present
+			give(stream.Sample{Labels: name, T: present.t, F: present.f, H: present.h})
 		}
 	}
 }
 
-// goesOn takes the leader's own sample, or the first of a series. If the leader is outdone its lead runs out.
-func (l *leaders) goesOn(t *target, s *replicated) bool {
+// goesOn takes the leader's own sample unless it is outdone, or the first of a series.
+func (l *leaders) goesOn(t *target, s replicated) bool {
 	present, led := l.bySeries[s.Labels]
-	if led && (!present.is(t, s) || present.rival.outdoes(s.Sample, t.last)) {
+	o := offerOf(t, s)
+	if led && (!o.isFrom(present.offer) || present.isOutdone(s.Sample, t.last)) {
 		return false
 	}
-	present.noteRepeat(t, s.T == present.t)
-	l.bySeries[s.Labels] = present.with(t, s)
+	present.noteRepeat(o, present.offer)
+	present.offer, present.given = o, t.last
+	l.bySeries[s.Labels] = present
 	return true
 }
 
-// takesOver takes another replica's sample if the leader has none to give.
-func (l *leaders) takesOver(t *target, s *replicated) (takes bool) {
-	present := l.bySeries[s.Labels]
-	if present.is(t, s) {
-		return false
+// takesOver takes another replica's sample if the leader has none to give. isOwn says that the target leads the series.
+func (l *leaders) takesOver(t *target, s replicated) (takes, isOwn bool) {
+	present, o := l.bySeries[s.Labels], offerOf(t, s)
+	if o.isFrom(present.offer) {
+		return false, true
 	}
-	present.noteRepeat(t, s.T == present.rival.t)
-	present.rival.hear(s.Sample, t.leadsUntil())
-	if takes = present.yieldsTo(t, s); takes {
-		present.rival = rival{t: present.t, step: present.rival.step, f: present.f, until: present.until}
-		present = present.with(t, s)
+	present.noteRepeat(o, present.rival)
+	if o.t > present.rival.t && present.rival.t != 0 {
+		present.step = o.t - present.rival.t
+	}
+	if o.t >= present.rival.t {
+		present.rival = o
+	}
+	if takes = present.yieldsTo(o, s.Labels); takes {
+		present.offer, present.rival, present.given = o, present.offer, t.last
 	}
 	l.bySeries[s.Labels] = present
-	return takes
+	return takes, present.target == t
 }
 
-// repeats puts the newest sample in the place of one that the leader's own target has passed over. Otherwise the series would end.
-func (l *leaders) repeats(t *target, s *replicated) bool {
-	present := l.bySeries[s.Labels]
-	if present.target != t || present.given == t.last {
+func (p *leader) noteRepeat(o, before offer) {
+	if o.t == before.t {
+		p.slow = o.target.last + 2*max(p.step, o.target.interval)
+	}
+}
+
+// isOutdone reports whether the rival has a scrape that the leader's server has missed or failed. Such a server goes on answering,
+// with its last samples or with an up of 0.
+func (p *leader) isOutdone(s stream.Sample, now int64) bool {
+	if p.step == 0 || now > p.rival.until {
 		return false
 	}
-	present.given = t.last
-	l.bySeries[s.Labels] = present
-	s.Sample = stream.Sample{Labels: s.Labels, T: present.t, F: present.f, H: present.h}
-	return true
+	widestStep := p.step * 3 / 2
+	differsOnZero := s.F == 0 && p.rival.f != 0 && s.T <= p.rival.t+widestStep
+	return p.rival.t > s.T+widestStep || (differsOnZero && isUp(s.Labels))
 }
 
-func (t *target) leadsUntil() int64 { return t.last + t.interval*11/10 }
-
-func (p leader) is(t *target, s *replicated) bool { return p.target == t && p.replica == s.replica }
-
-func (p leader) with(t *target, s *replicated) leader {
-	p.target, p.replica, p.until, p.given = t, s.replica, t.leadsUntil(), t.last
-	p.t, p.f, p.h = s.T, s.F, s.H
-	return p
+func (p *leader) mayFakeReset(o offer, name labels.Labels) bool {
+	return o.f < p.f && o.t < p.t+readsWithin && !isUp(name)
 }
 
-func (p *leader) noteRepeat(t *target, isRepeat bool) {
-	if isRepeat {
-		p.slow = t.last + 2*max(p.rival.step, t.interval)
-	}
-}
-
-// yieldsTo reports whether another replica's sample is the series' next.
-func (p leader) yieldsTo(t *target, s *replicated) bool {
-	fakesReset := s.F < p.f && s.T < p.t+readsWithin && !isUp(s.Sample)
+// yieldsTo reports whether another replica's sample, which its target has just read, is the series' next.
+func (p *leader) yieldsTo(o offer, name labels.Labels) bool {
+	t := o.target
 	switch {
-	case s.T <= p.t:
+	case o.t <= p.t:
 		return false
-	case p.target != t:
-		return t.last > p.until && !fakesReset
-	case p.given == t.last, fakesReset && s.T <= p.given: // One that is dated after the last scrape was also read after it.
+	case t != p.target:
+		return t.last > p.until && !p.mayFakeReset(o, name)
+	case p.given == t.last, o.t <= p.given && p.mayFakeReset(o, name): // One that is dated after the last scrape was also read after it.
 		return false
-	case t.last <= p.slow && (p.rival.step == 0 || s.T <= p.t+p.rival.step/2): // It is of the turn that has been saved.
+	case t.last <= p.slow && (p.step == 0 || o.t <= p.t+p.step/2): // It is of the turn that has been saved.
 		return false
 	}
-	isDownAlone := s.F == 0 && p.f != 0 && s.T <= p.t+max(p.rival.step, 2*t.interval)*3/2
-	return !isDownAlone || !isUp(s.Sample)
+	isDownAlone := o.f == 0 && p.f != 0 && o.t <= p.t+max(p.step, 2*t.interval)*3/2
+	return !isDownAlone || !isUp(name)
+}
+
+// hasRival reports whether another replica still has the series, and keeps up.
+func (p *leader) hasRival(now int64) bool { return now <= p.rival.until && p.rival.t > p.t-2*p.step }
+
+// standIn is for a scrape of the leader's target that has no sample to save. If another target has read the next, that one
+// leads from now on. Otherwise the last is repeated, and the lead runs out.
+func (p *leader) standIn(t *target, name labels.Labels) {
+	if p.rival.target != t && p.hasRival(t.last) && p.rival.t > p.t+p.step/2 && !p.mayFakeReset(p.rival, name) {
+		p.offer, p.rival = p.rival, p.offer
+	}
+	p.given = t.last
 }
 
 // passOn gives a target the lead that the one it replaces has had.

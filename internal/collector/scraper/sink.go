@@ -143,7 +143,7 @@ func (a *appender) add(sample stream.Sample, options storage.AOptions) {
 	producer := sample.Labels.Get(a.ProducerLabel)
 	found := a.scrapes.of(producer)
 	if a.isReplicated(sample.Labels) {
-		r := replicated{Sample: sample, producer: producer, scraped: sample.Labels}
+		r := replicated{Sample: sample, scraped: sample.Labels}
 		r.Labels, r.replica = a.CutReplica(sample.Labels)
 		a.replicated = append(a.replicated, r)
 	} else {
@@ -173,9 +173,10 @@ func (a *appender) Commit() error {
 	defer t.mu.Unlock()
 	t.first = t.last == 0
 	t.alignment = a.timestamper.follow(t.alignment)
-	a.leaders.elect(t, a.replicated, a.scrapes)
+	t.failed = a.up == 0
+	a.leaders.elect(t, a.replicated, a.scrapes, a.ProducerLabel)
 	ahead := a.timestamper.apply(a.scrapes, t.last)
-	t.failed, t.dropped = a.up == 0, int(a.offered)-a.beforeUp+len(ahead)
+	t.dropped = int(a.offered) - a.beforeUp + len(ahead)
 	t.reached = t.reached || !t.failed
 	t.see(a.scrapes)
 	for _, l := range append(ahead, a.farAhead...) {

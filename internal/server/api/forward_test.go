@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -17,6 +18,7 @@ import (
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/server/querylog"
 	"vouch/internal/team"
+	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 )
@@ -147,4 +149,20 @@ func TestACutIsNotGoneWhileAServerThatMayKeepItIsAway(t *testing.T) {
 	f("a restart", (*querytest.Rig).Restart, "unavailable")
 	f("20 minutes", func(r *querytest.Rig) { r.Advance(20 * time.Minute) }, "cut_expired")
 	f("a deletion", func(r *querytest.Rig) { r.Delete("x", batch.Span{From: batch.Never, To: batch.Forever}) }, "cut_expired")
+}
+
+func TestAStartingServerPassesOnATeamsRequests(t *testing.T) {
+	peer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, r.Header.Get(apiv1.TeamHeader)) }))
+	defer peer.Close()
+	a := New(Config{Node: &starting{dispatch.Peer{URL: peer.URL, Alive: t.Context()}}, Timeout: time.Minute, Registry: prometheus.NewRegistry()})
+	for _, method := range []string{"GET", "DELETE"} {
+		for _, grant := range []access.Grant{{Role: access.Admin}, {Role: access.TeamAdmin, Producer: "ours"}} {
+			w, r := httptest.NewRecorder(), httptest.NewRequest(method, "/api/v1/plan/sets/s", nil)
+			r.Header.Set(apiv1.TeamHeader, "named")
+			a.router.ServeHTTP(w, access.WithGrant(r, grant))
+			if want := cmp.Or(grant.Team(), "named"); w.Body.String() != want {
+				t.Errorf("%s as %v is served as %q, want %q", method, grant, w.Body, want)
+			}
+		}
+	}
 }
