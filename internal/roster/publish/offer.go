@@ -210,7 +210,7 @@ func (o *Offering) offer(i int32, sample Sample) (straight bool) {
 	}
 	isPushed := !o.scrapers.has(o.lane) || o.standing.Stray
 	if isPushed || (o.standing.Dated && o.hasNoTurns(i)) {
-		return o.offerPushed(at, marker)
+		return o.offerPushed(at, marker || (!isPushed && o.isDatedFailure(i, sample)))
 	}
 	t, c := o.enter(o.lane, i)
 	o.learnDating(c, at)

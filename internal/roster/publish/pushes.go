@@ -37,13 +37,13 @@ func (s *Splice) push(p push) { s.pushes = append(s.pushes, p) }
 // IsUrgent reports whether Settle has something to do, though no lane has been reviewed.
 func (s *Splice) IsUrgent() bool { return s.due <= s.now() || s.changed || len(s.pushes) > 0 }
 
-// offerPushed lets a sample go straight if it only carries on what its sender has published.
-func (o *Offering) offerPushed(at int64, marker bool) (straight bool) {
+// offerPushed lets a sample go straight if it only carries on what its sender has published. Another sender may overrule bad news.
+func (o *Offering) offerPushed(at int64, isBadNews bool) (straight bool) {
 	isSentByOther := func(other Lane) bool {
 		return other != o.lane && o.standingOf(other, o.column).Last != batch.Never
 	}
 	followsOwn := o.columns[o.column].tail == o.lane && at > o.newest(o.column)
-	carriesOn := followsOwn && !marker && o.targetOf(o.column) == nil
+	carriesOn := followsOwn && !isBadNews && o.targetOf(o.column) == nil
 	if (carriesOn || !slices.ContainsFunc(o.source.Lanes(), isSentByOther)) && o.takes(at) {
 		return true
 	}

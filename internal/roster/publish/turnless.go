@@ -5,6 +5,7 @@ import (
 
 	"vouch/internal/roster/absence"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // A dated series without an up that tells turns has no owner. Nor need its senders read the same samples: they may federate
@@ -25,30 +26,42 @@ func (r *pushReader) decideTurnless(p push, sample Sample, own Standing) (due in
 		_, isShared := sampleAt(sent, s.T)
 		return s.isValue() && !isShared && r.isRivals(p.lane, s.T)
 	}
-	isUp := roleOf(r.source.Metric(p.column)) == up
+	isUp, fails := roleOf(r.source.Metric(p.column)) == up, r.isDatedFailure(p.column, sample)
 	supplies := func(s Sample, within int64) bool {
-		if isUp && s.F == 0 && sample.F != 0 { // A target is down only if no sender finds it up.
-			within = 0
-		} else if isUp && s.F != 0 && sample.F == 0 {
-			within = widestGap(step)
-		}
-		return isOthers(s) && max(s.T-p.t, p.t-s.T) < within
+		isOverruled := isUp && s.F == 0 && !fails
+		return isOthers(s) && !isOverruled && max(s.T-p.t, p.t-s.T) < within
 	}
 	// The two add up to more than a step, so that senders which are half a step apart do not both find room.
 	if supplies(before, step*3/5) || supplies(after, step/2) {
 		return done
 	}
+	othersDue := p.arrived + interval + TurnWait // The other's next may take its place.
+	if fails {                                   // A target is down only if no sender finds it up.
+		isUpWithin := func(reach int64) bool {
+			return slices.ContainsFunc(r.published(around(p.t, reach)), func(s Sample) bool { return s.F != 0 && isOthers(s) })
+		}
+		if isUpWithin(step) {
+			return done
+		} else if othersDue > r.now() && isUpWithin(2*step+TurnWait) {
+			return othersDue
+		}
+	}
 	if meetsOther := isOthers(before) || isOthers(after); !meetsOther || isUp || r.fits(p.lane, sample, step) {
 		r.put(p.lane, sample, min(after.T, p.t+2*step+1))
 		return done
 	}
-	if due := p.arrived + interval + TurnWait; due > r.now() && after.T == batch.Forever { // The other's next may take its place.
-		return due
+	if othersDue > r.now() && after.T == batch.Forever {
+		return othersDue
 	}
 	if after.T == batch.Forever || before.T < after.T-widestGap(step) {
 		r.source.Name(p.column, batch.Span{From: p.t - 1, To: min(p.t+step, after.T-1)}, absence.Plain)
 	}
 	return done
+}
+
+// isDatedFailure reports whether a sample of a dated series is an up of 0.
+func (s *Splice) isDatedFailure(i int32, sample Sample) bool {
+	return sample.F == 0 && sample.H == nil && s.goesBy(format.FederatedSeries) && roleOf(s.source.Metric(i)) == up
 }
 
 // shortestGapNear is that between the few samples around a time, or 0.
