@@ -5,6 +5,7 @@
 ## access
 
 - [A change was made though its client had closed its TLS, and `/-/reload` did not look for its client at all](access/a-close-of-tls-alone-did-not-stop-a-change.md)
+- [A gateway refused samples by a cut-off server's teams](access/a-gateway-believed-a-cut-off-servers-teams.md)
 - [A gateway without credentials passes on changes of rules, drops and retirements](access/a-gateway-passes-on-changes.md)
 - [One team's series muted another's host](access/a-guest-muted-a-host.md)
 - [A host's token, or a standby that could not reach its targets, had others' endings named as failing](access/a-hosts-failures-named-other-producers.md)
@@ -12,6 +13,7 @@
 - [A spool was deleted while its token was refused](access/a-refused-token-deleted-the-spool.md)
 - [A selector with U+FFFD kept servers down, or dropped nothing](access/a-selector-did-not-read-back.md)
 - [A host that teams share broke a join with `vouch_producer_up`](access/a-shared-host-broke-a-join.md)
+- [A starting server passed on every request but a team's](access/a-starting-server-refused-teams.md)
 - [A team saw another's names in certificates and help texts](access/a-team-saw-anothers-names.md)
 - [A team's edit took the past from the cluster's rule of that name](access/a-teams-edit-emptied-the-clusters-rule.md)
 - [One team's files filled every server, and its sets locked the others out](access/a-teams-files-and-sets-had-no-size.md)
@@ -563,6 +565,7 @@
 - [A pair's late value was missing from clean answers while it waited for the leader](pairs/a-late-value-waited-unnamed.md)
 - [A leader's backlog that comes just after its standby's changes a clean answer](pairs/a-leaders-backlog-overtakes-its-standbys.md)
 - [A failover in a pair's first moments was named](pairs/a-new-pairs-failover-was-named.md)
+- [A pair that was federated through one address lost half its samples](pairs/a-pair-behind-one-address-lost-half.md)
 - [A pair is named around one replica's failed scrape](pairs/a-pair-is-named-around-a-failed-scrape.md)
 - [A pair that differed in its labels, and also faltered, could be miscounted for an interval](pairs/a-pair-that-differs-and-falters.md)
 - [A pair that federated from a pair was a lasting conflict](pairs/a-pair-that-federates-a-pair.md)
@@ -630,6 +633,7 @@
 - [A standby's backlog changes a clean answer at a long interval, or if its host has two jobs](pairs/the-seal-misses-some-stand-ins.md)
 - [Three wrong worlds of new seeds](pairs/three-wrong-worlds-of-new-seeds.md)
 - [One sender a turn broke imports, and closed the hole of a damaged spool](pairs/turns-broke-imports-and-damaged-spools.md)
+- [Two collectors that federated counted twice, or had every sum refused](pairs/two-collectors-that-federated.md)
 - [Where two senders met, a counter seemed to be reset, and a clean rate was thousands of times too high](pairs/two-senders-faked-a-counter-reset.md)
 - [Two senders of one target that are in trouble got a wrong clean answer](pairs/two-senders-in-trouble-get-wrong-answers.md)
 - [Two senders could keep a dead host from being named](pairs/two-senders-pause-absence.md)

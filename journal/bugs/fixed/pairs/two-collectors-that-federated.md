@@ -7,7 +7,7 @@
 **Cause.** The shard published every sender's samples of a dated series without an `up`, as if all read the same ones. And it took a federated `up` for one that tells turns, though a dated sample is no turn. So nobody ever had the target.
 
 **Fix.** In format 9 a dated `up` tells no turns. Series without turns are shown from the sender that was published last, and another's value only in a step that has none (`publish/turnless.go`).
-The step is the longer of the sender's interval and its samples' own gap. An `up` of 0 gives way to another sender's 1. A value that could fake a reset waits for the other's next, and is named if that does not come.
+The step is the longer of the sender's interval and its samples' own gap. An `up` of 0 waits for another sender's 1, and gives way to it. Without the wait, a sender whose zeros came sooner kept them all, which the test showed now and then. A value that could fake a reset waits for the other's next, and is named if that does not come.
 The series leave the target that format 8 gave them with their next sample.
 
 **Options.** A lane for each federated server would need another encoding, and collectors write format 8. Taking a federated `up` for turns was not tried: its lane goes by the collector's scrapes, whose interval may be another.
