@@ -194,7 +194,8 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, thi
 		if access.GrantOf(ctx).IsTenant {
 			p.labelFor(sender.Team)
 		}
-		if found.foreign = p.confineToTeam(sender, !isFirst, r.cluster.Clock().Now().UnixMilli()); p.refusals.forbidden {
+		found.foreign = p.confineToTeam(sender, !isFirst, r.cluster.Clock().Now().UnixMilli())
+		if p.refusals.forbidden {
 			found.refusedFor = sender
 		}
 	} else {

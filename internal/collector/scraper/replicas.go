@@ -93,12 +93,14 @@ func (l *leaders) elect(t *target, offered []replicated, found scrapes, producer
 		return
 	}
 	for name := range t.series {
-		switch present, led := l.bySeries[name]; {
+		present, led := l.bySeries[name]
+		isLacking := present.target == t && present.given != t.last && !t.failed
+		switch {
 		case !led:
 		case present.target != t && t.last <= present.until:
 			delete(t.series, name)
 			t.changed = true
-		case present.target == t && present.given != t.last && !t.failed && (isPassedOver[name] || present.hasRival(t.last)): // It has not ended.
+		case isLacking && (isPassedOver[name] || present.hasRival(t.last)): // It has not ended.
 			present.standIn(t, name)
 			l.bySeries[name] = present
 			give(stream.Sample{Labels: name, T: present.t, F: present.f, H: present.h})

@@ -193,7 +193,8 @@ func (s *Splice) Date(i int32) { s.columns[i].dated = true }
 // which scrape a sample is of, so each is decided by itself; see turnless.go.
 func (s *Splice) hasNoTurns(i int32) bool {
 	t, up := s.targetOf(i), s.source.Target(i)
-	if (t != nil && slices.ContainsFunc(t.ups, s.tellsTurns)) || (up != i && s.tellsTurns(up)) {
+	isInTurns := t != nil && slices.ContainsFunc(t.ups, s.tellsTurns)
+	if isInTurns || (up != i && s.tellsTurns(up)) {
 		return false
 	}
 	if t == nil && s.goesBy(format.ResultsOfRules) && s.isBesideUp(i) {
