@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/collector/receive"
+	"vouch/tools/testkit"
 )
 
 // A federated is one server of a pair, which scrapes a host at times of its own.
@@ -153,5 +154,24 @@ func TestAFederatedServerThatLosesItsHostLeavesNoHole(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestOneAddressHasEachTurnOnceThoughItsServersAreHalfAsQuickOrBroken(t *testing.T) {
+	t.Parallel()
+	for _, pair := range [][]federated{
+		{{name: "a", interval: 10_000}, {name: "b", interval: 10_000, turn: 5000}},
+		{{name: "a", interval: 5000}, {name: "b", interval: 5000, turn: 2000, isCutOff: true}},
+	} {
+		withSite(t, func(s *site) {
+			s.cutReplicas()
+			s.discover("5s", "/").fetch(24, pair...)
+			var symptom error
+			got, want := len(s.cluster.Saved()[named("rises@host").String()].Floats), int(120_000/pair[0].interval)
+			if isOff := got < want-1 || got > want+1; isOff && s.cluster.Named("host") == "" {
+				symptom = fmt.Errorf("%d clean samples for %d", got, want)
+			}
+			testkit.KnownIssue(s, "one-address-for-a-federated-pair", symptom)
+		})
 	}
 }

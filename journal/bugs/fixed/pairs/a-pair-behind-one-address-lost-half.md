@@ -12,7 +12,6 @@ A scrape that lacks the series takes the newest that the other target has read, 
 
 **Cost.** About 60 more bytes for each federated series of a pair.
 
-**What is left.** Servers that scrape exactly half as often as a strictly alternating balancer is federated repeat no sample. They pass for servers that scrape twice as often, and both count.
-Behind one address, a server that is stuck or cut off takes its share of the scrapes, and nothing has the samples that those would have brought.
+**What is left.** [Two cases](../../open/one-address-for-a-federated-pair.md) behind one address.
 
 **Test.** `TestAPairThatIsFederatedThroughOneAddressHasEachTurnOnce` and `TestAFederatedServerThatLosesItsHostLeavesNoHole` in `internal/collector/scraper`.
