@@ -2,6 +2,7 @@ package scraper
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -157,21 +158,39 @@ func TestAFederatedServerThatLosesItsHostLeavesNoHole(t *testing.T) {
 	}
 }
 
-func TestOneAddressHasEachTurnOnceThoughItsServersAreHalfAsQuickOrBroken(t *testing.T) {
+func TestAPairThatIsFederatedAtRandomHasEachTurnOnce(t *testing.T) {
 	t.Parallel()
-	for _, pair := range [][]federated{
-		{{name: "a", interval: 10_000}, {name: "b", interval: 10_000, turn: 5000}},
-		{{name: "a", interval: 5000}, {name: "b", interval: 5000, turn: 2000, isCutOff: true}},
-	} {
-		withSite(t, func(s *site) {
-			s.cutReplicas()
-			s.discover("5s", "/").fetch(24, pair...)
-			var symptom error
-			got, want := len(s.cluster.Saved()[named("rises@host").String()].Floats), int(120_000/pair[0].interval)
-			if isOff := got < want-1 || got > want+1; isOff && s.cluster.Named("host") == "" {
-				symptom = fmt.Errorf("%d clean samples for %d", got, want)
-			}
-			testkit.KnownIssue(s, "one-address-for-a-federated-pair", symptom)
-		})
+	for _, interval := range []int64{5000, 10_000, 15_000} {
+		for _, apart := range []int64{300, 2500, 4400} {
+			t.Run(fmt.Sprint(interval, apart), func(t *testing.T) {
+				withSite(t, func(s *site) {
+					s.cutReplicas()
+					l, random := s.discover("5s", "/"), rand.New(rand.NewPCG(uint64(interval), uint64(apart)))
+					pair := []federated{{name: "a", interval: interval}, {name: "b", interval: interval, turn: apart * interval / 5000}}
+					fetch := func(scrapes int) {
+						for range scrapes {
+							l.fetch(1, pair[random.IntN(2)])
+						}
+					}
+					fetch(12)
+					since := ago(0)
+					fetch(60)
+					s.expectFederated(since, int(300_000/interval))
+				})
+			})
+		}
 	}
+}
+
+func TestAPairThatIsFederatedInTurnAndTwiceAsOftenHasEachTurnOnce(t *testing.T) {
+	t.Parallel()
+	withSite(t, func(s *site) {
+		s.cutReplicas()
+		s.discover("5s", "/").fetch(24, federated{name: "a", interval: 10_000}, federated{name: "b", interval: 10_000, turn: 5000})
+		var symptom error
+		if got := len(s.cluster.Saved()[named("rises@host").String()].Floats); got > 13 {
+			symptom = fmt.Errorf("%d samples for 12", got)
+		}
+		testkit.KnownIssue(s, "one-address-for-a-federated-pair", symptom)
+	})
 }

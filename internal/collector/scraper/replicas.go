@@ -1,6 +1,7 @@
 package scraper
 
 import (
+	"cmp"
 	"maps"
 	"sync"
 
@@ -17,6 +18,9 @@ import (
 
 // readsWithin is how long after its timestamp a sample may have been read: the default timeout of a scrape.
 const readsWithin = 10_000
+
+// slowFor is for how many scrapes a repeated sample is remembered. Behind a balancer only some of them can show one.
+const slowFor = 32
 
 // A replicated is a sample that has had a replica label.
 type replicated struct {
@@ -54,7 +58,8 @@ type leader struct {
 	rival offer // the newest of the other replicas
 	step  int64 // the time since the rival's one before, or 0
 	given int64 // the last scrape that has had a sample of the series
-	slow  int64 // until then the servers are taken to scrape more seldom than they are federated
+	slow  int64 // until then the servers are taken to scrape more seldom than they are federated,
+	pace  int64 // and this often
 }
 
 func isUp(l labels.Labels) bool { return l.Get(model.MetricNameLabel) == "up" }
@@ -115,7 +120,7 @@ func (l *leaders) goesOn(t *target, s replicated) bool {
 	if led && (!o.isFrom(present.offer) || present.isOutdone(s.Sample, t.last)) {
 		return false
 	}
-	present.noteRepeat(o, present.offer)
+	present.learnPace(o, present.offer)
 	present.offer, present.given = o, t.last
 	l.bySeries[s.Labels] = present
 	return true
@@ -127,7 +132,7 @@ func (l *leaders) takesOver(t *target, s replicated) (takes, isOwn bool) {
 	if o.isFrom(present.offer) {
 		return false, true
 	}
-	present.noteRepeat(o, present.rival)
+	present.learnPace(o, present.rival)
 	if o.t > present.rival.t && present.rival.t != 0 {
 		present.step = o.t - present.rival.t
 	}
@@ -141,9 +146,17 @@ func (l *leaders) takesOver(t *target, s replicated) (takes, isOwn bool) {
 	return takes, present.target == t
 }
 
-func (p *leader) noteRepeat(o, before offer) {
-	if o.t == before.t {
-		p.slow = o.target.last + 2*max(p.step, o.target.interval)
+// learnPace takes two offers of one replica. One that repeats its sample is slower than the target, and one that is only a scrape on is not.
+func (p *leader) learnPace(o, before offer) {
+	now, interval := o.target.last, o.target.interval
+	switch gap := o.t - before.t; {
+	case !o.isFrom(before) || gap < 0:
+	case gap == 0:
+		p.slow = now + max(slowFor*interval, 2*p.pace)
+	case gap <= interval*11/10:
+		p.slow, p.pace = 0, gap
+	case now > p.slow || p.pace <= interval*11/10 || gap < p.pace:
+		p.pace = gap
 	}
 }
 
@@ -172,11 +185,16 @@ func (p *leader) yieldsTo(o offer, name labels.Labels) bool {
 		return t.last > p.until && !p.mayFakeReset(o, name)
 	case p.given == t.last, o.t <= p.given && p.mayFakeReset(o, name): // One that is dated after the last scrape was also read after it.
 		return false
-	case t.last <= p.slow && (p.step == 0 || o.t <= p.t+p.step/2): // It is of the turn that has been saved.
+	case t.last <= p.slow && p.hasTurnOf(o):
 		return false
 	}
 	isDownAlone := o.f == 0 && p.f != 0 && o.t <= p.t+max(p.step, 2*t.interval)*3/2
 	return !isDownAlone || !isUp(name)
+}
+
+// hasTurnOf reports whether another replica's sample is of the turn that has been saved. If the two are half a turn apart, that holds one way only.
+func (p *leader) hasTurnOf(o offer) bool {
+	return p.pace == 0 || cmp.Or(cmp.Compare(o.t, p.t+p.pace/2), cmp.Compare(o.replica, p.replica)) < 0
 }
 
 // hasRival reports whether another replica still has the series, and keeps up.

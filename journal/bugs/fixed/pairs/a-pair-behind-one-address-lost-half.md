@@ -10,8 +10,10 @@ It also ended them when a server on a target of its own lost a host. The other's
 **Fix.** A series does not end while either server has it. A scrape that has only the other server takes that one's sample, unless it is of the turn that is saved, could fake a reset, or alone says that the host is down. Then the last sample is repeated.
 A scrape that lacks the series takes the newest that the other target has read, and hands the lead to that.
 
-**Cost.** About 60 more bytes for each federated series of a pair.
+A first version took the last gap of a server for its interval. Behind a balancer that chooses at random that is often a multiple, and a tenth of the samples were lost. It is now the shortest.
 
-**What is left.** [Two cases](../../open/one-address-for-a-federated-pair.md) behind one address.
+**Cost.** About 70 more bytes for each federated series of a pair.
 
-**Test.** `TestAPairThatIsFederatedThroughOneAddressHasEachTurnOnce` and `TestAFederatedServerThatLosesItsHostLeavesNoHole` in `internal/collector/scraper`.
+**What is left.** [One case](../../open/one-address-for-a-federated-pair.md) behind one address.
+
+**Test.** `TestAPairThatIsFederatedThroughOneAddressHasEachTurnOnce`, `TestAPairThatIsFederatedAtRandomHasEachTurnOnce` and `TestAFederatedServerThatLosesItsHostLeavesNoHole` in `internal/collector/scraper`.
