@@ -58,6 +58,7 @@ type leader struct {
 	rival offer // the newest of the other replicas
 	step  int64 // the time since the rival's one before, or 0
 	given int64 // the last scrape that has had a sample of the series
+	saved int64 // the first that has had its newest
 	slow  int64 // until then the servers are taken to scrape more seldom than they are federated,
 	pace  int64 // and this often
 }
@@ -121,6 +122,9 @@ func (l *leaders) goesOn(t *target, s replicated) bool {
 		return false
 	}
 	present.learnPace(o, present.offer)
+	if o.t != present.t {
+		present.saved = t.last
+	}
 	present.offer, present.given = o, t.last
 	l.bySeries[s.Labels] = present
 	return true
@@ -140,7 +144,7 @@ func (l *leaders) takesOver(t *target, s replicated) (takes, isOwn bool) {
 		present.rival = o
 	}
 	if takes = present.yieldsTo(o, s.Labels); takes {
-		present.offer, present.rival, present.given = o, present.offer, t.last
+		present.offer, present.rival, present.given, present.saved = o, present.offer, t.last, t.last
 	}
 	l.bySeries[s.Labels] = present
 	return takes, present.target == t
@@ -183,7 +187,7 @@ func (p *leader) yieldsTo(o offer, name labels.Labels) bool {
 		return false
 	case t != p.target:
 		return t.last > p.until && !p.mayFakeReset(o, name)
-	case p.given == t.last, o.t <= p.given && p.mayFakeReset(o, name): // One that is dated after the last scrape was also read after it.
+	case p.given == t.last, o.t <= p.saved && p.mayFakeReset(o, name): // One that is dated after that scrape was also read after it.
 		return false
 	case t.last <= p.slow && p.hasTurnOf(o):
 		return false
@@ -204,7 +208,7 @@ func (p *leader) hasRival(now int64) bool { return now <= p.rival.until && p.riv
 // leads from now on. Otherwise the last is repeated, and the lead runs out.
 func (p *leader) standIn(t *target, name labels.Labels) {
 	if p.rival.target != t && p.hasRival(t.last) && p.rival.t > p.t+p.step/2 && !p.mayFakeReset(p.rival, name) {
-		p.offer, p.rival = p.rival, p.offer
+		p.offer, p.rival, p.saved = p.rival, p.offer, t.last
 	}
 	p.given = t.last
 }

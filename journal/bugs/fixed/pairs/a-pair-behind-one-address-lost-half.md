@@ -12,7 +12,7 @@ A scrape that lacks the series takes the newest that the other target has read, 
 
 A first version took the last gap of a server for its interval. Behind a balancer that chooses at random that is often a multiple, and a tenth of the samples were lost. It is now the shortest.
 
-**Cost.** About 70 more bytes for each federated series of a pair.
+**Cost.** About 80 more bytes for each federated series of a pair.
 
 **What is left.** [One case](../../open/one-address-for-a-federated-pair.md) behind one address.
 
