@@ -54,6 +54,8 @@ type Bucket struct {
 	opening chan struct{} // is held to use the next
 	opened  place.Place
 
+	unsaved atomic.Pointer[unsavedRecord] // nil unless the last sweep has failed to write its record
+
 	mu      sync.Mutex
 	damaged map[damagedKey]bool
 }

@@ -23,6 +23,7 @@ type hungPlace struct {
 func (p hungPlace) Within(context.Context) place.Place      { return p }
 func (p hungPlace) At(string) place.Place                   { return p }
 func (p hungPlace) List() (map[string]int64, error)         { <-p.back; return nil, os.ErrClosed }
+func (p hungPlace) Remove(string) error                     { <-p.back; return os.ErrClosed }
 func (p hungPlace) Put(string, func(io.Writer) error) error { <-p.back; return os.ErrClosed }
 
 func TestNoChoreWaitsForAFolderThatHangs(t *testing.T) {

@@ -24,6 +24,7 @@ import (
 //
 //	CLUSTER/days/HISTORY/shard-3/2027-01-08-POSITION-RANDOM.day
 //	CLUSTER/lists/HISTORY/shard-3-SERVER.json     a List
+//	CLUSTER/lists/HISTORY/shard-3-SERVER.spare    room for the next, in case the bucket is full
 //	CLUSTER/unlisted/HISTORY.json                 since when that cluster's sweeps have found each object in no list
 
 // A Lineage names a cluster, and the history of its log.
@@ -61,8 +62,19 @@ func (b *Bucket) SaveList(ctx context.Context, l Lineage, server string, list Li
 	ctx, cancel := context.WithTimeoutCause(ctx, 2*b.cfg.Timeout, errSilent)
 	defer cancel()
 	_, err := chore(ctx, b, func(at place.Place) (any, error) {
-		return nil, putJSON(at.At(l.Cluster), fmt.Sprintf("lists/%s/shard-%d-%s.json", l.History, list.Shard, url.PathEscape(server)), list)
+		return nil, putList(at.At(l.Cluster), fmt.Sprintf("lists/%s/shard-%d-%s", l.History, list.Shard, url.PathEscape(server)), list)
 	})
+	return err
+}
+
+// putList works in a full bucket too, in which no object could go otherwise. The old list stays until the new one is whole.
+func putList(at place.Place, name string, list List) error {
+	err := putJSON(at, name+".json", list)
+	if err != nil && at.Remove(name+".spare") == nil {
+		err = putJSON(at, name+".json", list)
+	}
+	// A list that has grown by a few days must fit in its place. If there is no room for it now, the next list tries again.
+	_ = putJSON(at, name+".spare", []any{list, strings.Repeat(" ", 1024)})
 	return err
 }
 
@@ -148,10 +160,16 @@ func (b *Bucket) Sweep(ctx context.Context, l Lineage, current []*moved.Days, no
 	const timeouts = 120
 	ctx, cancel := context.WithTimeoutCause(ctx, timeouts*b.cfg.Timeout, errSilent)
 	defer cancel()
-	return chore(ctx, b, func(at place.Place) (Swept, error) { return sweep(ctx, at.At(l.Cluster), l, current, now, leapt) })
+	return chore(ctx, b, func(at place.Place) (Swept, error) { return b.sweep(ctx, at.At(l.Cluster), l, current, now, leapt) })
 }
 
-func sweep(ctx context.Context, at place.Place, l Lineage, current []*moved.Days, now time.Time, leapt time.Duration) (swept Swept, _ error) {
+// An unsavedRecord stands for the one in the bucket, for as long as nobody replaces that.
+type unsavedRecord struct {
+	replaces string
+	unlisted map[string]time.Time
+}
+
+func (b *Bucket) sweep(ctx context.Context, at place.Place, l Lineage, current []*moved.Days, now time.Time, leapt time.Duration) (swept Swept, _ error) {
 	objects, err := at.At("days").List() // This comes first, since a server saves a list before its first object.
 	if err != nil {
 		return swept, err
@@ -165,8 +183,11 @@ func sweep(ctx context.Context, at place.Place, l Lineage, current []*moved.Days
 	}
 	record := "unlisted/" + l.History + ".json"
 	var before map[string]time.Time
-	if text, err := readAll(at, record); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	text, err := readAll(at, record)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return swept, err
+	} else if unsaved := b.unsaved.Swap(nil); unsaved != nil && unsaved.replaces == string(text) {
+		before = unsaved.unlisted
 	} else if json.Unmarshal(text, &before) != nil {
 		before = nil // Every object's grace begins again.
 	}
@@ -183,8 +204,9 @@ func sweep(ctx context.Context, at place.Place, l Lineage, current []*moved.Days
 			unlisted[name] = since
 		}
 	}
-	if err := putJSON(at, record, unlisted); err != nil {
-		return swept, err
+	unrecorded := putJSON(at, record, unlisted)
+	if unrecorded != nil { // If the bucket is full, only going on makes room.
+		b.unsaved.Store(&unsavedRecord{string(text), unlisted})
 	}
 	for name, since := range unlisted {
 		if now.Sub(since)-leapt < n.grace || since.Equal(now) {
@@ -196,5 +218,5 @@ func sweep(ctx context.Context, at place.Place, l Lineage, current []*moved.Days
 		}
 		swept.Deleted++
 	}
-	return swept, nil
+	return swept, unrecorded
 }
