@@ -1,7 +1,9 @@
 package rawstore
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -54,6 +56,7 @@ func (db *DB) maintain(ctx context.Context, work func(context.Context) error) er
 func (db *DB) compact(ctx context.Context) error {
 	db.sweep()
 	db.expire(db.cfg.Clock.Now())
+	db.dropBuried()
 	err := db.spillOver(ctx, db.fullHead())
 	if err == nil {
 		err = db.trim(ctx, db.cfg.Clock.Now())
@@ -66,6 +69,9 @@ func (db *DB) compact(ctx context.Context) error {
 			return db.clean(ctx)
 		}
 		err = db.merge(ctx, inputs, deleted)
+	}
+	if errors.Is(err, errNoRoom) { // A smaller piece of work may make some.
+		return cmp.Or(db.clean(ctx), err)
 	}
 	return err
 }
@@ -80,8 +86,8 @@ func (db *DB) dueForMerge() []*stored {
 	if limit := db.cfg.RetentionBytes; limit > 0 {
 		mostBytes = min(mostBytes, limit/segmentsInLimit)
 	}
-	if limit := db.cfg.Retention.Milliseconds(); limit > 0 {
-		mostTime = min(mostTime, max(limit/10, hour))
+	if db.cfg.Retention > 0 {
+		mostTime = min(mostTime, db.longestExpired())
 	}
 	// Late samples stretch a segment's span, so its time is that by which it moved the newest sample.
 	newest, from := db.newest(), int64(math.MinInt64)
@@ -192,12 +198,14 @@ func FreeBytes(dir string) (int64, error) {
 	return int64(disk.Bavail) * int64(disk.Bsize), nil
 }
 
+var errNoRoom = errors.New("nearly full")
+
 // needRoom returns an error unless dir's disk can take so many more bytes.
 func needRoom(dir string, bytes int64) error {
 	free, err := FreeBytes(dir)
 	if err == nil && free < bytes {
-		return fmt.Errorf("the disk of %s is nearly full: %d MiB are free and %d needed; free some, or lower the retention",
-			dir, free>>20, bytes>>20)
+		return fmt.Errorf("the disk of %s is %w: %d MiB are free and %d needed; free some, or lower the retention",
+			dir, errNoRoom, free>>20, bytes>>20)
 	}
 	return err
 }

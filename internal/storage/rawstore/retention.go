@@ -72,7 +72,7 @@ func (db *DB) belowFloor(from int64) (hidden bundle.Span, met bool) {
 	return bundle.Span{First: math.MinInt64, Last: floor - 1}, floor > 0 && from < floor
 }
 
-// DueFloor returns the floor that the retention by age calls for, or zero if that would free no segment.
+// DueFloor returns the floor that the retention by age calls for, or zero if that would free no segment, nor much of one.
 // It is due at the same few times on all replicas of all shards, since each rise costs the summaries whose windows reach back to it.
 func (db *DB) DueFloor() int64 {
 	const stepsInRetention, longestStep = 24, 24 * hour
@@ -88,10 +88,16 @@ func (db *DB) DueFloor() int64 {
 	for _, s := range db.segments {
 		if db.Floor() <= s.Span.Last && s.Span.Last < due {
 			floor = max(floor, s.Span.Last+1)
+		} else if due <= s.Span.Last && max(db.Floor(), s.Span.First) < due-db.longestExpired() {
+			return due
 		}
 	}
 	return floor
 }
+
+// longestExpired is how much time from before the retention a segment may have beside newer samples, as an import leaves them.
+// No merge makes one that long. The caller holds the lock.
+func (db *DB) longestExpired() int64 { return max(db.cfg.Retention.Milliseconds()/10, hour) }
 
 // surely is a time that has come even if the cluster's clock has leapt by mistake. The caller holds the lock.
 func (db *DB) surely(now time.Time) int64 {
@@ -168,6 +174,8 @@ func (s *stored) obsolete() bool { return !s.goesAt.IsZero() }
 
 func (s *stored) stays() bool { return !s.obsolete() && s.trimsAt.IsZero() }
 
+func (s *stored) canBeTrimmed(room int64) bool { return s.stays() && s.rewritable() && s.Size <= room }
+
 // Expire is the first part of Compact, which writes nothing. No compaction or repair may be running.
 func (db *DB) Expire() { db.expire(db.cfg.Clock.Now()) }
 
@@ -231,6 +239,9 @@ func (db *DB) doom(now time.Time, room int64) {
 			excess -= db.doomOlderParts(s.Span.First, excess, now, room)
 			goes = excess > 0
 		}
+		if floor := db.Floor(); !goes && kept > 0 && floor > 0 && s.Span.First < floor-db.longestExpired() && s.canBeTrimmed(room) {
+			s.trimsAt, s.trimmedBefore = db.cfg.Notices.give(floor, now), floor
+		}
 		if !goes || s.obsolete() {
 			continue
 		}
@@ -246,8 +257,7 @@ func (db *DB) doom(now time.Time, room int64) {
 // leaves them. It takes the oldest first, and returns the most that this can free. The caller holds the lock.
 func (db *DB) doomOlderParts(before, wanted int64, now time.Time, room int64) (freed int64) {
 	mixed := slices.DeleteFunc(slices.Clone(db.segments), func(s *stored) bool {
-		canBeTrimmed := s.stays() && s.rewritable() && s.Size <= room
-		return !canBeTrimmed || s.Span.First >= before-hour
+		return !s.canBeTrimmed(room) || s.Span.First >= before-hour
 	})
 	slices.SortFunc(mixed, func(a, b *stored) int { return cmp.Compare(a.Span.First, b.Span.First) })
 	for i, s := range mixed {

@@ -1,6 +1,8 @@
 package rawstore
 
 import (
+	"errors"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -8,6 +10,7 @@ import (
 	"time"
 
 	"vouch/internal/clock"
+	"vouch/internal/storage/rawstore/bundle"
 )
 
 func TestALeapOfTheClockDeletesNothing(t *testing.T) {
@@ -68,4 +71,48 @@ func TestTheRetentionFreesAFullDiskWithoutACheckpoint(t *testing.T) {
 		}
 		f.must(db.Close())
 	}
+}
+
+func TestHistoryThatCameBesideLiveSamplesGoesWithTheRetention(t *testing.T) {
+	f := start(t)
+	f.add(point{0, 100 * hour})
+	f.hours(1, 4)
+	f.add(point{0, 100*hour + 1})
+	f.hours(94, 96)
+	f.db.SetRetention(10*time.Hour, 0)
+	f.followRetention(time.Now())
+	f.must(f.db.trim(t.Context(), time.Now().Add(notice)))
+	f.db.expire(time.Now().Add(notice))
+	maps.DeleteFunc(f.points, func(p point, _ bool) bool { return p.t < 90*hour })
+	if found, err := readAll(f.db, math.MinInt64); err != nil || !maps.Equal(found, f.points) {
+		t.Errorf("%d samples are left, want %d: %v", len(found), len(f.points), err)
+	}
+	if i := slices.IndexFunc(f.db.segments, func(s *stored) bool { return s.Span.First < 90*hour }); i >= 0 {
+		t.Errorf("the times %v still take room", f.db.segments[i].Span)
+	}
+}
+
+func TestWhatIsWhollyDeletedLeavesANearlyFullDisk(t *testing.T) {
+	f := start(t)
+	f.hours(1, 4)
+	f.save()
+	had, cut := f.db.keptBytes(), 3*hour+hour/2
+	usual := spareRoom
+	spareRoom = 1 << 62
+	defer func() { spareRoom = usual }()
+	for _, span := range []bundle.Span{{First: 0, Last: hour + hour/2}, {First: hour + hour/2 + 1, Last: cut}} {
+		f.db.Bury(span)
+	}
+	maps.DeleteFunc(f.points, func(p point, _ bool) bool { return p.t <= cut })
+	f.scrape(hour+1, 2*hour) // These come after the deletion.
+	f.spill()
+	if err := f.db.Compact(t.Context()); !errors.Is(err, errNoRoom) {
+		t.Errorf("the rewriting of the last hour gives %v", err)
+	}
+	f.save()
+	if files := f.segmentFiles(); len(files) != 2 || f.db.keptBytes() >= had {
+		t.Errorf("%d bytes of %d are left, in %q", f.db.keptBytes(), had, files)
+	}
+	f.crash()
+	f.check()
 }

@@ -220,6 +220,34 @@ func (all tombstones) stillLost(s *stored) []bundle.LostSpan {
 	})
 }
 
+// buries reports whether all that a segment has is deleted.
+func (all tombstones) buries(s *stored) bool {
+	for from := s.Span.First; ; {
+		i := slices.IndexFunc(all, func(t tombstone) bool {
+			return t.All && s.spill <= t.LastHead && t.Span.First <= from && from <= t.Span.Last
+		})
+		if i < 0 || all[i].Span.Last >= s.Span.Last {
+			return i >= 0
+		}
+		from = all[i].Span.Last + 1
+	}
+}
+
+// dropBuried lets the segments go that have only deleted samples. It needs no room, and so comes before all that does.
+func (db *DB) dropBuried() {
+	var dropped []*stored
+	db.mu.Lock()
+	db.segments = slices.DeleteFunc(db.segments, func(s *stored) bool {
+		goes := !db.marked && s.rewritable() && db.tombstones.buries(s) // As in clean.
+		if goes {
+			dropped = append(dropped, s)
+		}
+		return goes
+	})
+	db.mu.Unlock()
+	release(dropped)
+}
+
 // clean writes one segment anew without its deleted samples, and drops the tombstones that hide nothing any more.
 func (db *DB) clean(ctx context.Context) error {
 	db.mu.RLock()
@@ -230,13 +258,15 @@ func (db *DB) clean(ctx context.Context) error {
 	} else if err := db.spillThrough(ctx, all[len(all)-1].LastHead); err != nil {
 		return err
 	}
+	room, _ := FreeBytes(db.cfg.Dir) // The merge says so if it cannot be measured.
 	db.mu.Lock()
 	all = slices.DeleteFunc(slices.Clone(db.tombstones), func(t tombstone) bool {
 		return t.LastHead <= db.spilled && !slices.ContainsFunc(db.segments, t.holdsFor)
 	})
 	var due []*stored
 	for _, s := range db.segments { // A checkpoint that is under way may be from before the deletion.
-		if !db.marked && s.rewritable() && slices.ContainsFunc(all, func(t tombstone) bool { return t.holdsFor(s) }) {
+		fits := due == nil || s.Size+spareRoom <= room
+		if fits && !db.marked && s.rewritable() && slices.ContainsFunc(all, func(t tombstone) bool { return t.holdsFor(s) }) {
 			due = []*stored{s}
 		}
 	}
