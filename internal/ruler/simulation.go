@@ -25,13 +25,14 @@ type Simulation struct {
 }
 
 // Simulate loads rules now. Of the configuration it needs only Engine, Options, Overdue and ExternalURL.
-func Simulate(ctx context.Context, cfg Config, files map[string]rule.File, external labels.Labels) (*Simulation, error) {
+func Simulate(ctx context.Context, cfg Config, files map[string]rule.File, external labels.Labels, shift evaluate.Shift) (*Simulation, error) {
 	cfg.Registry, cfg.Logger = prometheus.NewRegistry(), slog.New(slog.DiscardHandler)
 	cfg.Members = func() []string { return nil }
 	r := &Ruler{cfg: cfg, ledger: alert.NewLedger(), applied: make(chan struct{}), whatIf: whatif.New(cfg.Engine)}
 	r.metrics, r.notifier = newMetrics(r), r.newNotifier()
 	r.evaluator = evaluate.New(r.whatIf, cfg.Options, cfg.ExternalURL)
 	r.evaluator.SetExternalLabels(external)
+	r.evaluator.Shift = shift
 	cfg.Engine.Derive(r)
 	s := &Simulation{ruler: r}
 	edit := &alert.Edit{Put: files}

@@ -15,7 +15,7 @@ import (
 // complaints returns all that is said of a file of testdata, once a text in it or in its rules has been replaced.
 func complaints(t *testing.T, name, old, replacement string) string {
 	dir := t.TempDir()
-	for _, file := range []string{name, "rules.yml"} {
+	for _, file := range []string{name, "rules.yml", "clockrules.yml"} {
 		content, err := os.ReadFile(filepath.Join("testdata", file))
 		if err == nil {
 			err = os.WriteFile(filepath.Join(dir, file), []byte(strings.Replace(string(content), old, replacement, 1)), 0o600)
@@ -44,6 +44,8 @@ func TestTrueExpectationsPassAndEachFalseOneFails(t *testing.T) {
 	for _, c := range [][4]string{
 		{alike, "", "", ""},
 		{missing, "", "", ""},
+		{"clock.yml", "", "", ""},
+		{"clock.yml", "00:30:00Z", "00:30:30Z", "make start_timestamp such a multiple"},
 
 		{alike, "for: 2m", "for: 5m", "TrafficDropped at 10m: other firing alerts"},
 		{alike, "sorts 1 a", "sorts 2 a", `got:        {alertname="TrafficDropped", depot="d", severity="page"} with {summary="d in north sorts 1 a second"}`},

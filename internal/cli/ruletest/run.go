@@ -17,6 +17,7 @@ import (
 	"vouch/internal/query/ownseries"
 	"vouch/internal/ruler"
 	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/evaluate"
 	"vouch/internal/ruler/rule"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/refusal"
@@ -68,19 +69,23 @@ type openQueryCase struct {
 // Run plays the test at an index. It fails only if that cannot be done.
 func (f *File) Run(ctx context.Context, i int, o Options) (_ Outcome, err error) {
 	t, every := f.Tests[i], time.Duration(f.EvaluationInterval).Milliseconds()
-	start := weeks - weeks%every // A rule's steps are at multiples of its interval.
-	shift := start - int64(t.StartTimestamp)
+	shift, isAligned := f.shiftFor(t)
+	start := int64(t.StartTimestamp) + shift
 	files, err := f.rulesFor(t, shift)
 	if err != nil {
 		return Outcome{}, err
 	}
 	r := run{Outcome: Outcome{Cases: len(t.Alerts) + len(t.Queries)}, options: o.Defaults}
+	if !isAligned && len(files) > 0 {
+		r.Warnings = append(r.Warnings, "its rules are evaluated at multiples of evaluation_interval, as in a cluster. For promtool's steps, make start_timestamp such a multiple")
+	}
 	if r.world, err = newWorld(t, start, o); err != nil {
 		return Outcome{}, err
 	}
 	defer func() { err = errors.Join(err, r.close()) }()
+	rewrite := func(expr string) (string, error) { return shifted(expr, shift) }
 	cfg := ruler.Config{Settings: ruler.Settings{ExternalURL: t.ExternalURL}, Engine: r.engine, Options: o.Defaults, Overdue: o.Limits.Overdue}
-	if r.rules, err = ruler.Simulate(ctx, cfg, files, labels.FromMap(t.ExternalLabels)); err != nil {
+	if r.rules, err = ruler.Simulate(ctx, cfg, files, labels.FromMap(t.ExternalLabels), evaluate.Shift{By: shift, Rewrite: rewrite}); err != nil {
 		return Outcome{}, err
 	}
 	last := max(start, r.lastInput())

@@ -52,12 +52,20 @@ var (
 type Evaluator struct {
 	// TeamOf returns the team whose alerts a rule may raise, or nil. It must be set before any step.
 	TeamOf func(*rule.Rule) *team.Team
+	// Shift is for rules that are played at another time than their own. It must be set before any step.
+	Shift Shift
 
 	engine         *query.Engine
 	whatIf         *whatif.Engine
 	options        query.Options
 	externalLabels *atomic.Pointer[map[string]string] // a reload changes them
 	externalURL    *url.URL
+}
+
+// A Shift hides from templates by how much their steps are later than they should seem.
+type Shift struct {
+	By      int64                             // in milliseconds
+	Rewrite func(expr string) (string, error) // a query, so that it gives then what it would have; nil if there is no shift
 }
 
 // New takes the cluster's default options, and a URL that has been checked.

@@ -38,7 +38,7 @@ func (e *Evaluator) instance(ctx context.Context, r *rule.Rule, s *alert.State, 
 		rounds := rounds{ctx: ctx, left: leastRounds + room/bytesPerRound}
 		text, err := guarded(r.Name, text)
 		if err == nil {
-			expander := template.NewTemplateExpander(ctx, text, r.Name, data, model.Time(step), rounds.query(e, r.Within, options), e.externalURL, nil)
+			expander := template.NewTemplateExpander(ctx, text, r.Name, data, model.Time(step-e.Shift.By), rounds.query(e, r.Within, options), e.externalURL, nil)
 			expander.Funcs(rounds.funcs())
 			expander.Funcs(rounds.texts.funcs())
 			text, err = expander.Expand()

@@ -44,10 +44,13 @@ func (r *rounds) query(e *Evaluator, within string, options query.Options) promt
 		metered, done := e.engine.MeteredAtOnce(ctx)
 		expr, err := team.ConfineTo(metered, within, expr)
 		done()
+		if err == nil && e.Shift.Rewrite != nil {
+			expr, err = e.Shift.Rewrite(expr)
+		}
 		if err != nil {
 			return nil, err
 		}
-		result, err := e.templateQuery(ctx, expr, at, options)
+		result, err := e.templateQuery(ctx, expr, at.Add(time.Duration(e.Shift.By)*time.Millisecond), options)
 		r.refused = r.refused || err != nil
 		if r.left >= 0 && len(result) > r.largest {
 			r.left += passes * (len(result) - r.largest)
