@@ -100,7 +100,7 @@ func (s *Splice) isLeftOut(t *target, c *contender, i int32) bool {
 	return slices.ContainsFunc(t.contenders, func(rival contender) bool {
 		theirs := s.standingOf(rival.lane, i)
 		since := max(theirs.First, own.Last) + 2*max(c.interval, rival.interval) + theirs.slack()
-		stillHasIt := theirs.isAwaited() && !theirs.Marker
+		stillHasIt := theirs.isAwaited() && !theirs.Marker && !s.isOldHistory(rival.lane, theirs.Last, s.witnessOf(c).First)
 		return rival.lane != c.lane && stillHasIt && min(theirs.Last, c.newest) >= since
 	})
 }

@@ -211,7 +211,7 @@ func (v *Verdict) nameTwins(t *target, after int64, found *absence.Builder) {
 func (v *Verdict) tails(t *target, i int32) (named Spans) {
 	for place, m := range t.terms {
 		owner := t.contender(m.lane)
-		if owner == nil || !m.isNamedAt(batch.Forever-1) {
+		if owner == nil || !m.isNamedAt(batch.Forever-1) || v.hasEndedBy(t, i, m.last) {
 			continue
 		}
 		tail := batch.Span{From: m.until, To: min(t.spanOf(place).To, absence.Unbounded)}
@@ -233,6 +233,15 @@ func (v *Verdict) tails(t *target, i int32) (named Spans) {
 		named = append(named, parts...)
 	}
 	return named
+}
+
+// hasEndedBy reports whether each contender has ended a series with a marker by some time, and has not had it since. A lone sender is not named for that one either.
+func (v *Verdict) hasEndedBy(t *target, i int32, at int64) bool {
+	mayGoOn := func(c contender) bool {
+		own := v.standingOf(c.lane, i)
+		return !own.Marker || own.Last > at || v.claims.of(c.lane).Lives(i).Has(at)
+	}
+	return v.goesBy(format.EndedSeriesLackNothing) && !slices.ContainsFunc(t.contenders, mayGoOn)
 }
 
 // asShown returns the part of what a lane says that holds for one of its terms. In a closed tail the last scrape stands, whatever the lane has had since.

@@ -147,7 +147,7 @@ func (r *round) unannouncedDue(c turn) int64 {
 		return done
 	}
 	own, witness := r.claims.of(c.lane), r.witnessOf(r.contender(c.lane))
-	changesHands := m.lane != nobody && m.lane != c.lane
+	changesHands := m.lane != nobody && m.lane != c.lane && !r.isOldHistory(m.lane, m.last, c.t)
 	isBack := r.hasUp(r.contender(c.lane)) && Spans(own.Failures(r.contender(c.lane).witness)).Has(c.t-1) // Its markers of that failure ended nothing.
 	mayCome := func(i int32) bool {
 		had := r.standingOf(c.lane, i)
@@ -164,6 +164,11 @@ func (r *round) unannouncedDue(c turn) int64 {
 		return due
 	}
 	return done
+}
+
+// isOldHistory reports whether a lane is an import, and one of its samples is too long before a time to say what a scrape should have then.
+func (s *Splice) isOldHistory(lane Lane, sample, at int64) bool {
+	return s.fillsIn(lane) && sample+apart < at
 }
 
 // rivalsDue is until when a bad scrape waits for another contender, which has a better one for the same turn or is about to.

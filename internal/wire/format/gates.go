@@ -44,6 +44,8 @@ const (
 	DropsEndAllSenders Gate = 9
 	// NamedAskers has a question on summaries say whether it is a rule's, once it has to wait for a mend.
 	NamedAskers Gate = 9
+	// EndedSeriesLackNothing names a pair's gap for no series that all its senders had ended before.
+	EndedSeriesLackNothing Gate = 9
 	// SalvagedDays gives up only what two owners find damaged of a moved day, and keeps its object.
 	SalvagedDays Gate = 9
 	// ImportedHistory shows what an import has of a series wherever that has no scrape, and refuses what would double another import's.
