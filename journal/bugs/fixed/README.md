@@ -530,6 +530,7 @@
 - [The chart let anybody in the cluster reload a collector and list its targets](operating/open-status-port.md)
 - [The packages and the advice for 0.1 did not do what the documents said](operating/packages-and-advice-that-failed.md)
 - [A reload ended a server that was still joining](operating/reload-ended-a-joining-server.md)
+- [`vouch rules test` showed its shifted clock](operating/rule-tests-showed-their-clock.md)
 - [A change to the set `vouch-rules` was acknowledged and then undone](operating/rules-set-silently-undone.md)
 - [The status called every replica whole while samples were lost](operating/status-called-lost-samples-whole.md)
 - [`vouch status` said only "catching up" of a shard that waited for a dead server](operating/status-hid-the-source-of-a-move.md)
@@ -544,8 +545,10 @@
 
 ## pairs
 
+- [After an import, a backlog was hidden for eight seconds](pairs/a-backlog-awaited-an-old-imports-series.md)
 - [A replica's backlog begins a series before a clean answer that lacked it](pairs/a-backlog-begins-a-series-sooner.md)
 - [A cluster that was short of cores never made up the backlog of pairs](pairs/a-backlog-of-pairs-sustains-itself.md)
+- [An import from a bucket merged two scraping replicas](pairs/a-buckets-replicas-were-merged.md)
 - [A healthy pair whose scrapes are close together splits its histograms](pairs/a-close-pair-splits-its-histograms.md)
 - [A target that a collector and only one of a pair let go is clean and absent for up to an interval](pairs/a-collector-and-one-of-a-pair-let-a-target-go.md)
 - [A collector that took over from one of a pair saved its replica label](pairs/a-collector-saved-the-replica-label.md)
@@ -591,6 +594,7 @@
 - [A target without an `up` was divided, and its scrapes were torn](pairs/a-target-without-an-up-was-divided.md)
 - [A thawed sender's next scrape was torn](pairs/a-thawed-senders-next-scrape-was-torn.md)
 - [A scrape that came early ended no series, and passed for whole at its first piece](pairs/an-early-scrape-ended-no-series.md)
+- [A series that had ended was named in a pair's later gap](pairs/an-ended-series-was-named-in-a-later-gap.md)
 - [A series that ended while a pair's leader was cut off had its host withheld](pairs/an-ending-during-a-cut-is-named.md)
 - [An import was acknowledged, and stayed hidden](pairs/an-import-stayed-hidden.md)
 - [A replica's backlog of over 15 minutes was not held to one view](pairs/an-old-backlog-was-not-compared.md)
@@ -767,6 +771,7 @@
 - [A damaged replica that had to replay a deletion stayed out for minutes](storage/a-damaged-replica-waited-for-a-checkpoint.md)
 - [A final backup named no loss when it was restored a second time](storage/a-final-backup-was-final-twice.md)
 - [With one server frozen, late samples of many hosts were never acknowledged](storage/a-frozen-server-held-up-late-samples.md)
+- [A full bucket was never swept](storage/a-full-bucket-was-never-swept.md)
 - [The receipt for a held verdict could show a loss that never was](storage/a-held-verdicts-receipt-showed-a-false-loss.md)
 - [A server without the shard refused a query with U+FFFD](storage/a-mirror-refused-the-replacement-character.md)
 - [A moved day was refused for memory, and an archive kept that failure](storage/a-moved-day-needed-more-memory.md)
@@ -804,11 +809,13 @@
 - [`changes` of a gauge histogram rose after a checkpoint](storage/gauge-histogram-changes-too-high.md)
 - [History was refused after a raised retention](storage/history-was-refused-after-a-raised-retention.md)
 - [An import passed over a damaged block in silence](storage/import-skips-an-unreadable-block.md)
+- [History that was imported beside live samples outlived the retention](storage/imported-history-outlived-the-retention.md)
 - [A damaged entry stopped a log for good, and `vouch recover` refused to help](storage/log-stuck-on-damage.md)
 - [A lost cold index never came back from the replica that had sent it](storage/lost-cold-index-never-repaired.md)
 - [One lost span kept a shard from ever moving](storage/lost-samples-blocked-moves.md)
 - [A file that had lost samples kept deleted ones on the disk](storage/lost-span-kept-deleted-samples.md)
 - [Damage to the same samples on every replica exhausted the servers' memory](storage/lost-spans-multiplied.md)
+- [Moved days never left a nearly full disk](storage/moved-days-stayed-on-a-full-disk.md)
 - [Series that each lacked another label filled the memory](storage/narrowing-labels-ate-memory.md)
 - [New folders were not synced into their parents](storage/new-folders-were-not-synced.md)
 - [`vouch give-up-day` deleted a sound day's only copy](storage/one-server-gave-up-a-sound-day.md)
