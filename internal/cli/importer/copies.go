@@ -117,8 +117,10 @@ func compareCopy(metric string, own, earlier []publish.Sample) (added []publish.
 			continue
 		}
 		if !s.IsMarker() {
+			fit := compared.Fit(s)
 			// A series that has moved to another receiver keeps in step, and may truly have been reset just then.
-			if fit := compared.Fit(s); fit == publish.Doubles || fit == publish.Adjoins || (fit == publish.Unordered && compared.IsOffTurn(s.T)) {
+			fakesReset := fit == publish.Unordered && compared.IsOffTurn(s.T)
+			if fit == publish.Doubles || fit == publish.Adjoins || fakesReset {
 				return nil, &own[i]
 			}
 		}

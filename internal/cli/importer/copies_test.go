@@ -38,7 +38,8 @@ func TestReplicasBlocksAreRefusedIfAnyScrapeWouldCountTwice(t *testing.T) {
 			for i, r := range c.replicas {
 				shared := promql.Series{Metric: labels.FromStrings("__name__", "requests_total", "instance", "db")}
 				for k := r.from; k < r.to; k++ {
-					if at := k*c.interval + r.late; r.lacksEach == 0 || k%r.lacksEach != 0 {
+					at := k*c.interval + r.late
+					if r.lacksEach == 0 || k%r.lacksEach != 0 {
 						shared.Floats = append(shared.Floats, promql.FPoint{T: at, F: float64(1000 + at/1000 - r.behind)})
 					}
 				}

@@ -239,7 +239,9 @@ func (db *DB) doom(now time.Time, room int64) {
 			excess -= db.doomOlderParts(s.Span.First, excess, now, room)
 			goes = excess > 0
 		}
-		if floor := db.Floor(); !goes && kept > 0 && floor > 0 && s.Span.First < floor-db.longestExpired() && s.canBeTrimmed(room) {
+		floor := db.Floor()
+		isPartlyExpired := kept > 0 && floor > 0 && s.Span.First < floor-db.longestExpired()
+		if !goes && isPartlyExpired && s.canBeTrimmed(room) {
 			s.trimsAt, s.trimmedBefore = db.cfg.Notices.give(floor, now), floor
 		}
 		if !goes || s.obsolete() {

@@ -224,7 +224,8 @@ func (all tombstones) stillLost(s *stored) []bundle.LostSpan {
 func (all tombstones) buries(s *stored) bool {
 	for from := s.Span.First; ; {
 		i := slices.IndexFunc(all, func(t tombstone) bool {
-			return t.All && s.spill <= t.LastHead && t.Span.First <= from && from <= t.Span.Last
+			hasTime := t.Span.First <= from && from <= t.Span.Last
+			return t.All && s.spill <= t.LastHead && hasTime
 		})
 		if i < 0 || all[i].Span.Last >= s.Span.Last {
 			return i >= 0
@@ -265,8 +266,9 @@ func (db *DB) clean(ctx context.Context) error {
 	})
 	var due []*stored
 	for _, s := range db.segments { // A checkpoint that is under way may be from before the deletion.
-		fits := due == nil || s.Size+spareRoom <= room
-		if fits && !db.marked && s.rewritable() && slices.ContainsFunc(all, func(t tombstone) bool { return t.holdsFor(s) }) {
+		if due != nil && s.Size+spareRoom > room {
+			continue
+		} else if !db.marked && s.rewritable() && slices.ContainsFunc(all, func(t tombstone) bool { return t.holdsFor(s) }) {
 			due = []*stored{s}
 		}
 	}
