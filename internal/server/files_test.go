@@ -12,7 +12,7 @@ import (
 )
 
 func TestNoFlippedBitOrCutChangesWhatAFileSays(t *testing.T) {
-	path, want := filepath.Join(t.TempDir(), "server.json"), identity{5, 0, "a", 3, apiv1.Settings{Shards: 2, ProducerLabel: "instance"}}
+	path, want := filepath.Join(t.TempDir(), "server.json"), identity{Format: 5, InUse: 0, Name: "a", Servers: 3, Settings: apiv1.Settings{Shards: 2, ProducerLabel: "instance"}}
 	if err := writeJSON(path, want); err != nil {
 		t.Fatal(err)
 	}

@@ -25,6 +25,7 @@ const firstReleaseFormat = 2
 type identity struct {
 	Format  int    `json:"format"`           // the newest that the server has consented to, which the folder may therefore hold
 	InUse   int    `json:"in_use,omitempty"` // the one that it writes; missing before format 8
+	Skips   bool   `json:"skips,omitempty"`  // as in apiv1.Formats. The last release drops it, as it should
 	Name    string `json:"name"`
 	Servers int    `json:"servers"` // when it was last started; only whether it was alone must stay
 	apiv1.Settings

@@ -165,6 +165,7 @@ type Formats struct {
 	Format    int    `json:"format,omitempty"`           // that it writes
 	Consented int    `json:"consented_format,omitempty"` // no release that lacks this one opens its folder
 	Newest    int    `json:"newest_format,omitempty"`
+	Skips     bool   `json:"skips_format,omitempty"` // its data came from before the last release, and it has yet to learn whether the cluster's did
 	Release   string `json:"release,omitempty"`
 }
 

@@ -15,7 +15,7 @@
 //	each log                goes by the rules of 9 from its first record of that format, and its checkpoints say so
 //
 // A cluster in a format before OldestLive is converted instead, after a restart of all servers (see package store). It has no
-// release to go back to, so it goes straight to Current. A new cluster begins there.
+// release to go back to, so it goes straight to Current, once a majority has such data. A new cluster begins there.
 //
 // # What must hold
 //

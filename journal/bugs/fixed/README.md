@@ -526,6 +526,7 @@
 - [After a restore, a series that was sent again excused its neighbour's gap](operating/lost-time-passed-for-a-changed-label.md)
 - [Time that was lost in format 4 was clean again after a restart](operating/lost-time-was-forgotten-in-format-4.md)
 - [After a founder had moved, no server could join](operating/moved-founder-blocked-joins.md)
+- [One server's old folder finalized an upgrade that nobody had ordered](operating/one-old-folder-finalized-the-upgrade.md)
 - [One server of this build made the log of an unreleased build useless to both](operating/one-server-ruined-a-drafts-cluster.md)
 - [The chart let anybody in the cluster reload a collector and list its targets](operating/open-status-port.md)
 - [The packages and the advice for 0.1 did not do what the documents said](operating/packages-and-advice-that-failed.md)

@@ -32,7 +32,7 @@ A member that consents and returns on an empty folder and the old release is ref
 A new cluster writes the format in its name from its first record. Waiting for consents would let it take its first samples by the old rules. A founder on the last release is refused, and says why.
 
 A cluster of 0.5 or before is converted, and never ran 0.6. The rules that mend a conversion run on every replica after it, so they need format 9 at that very record.
-Its servers therefore consent as they start, and a majority is enough if the rest is not heard. The converter applies the old tail by the rules of 8, and the rest by the format in use, which its checkpoint carries to the others.
+Each of its servers says that it skips a release, and a majority of those counts as the order, even if the rest is not heard. At first each consented as it started, which [let one old folder finalize](../../bugs/fixed/operating/one-old-folder-finalized-the-upgrade.md). The converter applies the old tail by the rules of 8, and the rest by the format in use, which its checkpoint carries to the others.
 To stay in 8 until the operator finalizes would have kept a way back to a release that the cluster never had, at the price of torn and doubled scrapes.
 
 A backup of format 8 restores into format 8, since that may be somebody's way back.
