@@ -33,6 +33,7 @@ import (
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 const (
@@ -127,7 +128,9 @@ func NewWithMemory(t testing.TB, shards int, start int64, size memory.Size) *Rig
 		MostRecalled: func() int64 { return cmp.Or(r.MostRecalled, math.MaxInt64) },
 		Lost:         func(shard int) []batch.Span { return r.Lost[shard] },
 		Now:          func() time.Time { return time.UnixMilli(r.Now()) },
+		InUse:        new(format.InUse),
 	}
+	r.config.InUse.Raise(format.Current)
 	r.Engine = query.New(r.config)
 	r.plan.Store(plan.Build(0, nil, Label, nil))
 	r.Jump(start)
@@ -150,10 +153,12 @@ func (r *Rig) HoldViews() *atomic.Int64 {
 	return reads
 }
 
-// FoundAt replaces the engine with one whose cluster began at a time.
-func (r *Rig) FoundAt(t int64) {
-	r.config.Founded = t
+// HoldFormat replaces the engine with one whose cluster has yet to finalize an upgrade, and returns what does that.
+func (r *Rig) HoldFormat() (finalize func()) {
+	inUse := new(format.InUse)
+	r.config.InUse = inUse
 	r.Engine = query.New(r.config)
+	return func() { inUse.Raise(format.Current) }
 }
 
 // LackLastShard replaces the engine by one that has nothing of the last shard for a request that allows unconfirmed reads.
@@ -295,9 +300,20 @@ func (r *Rig) save(b *batch.Batch, series []promql.Series) batch.Verdict {
 // Push saves series as a gateway would, in one batch for each producer.
 func (r *Rig) Push(series ...promql.Series) {
 	r.t.Helper()
+	r.push(series, false)
+}
+
+// Import saves series as an import would.
+func (r *Rig) Import(series ...promql.Series) {
+	r.t.Helper()
+	r.push(series, true)
+}
+
+func (r *Rig) push(series []promql.Series, imported bool) {
+	r.t.Helper()
 	all := byProducer(series)
 	for _, id := range slices.Sorted(maps.Keys(all)) {
-		r.save(&batch.Batch{Producer: id, Kind: batch.Push}, all[id])
+		r.save(&batch.Batch{Producer: id, Kind: batch.Push, Imported: imported}, all[id])
 	}
 }
 

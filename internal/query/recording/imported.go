@@ -1,10 +1,15 @@
 package recording
 
 import (
+	"context"
 	"slices"
+	"unique"
 
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/recording/tile"
@@ -13,22 +18,58 @@ import (
 // An import begins where its Prometheus's retention did. The results that it brings from then were made from samples that are gone,
 // so a week's window would be evaluated here from a day's. At such steps the rule gives way to what was imported under its name.
 
-// unfilled returns the steps of a rule whose windows begin before the first sample, and for which any result must have been imported.
+// unfilled returns the steps of a rule whose windows begin before the first sample.
 func (s *Session) unfilled(r *rulebook.Rule) tile.Span {
 	if r.Query == nil || r.Query.Reach.Window <= 1 {
 		return tile.Span{From: tile.Forever, To: -tile.Forever}
 	}
-	return tile.Span{From: -tile.Forever, To: min(s.Founded, min(s.Founded, s.Source.Earliest())+r.Query.Reach.Window) - 1}
+	return tile.Span{From: -tile.Forever, To: min(s.Taken, s.Source.Earliest()) + r.Query.Reach.Window - 1}
 }
 
-// yieldToImported leaves out of a selector's results the unfilled steps for which a sent series has one that is the same, or may be a copy.
-func (v *View) yieldToImported(rd *read, all, originals []*selected) error {
-	byName := map[string][]*selected{}
+// importedTimes returns when each series of a selector has an imported value. The shards know each sample's sender, also after a restore.
+func (q *querier) importedTimes(ctx context.Context, times tile.Span, matchers []*labels.Matcher) (map[tile.SeriesID]sight, error) {
+	saved, err := q.store.Querier(times.From, times.To)
+	if err != nil {
+		return nil, err
+	}
+	defer saved.Close()
+	found := map[tile.SeriesID]sight{}
+	set := saved.Select(ctx, false, nil, append(ofSaved(matchers), rulebook.Equal(engine.SenderLabel, "import"))...)
+	for set.Next() {
+		it := set.At().Iterator(nil)
+		samples := engine.AppendSamples(promql.Series{}, it)
+		if it.Err() != nil {
+			return nil, it.Err()
+		}
+		var stands sight
+		for _, p := range withinLookback(pointsOf([]promql.Series{samples}), orLookback(0)) {
+			stands = stands.with(tile.Span{From: p.t, To: p.until - 1})
+		}
+		found[unique.Make(labels.NewBuilder(set.At().Labels()).Del(engine.SenderLabel).Labels())] = stands
+	}
+	return found, set.Err()
+}
+
+// yieldToImported leaves out of a selector's results the unfilled steps for which an imported series has one that is the same, or may be a copy.
+func (q *querier) yieldToImported(ctx context.Context, rd *read, times tile.Span, matchers []*labels.Matcher, all, originals []*selected) error {
+	if !slices.ContainsFunc(all, func(s *selected) bool { return s.saved != nil }) {
+		return nil
+	}
+	v, byName, last := q.view, map[string][]*selected{}, int64(-tile.Forever)
 	for _, s := range originals {
-		if !v.session.unfilled(s.maker()).Within(tile.Span{From: s.from - s.maker().Interval, To: tile.Forever}).Empty() {
+		if unfilled := v.session.unfilled(s.maker()); unfilled.To >= s.from-s.maker().Interval {
 			name := s.Labels().Get(model.MetricNameLabel)
 			byName[name] = append(byName[name], s)
+			last = max(last, unfilled.To+s.maker().Interval+copyLag)
 		}
+	}
+	times.To = min(times.To, last)
+	if times.Empty() {
+		return nil
+	}
+	imported, err := q.importedTimes(ctx, times, matchers)
+	if err != nil || len(imported) == 0 {
+		return err
 	}
 	indexes := map[string]*resultIndex{}
 	for name, results := range byName {
@@ -36,19 +77,10 @@ func (v *View) yieldToImported(rd *read, all, originals []*selected) error {
 	}
 	covered := map[tile.SeriesID][]tile.Span{}
 	for _, s := range all {
-		index := indexes[s.Labels().Get(model.MetricNameLabel)]
-		if index == nil || index.lookups > maxLookups || !s.hasSent() {
+		index, stands := indexes[s.Labels().Get(model.MetricNameLabel)], imported[s.id]
+		if index == nil || index.lookups > maxLookups || len(stands) == 0 {
 			continue
-		}
-		_, points, err := s.ownAndSent()
-		if err != nil {
-			return err
-		}
-		var stands sight
-		for _, p := range withinLookback(points, orLookback(0)) {
-			stands = stands.with(tile.Span{From: p.t, To: p.until - 1})
-		}
-		if !s.onlySent() {
+		} else if !s.onlySent() {
 			covered[s.id] = append(covered[s.id], stands...)
 			continue
 		}
@@ -84,8 +116,4 @@ func (v *View) stepsUnder(r *rulebook.Rule, spans []tile.Span, lag int64) sight 
 		}
 	}
 	return sightOf(steps)
-}
-
-func (s *selected) hasSent() bool {
-	return s.saved != nil || s.archived != nil || slices.ContainsFunc(s.runs, func(r run) bool { return r.part.rule.Sent })
 }

@@ -17,6 +17,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/recording/tile"
+	"vouch/internal/wire/format"
 )
 
 // over returns the saved samples together with the rules' series, for evaluating the expression of a view that is filled.
@@ -117,8 +118,8 @@ func (q *querier) Select(ctx context.Context, sorted bool, hints *storage.Select
 			return storage.ErrSeriesSet(err)
 		}
 	}
-	if founded := q.view.session.Founded; founded != 0 && times.From-copyLag < founded {
-		if err := q.view.yieldToImported(rd, own, originals); err != nil {
+	if rd.sent && format.ImportedResults.IsOpenIn(q.view.session.Format) {
+		if err := q.yieldToImported(ctx, rd, times, matchers, own, originals); err != nil {
 			return storage.ErrSeriesSet(err)
 		}
 	}

@@ -139,12 +139,7 @@ type failedIterator struct {
 func (it failedIterator) Err() error { return it.err }
 
 func (s *selected) points() ([]point, error) {
-	own, sent, err := s.ownAndSent()
-	return s.read.prefer(own, sent), err
-}
-
-// ownAndSent returns the rules' points, and those that were sent with the same labels.
-func (s *selected) ownAndSent() (own, sent []point, _ error) {
+	var own, sent []point
 	for r, steps := range s.eachRun {
 		into := &own
 		if r.part.rule.Sent {
@@ -163,11 +158,11 @@ func (s *selected) ownAndSent() (own, sent []point, _ error) {
 		it := s.saved.Iterator(nil)
 		samples = engine.AppendSamples(samples, it)
 		if it.Err() != nil {
-			return nil, nil, it.Err()
+			return nil, it.Err()
 		}
 	}
 	saved := pointsOf(append([]promql.Series{samples}, s.archived...))
-	return own, s.read.prefer(s.withoutRepeats(sent, saved), saved), nil
+	return s.read.prefer(own, s.read.prefer(s.withoutRepeats(sent, saved), saved)), nil
 }
 
 // withoutRepeats leaves out the archived points that only repeat a sample which is still saved. Formats 6 and 7 archived one at each step of the rule,
