@@ -14,13 +14,6 @@ import (
 	"vouch/internal/ruler/whatif"
 )
 
-func symptomIf(shows bool, format string, args ...any) error {
-	if shows {
-		return fmt.Errorf(format, args...)
-	}
-	return nil
-}
-
 func TestAnEdgeBehindTheProxyOfARulesInputsPagesOnlyIfItIsSelected(t *testing.T) {
 	t.Parallel()
 	_, fired := watchUpstreams(t, `sum(x)`, upstream{address: 7, external: atHQ, scrapes: `x{instance="h",region="eu"} 5`},

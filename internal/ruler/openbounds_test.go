@@ -49,7 +49,7 @@ func TestASumOverManyRulesIsShownWithoutOneHost(t *testing.T) {
 		if err != nil && a.Certificate.Refused != refusal.Incomplete {
 			t.Fatal(err)
 		}
-		return symptomIf(len(values(a)) == 0, "%s over %d rules is withheld, though it has 19 of 20 hosts", expr, rules)
+		return testkit.SymptomIf(len(values(a)) == 0, "%s over %d rules is withheld, though it has 19 of 20 hosts", expr, rules)
 	}
 	for _, expr := range []string{`sum(part)`, `sum(part offset 15s)`} {
 		if err := withheld(1, expr); err != nil {

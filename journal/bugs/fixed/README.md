@@ -854,6 +854,7 @@
 - [A sender whose lane had been released could send a second value](summaries/a-released-lane-forgot-its-samples.md)
 - [An acknowledged piece of a scrape was lost after a long stop or a restore](summaries/an-acknowledged-piece-was-judged-again.md)
 - [An acknowledged set was unseen on other servers, or not yet planned](summaries/an-acknowledged-set-was-unseen.md)
+- [New panels hung for 30 s while one server's HTTP port was blocked](summaries/an-unreachable-writer-hung-new-panels.md)
 - [An interval or offset of centuries kept servers unready, or failed all changes of rules](summaries/centuries-in-a-rule.md)
 - [Dashboards were planned with texts that Grafana does not send](summaries/dashboards-were-planned-with-other-texts.md)
 - [Changes of rules and queries that a rollback had lost were only logged](summaries/edits-that-a-rollback-lost-are-only-logged.md)

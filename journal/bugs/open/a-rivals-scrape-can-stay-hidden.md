@@ -7,4 +7,4 @@
 **Cause.** Around a target's restart, a turn that might fake a reset is withheld. [Most such turns are now shown](../fixed/pairs/a-quiet-counter-hid-scrapes-after-a-restart.md), but not if both replicas were away around it, as in 1 of 100 generated pairs. And a good scrape that has the very timestamp of the other's failure is passed over.
 A third kind, a scrape just before the owner's hole, [is mended](../../decisions/pairs/backlogs-beside-failures.md) but for about one generated pair in 500.
 
-**Test.** `TestABacklogLeavesNoScrapeHiddenAndNoFailureNamed` has the third kind. `TestPairsThatReadAMixedPage -mixed-first 39` shows the first. There is none for the second.
+**Test.** `TestABacklogLeavesNoScrapeHiddenAndNoFailureNamed` has the third kind. `TestNoScrapeStaysHiddenIfBothReplicasWereAwayAroundARestart` shows the first, and is expected to fail. There is none for the second.

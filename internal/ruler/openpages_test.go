@@ -1,0 +1,176 @@
+package ruler
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"vouch/internal/query/querytest"
+	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/rule"
+	"vouch/tools/testkit"
+)
+
+// These tests show open bugs that lose a page, or raise a false one. Each first holds a control to the right result.
+
+// The queue is deep for 45 s, and rules are not evaluated for the 100 s in which they are due to see that.
+func TestAnOutageSkipsNoStepOfADelayedRecordedName(t *testing.T) {
+	t.Parallel()
+	told := func(outage span) []string {
+		d := newDesk(t, epoch)
+		d.load("rules", `groups: [{name: r, interval: 5s, query_offset: 90s, rules: [{record: total, expr: sum(depth)}]},
+  {name: a, interval: 5s, rules: [{alert: Deep, expr: total > 20, for: 15s}]}]`)
+		for second := int64(5); second <= 340; second += 5 {
+			d.Advance(5 * time.Second)
+			depth := 10
+			if (span{140, 185}).has(second) {
+				depth = 50
+			}
+			d.Push(querytest.Series(t, d.Now(), 0, fmt.Sprint(`depth{instance="h"} `, depth))...)
+			if !outage.has(second) {
+				d.catchUp()
+			}
+		}
+		return d.told
+	}
+	wantTold(t, told(span{}), "firing Deep ", "resolved Deep ")
+	testkit.KnownIssue(t, "an-outage-skips-delayed-recorded-steps", testkit.SymptomIf(len(told(span{200, 300})) == 0, "nobody is paged"))
+}
+
+// The samples come 100 s late, so all that the step at second 720 reads is there before it.
+func TestAnOffsetCountsThoughItIsUnderAnInterval(t *testing.T) {
+	t.Parallel()
+	firesAt := func(offset string) int64 {
+		d, first := newDesk(t, epoch), map[string]int64{}
+		for second := int64(10); second < 900; second += 10 {
+			d.Advance(10 * time.Second)
+			d.Push(querytest.Series(t, d.Now()-100_000, 0, fmt.Sprint(`depth{instance="far"} `, second-100))...)
+			if second == 560 {
+				d.load("rules", `groups: [{name: g, interval: 2m, rules: [{alert: Deep, expr: 'sum(depth offset `+offset+`) >= 600'}]}]`)
+			}
+			if second >= 560 {
+				d.catchUp()
+			}
+			noteFirst(first, d.told, second)
+		}
+		return first["firing Deep "]
+	}
+	if at := firesAt("2m"); at != 720 {
+		t.Fatalf("with an offset of one interval it pages at second %d", at)
+	}
+	late := firesAt("110s") - 720
+	testkit.KnownIssue(t, "an-offset-under-an-interval-waits-twice", testkit.SymptomIf(late > 0, "it pages %d s late", late))
+}
+
+func TestRetiringDeadHostsResolvesNoPageForTooFew(t *testing.T) {
+	s := newStory(t, `alert: TooFew, expr: 'sum(up) < 2'`)
+	const lives, dies = `up{instance="lives",job="db"} 1`, `up{instance="dies",job="db"} 1`
+	s.until(60, 5, lives+"\n"+dies)
+	s.until(200, 5, lives)
+	wantTold(t, s.told, "firing TooFew ")
+	s.Retire("dies")
+	s.until(230, 5, lives)
+	testkit.KnownIssue(t, "retiring-brings-last-values-back", s.unless("resolved", false))
+}
+
+// Two sites have a host of one name. One site is switched off, and the other's samples come 40 s late.
+func TestRetiringASilentSiteLeavesItsNamesakeWaitedFor(t *testing.T) {
+	t.Parallel()
+	cleanCount := func(retires bool) []float64 {
+		d := newDesk(t, epoch)
+		for second := 15; second <= 600; second += 15 {
+			d.Advance(15 * time.Second)
+			d.Push(querytest.Series(t, d.Now()-40_000, 0, `up{instance="db",site="new"} 1`)...)
+			if second <= 480 {
+				d.Push(querytest.Series(t, d.Now()-40_000, 0, `up{instance="db",site="old"} 1`)...)
+			}
+		}
+		if named := must(d.Ask(`up`, querytest.At(d.Now()), querytest.MinCoverage(0))).Certificate.Producers.Absent; len(named) != 1 || named[0].State != "absent" {
+			t.Fatalf("only the absent are retired by a selector, and the answer names %v", named)
+		}
+		if retires {
+			d.Retire("db")
+		}
+		d.Advance(5 * time.Second)
+		if a, err := d.Ask(`count_over_time(up{site="new"}[1m])`, querytest.At(d.Now())); err == nil && a.Certificate.Producers.AbsentCount == 0 {
+			return values(a)
+		}
+		return nil
+	}
+	must(0, differs(cleanCount(false), 4))
+	got := cleanCount(true)
+	testkit.KnownIssue(t, "retiring-takes-hosts-that-are-sending", testkit.SymptomIf(len(got) == 1 && got[0] < 4, "a clean answer has %v of 4 samples", got))
+}
+
+func TestAFileInTheShadowChangesNoLiveAlert(t *testing.T) {
+	s := newStory(t, `record: total, expr: avg(load)`, `alert: Overloaded, expr: total > 15`)
+	const hosts = "load{instance='a'} 10\nload{instance='b'} 10"
+	s.until(30, 5, hosts)
+	wantTold(t, s.heard)
+	trial := must(rule.Parse([]byte(`groups: [{name: g, interval: 5s, rules: [{record: total, expr: sum(load)}]}]`)))
+	trial.Shadow = true
+	s.record(alert.Record{Edit: &alert.Edit{Basis: s.ledger.Edited(), Put: map[string]rule.File{"copy": trial}}})
+	s.Declare(planned(s.rules.Load(), s.KnownRecordings().Book(), nil)...)
+	s.until(60, 5, hosts)
+	testkit.KnownIssue(t, "a-shadow-file-changes-live-pages", s.unless("firing Overloaded", false))
+}
+
+// Half of a depot's hosts are cut off, and its traffic then eases by a fifth. It still has 86% of the mean.
+func TestTheHostsThatAreLeftPageForNoShareOfTheFleet(t *testing.T) {
+	t.Parallel()
+	const traffic = `sum by (depot) (rate(x[1m]))`
+	told := func(isCutOff bool) []string {
+		_, told := watchScript(t, 120, depots(func(i int, second int64) (served, _ int64, comes bool) {
+			served = 10 * (second + 1000)
+			if i%3 == 0 {
+				served -= 2 * max(0, second-15)
+			}
+			return served, 0, !isCutOff || second < 0 || i != 0 && i != 3
+		}), fmt.Sprintf(`alert: Quiet, expr: 'min(%s) / avg(%[1]s) < 0.55'`, traffic))
+		return told
+	}
+	wantTold(t, told(false))
+	testkit.KnownIssue(t, "survivors-page-for-a-share", differs(told(true)))
+}
+
+func TestAnAlertsWindowLacksNoExpiredStep(t *testing.T) {
+	t.Parallel()
+	d := newDeskOfSteadyOrders(t, `record: r, expr: 'sum(increase(orders_total[30m]))'`)
+	d.load("alerts", `groups: [{name: g, interval: 1m, rules: [{alert: Short, expr: 'sum_over_time(r[100m] offset 115m) < 0.99 * 6000'}]}]`)
+	step := func() {
+		d.Jump(d.Now() + archiveMinute)
+		d.Push(querytest.Series(t, d.Now(), 0, fmt.Sprintf("orders_total{instance='a'} %d\norders_total{instance='b'} %[1]d", (d.Now()-epoch)/archiveMinute-1))...)
+		d.catchUp()
+	}
+	step()
+	wantTold(t, d.told)
+	d.expireBefore(epoch + 180*archiveMinute)
+	step()
+	testkit.KnownIssue(t, "expired-steps-shrink-an-alerts-window", differs(d.told))
+}
+
+// At second 0, a collector takes over from a Prometheus 2, which had spelt the bound 1.0 as 1. It scrapes at other moments.
+func TestAQuantileIsSteadyWhileItsBoundsAreRespelt(t *testing.T) {
+	t.Parallel()
+	told := func(respelt string) []string {
+		_, told := watchScript(t, 90, func(second int64, say func(string, ...any)) {
+			one, turn := "1", int64(0)
+			if second > 0 {
+				one, turn = respelt, 10
+			}
+			if second%15 != turn {
+				return
+			}
+			say("up{instance='h'} 1")
+			if second == 10 && one != "1" {
+				say("took_bucket{instance='h',le='1'} stale")
+			}
+			for le, percent := range map[string]int64{"0.5": 80, one: 95, "+Inf": 100} {
+				say("took_bucket{instance='h',le='%s'} %d", le, percent*(second+1000))
+			}
+		}, `alert: Slow, expr: 'histogram_quantile(0.9, sum by (le) (rate(took_bucket[1m]))) > 0.95'`)
+		return told
+	}
+	wantTold(t, told("1"))
+	testkit.KnownIssue(t, "respelt-bounds-make-quantiles-spike", differs(told("1.0")))
+}

@@ -1,0 +1,31 @@
+package slabs_test
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+
+	"vouch/tools/testkit"
+)
+
+// Some panels have a long list of pods to leave out.
+func TestAHeldViewCountsItsDefinition(t *testing.T) {
+	const views = 20
+	var pods []string
+	for i := range 1000 {
+		pods = append(pods, fmt.Sprint("pod-", i))
+	}
+	f := newFleet(t, panel(`sum(x)`))
+	open := func(value int) {
+		<-f.build(f.heldRead(fmt.Sprintf(`sum(x{n!="%d",pod!~%q})`, value, strings.Join(pods, "|")), 6))
+	}
+	open(views)
+	kept, counted := -testkit.LiveHeap(), -f.summaries().MemoryBytes()
+	for value := range views {
+		open(value)
+	}
+	kept, counted = kept+testkit.LiveHeap(), counted+f.summaries().MemoryBytes()
+	runtime.KeepAlive(f)
+	testkit.KnownIssue(t, "patterns-are-not-weighed", testkit.SymptomIf(kept > 4*counted, "a view keeps %d bytes, and counts for %d", kept/views, counted/views))
+}
