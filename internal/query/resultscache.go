@@ -56,7 +56,6 @@ type resultsCache struct {
 type cacheKey struct {
 	variant            *forms.Variant
 	step, phase, steps int64
-	format             int // in use, if it reads rules
 }
 
 // resultsCache returns the request's, or nil if it is not of the kind that recurs.
@@ -67,10 +66,7 @@ func (a *attempt) resultsCache(of *forms.Variant) *resultsCache {
 	} else if g.Step == 0 && (a.firstTime() || q.Expr.Type() != parser.ValueTypeVector || g.End < a.now-recursWithin) {
 		return nil
 	}
-	key := cacheKey{variant: of, step: g.Step, phase: g.Start % max(g.Step, 1), steps: int64(g.Len())}
-	if q.rules != nil {
-		key.format = a.cfg.InUse.Format()
-	}
+	key := cacheKey{of, g.Step, g.Start % max(g.Step, 1), int64(g.Len())}
 	if isZoomedInstant(g) { // It may have to wait for its value, and the viewers of the declared panel would wait for its lock.
 		key.phase = finest.Milliseconds()
 	}
@@ -78,9 +74,7 @@ func (a *attempt) resultsCache(of *forms.Variant) *resultsCache {
 	defer q.mu.Unlock()
 	for other, m := range q.caches {
 		// A range that is no multiple of the step has now one step more, now one less.
-		apart := max(other.steps-key.steps, key.steps-other.steps)
-		other.steps = key.steps
-		if other == key && apart <= 1 {
+		if other.variant == key.variant && other.step == key.step && other.phase == key.phase && max(other.steps-key.steps, key.steps-other.steps) <= 1 {
 			return m
 		}
 	}

@@ -33,7 +33,6 @@ import (
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/batch"
-	"vouch/internal/wire/format"
 )
 
 const (
@@ -128,9 +127,7 @@ func NewWithMemory(t testing.TB, shards int, start int64, size memory.Size) *Rig
 		MostRecalled: func() int64 { return cmp.Or(r.MostRecalled, math.MaxInt64) },
 		Lost:         func(shard int) []batch.Span { return r.Lost[shard] },
 		Now:          func() time.Time { return time.UnixMilli(r.Now()) },
-		InUse:        new(format.InUse),
 	}
-	r.config.InUse.Raise(format.Current)
 	r.Engine = query.New(r.config)
 	r.plan.Store(plan.Build(0, nil, Label, nil))
 	r.Jump(start)
@@ -151,14 +148,6 @@ func (r *Rig) HoldViews() *atomic.Int64 {
 	}
 	r.Engine = query.New(r.config)
 	return reads
-}
-
-// HoldFormat replaces the engine with one whose cluster has yet to finalize an upgrade, and returns what does that.
-func (r *Rig) HoldFormat() (finalize func()) {
-	inUse := new(format.InUse)
-	r.config.InUse = inUse
-	r.Engine = query.New(r.config)
-	return func() { inUse.Raise(format.Current) }
 }
 
 // LackLastShard replaces the engine by one that has nothing of the last shard for a request that allows unconfirmed reads.

@@ -2,7 +2,6 @@ package recording
 
 import (
 	"context"
-	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -239,9 +238,19 @@ func namesOf(l labels.Labels) (names []string) {
 // copies returns when a read sees the results of which a series may be a copy, or nil. Its mark is the labels that it has beyond theirs.
 func (index *resultIndex) copies(rd *read, series labels.Labels) (mark labels.Labels, originals sight) {
 	names := namesOf(series)
-	for s, found := range index.alikes(series) {
-		if slices.Equal(s.names, names) && index.agreeing(s, series) != nil {
+	before := unexported(series)
+	for _, s := range index.shapes {
+		if !s.team.Owns(series) && !s.team.Owns(before) {
+			continue
+		}
+		found := index.agreeing(s, series)
+		if found != nil && slices.Equal(s.names, names) {
 			return mark, nil
+		} else if found == nil {
+			found = index.agreeing(s, before)
+		}
+		if found == nil {
+			continue
 		} else if found.sight == nil {
 			found.sight = rd.sightOfResults(found.results)
 		}
@@ -252,25 +261,6 @@ func (index *resultIndex) copies(rd *read, series labels.Labels) (mark labels.La
 		}
 	}
 	return mark, originals
-}
-
-// alikes yields, for each shape, the results from which a series does not differ.
-func (index *resultIndex) alikes(series labels.Labels) iter.Seq2[*shape, *alike] {
-	return func(yield func(*shape, *alike) bool) {
-		before := unexported(series)
-		for _, s := range index.shapes {
-			if !s.team.Owns(series) && !s.team.Owns(before) {
-				continue
-			}
-			found := index.agreeing(s, series)
-			if found == nil {
-				found = index.agreeing(s, before)
-			}
-			if found != nil && !yield(s, found) {
-				return
-			}
-		}
-	}
 }
 
 // agreeing returns the results of a shape that have the same values as a series in all the labels that both have, or nil.

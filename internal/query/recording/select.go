@@ -17,7 +17,6 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/recording/tile"
-	"vouch/internal/wire/format"
 )
 
 // over returns the saved samples together with the rules' series, for evaluating the expression of a view that is filled.
@@ -115,11 +114,6 @@ func (q *querier) Select(ctx context.Context, sorted bool, hints *storage.Select
 	if rd.sent {
 		var err error
 		if own, set.rest, err = q.view.addSaved(rd, own, originals, q.selectSaved(ctx, false, hints, matchers)); err != nil {
-			return storage.ErrSeriesSet(err)
-		}
-	}
-	if rd.sent && format.ImportedResults.IsOpenIn(q.view.session.Format) {
-		if err := q.yieldToImported(ctx, rd, times, matchers, own, originals); err != nil {
 			return storage.ErrSeriesSet(err)
 		}
 	}

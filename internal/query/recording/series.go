@@ -28,7 +28,6 @@ type selected struct {
 	runs     []run           // in order for each rule
 	saved    storage.Series  // nil unless samples were sent with the same labels
 	earlier  int64           // see findEarlier; 0 if it has none
-	yielded  sight           // the rule's steps that give way to imported results
 	mask     *mask           // nil unless it may be a copy
 }
 
@@ -76,22 +75,14 @@ func (s *selected) eachRun(yield func(run, tile.StepSet) bool) {
 			steps = steps.And(r.piece.Between(s.from-r.piece.Interval, tile.Forever))
 		}
 		for _, gap := range gaps {
-			steps = withoutSpan(steps, r.piece, gap)
-		}
-		for i := 0; i < len(s.yielded) && !r.part.rule.Sent; i++ {
-			steps = withoutSpan(steps, r.piece, s.yielded[i])
+			if gap.To >= r.piece.Start && gap.From < r.piece.Time(tile.Steps) {
+				steps = steps.Without(r.piece.Between(gap.From, gap.To))
+			}
 		}
 		if !yield(r, steps) {
 			return
 		}
 	}
-}
-
-func withoutSpan(steps tile.StepSet, piece *tile.Piece, span tile.Span) tile.StepSet {
-	if span.To < piece.Start || span.From >= piece.Time(tile.Steps) {
-		return steps
-	}
-	return steps.Without(piece.Between(span.From, span.To))
 }
 
 func (s *selected) floats(r run, steps tile.StepSet, visit func(t int64, f float64)) {

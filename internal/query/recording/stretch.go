@@ -111,11 +111,7 @@ func (rd *read) sightOfResults(results []*selected) sight {
 			if r.part.rule.Sent {
 				continue
 			}
-			see := func(t int64) {
-				if !s.yielded.meets(tile.Span{From: t, To: t}) {
-					spans = spans.with(rd.seesCopyOf(r.part, t))
-				}
-			}
+			see := func(t int64) { spans = spans.with(rd.seesCopyOf(r.part, t)) }
 			for step := range r.series.Steps.And(r.piece.Steps).All {
 				see(r.piece.Time(step))
 			}

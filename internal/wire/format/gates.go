@@ -48,8 +48,6 @@ const (
 	EndedSeriesLackNothing Gate = 9
 	// SalvagedDays gives up only what two owners find damaged of a moved day, and keeps its object.
 	SalvagedDays Gate = 9
-	// ImportedResults has a rule give way to its imported results at the steps whose windows the samples do not fill.
-	ImportedResults Gate = 9
 	// ImportedHistory shows what an import has of a series wherever that has no scrape, and refuses what would double another import's.
 	ImportedHistory Gate = 9
 	// FederatedSeries takes no dated up for a target's turns, and shows a dated series that has none from one sender at a time.
