@@ -27,7 +27,6 @@ import (
 	"vouch/internal/storage/slabs"
 	"vouch/internal/team"
 	"vouch/internal/wire/batch"
-	"vouch/internal/wire/format"
 	"vouch/internal/wire/refusal"
 )
 
@@ -50,8 +49,6 @@ type Config struct {
 	Lost func(shard int) []batch.Span
 	// Unwitnessed, if not nil, is the time before which an empty cluster cannot tell that there were no samples, or 0.
 	Unwitnessed func() int64
-	// InUse is the cluster's format. If it is nil, that is the last release's.
-	InUse *format.InUse
 	// Bucket has the shards' moved days. It may be nil.
 	Bucket *history.Bucket
 	// Retention, if not nil, says how long the cluster keeps raw samples while there is room, or 0 for ever.

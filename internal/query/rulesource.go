@@ -46,8 +46,7 @@ func (a *attempt) newRuleSource(ctx context.Context) *ruleSource {
 	s := &ruleSource{outer: a, cut: a.cut, earliest: sync.OnceValue(a.gaps().Earliest)}
 	s.cut.Ceiling = a.evidence.Watermark
 	s.cutText = sync.OnceValue(s.cut.String)
-	inUse := a.cfg.InUse.Format()
-	cache, shared := a.tiles.cacheFor(a.shards, a.req.Cut == "", inUse)
+	cache, shared := a.tiles.cacheFor(a.shards, a.req.Cut == "")
 	longest := longestFill
 	if a.req.Class == exact.Alert { // Other rules wait for its worker.
 		longest = time.Second
@@ -58,7 +57,7 @@ func (a *attempt) newRuleSource(ctx context.Context) *ruleSource {
 	mayLackShards := a.doubt.Reason() != "" // The steps of an unconfirmed request are for no other.
 	s.session = &recording.Session{
 		State: a.rules, Cache: cache, Source: s,
-		Cut: a.cut.Positions, Taken: a.cut.Taken, Watermark: a.evidence.Watermark, Horizon: a.gaps().Horizon(), Format: inUse, Recent: a.now - (RuleHistory - time.Minute).Milliseconds(),
+		Cut: a.cut.Positions, Taken: a.cut.Taken, Watermark: a.evidence.Watermark, Horizon: a.gaps().Horizon(), Recent: a.now - (RuleHistory - time.Minute).Milliseconds(),
 		Private:  !shared || mayLackShards || a.req.Source == certificate.Exact,
 		Urgent:   a.req.Class == exact.Alert,
 		Deadline: time.Now().Add(longest),

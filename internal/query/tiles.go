@@ -30,21 +30,13 @@ type tiles struct {
 	cache   *recording.Cache
 	rosters map[int]weak.Pointer[rosterview.View] // whose revisions it has followed
 	swept   int64                                 // the cache's mark
-	format  int                                   // by whose rules its steps were made
 }
 
 // cacheFor returns the cache, and whether it may be used with some shards. A roster that has been restored
 // knows nothing of the deletions before that, so the cache starts afresh. But a client's cut may be in a former one.
-// It also starts afresh when an upgrade is finalized, since rules may then read each other otherwise.
-func (t *tiles) cacheFor(shards []shard.Reader, current bool, inUse int) (_ *recording.Cache, usable bool) {
+func (t *tiles) cacheFor(shards []shard.Reader, current bool) (_ *recording.Cache, usable bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if inUse < t.format {
-		return t.cache, false
-	} else if inUse > t.format && t.format != 0 {
-		t.cache, t.swept = recording.NewCache(t.limit), 0
-	}
-	t.format = inUse
 	for i, s := range shards {
 		known, seen := t.rosters[i]
 		switch {

@@ -286,7 +286,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 			b.Control.Blame(expr)
 		},
 		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), ShardsFor: shardsFor(b), Distant: b.Store.ReadDistant, Held: b.Store.ReadHeld, Former: b.Store.Former,
-		Horizon: b.Store.Horizon, Lost: b.Store.Lost, Unwitnessed: s.unwitnessed(b), InUse: b.InUse, Retention: b.Store.Retention, History: b.Log.History().String(),
+		Horizon: b.Store.Horizon, Lost: b.Store.Lost, Unwitnessed: s.unwitnessed(b), Retention: b.Store.Retention, History: b.Log.History().String(),
 		Plan: b.Control.Plan, Saw: b.Control.Saw, WhyDropped: b.Control.WhyDropped, Answered: checker.Offer,
 		Bucket: days.Bucket, IsHome: s.isHome, Budget: budget, Gate: gate, Turns: cfg.Exact.Turns, Memory: cfg.Memory, Now: s.clock.Now,
 	})

@@ -83,7 +83,6 @@ type Session struct {
 	Taken     int64    // the time of the cut
 	Watermark int64    // no later step is evaluated
 	Horizon   int64    // samples before this may have expired; 0 if none have
-	Format    int      // that the cluster is in
 	Recent    int64    // summaries have the rules' steps from here on
 	// Private has it share no step with other sessions, and Urgent has it wait for none.
 	Private, Urgent bool
