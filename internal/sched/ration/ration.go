@@ -9,7 +9,8 @@
 // # How it works
 //
 // Whoever sees late samples wait for cores calls [Rations.Tighten], which halves the share of the cores that each [Line] may use. The
-// shares double again by themselves, and soon there is no bound. Work is charged once it has run, and the next waits until that is paid off.
+// shares double again by themselves, and soon there is no bound. The round after the backlog is a backlog too: see [Rations.Favor].
+// Work is charged once it has run, and the next waits until that is paid off.
 //
 // # What must hold
 //
@@ -53,10 +54,11 @@ const (
 // Rations are one server's. A nil one bounds nothing. It is safe for concurrent use.
 type Rations struct {
 	cores float64
-	until atomic.Pointer[time.Time] // when the shares will have come back; nil once they have
+	areOn atomic.Bool // some share has yet to come back
 
-	mu        sync.Mutex // guards the rest, and changes of the above
-	tightened time.Time
+	mu        sync.Mutex       // guards the rest, and changes of the above
+	until     [lines]time.Time // when each share will have come back
+	tightened [lines]time.Time
 	owed      [lines]float64 // in seconds of one core
 	paid      time.Time
 }
@@ -65,47 +67,67 @@ type Rations struct {
 func New(cores int) *Rations { return &Rations{cores: float64(cores)} }
 
 // Tighten says that a backlog which shrinks too slowly has just had to wait for cores.
-func (r *Rations) Tighten() {
+func (r *Rations) Tighten() { r.halve(People, LateRules, Rounds) }
+
+// Favor is for a round, which spares all readers their mends. Once that has taken a time, people's share halves whenever they hold it up, until it is done.
+func (r *Rations) Favor(ctx context.Context, after time.Duration, isHeldUp func() bool) (done func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	overdue := time.AfterFunc(after, func() {
+		for pause.For(ctx, lookAgain) {
+			if isHeldUp() {
+				r.halve(People)
+			}
+		}
+	})
+	return func() {
+		overdue.Stop()
+		cancel()
+	}
+}
+
+func (r *Rations) halve(some ...Line) {
 	if r == nil {
 		return
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
-	if now.Sub(r.tightened) >= halveEvery {
-		halvings := min(r.settle(now)+1, mostHalvings)
-		r.tightened = now
-		r.until.Store(new(now.Add(time.Duration(halvings * float64(doubleEvery)))))
+	r.settle(now)
+	for _, line := range some {
+		if now.Sub(r.tightened[line]) >= halveEvery {
+			halvings := min(r.halvings(line, now)+1, mostHalvings)
+			r.tightened[line], r.until[line] = now, now.Add(time.Duration(halvings*float64(doubleEvery)))
+		}
 	}
+	r.areOn.Store(true)
 }
 
-// settle pays off what the time since the last call allows, and returns how often people's share is halved. The caller holds the lock.
-func (r *Rations) settle(now time.Time) (halvings float64) {
-	if until := r.until.Load(); until != nil && until.After(now) {
-		halvings = float64(until.Sub(now)) / float64(doubleEvery)
-	} else {
-		r.until.Store(nil)
-	}
+func (r *Rations) halvings(line Line, now time.Time) float64 {
+	return float64(max(0, r.until[line].Sub(now))) / float64(doubleEvery)
+}
+
+// settle pays off what the time since the last call allows, and returns each line's share, in cores. The caller holds the lock.
+func (r *Rations) settle(now time.Time) (shares [lines]float64) {
+	areOn := false
 	for line := range lines {
-		if share := r.share(line, halvings); share < r.cores {
-			r.owed[line] = max(0, r.owed[line]-share*now.Sub(r.paid).Seconds())
+		halvings := r.halvings(line, now)
+		areOn = areOn || halvings > 0
+		if line == LateRules {
+			halvings = max(0, halvings-rulesLead)
+		}
+		shares[line] = r.cores / math.Exp2(halvings)
+		if halvings > 0 {
+			r.owed[line] = max(0, r.owed[line]-shares[line]*now.Sub(r.paid).Seconds())
 		} else {
 			r.owed[line] = 0
 		}
 	}
 	r.paid = now
-	return halvings
+	r.areOn.Store(areOn)
+	return shares
 }
 
-// share is in cores.
-func (r *Rations) share(line Line, halvings float64) float64 {
-	if line == LateRules {
-		halvings -= rulesLead
-	}
-	return r.cores / math.Exp2(max(0, halvings))
-}
-
-func (r *Rations) areOff() bool { return r == nil || r.until.Load() == nil }
+func (r *Rations) areOff() bool { return r == nil || !r.areOn.Load() }
 
 // Bounds reports whether a line has less than all the cores.
 func (r *Rations) Bounds(line Line) bool {
@@ -114,7 +136,7 @@ func (r *Rations) Bounds(line Line) bool {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.share(line, r.settle(time.Now())) < r.cores
+	return r.settle(time.Now())[line] < r.cores
 }
 
 // Charge takes the time for which some of a line's work has had a core, or has stood in line for one.
@@ -135,7 +157,7 @@ func (r *Rations) Rest(line Line) time.Duration {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	share := r.share(line, r.settle(time.Now()))
+	share := r.settle(time.Now())[line]
 	return min(time.Duration(r.owed[line]/share*float64(time.Second)), lookAgain)
 }
 

@@ -52,3 +52,26 @@ func TestPeopleGiveWayBeforeRules(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyPeopleGiveWayToALongRoundAndOnlyWhileTheyHoldItUp(t *testing.T) {
+	for _, isHeldUp := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			const long = 15 * time.Second
+			r := New(1)
+			done := r.Favor(t.Context(), long, func() bool { return isHeldUp })
+			time.Sleep(long - time.Second)
+			if r.Bounds(People) {
+				t.Error("people give way to a round that is not long yet")
+			}
+			time.Sleep(5 * time.Second)
+			if got := coresTaken(t, r, People, false); (got < 0.02) != isHeldUp || r.Bounds(Rounds) || r.Bounds(LateRules) {
+				t.Errorf("held up: %t; people have %.3f of the core; rounds are bounded: %t; rules: %t", isHeldUp, got, r.Bounds(Rounds), r.Bounds(LateRules))
+			}
+			done()
+			time.Sleep(mostHalvings * doubleEvery)
+			if r.Bounds(People) {
+				t.Error("people still give way to a round that is done")
+			}
+		})
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/promql/plan"
 	"vouch/internal/sched/pause"
 	"vouch/internal/sched/turns"
 	"vouch/internal/storage/shard"
@@ -99,7 +100,7 @@ func (s *summarizer) keepRounds(ctx context.Context) {
 		}
 		revised, began := s.revised.Next(), now()
 		round := s.summaries.Round()
-		s.warnOf(round.RunJobs(ctx))
+		s.warnOf(s.runRound(ctx, round))
 		took := now() - began
 		for round.AwaitsHeld() && pause.For(ctx, lookEvery) {
 		}
@@ -112,6 +113,15 @@ func (s *summarizer) keepRounds(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// runRound has people give way to a round that has taken longer than a step, for as long as they stand in line to mend on crowded cores.
+// That is the round after a backlog. Each of their mends does a part of its work for one reader, and they would leave it little time.
+func (s *summarizer) runRound(ctx context.Context, round *slabs.Work) error {
+	queue := s.store.cfg.Turns
+	isHeldUp := func() bool { return queue.IsCrowded() && queue.Delay(turns.Awaited) > 0 }
+	defer queue.Rations().Favor(ctx, plan.BaseStep, isHeldUp)()
+	return round.RunJobs(ctx)
 }
 
 func (s *summarizer) keepWanted(ctx context.Context) {
