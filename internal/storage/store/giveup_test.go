@@ -18,14 +18,12 @@ import (
 func withMovedDay(t *testing.T, size int, inUse *format.InUse) (_ []*node, day func() moved.Day, path string) {
 	folder := t.TempDir()
 	nodes := startCluster(t, size, func(cfg *Config) {
-		cfg.History, cfg.InUse = History{Bucket: history.New(history.Config{Location: folder}), Local: 1000 * time.Hour, Grace: time.Hour}, inUse
+		cfg.History, cfg.InUse = History{Bucket: history.New(history.Config{Location: folder}), Local: 24 * time.Hour, Grace: time.Hour}, inUse
 		cfg.Limits.Late = 100 * time.Hour
 	})
 	old := sample{"h", time.Now().Add(-72 * time.Hour).UnixMilli()}
 	eventually(t, "the sample is saved", func() bool { return nodes[0].offer(old) })
-	r := nodes[0].replicaOf("h")
-	core := r.core.Load()
-	must(t, r.move(t.Context(), core, r.db.Load(), moved.Step{Kind: moved.Begin, Date: moved.DateOf(old.t), By: "a"}))
+	time.Sleep(importPause)
 	day = func() moved.Day { return nodes[0].replicaOf("h").movedDays().On(moved.DateOf(old.t)) }
 	for _, n := range nodes {
 		eventually(t, "the day has moved", func() bool { return n.replicaOf("h").movedDays() != nil })

@@ -162,12 +162,14 @@ func (p *producer) hasCause(in *series, marker sample, log []moment) bool {
 	return endsForASender || p.isLeftByTakeover(in, marker.t) || in.keepsAnswers(marker)
 }
 
-// isLeftByTakeover reports whether a series has missed a turn, and a pusher's scrape of the next millisecond has come without it.
+// isLeftByTakeover reports whether a collector's series has missed two turns, so that its host is named, and a pusher's scrape of the next millisecond has come without it.
 func (p *producer) isLeftByTakeover(in *series, t int64) bool {
-	isRecent := func(x sample) bool { return t-p.interval < x.t && x.t <= t+1 }
+	isRecent := func(x sample) bool { return t-2*p.interval < x.t && x.t <= t+1 }
+	i, _ := search(in.shown, t)
 	isOfScrape := func(x sample) bool { return x.pushed && x.t == t+1 }
 	hasPiece := slices.ContainsFunc(p.series, func(s *series) bool { return slices.ContainsFunc(s.kept, isOfScrape) })
-	return p.pushesUp() && hasPiece && !slices.ContainsFunc(in.kept, isRecent)
+	isTakenOver := p.pushesUp() && hasPiece && !in.shown[i-1].pushed
+	return isTakenOver && !slices.ContainsFunc(in.kept, isRecent)
 }
 
 // keepsAnswers reports whether a marker only keeps a value of its own record from a time at which the series has had none.

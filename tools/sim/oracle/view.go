@@ -52,7 +52,9 @@ func (p *producer) viewAt(log []moment, limits Limits, selectors [][]*labels.Mat
 	}
 	if slices.ContainsFunc(v.saved, func(s series) bool { return s.last().pushed && s.untimed() }) {
 		v.rhythm = max(v.rhythm, min(p.longestGap(), firstRhythm)) // A new series is taken to be like the others.
-		if slices.ContainsFunc(v.saved, func(s series) bool { return len(v.takenOver(s)) > 0 }) {
+		isTakenOver := func(s series) bool { return len(v.takenOver(s)) > 0 }
+		keepsPace := func(s series) bool { return !s.untimed() && !v.endedBetween(s.last().position, v.position()) }
+		if slices.ContainsFunc(v.saved, isTakenOver) && !slices.ContainsFunc(v.saved, keepsPace) {
 			v.rhythm = max(v.rhythm, firstRhythm) // Those are its pusher's too, and have nothing of their collector's interval.
 		}
 	}
