@@ -68,6 +68,19 @@ With the last build, 2,400 hosts by pairs had no gateway for 60 s. Their backlog
 
 **A wrong guess:** parsing a new plan took the turns of history, and so was rationed. A fleet of pairs that began with a backlog could then not load its rules. It now has no ration.
 
+## The round after the backlog
+
+With all of that, the backlog was in 50 s after the gateway was back, and dashboards failed for two minutes more. The shares had come back with the backlog's end. So readers mended 10,000 producers a second, each for itself, beside the rounds that would have spared them all.
+A round that has taken longer than a step now halves the people's share while they stand in line to mend on crowded cores. Its own share and the rules' stay whole.
+
+| build | calm | dashboards are whole, after the gateway is back | of 1,239 from 130 s on, failed |
+| --- | --- | --- | --- |
+| without | 72% | 170 s | 747 |
+| with | 66% | 90 s | 0 |
+| with | 64% | 90 s | 0 |
+
+Each is one run on a busy machine, and the first had the slowest cores, so some of the gain may be theirs. In a profile of that time, half of the queries' cores were the rules', whose mends have no ration.
+
 ## What it costs, and what stands in the way
 
 - Without a slow backlog, each pass and each turn reads an atomic pointer or two more. We did not time that.

@@ -14,9 +14,9 @@ Every dashboard failed, and 104 of 125 pages never came. At 77% the backlog near
 - The readers of a held view are refused once its line of mends is 10 s long. Rules' mends are bounded by their workers.
 
 With calm at 63 to 68%, the same fault's backlog was drained in three runs of three, and no page was lost. Dashboards were back after about 90 and 120 s in two.
-**In the third, 39% still failed from 130 s on.** A build shared its cores for two minutes, and it was not repeated.
+**In the third, 39% still failed from 130 s on.** So did 60% in a fourth. Readers' mends held up [the round after the backlog](../../../decisions/queries/rations.md#the-round-after-the-backlog), and they now give way to that too.
 
-**What is left.** Dashboards can stay away for a minute after the backlog is in, and we have not traced why. Under `--memory 1664MiB`, a server still called itself full after that fault, and refused 161 of 400 new pods. At 77% the backlog shrinks, but [takes over two minutes](../../open/a-backlog-sustains-itself.md). A whole fleet that is late in a rush at that load still falls behind.
+**What is left.** Dashboards still fail until that round has ended, up to a minute after the backlog is in. Under `--memory 1664MiB`, a server still called itself full after that fault, and refused 161 of 400 new pods. At 77% the backlog shrinks, but [takes over two minutes](../../open/a-backlog-sustains-itself.md). A whole fleet that is late in a rush at that load still falls behind.
 
-**Test.** `TestReadersLeaveABacklogItsCoresHoweverManyTheyAre` has the rule, on a fake clock. The parts are in `TestOnlyABacklogThatShrinksSlowlyCountsAsSlow`, `TestOnlyTheRulesWhoseOwnHostsAreLateGiveWayToABacklog`,
+**Test.** `TestReadersLeaveABacklogItsCoresHoweverManyTheyAre` has the rule, on a fake clock. The parts are in `TestOnlyPeopleGiveWayToALongRoundAndOnlyWhileTheyHoldItUp`, `TestOnlyABacklogThatShrinksSlowlyCountsAsSlow`, `TestOnlyTheRulesWhoseOwnHostsAreLateGiveWayToABacklog`,
 `TestViewsThatWaitForABacklogGetTheirStepsTogether`, `TestATaskLeavesItsLineWithItsReader`, `TestARuleMendsBesideALongLineAndAPanelOnItsViewDoesNot` and `TestTheLineOfHeldViewsMendsHasABound`.
