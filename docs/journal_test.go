@@ -166,13 +166,13 @@ func TestEveryEntryIsInItsPlace(t *testing.T) {
 }
 
 func TestEveryOpenBugIsAKnownIssue(t *testing.T) {
-	_, worst, _ := strings.Cut(read(t, "../README.md"), "\n## Known issues\n")
-	others, limits, _ := strings.Cut(read(t, "known-issues.md"), "\n## Limits\n")
+	_, bugs, _ := strings.Cut(read(t, "../README.md"), "\n## Known issues\n")
+	limits := read(t, "known-issues.md")
 	for _, entry := range slices.Concat(entriesUnder(t, "bugs"), entriesUnder(t, "limits")) {
 		path := strings.TrimPrefix(entry, "../")
-		open, listed := strings.Contains(path, "/bugs/open/"), strings.Contains(worst+others, path)
-		if open != listed {
-			t.Errorf("%s: it is open: %t; README.md or docs/known-issues.md lists it as a bug: %t", entry, open, listed)
+		open, listed := strings.Contains(path, "/bugs/open/"), strings.Count(bugs, path)
+		if open != (listed > 0) || listed > 1 {
+			t.Errorf("%s: it is open: %t; README.md lists it as a bug %d times", entry, open, listed)
 		}
 		if strings.Contains(path, "/limits/") && !strings.Contains(limits, path) {
 			t.Errorf("%s is not among the limits of docs/known-issues.md", entry)

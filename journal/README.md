@@ -9,7 +9,7 @@ Older entries use names that have since changed, and [old-names](old-names.md) t
 | [decisions](decisions/README.md) | each decision, by area, marked as current or replaced |
 | [runs](runs/README.md) | measurements of whole clusters, and of versions against one another |
 | [checks](checks/README.md) | what independent readers and testers found |
-| [bugs/open](bugs/open) | the bugs that [the README](../README.md#known-issues) and [the known issues](../docs/known-issues.md#open-bugs) list |
+| [bugs/open](bugs/open) | the bugs that [the README](../README.md#known-issues) lists |
 | [bugs/fixed](bugs/fixed/README.md) | one entry for each bug since version 0.2, by area, and two lists of early ones |
 | [limits](limits) | what looked like a bug, and why it stays. [The limits](../docs/known-issues.md#limits) list them |
 

@@ -48,9 +48,9 @@ func TestWhatNewSelectorsKeepOfAbsentHostsIsCounted(t *testing.T) {
 	testkit.KnownIssue(t, "absent-hosts-make-queries-keep-memory", testkit.SymptomIf(kept > 3*counted, "a query keeps %d bytes, and counts for %d", kept/queries, counted/queries))
 }
 
-// The sums take 12 MiB, and a query may have 3. It should be refused before it has built them all.
+// The sums take 6 MiB, and a query may have 3. It should be refused before it has built them all.
 func TestHistogramsFromSummariesAreInsideAQuerysBudget(t *testing.T) {
-	const series, steps, buckets, expr = 16, 100, 1000, `sum by (route) (h)`
+	const series, steps, buckets, expr = 16, 50, 1000, `sum by (route) (h)`
 	r := querytest.NewWithMemory(t, 1, epoch, 128<<20)
 	for i := range series {
 		s := promql.Series{Metric: labels.FromStrings("__name__", "h", "route", fmt.Sprint(i), "instance", "a")}

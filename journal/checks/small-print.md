@@ -3,7 +3,7 @@
 > The limits of 0.2 that took back a promise, and what became of each.
 
 The documents of 0.2 listed limits that contradicted the interface, or the rule that faults may cost time and never a right answer. Listing one does not keep the promise, so each was taken for a bug.
-This is what became of them. All that is *open* is among [the known issues](../../docs/known-issues.md).
+This is what became of them. All that is *open* is among [the known issues](../../README.md#known-issues).
 
 | the limit | outcome |
 | --- | --- |

@@ -23,7 +23,7 @@ The runs took turns on 32 cores that ran nothing else. They had only 8 minutes o
 | twelve servers | `6404b27c`, `e74714d9` | **not ready after 8 and 9 minutes** | | |
 | `teams.yaml`, three servers | `6404b27c` | 15.6 | 26.8 | **186** |
 
-The failure on twelve servers is [an open bug](../../docs/known-issues.md). On three servers, pages came within 4.5 s at p99, and the plan took 20 to 48 s to build. The bad day's plan took 3 to 5 minutes, and [one of 400 shapes](../../docs/scale.md) far longer.
+The failure on twelve servers is [an open bug](../../README.md#known-issues). On three servers, pages came within 4.5 s at p99, and the plan took 20 to 48 s to build. The bad day's plan took 3 to 5 minutes, and [one of 400 shapes](../../docs/scale.md) far longer.
 
 ## Beside the peers
 
