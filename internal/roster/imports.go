@@ -76,7 +76,7 @@ func (in *intake) compareWithEarlier(samples []Sample) {
 	span = batch.Span{From: max(span.From-publish.ComparedReach, cmp.Or(r.wholeFrom, batch.Never)-1), To: span.To + publish.ComparedReach}
 	sent := in.sender.Standing(column)
 	isRecorded := span.From >= in.sender.unrecorded()
-	carriesOn := samples[0].T > sent.Last && (sent.Marker || isInStep(samples[0].T-sent.Last, sent.Interval))
+	carriesOn := samples[0].T > sent.Last && (sent.Marker || publish.IsInStep(samples[0].T-sent.Last, sent.Interval) || in.previousOf(column) == sent.Last)
 	meetsNone := carriesOn || sent.Last <= span.From || sent.First > span.To
 	if span.From >= span.To || (isRecorded && meetsNone) {
 		return
@@ -86,7 +86,11 @@ func (in *intake) compareWithEarlier(samples []Sample) {
 		return
 	}
 	source := spliceSource{r, p}
-	compared := publish.Compare(source.Metric(column), source.Type(column), in.samplesAsSent(column), earlier)
+	own := in.samplesAsSent(column)
+	if n, isSaved := slices.BinarySearchFunc(earlier, in.previousOf(column), compareTime); isSaved {
+		own = publish.InOrder(append(own, earlier[n]))
+	}
+	compared := publish.Compare(source.Metric(column), source.Type(column), own, earlier)
 	var fresh []*Sample
 	overlaps := false
 	for i := range samples {
@@ -110,8 +114,17 @@ func (in *intake) compareWithEarlier(samples []Sample) {
 
 func compareTime(s publish.Sample, t int64) int { return cmp.Compare(s.T, t) }
 
-func isInStep(gap, interval int64) bool {
-	return max(gap-interval, interval-gap) <= absence.Jitter(interval)/4
+// previousOf returns the time of the sample that a batch's source has before those of a column, or batch.Never if it does not say.
+func (in *intake) previousOf(column int32) int64 {
+	if in.previous == nil {
+		in.previous = map[int32]int64{}
+		for _, n := range in.batch.Samples.Notes {
+			if n.Kind == batch.Scraped && n.Lag != 0 {
+				in.previous[in.columns[n.Series]] = n.T - int64(n.Lag)
+			}
+		}
+	}
+	return cmp.Or(in.previous[column], batch.Never)
 }
 
 // samplesAsSent returns all that the batch has of a column, with the repeats, in order.

@@ -45,6 +45,7 @@ type intake struct {
 
 	secondValues []Sample        // those that dropReplays and refuseOverlaps have refused
 	placesOf     map[int32][]int // in the batch's list, by column; nil until needed
+	previous     map[int32]int64 // see previousOf
 	sifted       []int           // the places in the batch of those that sift has
 
 	doubtful                    bool // some sample may have been sent before

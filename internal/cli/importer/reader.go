@@ -189,6 +189,12 @@ func (r *reader) notes(ctx context.Context, name labels.Labels, one *batch.Sampl
 			notes = append(notes, batch.Note{T: t, Interval: uint32(interval), Kind: batch.Scraped})
 		}
 	}
+	if sent, goesOn := r.paces[key]; goesOn { // So the shard can tell this import's last slice from another import.
+		if len(notes) == 0 || notes[0].T != one.Times[0] {
+			notes = slices.Insert(notes, 0, batch.Note{T: one.Times[0], Kind: batch.Scraped})
+		}
+		notes[0].Lag = uint32(one.Times[0] - sent.last) // Slices are far shorter than its range.
+	}
 	if isMarker(one, n-1) && len(one.Times) == n && err == nil {
 		err = r.readOn(ctx, name, one, through, math.MaxInt64)
 	}

@@ -103,12 +103,37 @@ func (c Comparison) FakesReset(s Sample) bool {
 	before, after := neighbours(c.values, s.T)
 	follows := before.isValue() && !c.has(before) && s.T-before.T < slowestClock
 	precedes := after.isValue() && !c.has(after) && after.T-s.T < slowestClock
-	if !(follows || precedes) || !c.counts(s) {
+	if !(follows || precedes) || len(c.own) == 0 {
 		return false
-	} else if follows && isOutOfOrder(c.values, before, c.own, s) {
+	}
+	// Only two scrapers' readings can be out of order, and only where one hands over to the other.
+	first, last := c.own[0], c.own[len(c.own)-1]
+	step := func() int64 { return widestGap(c.Interval(s.T)) }
+	follows = follows && isOutOfOrder(c.values, before, c.own, s) && (before.T > first.T || !c.mayGoOnTo(first, before))
+	precedes = precedes && isOutOfOrder(c.own, s, c.values, after) && (after.T < last.T || after.T <= last.T+step() && !c.mayGoOnTo(last, after))
+	return (follows || precedes) && c.counts(s)
+}
+
+// mayGoOnTo reports whether a saved value beyond the import's first or last may be its own, of another batch. A Prometheus keeps
+// its turn to the millisecond. A series that keeps none is dated by its target, and so alike for all scrapers.
+func (c Comparison) mayGoOnTo(edge, saved Sample) bool {
+	const aligned = 2 // Prometheus's tolerance
+	interval := c.Interval(edge.T)
+	if off := max(saved.T-edge.T, edge.T-saved.T) % interval; min(off, interval-off) <= aligned {
 		return true
 	}
-	return precedes && isOutOfOrder(c.own, s, c.values, after)
+	near, inStep := within(c.own, around(edge.T, gaugeSamples*interval)), 0
+	for k := 1; k < len(near); k++ {
+		if IsInStep(near[k].T-near[k-1].T, interval) {
+			inStep++
+		}
+	}
+	return 2*inStep < len(near)-1
+}
+
+// IsInStep reports whether a gap is the one between two scrapes of one scraper.
+func IsInStep(gap, interval int64) bool {
+	return max(gap-interval, interval-gap) <= absence.Jitter(interval)/4
 }
 
 // counts reports whether the series is a counter, or moves like one around a value.

@@ -13,7 +13,9 @@ type Note struct {
 	T        int64  // the time of the scrape
 	Series   uint32 // its place in the series list. It need have no sample in the batch
 	Interval uint32 // of its target's scrapes
-	Lag      uint32 // for Stamped: how far before a scrape its new samples may be dated
+	// Lag is, for Stamped, how far before a scrape its new samples may be dated. At a series' first sample in a slice of an import,
+	// it is how far back that import has sent the one before, or 0.
+	Lag uint32
 	// Before is 0 unless a reload has just moved the target's turn. It is then the longer interval by which the wait for this scrape was no gap.
 	Before uint32
 	Kind   NoteKind
