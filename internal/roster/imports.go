@@ -73,8 +73,9 @@ func (in *intake) refuseOverlap(s *Sample, why string) {
 func (in *intake) compareWithEarlier(samples []Sample) {
 	r, p, column := in.roster, in.producer, samples[0].Series
 	span := lane.SpanOf(samples)
-	span = batch.Span{From: max(span.From-publish.ComparedReach, cmp.Or(r.wholeFrom, batch.Never)-1), To: span.To + publish.ComparedReach}
 	sent := in.sender.Standing(column)
+	reach := max(publish.ComparedReach, 2*sent.Interval)
+	span = batch.Span{From: max(span.From-reach, cmp.Or(r.wholeFrom, batch.Never)-1), To: span.To + reach}
 	isRecorded := span.From >= in.sender.unrecorded()
 	carriesOn := samples[0].T > sent.Last && (sent.Marker || publish.IsInStep(samples[0].T-sent.Last, sent.Interval) || in.previousOf(column) == sent.Last)
 	meetsNone := carriesOn || sent.Last <= span.From || sent.First > span.To
@@ -90,7 +91,7 @@ func (in *intake) compareWithEarlier(samples []Sample) {
 	if n, isSaved := slices.BinarySearchFunc(earlier, in.previousOf(column), compareTime); isSaved {
 		own = publish.InOrder(append(own, earlier[n]))
 	}
-	compared := publish.Compare(source.Metric(column), source.Type(column), own, earlier)
+	compared := publish.Compare(source.Metric(column), source.Type(column), own, earlier).At(sent.Interval)
 	var fresh []*Sample
 	overlaps := false
 	for i := range samples {

@@ -49,9 +49,7 @@ func (s *Splice) hasRivalIn(lane Lane, i int32, span batch.Span) bool {
 }
 
 func (r *reader) comparison(lane Lane, own, saved []Sample) Comparison {
-	c := Compare(r.source.Metric(r.column), r.source.Type(r.column), own, saved)
-	c.interval = r.targetOf(r.column).intervalOf(lane)
-	return c
+	return Compare(r.source.Metric(r.column), r.source.Type(r.column), own, saved).At(r.targetOf(r.column).intervalOf(lane))
 }
 
 // compare holds a lane's value against those of the published samples around it that count.

@@ -43,6 +43,12 @@ func Compare(metric string, declared model.MetricType, imported, saved []Sample)
 	return Comparison{metric: metric, declared: declared, own: valuesOf(imported), values: valuesOf(saved), saved: saved}
 }
 
+// At gives the interval to go by where the samples are too few to show one.
+func (c Comparison) At(interval int64) Comparison {
+	c.interval = interval
+	return c
+}
+
 // Fit judges one of the import's values, whose very time no saved value has.
 func (c Comparison) Fit(s Sample) Fit {
 	before, after := neighbours(c.values, s.T)
@@ -76,9 +82,10 @@ func (c Comparison) has(saved Sample) bool {
 }
 
 func (c Comparison) lacksNone(before, after Sample) bool {
-	usual := max(usualGap(c.values, before.T), c.Interval(before.T))
+	interval := c.Interval(before.T)
+	usual := max(usualGap(c.values, before.T), interval)
 	isOneStep := len(within(c.saved, batch.Span{From: before.T, To: after.T})) == 1
-	return isOneStep && after.T-before.T <= min(widestGap(usual), engine.Lookback.Milliseconds())
+	return isOneStep && after.T-before.T <= min(widestGap(usual), max(widestGap(interval), engine.Lookback.Milliseconds()))
 }
 
 // usualGap is the median of the few gaps around a time, or 0 if there are not three.

@@ -83,7 +83,7 @@ type filler struct {
 	lane      Lane
 	claims    claims
 	points    []Point
-	strangers map[memberMetric][]stranger // nil until they are needed; see aliases.go
+	strangers map[memberMetric]*strangers // nil until they are needed; see aliases.go
 }
 
 func (f *filler) publish() {
