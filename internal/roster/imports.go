@@ -77,7 +77,8 @@ func (in *intake) compareWithEarlier(samples []Sample) {
 	reach := max(publish.ComparedReach, 2*sent.Interval)
 	span = batch.Span{From: max(span.From-reach, cmp.Or(r.wholeFrom, batch.Never)-1), To: span.To + reach}
 	isRecorded := span.From >= in.sender.unrecorded()
-	carriesOn := samples[0].T > sent.Last && (sent.Marker || publish.IsInStep(samples[0].T-sent.Last, sent.Interval) || in.previousOf(column) == sent.Last)
+	isNext := publish.IsInStep(samples[0].T-sent.Last, sent.Interval) || in.previousOf(column) == sent.Last
+	carriesOn := samples[0].T > sent.Last && (sent.Marker || isNext)
 	meetsNone := carriesOn || sent.Last <= span.From || sent.First > span.To
 	if span.From >= span.To || (isRecorded && meetsNone) {
 		return

@@ -115,10 +115,17 @@ func (c Comparison) FakesReset(s Sample) bool {
 	}
 	// Only two scrapers' readings can be out of order, and only where one hands over to the other.
 	first, last := c.own[0], c.own[len(c.own)-1]
-	step := func() int64 { return widestGap(c.Interval(s.T)) }
-	follows = follows && isOutOfOrder(c.values, before, c.own, s) && (before.T > first.T || !c.mayGoOnTo(first, before))
-	precedes = precedes && isOutOfOrder(c.own, s, c.values, after) && (after.T < last.T || after.T <= last.T+step() && !c.mayGoOnTo(last, after))
-	return (follows || precedes) && c.counts(s)
+	if follows && isOutOfOrder(c.values, before, c.own, s) {
+		if isOthers := before.T > first.T || !c.mayGoOnTo(first, before); isOthers {
+			return c.counts(s)
+		}
+	}
+	if !precedes || !isOutOfOrder(c.own, s, c.values, after) {
+		return false
+	}
+	isReached := after.T <= last.T+widestGap(c.Interval(s.T)) // Or the fall may be in a batch that has yet to come.
+	isOthers := after.T < last.T || !c.mayGoOnTo(last, after)
+	return isReached && isOthers && c.counts(s)
 }
 
 // mayGoOnTo reports whether a saved value beyond the import's first or last may be its own, of another batch. A Prometheus keeps

@@ -68,7 +68,8 @@ func (s *strangers) index(f *filler) {
 // appendUnlike leaves a stranger out if the last two have the same times. One of those may be the series in hand.
 func appendUnlike(some []*stranger, one *stranger) []*stranger {
 	differs := func(other *stranger) bool {
-		return other.lane != one.lane || other.last != one.last || !slices.Equal(other.lives, one.lives) || !slices.Equal(other.imported, one.imported)
+		isSentAlike := other.lane == one.lane && other.last == one.last && slices.Equal(other.lives, one.lives)
+		return !isSentAlike || !slices.Equal(other.imported, one.imported)
 	}
 	if len(some) >= 2 && !slices.ContainsFunc(some[len(some)-2:], differs) {
 		return some
