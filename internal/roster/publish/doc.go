@@ -43,7 +43,7 @@
 //	classes.go    sorts the series that fare alike, so that those rules judge one of each sort
 //	troubles.go   names the series that begin or stop while all senders are in trouble
 //	copy.go       publishes a turn that has waited, and ends the series that a new owner lacks
-//	history.go    an import's turns. fill.go shows what it has outside those, by comparison.go and aliases.go; see also besidefills.go
+//	history.go    an import's turns. fill.go shows what it has outside those, by comparison.go, aliases.go and strangers.go; see also besidefills.go
 //	turnless.go   dated series that have no turns, such as federated ones
 //	pushes.go     samples that are of no turn; conflict.go names two sources that write one series
 //	resumed.go    the pieces that are on their way at an upgrade

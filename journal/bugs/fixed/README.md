@@ -538,6 +538,7 @@
 - [Some steps of the manual and the chart fail](operating/steps-of-the-manual-fail.md)
 - [Some steps of the manual, and two values of the chart, did not work as written](operating/steps-of-the-manual-that-failed.md)
 - [A server passed queries to whoever answered at a peer's address](operating/stranger-at-a-peers-address.md)
+- [The guide's import failed where both retentions were the default](operating/the-guides-import-failed-on-defaults.md)
 - [The upgrade copied the replica that had dropped most over the others](operating/the-upgrade-copied-the-smallest-replica.md)
 - [The upgrade never ended if each replica had some damage](operating/the-upgrade-stalled-on-three-damaged-replicas.md)
 - [A Pushgateway's failure was clean beside another with the same job and instance](operating/two-pushgateways-were-one-target.md)
@@ -598,6 +599,7 @@
 - [A series that had ended was named in a pair's later gap](pairs/an-ended-series-was-named-in-a-later-gap.md)
 - [A series that ended while a pair's leader was cut off had its host withheld](pairs/an-ending-during-a-cut-is-named.md)
 - [An import was acknowledged, and stayed hidden](pairs/an-import-stayed-hidden.md)
+- [An import took its own other slices for another scraper](pairs/an-import-was-its-own-rival.md)
 - [A replica's backlog of over 15 minutes was not held to one view](pairs/an-old-backlog-was-not-compared.md)
 - [A reset from before a replica's start let a false one through](pairs/an-old-reset-explained-a-false-one.md)
 - [Undoing a drop named every healthy pair](pairs/an-undone-drop-named-every-pair.md)
@@ -609,6 +611,7 @@
 - [A deleted series came back from the standby of a pair](pairs/deleted-series-returns-from-standby.md)
 - [A pair's deleted time could not be filled](pairs/deleted-time-of-a-pair.md)
 - [A target that a pair could not scrape was a clean zero](pairs/failure-in-a-pair.md)
+- [Filling a large host stalled its shard, and a series passed for an alias](pairs/filling-a-large-host-stalled-its-shard.md)
 - [Two imports counted a target twice, and one faked a reset](pairs/imports-counted-twice-or-faked-a-reset.md)
 - [An Operator's shards can count a moved group twice, or a divided host by half](pairs/labels-do-not-tell-a-shards-total.md)
 - [One gauge that dipped hid whole scrapes at a failover](pairs/one-gauge-hid-a-failovers-scrapes.md)
