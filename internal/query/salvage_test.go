@@ -1,6 +1,7 @@
 package query_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -11,6 +12,7 @@ import (
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/roster/moved"
+	"vouch/internal/storage/history"
 	"vouch/internal/wire/batch"
 )
 
@@ -68,10 +70,17 @@ func TestADayThatIsGivenUpKeepsWhatVerifies(t *testing.T) {
 		t.Error("an object that is put back is not read")
 	}
 
-	os.WriteFile(path, flipped, 0o666)
 	r.Delete("y", batch.Span{From: batch.Never, To: day.Date.End() - 1})
+	for _, harm := range []func(){func() { os.Remove(path) }, func() { os.WriteFile(path, flipped, 0o666) }} {
+		harm()
+		state := r.Step(0, moved.Step{Kind: moved.Begin, Move: r.Shards[0].Moving().Move.ID(), Date: day.Date})
+		if _, err := r.Shards[0].Cargo(state, func() {}).Upload(t.Context(), "rest"); !errors.Is(err, history.ErrDamaged) {
+			t.Errorf("an object that cannot be read whole is to be replaced: %v", err)
+		}
+	}
+	os.WriteFile(path, sound, 0o666)
 	r.MoveDays(midnight(1))
-	if r.Shards[0].Moving().Days.On(day.Date).GivenUp != moved.Sound || len(counts()) != len(whole)-1 {
-		t.Error("what was left has not moved to a sound object")
+	if r.Shards[0].Moving().Days.On(day.Date).GivenUp != moved.Sound || !maps.Equal(counts(), whole) {
+		t.Error("what was put back has not moved to a sound object")
 	}
 }

@@ -198,9 +198,7 @@ func (b *Bucket) Survey(ctx context.Context, days *moved.Days, day moved.Day) (m
 
 // IsErased reports whether some erasure has deleted a sample, or may have, that a day's object still has.
 func (r Reading) IsErased(ctx context.Context, day moved.Day) (bool, error) {
-	if day.GivenUp != moved.Sound { // What cannot be read now may be put back.
-		return true, nil
-	}
+	day.GivenUp = moved.Sound // What cannot be read now may be put back.
 	erasures, err := r.erasures()
 	found := errors.New("found")
 	for i := 0; i < len(erasures) && err == nil; i++ {

@@ -53,7 +53,12 @@ func (s *Shard) withMoved(disk storage.Querier, mint, maxt, through int64) stora
 }
 
 // Cargo returns what this replica has of the day that is moving. pace comes before each series.
+// It does without no part of the earlier object, since the new one takes that off the list.
 func (s *Shard) Cargo(state moved.State, pace func()) history.Cargo {
+	if day := state.Days.On(state.Move.Date); day.GivenUp != moved.Sound {
+		day.GivenUp = moved.Sound
+		state.Days = state.Days.With(day)
+	}
 	return history.Cargo{Reading: s.Reading(state.Days, batch.Forever), Move: state.Move, Disk: s.raw.store, Pace: func() error {
 		pace()
 		if s.Moving().Move.ID() != state.Move.Begun {

@@ -85,7 +85,8 @@ func (r *replica) moveNext(ctx context.Context) {
 	state := core.Moving()
 	r.mover.follow(state)
 	due := r.dueDays(core, db, state.Days)
-	r.bucket.noteBacklog(len(due), state.Days)
+	isGivenUp := func(d moved.Date) bool { return state.Days.On(d).GivenUp != moved.Sound }
+	r.bucket.noteBacklog(len(slices.DeleteFunc(slices.Clone(due), isGivenUp)), state.Days)
 	if m := state.Move; m != nil && !r.isForsaken(m) || r.mover.bucket.holds() || db.Buried() > mostBuried {
 		return
 	}
@@ -178,8 +179,18 @@ func (r *replica) firstToMove(ctx context.Context, core *shard.Shard, days *move
 }
 
 // needsMove has a day cleared if it was due only for deletions of series that it does not have.
+// One that is given up keeps its object, its erasures and its samples on the disk, until all of that object can be read again.
 func (r *replica) needsMove(ctx context.Context, core *shard.Shard, days *moved.Days, date moved.Date) (bool, error) {
 	const emptyFor = time.Minute
+	day := days.On(date)
+	if day.GivenUp != moved.Sound {
+		if damage, err := r.survey(ctx, day.Name); err != nil {
+			return false, err
+		} else if damage != moved.Sound {
+			r.mover.holdBack(date, checkBackoff)
+			return false, nil
+		}
+	}
 	if has, err := core.HasOnDisk(ctx, date); has || err != nil {
 		return has, err
 	}
@@ -187,7 +198,6 @@ func (r *replica) needsMove(ctx context.Context, core *shard.Shard, days *moved.
 		r.mover.empty = map[moved.Date]time.Duration{}
 	}
 	r.mover.empty[date] = now() + emptyFor
-	day := days.On(date)
 	if days == nil || len(days.ErasuresOf(day)) == 0 {
 		return false, nil
 	}

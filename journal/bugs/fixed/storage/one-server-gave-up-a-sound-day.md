@@ -13,4 +13,7 @@ Even two can be wrong together, so the new step `salvage` leaves the object list
 
 **Test.** `TestGivingUpADayTakesTwoOwners` and `TestALoneServerGivesUpNothingThroughAnotherPlace` in `storage/store`, `TestADayThatIsGivenUpKeepsWhatVerifies` in `query`, and `TestOnlyAnObjectsOwnSizeMakesItShort` in `storage/backup/place`.
 
-**Cost.** A step and a field behind a gate of format 9, so the command is refused until an upgrade from 0.6 is finalized. A server of 0.6 still gives up a day by itself. The object is read three times. A day that is given up is written anew at any deletion that meets it, from what two owners can read then.
+**Cost.** A step and a field behind a gate of format 9, so the command is refused until an upgrade from 0.6 is finalized. A server of 0.6 still gives up a day by itself. The object is read three times.
+
+**A hole in that fix.** An independent test gave up a day whose objects were away, and deleted a job that never existed. The day was written anew from what could be read, which was nothing, and the sweep took the objects once they were back.
+Now a move does without no part of the earlier object, and a day that is given up waits until all of that verifies, which is tried at least every six hours. Until then a deletion only hides its samples in the object, and an import into the day stays on the disks.
