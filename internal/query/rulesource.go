@@ -174,10 +174,10 @@ func (s *ruleSource) Evaluate(ctx context.Context, r *rulebook.Rule, g engine.Gr
 		return nil
 	})
 	switch {
-	case isOverLimit(err) && g.Len() > 1:
-		return nil, recording.ErrTooLarge
-	case isOverLimit(err): // Another request, or a larger server, may have the room.
-		return nil, refusal.New(refusal.Overloaded, "a step of the recording rule %s is too large: %v; narrow the rule, or raise --memory", r.Name, err).ForGood()
+	case isOverLimit(err) && g.Len() == 1 && s.session.Pinning != nil: // A larger server may have the room.
+		return nil, refusal.New(refusal.Overloaded, "a step of the recording rule %s is too large: %v", r.Name, err).ForGood()
+	case isOverLimit(err):
+		return nil, recording.FailOverLimit(err)
 	case isOfExpression(ctx, err):
 		return nil, recording.Fail(err)
 	}

@@ -51,3 +51,41 @@ func TestALackOfMemoryOrOfABucketIsNeverArchived(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatWasTooLargeForAClientIsNotArchived(t *testing.T) {
+	for _, asked := range []string{"inner", "r"} {
+		const day = 24 * 60 * archiveMinute
+		d := newDesk(t, epoch+170*archiveMinute)
+		d.cfg.Late, d.cfg.Retention, d.cfg.Horizon = 10*time.Minute, keeping(50*time.Hour), func() int64 { return 0 }
+		d.Limits.Keep = 50 * time.Hour
+		d.Push(querytest.Series(t, epoch, time.Minute, `x{instance="h"} 1x169 stale`)...)
+		d.Jump(epoch + 2*day)
+		d.Advance(time.Minute)
+		d.MoveDays(epoch + day)
+		d.load("rules", `groups: [{name: g, interval: 1h, rules: [{record: inner, expr: 'sum(x)'}, {record: r, expr: 'inner', labels: {vouch_retention: 30d}}]}]`)
+
+		fail := func(context.Context) error { return meter.Exceeded("the query would take more memory") }
+		d.BeforeRead.Store(&fail)
+		d.Ask(asked, minutes(0, 120, time.Hour))
+		d.BeforeRead.Store(nil)
+		d.archiveAll()
+		a, err := d.Ask(`r`, minutes(0, 120, time.Hour))
+		if err != nil || engine.ToMatrix(a.Value).TotalSamples() != 3 || a.Certificate.Verifiable == nil || strings.Contains(fmt.Sprint(a.Warnings), "fails") {
+			t.Errorf("after %s, the archive has %v: %v", asked, a.Value, err)
+		}
+	}
+}
+
+func TestARuleThatIsTooLargeStopsNoQueryThatMerelyTakesItIn(t *testing.T) {
+	d := newDesk(t, epoch+10*archiveMinute)
+	d.Push(querytest.Series(t, epoch, time.Minute, `x{instance="h",job="j"} 1x10`)...)
+	d.load("rules", `groups: [{name: g, interval: 1m, rules: [{record: large, expr: 'max by (job) (max_over_time(x[90d:1s]))'}, {record: reader, expr: large}]}]`)
+	for range 2 { // The second finds the failures remembered.
+		a, err := d.Ask(`{job="j"}`, minutes(1, 5, time.Minute), querytest.MinCoverage(0))
+		if err != nil {
+			t.Fatal(err)
+		} else if said := fmt.Sprint(a.Warnings); engine.ToMatrix(a.Value).TotalSamples() != 5 || !strings.Contains(said, "a subquery has") {
+			t.Errorf("it gives %v, and warns %s", a.Value, said)
+		}
+	}
+}

@@ -61,12 +61,15 @@ func (s *Session) evaluate(ctx context.Context, h *held, g engine.Grid, basis ti
 			err = Fail(err)
 		}
 	}
-	_, failed := errors.AsType[Failure](err)
+	failure, failed := errors.AsType[Failure](err)
 	switch {
-	case failed && g.Len() > 1, errors.Is(err, ErrTooLarge):
+	case failed && g.Len() > 1:
 		return s.evaluateHalves(ctx, h, g, basis)
 	case failed:
 		result = &Result{Notes: r.Failure(err, g.Start)}
+		for i := range result.Notes {
+			result.Notes[i].OverLimit = failure.overLimit && r.FailsIn(result.Notes[i].Note)
+		}
 	case err != nil:
 		return 0, err
 	}

@@ -60,15 +60,19 @@ type Result struct {
 }
 
 // A Failure is an error of Evaluate that asking again for the same steps cannot mend.
-type Failure struct{ error }
+type Failure struct {
+	error
+	overLimit bool
+}
 
 // Fail makes a Failure of an error.
-func Fail(err error) error { return Failure{err} }
+func Fail(err error) error { return Failure{error: err} }
+
+// FailOverLimit makes one of steps that need more than a query may have. It is remembered like any, so that the rule holds up no
+// request that merely takes it in. But it is no fact about the results, so no other rule is computed from it, and it is never pinned.
+func FailOverLimit(err error) error { return Failure{error: err, overLimit: true} }
 
 func (f Failure) Unwrap() error { return f.error }
-
-// ErrTooLarge is Evaluate's error for several steps of which fewer may fit into a request's budget.
-var ErrTooLarge = errors.New("the steps are too large to evaluate together")
 
 // ErrFilling means that a session has evaluated as much as one may. The next goes on from there.
 var ErrFilling = errors.New("the history of its recording rules is still being evaluated")
@@ -180,6 +184,9 @@ func (s *Session) look(h *held) {
 	h.row = shelf.row
 	if !slices.Equal(newest, s.Cut) {
 		h.row = s.unrevised(h.rule, h.row, s.Cut)
+	}
+	if s.Pinning != nil {
+		h.row = withoutOverLimit(h.row)
 	}
 }
 

@@ -299,7 +299,7 @@ func (v *View) fill(ctx context.Context, rd *read, p *part, mayEvaluate bool) (e
 	if p.evidence != nil || p.pinned != nil {
 		slices.SortFunc(p.pieces, func(a, b tile.Piece) int { return int(a.Time(a.Steps.First()) - b.Time(b.Steps.First())) })
 	}
-	return nil
+	return v.checkLimits(p)
 }
 
 // lensOn returns the lens through which a selector sees a part. A cycle sees its own steps through one.

@@ -34,6 +34,7 @@ type Note struct {
 	Absent       certificate.Absent
 	Since, Until int64
 	Hash         uint64
+	OverLimit    bool // a step has Failed for its size, which says nothing of its results
 }
 
 // A Noted is a note on the steps from one time to another.

@@ -6,8 +6,12 @@
 
 **Cause.** Each shard read 32 MiB ahead, whatever the query's budget. And a step that was over the budget counted as the rule's own failure, which is cached and pinned.
 
-**Fix.** The shards together read ahead by at most a quarter of what the request has left, counting the bytes between the parts. Steps that are over a limit of memory or work are halved, and a single one refuses the request. Nothing is kept of that, so the archive waits, and says why.
+**Fix.** The shards together read ahead by at most a quarter of what the request has left, counting the bytes between the parts. Steps that are over a limit of memory or work are halved, and a single one is never pinned, so the archive waits, and says why.
 
 **Test.** `TestAReadNeedsNoMoreMemoryForTheRestOfItsDay` in `storage/history`, and `TestALackOfMemoryOrOfABucketIsNeverArchived` in `ruler`.
 
-**Cost.** Small servers, and clusters of over eight shards, read a large range in more rounds. A query that reads a step which never fits is refused, where it had that step withheld. Failures that 0.6 has archived stay.
+**Cost.** Small servers, and clusters of over eight shards, read a large range in more rounds. Failures that 0.6 has archived stay.
+
+**A hole in that fix.** At first such a step refused any request. An independent test loaded one team's rule with a subquery of too many steps, which stopped every export, `/federate` and alert whose selector had no metric name.
+Now a client sees a failure that the server remembers, as in 0.6, and its note is marked. A rule that reads a marked step fails in the same way, and pinning evaluates marked steps anew. Telling fixed limits from memory would have left the same harm to a rule that is merely large.
+The tests are `TestARuleThatIsTooLargeStopsNoQueryThatMerelyTakesItIn` and `TestWhatWasTooLargeForAClientIsNotArchived` in `ruler`.
