@@ -205,6 +205,8 @@ func (e *export) writeBlock(ctx context.Context, r *Record, mayRestart bool) err
 		err = e.noteExpired(ctx, r)
 	}
 	if r.Series, r.Samples = int(b.meta.Stats.NumSeries), int(b.meta.Stats.NumSamples); err == nil && r.Series > 0 {
+		// A Prometheus passes over such a block when it joins neighbours, which would lose the hint that protects its head.
+		b.meta.Compaction.Failed = e.plan.Recent != 0 && r.From >= e.plan.Recent
 		r.Block, err = b.meta.ULID.String(), b.finish(ctx)
 	}
 	if err != nil {

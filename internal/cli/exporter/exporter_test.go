@@ -35,6 +35,7 @@ type pretence struct {
 	state   apiv1.Gaps // but for the cut
 	history uint64
 	cuts    int
+	later   int64        // by how much the samples begin after the start
 	harm    func() error // before each series, and before the end
 }
 
@@ -54,7 +55,7 @@ func (p *pretence) Stream(_ context.Context, r client.Read, visit func(labels.La
 	at, _ := cut.ParseAny(r.Cut)
 	for i := range 12 {
 		s := promql.Series{Metric: labels.FromStrings("__name__", "x", "i", fmt.Sprintf("%02d", i))}
-		for t := int64(start); t < start+3*hour; t += hour / 6 {
+		for t := start + p.later; t < start+p.later+3*hour; t += hour / 6 {
 			if r.From <= t && t <= r.To {
 				s.Floats = append(s.Floats, promql.FPoint{T: t, F: float64(at.Rules)})
 			}

@@ -13,3 +13,7 @@
 **Test.** `TestAPrometheusKeepsItsOwnSamplesBesideAnExport` in `cli/exporter`.
 
 **Cost.** An export that reaches the present has up to three more blocks.
+
+**A hole in that fix.** An independent test saw that Prometheus 2 drops the hint in any merge. It joins the blocks of six hours once they fill that range, or two later ones exist, though its head may still have the last two of those hours.
+So the blocks of the last hours are also marked `failed`, which only keeps them out of such a join. The mark goes when one is merged with the block that Prometheus cuts for that time. Without one, a few small blocks stay as they are.
+[Two exports still do harm](../../open/two-exports-wipe-a-prometheus-2-head.md).

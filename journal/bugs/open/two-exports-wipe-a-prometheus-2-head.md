@@ -1,0 +1,12 @@
+# Two exports of the present wipe the head of a Prometheus 2 (open)
+
+**How it showed.** Prometheus 2.42 was given two exports, one for each of two jobs. It merged their last blocks, and after its next start had none of its own 12 samples. Prometheus 3.16 kept them.
+
+**Found by.** An independent test of [the fix for one export](../fixed/operating/an-export-wiped-a-prometheus-head.md).
+
+**Cause.** Only a hint keeps Prometheus from discarding all in its log that precedes a block's end. Version 2 merges blocks that overlap, and the result has no hint.
+
+**Fix.** None. By its source, Prometheus picks overlapping blocks by their times alone, so no mark keeps them apart, and a block that understates its times is not read.
+That leaves holding back the last three hours, which would make every export incomplete, also for `vouch import`. It was not built.
+
+**Test.** `TestAPrometheus2KeepsItsOwnSamplesBesideTwoExports` in `internal/cli/exporter` is expected to fail.
