@@ -63,16 +63,20 @@ func (c Config) openBackup(ctx context.Context) (*backup.Backup, map[string]uint
 // A final backup says that nothing was acknowledged after it. That ends as soon as a restored cluster serves, so the claim is good for one
 // restore: the founders note it in their history, and void it before they open a shard.
 
-// takesClaim reports whether the backup is final, and this server could void that.
-func (s *server) takesClaim() bool {
+// takesClaim reports whether the backup is final, and this server could void that. One that could not must not begin, or a later
+// restore would find the claim standing. It goes on if it has begun already, as under a release that voided none.
+func (s *server) takesClaim(hasBegun bool) (bool, error) {
 	if !s.restore.IsFinal() {
-		return false
+		return false, nil
 	}
 	err := s.restore.CheckSpendable()
-	if err != nil {
-		s.log.Warn("cannot write to the final backup, so a cluster that this server founds names the time since as lost", "err", err)
+	if err != nil && !hasBegun {
+		return false, fmt.Errorf("cannot --restore: the backup is final, and this server cannot mark it as restored (%w); "+
+			"let it write there, or restore it without its final.json, which names the time since as lost", err)
+	} else if err != nil {
+		s.log.Warn("cannot mark the final backup as restored; delete its final.json, or another restore of it hides a loss", "err", err)
 	}
-	return err == nil
+	return err == nil, nil
 }
 
 // spendClaim follows the opening of the log, which refuses another cluster's backup.

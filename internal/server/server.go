@@ -116,7 +116,9 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 	}
 	if s.restore != nil {
 		s.clock.Restored(s.restore.Began, s.restore.Leaps[:]...)
-		s.holdsClaim = s.takesClaim()
+		if s.holdsClaim, err = s.takesClaim(was.Format != 0); err != nil {
+			return err
+		}
 	}
 	s.resume(was)
 	if err := s.meetPeers(ctx, was.Format); err != nil || ctx.Err() != nil {
