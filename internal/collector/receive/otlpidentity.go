@@ -114,10 +114,13 @@ func (d *otlpDialect) scopeOf(s *series) string { return d.metrics[s.about].scop
 func (d *otlpDialect) metadataOf(s *series) batch.Metadata { return d.metrics[s.about].metadata }
 
 // isOwnInfo reports whether an entry is the target_info that the gateway has made for a resource.
-func (p *push) isOwnInfo(s *series) bool {
+func (p *push) isOwnInfo(s *series) bool { return p.isOTLP() && p.otlp.scopeOf(s) == "" }
+
+// isOTLP holds in a tenant's name too.
+func (p *push) isOTLP() bool {
 	sent := p.dialect
 	if d, ok := sent.(*tenantDialect); ok {
 		sent = d.dialect
 	}
-	return sent == &p.otlp && p.otlp.scopeOf(s) == ""
+	return sent == &p.otlp
 }

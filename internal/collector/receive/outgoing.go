@@ -202,7 +202,7 @@ func (p *push) newBatch(g *piece) *batch.Batch {
 	b.Kind = batch.Push
 	b.HAReplica = g.replica
 	b.Stream = g.stream
-	b.MarksStarts = p.dialect == &p.otlp
+	b.MarksStarts = p.isOTLP()
 	b.Metadata, b.Team = g.metadata, p.team
 	b.Exemplars = g.exemplars
 	b.Sender = g.sender

@@ -12,7 +12,7 @@ import (
 const leastSublisted = 400
 
 // allowsSublists is false for OTLP, whose series a shard tells apart by the others of their batch.
-func (p *push) allowsSublists() bool { return p.dialect != &p.otlp }
+func (p *push) allowsSublists() bool { return !p.isOTLP() }
 
 func (g *piece) owner() uint64 { return maphash.Comparable(seed, g.pieceKey) }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"vouch/internal/collector/shardtest"
+	"vouch/internal/team"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
 )
@@ -61,6 +62,15 @@ func TestATenantsExportGetsItsLabels(t *testing.T) {
 	}
 	if len(saved) == 0 {
 		t.Error("nothing is saved")
+	}
+}
+
+func TestATenantsExportIsStillOneOfOTLP(t *testing.T) {
+	p := new(push)
+	p.dialect = &p.otlp
+	p.labelFor(&team.Team{})
+	if !p.newBatch(new(piece)).MarksStarts || p.allowsSublists() {
+		t.Error("its batches are made as those of remote write")
 	}
 }
 

@@ -11,3 +11,5 @@
 **Test.** `tenants_test.go` in `collector/receive` and in `tools/e2e`, and `TestOnePushThatIsNotItsTeamsRaisesATicket` in `tools/alerts`.
 
 **Cost.** A tenant's push has all its labels walked, since its lists are not known by their bytes alone. Other pushes are as before. The producer label is never added.
+
+**A hole in that fix.** An independent test of it read that a tenant's OTLP push no longer passed for OTLP. Its batches did not say that their start zeros are marked, and it could be sent as sublists. One function now tells, and `TestATenantsExportIsStillOneOfOTLP` shows it.
