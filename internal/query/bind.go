@@ -47,7 +47,7 @@ func (a *attempt) prepare(ctx context.Context) (err error) {
 	if err := a.admitSent(ctx); err != nil {
 		return err
 	}
-	a.query, err = a.withRules(a.query, a.rules, !a.inReading(), a.purse())
+	a.query, err = a.withRules(a.query, a.rules, !a.inReading() && !a.req.ofRule, a.purse())
 	return err
 }
 

@@ -178,7 +178,7 @@ func (e *Engine) answer(ctx context.Context, req Request) (*Answer, error) {
 	}
 	isOfSavedSamples := a.overlay == nil && !a.exchanged && a.query.rules == nil
 	if isOfSavedSamples && a.doubt.Reason() == "" && e.cfg.Answered != nil {
-		a.req.Assumption = nil // It has changed nothing.
+		a.req.ofRule, a.req.Assumption = a.inReading(), nil // That has changed nothing, but for which series are selected.
 		e.cfg.Answered(&a.req, a.answer)
 	}
 	return a.answer, nil

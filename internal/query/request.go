@@ -43,6 +43,7 @@ type Request struct {
 	isLoad   bool            // likewise
 	loaded   *load           // that it is, or has waited for; or nil
 	late     bool            // its client has been told to retry
+	ofRule   bool            // it repeats one in a reading, and so selects what that did
 	lens     *recording.Lens // through which rules are read, if not that of the options
 	team     *team.Team      // that asks, if any
 }
