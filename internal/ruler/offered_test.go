@@ -2,7 +2,6 @@ package ruler
 
 import (
 	"testing"
-	"time"
 
 	"vouch/internal/certificate"
 	"vouch/internal/query"
@@ -13,12 +12,12 @@ import (
 
 func TestARulesAnswerIsCheckedOnTheSeriesThatTheRuleSees(t *testing.T) {
 	const expr = `count({job="j"})`
-	d := newDesk(t, epoch+10*archiveMinute)
-	d.Push(querytest.Series(t, epoch, time.Minute, `x{instance="h",job="j"} 1x10`)...)
-	d.load("rules", `groups: [{name: g, rules: [{alert: A, expr: '`+expr+` > 0'}]}]`)
+	d := newDesk(t, epoch)
+	d.load("rules", `groups: [{name: g, rules: [{alert: A, expr: '`+expr+` > 0', labels: {job: j}}]}]`)
+	d.goOn(8, `x{instance="h",job="j"} 1`)
 	var offered query.Request
 	d.Answered = func(req *query.Request, _ *query.Answer) { offered = *req }
-	at := querytest.At(epoch + 10*archiveMinute)
+	at := querytest.At(d.Now())
 	first := must(whatif.New(d.Engine).Query(t.Context(), whatif.Request{Expr: expr, Grid: at, Options: query.Defaults(), Reading: reading.Reading{Kind: reading.Saved}}))
 	offered.Source, offered.Cut = certificate.Exact, first.Certificate.Cut
 	again := must(d.Engine.Query(t.Context(), offered))
