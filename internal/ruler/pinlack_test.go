@@ -53,25 +53,24 @@ func TestALackOfMemoryOrOfABucketIsNeverArchived(t *testing.T) {
 }
 
 func TestWhatWasTooLargeForAClientIsNotArchived(t *testing.T) {
-	for _, asked := range []string{"inner", "r"} {
-		const day = 24 * 60 * archiveMinute
-		d := newDesk(t, epoch+170*archiveMinute)
-		d.cfg.Late, d.cfg.Retention, d.cfg.Horizon = 10*time.Minute, keeping(50*time.Hour), func() int64 { return 0 }
-		d.Limits.Keep = 50 * time.Hour
-		d.Push(querytest.Series(t, epoch, time.Minute, `x{instance="h"} 1x169 stale`)...)
-		d.Jump(epoch + 2*day)
-		d.Advance(time.Minute)
-		d.MoveDays(epoch + day)
-		d.load("rules", `groups: [{name: g, interval: 1h, rules: [{record: inner, expr: 'sum(x)'}, {record: r, expr: 'inner', labels: {vouch_retention: 30d}}]}]`)
-
-		fail := func(context.Context) error { return meter.Exceeded("the query would take more memory") }
-		d.BeforeRead.Store(&fail)
-		d.Ask(asked, minutes(0, 120, time.Hour))
-		d.BeforeRead.Store(nil)
-		d.archiveAll()
-		a, err := d.Ask(`r`, minutes(0, 120, time.Hour))
-		if err != nil || engine.ToMatrix(a.Value).TotalSamples() != 3 || a.Certificate.Verifiable == nil || strings.Contains(fmt.Sprint(a.Warnings), "fails") {
-			t.Errorf("after %s, the archive has %v: %v", asked, a.Value, err)
+	d := newDesk(t, epoch+170*archiveMinute)
+	d.cfg.Late, d.cfg.Retention, d.cfg.Horizon = 10*time.Minute, keeping(50*time.Hour), func() int64 { return 0 }
+	d.Push(querytest.Series(t, epoch, time.Minute, `x{instance="h"} 1x169 stale`)...)
+	d.Jump(epoch + 30*60*archiveMinute)
+	d.Advance(time.Minute)
+	d.load("rules", `groups: [{name: g, interval: 1h, labels: {vouch_retention: 30d}, rules: [
+		{record: large, expr: 'max(max_over_time(x[2h:1ms]))'}, {record: reader, expr: large}]}]`)
+	for _, name := range []string{"large", "reader"} {
+		if _, err := d.Ask(name, minutes(0, 29*60, time.Hour)); !strings.Contains(fmt.Sprint(err), "the recording rule "+name+" fails") {
+			t.Errorf("%s gives %v", name, err)
+		}
+		p := d.pinningOf(name)
+		var err error
+		for g := must(p.due()); g.Len() > 0 && err == nil; g = must(p.due()) {
+			err = p.add(t.Context(), g)
+		}
+		if !strings.Contains(fmt.Sprint(err), "too large") {
+			t.Errorf("archiving %s has said %v", name, err)
 		}
 	}
 }
