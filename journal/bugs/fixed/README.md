@@ -122,6 +122,7 @@
 - [A few missing hosts sway an alert that cannot be confirmed in time](alerts/alerts-that-cannot-be-confirmed.md)
 - [A server answered by rules that an acknowledged edit had replaced](alerts/an-acknowledged-rule-was-unseen.md)
 - [An alert that ended over 15 minutes before its rule caught up is not sent](alerts/an-alert-long-over-is-not-sent.md)
+- [An alert on a selector without a metric name paged `VouchSummaryWrong`](alerts/an-alert-without-a-name-paged-summary-wrong.md)
 - [An edit resolved another rule's alert](alerts/an-edit-disturbs-other-alerts.md)
 - [An empty file switched alerting off](alerts/an-empty-file-switched-alerting-off.md)
 - [An episode that ended while it was refused never paged](alerts/an-episode-that-ended-while-refused.md)
