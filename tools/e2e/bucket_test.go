@@ -413,7 +413,7 @@ func (m *month) restoreBeside(flags []string) {
 	m.awaitOthers(day, before)
 	output, err := m.Vouch("backup", dir, "--check")
 	harness.Must(t, lacks(fmt.Sprint(output, err), "cannot read "+day+" from the bucket", "exit status 1"))
-	late := harness.Up(t, append(flags, "--nodes", "1", "--restore", dir)...)
+	late := harness.Up(t, append(flags, "--nodes", "1", "--shards", "2", "--restore", dir)...)
 	harness.Eventually(t, func() error {
 		status, _ := late.Vouch("status")
 		return lacks(status, "the objects of "+day+" in", "missing or damaged")
