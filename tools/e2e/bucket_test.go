@@ -415,9 +415,10 @@ func (m *month) restoreBeside(flags []string) {
 	harness.Must(t, lacks(fmt.Sprint(output, err), "cannot read "+day+" from the bucket", "exit status 1"))
 	late := harness.Up(t, append(flags, "--nodes", "1", "--shards", "2", "--restore", dir)...)
 	harness.Eventually(t, func() error {
-		status, _ := late.Vouch("status")
-		return lacks(status, "the objects of "+day+" in", "missing or damaged")
+		return lacks(fmt.Sprint(metricOf(t, late, "vouch_bucket_damaged_days"), " days"), "1 days") // No query has read it yet.
 	})
+	_, err = m.ask(late, `sum(load)`)
+	harness.Must(t, lacks(fmt.Sprint(err), "cannot read "+day+" from the bucket"))
 	late.Up.Stop(syscall.SIGTERM)
 }
 

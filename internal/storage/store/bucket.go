@@ -120,7 +120,7 @@ func (r *replica) isFirstOwner() bool {
 	return r.serving() && !slices.ContainsFunc(others, func(name string) bool { return name < r.store.cfg.Name })
 }
 
-// probe leaves the bucket knowing which of some days' objects are gone, which the status then says.
+// probe leaves the bucket knowing which of some days' objects are gone, which VouchBucketFailing then says.
 func (r *replica) probe(ctx context.Context, days []moved.Day) error {
 	lacking, err := r.store.cfg.History.Bucket.Lacking(unmetered(ctx), days)
 	if lacking != nil {

@@ -6,7 +6,7 @@
 
 **Cause.** The check took the retention for granted, though a restore may raise it. A probe ended at its first damaged round.
 
-**Fix.** Both look for every object, and say which days are gone. The check fails for a day within the retention. A restored server looks as soon as a shard serves, and its log and `vouch status` have the days. Queries of them are refused until they are put back or given up.
+**Fix.** Both look for every object, and say which days are gone. The check fails for a day within the retention. A restored server looks as soon as a shard serves, and its log and `VouchBucketFailing` have the days. Queries of them are refused until they are put back or given up.
 
 **Not chosen.** Giving those days up by itself: a wrong `--object-store` on all servers looks the same. Having each backup keep its objects: deleted samples would then never leave the bucket, and a backup that is deleted by hand would keep them for good.
 
