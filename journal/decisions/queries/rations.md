@@ -78,8 +78,9 @@ A round that has taken longer than a step now halves the people's share while th
 | without | 72% | 170 s | 747 |
 | with | 66% | 90 s | 0 |
 | with | 64% | 90 s | 0 |
+| with | 66% | **160 s** | **550** |
 
-Each is one run on a busy machine, and the first had the slowest cores, so some of the gain may be theirs. In a profile of that time, half of the queries' cores were the rules', whose mends have no ration.
+Each is one run on a busy machine, so **the gain is not shown, and the two minutes were missed in one run of three.** In that one the backlog itself took 60 s, and not 30. No run lost a page. In a profile of that time, half of the queries' cores were the rules', whose mends have no ration.
 
 ## What it costs, and what stands in the way
 
