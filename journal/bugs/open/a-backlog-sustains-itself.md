@@ -55,7 +55,7 @@ So the 180 s of the first table did not come again, even before those changes.
 
 The rests, and refusing at once, have [since been deleted](../../decisions/summaries/who-waits.md). Without them [the backlog grew again](../fixed/ingest/readers-kept-a-backlog-from-shrinking.md), and [rations](../../decisions/queries/rations.md) have taken their place. With those and calm at 77%, a minute without the gateway took 200 s or more to drain: late samples cost 2.5 times as much to apply.
 
-**What is left.** The promise is two minutes, and a cluster that is 80% busy can miss it. Dashboards stay away for 10 to 55 s after the backlog has drained. We found no loop in that time:
+**What is left.** The promise is two minutes. A cluster that is 65% busy [misses it in about half the runs](../../runs/rations-timed.md), and a busier one in all. Dashboards stay away for 10 to 55 s after the backlog has drained. We found no loop in that time:
 the cores compute the steps that were put off, and the rules that have waited. Pages that fell due in the fault were up to 180 s late. `TestABusyClusterRecoversFromAMinutesGapWithinTwo` shows the slow recovery. It is [timed](../../decisions/testing/showing-slowness.md), so CI leaves it out.
 We did not answer from unrepaired summaries with the late hosts named, since such an answer would lack samples that were acknowledged.
 
