@@ -98,6 +98,7 @@ func (r *round) flush() {
 		wanted = append(wanted, window{span: batch.Span{From: job.span.From - engine.Lookback.Milliseconds(), To: job.span.To + 2*interval}})
 	}
 	points := make([]Point, 0, len(r.target.columns))
+	isHistory := r.copied != nil && r.fillsIn(job.lane)
 	for read := range r.readers(r.target.columns, wanted...) {
 		i := read.column
 		if r.isUnordered(i) {
@@ -109,6 +110,9 @@ func (r *round) flush() {
 			series.interval = cmp.Or(r.intervalOf(job.lane), series.interval)
 		}
 		series.copy()
+		if isHistory {
+			r.copied[i] = append(r.copied[i], series.added)
+		}
 		for _, s := range series.added {
 			points = append(points, Point{i, s})
 		}

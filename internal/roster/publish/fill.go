@@ -37,6 +37,23 @@ func (o *Offering) meetsPushes(i int32, at int64) bool {
 	})
 }
 
+// copies are the runs of an import's samples that one Settle has published with their turns, by column.
+type copies map[int32][][]Sample
+
+// dropCopied spares those the reads that would only find them published.
+func (s *Splice) dropCopied(copied copies) {
+	if len(copied) == 0 {
+		return
+	}
+	s.pushes = slices.DeleteFunc(s.pushes, func(p push) bool {
+		isCopied := slices.ContainsFunc(copied[p.column], func(run []Sample) bool {
+			sample, found := sampleAt(run, p.t)
+			return found && sample.isValue()
+		})
+		return isCopied && !p.ends && !p.fills && s.fillsIn(p.lane)
+	})
+}
+
 // settleHistory decides the imported samples among some pushes, which are in order, and returns the others.
 func (s *Splice) settleHistory(all []push) (others []push) {
 	var imported []push

@@ -25,7 +25,8 @@ type round struct {
 	*Splice
 	*target
 	claims *claims
-	run    run // see copy.go
+	run    run    // see copy.go
+	copied copies // see fill.go; it may be nil
 
 	unordered []string // the metrics that the turn in hand is published without; see leavesOut
 }
@@ -39,14 +40,14 @@ func (s *Splice) Settle(news bool) Verdict {
 		s.uniteAll()
 	}
 	s.divideAll()
-	all := claims{source: s.source}
+	all, copied := claims{source: s.source}, copies{}
 	for _, t := range s.targets {
 		if news {
 			t.tolerated = 0
 		}
 		s.keepLedgers(t)
 		s.learnIntervals(t)
-		r := round{Splice: s, target: t, claims: &all}
+		r := round{Splice: s, target: t, claims: &all, copied: copied}
 		r.unshelve()
 		r.decideAll()
 		r.flush()
@@ -55,6 +56,7 @@ func (s *Splice) Settle(news bool) Verdict {
 	if news || s.changed {
 		s.settleDoubts()
 	}
+	s.dropCopied(copied)
 	s.SettleEndings()
 	return Verdict{Splice: s, claims: all}
 }
