@@ -12,6 +12,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 // sawtooth draws a series of one host that falls at every 20th of its scrapes.
@@ -76,4 +77,20 @@ func TestAFallBeforeRemoteWriteBeganHidesNothing(t *testing.T) {
 	for _, first := range []int64{42, 48} { // The second begins a slice.
 		movedInSlices(t, shortestSlice, all, querytest.Between(all, onTurn(first)-1, batch.Forever)).expectShown(all)
 	}
+}
+
+func TestAGaugeThatFellBetweenAnImportAndANewSenderLosesNothing(t *testing.T) {
+	m := moved(t, []promql.Series{upFor(98), sawtooth(98, 0, onTurn, "bytes")}, nil)
+	later := func(turn int64) int64 { return onTurn(turn) + 4000 }
+	live := []promql.Series{upFor(110), sawtooth(110, 0, later, "bytes")}
+	for turn := int64(100); turn < 110; turn++ {
+		live[0].Floats[turn].T = later(turn)
+		m.Advance(time.Duration(later(turn)+200-m.Now()) * time.Millisecond)
+		m.Push(querytest.Between(live, later(turn)-1, later(turn)+1)...)
+	}
+	m.Advance(time.Minute)
+	answer, err := m.Ask("bytes[1h]", querytest.At(later(109)), querytest.MinCoverage(0))
+	check(t, err)
+	shown := len(engine.ToMatrix(answer.Value)[0].Floats)
+	testkit.KnownIssue(t, "a-gauge-that-falls-after-an-import-is-hidden", testkit.SymptomIf(shown != 108, "%d of 108 samples are shown", shown))
 }

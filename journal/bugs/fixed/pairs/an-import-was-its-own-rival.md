@@ -12,6 +12,15 @@
 
 **Cost.** No reset is looked for where an import ends over a step before another sender begins. A series that carries its import on is no longer read, whatever its timestamps.
 
-**Left.** A gauge of no declared type that has only risen, and falls just between an import's end and another scraper's start, passes for a counter. In the test two live samples stayed hidden for that, as two whole scrapes did before.
+**Speed.** Samples that went with their turns are no longer read again to find them published, which alone saves about a sixth beside a live sender. These are seconds for 1.44 million samples of one host, on three cores, in two alternating runs:
+
+| | before `ImportedHistory` | with it | now |
+| --- | --- | --- | --- |
+| with their own timestamps | 1.3, 1.1 | 4.6, 4.4 | 1.0, 1.2 |
+| beside a live sender | 3.3, 3.6 | 6.9, 6.3 | 5.5, 4.8 |
+
+So an import beside a live sender still takes half as long again. In a profile the largest new part is `givesWay`, which compares each value within 5 minutes of live ones. Then come the pushes that are queued for every sample.
+
+**Left.** [A gauge that falls just before another scraper's start](../../open/a-gauge-that-falls-after-an-import-is-hidden.md).
 
 **Test.** `TestAFallBetweenTwoSlicesIsImported` and `TestAFallBeforeRemoteWriteBeganHidesNothing` in `internal/cli/importer`.
