@@ -52,3 +52,56 @@ func TestPairsThatShareNoSeriesLeaveEachOtherRoom(t *testing.T) {
 	}
 	testkit.KnownIssue(t, "other-teams-replicas-lock-a-team-out", testkit.SymptomIf(len(refused) > 0, "%v is refused", refused))
 }
+
+// tell plays some commands, and returns what the last one prints.
+func tell(t *testing.T, commands ...string) (last string) {
+	s := &story{t: t, rig: querytest.New(t, 1, querytest.Epoch), due: map[int][]*batch.Batch{}}
+	for _, command := range commands {
+		last = s.do(command)
+	}
+	return last
+}
+
+// One replica dies after its first result, whose name has no colon.
+func TestAYoungResultIsShownOnce(t *testing.T) {
+	got := tell(t, "push 2..55/10 by=a : up samples=1 x", "push 9..130/10 by=b : up samples=1 x",
+		"push 55 by=a : total", "push 53..130/5 by=b : total", "ask 130 at=59 : total[10s]")
+	testkit.KnownIssue(t, "a-young-result-counts-twice", testkit.SymptomIf(strings.HasSuffix(got, "[53 55 58], clean"), "%s", got))
+}
+
+// An alert comes and goes every 50 s, and both replicas slow its rule from 5 s to 10 s.
+func TestASlowerRuleNamesNoLaterAlert(t *testing.T) {
+	const pending, firing = `ALERTS{alertname="Flap",alertstate="pending"}`, `ALERTS{alertname="Flap",alertstate="firing"}`
+	pushes := []string{"push 5..600/5 by=a : up samples=1 x", "push 7..600/5 by=b : up samples=1 x"}
+	for n, sender := range []string{"a", "b"} {
+		quick, slow := 13+3*n, 113+6*n
+		pushes = append(pushes,
+			fmt.Sprintf("push %d..99/50,%d..99/50,%d..550/50 by=%s : %s=1", quick, quick+5, slow, sender, pending),
+			fmt.Sprintf("push %d..99/50,%d..560/50 by=%s : %s=stale %s=1", quick+10, slow+10, sender, pending, firing),
+			fmt.Sprintf("push %d..99/50,%d..99/50,%d..99/50,%d..570/50 by=%s : %s=1", quick+15, quick+20, quick+25, slow+20, sender, firing),
+			fmt.Sprintf("push %d..99/50,%d..580/50 by=%s : %s=stale", quick+30, slow+30, sender, firing))
+	}
+	named := tell(t, append(pushes, "until 300", "named 200..290 : ALERTS")...)
+	testkit.KnownIssue(t, "a-slower-rule-names-later-alerts", testkit.SymptomIf(named != "never", "%s", named))
+	if got := tell(t, append(pushes, "ask 600 at=139 : sum(count_over_time(ALERTS[11s]))")...); !strings.HasPrefix(got, "600: 2,") {
+		t.Errorf("both replicas' evaluations are shown: %s", got)
+	}
+}
+
+// Only the replica that is shown cannot reach the host.
+func TestOneReplicasFailedScrapesLeaveNoTraceInResults(t *testing.T) {
+	pushes := []string{"push 5..60/5 by=a : up samples=1 x", "push 65 by=a : up=0 x=stale samples=0", "push 70..120/5 by=a : up=0 samples=0",
+		"push 7..120/5 by=b : up samples=1 x", "push 13..120/5 by=a : host:rate", "push 16..120/5 by=b : host:rate", "until 120"}
+	named := tell(t, append(pushes, "named 20..110 : host:rate")...)
+	testkit.KnownIssue(t, "a-cut-off-replica-shows-in-results", testkit.SymptomIf(named != "never", "%s", named))
+}
+
+// A punctual host also sends one new series each second, all with the same time.
+func TestNewSeriesWithOneOldTimeHoldNoAnswerBack(t *testing.T) {
+	pushes := []string{"push 5..120/5 : up samples=1 x"}
+	for second := 42; second < 90; second++ {
+		pushes = append(pushes, fmt.Sprintf(`push %d : y{k="%d"}@41`, second, second))
+	}
+	got := tell(t, append(pushes, "ask 84 : x")...)
+	testkit.KnownIssue(t, "new-series-with-one-old-time-hold-the-watermark", testkit.SymptomIf(strings.HasSuffix(got, "as of 41"), "%s", got))
+}

@@ -77,3 +77,45 @@ func playResults(t *testing.T, result string, rng *rand.Rand) error {
 	}
 	return nil
 }
+
+// No replica fails, and a result gains one series after another. Its name does not show that it is one, and its rule may be slower or quicker than the scrapes.
+func TestAPairsResultThatGrowsIsShownOnce(t *testing.T) {
+	for seed := range uint64(*resultSeeds) {
+		rng := rand.New(rand.NewPCG(seed, 3))
+		const end = 600
+		s := &story{t: t, rig: querytest.New(t, 1, querytest.Epoch), due: map[int][]*batch.Batch{}}
+		scrapes, rules := []int{10, 15, 30}[rng.IntN(3)], []int{15, 30, 60}[rng.IntN(3)]
+		births := []int{0, 300 + rng.IntN(60), 400 + rng.IntN(60)}
+		var told []string
+		for _, sender := range []string{"a", "b"} {
+			begins, first := 1+rng.IntN(scrapes), 31+rng.IntN(rules)
+			for (first-begins)%5 == 0 { // Real timers do not meet in one millisecond.
+				first++
+			}
+			told = append(told, fmt.Sprintf("push %d..%d/%d by=%s : up x samples=1", begins, end, scrapes, sender))
+			for code, birth := range births {
+				for first < birth {
+					first += rules
+				}
+				told = append(told, fmt.Sprintf(`push %d..%d/%d by=%s : requests_total{code="%d"}`, first, end, rules, sender, code))
+			}
+		}
+		for _, push := range told {
+			s.do(push)
+		}
+		s.runUntil(end)
+		s.text, s.options = "requests_total[5m]", nil
+		for _, series := range s.ask(end - 60).Value.(promql.Matrix) {
+			for n := 1; n < len(series.Floats); n++ { // A change of hands may be half a step, but no replica's turn lies between two of the other's.
+				at, step := series.Floats[n].F, int(series.Floats[n].F-series.Floats[n-1].F)
+				if 2*step < rules-1 || 2*step > 3*rules || (n > 1 && int(at-series.Floats[n-2].F) <= rules) {
+					t.Errorf("seed %d: %s has %v, after %q", seed, series.Metric, series.Floats[max(n-2, 0):n+1], told)
+				}
+			}
+		}
+		if s.text = "requests_total"; s.named(240, end-60) != "never" {
+			t.Errorf("seed %d: it is named %s, after %q", seed, s.named(240, end-60), told)
+		}
+		s.rig.Close()
+	}
+}

@@ -88,7 +88,7 @@ func (s *Splice) grantScrapes(g grant, owner *contender, columns []int32, sample
 	mayHaveFailed := g.fails || (g.marks && !g.succeeds)
 	rivalMayDoBetter := mayHaveFailed && (g.tolerated == 0 || g.marks)
 	isUnsettled := last.unproven || last.beside || owner.interval == 0
-	if waits || isUnsettled || rivalMayDoBetter {
+	if waits || isUnsettled || rivalMayDoBetter || s.restsOnFailure(g.target, owner, g.span.To) {
 		return
 	}
 	isOneScrape := g.span.To == g.span.From+1

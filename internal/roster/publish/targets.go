@@ -93,9 +93,13 @@ func (s *Splice) hear(c *contender, i int32, t int64, marker bool) {
 // learnIntervals believes a longer interval sooner than a lane does, if two contenders show it. Each would otherwise seem to miss turns that the other supplies.
 func (s *Splice) learnIntervals(t *target) {
 	isAlike := func(a, b int64) bool { return !isLonger(a, b) && !isLonger(b, a) && min(a, b) != 0 }
+	agreed := s.agreedPace(t)
 	for n := range t.contenders {
 		c, own := &t.contenders[n], s.witnessOf(&t.contenders[n])
 		before := c.interval
+		if s.hasUpsInterval(t, c) {
+			own.Interval = 0
+		}
 		goesOnSlower := isLonger(c.interval, own.Interval) && isAlike(own.Gaps[0], c.interval)
 		if own.Interval != 0 && !goesOnSlower && !s.isPause(t, c, own) {
 			c.interval = own.Interval
@@ -112,6 +116,9 @@ func (s *Splice) learnIntervals(t *target) {
 			if k != n && agreesLately && isShownTwice {
 				c.interval = min(own.Gaps[0], theirs.Gaps[0])
 			}
+		}
+		if isLonger(agreed, c.interval) {
+			c.interval = agreed
 		}
 		isOneGap := c.interval != 0 && own.Last-own.First == c.interval && !s.isStated(c, own)
 		for k := 0; isOneGap && k < len(t.contenders); k++ { // Its only gap may be a pause, as a rival can show later.

@@ -32,6 +32,62 @@ func (s *Splice) hasOwnTimers(lane Lane, i int32) bool {
 	})
 }
 
+// isOfRules reports whether a target has a rule's results.
+func (s *Splice) isOfRules(t *target) bool {
+	if len(t.ups) > 0 || !s.goesBy(format.ResultsOfRules) {
+		return false
+	}
+	_, isResult := s.resultOf(t.columns[0])
+	return isResult
+}
+
+// hasUpsInterval reports whether a contender's lane takes its witness for dated, though that is a result. The lane then gives it the scrapes' interval.
+func (s *Splice) hasUpsInterval(t *target, c *contender) bool {
+	return c.witness >= 0 && s.isOfRules(t) && s.source.Standing(c.lane, c.witness).Dated && !s.source.Sender(c.lane).Collects
+}
+
+// endedByRule returns the times for which a lane's rule has had no such result, though no scrape that it may rest on has failed or is missing.
+func (v *Verdict) endedByRule(lane Lane, i int32) Spans {
+	claim := v.claims.of(lane)
+	ended := Spans{}.WithAll(claim.Away[i])
+	if own := v.standingOf(lane, i); own.Marker {
+		ended = ended.With(batch.Span{From: own.Last - 1, To: batch.Forever})
+	}
+	if up := v.source.Target(i); up != i {
+		ended = ended.WithoutAll(ended.WithoutAll(claim.Cover(up))).WithoutAll(claim.Failures(up))
+	}
+	return ended
+}
+
+// restsOnFailure reports whether a target has results, and a contender that has rivals is failing to scrape the host that they are about.
+func (s *Splice) restsOnFailure(t *target, c *contender, at int64) bool {
+	if len(t.contenders) < 2 || c.witness < 0 || !s.isOfRules(t) {
+		return false
+	}
+	up := s.source.Target(c.witness)
+	return up != c.witness && Spans(s.source.Failures(c.lane, up)).Has(at)
+}
+
+// agreedPace returns the gap that two contenders' newest evaluations have both shown, to the millisecond, or else 0.
+// A result that comes and goes may take long to show its lane that its rule has become slower.
+func (s *Splice) agreedPace(t *target) int64 {
+	if len(t.contenders) != 2 || !s.isOfRules(t) {
+		return 0
+	}
+	var gaps [2]int64
+	for n, c := range t.contenders {
+		for _, i := range t.columns {
+			if own := s.source.Standing(c.lane, i); own.Last == c.newest && !own.Dated {
+				gaps[n] = max(gaps[n], own.Gaps[0])
+			}
+		}
+	}
+	if gaps[0] != gaps[1] || gaps[0]%1000 != 0 {
+		return 0
+	}
+	return gaps[0]
+}
+
 // isCollected reports whether a collector has sent a series. Such a one says which samples their target dates, and has no rules.
 func (s *Splice) isCollected(i int32) bool {
 	return slices.ContainsFunc(s.source.Lanes(), func(lane Lane) bool {

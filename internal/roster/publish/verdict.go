@@ -138,6 +138,8 @@ func (v *Verdict) unspoken(t *target, owner Lane, i int32, parts Spans) Spans {
 			}
 		}
 		unspoken = unspoken.WithAll(unscraped)
+	} else if unspoken != nil && v.isOfRules(t) {
+		unspoken = unspoken.WithoutAll(v.endedByRule(owner, i))
 	}
 	return unspoken.WithoutAll(claim.Lives(i)).WithoutAll(claim.Lacks(i))
 }
