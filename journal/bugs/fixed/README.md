@@ -587,6 +587,8 @@
 - [A replaced series was counted twice, and paged](pairs/a-replaced-series-was-counted-twice.md)
 - [One Prometheus of a pair read nothing by remote read](pairs/a-replica-read-nothing-back.md)
 - [A reset showed twice after two slow scrapes](pairs/a-reset-showed-twice-after-slow-scrapes.md)
+- [With one replica away, each alert that resolved named its host](pairs/a-result-that-ended-named-a-dead-replica.md)
+- [A pair's result that gained a series, or slowed down, counted twice](pairs/a-result-that-grew-counted-twice.md)
 - [Quantiles were refused once a standby was rolled back to Prometheus 2](pairs/a-rolled-back-standby-lost-its-quantiles.md)
 - [A pair's recorded series and alerts passed for a kubelet's](pairs/a-rules-result-passed-for-a-dated-series.md)
 - [Where two senders of one series meet, a sample that got a 2xx could be left out](pairs/a-sample-between-two-senders-is-left-out.md)
@@ -621,6 +623,7 @@
 - [A series that only one of a pair has ended is clean and absent until the other's next scrape arrives](pairs/one-of-a-pair-ends-a-series.md)
 - [When one of a pair let go of a target, it was a clean zero for good until the other's next scrape](pairs/one-of-a-pair-left-a-clean-zero.md)
 - [A series that one of a pair had ended stayed a clean zero if the other was behind, or restarted](pairs/one-of-a-pair-was-behind-the-others-ending.md)
+- [One replica's failed scrapes withheld a pair's recorded series](pairs/one-replicas-failed-scrapes-withheld-results.md)
 - [A collector that federated a pair counted it twice](pairs/one-source-counts-twice.md)
 - [The Prometheus Operator's shards passed for a pair](pairs/operator-shards-passed-for-a-pair.md)
 - [Overlapping scrapes faked a reset of an untyped counter](pairs/overlapping-scrapes-faked-a-reset.md)
