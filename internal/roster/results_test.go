@@ -108,13 +108,15 @@ func TestAPairsResultThatGrowsIsShownOnce(t *testing.T) {
 		for _, series := range s.ask(end - 60).Value.(promql.Matrix) {
 			for n := 1; n < len(series.Floats); n++ { // A change of hands may be half a step, but no replica's turn lies between two of the other's.
 				at, step := series.Floats[n].F, int(series.Floats[n].F-series.Floats[n-1].F)
-				if 2*step < rules-1 || 2*step > 3*rules || (n > 1 && int(at-series.Floats[n-2].F) <= rules) {
+				isDoubled := n > 1 && int(at-series.Floats[n-2].F) <= rules
+				if 2*step < rules-1 || 2*step > 3*rules || isDoubled {
 					t.Errorf("seed %d: %s has %v, after %q", seed, series.Metric, series.Floats[max(n-2, 0):n+1], told)
 				}
 			}
 		}
-		if s.text = "requests_total"; s.named(240, end-60) != "never" {
-			t.Errorf("seed %d: it is named %s, after %q", seed, s.named(240, end-60), told)
+		s.text = "requests_total"
+		if named := s.named(240, end-60); named != "never" {
+			t.Errorf("seed %d: it is named %s, after %q", seed, named, told)
 		}
 		s.rig.Close()
 	}

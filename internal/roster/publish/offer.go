@@ -87,8 +87,9 @@ func (s *Splice) grantScrapes(g grant, owner *contender, columns []int32, sample
 	_, waits := g.firstWaiting(owner.lane, batch.Span{From: last.last, To: batch.Forever})
 	mayHaveFailed := g.fails || (g.marks && !g.succeeds)
 	rivalMayDoBetter := mayHaveFailed && (g.tolerated == 0 || g.marks)
+	rivalMayDoBetter = rivalMayDoBetter || s.restsOnFailure(g.target, owner, g.span.To)
 	isUnsettled := last.unproven || last.beside || owner.interval == 0
-	if waits || isUnsettled || rivalMayDoBetter || s.restsOnFailure(g.target, owner, g.span.To) {
+	if waits || isUnsettled || rivalMayDoBetter {
 		return
 	}
 	isOneScrape := g.span.To == g.span.From+1

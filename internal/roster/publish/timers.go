@@ -43,7 +43,8 @@ func (s *Splice) isOfRules(t *target) bool {
 
 // hasUpsInterval reports whether a contender's lane takes its witness for dated, though that is a result. The lane then gives it the scrapes' interval.
 func (s *Splice) hasUpsInterval(t *target, c *contender) bool {
-	return c.witness >= 0 && s.isOfRules(t) && s.source.Standing(c.lane, c.witness).Dated && !s.source.Sender(c.lane).Collects
+	isOfResult := c.witness >= 0 && s.isOfRules(t)
+	return isOfResult && s.source.Standing(c.lane, c.witness).Dated && !s.source.Sender(c.lane).Collects
 }
 
 // endedByRule returns the times for which a lane's rule has had no such result, though no scrape that it may rest on has failed or is missing.
