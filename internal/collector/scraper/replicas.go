@@ -55,12 +55,14 @@ func (o offer) isFrom(other offer) bool {
 
 type leader struct {
 	offer
-	rival offer // the newest of the other replicas
-	step  int64 // the time since the rival's one before, or 0
-	given int64 // the last scrape that has had a sample of the series
-	saved int64 // the first that has had its newest
-	slow  int64 // until then the servers are taken to scrape more seldom than they are federated,
-	pace  int64 // and this often
+	giver *target // the last to have a sample of the series in its scrape. It answers for the series' end until another has had one
+	rival offer   // the newest of the other replicas
+	step  int64   // the time since the rival's one before, or 0
+	given int64   // the last scrape that has had a sample of the series
+	saved int64   // the first that has had its newest
+	slow  int64   // until then the servers are taken to scrape more seldom than they are federated,
+	pace  int64   // and this often
+	down  *offer  // the newest up of 0 that has been passed over, or nil
 }
 
 func isUp(l labels.Labels) bool { return l.Get(model.MetricNameLabel) == "up" }
@@ -100,13 +102,15 @@ func (l *leaders) elect(t *target, offered []replicated, found scrapes, producer
 	}
 	for name := range t.series {
 		present, led := l.bySeries[name]
-		isLacking := present.target == t && present.given != t.last && !t.failed
+		isLacking := present.giver == t && present.given != t.last && !t.failed
+		awaitsLeader := present.target != t && t.last <= present.until
+		isElsewhere := isLacking && (present.hasRival(t.last) || awaitsLeader)
 		switch {
 		case !led:
-		case present.target != t && t.last <= present.until:
+		case present.giver != t && t.last <= present.until:
 			delete(t.series, name)
 			t.changed = true
-		case isLacking && (isPassedOver[name] || present.hasRival(t.last)): // It has not ended.
+		case isElsewhere, isLacking && isPassedOver[name]: // It has not ended.
 			present.standIn(t, name)
 			l.bySeries[name] = present
 			give(stream.Sample{Labels: name, T: present.t, F: present.f, H: present.h})
@@ -118,23 +122,25 @@ func (l *leaders) elect(t *target, offered []replicated, found scrapes, producer
 func (l *leaders) goesOn(t *target, s replicated) bool {
 	present, led := l.bySeries[s.Labels]
 	o := offerOf(t, s)
-	if led && (!o.isFrom(present.offer) || present.isOutdone(s.Sample, t.last)) {
+	if led && (!o.isFrom(present.offer) || present.isOutdone(o, s.Labels)) {
 		return false
 	}
 	present.learnPace(o, present.offer)
 	if o.t != present.t {
 		present.saved = t.last
 	}
-	present.offer, present.given = o, t.last
+	present.offer, present.giver, present.given = o, t, t.last
 	l.bySeries[s.Labels] = present
 	return true
 }
 
-// takesOver takes another replica's sample if the leader has none to give. isOwn says that the target leads the series.
+// takesOver takes another replica's sample if the leader has none to give. isOwn says that the target answers for the series.
 func (l *leaders) takesOver(t *target, s replicated) (takes, isOwn bool) {
 	present, o := l.bySeries[s.Labels], offerOf(t, s)
 	if o.isFrom(present.offer) {
-		return false, true
+		present.passOver(o, s.Labels)
+		l.bySeries[s.Labels] = present
+		return false, present.giver == t
 	}
 	present.learnPace(o, present.rival)
 	if o.t > present.rival.t && present.rival.t != 0 {
@@ -144,10 +150,13 @@ func (l *leaders) takesOver(t *target, s replicated) (takes, isOwn bool) {
 		present.rival = o
 	}
 	if takes = present.yieldsTo(o, s.Labels); takes {
-		present.offer, present.rival, present.given, present.saved = o, present.offer, t.last, t.last
+		present.offer, present.rival = o, present.offer
+		present.giver, present.given, present.saved = t, t.last, t.last
+	} else {
+		present.passOver(o, s.Labels)
 	}
 	l.bySeries[s.Labels] = present
-	return takes, present.target == t
+	return takes, present.giver == t
 }
 
 // learnPace takes two offers of one replica. One that repeats its sample is slower than the target, and one that is only a scrape on is not.
@@ -166,13 +175,30 @@ func (p *leader) learnPace(o, before offer) {
 
 // isOutdone reports whether the rival has a scrape that the leader's server has missed or failed. Such a server goes on answering,
 // with its last samples or with an up of 0.
-func (p *leader) isOutdone(s stream.Sample, now int64) bool {
-	if p.step == 0 || now > p.rival.until {
+func (p *leader) isOutdone(o offer, name labels.Labels) bool {
+	if p.step == 0 || o.target.last > p.rival.until {
 		return false
 	}
 	widestStep := p.step * 3 / 2
-	differsOnZero := s.F == 0 && p.rival.f != 0 && s.T <= p.rival.t+widestStep
-	return p.rival.t > s.T+widestStep || (differsOnZero && isUp(s.Labels))
+	differsOnZero := o.f == 0 && p.rival.f != 0 && o.t <= p.rival.t+widestStep
+	isDownAlone := differsOnZero && isUp(name) && !p.confirmsDown(o)
+	wasDown := p.down != nil && p.down.isFrom(o) && o.t <= p.down.t+widestStep
+	awaitsRival := wasDown && o.f != 0 && max(p.t, p.rival.t) < p.down.t // A 0 of that one's could not be saved after this.
+	return p.rival.t > o.t+widestStep || isDownAlone || awaitsRival
+}
+
+func (p *leader) passOver(o offer, name labels.Labels) {
+	if isNewest := p.down == nil || o.t > p.down.t; isNewest && o.f == 0 && isUp(name) {
+		p.down = new(o)
+	}
+}
+
+// confirmsDown reports whether a sample is an up of 0, and another replica has had one within a step of it.
+func (p *leader) confirmsDown(o offer) bool {
+	if p.down == nil || o.f != 0 {
+		return false
+	}
+	return !o.isFrom(*p.down) && max(o.t-p.down.t, p.down.t-o.t) <= max(p.step, o.target.interval)*11/10
 }
 
 func (p *leader) mayFakeReset(o offer, name labels.Labels) bool {
@@ -182,9 +208,12 @@ func (p *leader) mayFakeReset(o offer, name labels.Labels) bool {
 // yieldsTo reports whether another replica's sample, which its target has just read, is the series' next.
 func (p *leader) yieldsTo(o offer, name labels.Labels) bool {
 	t := o.target
+	isGiven := p.giver == t && p.given == t.last
 	switch {
 	case o.t <= p.t:
 		return false
+	case p.f != 0 && p.confirmsDown(o) && !isGiven:
+		return true
 	case t != p.target:
 		return t.last > p.until && !p.mayFakeReset(o, name)
 	case p.given == t.last, o.t <= p.saved && p.mayFakeReset(o, name): // One that is dated after that scrape was also read after it.
@@ -218,8 +247,11 @@ func (l *leaders) passOn(t, successor *target) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for name := range t.series {
-		if present := l.bySeries[name]; present.target == t {
-			present.target = successor
+		if present := l.bySeries[name]; present.giver == t {
+			if present.target == t {
+				present.target = successor
+			}
+			present.giver = successor
 			l.bySeries[name] = present
 		}
 	}

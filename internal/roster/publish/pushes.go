@@ -246,6 +246,9 @@ func (r *pushReader) decide(p push) (due int64) {
 	switch {
 	case !sent: // It has been deleted.
 	case sample.IsMarker() && !own.Stray:
+		if due := r.awaitsFederation(p); due > r.now() {
+			return due
+		}
 		r.decideMarker(p, sample, p.lane)
 	case scraped && own.Dated && r.targetOf(p.column) != nil:
 		r.decideDated(p, sample)
@@ -298,9 +301,10 @@ func (r *pushReader) decideMarker(p push, marker Sample, author Lane) {
 	}
 	for other, standing := range r.standings {
 		isOverruled := hasTurn && t.contender(other) != nil
-		if other == p.lane || standing.Stray || isOverruled {
+		hasNoSay := isOverruled || r.failsAlike(p, other, standing)
+		if other == p.lane || standing.Stray || hasNoSay {
 			continue
-		} else if standing.Marker && standing.Last > marker.T && !r.Contends(other, p.column) { // That one's marker has waited for this lane.
+		} else if standing.Last > marker.T && !r.Contends(other, p.column) && r.endsWithMarker(other, standing) { // That one's marker has waited for this lane.
 			marker, author = markerAt(standing.Last), nobody
 		} else if r.claims.of(other).Lives(p.column).Has(p.t) && (standing.goesOn() || standing.Last > p.t) {
 			return

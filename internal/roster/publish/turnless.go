@@ -27,8 +27,12 @@ func (r *pushReader) decideTurnless(p push, sample Sample, own Standing) (due in
 		return s.isValue() && !isShared && r.isRivals(p.lane, s.T)
 	}
 	isUp, fails := roleOf(r.source.Metric(p.column)) == up, r.isDatedFailure(p.column, sample)
+	findsUp := isUp && !fails
+	sawDown := func(t int64) bool {
+		return slices.ContainsFunc(within(sent, around(t, step)), func(s Sample) bool { return s.F == 0 })
+	}
 	supplies := func(s Sample, within int64) bool {
-		isOverruled := isUp && s.F == 0 && !fails
+		isOverruled := findsUp && s.F == 0 && !sawDown(s.T)
 		return isOthers(s) && !isOverruled && max(s.T-p.t, p.t-s.T) < within
 	}
 	// The two add up to more than a step, so that senders which are half a step apart do not both find room.
@@ -57,6 +61,44 @@ func (r *pushReader) decideTurnless(p push, sample Sample, own Standing) (due in
 		r.source.Name(p.column, batch.Span{From: p.t - 1, To: min(p.t+step, after.T-1)}, absence.Plain)
 	}
 	return done
+}
+
+// isBehindMarker reports whether another lane is a collector's that has such a series, and no sample of it after a stale marker.
+func (r *pushReader) isBehindMarker(p push, other Lane, theirs Standing) bool {
+	isTurnless := theirs.Dated && r.targetOf(p.column) == nil && r.goesBy(format.FederatedSeries)
+	isOtherCollector := other != p.lane && r.source.Sender(other).Collects
+	return isTurnless && isOtherCollector && theirs.Last <= p.t
+}
+
+// awaitsFederation returns until when a stale marker waits for such a collector's next scrape. That may end the series without a marker of its own.
+func (r *pushReader) awaitsFederation(p push) (due int64) {
+	for other, theirs := range r.standings {
+		if theirs.isAwaited() && r.isBehindMarker(p, other, theirs) {
+			return p.arrived + longestTurn
+		}
+	}
+	return done
+}
+
+// failsAlike reports whether such a collector lacks the series as well, and the marker is the word of the host's own scraper. If the host
+// is then removed, no further marker comes. A collector that only fails to federate may yet bring a sample from before its marker.
+func (r *pushReader) failsAlike(p push, other Lane, theirs Standing) bool {
+	if !theirs.Lacking || !r.isBehindMarker(p, other, theirs) {
+		return false
+	}
+	up := r.source.Target(p.column)
+	return !r.source.Sender(p.lane).Collects || (up != p.column && Spans(r.source.Failures(p.lane, up)).Has(p.t))
+}
+
+// endsWithMarker reports whether a lane has ended the series with a stale marker. It judges a dated one by its scrapes, and so its
+// standing does not say.
+func (r *pushReader) endsWithMarker(lane Lane, standing Standing) bool {
+	hasEndedByNote := standing.Dated && !standing.goesOn() && r.goesBy(format.FederatedSeries)
+	if standing.Marker || !hasEndedByNote {
+		return standing.Marker
+	}
+	last, sent := sampleAt(r.sentBy(r.name(lane), around(standing.Last, 0)), standing.Last)
+	return sent && last.IsMarker()
 }
 
 // isDatedFailure reports whether a sample of a dated series is an up of 0.

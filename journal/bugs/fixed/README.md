@@ -561,6 +561,8 @@
 - [A failover in mid-scrape gave a clean quantile from two replicas' buckets](pairs/a-failover-splits-a-histogram.md)
 - [A Pushgateway's last failure was clean if it came in one backlog with its removal](pairs/a-failure-before-a-removal-was-clean.md)
 - [A federated pair was read from its broken server](pairs/a-federated-pair-followed-its-broken-server.md)
+- [A federated pair hid an outage that both servers saw](pairs/a-federated-pair-hid-an-outage-that-both-saw.md)
+- [A federated series never ended](pairs/a-federated-series-never-ended.md)
 - [A gateway's replica labels did not reach the server that answered a remote read](pairs/a-gateway-kept-its-replica-labels-to-itself.md)
 - [Quantiles were refused once a pair's standby was upgraded to Prometheus 3](pairs/a-half-upgraded-pair-lost-its-quantiles.md)
 - [A healthy pair can be named while series come and go](pairs/a-healthy-pair-is-named.md)
