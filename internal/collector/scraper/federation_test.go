@@ -194,3 +194,17 @@ func TestAPairThatIsFederatedInTurnAndTwiceAsOftenHasEachTurnOnce(t *testing.T) 
 		testkit.KnownIssue(s, "one-address-for-a-federated-pair", symptom)
 	})
 }
+
+func TestAPairThatIsFederatedInTurnHasEachTurnThoughOneServerIsCutOff(t *testing.T) {
+	t.Parallel()
+	withSite(t, func(s *site) {
+		s.cutReplicas()
+		l := s.discover("5s", "/")
+		for range 12 {
+			l.fetchPage(1, federated{name: "a", interval: 5000}, func(int64) map[string]float64 { return map[string]float64{"up@host": 1, "x@host": 1} })
+			l.fetchPage(1, federated{name: "b", interval: 5000, turn: 2000}, func(int64) map[string]float64 { return map[string]float64{"up@host": 0} })
+		}
+		got := len(s.cluster.Saved()[named("x@host").String()].Floats)
+		testkit.KnownIssue(s, "one-address-for-a-federated-pair", testkit.SymptomIf(got < 23 && s.cluster.Named("host") == "", "%d clean samples for 24", got))
+	})
+}
