@@ -1,6 +1,6 @@
 # A federated series never ended
 
-**How it showed.** In three ways, none of which takes a fault. All came with the fixes of federation after 0.6, and none was released.
+**How it showed.** In three ways, none of which takes a fault. All came with the fixes of federation after 0.6, but the first showed before them too if `up` was not federated.
 Two collectors that federated one server with `track_timestamps_staleness` gave a clean count of 103 for 0. A server that was federated and also pushed lost its stale markers, for a clean 6 for 0. And one collector of a pair left healthy hosts `absent` after some of their series had ended.
 
 **Found by.** An independent test of those fixes, on real processes.
