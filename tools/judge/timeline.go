@@ -9,8 +9,6 @@ import (
 	"sort"
 	"sync"
 	"time"
-
-	"github.com/prometheus/prometheus/promql/parser"
 )
 
 const (
@@ -64,7 +62,8 @@ type refusal struct {
 
 // Timeline collects what happened when in a measured phase. Things count at the time that they were due.
 type Timeline struct {
-	st *Stage
+	st       *Stage
+	operands *operands
 
 	mu         sync.Mutex
 	buckets    []Bucket
@@ -103,7 +102,7 @@ type WorstMinute struct {
 }
 
 func newTimeline(st *Stage) *Timeline {
-	return &Timeline{st: st, buckets: make([]Bucket, (st.until-st.zero+bucketWidth-1)/bucketWidth)}
+	return &Timeline{st: st, operands: st.fleet.newOperands(st.until), buckets: make([]Bucket, (st.until-st.zero+bucketWidth-1)/bucketWidth)}
 }
 
 // at changes the bucket of time t, unless that is in the warm-up.
@@ -359,101 +358,6 @@ func causeAfter(until, t Millis) cause {
 		return inBacklog
 	}
 	return notTaken
-}
-
-// explain finds the cause of each refusal as `incomplete`, from the judge's own ledgers.
-func (tl *Timeline) explain() {
-	st, f, outages := tl.st, tl.st.fleet, tl.st.outages()
-	byExpr, exprs := map[string][]refusal{}, []string{}
-	for _, r := range tl.refusals {
-		if byExpr[r.Expr] = append(byExpr[r.Expr], r); len(byExpr[r.Expr]) == 1 {
-			exprs = append(exprs, r.Expr)
-		}
-	}
-	parallel(len(exprs), runtime.GOMAXPROCS(0), func(i int) {
-		operands := f.operands(exprs[i], st.until)
-		for _, r := range byExpr[exprs[i]] {
-			why := f.causeOf(r, operands, outages)
-			st.stats.count("incomplete_refusals", why.String())
-			if why >= notTaken {
-				st.stats.note(&Answer{Query: r.Query, Sent: r.sent}, Verdict{Name: why.String(), Detail: "refused as incomplete"})
-			}
-			tl.at(r.due, func(*Bucket) { r.refused = max(r.refused, why) })
-		}
-	})
-}
-
-// operands lists for each selector of an expression the hosts that it has matched at any time up to t.
-// A question about presence has none, since nobody's absence is a reason to refuse it.
-func (f *Fleet) operands(expr string, t Millis) (all [][]*Host) {
-	if root, err := promParser.ParseExpr(expr); err == nil && !aboutPresence(expr) {
-		for _, matchers := range parser.ExtractSelectors(root) {
-			s, _ := f.scope(Query{Start: f.epoch, End: t, Step: f.interval}.with(&parser.VectorSelector{LabelMatchers: matchers}))
-			all = append(all, s.hosts)
-		}
-	}
-	slices.SortStableFunc(all, func(a, b []*Host) int { return len(a) - len(b) }) // A small one may spare causeOf the others.
-	return all
-}
-
-// causeOf is the most innocent cause that any operand gives.
-func (f *Fleet) causeOf(r refusal, operands [][]*Host, outages [][2]Millis) cause {
-	why := nobodyMissing
-	for _, catchingUp := range []bool{false, true} {
-		// Hosts that catch up are dear to find, and give no cause more innocent than a backlog.
-		if catchingUp && (!r.catchingUp || why <= inBacklog) {
-			break
-		}
-		for _, hosts := range operands {
-			if why > heldBack {
-				why = min(why, f.causeAmong(r, hosts, outages, catchingUp))
-			}
-		}
-	}
-	return why
-}
-
-// causeAmong asks whether enough of one operand's hosts were behind. To refuse is to withhold every group at every
-// step, and if each group is under min_coverage from its first step, so are all their hosts together.
-func (f *Fleet) causeAmong(r refusal, hosts []*Host, outages [][2]Millis, countCatchingUp bool) cause {
-	sent, done := Millis(r.sent.UnixMilli()), Millis(r.done.UnixMilli())
-	var behind [nobodyMissing]int
-	all := 0
-	for _, h := range hosts {
-		acked := h.ackedBy(r.sent)
-		unheard := acked <= h.first && h.sentBy(r.done) == h.first
-		if unheard || f.timeOf(h, h.first) > r.End || acked > h.last {
-			continue // It has not come yet, or has gone.
-		}
-		firstStep := min(max(r.Start, f.timeOf(h, h.first))+r.Step, r.End)
-		all++
-		due := f.dueBy(h, min(done, firstStep+f.interval))
-		catchesUp := false
-		if countCatchingUp {
-			from, may := f.catchesUpFrom(h, r.sent, r.done)
-			catchesUp = may && from < due
-		}
-		if acked >= due && !catchesUp {
-			continue
-		}
-		until, oldest := h.excusedUntil(done, outages), f.timeOf(h, acked)
-		awaitsFlush := h.feeds != nil && oldest > max(until, sent-h.feeds[0].Flush) // It has caught up otherwise.
-		switch {
-		case acked < due && acked == int(h.end.Load()):
-			behind[heldBack]++
-		case acked < due && !awaitsFlush:
-			behind[causeAfter(until, sent)]++
-		case catchesUp:
-			behind[max(inBacklog, causeAfter(until, sent-Millis(longestCatchUp.Milliseconds())))]++
-		}
-	}
-	missing, least := 0, r.param("min_coverage", 0.9)
-	for why := heldBack; why < nobodyMissing && least > 0; why++ {
-		if missing += behind[why]; missing > 0 && !covered(all-missing, missing, least) {
-			return why
-		}
-	}
-	return nobodyMissing
 }
 
 func (r *StageReport) printTimeline(w io.Writer) {

@@ -98,7 +98,7 @@ func TestOnlyFaultsExcuseRefusals(t *testing.T) {
 			outages = [][2]Millis{{minute - 180_000, minute + c.outageTo}}
 		}
 		r := refusal{nil, Query{Expr: c.expr, Start: minute - c.over, End: minute, Step: min(c.over, 15_000)}, minute.Time(), minute.Time(), false}
-		if got := f.causeOf(r, f.operands(c.expr, minute), outages); got != c.want {
+		if got := f.newStandings(outages).causeOf(r, f.newOperands(minute).of(c.expr)); got != c.want {
 			t.Errorf("%+v: %s", c, got)
 		}
 	}
@@ -162,7 +162,7 @@ func TestAStallExcusesOnlyItself(t *testing.T) {
 			h.preloaded = f.dueBy(h, minute-behind)
 		}
 		r := refusal{nil, Query{Expr: expr, Start: minute, End: minute}, minute.Time(), minute.Time(), false}
-		if got := f.causeOf(r, f.operands(expr, minute), nil); got != want {
+		if got := f.newStandings(nil).causeOf(r, f.newOperands(minute).of(expr)); got != want {
 			t.Errorf("%s s behind: %s", behind, got)
 		}
 	}
