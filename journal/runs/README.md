@@ -13,6 +13,7 @@
 - [The versions, measured against one another](past-runs.md): The versions, measured against one another.
 - [Five times the series, and pods that come and go](platform.md): Five times the series, giant producers, and pods that come and go.
 - [Questions for many machines](questions-for-many-machines.md): What each of the last large runs of 0.6 was to find out, written down before it started.
+- [Questions for many machines, for 0.7](questions-of-0.7.md): What the large runs of 0.7 were to find out.
 - [Rations, timed on a quiet machine](rations-timed.md): The backlog no longer grows, but dashboards come back too late in half the runs, and the bad day's worst minute is worse.
 - [Five runs of scaling out](scale-out.md): The platform, 40,000 real collectors, 12 and 48 servers, and an hour of churn: each figure beside its target.
 - [Showing the fleet on real machines](scale.md): Showing the fleet on real machines.
