@@ -139,6 +139,7 @@ func (f *Fleet) plainScope(q Query) (s scope, err error) {
 	seen := make([]bool, len(f.hosts))
 	for _, matchers := range parser.ExtractSelectors(expr) {
 		f.plainSelected(matchers, func(fam *family, st *stream, part int, hosts []*Host) {
+			s.series += len(hosts)
 			s.samples += len(hosts) * int((s.to-s.from)/f.interval)
 			for _, h := range hosts {
 				if seen[h.id] || h.stillborn() {

@@ -88,9 +88,9 @@ func spanMatches(sp *span, slots []slot, matchers []*labels.Matcher) bool {
 
 // scope is what a query reads, whatever has arrived so far.
 type scope struct {
-	hosts    []*Host
-	from, to Millis
-	samples  int // roughly
+	hosts           []*Host
+	from, to        Millis
+	samples, series int // roughly
 }
 
 func (f *Fleet) scope(q Query) (s scope, err error) {
@@ -108,6 +108,7 @@ func (f *Fleet) scope(q Query) (s scope, err error) {
 	for _, matchers := range parser.ExtractSelectors(expr) {
 		var last *family
 		f.selected(matchers, func(fam *family, st *stream, part int, hosts []*Host) {
+			s.series += len(hosts)
 			s.samples += len(hosts) * int((s.to-s.from)/f.interval)
 			if fam == last {
 				return // All series of a family have the same labels that vary by host.

@@ -87,6 +87,13 @@ type Bucket struct {
 	Cores           float64 `json:"cores"`
 	PeakRSSMiB      float64 `json:"peak_rss_mib"`
 	PageDelayMax    float64 `json:"page_delay_max_ms,omitempty"`
+
+	// Pushes count when their reply came, or failed to.
+	Acks             Spread    `json:"push_ack_ms"`
+	PushShares       []float64 `json:"push_shares"` // of the acknowledged ones, by URL
+	PushesRefused    int       `json:"pushes_refused"`
+	PushesUnanswered int       `json:"pushes_unanswered"`
+	acks             []float64
 }
 
 // WorstMinute has each figure from the 60 s, in steps of a bucket, in which that figure was highest.
@@ -102,12 +109,16 @@ type WorstMinute struct {
 }
 
 func newTimeline(st *Stage) *Timeline {
-	return &Timeline{st: st, operands: st.fleet.newOperands(st.until), buckets: make([]Bucket, (st.until-st.zero+bucketWidth-1)/bucketWidth)}
+	tl := &Timeline{st: st, operands: st.fleet.newOperands(st.until), buckets: make([]Bucket, (st.until-st.zero+bucketWidth-1)/bucketWidth)}
+	for i := range tl.buckets {
+		tl.buckets[i].PushShares = make([]float64, len(st.target.Push))
+	}
+	return tl
 }
 
-// at changes the bucket of time t, unless that is in the warm-up.
+// at changes the bucket of time t, unless that is in the warm-up or tl is nil.
 func (tl *Timeline) at(t Millis, change func(*Bucket)) {
-	if t >= tl.st.zero {
+	if tl != nil && t >= tl.st.zero {
 		tl.mu.Lock()
 		defer tl.mu.Unlock()
 		change(&tl.buckets[min(int((t-tl.st.zero)/bucketWidth), len(tl.buckets)-1)])
@@ -169,6 +180,10 @@ func (tl *Timeline) report(r *StageReport) {
 				b.Excused++
 			}
 		}
+		b.Acks = spreadOf(b.acks)
+		for url := range b.PushShares {
+			b.PushShares[url] /= float64(max(1, b.Acks.N))
+		}
 		some, _ := latencies(between(early, from, to))
 		all, _ := latencies(between(tl.dashboards, from, to))
 		b.DashboardP50, b.DashboardP99, b.AllDashboardP99 = some.P50, some.P99, all.P99
@@ -181,6 +196,7 @@ func (tl *Timeline) report(r *StageReport) {
 	if end, found := st.w.lastFaultEnd(); found {
 		r.FaultsEndedAt, r.RecoveredAfter = new(end.Seconds()), new(recovery(tl.dashboards, st.zero+end, st.until))
 	}
+	r.WholeFrom, r.CalmFor = wholeFrom(tl.dashboards, st.zero, st.until), st.producers.calmFor.Seconds()
 	r.Timeline = tl.buckets
 }
 
@@ -325,6 +341,21 @@ func recovery(dashboards []*refresh, end, until Millis) (seconds float64) {
 	}
 }
 
+// wholeFrom is the second from which no dashboard lacked a panel or a backlog, however slow it was, and infinite if one
+// did in the last 10 s. Only those refused for producers that are still dead or held back are left out.
+func wholeFrom(dashboards []*refresh, zero, until Millis) float64 {
+	for _, d := range slices.Backward(dashboards) {
+		switch {
+		case !d.failed && max(d.refused, d.unfed) <= heldBack:
+		case d.due+bucketWidth >= until:
+			return infinite
+		default:
+			return (d.due + 1 - zero).Seconds()
+		}
+	}
+	return 0
+}
+
 // outages are the times when nobody could push.
 func (st *Stage) outages() (outages [][2]Millis) {
 	for i, e := range st.w.Events {
@@ -367,6 +398,14 @@ func (r *StageReport) printTimeline(w io.Writer) {
 		fmt.Fprintf(w, row, b.From, b.Dashboards, b.Slow, b.Excused, b.Failed, b.DashboardP50, b.DashboardP99,
 			b.AllDashboardP99, b.FailedQueries, b.ScrapesOwed, b.Cores)
 	}
+	fmt.Fprintf(w, "\n  from s   pushes ack p50 ms ack p99 ms refused unanswered  share of each URL\n")
+	for _, b := range r.Timeline[:min(len(r.Timeline), 90)] {
+		fmt.Fprintf(w, "  %6v %8d %10.1f %10.1f %7d %10d  %.2f\n", b.From, b.Acks.N, b.Acks.P50, b.Acks.P99, b.PushesRefused, b.PushesUnanswered, b.PushShares)
+	}
+	punctual, late := r.Spreads["calm_ack_punctual_ms"], r.Spreads["calm_ack_late_ms"]
+	fmt.Fprintf(w, "  acks in calm, the first %g s: of %d punctual pushes p50 %.1f ms, p99 %.1f ms; of %d late ones p50 %.1f ms, p99 %.1f ms\n",
+		r.CalmFor, punctual.N, punctual.P50, punctual.P99, late.N, late.P50, late.P99)
+	fmt.Fprintf(w, "  every dashboard that was due from %.5g s on was whole\n", r.WholeFrom)
 	m := r.WorstMinute
 	fmt.Fprintf(w, "  worst minute: dashboard p99 %.5g ms from %g s, %.2f%% failed or slow; with those opened later, %.5g ms from %g s, %.2f%%\n",
 		m.DashboardP99, m.From, 100*m.BadShare, m.AllDashboardP99, m.AllFrom, 100*m.AllBadShare)

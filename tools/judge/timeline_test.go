@@ -180,3 +180,13 @@ func TestAPatternFindsEveryProcess(t *testing.T) {
 		t.Errorf("found %v, %v, %v", all, one, err)
 	}
 }
+
+func TestOneBrokenDashboardIsNotWhole(t *testing.T) {
+	for spoilt, want := range map[refresh]float64{{ms: 3000}: 0, {refused: heldBack}: 0, {failed: true}: 50.001, {refused: inBacklog}: 50.001, {unfed: inBacklog}: 50.001} {
+		list := twoMinutes(func(int, *refresh) {})
+		spoilt.due, list[1000] = list[1000].due, &spoilt
+		if got := wholeFrom(list, 0, 120_000); got != want || want > 0 && wholeFrom(list, 0, 60_000) != infinite {
+			t.Errorf("%+v: whole from %v s", spoilt, got)
+		}
+	}
+}

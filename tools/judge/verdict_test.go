@@ -1,7 +1,10 @@
 package main
 
 import (
+	"encoding/json"
+	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -87,5 +90,54 @@ func BenchmarkReportOfAFailedRush(b *testing.B) {
 				b.Log(st.report(nil, 0, 0).Counts["incomplete_refusals"])
 			}
 		})
+	}
+}
+
+// trueAnswer is what a right target would say at a time, with the full certificate.
+func trueAnswer(b *testing.B, f *Fleet, q Query, at Millis) *Answer {
+	a := &Answer{Query: q, Sent: at.Time(), Done: at.Time(), Reply: Reply{Certificate: &Certificate{Watermark: q.End.Seconds()}}}
+	c := a.Certificate
+	c.Error.Kind = "none"
+	s, _ := f.scope(q)
+	for _, h := range s.hosts {
+		if acked := h.ackedBy(a.Sent); acked < f.dueBy(h, q.End) {
+			c.Producers.Absent = append(c.Producers.Absent, Absent{h.name(), "absent", f.timeOf(h, acked-1).Seconds()})
+		}
+	}
+	got, err := evaluate(q, f.storage(func(t track) int { return t.Host.ackedBy(a.Sent) }))
+	if err != nil {
+		b.Fatal(err)
+	}
+	values, result := map[string][][2]any{}, []object{}
+	for p, v := range got.values {
+		values[p.series] = append(values[p.series], [2]any{p.t.Seconds(), fmt.Sprint(v)})
+	}
+	for series, l := range got.labels {
+		result = append(result, object{"metric": l.Map(), "values": values[series]})
+	}
+	a.Data, _ = json.Marshal(object{"resultType": "matrix", "result": result})
+	a.body, _ = json.Marshal(a.Reply)
+	return a
+}
+
+func BenchmarkChecksOfAFailedRush(b *testing.B) {
+	st, panels := failedRush(b, 0)
+	for _, h := range st.fleet.hosts {
+		h.feeds = nil // The senders' queues have no ledgers here.
+	}
+	rng, answers := rand.New(rand.NewPCG(2, 2)), make([]*Answer, 200)
+	for i := range answers {
+		q := panels[rng.IntN(len(panels))].at(st.zero+120_000, "panel", map[string]string{"min_coverage": "0.001"})
+		q.Start = q.End - 11*q.Step // as many points as are compared of a large query
+		answers[i] = &Answer{Query: q}
+	}
+	parallel(len(answers), runtime.GOMAXPROCS(0), func(i int) { answers[i] = trueAnswer(b, st.fleet, answers[i].Query, st.zero+120_000) })
+	for b.Loop() {
+		st.stats, st.sampler = newStats(), newSampler(st.w, st.o.Check)
+		for _, a := range answers {
+			st.sampler.offer(a)
+		}
+		st.check(b.Context(), st, time.Hour)
+		b.Log(st.stats.counts["checked_uniform"])
 	}
 }
