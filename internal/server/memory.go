@@ -9,6 +9,7 @@ import (
 	"vouch/internal/promql/program"
 	"vouch/internal/roster"
 	"vouch/internal/roster/quota"
+	"vouch/internal/sched/memory"
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/server/capacity"
 	"vouch/internal/storage/slabs"
@@ -52,18 +53,18 @@ func (s *server) pressure() roster.Pressure {
 	return roster.PressureNone
 }
 
-func (s *server) requestBytes() int64 {
-	if b := s.Backend(); b != nil {
-		return b.Engine.RequestBytes() + program.Working.Used()
+// account is the one place that adds up what is kept or built for clients.
+func (s *server) account() memory.Account {
+	b := s.Backend()
+	if b == nil {
+		return memory.Account{}
 	}
-	return 0
-}
-
-func (s *server) cacheBytes() int64 {
-	if b := s.Backend(); b != nil {
-		return b.Engine.CacheBytes() + b.Store.SummaryBytes()
+	return memory.Account{
+		Requests:  b.Engine.RequestBytes() + program.Working.Used(),
+		Results:   b.Engine.CacheBytes(),
+		Summaries: b.Store.SummaryBytes(),
+		Shared:    memory.Shared(),
 	}
-	return 0
 }
 
 // shardsHeld is by one of so many servers.

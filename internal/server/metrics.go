@@ -33,6 +33,9 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	r.gauge("vouch_upgrade_pending", "1 while this server knows a newer format, and the upgrade has not been finalized.", bit(g.formats.inUse.Format() < format.Current))
 	r.gauge("vouch_memory_limit_bytes", "This server's --memory.", float64(g.cfg.Memory))
 	r.gauge("vouch_memory_kept_bytes", "What its series, summaries and caches take.", float64(g.memory.Kept()))
+	for kind, bytes := range g.account().ByKind() {
+		r.gauge("vouch_memory_charged_bytes", "What it keeps or builds for clients, by its own count.", float64(bytes), "kind", kind)
+	}
 	r.gauge("vouch_memory_pressure", "1 while ended series are forgotten early to save memory, and 2 while new ones are refused.", float64(g.pressure()))
 	r.disk(g.cfg.Dir)
 	r.uses(g.lastLimits().uses)

@@ -110,7 +110,7 @@ func (s *server) run(ctx context.Context, cfg Config) error {
 	cfg.Port.Credentials.FallBackOn(s.clusterTime)
 	s.checkup.Store(new(checkup))
 	s.archives = &filestore.Store{Dir: filepath.Join(cfg.Dir, "archives"), Peers: s.members.otherURLs, OtherZones: s.members.urlsInOtherZones, Client: cfg.Port.Credentials.Client()}
-	s.memory.Size, s.memory.Requests, s.memory.Caches = cfg.Memory, s.requestBytes, s.cacheBytes
+	s.memory.Size, s.memory.Account = cfg.Memory, s.account
 	if s.restore, s.bases, err = cfg.openBackup(ctx); err != nil {
 		return err
 	}

@@ -32,6 +32,7 @@ func Parse(text string) (parser.Expr, error) {
 		if i := slices.IndexFunc(matchers, func(m *labels.Matcher) bool { return !utf8.ValidString(m.Name) }); i >= 0 {
 			return nil, fmt.Errorf("the label name %q is not UTF-8, so no series has it", matchers[i].Name)
 		}
+		sharePatterns(matchers, text)
 	}
 	return expr, nil
 }

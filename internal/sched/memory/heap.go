@@ -36,9 +36,8 @@ const (
 
 // A HeapMonitor sizes the room for garbage, times its collection, and measures what stays.
 type HeapMonitor struct {
-	Size     Size
-	Requests func() int64 // the memory that they, and the making of summaries, hold now
-	Caches   func() int64 // that of summaries and cached results
+	Size    Size
+	Account func() Account
 
 	kept, requests, caches atomic.Int64
 }
@@ -46,11 +45,11 @@ type HeapMonitor struct {
 // Kept is the memory of series, summaries and caches: the live heap without that of requests. It is the least
 // of the last step, so that a checkpoint or a merge costs no sample. Only a rise too steep for those counts at once.
 func (k *HeapMonitor) Kept() int64 {
-	return max(k.kept.Load(), int64(readHeap().live)-max(k.Requests(), k.requests.Load())-k.Size.heap()/12)
+	return max(k.kept.Load(), int64(readHeap().live)-max(k.Account().Requests, k.requests.Load())-k.Size.heap()/12)
 }
 
-// Pressing is what counts against the soft and the hard limit. That is Kept, but for what summaries and caches take beyond
-// a third of it. Otherwise a reader could fill those, and so have a server with few series refuse new ones.
+// Pressing is what counts against the soft and the hard limit. That is Kept, but for what is kept for clients beyond
+// a third of it. Otherwise a reader could fill the caches, and so have a server with few series refuse new ones.
 func (k *HeapMonitor) Pressing() int64 {
 	kept := k.Kept()
 	return min(kept, (kept-k.caches.Load())/2*3)
@@ -85,8 +84,9 @@ func (k *HeapMonitor) Run(ctx context.Context, step time.Duration) {
 	for began := time.Now(); pause.Beat(ctx, lookEvery); {
 		h := readHeap()
 		look := time.Since(began) / (step / looksInStep) % looksInStep
-		k.requests.Store(peak.note(h.collections, k.Requests()))
-		k.caches.Store(k.Caches())
+		account := k.Account()
+		k.requests.Store(peak.note(h.collections, account.Requests))
+		k.caches.Store(account.Kept())
 		kept[look] = max(0, int64(h.live)-k.requests.Load())
 		k.kept.Store(slices.Min(kept[:]))
 		if os.Getenv("GOGC") == "" {

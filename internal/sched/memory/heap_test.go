@@ -13,7 +13,7 @@ func TestReadersCannotBringAServerToRefuseSeries(t *testing.T) {
 		series, caches int64
 		refuses        bool
 	}{{35, 35, false}, {45, 35, true}, {55, 0, false}, {55, 10, true}} {
-		k := HeapMonitor{Size: size, Requests: func() int64 { return 0 }}
+		k := HeapMonitor{Size: size, Account: func() Account { return Account{} }}
 		k.kept.Store((c.series + c.caches) * percent)
 		k.caches.Store(c.caches * percent)
 		if got := k.Pressing() > size.HardLimit(); got != c.refuses {
