@@ -60,6 +60,7 @@
 - [Importing a Prometheus's history](ingest/import.md): Current. A Prometheus's history as marked pushes, and dashboards without their variables.
 - [Keeping connections when acks are slow](ingest/keeping-connections.md): Current. A request that has lost a race lingers until its reply, where we had meant to use HTTP/2.
 - [Scrapes that come in pieces](ingest/pieces.md): Current. Admitting scrapes that a Prometheus has split, in work, memory and cache misses.
+- [Quick acks for senders that wait](ingest/quick-acks.md): Current. The pushes of a Prometheus's queues leave all gateways on one beat of 8 ms, and do not wait for a server's group commit.
 - [The defaults of real senders and files](ingest/real-senders.md): Current. Right numbers under the defaults of Prometheus, its Operator, OpenTelemetry and Grafana.
 - [Coming back from an outage](ingest/recovery.md): Current. Draining a whole fleet's backlog after an outage.
 - [Keeping 40,000 collectors out of step](ingest/stampedes.md): Current. Keeping 40,000 collectors out of step.

@@ -113,9 +113,9 @@ func (r *receiver) awaitTurn(ctx context.Context, out *outgoing, bytes int) (sen
 	now := r.cluster.Clock().Now().UnixMilli()
 	if out.hasSeveralHosts() {
 		if mayHaveMore := now > out.newest+longestFilling; mayHaveMore {
-			ctx = uplink.AsBacklog(ctx)
+			return uplink.AsBacklog(ctx), func(bool) {}
 		}
-		return ctx, func(bool) {}
+		return uplink.AsQueued(ctx), func(bool) {}
 	}
 	out.inLine.Store(true)
 	defer out.inLine.Store(false)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,6 +22,10 @@ const (
 	spacingPerOrder, busySpacing = 3 * time.Millisecond, 42 * time.Millisecond
 	// backlogSpacing is for senders that wait with more. A server's group commit gathers their requests, so they need not wait here too.
 	backlogSpacing = 4 * time.Millisecond
+	// eagerBeat is for senders whose next push waits for this one's ack. A push has batches for every server, and takes as long as the last
+	// of them. So all routes send at the same moments, and it waits once. So do all gateways whose clocks are right, and they then share records.
+	// See journal/decisions/ingest/quick-acks.md.
+	eagerBeat = 8 * time.Millisecond
 	// spacingPerRequest is added for each request in flight. A slow cluster then gets fewer and
 	// larger requests at an even pace. Bursts would leave silences, which look like a paused server.
 	spacingPerRequest = 2 * time.Millisecond
@@ -54,7 +59,12 @@ var (
 type order struct {
 	encoded [][]byte
 	bytes   int
-	first   int // the place of its first batch in its parcel
+	eager   bool // see AsQueued
+	first   int  // the place of its first batch in its parcel
+
+	lane    *lane
+	rank    share.Rank
+	tooLong *time.Timer // turns it away if it is still in line
 
 	done     chan struct{} // closed once the rest is set
 	verdicts []batch.Verdict
@@ -62,19 +72,44 @@ type order struct {
 }
 
 // newOrder takes as many of the first batches as an order holds.
-func newOrder(encoded [][]byte) *order {
+func newOrder(ctx context.Context, encoded [][]byte) *order {
 	n := 1
 	size := len(encoded[0])
 	for ; n < len(encoded) && size+len(encoded[n]) <= orderBytes; n++ {
 		size += len(encoded[n])
 	}
-	return &order{encoded: encoded[:n], bytes: size, done: make(chan struct{})}
+	return &order{encoded: encoded[:n], bytes: size, eager: paceOf(ctx) != leisurely, done: make(chan struct{})}
 }
 
 func (o *order) finish(verdicts []batch.Verdict, err error) {
 	o.verdicts = verdicts
 	o.err = err
 	close(o.done)
+}
+
+// isFinalBy reports whether an order is answered before ctx ends, with nothing to ask for again.
+func (o *order) isFinalBy(ctx context.Context) bool {
+	select {
+	case <-o.done:
+		return !slices.ContainsFunc(o.verdicts, func(v batch.Verdict) bool { return v.Outcome == batch.Held })
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// await returns the verdicts on an order that has been pushed. Its lane has no use for its batches afterwards.
+func (o *order) await(ctx context.Context, stopped <-chan struct{}) ([]batch.Verdict, error) {
+	defer o.tooLong.Stop()
+	select {
+	case <-o.done:
+		return o.verdicts, o.err
+	case <-stopped:
+		o.lane.withdraw(o)
+		return nil, errStopped
+	case <-ctx.Done():
+		o.lane.withdraw(o)
+		return nil, ctx.Err()
+	}
 }
 
 // A lane packs orders into requests, the lightest producers' first.
@@ -88,30 +123,13 @@ type lane struct {
 
 func newLane(l limits) *lane { return &lane{limits: l, wake: make(chan struct{}, 1)} }
 
-// send returns the verdicts on an order. The lane has no use for its batches afterwards.
-func (l *lane) send(ctx context.Context, o *order, rank share.Rank, stopped <-chan struct{}) ([]batch.Verdict, error) {
-	l.push(o, rank)
-	tooLong := time.NewTimer(l.wait)
-	defer tooLong.Stop()
-	for {
-		select {
-		case <-o.done:
-			return o.verdicts, o.err
-		case <-tooLong.C:
-			if l.withdraw(o) {
-				return nil, errNoRoom
-			}
-		case <-stopped:
-			l.withdraw(o)
-			return nil, errStopped
-		case <-ctx.Done():
-			l.withdraw(o)
-			return nil, ctx.Err()
-		}
-	}
-}
-
 func (l *lane) push(o *order, rank share.Rank) {
+	o.lane, o.rank = l, rank
+	o.tooLong = time.AfterFunc(l.wait, func() {
+		if l.withdraw(o) {
+			o.finish(nil, errNoRoom)
+		}
+	})
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.queue.Push(o, rank.Rounded(), o.bytes+orderOverhead)
@@ -148,8 +166,7 @@ func (l *lane) run(ctx context.Context, deliver deliverFunc) {
 		if p == nil {
 			return
 		}
-		gap := min(spacing+time.Duration(len(p.orders)-1)*spacingPerOrder, l.spacing)
-		earliest = time.Now().Add(gap + time.Duration(len(slots)-1)*spacingPerRequest)
+		earliest = l.nextAfter(p, len(slots)-1)
 		wg.Go(func() {
 			for len(p.orders) > 0 {
 				p.finish(deliver(ctx, p, l.hedgeDelay, l.prompt && len(p.orders) > 1))
@@ -157,6 +174,17 @@ func (l *lane) run(ctx context.Context, deliver deliverFunc) {
 			<-slots
 		})
 	}
+}
+
+// nextAfter returns when the request that follows p may leave, given how many others are in flight.
+func (l *lane) nextAfter(p *parcel, inFlight int) time.Time {
+	now := time.Now()
+	if p.eager {
+		least := now.Add(eagerBeat/4 + time.Duration(inFlight)*spacingPerRequest)
+		return least.Add(least.Truncate(eagerBeat).Add(eagerBeat).Sub(least)) // Only the phase comes from the wall clock.
+	}
+	gap := min(spacing+time.Duration(len(p.orders)-1)*spacingPerOrder, l.spacing)
+	return now.Add(gap + time.Duration(inFlight)*spacingPerRequest)
 }
 
 // await waits for a request that is full, or for any once earliest has passed. It is nil if ctx ends.

@@ -16,6 +16,7 @@ import (
 type parcel struct {
 	orders  []*order // that have yet to be answered
 	body    []byte   // the next request
+	eager   bool     // some order is
 	batches int      // of all orders, answered or not
 
 	replies  int             // that have had verdicts
@@ -29,6 +30,7 @@ var errUndecided = errors.New("some batches got no verdict in time")
 func (p *parcel) add(o *order) {
 	o.first = p.batches
 	p.orders = append(p.orders, o)
+	p.eager = p.eager || o.eager
 	p.body = batch.AppendRequest(p.body, o.encoded)
 	p.batches += len(o.encoded)
 }

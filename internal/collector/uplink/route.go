@@ -6,12 +6,16 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"vouch/internal/wire/batch"
 )
 
 // manyProducers is how many a collector must have for a second route to be worth its connections.
 const manyProducers = 64
+
+// awaitedInTurn is for how long one slow route may keep a caller from what its others have to send again, or to report.
+const awaitedInTurn = 50 * time.Millisecond
 
 // A route carries batches to the owners of one shard, and so for every shard that has the same owners. A server
 // passes on the batches of other shards, but the request then waits for the slowest server of the whole cluster.
@@ -63,6 +67,9 @@ func (u *Uplink) routeFor(producer string) *route {
 type leg struct {
 	route  *route
 	places []int // among all of them; nil if it has them all
+
+	encoded [][]byte
+	first   *order
 }
 
 // divide looks for each shard's route once, so that a producer's batches stay together.
@@ -83,7 +90,7 @@ func (u *Uplink) divide(encoded [][]byte) (legs []leg) {
 			legOf[shard] = slices.IndexFunc(legs, func(l leg) bool { return l.route == r })
 			if legOf[shard] < 0 {
 				legOf[shard] = len(legs)
-				legs = append(legs, leg{r, make([]int, 0, 2*len(encoded)/shards)})
+				legs = append(legs, leg{route: r, places: make([]int, 0, 2*len(encoded)/shards)})
 			}
 		}
 		l := &legs[legOf[shard]]
@@ -100,13 +107,26 @@ func (u *Uplink) Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, e
 	}
 	legs := u.divide(encoded)
 	if len(legs) == 1 {
-		return legs[0].route.send(ctx, encoded)
+		r := legs[0].route
+		return r.complete(ctx, r.begin(ctx, encoded), encoded)
 	}
+	for i := range legs {
+		l := &legs[i]
+		l.encoded = pick(encoded, l.places)
+		l.first = l.route.begin(ctx, l.encoded)
+	}
+	// A goroutine for each would cost more than all the rest. Only a leg that is slow, or takes further requests, gets one.
 	verdicts := make([]batch.Verdict, len(encoded))
 	failures := make([]error, len(legs))
 	var sending sync.WaitGroup
+	inTurn, cancel := context.WithTimeout(ctx, awaitedInTurn)
+	defer cancel()
 	for n, l := range legs {
-		sending.Go(func() { failures[n] = l.send(ctx, encoded, verdicts) })
+		if len(l.first.encoded) == len(l.encoded) && l.first.isFinalBy(inTurn) {
+			failures[n] = l.complete(ctx, verdicts)
+		} else {
+			sending.Go(func() { failures[n] = l.complete(ctx, verdicts) })
+		}
 	}
 	sending.Wait()
 	if !slices.Contains(failures, nil) {
@@ -115,9 +135,9 @@ func (u *Uplink) Send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, e
 	return verdicts, nil
 }
 
-// send fills in the leg's verdicts, even if it fails, so that the caller need not send the other legs again.
-func (l leg) send(ctx context.Context, encoded [][]byte, verdicts []batch.Verdict) error {
-	got, err := l.route.send(ctx, pick(encoded, l.places))
+// complete fills in the leg's verdicts, even if it fails, so that the caller need not send the other legs again.
+func (l leg) complete(ctx context.Context, verdicts []batch.Verdict) error {
+	got, err := l.route.complete(ctx, l.first, l.encoded)
 	for i, place := range l.places {
 		switch {
 		case err == nil:

@@ -109,27 +109,50 @@ func (u *Uplink) IsPressed() bool {
 	return time.Since(u.started) < time.Duration(u.pressedUntil.Load())
 }
 
-type backlogKey struct{}
+// A pace says how much a caller loses by waiting for its verdicts.
+type pace int
 
-// AsBacklog marks a Send whose caller has more to send at once. It is spared the usual lane's spacing.
-func AsBacklog(ctx context.Context) context.Context {
-	return context.WithValue(ctx, backlogKey{}, true)
+const (
+	leisurely pace = iota // It has nothing more to send for seconds.
+	queued
+	behind
+)
+
+type paceKey struct{}
+
+func paceOf(ctx context.Context) pace {
+	p, _ := ctx.Value(paceKey{}).(pace)
+	return p
 }
 
-func (r *route) send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, error) {
+// AsQueued marks a Send whose caller will soon have more, and sends nothing meanwhile, like a queue of a Prometheus.
+// It is eager: neither the uplink nor the server holds it back for long to save requests and records.
+func AsQueued(ctx context.Context) context.Context { return context.WithValue(ctx, paceKey{}, queued) }
+
+// AsBacklog is AsQueued for a caller that has more at once. It stays out of the usual lane, since its verdicts wait for all servers.
+func AsBacklog(ctx context.Context) context.Context { return context.WithValue(ctx, paceKey{}, behind) }
+
+// begin lines up as many of the first batches as an order holds.
+func (r *route) begin(ctx context.Context, encoded [][]byte) *order {
+	o := newOrder(ctx, encoded)
+	rank := r.charge(o.encoded)
+	lane := r.usual
+	if rank.OverQuota {
+		lane = r.overQuota
+	} else if paceOf(ctx) == behind {
+		lane = r.held
+	}
+	lane.push(o, rank)
+	return o
+}
+
+// complete returns the verdicts on all the batches, of which begin has made o.
+func (r *route) complete(ctx context.Context, o *order, encoded [][]byte) ([]batch.Verdict, error) {
 	var verdicts []batch.Verdict
-	for len(encoded) > 0 {
-		o := newOrder(encoded)
-		rank := r.charge(o.encoded)
-		lane := r.usual
-		if rank.OverQuota {
-			lane = r.overQuota
-		} else if ctx.Value(backlogKey{}) != nil {
-			lane = r.held
-		}
-		got, err := lane.send(ctx, o, rank, r.stopped)
+	for ; ; o = r.begin(ctx, encoded) {
+		got, err := o.await(ctx, r.stopped)
 		if err == nil {
-			got, err = r.awaitHeld(ctx, o.encoded, got, rank)
+			got, err = r.awaitHeld(ctx, o.encoded, got, o.rank)
 		}
 		if errors.Is(err, errNoRoom) {
 			g := access.GrantOf(ctx) // A few hosts may not keep answers waiting.
@@ -148,9 +171,10 @@ func (r *route) send(ctx context.Context, encoded [][]byte) ([]batch.Verdict, er
 		} else {
 			verdicts = append(verdicts, got...)
 		}
-		encoded = encoded[len(got):]
+		if encoded = encoded[len(got):]; len(encoded) == 0 {
+			return verdicts, nil
+		}
 	}
-	return verdicts, nil
 }
 
 // awaitHeld replaces the verdicts that are batch.Held. A server that has applied such a batch only waits until it may say so.
@@ -164,7 +188,9 @@ func (r *route) awaitHeld(ctx context.Context, encoded [][]byte, verdicts []batc
 	if places == nil {
 		return verdicts, nil
 	}
-	final, err := r.held.send(ctx, newOrder(pick(encoded, places)), rank, r.stopped)
+	again := newOrder(ctx, pick(encoded, places))
+	r.held.push(again, rank)
+	final, err := again.await(ctx, r.stopped)
 	if err != nil {
 		return nil, err
 	}
@@ -204,11 +230,17 @@ func (u *Uplink) refund(encoded [][]byte, verdicts []batch.Verdict, err error) {
 	}
 }
 
-func batchesPath(promptly bool) string {
-	if promptly {
-		return "/internal/v1/batches?promptly"
+func batchesPath(promptly, eagerly bool) string {
+	const path = "/internal/v1/batches"
+	switch {
+	case promptly && eagerly:
+		return path + "?promptly&eagerly"
+	case promptly:
+		return path + "?promptly"
+	case eagerly:
+		return path + "?eagerly"
 	}
-	return "/internal/v1/batches"
+	return path
 }
 
 // Run sends what is queued, and keeps up with the cluster's servers, until ctx ends.
@@ -242,7 +274,7 @@ func (r *route) deliver(ctx context.Context, p *parcel, hedgeDelay time.Duration
 		order = r.servers.fromPreferred()
 	}
 	repliesBefore := p.replies
-	err := r.exchangeEach(ctx, order, request{batchesPath(promptly), hedgeDelay, silentAfter + allowance}, p.nextRequest)
+	err := r.exchangeEach(ctx, order, request{batchesPath(promptly, p.eager), hedgeDelay, silentAfter + allowance}, p.nextRequest)
 	if p.replies > repliesBefore {
 		r.allowance.Store(int64(min(maxAllowance, max(time.Since(began), allowance*3/4))))
 		return nil

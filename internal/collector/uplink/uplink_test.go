@@ -250,6 +250,27 @@ func TestABacklogDoesNotWaitForTheNextRequestOfABusyUplink(t *testing.T) {
 	})
 }
 
+func TestQueuedPushesWaitForOneBeatAtMostAndShareItsRequest(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
+		const pushes = 800
+		var wg sync.WaitGroup
+		for seq := range uint64(pushes) {
+			wg.Go(func() {
+				began := time.Now()
+				_, err := u.Send(AsQueued(t.Context()), [][]byte{numbered(seq)})
+				if took := time.Since(began); err != nil || seq > 20 && (took > eagerBeat || !time.Now().Truncate(eagerBeat).Equal(time.Now())) {
+					t.Errorf("push %d took %s, until %s: %v", seq, took, time.Now(), err)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		wg.Wait()
+		if requests, beats := len(n.take()), int(pushes*time.Millisecond/eagerBeat); requests > beats+2 {
+			t.Errorf("%d beats had %d requests", beats, requests)
+		}
+	})
+}
+
 func TestManyLargeBatchesKeepTheirOrder(t *testing.T) {
 	run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
 		var encoded [][]byte

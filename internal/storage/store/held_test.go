@@ -21,7 +21,7 @@ func TestAHeldBatchIsAcknowledgedWithoutASecondTripThroughTheLog(t *testing.T) {
 		}
 		nodes[2].stop()
 		encoded = [][]byte{sample{fmt.Sprint("new-", round), time.Now().UnixMilli()}.encode()}
-		verdicts, err := nodes[0].store.Load().SubmitPromptly(t.Context(), encoded)
+		verdicts, err := nodes[0].store.Load().SubmitWith(t.Context(), encoded, Haste{Promptly: true})
 		return err == nil && verdicts[0].Outcome == batch.Held
 	})
 	// A lease lapses only while a second node runs.

@@ -16,7 +16,7 @@ func TestAnOldSampleIsLookedUpBeforeItEntersTheLog(t *testing.T) {
 		eventually(t, "a sample is acknowledged", func() bool { return n.offer(s) })
 	}
 	eventually(t, "a replay waits apart, and takes its producer's later batches along", func() bool {
-		verdicts, err := n.store.Load().SubmitPromptly(t.Context(), [][]byte{old.encode(), next.encode(), sample{"b", now}.encode()})
+		verdicts, err := n.store.Load().SubmitWith(t.Context(), [][]byte{old.encode(), next.encode(), sample{"b", now}.encode()}, Haste{Promptly: true})
 		return err == nil && verdicts[0].Outcome == batch.Held && verdicts[1].Outcome == batch.Held && verdicts[2].Outcome == batch.Saved
 	})
 	eventually(t, "every replica has read for it", func() bool {

@@ -113,7 +113,7 @@ func (s *Store) serveBatches(w http.ResponseWriter, req *http.Request) {
 		if err != nil {
 			return nil, err
 		}
-		verdicts, err := s.submit(ctx, encoded, submitOptions{promptly: req.URL.RawQuery == "promptly"})
+		verdicts, err := s.submit(ctx, encoded, submitOptions{Haste: Haste{Promptly: req.URL.RawQuery == "promptly"}})
 		return batch.AppendVerdicts(nil, verdicts), err
 	})(w, req)
 }

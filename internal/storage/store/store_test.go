@@ -127,7 +127,7 @@ func TestAPromptVerdictOnARevisionIsHeldAndNeverEarly(t *testing.T) {
 // holdsAll submits batches promptly until all are held or all leases have ended. None may be saved before its own has.
 func (n *node) holdsAll(encoded [][]byte, leaseEnds []time.Duration) bool {
 	for now() < slices.Max(leaseEnds) {
-		verdicts, err := n.store.Load().SubmitPromptly(n.t.Context(), encoded)
+		verdicts, err := n.store.Load().SubmitWith(n.t.Context(), encoded, Haste{Promptly: true})
 		for i, v := range verdicts {
 			if left := leaseEnds[i] - now(); v.Outcome == batch.Saved && left > 0 {
 				n.t.Fatalf("batch %d is saved while the lease has %v left: %+v", i, left, verdicts)

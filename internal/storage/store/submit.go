@@ -27,12 +27,15 @@ var ErrOverloaded = errors.New("this server is taking no batches for now; retry 
 // a verdict for each. That is Busy for a batch that had to make way for other producers', and Unknown
 // for one that had none in time, or whose shard took none while others did. Submit does not keep its argument.
 func (s *Store) Submit(ctx context.Context, encodedBatches [][]byte) ([]batch.Verdict, error) {
-	return s.count(ctx, encodedBatches, submitOptions{mayRelay: true})
+	return s.SubmitWith(ctx, encodedBatches, Haste{})
 }
 
-// SubmitPromptly is Submit for many senders' batches. A verdict that has to wait long for other servers is Held instead.
-func (s *Store) SubmitPromptly(ctx context.Context, encodedBatches [][]byte) ([]batch.Verdict, error) {
-	return s.count(ctx, encodedBatches, submitOptions{mayRelay: true, promptly: true})
+// Haste is what a gateway may ask for.
+type Haste struct {
+	// Promptly is for many senders' batches. A verdict that has to wait long for other servers is Held instead.
+	Promptly bool
+	// Eagerly is for senders that wait with more. The gateway has gathered their batches, so they do not wait for the next group commit.
+	Eagerly bool
 }
 
 // promptWait is how long prompt verdicts wait for the revisions among them, if most are such. Otherwise it is briefWait: one late sender would
@@ -55,10 +58,14 @@ func promptWaitFor(batches []logwriter.PendingBatch) time.Duration {
 }
 
 // A submitOptions says how batches are submitted.
-type submitOptions struct{ mayRelay, promptly bool }
+type submitOptions struct {
+	Haste
+	mayRelay bool
+}
 
-func (s *Store) count(ctx context.Context, encodedBatches [][]byte, how submitOptions) ([]batch.Verdict, error) {
-	verdicts, err := s.submit(ctx, encodedBatches, how)
+// SubmitWith is Submit for a gateway.
+func (s *Store) SubmitWith(ctx context.Context, encodedBatches [][]byte, haste Haste) ([]batch.Verdict, error) {
+	verdicts, err := s.submit(ctx, encodedBatches, submitOptions{Haste: haste, mayRelay: true})
 	if err != nil {
 		s.verdicts[batch.Busy].Add(uint64(len(encodedBatches)))
 	}
@@ -81,7 +88,7 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 	room := newSubmission(len(encodedBatches), len(s.handles))
 	defer room.release() // By then no write queue has any of its batches.
 	var (
-		r       = relay{s, how.promptly, encodedBatches, make([]batch.Verdict, len(encodedBatches)), room.shards}
+		r       = relay{s, how.Promptly, encodedBatches, make([]batch.Verdict, len(encodedBatches)), room.shards}
 		batches = room.batches
 		byShard = room.byShard
 		readers = *s.readers.Load()
@@ -92,7 +99,7 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 		began       = s.cfg.Clock.Now().UnixMilli()
 		held        []string // producers
 		revisions   []unreleased
-		mayBeHeld   = !how.promptly && s.held.any()
+		mayBeHeld   = !how.Promptly && s.held.any()
 		pressed     = s.IsPressed()
 		prefetching errgroup.Group
 	)
@@ -124,7 +131,7 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 		replica := s.handles[index].replica
 		span := h.Span(encoded)
 		isOld := h.MayBeOld() && len(replica.movedDays().During(publish.ComparedWith(span))) > 0
-		if rereads := !isOld && replica.rereads(h.Producer, span, began); how.promptly && (isOld || rereads || slices.Contains(held, h.Producer)) {
+		if rereads := !isOld && replica.rereads(h.Producer, span, began); how.Promptly && (isOld || rereads || slices.Contains(held, h.Producer)) {
 			r.verdicts[i].Outcome, held = batch.Held, append(held, h.Producer) // It comes again, in a request that nobody else waits for.
 		} else {
 			if rereads {
@@ -132,7 +139,7 @@ func (s *Store) submit(ctx context.Context, encodedBatches [][]byte, how submitO
 			} else if isOld {
 				old = append(old, i)
 			}
-			batches[i] = logwriter.PendingBatch{Encoded: encoded, Producer: h.Producer, Series: replica.seriesOf(h.Producer), Kind: h.Kind, Probe: batch.IsProbe(h, encoded), Waiting: &waiting}
+			batches[i] = logwriter.PendingBatch{Encoded: encoded, Producer: h.Producer, Series: replica.seriesOf(h.Producer), Kind: h.Kind, Probe: batch.IsProbe(h, encoded), Eager: how.Eagerly, Waiting: &waiting}
 			batches[i].Owed = pressed && batches[i].Series > 0 && isLatePiece(h, span, began)
 			byShard[index] = append(byShard[index], &batches[i])
 		}

@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
+	"vouch/internal/storage/store"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/format"
@@ -39,7 +40,8 @@ func (a *handler) batches(c *call.Call) error {
 		b.Store.TurnedAway()
 	}
 	asked := a.Clock.Now().UnixMilli()
-	verdicts, err := submitPermitted(c.R.Context(), b, encoded, strings.Contains(c.R.URL.RawQuery, "promptly"))
+	haste := store.Haste{Promptly: strings.Contains(c.R.URL.RawQuery, "promptly"), Eagerly: strings.Contains(c.R.URL.RawQuery, "eagerly")}
+	verdicts, err := submitPermitted(c.R.Context(), b, encoded, haste)
 	if err != nil {
 		return a.Explain(err)
 	}
@@ -160,16 +162,12 @@ func tellFormat(c *call.Call, inUse int) { c.W.Header()[format.Header] = []strin
 
 // submitPermitted refuses a request whole if its sender may submit none of it, so that a collector
 // with the wrong token keeps its spool. Otherwise one foreign batch must not hold up the rest.
-func submitPermitted(ctx context.Context, b *dispatch.Backend, encoded [][]byte, promptly bool) ([]batch.Verdict, error) {
+func submitPermitted(ctx context.Context, b *dispatch.Backend, encoded [][]byte, haste store.Haste) ([]batch.Verdict, error) {
 	permitted, refused := permit(access.GrantOf(ctx), encoded)
 	if len(permitted) == 0 && len(encoded) > 0 {
 		return nil, call.Denied(http.StatusForbidden, refused[0])
 	}
-	submit := b.Store.Submit
-	if promptly {
-		submit = b.Store.SubmitPromptly
-	}
-	decided, err := submit(ctx, permitted)
+	decided, err := b.Store.SubmitWith(ctx, permitted, haste)
 	if err != nil {
 		return nil, b.SubmitFailed(err)
 	}

@@ -10,6 +10,8 @@ const (
 	RecordSpacing = 20 * time.Millisecond
 	// groupCommitWidth lets the shards of one request go together, though they are lined up one after another.
 	groupCommitWidth = 2 * time.Millisecond
+	// eagerWait is all that eager batches wait. Gateways send those on one beat, so it lets them share a record.
+	eagerWait = time.Millisecond
 )
 
 // A GroupCommit has a store's writers append at the same moments. Their records then share a sync on each server,

@@ -38,6 +38,7 @@ type PendingBatch struct {
 	Kind     batch.Kind
 	Probe    bool
 	Owed     bool            // it is of a backlog that would never drain on what the server has to spare
+	Eager    bool            // its sender waits with more
 	Waiting  *sync.WaitGroup // counts the pending batches of its call that are still in a write queue
 
 	queued    time.Duration

@@ -119,6 +119,7 @@ type Writer struct {
 	nextList                     time.Duration // of the senders that are held up
 	pausesUntil                  time.Duration // see PauseAbsence
 	waitingSince                 time.Duration // when the write queue was last found empty
+	eagerSince                   time.Duration // when the first eager batch came into it since then, or zero
 	barrierAfter                 time.Duration // a query waits for a record sent after this
 	tickAfter                    time.Duration // or for a tick
 }
@@ -147,10 +148,14 @@ func (w *Writer) Enqueue(batches []*PendingBatch) bool {
 	}
 	idle := w.writeQueue.queue.Len() == 0
 	if idle {
-		w.waitingSince = t
+		w.waitingSince, w.eagerSince = t, 0
+	}
+	hastened := w.eagerSince == 0 && len(batches) > 0 && batches[0].Eager
+	if hastened {
+		w.eagerSince = t
 	}
 	w.writeQueue.addAll(batches, t)
-	if idle && w.writeQueue.queue.Len() > 0 || w.pressed() {
+	if isDueSooner := idle || hastened; isDueSooner && w.writeQueue.queue.Len() > 0 || w.pressed() {
 		pause.Nudge(w.wake)
 	}
 	return true
@@ -335,6 +340,9 @@ func (w *Writer) due(t time.Duration) time.Duration {
 		return t
 	case sendable:
 		due = w.cfg.GroupCommit.due(w.waitingSince, w.lastData)
+		if w.eagerSince != 0 {
+			due = w.eagerSince + eagerWait
+		}
 	case w.writeQueue.queue.Len() > 0:
 		due = t + PeerPoll
 	}

@@ -383,6 +383,27 @@ func TestTheOverQuotaWindowFollowsTheCostOfApplyingAndNotTheLogsDelay(t *testing
 	})
 }
 
+func TestEagerBatchesWaitOnlyForOneAnotherAndTakeTheRestAlong(t *testing.T) {
+	withWriter(t, func(t *testing.T, w *Writer) {
+		offerEagerly := func() {
+			w.Enqueue([]*PendingBatch{{Encoded: []byte("e"), Producer: fmt.Sprint(rand.Uint64()), Eager: true, Waiting: new(sync.WaitGroup)}})
+		}
+		offer(w, []byte("1"))
+		wantSent(t, w, 0, 1)
+		offer(w, []byte("2"))
+		offerEagerly()
+		time.Sleep(eagerWait / 2)
+		offerEagerly()
+		wantQuiet(t, w, eagerWait/2)
+		time.Sleep(eagerWait / 2)
+		wantSent(t, w, 0, 3)
+
+		time.Sleep(2 * groupCommitWidth)
+		offer(w, []byte("3"))
+		wantQuiet(t, w, RecordSpacing-eagerWait-2*groupCommitWidth)
+	})
+}
+
 func TestWritersAppendInOneGroupCommit(t *testing.T) {
 	withWriter(t, func(t *testing.T, a *Writer) {
 		b := New(a.cfg)
