@@ -32,6 +32,7 @@
 - [A series ends only on proof](completeness/ending-on-proof.md): Current. What a stale marker means, and when a silent series has ended.
 - [A guess may name, but never end, hide or merge](completeness/guesses-only-name.md): Current. What the roster and the ruler may do on evidence that two histories would both leave.
 - [When a series was there](completeness/lifetimes.md): Current. When a series was there, once the roster has forgotten it, and what is withheld if too many are.
+- [Which producers a selector matches](completeness/matching-producers.md): Current. Bloom filters of every label pair, laid crosswise, in place of postings of common labels.
 - [Several sources in one producer, and silences that are no loss](completeness/members.md): Current. Several sources in one producer, and silences that are no loss.
 - [What is missing is neither empty nor zero](completeness/neither-empty-nor-zero.md): Current. Groups whose producers are all down, `topk(1, …)` and empty answers, and hosts that went after the time asked for.
 - [The cluster's own trouble is no host's fault](completeness/own-trouble.md): Current. Why no host pages for the cluster's outage, refusal or lost shard.

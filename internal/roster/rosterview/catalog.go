@@ -74,16 +74,28 @@ func (e CatalogEntry) active() bool { return e.ended == 0 }
 // worked out about the series thus outlasts a gap. The base's own absences mean nothing.
 func (c *Catalog) Base() *Catalog { return cmp.Or(c.base, c) }
 
-// follow is for a catalog that no reader has seen yet. It reports whether the same selectors can match as in the old.
-func (c *Catalog) follow(old *Catalog) bool {
+// follow is for a catalog that no reader has seen yet. It takes the old one's base if only the absences differ.
+func (c *Catalog) follow(old *Catalog) {
 	if old == nil || c.renumbered != old.renumbered || c.Born != old.Born || c.times != old.times || !equalEntries(c.entries, old.entries) ||
 		!slices.EqualFunc(c.pauses, old.pauses, (*earlierPause).equal) {
-		return false
+		return
 	}
 	c.base, c.names, c.entries, c.pauses = old.Base(), old.names, old.entries, old.pauses
-	allUnlisted := func(a *Absence) bool { return a.Unlisted != nil }
-	return !slices.ContainsFunc(c.absences, allUnlisted) && !slices.ContainsFunc(old.absences, allUnlisted)
 }
+
+// extends reports whether the catalog begins with the series of an earlier one, which may be nil, and has the same common labels.
+func (c *Catalog) extends(old *Catalog) bool {
+	hasItsSeries := old != nil && c.renumbered == old.renumbered && c.names.Len() >= old.names.Len()
+	return hasItsSeries && labels.Equal(c.Common, old.Common)
+}
+
+// matchesLike reports whether every selector selects the same as in an earlier catalog, which may be nil.
+func (c *Catalog) matchesLike(old *Catalog) bool {
+	listsTheSame := c.extends(old) && c.names.Len() == old.names.Len()
+	return listsTheSame && !c.hasUnlisted() && !old.hasUnlisted()
+}
+
+func (c *Catalog) hasUnlisted() bool { return slices.ContainsFunc(c.absences, (*Absence).HasUnlisted) }
 
 // inheritAlike spares a new catalog the pass that the old one has made.
 func (c *Catalog) inheritAlike(old *Catalog) {

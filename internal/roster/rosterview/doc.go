@@ -11,6 +11,7 @@
 // silent, comes back, gets a gap or a new series. At a transition the view describes the producer in an Absentee,
 // which every reader shares, and notes the transition in a log. From there:
 //
+//	index         the producers by their label pairs, so that a selector looks only at those that it may match
 //	Scope         the producers that some selectors can match; it follows changes of series
 //	sharedScope   one for all the scopes that have the same members; it follows transitions, and keeps the seals in a heap
 //	ProducerList  a shared scope's absentees at one position, by ID, less those that the scope does not select

@@ -9,6 +9,12 @@ func (r *View) HasForgotten() bool { return r.forgotAt > 0 }
 
 func (r *View) Candidates(s Selector) []int32 { return r.candidates([]Selector{s}) }
 
+// MembersOf gives what NaiveMembers does.
+func (r *View) MembersOf(s *Scope) [2][]int32 {
+	s.refresh(r)
+	return [2][]int32{s.producers(), s.onlyUnlisted}
+}
+
 func (c *Catalog) HasEntriesOf(other *Catalog) bool { return slices.Equal(c.entries, other.entries) }
 
 func (r *View) HasMetadataOf(other *View) bool { return reflect.DeepEqual(r.metadata, other.metadata) }

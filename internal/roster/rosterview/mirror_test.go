@@ -10,7 +10,6 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 
-	"vouch/internal/promql/engine"
 	"vouch/internal/roster"
 	"vouch/internal/roster/rostertest"
 	"vouch/internal/roster/rosterview"
@@ -95,24 +94,6 @@ func TestAMirrorReadsAsItsRosterDoes(t *testing.T) {
 	}
 	if !forgot {
 		t.Error("no series was ever forgotten")
-	}
-}
-
-func TestTheIndexLeavesOutNobodyWhoMatches(t *testing.T) {
-	rng, r, narrowed := rand.New(rand.NewPCG(1, 0)), roster.New("instance"), 0
-	for range 3000 {
-		churn(r, rng)
-		matchers := randomMatchers(rng)
-		found := r.View().Candidates(rosterview.NewSelector(matchers))
-		for _, p := range r.Producers() {
-			if slices.ContainsFunc(p.Labels.All(), func(l labels.Labels) bool { return engine.Matches(matchers, l) }) && !slices.Contains(found, int32(p.Index)) {
-				t.Fatalf("%v leaves out %s, which has %v", matchers, p.ID, p.Labels.All())
-			}
-		}
-		narrowed += len(r.Producers()) - len(found)
-	}
-	if narrowed == 0 {
-		t.Error("the index never left anybody out")
 	}
 }
 

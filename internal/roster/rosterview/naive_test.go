@@ -3,6 +3,8 @@ package rosterview
 import (
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"vouch/internal/wire/batch"
 )
 
@@ -31,6 +33,21 @@ func (r *View) NaiveRead(selectors []Selector, position uint64, d Demand) (g Nai
 		}
 	}
 	return g
+}
+
+// NaiveMembers returns the producers that have a selected series, and those that may only have an unlisted one.
+func (r *View) NaiveMembers(selectors []Selector) (members [2][]int32) {
+	for i, p := range r.published {
+		listed, unlisted := false, false
+		for _, s := range selectors {
+			listed = listed || slices.ContainsFunc(p.Catalog.names.All(), labels.Selector(s.matchers).Matches)
+			unlisted = unlisted || slices.ContainsFunc(p.Catalog.absences, s.SelectsRefused)
+		}
+		if listed || unlisted {
+			members[bit(!listed)] = append(members[bit(!listed)], int32(i))
+		}
+	}
+	return members
 }
 
 func (r *View) NaiveFirstRevised(selectors []Selector, after uint64) int64 {

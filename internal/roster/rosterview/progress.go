@@ -1,10 +1,6 @@
 package rosterview
 
-import (
-	"sync/atomic"
-
-	"vouch/internal/promql/shape"
-)
+import "sync/atomic"
 
 // A Progress is how far a producer had come at a position.
 type Progress struct {
@@ -53,10 +49,9 @@ type derived struct {
 	absentee     *Absentee
 	transitionAt uint64 // the position of its last transition
 	revisedAt    uint64
-	awayFrom     uint64        // where it last came to be away
-	backAt       uint64        // where it last ceased to be
-	lastChange   int           // its last place in the log of changes
-	metrics      shape.Metrics // at least those that its series have, listed or not
+	awayFrom     uint64 // where it last came to be away
+	backAt       uint64 // where it last ceased to be
+	lastChange   int    // its last place in the log of changes
 }
 
 // transitioned reports whether a producer has done anything but carry on. While it does, its seal rises, and no

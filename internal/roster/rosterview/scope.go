@@ -21,6 +21,7 @@ import (
 // A Selector is a PromQL selector made ready to be tried on many catalogs.
 type Selector struct {
 	matchers []*labels.Matcher
+	terms    []term // for the index
 	metric   uint32
 	named    bool
 	slow     bool         // its regular expressions may be
@@ -36,7 +37,7 @@ func NewSelector(matchers []*labels.Matcher) Selector {
 	if bySender {
 		matchers = engine.AnySender(matchers)
 	}
-	return Selector{matchers: matchers, bySender: bySender, metric: absence.MetricHash(name), named: name != "", slow: meter.MayBeSlow(matchers)}
+	return Selector{matchers: matchers, terms: termsOf(matchers), bySender: bySender, metric: absence.MetricHash(name), named: name != "", slow: meter.MayBeSlow(matchers)}
 }
 
 // Timed returns the selector as one that passes over all series once a timer has run out.
@@ -375,7 +376,7 @@ func (s *Scope) refreshWithin(r *View, timer *meter.Timer) {
 	if s.roster != r || s.seen < r.changes.dropped {
 		s.roster, s.members, s.series, s.joined, s.unmatched, changed = r, members{}, nil, 0, nil, r.candidates(s.selectors)
 	} else {
-		changed = r.changedSince(make([]int32, 0, 64), s.seen)
+		changed = s.appendChanged(make([]int32, 0, 64), r)
 	}
 	candidates := append(make([]candidate, 0, 16), s.unmatched...)
 	for _, producer := range changed {
@@ -385,6 +386,23 @@ func (s *Scope) refreshWithin(r *View, timer *meter.Timer) {
 	s.forgot = r.forgotAt
 	r.mu.RUnlock() // Matching can take milliseconds, which a waiting Publish would pass on to every reader.
 	s.rematch(r, candidates, timer)
+}
+
+// appendChanged appends the producers in the log of changes that the scope has yet to see, if it has them or may match them now.
+// It has each once, though one that begins is there for every piece of its first scrape. The caller holds both locks.
+func (s *Scope) appendChanged(changed []int32, r *View) []int32 {
+	has := func(producer int32) bool {
+		_, isMember := slices.BinarySearch(s.producers(), producer)
+		_, isUnlisted := slices.BinarySearch(s.onlyUnlisted, producer)
+		return isMember || isUnlisted || len(s.unmatched) > 0 // Those wait with their old catalogs.
+	}
+	for i, producer := range r.changes.producers[s.seen-r.changes.dropped:] {
+		concerns := r.isCandidate(s.selectors, producer) || has(producer)
+		if concerns && r.published[producer].lastChange == s.seen+i {
+			changed = append(changed, producer)
+		}
+	}
+	return changed
 }
 
 func (s *Scope) rematch(r *View, candidates []candidate, timer *meter.Timer) {

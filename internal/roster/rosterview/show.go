@@ -25,17 +25,6 @@ func (l *changeLog) trim(producers int) {
 	}
 }
 
-// changedSince appends the producers in the log of changes from a place on, each once. One that begins is
-// there for every piece of its first scrape. The caller holds the lock.
-func (r *View) changedSince(changed []int32, seen int) []int32 {
-	for i, producer := range r.changes.producers[seen-r.changes.dropped:] {
-		if r.published[producer].lastChange == seen+i {
-			changed = append(changed, producer)
-		}
-	}
-	return changed
-}
-
 // An Update is what one position changes for readers.
 type Update struct {
 	Publication
@@ -56,10 +45,10 @@ type Update struct {
 // A transition is what follows from a row that has done more than carry on. Thousands can come in one update, so that is worked
 // out before readers are locked out.
 type transition struct {
-	item          int
-	absentee      *Absentee
-	undo          catalogUndo // if one catalog replaces another
-	mayMatchOther bool        // selectors than before
+	item     int
+	absentee *Absentee
+	undo     catalogUndo // if one catalog replaces another
+	posting  *posting    // nil unless other selectors may match than before
 }
 
 // transitionsOf is for the goroutine that changes the view, which needs no lock to read it.
@@ -74,7 +63,13 @@ func (r *View) transitionsOf(b *Update) (all []transition) {
 		if !was.transitioned(now) {
 			continue
 		}
-		t := transition{item: i, mayMatchOther: was.Catalog != now.Catalog && !now.Catalog.follow(was.Catalog)}
+		t := transition{item: i}
+		if was.Catalog != now.Catalog {
+			now.Catalog.follow(was.Catalog)
+			if !now.Catalog.matchesLike(was.Catalog) {
+				t.posting = postingOf(was.Catalog, now.Catalog)
+			}
+		}
 		if was.Catalog != now.Catalog && was.Catalog != nil {
 			t.undo = newCatalogUndo(b.Position, was.Catalog, now.Catalog)
 		}
@@ -187,8 +182,8 @@ func (r *View) derive(was, now *Row, t *transition, position uint64) {
 	p := now.Producer
 	old := was.Catalog
 	if old != now.Catalog {
-		if t.mayMatchOther {
-			now.addMetrics(old)
+		if t.posting != nil {
+			r.index.post(p.Index, t.posting)
 			now.lastChange = r.changes.end()
 			r.changes.producers = append(r.changes.producers, int32(p.Index))
 		}

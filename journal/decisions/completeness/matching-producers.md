@@ -1,0 +1,27 @@
+# Which producers a selector matches
+
+> Current. Bloom filters of every label pair, laid crosswise, in place of postings of common labels.
+
+## The problem
+
+With thousands of shapes of query, `Selector.each` had 19% of a server's time while a quarter of the fleet was dark. We took that for selectors times absent hosts. **Most of it was not.**
+In a profile of the whole fleet, 78% of it was under `Scope.match`, which finds a selector's producers and has nothing to do with absence. It took 3% of a server in calm, and 10% in the rush.
+
+- The index knew only the labels that all of a producer's series share, and 256 bits for its metrics. `account_requests_total{account="7"}` matches a host in 400, and looked at all 40,000.
+- Each new series on any host was matched against every scope, and so was each series that ended.
+
+A look at a catalog is six or more cache misses, each waiting for the last.
+
+## What we weighed
+
+| option | |
+| --- | --- |
+| Share the result among hosts with the same array of shapes | Hardly any two have the same: each has its pods, and a sender's queues bring the series in any order |
+| Exact postings for each pair, as roaring bitmaps | Not built. A pod's name is a pair, so they grow with churn, and each needs an entry in a map and a way out of it |
+| Index a label when a selector first asks for it | Not built. That is a pass over a shard's series under its lock, and clients choose the labels |
+| **A Bloom filter for each producer, with one word for the same bit of 64 producers** | Chosen. It takes 512 bytes for a producer, or 20 MB for the fleet, and nothing for a selector |
+
+Common pairs have bits of their own, so that `instance="a"` stays sharp for a producer whose other bits are all set. One with many thousands of pairs is a candidate for most selectors, as it was before.
+A producer with unlisted series is one for all that its common labels allow.
+
+**Tests.** `TestAScopeHasTheProducersThatALookAtEachFinds`, and `BenchmarkABadDay`, in which a new selector's first read of eight shards went from 8.6 ms to 1.9.
