@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"vouch/internal/sched/ration"
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/format"
@@ -48,6 +49,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		r.members(b)
 		r.plan(b)
 		r.exact(b)
+		r.rations(b.Engine.Rations())
 		r.bucket(b.Store.BucketStatus())
 	}
 }
@@ -156,6 +158,12 @@ func (r reading) exact(b *dispatch.Backend) {
 	r.gauge("vouch_exact_waiting", "Exact queries that wait for a slot.", float64(u.Waiting))
 	r.gauge("vouch_exact_samples", "Samples that the costly ones are expected to read.", float64(u.Samples))
 	r.gauge("vouch_exact_sample_limit", "Samples that they may read between them.", float64(u.SampleLimit))
+}
+
+func (r reading) rations(of *ration.Rations) {
+	for line, name := range map[ration.Line]string{ration.People: "people", ration.LateRules: "late_rules", ration.Rounds: "repairs"} {
+		r.gauge("vouch_core_share", "The part of the cores that some work may use. It is under 1 while that gives way to a backlog.", of.Share(line), "work", name)
+	}
 }
 
 func (r reading) disk(dir string) {

@@ -9,7 +9,8 @@
 // # How it works
 //
 // Whoever sees late samples wait for cores calls [Rations.Tighten], which halves the share of the cores that each [Line] may use. The
-// shares double again by themselves, and soon there is no bound. The round after the backlog is a backlog too: see [Rations.Favor].
+// shares double again by themselves, and soon there is no bound. While cores idle they are not halved, and double as fast as they
+// had fallen, since whatever the backlog waits for then is not readers. The round after the backlog is a backlog too: see [Rations.Favor].
 // Work is charged once it has run, and the next waits until that is paid off.
 //
 // # What must hold
@@ -17,6 +18,7 @@
 //  1. However many readers there are, a line takes its share and what it had begun, and no more.
 //  2. People give way before rules do, and no line is ever stopped.
 //  3. Only rules whose own hosts are sending the backlog are in a line.
+//  4. No line has a bound for more than two seconds beside idle cores.
 //
 // See journal/decisions/queries/rations.md.
 package ration
@@ -53,18 +55,23 @@ const (
 
 // Rations are one server's. A nil one bounds nothing. It is safe for concurrent use.
 type Rations struct {
-	cores float64
-	areOn atomic.Bool // some share has yet to come back
+	cores   float64
+	hasIdle func() bool // or nil
+	areOn   atomic.Bool // some share has yet to come back
 
 	mu        sync.Mutex       // guards the rest, and changes of the above
 	until     [lines]time.Time // when each share will have come back
 	tightened [lines]time.Time
 	owed      [lines]float64 // in seconds of one core
 	paid      time.Time
+	looked    time.Time // at the cores
+	wereIdle  bool
 }
 
-// New returns those of a server with so many cores.
-func New(cores int) *Rations { return &Rations{cores: float64(cores)} }
+// New returns those of a server with so many cores. hasIdle, which may be nil, reports whether some have been idle since its last call.
+func New(cores int, hasIdle func() bool) *Rations {
+	return &Rations{cores: float64(cores), hasIdle: hasIdle}
+}
 
 // Tighten says that a backlog which shrinks too slowly has just had to wait for cores.
 func (r *Rations) Tighten() { r.halve(People, LateRules, Rounds) }
@@ -93,6 +100,9 @@ func (r *Rations) halve(some ...Line) {
 	defer r.mu.Unlock()
 	now := time.Now()
 	r.settle(now)
+	if r.wereIdle {
+		return
+	}
 	for _, line := range some {
 		if now.Sub(r.tightened[line]) >= halveEvery {
 			halvings := min(r.halvings(line, now)+1, mostHalvings)
@@ -108,6 +118,7 @@ func (r *Rations) halvings(line Line, now time.Time) float64 {
 
 // settle pays off what the time since the last call allows, and returns each line's share, in cores. The caller holds the lock.
 func (r *Rations) settle(now time.Time) (shares [lines]float64) {
+	r.lookAtCores(now)
 	areOn := false
 	for line := range lines {
 		halvings := r.halvings(line, now)
@@ -127,16 +138,32 @@ func (r *Rations) settle(now time.Time) (shares [lines]float64) {
 	return shares
 }
 
+// lookAtCores doubles the shares if cores have been idle. The caller holds the lock.
+func (r *Rations) lookAtCores(now time.Time) {
+	if r.hasIdle == nil || now.Sub(r.looked) < halveEvery {
+		return
+	}
+	r.looked, r.wereIdle = now, r.hasIdle()
+	for line := range lines {
+		if r.wereIdle && r.until[line].After(now) {
+			r.until[line] = r.until[line].Add(-doubleEvery)
+		}
+	}
+}
+
 func (r *Rations) areOff() bool { return r == nil || !r.areOn.Load() }
 
 // Bounds reports whether a line has less than all the cores.
-func (r *Rations) Bounds(line Line) bool {
+func (r *Rations) Bounds(line Line) bool { return r.Share(line) < 1 }
+
+// Share is the part of the cores that a line may use.
+func (r *Rations) Share(line Line) float64 {
 	if r.areOff() {
-		return false
+		return 1
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.settle(time.Now())[line] < r.cores
+	return r.settle(time.Now())[line] / r.cores
 }
 
 // Charge takes the time for which some of a line's work has had a core, or has stood in line for one.

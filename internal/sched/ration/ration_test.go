@@ -27,7 +27,7 @@ func coresTaken(t *testing.T, r *Rations, line Line, waits bool) float64 {
 func TestSharesFallWhileABacklogWaitsAndComeBackByThemselves(t *testing.T) {
 	for line, least := range map[Line]float64{People: 1.0 / 128, LateRules: 1.0 / 32} {
 		synctest.Test(t, func(t *testing.T) {
-			r := New(1)
+			r := New(1, nil)
 			for _, phase := range []struct {
 				waits bool
 				want  float64
@@ -41,9 +41,32 @@ func TestSharesFallWhileABacklogWaitsAndComeBackByThemselves(t *testing.T) {
 	}
 }
 
+func TestNobodyIsRationedBesideIdleCores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		isIdle := false
+		r := New(1, func() bool { return isIdle })
+		if coresTaken(t, r, People, true); r.Share(People) > 0.02 {
+			t.Fatalf("on full cores, people have %.3f of them", r.Share(People))
+		}
+		isIdle = true
+		for range 20 {
+			r.Tighten()
+			time.Sleep(100 * time.Millisecond)
+		}
+		for line := range lines {
+			if r.Bounds(line) {
+				t.Errorf("line %d has %.3f of the cores after they have idled for two seconds", line, r.Share(line))
+			}
+		}
+		if got := coresTaken(t, r, People, true); got < 1 {
+			t.Errorf("people have %.3f of a core that is idle otherwise", got)
+		}
+	})
+}
+
 func TestPeopleGiveWayBeforeRules(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := New(8)
+		r := New(8, nil)
 		for range 100 { // They are of one moment.
 			r.Tighten()
 		}
@@ -57,7 +80,7 @@ func TestOnlyPeopleGiveWayToALongRoundAndOnlyWhileTheyHoldItUp(t *testing.T) {
 	for _, isHeldUp := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
 			const long = 15 * time.Second
-			r := New(1)
+			r := New(1, nil)
 			done := r.Favor(t.Context(), long, func() bool { return isHeldUp })
 			time.Sleep(long - time.Second)
 			if r.Bounds(People) {

@@ -1,7 +1,6 @@
 package turns
 
 import (
-	"runtime"
 	"syscall"
 	"time"
 
@@ -11,20 +10,21 @@ import (
 // idleTimes are how long the processors that the process may use have been idle, and how long it has run, in seconds.
 // Waits alone cannot show that cores are short: a virtual machine takes long to wake a core that is idle.
 type idleTimes struct {
-	cores      int // that the process is to use
+	cores      int     // that the process is to use
+	enough     float64 // idle ones
 	at         time.Time
 	idle, used float64
 }
 
-// hasIdleCores reports whether more than a core has been idle since the last call, which the process could have used.
+// hasIdleCores reports whether enough have been idle since the last call, which the process could have used.
 // It is false where the kernel does not tell.
 func (last *idleTimes) hasIdleCores() bool {
-	now := idleTimes{cores: last.cores, at: time.Now(), idle: readIdle(), used: readUsed()}
+	now := idleTimes{cores: last.cores, enough: last.enough, at: time.Now(), idle: readIdle(), used: readUsed()}
 	elapsed := now.at.Sub(last.at).Seconds()
 	idle := min(now.idle-last.idle, float64(now.cores)*elapsed-(now.used-last.used)) / elapsed
 	isFirst := last.at.IsZero()
 	*last = now
-	return !isFirst && idle >= 1+float64(min(now.cores, runtime.NumCPU()))/32
+	return !isFirst && idle >= now.enough
 }
 
 func readIdle() (seconds float64) {

@@ -44,7 +44,7 @@ type Queue struct {
 // New returns a queue with usual turns for work that can wait a moment, and most in all. contention, which may be nil,
 // returns how long the process's threads have waited for a core since its last call, over how long they have run.
 func New(usual, most int, contention func() float64) *Queue {
-	q := &Queue{usual: usual, most: most, contention: contention, afforded: most, rations: ration.New(most)}
+	q := &Queue{usual: usual, most: most, contention: contention, afforded: most, rations: ration.New(most, nil)}
 	q.rested.Ring = func() {
 		q.mu.Lock()
 		defer q.mu.Unlock()
@@ -57,8 +57,9 @@ func New(usual, most int, contention func() float64) *Queue {
 func ForProcess() *Queue {
 	cores := runtime.GOMAXPROCS(0)
 	q := New(max(2, (cores+1)/2), max(2, cores-1), new(threadTimes).contention)
-	q.rations = ration.New(cores)
-	q.hasIdle = (&idleTimes{cores: cores}).hasIdleCores
+	usable := float64(min(cores, runtime.NumCPU()))
+	q.rations = ration.New(cores, (&idleTimes{cores: cores, enough: max(0.4, usable/8)}).hasIdleCores)
+	q.hasIdle = (&idleTimes{cores: cores, enough: 1 + usable/32}).hasIdleCores
 	return q
 }
 

@@ -28,6 +28,8 @@ const (
 	mostFollowed = 4096
 	// leastPace is how many times faster than it was made a backlog must come. It is then over in no more time than the fault took.
 	leastPace = 2
+	// One that comes at amplePace can do without what readers have given up, though it was slow before.
+	amplePace = 2 * leastPace
 )
 
 // These are in milliseconds.
@@ -64,6 +66,9 @@ func (g *gain) count(now int64) {
 	isBacklog := g.batches > mostStragglers && now < g.began+slowFor
 	if isQuick := g.advanced > 0 && g.advanced >= leastPace*g.took; isQuick || !isBacklog {
 		g.wellAt = now
+		if isQuick && g.advanced >= amplePace*g.took {
+			g.slowUntil = 0
+		}
 	} else if now >= g.wellAt+slowAfter {
 		g.slowUntil = now + slowFor
 	}

@@ -24,3 +24,25 @@ func TestOnlyABacklogThatShrinksSlowlyCountsAsSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuickDrainIsNotSlowForTheLateSendersBeforeIt(t *testing.T) {
+	const start, hosts = 1_800_000_000_000, 100
+	var g gain
+	send := func(kind string, sampled, now int64) {
+		for host := range hosts {
+			g.note(&batch.Batch{Producer: fmt.Sprint(kind, host), Samples: batch.Samples{Times: []int64{sampled}}}, now)
+		}
+	}
+	for second := range int64(25) {
+		now := start + 1000*second
+		send("limping-", now-20_000, now)
+		if second == 20 && !g.isSlow(now) {
+			t.Fatal("senders that gain nothing are not slow")
+		} else if second >= 20 {
+			send("dark-", start-300_000+10_000*second, now)
+		}
+	}
+	if g.isSlow(start + 25_000) {
+		t.Error("readers still give way, after 5 s of a drain at ten times the live rate")
+	}
+}
