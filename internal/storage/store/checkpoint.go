@@ -23,6 +23,9 @@ const (
 	samplesPerBirth            = 25
 )
 
+// And so does a backfill that has doubled the summaries, and added leastBackfill bytes: a restart would compute it again.
+const leastBackfill = 1 << 20
+
 // A checkpointer saves a shard now and then. The follower calls its methods, right after Publish,
 // and pauses only while the roster is drafted: its labels are encoded, and the disk work is done, beside it.
 type checkpointer struct {
@@ -36,6 +39,7 @@ type checkpointer struct {
 	logBytes int        // applied since the last one was started
 	samples  int        // likewise
 	series   int        // that there were then
+	steps    int64      // likewise, as in replica.summarized
 	hurried  bool       // due has been brought forward
 	saving   chan error // nil unless one has been started and its outcome not yet taken
 }
@@ -53,13 +57,15 @@ func (c *checkpointer) schedule() {
 	c.logBytes = 0
 	c.samples = 0
 	c.series = int(c.db.Series())
+	c.steps = c.replica.summarized.Load()
 	c.hurried = false
 }
 
 func (c *checkpointer) hurryAfterBurst() {
 	series := int(c.db.Series())
 	work := c.samples + samplesPerBirth*max(0, series-c.series)
-	if !c.hurried && work > max(leastBurst, burstPerSeries*series) {
+	isBackfilled := c.replica.summarized.Load() > 2*c.steps+leastBackfill
+	if !c.hurried && (isBackfilled || work > max(leastBurst, burstPerSeries*series)) {
 		soon := c.replica.store.cfg.CheckpointEvery / 8
 		c.due = min(c.due, now()+soon/2+rand.N(soon))
 		c.hurried = true

@@ -25,3 +25,25 @@ func TestABurstBringsTheNextCheckpointForward(t *testing.T) {
 		}
 	}
 }
+
+func TestSoDoesABackfillButNotTheStepsAfterIt(t *testing.T) {
+	db, _, err := rawstore.Open(rawstore.Config{Dir: t.TempDir(), ProducerLabel: "instance"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	c := newCheckpointer(&replica{store: &Store{cfg: Config{CheckpointEvery: 8 * time.Hour}}}, db, nil)
+	for _, then := range []struct {
+		bytes   int64
+		isEarly bool
+	}{{1000, false}, {10 << 20, true}, {12 << 20, false}, {40 << 20, true}} {
+		c.schedule()
+		c.replica.summarized.Store(then.bytes)
+		if err := c.startIfDue(); err != nil {
+			t.Fatal(err)
+		}
+		if wait := c.due - now(); (wait < 2*time.Hour) != then.isEarly {
+			t.Errorf("with %d bytes of summaries, it is due in %v", then.bytes, wait)
+		}
+	}
+}

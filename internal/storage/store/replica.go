@@ -58,8 +58,9 @@ type replica struct {
 	filled    atomic.Bool // it has finished its first backfill
 	returning atomic.Bool // see returning.go
 
-	ticked    atomic.Int64 // when we sent the newest tick or barrier that the open core has published
-	computing atomic.Bool  // the shard's summaries, which the other replicas copy
+	ticked     atomic.Int64 // when we sent the newest tick or barrier that the open core has published
+	computing  atomic.Bool  // the shard's summaries, which the other replicas copy
+	summarized atomic.Int64 // their bytes when they were last whole, or those of their file at the opening
 
 	advanced, revised, awaited pause.Signal
 

@@ -52,6 +52,9 @@ func (s *summarizer) run(ctx context.Context) {
 			kept = p
 		}
 		s.summaries.Resuming(!s.filled.Load() && now() < began+longestResume)
+		if status := s.summaries.Status(); !status.Warming {
+			s.summarized.Store(status.Bytes)
+		}
 	}
 }
 

@@ -81,6 +81,7 @@ func (f *summaryFile) write(path string, flags int, save func(io.Writer) error) 
 // loadSummaries takes their horizon too. They may have been copied from a replica that had dropped more samples than this one, and which is gone by now.
 func (r *replica) loadSummaries(core *shard.Shard) {
 	saved, err := os.ReadFile(filepath.Join(r.dir, summariesFile))
+	r.summarized.Store(int64(len(saved)))
 	if err == nil {
 		var horizon int64
 		horizon, err = core.Summaries().Load(saved, r.store.history)
