@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
+	"vouch/internal/promql/shape"
 	"vouch/internal/roster/absence"
 	"vouch/internal/roster/format7"
 	"vouch/internal/roster/lane"
@@ -212,8 +212,13 @@ func (r *Roster) AppendSilences(checkpoint []byte, spans []batch.Span) []byte {
 func (r *Roster) SavedSilences() []batch.Span { return r.savedSilences }
 
 func (r *Roster) decodeProducers(d *rosterview.LabelDecoder, format byte) {
+	var check shape.Checker
 	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
-		r.decodeProducer(r.add(d.Text(), len(r.producers)), d.Names(), &d.Decoder, format)
+		p := r.add(d.Text(), len(r.producers))
+		p.Labels = shape.SetOf(&r.shapes, d.List())
+		p.Labels.Share()
+		d.Require(check.IsValid(p.Labels.List))
+		r.decodeProducer(p, &d.Decoder, format)
 	}
 	r.decodePostponed(d)
 	r.decodeHosts(&d.Decoder)
@@ -311,19 +316,21 @@ func (p *Producer) encode(e *encoding.Encbuf) {
 	e.PutUvarint(len(p.unshownGaps))
 }
 
-func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Decoder, format byte) {
+// decodeProducer takes one that has its labels.
+func (r *Roster) decodeProducer(p *Producer, d *codec.Decoder, format byte) {
 	r.decodeHead(p, d)
 	for _, t := range p.numbers(format) {
 		*t = d.Varint64()
 	}
 	var c column
-	for _, l := range names {
+	series, commonBytes := p.Labels.Len(), int(p.Labels.Common().ByteSize())
+	for _, own := range p.Labels.Shapes() {
 		c = decodeColumn(d, c)
-		p.addColumn(l, c)
+		p.countColumn(c, commonBytes+labelBytes(own))
 	}
 	p.decodeReborn(d)
 	r.decodeRefused(p, d)
-	r.setAbsences(p, absence.ReadAll(d, nil, len(names)))
+	r.setAbsences(p, absence.ReadAll(d, nil, series))
 	for range d.Count() {
 		list := p.decodeList(d)
 		list.used = d.Uvarint64()
@@ -336,8 +343,8 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 			p.senders[n] = p.decodeSender(d, publish.Lane(n), format)
 		}
 	}
-	p.scopes = sources.DecodeScopes(d, len(names))
-	p.origins = decodeOrigins(d, len(names))
+	p.scopes = sources.DecodeScopes(d, series)
+	p.origins = decodeOrigins(d, series)
 	p.Shared = len(p.senders) > 1
 	if p.Shared {
 		r.decodeSplice(p, d, format)
@@ -345,9 +352,9 @@ func (r *Roster) decodeProducer(p *Producer, names []labels.Labels, d *codec.Dec
 	}
 	p.decodePast(d)
 	for i := range p.gatherings {
-		p.gatherings[i].decode(d, len(names))
+		p.gatherings[i].decode(d, series)
 	}
-	p.verdict = absence.ReadAll(d, p.closedInLanes(), len(names))
+	p.verdict = absence.ReadAll(d, p.closedInLanes(), series)
 	p.unshownGaps = p.verdict[len(p.verdict)-int(d.UpTo(uint64(len(p.verdict)))):]
 	d.Require(p.Shared || !slices.Contains(p.senders, nil))
 	p.listLanes()

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/encoding"
 
 	"vouch/internal/alike"
+	"vouch/internal/promql/shape"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
@@ -104,6 +105,21 @@ func (r references) inStep(g alike.Group) (first int32, places uint64) {
 }
 
 func (r references) compact() { alike.List[storage.SeriesRef](r).Compact() }
+
+// FindReferences gives a restored roster those of its published series, a producer at a time. Each series' first sample would
+// otherwise have to spell its labels out. find fills in the references that the store has.
+func (r *Roster) FindReferences(find func([]storage.SeriesRef, shape.List)) {
+	var refs []storage.SeriesRef
+	for _, p := range r.producers {
+		refs = resized(refs, p.columns.size)
+		clear(refs)
+		find(refs, p.Labels.List)
+		for column, ref := range refs {
+			p.columns.refs.set(int32(column), ref)
+		}
+		p.columns.refs.compact()
+	}
+}
 
 // encode gives a column a 0 if it is like the one before.
 func (t *columnTable) encode(e *encoding.Encbuf) {

@@ -96,6 +96,12 @@ func newProducer(id string, index int, shapes *shape.Pool) *Producer {
 }
 
 func (p *Producer) addColumn(l labels.Labels, c column) int32 {
+	p.countColumn(c, labelBytes(l))
+	return p.Labels.Add(l)
+}
+
+// countColumn is addColumn, but for the labels.
+func (p *Producer) countColumn(c column, bytes int) {
 	p.columns.add(c)
 	if p.splice != nil {
 		p.splice.AddColumn()
@@ -103,10 +109,9 @@ func (p *Producer) addColumn(l labels.Labels, c column) int32 {
 	if p.former != nil {
 		p.former.AddColumn()
 	}
-	p.bytes += labelBytes(l)
+	p.bytes += bytes
 	p.generation++
 	p.recatalog = true
-	return p.Labels.Add(l)
 }
 
 // AppendRefs appends what the raw store last gave for each of Names from one place up to another, or zero.

@@ -134,17 +134,21 @@ func (s *Set) Without(drop func(i int) bool) Set {
 			shapes = append(shapes, shape)
 		}
 	}
-	rest := NewSet(s.pool)
-	kept := listOf(s.common, shapes)
-	for i := range kept.Len() {
-		rest.Add(kept.At(i))
-		if slices.Equal(rest.common, s.common) { // The others cannot narrow that, so they keep the shapes that readers hold.
-			rest.List = kept
-			rest.slots = nil
+	return SetOf(s.pool, listOf(s.common, shapes))
+}
+
+// SetOf returns the set that adding each of a list's series would give. It may keep the list.
+func SetOf(pool *Pool, l List) Set {
+	s := NewSet(pool)
+	for i := range l.Len() {
+		s.Add(l.At(i))
+		if slices.Equal(s.common, l.common) { // The others cannot narrow that, so they keep the shapes that readers hold.
+			s.List = l
+			s.slots = nil
 			break
 		}
 	}
-	return rest
+	return s
 }
 
 // narrow moves the common labels that a new series lacks into the shapes of the others.

@@ -47,6 +47,12 @@ func FuzzASetActsLikeASliceOfLabels(f *testing.F) {
 		if !odd.Extends(anew.List) || odd.Len() != anew.Len() {
 			t.Fatalf("without the even series it has %v, want %v", odd.Shapes(), anew.Shapes())
 		}
+		for _, list := range []shape.List{set.List, shape.Of(want...)} {
+			whole := shape.SetOf(new(shape.Pool), list)
+			if last, _ := whole.Find(want[len(want)-1]); !whole.Extends(set.List) || whole.Len() != len(want) || int(last) != len(want)-1 {
+				t.Fatalf("made at once it has %v, want %v", whole.Shapes(), set.Shapes())
+			}
+		}
 		m := labels.MustNewMatcher(labels.MatchEqual, "c", []string{"usual", "x", ""}[seed%3])
 		for n, list := range lists { // Those that were given out before have not changed.
 			if got := list.All(); !slices.EqualFunc(got, want[:n+1], labels.Equal) {

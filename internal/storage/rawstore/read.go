@@ -22,6 +22,15 @@ func (db *DB) Read(into []promql.Series, names shape.List, refs []storage.Series
 	return refuseIfDamaged(db.readSeries(into, names, refs, after, through))
 }
 
+// FindReferences fills in those of the series that Append would not have to add.
+func (db *DB) FindReferences(refs []storage.SeriesRef, names shape.List) {
+	all := make([]int32, len(refs))
+	for i := range all {
+		all[i] = int32(i)
+	}
+	db.names.Load().live.Resolve(refs, names, all)
+}
+
 func (db *DB) readSeries(into []promql.Series, names shape.List, refs []storage.SeriesRef, after []int64, through int64) (lost error) {
 	if !db.enter() {
 		return ErrClosed

@@ -37,6 +37,7 @@ const (
 type fleet struct {
 	*shard.Shard
 	b        *testing.B
+	dir      string
 	db       *rawstore.DB
 	rng      *rand.Rand
 	pieces   []fleetPiece
@@ -75,7 +76,8 @@ func fleetLabels(host, i int) labels.Labels {
 }
 
 func newFleet(b *testing.B, queues, replicas int) *fleet {
-	f := &fleet{b: b, db: openRaw(b), rng: rand.New(rand.NewPCG(1, 2)), now: start}
+	f := &fleet{b: b, dir: b.TempDir(), rng: rand.New(rand.NewPCG(1, 2)), now: start}
+	f.open()
 	b.Cleanup(func() { f.db.Close() })
 	f.Shard = shard.New(label, f.db)
 	for host := range *fleetHosts {
@@ -97,6 +99,27 @@ func newFleet(b *testing.B, queues, replicas int) *fleet {
 		}
 	}
 	return f
+}
+
+// open returns the roster's checkpoint, if there is one.
+func (f *fleet) open() []byte {
+	db, saved, err := rawstore.Open(rawstore.Config{Dir: f.dir, ProducerLabel: label})
+	must(0, err)
+	f.db = db
+	return saved.Data
+}
+
+// restart reports what it costs for each series to open the shard from a checkpoint.
+func (f *fleet) restart() {
+	must(0, must(f.db.Mark()).Save(rawstore.State{Position: f.Position(), Data: f.Checkpoint()}))
+	must(0, f.db.Close())
+	f.report("")
+	f.measure(func() {
+		saved := f.open()
+		f.Shard = must(shard.Restore(label, f.db, saved))
+	})
+	f.samples = *fleetHosts * fleetSeries
+	f.report("open")
 }
 
 // scrape has each host make so many scrapes, which are sent together after a delay.
@@ -289,6 +312,14 @@ func BenchmarkFleet(b *testing.B) {
 	run("pieces", fleetQueues, 1, calm)
 	run("whole", 1, 1, calm)
 	run("pair", fleetQueues, 2, calm)
+	run("restart", fleetQueues, 1, func(f *fleet) {
+		f.rounds(8)
+		f.restart()
+		f.rounds(2)
+		f.report("first")
+		f.rounds(8)
+		f.report("later")
+	})
 	run("history", 1, 1, func(f *fleet) {
 		const behind = 3600_000
 		f.now += behind

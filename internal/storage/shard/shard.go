@@ -90,6 +90,7 @@ func open(label string, raw Raw, r *roster.Roster) *Shard {
 	r.Attach(&s.raw, s.apply)
 	if db, ok := raw.(*rawstore.DB); ok {
 		db.SetForgotten(r.Forgotten)
+		r.FindReferences(db.FindReferences)
 		if r.Moving().Days != nil {
 			db.NoteMoved()
 		}

@@ -125,18 +125,36 @@ func (c *Catalog) Resolve(refs []storage.SeriesRef, names labelset.List, wanted 
 	defer c.mu.RUnlock()
 	var builder *labels.ScratchBuilder
 	var m *members
+	var owner *producer // whose shapes are those of the list
 	for _, i := range wanted {
 		id, slot := bundle.Of(refs[i])
 		if m == nil || m.ID != id {
 			m = c.bundles[id]
 		}
-		if !m.has(slot) {
-			if builder == nil {
-				builder = new(labels.ScratchBuilder)
-			}
+		if m.has(slot) {
+			continue
+		} else if builder == nil {
+			builder, owner = new(labels.ScratchBuilder), c.producerWith(names.CommonLabels())
+		}
+		if owner != nil {
+			refs[i] = owner.find(c.shapes.find(names.Shapes()[i]))
+		} else {
 			refs[i] = c.find(builder, names.At(int(i)))
 		}
 	}
+}
+
+// producerWith returns the one that has just these common labels, or nil.
+func (c *Catalog) producerWith(common []labels.Label) *producer {
+	for _, l := range common {
+		if l.Name != c.label {
+			continue
+		}
+		if p := c.byID[l.Value]; p != nil && slices.Equal(p.Common, common) {
+			return p
+		}
+	}
+	return nil
 }
 
 // Labels returns those of a series, unless it has been dropped.
@@ -163,10 +181,16 @@ func (c *Catalog) find(b *labels.ScratchBuilder, l labels.Labels) storage.Series
 	if p == nil {
 		return 0
 	}
-	hasAll := labelset.Split(b, l, p.Common)
+	if hasAll := labelset.Split(b, l, p.Common); !hasAll {
+		return 0
+	}
 	var rest labels.Labels
 	b.Overwrite(&rest)
-	if i, found := p.search(c.shapes.find(rest)); found && hasAll {
+	return p.find(c.shapes.find(rest))
+}
+
+func (p *producer) find(s shape) storage.SeriesRef {
+	if i, found := p.search(s); found {
 		m, slot := p.at(p.byShape[i])
 		return m.ID.Ref(slot)
 	}
