@@ -16,7 +16,7 @@
 // # What must hold
 //
 //  1. However many readers there are, a line takes its share and what it had begun, and no more.
-//  2. People give way before rules do, and no line is ever stopped.
+//  2. People give way before rules and rounds do, and no line is ever stopped.
 //  3. Only rules whose own hosts are sending the backlog are in a line.
 //  4. No line has a bound for more than two seconds beside idle cores.
 //
@@ -47,8 +47,8 @@ const (
 const (
 	// halveEvery lets a smaller share take effect before the next, and doubleEvery is how fast shares come back.
 	halveEvery, doubleEvery = 250 * time.Millisecond, 2 * time.Second
-	// A share is halved so many times at most, and that of late rules so many times less.
-	mostHalvings, rulesLead = 7, 2
+	// A share is halved so many times at most, and any but people's so many times less.
+	mostHalvings, peopleLead = 7, 2
 	// lookAgain bounds a wait, during which the share grows.
 	lookAgain = 100 * time.Millisecond
 )
@@ -123,8 +123,8 @@ func (r *Rations) settle(now time.Time) (shares [lines]float64) {
 	for line := range lines {
 		halvings := r.halvings(line, now)
 		areOn = areOn || halvings > 0
-		if line == LateRules {
-			halvings = max(0, halvings-rulesLead)
+		if line != People {
+			halvings = max(0, halvings-peopleLead)
 		}
 		shares[line] = r.cores / math.Exp2(halvings)
 		if halvings > 0 {

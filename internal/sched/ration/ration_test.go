@@ -25,7 +25,7 @@ func coresTaken(t *testing.T, r *Rations, line Line, waits bool) float64 {
 }
 
 func TestSharesFallWhileABacklogWaitsAndComeBackByThemselves(t *testing.T) {
-	for line, least := range map[Line]float64{People: 1.0 / 128, LateRules: 1.0 / 32} {
+	for line, least := range map[Line]float64{People: 1.0 / 128, LateRules: 1.0 / 32, Rounds: 1.0 / 32} {
 		synctest.Test(t, func(t *testing.T) {
 			r := New(1, nil)
 			for _, phase := range []struct {
@@ -64,14 +64,14 @@ func TestNobodyIsRationedBesideIdleCores(t *testing.T) {
 	})
 }
 
-func TestPeopleGiveWayBeforeRules(t *testing.T) {
+func TestPeopleGiveWayBeforeRulesAndRounds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := New(8, nil)
 		for range 100 { // They are of one moment.
 			r.Tighten()
 		}
-		if !r.Bounds(People) || r.Bounds(LateRules) {
-			t.Errorf("people are bounded: %t; rules: %t", r.Bounds(People), r.Bounds(LateRules))
+		if !r.Bounds(People) || r.Bounds(LateRules) || r.Bounds(Rounds) {
+			t.Errorf("people are bounded: %t; rules: %t; rounds: %t", r.Bounds(People), r.Bounds(LateRules), r.Bounds(Rounds))
 		}
 	})
 }
