@@ -35,7 +35,8 @@ func (c *Checker) IsValid(l List) bool {
 		c.known[key] = names
 	}
 	_, twice := l.Common().HasDuplicateLabelNames()
-	if twice || names.anyDouble || names.anyEmpty && len(l.common) == 0 {
+	lacksLabels := names.anyEmpty && len(l.common) == 0
+	if twice || names.anyDouble || lacksLabels {
 		return false
 	}
 	return !slices.ContainsFunc(l.common, func(common labels.Label) bool { return names.all[common.Name] })

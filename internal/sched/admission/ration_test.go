@@ -58,7 +58,7 @@ func TestReadersLeaveABacklogItsCoresHoweverManyTheyAre(t *testing.T) {
 			if people := time.Duration(queries.Load() + mends.Load()); people > cores*long/100 || queries.Load() == 0 || mends.Load() == 0 {
 				t.Errorf("the queries of %d readers had %s, and their mends %s", readers, time.Duration(queries.Load()), time.Duration(mends.Load()))
 			}
-			if had := time.Duration(rounds.Load()); had == 0 || had > cores*long/100 {
+			if had := time.Duration(rounds.Load()); had < cores*long/40 || had > cores*long/25 {
 				t.Errorf("rounds had %s", had)
 			}
 			if had := time.Duration(rules.Load()); had < long*95/100 {

@@ -45,7 +45,8 @@ func TestNobodyIsRationedBesideIdleCores(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		isIdle := false
 		r := New(1, func() bool { return isIdle })
-		if coresTaken(t, r, People, true); r.Share(People) > 0.02 {
+		coresTaken(t, r, People, true)
+		if r.Share(People) > 0.02 {
 			t.Fatalf("on full cores, people have %.3f of them", r.Share(People))
 		}
 		isIdle = true
