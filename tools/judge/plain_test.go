@@ -154,3 +154,9 @@ func (f *Fleet) plainScope(q Query) (s scope, err error) {
 	}
 	return s, nil
 }
+
+func (c *Certificate) plainWithholds(l labels.Labels, t Millis) bool {
+	return slices.ContainsFunc(c.Withheld, func(w Withheld) bool {
+		return hasAll(l, w.Labels) && fromSeconds(w.From) <= t && t <= fromSeconds(w.To)
+	})
+}

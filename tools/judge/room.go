@@ -16,7 +16,7 @@ var oracleRoom = semaphore.NewWeighted(oracleBytes)
 
 // takeRoom waits until there is memory to evaluate a query. One that needs more than there is runs alone.
 func takeRoom(q Query, s scope) (release func()) {
-	const bytesOfSeries, bytesOfStep, bytesOfSubqueryStep = 1200, 150, 20
+	const bytesOfSeries, bytesOfStep, bytesOfSubqueryStep = 1200, 100, 20
 	each := bytesOfSeries + bytesOfStep*(1+int64((q.End-q.Start)/max(q.Step, 1)))
 	if root, err := promParser.ParseExpr(q.Expr); err == nil {
 		parser.Inspect(root, func(node parser.Node, _ []parser.Node) error {

@@ -116,28 +116,51 @@ func trueAnswer(b *testing.B, f *Fleet, q Query, at Millis) *Answer {
 		result = append(result, object{"metric": l.Map(), "values": values[series]})
 	}
 	a.Data, _ = json.Marshal(object{"resultType": "matrix", "result": result})
-	a.body, _ = json.Marshal(a.Reply)
 	return a
 }
 
+// BenchmarkChecksOfAFailedRush checks true answers to panels drawn at random, and false ones about the whole fleet, which cost the most.
 func BenchmarkChecksOfAFailedRush(b *testing.B) {
 	st, panels := failedRush(b, 0)
 	for _, h := range st.fleet.hosts {
 		h.feeds = nil // The senders' queues have no ledgers here.
 	}
-	rng, answers := rand.New(rand.NewPCG(2, 2)), make([]*Answer, 200)
-	for i := range answers {
-		q := panels[rng.IntN(len(panels))].at(st.zero+120_000, "panel", map[string]string{"min_coverage": "0.001"})
-		q.Start = q.End - 11*q.Step // as many points as are compared of a large query
-		answers[i] = &Answer{Query: q}
+	rng, at := rand.New(rand.NewPCG(2, 2)), st.zero+120_000
+	somePanel := func() Query {
+		return panels[rng.IntN(len(panels))].at(at, "panel", map[string]string{"min_coverage": "0.001"})
 	}
-	parallel(len(answers), runtime.GOMAXPROCS(0), func(i int) { answers[i] = trueAnswer(b, st.fleet, answers[i].Query, st.zero+120_000) })
-	for b.Loop() {
-		st.stats, st.sampler = newStats(), newSampler(st.w, st.o.Check)
-		for _, a := range answers {
-			st.sampler.offer(a)
+	check := func(b *testing.B, answers []*Answer) {
+		for b.Loop() {
+			st.stats, st.sampler = newStats(), newSampler(st.w, st.o.Check)
+			for _, a := range answers {
+				a.body, _ = json.Marshal(a.Reply)
+				st.sampler.offer(a)
+			}
+			st.check(b.Context(), st, time.Hour)
+			b.Log(st.stats.counts["checked_uniform"])
 		}
-		st.check(b.Context(), st, time.Hour)
-		b.Log(st.stats.counts["checked_uniform"])
 	}
+	b.Run("suspects", func(b *testing.B) {
+		for range 100_000 {
+			st.sampler.offer(&Answer{Query: somePanel(), Sent: at.Time()})
+		}
+		for b.Loop() {
+			st.suspects(st.sampler)
+		}
+	})
+	b.Run("random", func(b *testing.B) {
+		queries, answers := make([]Query, 200), make([]*Answer, 200)
+		for i := range queries {
+			q := somePanel()
+			q.Start = q.End - 11*q.Step // as many points as are compared of a large query
+			queries[i] = q
+		}
+		parallel(len(answers), runtime.GOMAXPROCS(0), func(i int) { answers[i] = trueAnswer(b, st.fleet, queries[i], at) })
+		check(b, answers)
+	})
+	b.Run("largest", func(b *testing.B) {
+		a := trueAnswer(b, st.fleet, Query{Expr: "sum by (team) (up)", Start: at - 600_000, End: at, Step: 15_000, Params: somePanel().Params}, at)
+		a.Expr = "sum by (team) (rate(http_requests_total[1m]))"
+		check(b, slices.Repeat([]*Answer{a}, 8))
+	})
 }

@@ -1,11 +1,15 @@
 package main
 
 import (
+	"maps"
 	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 )
 
 const variedWorkload = coverageWorkload + `  - {name: y, type: gauge, dims: {part: 2}, labels: {callee: 5}, value: {dist: uniform, min: 5, max: 50}}
@@ -81,5 +85,60 @@ func TestRefusalsAndScopesAreThoseOfThePlainVersions(t *testing.T) {
 		if seen[why] < 200 {
 			t.Errorf("only %d refusals were %s", seen[why], why)
 		}
+	}
+}
+
+func TestExactSumsAreThoseOfThePlainVersion(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 0))
+	w, _ := parseWorkload([]byte(variedWorkload), 1)
+	w.Fleet.Turnover = []Turnover{{Every: 400_000}}
+	f, _ := newFleet(w, minute)
+	for _, expr := range variedExprs {
+		for _, by := range []string{"sum", "avg by (depot)", "sum without (code, part)"} {
+			q := Query{Expr: by + "(" + expr + ")", End: minute - Millis(rng.IntN(600_000)), Step: Millis(rng.IntN(3)) * 40_000}
+			q.Start = q.End - 5*q.Step
+			root, _ := promParser.ParseExpr(q.Expr)
+			agg, db := root.(*parser.AggregateExpr), f.storage(everything)
+			terms, _ := evaluate(q.with(agg.Expr), db)
+			members, _ := groups(agg, terms)
+			want := map[point]float64{}
+			for group, points := range members {
+				var values []float64
+				for _, p := range points {
+					values = append(values, terms.values[p])
+				}
+				want[group] = exactSum(values, agg.Op == parser.AVG)
+			}
+			exact, db, _ := withExactSums(q, db)
+			if got, err := evaluate(exact, db); err != nil || !maps.Equal(got.values, want) {
+				t.Errorf("%+v: %v, %v, want %v", q, got.values, err, want)
+			}
+		}
+	}
+}
+
+func TestWithheldPointsAreThoseOfThePlainVersion(t *testing.T) {
+	rng, found := rand.New(rand.NewPCG(1, 0)), 0
+	someLabels := func() map[string]string {
+		l := map[string]string{}
+		for range rng.IntN(5) {
+			l[[]string{"a", "b", "c"}[rng.IntN(3)]] = []string{"", "x", "y"}[rng.IntN(3)]
+		}
+		return l
+	}
+	for range 5000 {
+		c := &Certificate{}
+		for range rng.IntN(6) {
+			c.Withheld = append(c.Withheld, Withheld{someLabels(), float64(rng.IntN(3)), float64(1 + rng.IntN(3))})
+		}
+		l, at := labels.FromMap(someLabels()), Millis(1000*rng.IntN(4))
+		if want := c.plainWithholds(l, at); c.withholds()(l, at) != want {
+			t.Fatalf("%s at %s of %v: want %t", l, at, c.Withheld, want)
+		} else if want {
+			found++
+		}
+	}
+	if found < 1000 || found > 4000 {
+		t.Errorf("%d of 5,000 points were withheld", found)
 	}
 }
