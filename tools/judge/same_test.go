@@ -29,7 +29,8 @@ func TestRefusalsAndScopesAreThoseOfThePlainVersions(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if w.Seed, w.Duration = seed, 300_000; seed%2 == 0 {
+		w.Seed, w.Duration = seed, 300_000
+		if seed%2 == 0 {
 			w.Fleet.Turnover = []Turnover{{Every: 400_000}}
 		}
 		f, _ := newFleet(w, minute)
@@ -44,7 +45,8 @@ func TestRefusalsAndScopesAreThoseOfThePlainVersions(t *testing.T) {
 		}
 		playLedgers(f, rng, minute, until)
 		var outages [][2]Millis
-		if from := someTime(); seed%4 == 0 {
+		from := someTime()
+		if seed%4 == 0 {
 			outages = [][2]Millis{{from, from + 20_000}}
 		}
 		refusals := make([]refusal, 1500)
@@ -65,7 +67,8 @@ func TestRefusalsAndScopesAreThoseOfThePlainVersions(t *testing.T) {
 		}
 		for i, r := range refusals {
 			got, want := ledgers.causeOf(r, operands.of(r.Expr)), f.plainCauseOf(r, plainOperands[r.Expr], outages)
-			if seen[want]++; got != want {
+			seen[want]++
+			if got != want {
 				t.Fatalf("seed %d, %+v: %s, want %s", seed, r, got, want)
 			}
 			h := f.hosts[rng.IntN(len(f.hosts))]

@@ -32,7 +32,8 @@ func playLedgers(f *Fleet, rng *rand.Rand, zero, until Millis) {
 				sent += Millis(rng.IntN(40_000))
 				h.holds = append(h.holds, [2]Millis{due, sent})
 			}
-			if free = sent + Millis(rng.IntN(200)); slow && sent > slowFrom {
+			free = sent + Millis(rng.IntN(200))
+			if slow && sent > slowFrom {
 				free += Millis(rng.IntN(int(3 * f.interval)))
 			}
 			if sent < until {
