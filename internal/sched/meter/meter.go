@@ -184,7 +184,7 @@ func (m *Meter) fit(bytes int64) error {
 	if m.claimed == 0 {
 		m.claim = m.Room.Claim()
 	}
-	if !m.claim.Grow(int(more + freeBytes)) {
+	if piece := int(more + freeBytes); !m.claim.Grow(piece) && !m.claim.GrowAsFavorite(piece) {
 		return refusal.New(refusal.Overloaded, "other queries hold this server's memory, and this one needs about %s; retry shortly, or narrow it", mebibytes(bytes))
 	}
 	m.claimed += more + freeBytes

@@ -57,3 +57,24 @@ func TestARequestWaitsOnceItIsCostlyAndHoldsOneTurn(t *testing.T) {
 		t.Fatalf("%d, want %d", q, want)
 	}
 }
+
+func TestOneOfManyLargeRequestsEndsThoughTheOthersComeAgainAtOnce(t *testing.T) {
+	const roomBytes, piece, needed = 256 << 20, 1 << 20, 100 << 20
+	room, requests := &share.Room{Bytes: roomBytes}, make([]Meter, 60)
+	for range 1000 {
+		for i := range requests {
+			m := &requests[i]
+			m.Room = room
+			if m.Charge(t.Context(), Cost{Bytes: piece}) != nil {
+				m.Close()
+			} else if m.Held() >= needed {
+				small := Meter{Room: room}
+				if err := small.Charge(t.Context(), Cost{Bytes: 200 << 10}); err != nil {
+					t.Error(err)
+				}
+				return
+			}
+		}
+	}
+	t.Error("none is ever answered")
+}
