@@ -180,7 +180,7 @@ func TestSummariesThatAreBeingBuiltForAQueryDuringADeletionAreNotGiven(t *testin
 		}
 		ask := slabs.ReadRequest{Grid: engine.Grid{Start: epoch, End: epoch, Step: step}, MayDefer: batch.Forever}
 		ask.View, ask.Hold = slabs.HoldOf(plan.Build(1, []plan.Query{q}, querytest.Label, nil).Entries[0])
-		built, err := summaries.Build(&ask, cut)
+		built, err := summaries.Build(t.Context(), &ask, cut)
 		if err != nil || built == nil {
 			t.Fatalf("there is no build: %v", err)
 		}

@@ -6,18 +6,17 @@ import (
 	"time"
 
 	"vouch/internal/certificate"
+	"vouch/internal/sched/meter"
 	"vouch/internal/storage/lease"
+	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/refusal"
 )
 
 // A held graph is loaded into its results cache by an attempt that has no client. Its viewers wait for that one load, without a lock or
 // a pass, and then answer from the cache. If they give up, as they must in a crowd without a chair, it goes on, and their retry finds it done.
 
-const (
-	// mostLoads are under way at once. Each is a goroutine that mostly waits.
-	mostLoads   = 4096
-	longestLoad = time.Minute
-)
+// mostLoads are under way at once. Each is a goroutine that mostly waits.
+const mostLoads = 4096
 
 // A load is the error that ends an attempt which has to wait for it.
 type load struct {
@@ -56,11 +55,11 @@ func (a *attempt) startLoad() error {
 	req.Source = certificate.Summary
 	go func() {
 		defer e.loads.Add(-1)
-		ctx, cancel := context.WithTimeout(lease.AskedAt(context.Background(), time.Now()), longestLoad)
+		ctx, cancel := context.WithTimeout(lease.AskedAt(context.Background(), time.Now()), slabs.LongestBuild)
 		defer cancel()
 		_, err := e.attemptUntilServed(ctx, req)
 		if refused, ok := errors.AsType[*refusal.Error](err); ok && refused.Reason == refusal.Overloaded {
-			l.err = refused
+			l.err = err
 		}
 		m.load.Store(nil)
 		close(l.done)
@@ -81,6 +80,9 @@ func (a *attempt) awaitLoad(ctx context.Context, l *load) error {
 	defer done()
 	select {
 	case <-l.done:
+		if errors.Is(l.err, meter.ErrLimit) { // The next attempt goes on to raw samples.
+			return nil
+		}
 		return l.err
 	case <-waiting.Done():
 		if ctx.Err() != nil {

@@ -69,8 +69,9 @@ func TestHistogramsFromSummariesAreInsideAQuerysBudget(t *testing.T) {
 	if !errors.Is(err, meter.ErrLimit) {
 		t.Fatal(err)
 	}
-	took := after.TotalAlloc - before.TotalAlloc
-	testkit.KnownIssue(t, "answers-are-built-outside-the-budget", testkit.SymptomIf(took > series*steps*buckets*8, "it has taken %d MiB by then", took>>20))
+	if took := after.TotalAlloc - before.TotalAlloc; took > series*steps*buckets*8 {
+		t.Errorf("it has taken %d MiB by then", took>>20)
+	}
 }
 
 // Each pod lives for five minutes of the graph's four hours.
@@ -87,9 +88,7 @@ func TestAGraphThatRawSamplesAnswerIsNotRefusedForItsSummaries(t *testing.T) {
 	if _, err := r.Ask(expr, g, querytest.MinCoverage(0), querytest.From(certificate.Exact)); err != nil {
 		t.Fatal(err)
 	}
-	_, err := r.Ask(expr, g, querytest.MinCoverage(0))
-	if err != nil && !errors.Is(err, meter.ErrLimit) {
-		t.Fatal(err)
+	if _, err := r.Ask(expr, g, querytest.MinCoverage(0)); err != nil {
+		t.Error(err)
 	}
-	testkit.KnownIssue(t, "asking-again-is-refused-for-good", err)
 }

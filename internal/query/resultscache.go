@@ -265,7 +265,11 @@ func (a *attempt) answerWith(m *resultsCache, r results.Result) {
 		return
 	}
 	blank := a.decideCoverage()
-	data, rest := m.AppendData(a.req.Encode, g, &a.withheld)
+	dst, ok := a.replyBuffer(m.DataBytes())
+	if !ok {
+		return
+	}
+	data, rest := m.AppendData(dst, g, &a.withheld)
 	a.answer.Data, a.evidence.Delivery.LeftOut = data, a.withheld.Steps()
 	a.judgeRest(rest, blank)
 }

@@ -19,8 +19,26 @@ import (
 	"vouch/internal/wire/refusal"
 )
 
-// fromSummaries answers, or returns the check that failed.
+// fromSummaries answers, or returns the check that failed. Being too large for one query is such a failure, unless only summaries
+// will do: raw samples take less where most groups are short-lived, and other servers do a part of their work.
 func (a *attempt) fromSummaries(ctx context.Context) (failure *refusal.Error, err error) {
+	held := a.metered.Meter.Held()
+	failure, err = a.tryVariants(ctx)
+	if !errors.Is(err, meter.ErrLimit) || a.req.Source == certificate.Summary {
+		return failure, err
+	}
+	for i := 0; a.scratch != nil && i < len(a.scratch.responses); i++ {
+		a.scratch.responses[i].Reset()
+	}
+	a.metered.Meter.RefundTo(held)
+	return refusal.New(refusal.Overloaded, "%v", err), nil
+}
+
+func (a *attempt) tryVariants(ctx context.Context) (failure *refusal.Error, err error) {
+	if l := a.req.loaded; l != nil && errors.Is(l.err, meter.ErrLimit) {
+		a.variant = l.held.variant
+		return nil, l.err
+	}
 	if q := a.query; q.Split == nil && a.req.Source == certificate.Summary && slices.ContainsFunc(parser.ExtractSelectors(q.Expr), meter.MayBeSlow) {
 		// Finding its producers could take the whole budget, and would not change the refusal.
 		a.evidence = certificate.Evidence{Source: certificate.Summary, Unplannable: q.Unplannable}
@@ -170,6 +188,7 @@ func (a *attempt) evaluate(ctx context.Context, forCache bool, exchanges map[str
 	split := a.variant.Split
 	g := a.fresh
 	var sketch *fill.Value
+	var histogramBytes int64
 	in := make(map[string]promql.Matrix, len(split.Placeholders))
 	for first, end := 0, 1; first < len(split.Placeholders); first, end = end, end+1 {
 		for end < len(split.Placeholders) && split.Placeholders[end].Sibling {
@@ -183,11 +202,13 @@ func (a *attempt) evaluate(ctx context.Context, forCache bool, exchanges map[str
 			return r, err
 		}
 		in[f.Name] = f.Series
+		histogramBytes += f.HistogramBytes
 		a.evidence.Delivery.Unmerged += job.Placeholder.Grid(g).Len() - f.Steps
 		if f.Bounds != nil {
 			sketch = &f
 		}
 	}
+	a.metered.Meter.Refund(histogramBytes) // The engine charges for them again.
 	r.Value, r.Annotations, err = a.variant.Evaluate(ctx, g, in)
 	if err == nil && forCache && len(r.Annotations) > 0 && len(r.Annotations) <= maxAnnotations {
 		r.ByStep, err = results.AnnotationsByStep(g, r.Annotations, func(step engine.Grid) (annotations.Annotations, error) {

@@ -31,9 +31,18 @@ type Value struct {
 	Series      promql.Matrix
 	Lows, Highs promql.Matrix   // of a sketch
 	Bounds      []results.Bound // likewise, by step, and not yet with relative errors
+	// HistogramBytes is the part of what has been charged for it that its histograms take.
+	HistogramBytes int64
+
+	bytes int64 // of the rest
 }
 
-const pointBytes = 16
+const (
+	pointBytes  = 16
+	seriesBytes = 96       // beside its labels and points
+	uncharged   = 64 << 10 // at most, within a step
+	groupBytes  = 160      // in the merger, beside what a state has of histograms and sketches
+)
 
 // An Exchange changes some groups' states after they are merged, as a rule's reading does.
 type Exchange interface {
@@ -76,22 +85,27 @@ func (j *Job) Run(ctx *meter.Context) (Value, error) {
 		}
 	}
 	series := make([]int32, m.Len()) // for each of the merger's groups once it has a point: its position, plus one
-	var grown int64                  // bytes, at the last step
+	var charged int64
+	charge := func(work int) error {
+		more := f.bytes + f.HistogramBytes - charged
+		charged += more
+		return cmp.Or(ctx.Err(), ctx.Meter.Charge(ctx, meter.Cost{Bytes: more, Work: int64(work)}))
+	}
+	f.bytes = groupBytes * int64(m.Len())
 	for step := range n {
+		if err := charge(m.Len()); err != nil {
+			return f, err
+		}
 		states, err := m.Step(step)
 		part.Failed = err != nil
 		if part.Failed {
 			return f, ErrCheck
-		}
-		if err := cmp.Or(ctx.Err(), ctx.Meter.Charge(ctx, meter.Cost{Bytes: grown, Work: int64(m.Len())})); err != nil {
-			return f, err
 		}
 		if j.Exchange != nil && !j.Exchange.Apply(step, func(key string) *summary.State { return &states[m.Group(key)] }) {
 			j.Evidence.Inexact = "the summaries cannot do without the missing producers"
 			return f, ErrCheck
 		}
 		losing := losers(h, states)
-		grown = 0
 		for i := range states {
 			state := &states[i]
 			part.Unnamed = h.Op == 0 && state.Count() > 1
@@ -107,21 +121,28 @@ func (j *Job) Run(ctx *meter.Context) (Value, error) {
 				if !ok {
 					return f, ErrCheck
 				}
-				f.addSeries(l, n-step)
+				f.addSeries(l)
 				series[i] = int32(len(f.Series))
-				grown += pointBytes * int64(cap(f.Series[series[i]-1].Floats))
 			}
-			grown += pointBytes
-			if !f.addPoint(h, int(series[i]-1), g.At(step), state) {
+			if !f.addPoint(h, int(series[i]-1), moment{g.At(step), step, n}, state) {
 				j.Evidence.Inexact = "a group has samples that the engine treats specially, such as histograms among floats"
 				return f, ErrCheck
 			}
 			if f.Bounds != nil {
 				f.Bounds[step].Include(h, state)
 			}
+			if f.bytes+f.HistogramBytes-charged > uncharged {
+				if err := charge(0); err != nil {
+					return f, err
+				}
+			}
 		}
 		f.Steps++
 	}
+	if err := charge(0); err != nil {
+		return f, err
+	}
+	ctx.Meter.Refund(groupBytes * int64(len(series)))
 	for _, m := range []promql.Matrix{f.Series, f.Lows, f.Highs} { // Every server must list them alike.
 		slices.SortFunc(m, func(x, y promql.Series) int { return labels.Compare(x.Metric, y.Metric) })
 	}
@@ -177,21 +198,42 @@ func losers(h *plan.Placeholder, states []summary.State) func(*summary.State) bo
 	return func(s *summary.State) bool { return score(s) <= best[0] }
 }
 
-func (f *Value) addSeries(l labels.Labels, steps int) {
-	f.Series = append(f.Series, promql.Series{Metric: l, Floats: make([]promql.FPoint, 0, min(steps, 256))})
+// A moment is the step in hand.
+type moment struct {
+	t           int64
+	step, steps int
+}
+
+// add appends a point, and counts the memory that this takes. A series that is there from the first step mostly stays to the last.
+// One that comes later may live for minutes in a graph of hours, so its room grows with it.
+func add[P promql.FPoint | promql.HPoint](f *Value, points []P, p P, at moment) []P {
+	if had := len(points); had == cap(points) {
+		more := max(8, had)
+		if at.step == 0 {
+			more = 256
+		}
+		points = append(make([]P, 0, had+min(more, at.steps-at.step)), points...)
+		f.bytes += pointBytes * int64(cap(points)-had)
+	}
+	return append(points, p)
+}
+
+func (f *Value) addSeries(l labels.Labels) {
+	f.Series = append(f.Series, promql.Series{Metric: l})
+	f.bytes += seriesBytes + int64(l.ByteSize())
 	if f.Bounds != nil {
 		f.Lows, f.Highs = append(f.Lows, promql.Series{Metric: l}), append(f.Highs, promql.Series{Metric: l})
 	}
 }
 
-func (f *Value) addEnds(series int, t int64, lo, hi float64) {
-	f.Lows[series].Floats = append(f.Lows[series].Floats, promql.FPoint{T: t, F: lo})
-	f.Highs[series].Floats = append(f.Highs[series].Floats, promql.FPoint{T: t, F: hi})
+func (f *Value) addEnds(series int, at moment, lo, hi float64) {
+	f.Lows[series].Floats = add(f, f.Lows[series].Floats, promql.FPoint{T: at.t, F: lo}, at)
+	f.Highs[series].Floats = add(f, f.Highs[series].Floats, promql.FPoint{T: at.t, F: hi}, at)
 }
 
 // addPoint finishes a group's aggregation. It reports false where the engine would warn, or
 // would give a result that depends on the order of series.
-func (f *Value) addPoint(h *plan.Placeholder, series int, t int64, s *summary.State) bool {
+func (f *Value) addPoint(h *plan.Placeholder, series int, at moment, s *summary.State) bool {
 	var v float64
 	var hist *histogram.FloatHistogram
 	ok := s.Floats() == s.Count()
@@ -202,7 +244,7 @@ func (f *Value) addPoint(h *plan.Placeholder, series int, t int64, s *summary.St
 	case h.Part.Merge.Kind == summary.Distinct:
 		var lo, hi float64
 		v, lo, hi = s.Distinct()
-		f.addEnds(series, t, lo, hi)
+		f.addEnds(series, at, lo, hi)
 	case h.Op == parser.COUNT || h.Op == parser.GROUP:
 		v = engine.Finish(h.Op, s)
 		ok = true
@@ -217,15 +259,16 @@ func (f *Value) addPoint(h *plan.Placeholder, series int, t int64, s *summary.St
 	case h.Op == parser.QUANTILE:
 		var lo, hi float64
 		v, lo, hi = s.Quantile(h.Rank)
-		f.addEnds(series, t, lo, hi)
+		f.addEnds(series, at, lo, hi)
 	default:
 		v = engine.Finish(h.Op, s)
 	}
 	out := &f.Series[series]
 	if hist != nil {
-		out.Histograms = append(out.Histograms, promql.HPoint{T: t, H: hist})
+		out.Histograms = add(f, out.Histograms, promql.HPoint{T: at.t, H: hist}, at)
+		f.HistogramBytes += int64(hist.Size())
 	} else {
-		out.Floats = append(out.Floats, promql.FPoint{T: t, F: v})
+		out.Floats = add(f, out.Floats, promql.FPoint{T: at.t, F: v}, at)
 	}
 	return ok
 }

@@ -101,13 +101,18 @@ func (w Withholding) ForCertificate() (list []certificate.Withheld) {
 	return list
 }
 
-// AppendData writes the API's `data` for some of a range query's steps, less what is withheld.
-func (p *Points) AppendData(dst []byte, g engine.Grid, withheld *Withholding) (_ []byte, rest Rest) {
+// DataBytes is about the most that AppendData writes.
+func (p *Points) DataBytes() int {
 	size := 64
 	for _, s := range p.series {
 		size += 32 + len(s.head) + len(s.floats.text) + len(s.histograms.text) + min(len(p.times.text), 3*len(s.floats.text))
 	}
-	dst = append(slices.Grow(dst, size), `{"resultType":"matrix","result":[`...)
+	return size
+}
+
+// AppendData writes the API's `data` for some of a range query's steps, less what is withheld.
+func (p *Points) AppendData(dst []byte, g engine.Grid, withheld *Withholding) (_ []byte, rest Rest) {
+	dst = append(slices.Grow(dst, p.DataBytes()), `{"resultType":"matrix","result":[`...)
 	first := p.stepAt(g.Start)
 	sieve := sieve{index: coverage.NewIndex(*withheld)}
 	defer withheld.dropIdle(&sieve)

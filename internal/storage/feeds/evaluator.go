@@ -163,11 +163,12 @@ func (e *Evaluator) listUnits() []unit {
 // unitsOf yields those of a producer that feeds some inputs.
 func (t *Task) unitsOf(inputs []feeding) iter.Seq[unit] {
 	return func(yield func(unit) bool) {
-		for _, fed := range inputs {
-			if int(fed.input) >= len(t.byInput) {
+		first, _ := slices.BinarySearchFunc(inputs, t.firstInput, func(f feeding, input int32) int { return cmp.Compare(f.input, input) })
+		for _, fed := range inputs[first:] {
+			if int(fed.input-t.firstInput) >= len(t.byInput) {
 				return
 			}
-			for n := t.byInput[fed.input]; n > 0; n = t.brief[n-1].sibling {
+			for n := t.byInput[fed.input-t.firstInput]; n > 0; n = t.brief[n-1].sibling {
 				if !yield(unit{n - 1, fed.series}) {
 					return
 				}

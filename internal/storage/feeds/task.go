@@ -2,6 +2,7 @@ package feeds
 
 import (
 	"hash/maphash"
+	"math"
 	"slices"
 	"strings"
 
@@ -21,7 +22,8 @@ type Task struct {
 	// Again means that they have been computed before.
 	Again bool
 
-	byInput              []int32 // by number: one of its targets, plus one
+	firstInput           int32   // a build has a few new inputs, whose numbers follow the plan's tens of thousands
+	byInput              []int32 // by number from that on: one of its targets, plus one
 	brief                []briefTarget
 	divided              map[int32]*division // by producer
 	anyPrivate, anyProbe bool                // of the targets: its input may have lineages of its own, or it is probed
@@ -54,20 +56,22 @@ var viewSeed = maphash.MakeSeed()
 func (f *Feeds) Prepare(t *Task) (producers []int32) {
 	var all numberSet
 	var inputs int32
+	t.firstInput = math.MaxInt32
 	readsAfter := batch.Forever
 	for i := range t.Targets {
 		target := &t.Targets[i]
-		inputs = max(inputs, target.Input.Number+1)
+		t.firstInput, inputs = min(t.firstInput, target.Input.Number), max(inputs, target.Input.Number+1)
 		readsAfter = min(readsAfter, target.Grid.Start-target.View.Def.Reach)
 	}
-	t.byInput = make([]int32, inputs)
+	t.byInput = make([]int32, max(0, inputs-t.firstInput))
 	t.brief = make([]briefTarget, len(t.Targets))
 	for i := range t.Targets {
 		target := &t.Targets[i]
-		t.brief[i] = briefTarget{maphash.Comparable(viewSeed, target.View), t.Limits.fewSeries(target.View.Def), t.byInput[target.Input.Number]}
+		last := &t.byInput[target.Input.Number-t.firstInput]
+		t.brief[i] = briefTarget{maphash.Comparable(viewSeed, target.View), t.Limits.fewSeries(target.View.Def), *last}
 		t.anyPrivate = t.anyPrivate || target.Input.private.Load() != nil
 		t.anyProbe = t.anyProbe || target.Probe
-		t.byInput[target.Input.Number] = int32(i + 1)
+		*last = int32(i + 1)
 		if target.Repair != nil {
 			target.Repair.addChanged(&all, target.View.Def, target.Grid, target.Feeders)
 			continue

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"vouch/internal/sched/meter"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/format"
@@ -92,7 +93,26 @@ func (c *Client) Read(ctx context.Context, places []shard.Place, requests []slab
 	return nil
 }
 
+// These answers are shorter than any other. They stand for slabs.ErrBusy and slabs.ErrTooDear.
+const busy, tooDear = "b", "d"
+
+// addTo charges the reader for its answer, which it holds from now on, however long the other owners take.
 func (c *call) addTo(responses []slabs.ReadResponse) error {
+	switch string(c.answer[:min(2, len(c.answer))]) {
+	case busy:
+		return refusal.New(refusal.Overloaded, "%v on %s; retry shortly, or narrow the query", slabs.ErrBusy, c.peer.name)
+	case tooDear:
+		responses[0].Add(givenUp(slabs.ErrTooDear))
+		return nil
+	}
+	bytes := int64(len(c.answer))
+	for i := range c.responses {
+		bytes += c.responses[i].Loaded
+		responses[i].Add(&c.responses[i])
+	}
+	if err := meter.Charge(c.ctx, meter.Cost{Bytes: bytes}); err != nil || c.responses != nil {
+		return err
+	}
 	if err := addAnswer(c.answer, responses); err != nil {
 		return refusal.New(refusal.Unavailable, "the summaries from %s cannot be read: %v; retry, or use source=exact", c.peer.name, err)
 	}

@@ -224,7 +224,7 @@ func FuzzExchange(f *testing.F) {
 			for _, b := range responses[0].Blocks {
 				_ = m.Add(b, nil)
 			}
-			_, _ = m.Block()
+			_, _ = m.AppendBlock(nil)
 		}
 	})
 }
@@ -260,6 +260,9 @@ func TestALaggingWritersBuildsGoToAnotherReplicaAndItsRefreshesDoNot(t *testing.
 		var mu sync.Mutex
 		var asked []string
 		h := &Holders{Writers: func(int) []string { return []string{"slow", "idle"} }, Exchange: func(ctx context.Context, server string, request []byte) ([]byte, error) {
+			if len(request) == 1 { // A probe has no question, and so waits for no build.
+				return nil, nil
+			}
 			mu.Lock()
 			asked = append(asked, server)
 			mu.Unlock()

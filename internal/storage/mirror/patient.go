@@ -20,7 +20,7 @@ const (
 // askPatiently is shorter than any other answer.
 var askPatiently = []byte{0}
 
-var errTakesTurns = errors.New("the mend would have to take turns")
+var errTakesTurns = errors.New("the answer would have to wait for a turn, or for room")
 
 // impatient is the slabs.Waiter of a prompt question.
 type impatient struct{}
@@ -68,7 +68,7 @@ func (r *read) lineTo(c *call) *peer {
 	key := mender{c.peer.name, len(r.requests) > 0 && (r.requests[0].Unhurried || r.requests[0].Asker == slabs.Rule)}
 	p, ok := r.menders.Load(key)
 	if !ok {
-		p, _ = r.menders.LoadOrStore(key, &peer{name: c.peer.name, exchange: r.Exchange, wait: readWait, steps: line{most: mostMends}, graphs: line{most: mostMends}})
+		p, _ = r.menders.LoadOrStore(key, &peer{name: c.peer.name, exchange: r.Exchange, wait: readWait, isPatient: true, steps: line{most: mostMends}, graphs: line{most: mostMends}})
 	}
 	return p.(*peer)
 }

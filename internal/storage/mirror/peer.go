@@ -5,9 +5,11 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/storage/shard"
+	"vouch/internal/storage/slabs"
 	"vouch/internal/wire/codec"
 )
 
@@ -17,6 +19,8 @@ const (
 	gatherFor = 5 * time.Millisecond
 	// unhealthyFor is how long an owner that has failed is the last to be asked.
 	unhealthyFor = 2 * time.Second
+	// abandonAfter is how long a patient request outlasts its last reader. Ending it closes a connection, and most end by themselves.
+	abandonAfter = time.Second
 )
 
 // A line has the calls to one server for a few steps, those for whole graphs, or those that are unhurried. A request's calls are answered
@@ -35,21 +39,25 @@ type line struct {
 // A call is one question to one owner.
 type call struct {
 	ctx       context.Context
+	leave     func() // ends that, if the call is for held views
 	peer      *peer
 	places    []shard.Place
 	question  []byte
 	graph     bool // it is for more than a few steps
 	unhurried bool
-	answer    []byte // empty if there is none
+	answer    []byte               // empty if there is none
+	responses []slabs.ReadResponse // in its place, if the owner is this server
 	done      chan<- *call
 }
 
 // A peer has the calls to one server.
 type peer struct {
-	name     string
-	exchange func(ctx context.Context, server string, request []byte) ([]byte, error)
-	wait     time.Duration // for a reply
-	linger   time.Duration // for other calls to go with the first
+	name      string
+	exchange  func(ctx context.Context, server string, request []byte) ([]byte, error)
+	here      func(context.Context, *call) // in place of that, if the server is this one
+	isPatient bool                         // its requests may take long, and end with their readers
+	wait      time.Duration                // for a reply
+	linger    time.Duration                // for other calls to go with the first
 
 	mu             sync.Mutex // guards the rest
 	steps, graphs  line
@@ -109,6 +117,12 @@ func (p *peer) send(c *call) {
 	if c.unhurried && !c.graph {
 		l = &p.unhurried
 	}
+	if p.here != nil { // Sharing a request would save it nothing.
+		sent := time.Now()
+		l.sent = append(l.sent, sent)
+		go func() { p.noteReply(l, sent, p.request([]*call{c})) }()
+		return
+	}
 	l.queue = append(l.queue, c)
 	if p.isIdle() {
 		p.owing = time.Now()
@@ -126,16 +140,19 @@ func (p *peer) drain(l *line) {
 		time.Sleep(gatherFor)
 	}
 	for calls, sent := p.take(l, true); len(calls) > 0; calls, sent = p.take(l, false) {
-		heard := p.request(calls)
-		p.mu.Lock()
-		if heard {
-			p.owing = time.Now()
-		}
-		l.usual, l.endedAt = (3*l.usual+time.Since(sent))/4, time.Now()
-		i := slices.Index(l.sent, sent)
-		l.sent = slices.Delete(l.sent, i, i+1)
-		p.mu.Unlock()
+		p.noteReply(l, sent, p.request(calls))
 	}
+}
+
+func (p *peer) noteReply(l *line, sent time.Time, heard bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if heard {
+		p.owing = time.Now()
+	}
+	l.usual, l.endedAt = (3*l.usual+time.Since(sent))/4, time.Now()
+	i := slices.Index(l.sent, sent)
+	l.sent = slices.Delete(l.sent, i, i+1)
 }
 
 // take returns the next calls that are still wanted, or gives up the caller's turn.
@@ -161,12 +178,26 @@ func (p *peer) take(l *line, first bool) (_ []*call, sent time.Time) {
 }
 
 func (p *peer) request(calls []*call) (heard bool) {
+	ctx, cancel := context.WithTimeout(context.Background(), p.wait)
+	defer cancel()
+	var readers atomic.Int64
+	readers.Store(int64(len(calls)))
+	for i := 0; i < len(calls) && p.isPatient; i++ {
+		defer context.AfterFunc(calls[i].ctx, func() {
+			if readers.Add(-1) == 0 {
+				time.AfterFunc(abandonAfter, cancel)
+			}
+		})()
+	}
+	if p.here != nil {
+		p.here(ctx, calls[0])
+		calls[0].done <- calls[0]
+		return true
+	}
 	request := []byte{readFormat}
 	for _, c := range calls {
 		request = append(binary.AppendUvarint(request, uint64(len(c.question))), c.question...)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), p.wait)
-	defer cancel()
 	reply, err := p.exchange(ctx, p.name, request)
 	d := codec.NewDecoder(reply)
 	for _, c := range calls {

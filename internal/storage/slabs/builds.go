@@ -22,8 +22,8 @@ const (
 // FewHosts is the most that a panel of single hosts has. Its graph costs less than a larger panel's step, and goes with those.
 const FewHosts = 2
 
-// longestBuild ends one that is far slower than its series explain.
-const longestBuild = time.Minute
+// LongestBuild is the deadline of a first load, from its first viewer to the writers' work. It ends a build that is far slower than its series explain.
+const LongestBuild = time.Minute
 
 var (
 	// ErrBusy means that too many builds are waiting.
@@ -41,6 +41,7 @@ type lane struct {
 
 	waiting []*build // the oldest first
 	workers int
+	busy    int   // of those, with a job
 	work    int64 // of those that are waiting or under way
 }
 
@@ -48,9 +49,11 @@ type lane struct {
 type builds struct {
 	mu                  sync.Mutex // guards the rest
 	steps, graphs, dear lane
+	ofView              map[*view][]*build // waiting or under way
 }
 
 func (all *builds) init() {
+	all.ofView = map[*view][]*build{}
 	all.steps = lane{kind: stepBuild, gatherFor: 2 * time.Millisecond, mostWorkers: 2, mostWork: 10 * DearBuild}
 	all.graphs = lane{kind: graphBuild, gatherFor: 10 * time.Millisecond, mostWorkers: 3, mostWork: 25 * DearBuild}
 	all.dear = lane{kind: dearBuild, gatherFor: 10 * time.Millisecond, mostWorkers: 1, mostWork: 25 * DearBuild}
@@ -58,6 +61,7 @@ func (all *builds) init() {
 
 // A build is some steps of a view, as of one position.
 type build struct {
+	reader   context.Context
 	view     *view
 	req      ReadRequest
 	position uint64
@@ -71,8 +75,9 @@ type build struct {
 type hostsKey struct{ count, first, last int32 }
 
 // Build holds the view of a read that has a Hold, and has what a Read at a published position would lack of it computed. It returns a
-// channel that is closed when that has ended, or nil if nothing is to be done. The work goes on if nobody waits, so a retry finds it done.
-func (s *Summaries) Build(req *ReadRequest, position uint64) (done <-chan struct{}, _ error) {
+// channel that is closed when that has ended, or nil if nothing is to be done. If the context ends before the work has begun,
+// that is dropped. Otherwise it goes on, so a retry finds it done.
+func (s *Summaries) Build(ctx context.Context, req *ReadRequest, position uint64) (done <-chan struct{}, _ error) {
 	v := s.hold(req)
 	if v == nil || v.held == nil || s.open(req.View) == nil {
 		return nil, nil // The Read says why.
@@ -86,7 +91,7 @@ func (s *Summaries) Build(req *ReadRequest, position uint64) (done <-chan struct
 		return nil, nil
 	}
 	feeders := needs[0].feeders
-	b := &build{view: v, req: *req, position: position, work: workOf(s.Feeds, needs), asked: time.Now(), done: make(chan struct{})}
+	b := &build{reader: ctx, view: v, req: *req, position: position, work: workOf(s.Feeds, needs), asked: time.Now(), done: make(chan struct{})}
 	if len(feeders) > 0 {
 		b.hosts = hostsKey{int32(len(feeders)), feeders[0].Producer, feeders[len(feeders)-1].Producer}
 	}
@@ -106,23 +111,53 @@ func (s *Summaries) enqueue(b *build) error {
 	if b.work > l.mostWork {
 		return ErrTooDear
 	}
-	isShared := func(other *build) bool { return other.view == b.view && other.req.Grid.Start <= b.req.Grid.Start }
-	if slices.ContainsFunc(l.waiting, isShared) || b.view.held.building {
-		b.work = 0 // That of the other build is most likely all that it needs.
-	}
+	b.work = b.workBeside(all.ofView[b.view])
 	const mostWaiting = 16_384
 	if l.work+b.work > l.mostWork || len(l.waiting) >= mostWaiting {
 		return ErrBusy
 	}
 	l.waiting = append(l.waiting, b)
 	l.work += b.work
+	all.ofView[b.view] = append(all.ofView[b.view], b)
 	s.staff(l)
 	return nil
 }
 
+// workBeside is the part of a build's work that is left once some other of its view has ended.
+func (b *build) workBeside(others []*build) int64 {
+	g := b.req.Grid
+	step, shared := max(g.Step, 1), int64(0)
+	for _, other := range others {
+		o := other.req.Grid
+		shared = max(shared, min(g.End, o.End)-max(g.Start, o.Start)+step)
+	}
+	return int64(float64(b.work) * (1 - float64(shared)/float64(g.End-g.Start+step)))
+}
+
+// end needs the lock.
+func (all *builds) end(l *lane, b *build) {
+	l.work -= b.work
+	close(b.done)
+	if all.ofView[b.view] = slices.DeleteFunc(all.ofView[b.view], func(other *build) bool { return other == b }); len(all.ofView[b.view]) == 0 {
+		delete(all.ofView, b.view)
+	}
+}
+
+// dropUnwanted ends the waiting builds of the views that nobody waits for any more. The caller holds the lock.
+func (all *builds) dropUnwanted(l *lane) {
+	isWanted := func(b *build) bool { return b.reader.Err() == nil }
+	l.waiting = slices.DeleteFunc(l.waiting, func(b *build) bool {
+		if isWanted(b) || slices.ContainsFunc(all.ofView[b.view], isWanted) { // Others may count on its work.
+			return false
+		}
+		all.end(l, b)
+		return true
+	})
+}
+
 // staff starts a worker, which ends when nothing is left that it can take. The caller holds the lock of the builds.
 func (s *Summaries) staff(l *lane) {
-	if l.workers < min(l.mostWorkers, len(l.waiting)) {
+	if l.workers < min(l.mostWorkers, l.busy+len(l.waiting)) {
 		l.workers++
 		go s.workOn(l)
 	}
@@ -136,8 +171,21 @@ func (s *Summaries) workOn(l *lane) {
 		}
 		time.Sleep(wait)
 		if taken != nil {
-			s.runBuilds(l.kind, taken)
+			if bug := Guard(func() error { s.runBuilds(l.kind, taken); return nil }); bug != nil {
+				s.findBug(l.kind, taken)
+			}
 			s.endBuilds(l, taken)
+		}
+	}
+}
+
+// findBug follows a job that has panicked. It runs each build alone, and closes the views of those that panic again.
+func (s *Summaries) findBug(kind Kind, all []*build) {
+	for _, b := range all {
+		if bug := Guard(func() error { s.runBuilds(kind, []*build{b}); return nil }); bug != nil {
+			s.mu.Lock()
+			s.views.close(b.view, bug.Error())
+			s.mu.Unlock()
 		}
 	}
 }
@@ -147,6 +195,7 @@ func (s *Summaries) workOn(l *lane) {
 func (s *Summaries) takeBuilds(l *lane) (taken []*build, wait time.Duration) {
 	s.builds.mu.Lock()
 	defer s.builds.mu.Unlock()
+	s.builds.dropUnwanted(l)
 	hosts := map[hostsKey]bool{}
 	var work int64
 	for _, b := range l.waiting {
@@ -171,6 +220,7 @@ func (s *Summaries) takeBuilds(l *lane) (taken []*build, wait time.Duration) {
 		b.view.held.building = true
 	}
 	if taken != nil {
+		l.busy++
 		return taken, 0
 	} else if wait <= 0 {
 		l.workers--
@@ -182,10 +232,10 @@ func (s *Summaries) endBuilds(l *lane, ended []*build) {
 	all := &s.builds
 	all.mu.Lock()
 	defer all.mu.Unlock()
+	l.busy--
 	for _, b := range ended {
 		b.view.held.building = false
-		l.work -= b.work
-		close(b.done)
+		all.end(l, b)
 	}
 	for _, other := range []*lane{&all.steps, &all.graphs, &all.dear} { // They may have builds of the same views.
 		s.staff(other)
@@ -195,7 +245,7 @@ func (s *Summaries) endBuilds(l *lane, ended []*build) {
 // runBuilds computes them together, as of the latest of their positions. The readers at the others mend what
 // has changed between, unless that is too much.
 func (s *Summaries) runBuilds(kind Kind, all []*build) {
-	ctx, cancel := context.WithTimeout(context.Background(), longestBuild)
+	ctx, cancel := context.WithTimeout(context.Background(), LongestBuild)
 	defer cancel()
 	var latest uint64
 	for _, b := range all {

@@ -26,6 +26,7 @@ type crew struct {
 	taken   atomic.Int64 // items
 	hands   atomic.Int64
 	others  sync.WaitGroup
+	bug     atomic.Pointer[error] // that one of those has met
 }
 
 // A hand is one of a crew's goroutines.
@@ -35,13 +36,17 @@ type hand struct {
 	task   *turns.Task
 }
 
-// spread returns once do has been called for each item.
+// spread returns once do has been called for each item. A panic on another core goes on in the caller, once all have ended.
 func (w *Work) spread(ctx context.Context, items int, admit func(hand int) bool, do func(_ *hand, item int)) {
 	began := w.s.Stopwatch()
 	c := &crew{ctx: ctx, help: w.s.help.Load(), kind: w.kind, items: items, do: do, admit: admit, elapsed: func() time.Duration { return w.s.Stopwatch() - began }}
 	c.hands.Store(1)
+	defer c.others.Wait()
 	c.run(0)
 	c.others.Wait()
+	if bug := c.bug.Load(); bug != nil {
+		panic(*bug)
+	}
 }
 
 func (c *crew) run(number int) {
@@ -71,7 +76,11 @@ func (c *crew) grow(task *turns.Task) {
 	isDue := c.help.Turns != nil && c.anyLeft() && c.elapsed() > time.Duration(hands)*c.growEvery()
 	if isDue && int(hands) < min(mostCores, c.help.Turns.CoresFor(task)) && c.hands.CompareAndSwap(hands, hands+1) {
 		if c.admit == nil || c.admit(int(hands)) {
-			c.others.Go(func() { c.run(int(hands)) })
+			c.others.Go(func() {
+				if bug := Guard(func() error { c.run(int(hands)); return nil }); bug != nil {
+					c.bug.Store(&bug)
+				}
+			})
 		}
 	}
 }

@@ -25,7 +25,7 @@ func (f fleet) heldRead(expr string, steps int64) *slabs.ReadRequest {
 
 func (f fleet) build(req *slabs.ReadRequest) <-chan struct{} {
 	f.t.Helper()
-	done, err := f.summaries().Build(req, f.Shards[0].Position())
+	done, err := f.summaries().Build(f.t.Context(), req, f.Shards[0].Position())
 	if err != nil || done == nil {
 		f.t.Fatalf("there is no build: %v", err)
 	}
@@ -67,7 +67,7 @@ func TestOnlyDearBuildsAreRefusedWhenDearOnesAreWaiting(t *testing.T) {
 	var err error
 	for i := 0; err == nil && i < 1000; i++ {
 		var done <-chan struct{}
-		done, err = f.summaries().Build(dear(i), f.Shards[0].Position())
+		done, err = f.summaries().Build(f.t.Context(), dear(i), f.Shards[0].Position())
 		waiting = append(waiting, done)
 	}
 	if !errors.Is(err, slabs.ErrBusy) {
@@ -84,7 +84,7 @@ func TestOnlyDearBuildsAreRefusedWhenDearOnesAreWaiting(t *testing.T) {
 	if !f.has(dear(0)) {
 		t.Error("a build for which nobody waited was lost")
 	}
-	if _, err := f.summaries().Build(f.heldRead(`sum(max_over_time(x[10m:1s]))`, 100_000), f.Shards[0].Position()); !errors.Is(err, slabs.ErrTooDear) {
+	if _, err := f.summaries().Build(f.t.Context(), f.heldRead(`sum(max_over_time(x[10m:1s]))`, 100_000), f.Shards[0].Position()); !errors.Is(err, slabs.ErrTooDear) {
 		t.Errorf("a ruinous build got %v", err)
 	}
 }

@@ -2,6 +2,7 @@ package slabs
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"vouch/internal/promql/cells"
@@ -42,7 +43,11 @@ func (j *Job) takeNeeds() {
 	w, s := j.work, j.work.s
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	all, taken := w.needs, make([]bool, len(s.views.byID)+len(s.views.free))
+	all, first, end := w.needs, int32(math.MaxInt32), int32(0)
+	for i := range all {
+		first, end = min(first, all[i].view.number), max(end, all[i].view.number+1)
+	}
+	taken := make([]bool, max(0, end-first)) // by number, from the first on
 	unasked := w.kind == NewSteps || w.kind == History
 	mayProbe := !w.kind.isOfHeld() && s.schedule.cores > 0
 	j.needs, w.needs = all[:0], nil
@@ -56,7 +61,7 @@ func (j *Job) takeNeeds() {
 		if v.closed || unasked && v.shed && v.costly() { // A probe may just have found that.
 			continue
 		}
-		if taken[v.number] {
+		if taken[v.number-first] {
 			w.needs = append(w.needs, n)
 			continue
 		}
@@ -65,10 +70,10 @@ func (j *Job) takeNeeds() {
 			repair = n.stretches()
 		}
 		steps, bytes := n.jobSize(s.Feeds, j.budget.jobBytes())
-		if first := n.grid.End - int64(steps-1)*v.step; first > n.grid.Start {
+		if start := n.grid.End - int64(steps-1)*v.step; start > n.grid.Start {
 			earlier := n
-			earlier.grid.End = first - v.step
-			n.grid.Start = first
+			earlier.grid.End = start - v.step
+			n.grid.Start = start
 			w.needs = append(w.needs, earlier)
 		}
 		if v.cells == nil {
@@ -77,7 +82,7 @@ func (j *Job) takeNeeds() {
 		probe := mayProbe && v.class != forRule && v.cost == 0 && repair == nil
 		j.task.Targets = append(j.task.Targets, feeds.Target{View: v.cells, Input: v.input, Feeders: n.feeders, Grid: n.grid, Repair: repair, Probe: probe, Bytes: bytes})
 		j.needs = append(j.needs, n)
-		taken[v.number] = true
+		taken[v.number-first] = true
 		j.expected += bytes
 		if repair != nil { // It also has the steps as they were.
 			j.expected += bytes
@@ -179,7 +184,9 @@ func (j *Job) Err() error { return j.err }
 // Abandon ends a job that has more to do.
 func (j *Job) Abandon() {
 	for _, e := range j.evaluators {
-		e.Release()
+		if e != nil { // After a panic, there may be gaps.
+			e.Release()
+		}
 	}
 	j.evaluators = nil
 	for i := range j.reserved {

@@ -8,6 +8,7 @@ import (
 
 	"vouch/internal/promql/cells"
 	"vouch/internal/promql/engine"
+	"vouch/internal/sched/share"
 	"vouch/internal/sched/turns"
 	"vouch/internal/storage/feeds"
 	"vouch/internal/wire/batch"
@@ -54,7 +55,7 @@ func (m *mend) work(f *feeds.Feeds) int64 { return m.need.work(f) + eachMended*i
 // planMends returns none if that would be too much work.
 func (x *validator) planMends(stale []need, withheld feeds.Withheld) (mends []mend, work int64) {
 	largest := int64(largestMend)
-	if x.kindOfMends() == forMend && x.s.help.Load().Turns.Delay(turns.Awaited) > longestLine {
+	if x.kindOfMends() == forMend && x.s.delayOfMends(forMend) > longestLine {
 		largest = 0
 	}
 	for _, n := range joinRepairs(x.s.Feeds, slices.Clone(stale)) {
@@ -157,9 +158,15 @@ func (x *validator) runMends(mends []mend, work int64, inTurns bool, req *ReadRe
 		}
 		if err != nil {
 			x.err = cmp.Or(x.err, ctx.Err())
+			if err == ErrBusy && x.view.held != nil { // A build would do more than the mend.
+				x.err = err
+			}
 			return false
 		}
 		x.keep(m, extents)
+		if len(m.shown) > 0 {
+			to.Loaded += int64(len(extents[0].Data))
+		}
 		if m.spares {
 			to.Spared = min(to.Spared, m.first)
 		}
@@ -174,14 +181,60 @@ func (x *validator) runMends(mends []mend, work int64, inTurns bool, req *ReadRe
 
 // checkHeldLine refuses a reader that would have to mend a held view behind too many others.
 func (s *Summaries) checkHeldLine(req *ReadRequest) error {
-	class := turns.Awaited
+	kind := forHeldMend
 	if req.IsGraph() {
-		class = turns.Graphs
+		kind = stepBuild
 	}
-	if s.help.Load().Turns.Delay(class) > longestHeldLine {
+	if s.delayOfMends(kind) > longestHeldLine {
 		return ErrBusy
 	}
 	return nil
+}
+
+// delayOfMends is how long the next of people's mends have waited for room and for a turn.
+func (s *Summaries) delayOfMends(kind Kind) time.Duration {
+	help, class := s.help.Load(), turns.Awaited
+	if kind == stepBuild {
+		class = turns.Graphs
+	}
+	return help.Room.lineOfMends(kind).Delay() + help.Turns.Delay(class)
+}
+
+// awaitRoom comes before a mend that takes turns. It keeps its memory from one to the next, so only as many begin as fit.
+// A person's mend that has waited for too long gets ErrBusy.
+func awaitRoom(ctx context.Context, line *share.Line, kind Kind, bytes int64) (share.Place, error) {
+	if place, ok := line.TryEnter(bytes); ok {
+		return place, nil
+	} else if kind == forRulesMend {
+		return line.Enter(ctx, bytes)
+	}
+	longest := longestHeldLine
+	if kind == forMend {
+		longest = longestLine
+	}
+	ctx, cancel := context.WithTimeout(ctx, longest)
+	defer cancel()
+	place, err := line.Enter(ctx, bytes)
+	if err != nil {
+		return place, ErrBusy
+	}
+	return place, nil
+}
+
+// bytes estimates what each core of a mend holds: its cells as they were and as they are, and one producer's samples and values likewise.
+func (m *mend) bytes(s *Summaries, jobBytes int64) int64 {
+	const pointBytes, assumedInterval = 16, 10_000
+	const least = 1 << 20 // An evaluator keeps the buffers of its earlier work.
+	var series int64
+	for _, feeder := range m.shown {
+		series = max(series, int64(feeder.Series))
+	}
+	s.mu.RLock()
+	steps, cellBytes := m.jobSize(s.Feeds, jobBytes)
+	s.mu.RUnlock()
+	all, def := int64(m.grid.Len()), m.view.Def
+	points := series * (all + (m.grid.End-m.grid.Start+def.Reach-def.Lag)/assumedInterval)
+	return least + min(2*cellBytes*all/int64(steps), jobBytes) + 2*pointBytes*min(points, largestMend)
 }
 
 // kindOfMends keeps a rule from waiting behind people's mends.
@@ -205,9 +258,9 @@ func (x *validator) runMend(ctx context.Context, m *mend, inTurns bool) ([]exten
 	if len(m.shown) == 0 && !m.missing() {
 		return m.stale, nil
 	}
-	s, v, budget := x.s, m.view, x.s.Budget()
+	s, v, budget, kind := x.s, m.view, x.s.Budget(), x.kindOfMends()
 	target := feeds.Target{View: &cells.View{View: v.View}, Input: v.input, Grid: m.grid, Repair: m.stretches}
-	task := &feeds.Task{Position: x.position, Limits: budget.limits(), Desk: x.kindOfMends().desk(), Targets: []feeds.Target{target}}
+	task := &feeds.Task{Position: x.position, Limits: budget.limits(), Desk: kind.desk(), Targets: []feeds.Target{target}}
 	evaluators := make([]*feeds.Evaluator, mostCores)
 	evaluatorOf := func(core int) *feeds.Evaluator {
 		if evaluators[core] == nil {
@@ -215,26 +268,41 @@ func (x *validator) runMend(ctx context.Context, m *mend, inTurns bool) ([]exten
 		}
 		return evaluators[core]
 	}
-	first := evaluatorOf(0)
+	var places [mostCores]share.Place
+	defer func() {
+		for core, e := range evaluators {
+			if e != nil {
+				e.Release()
+			}
+			places[core].Leave()
+		}
+	}()
 	if !inTurns {
+		first := evaluatorOf(0)
 		for _, feeder := range m.shown {
 			first.EvaluateAlone(feeder)
 		}
 	} else {
-		(&Work{s: s, kind: x.kindOfMends()}).spread(ctx, len(m.shown), nil, func(h *hand, i int) {
+		line, bytes := s.help.Load().Room.lineOfMends(kind), m.bytes(s, budget.jobBytes())
+		var err error
+		if places[0], err = awaitRoom(ctx, line, kind, bytes); err != nil {
+			return nil, err
+		}
+		admit := func(core int) (ok bool) {
+			places[core], ok = line.TryEnter(bytes)
+			return ok
+		}
+		evaluatorOf(0)
+		(&Work{s: s, kind: kind}).spread(ctx, len(m.shown), admit, func(h *hand, i int) {
 			h.inTurn(func() { evaluatorOf(h.number).EvaluateAlone(m.shown[i]) })
 		})
-	}
-	evaluators = slices.DeleteFunc(evaluators, func(e *feeds.Evaluator) bool { return e == nil })
-	for _, e := range evaluators {
-		defer e.Release()
-	}
-	if inTurns && ctx.Err() != nil { // Some producers have been left out.
-		return nil, ctx.Err()
+		if ctx.Err() != nil { // Some producers have been left out.
+			return nil, ctx.Err()
+		}
 	}
 	f := finishers.Get().(*finisher)
 	defer finishers.Put(f)
-	fresh, old := addUp(evaluators, target.View)
+	fresh, old := addUp(slices.DeleteFunc(slices.Clone(evaluators), func(e *feeds.Evaluator) bool { return e == nil }), target.View)
 	b, err := f.blockOf(s, &m.need, x.position, fresh, old)
 	if err != nil {
 		return nil, err

@@ -99,7 +99,7 @@ func BenchmarkOpening(b *testing.B) {
 				}
 			}
 			for _, req := range requests {
-				if done, _ := summaries.Build(req, r.Shards[0].Position()); done != nil {
+				if done, _ := summaries.Build(b.Context(), req, r.Shards[0].Position()); done != nil {
 					builds = append(builds, done)
 				}
 			}

@@ -53,11 +53,11 @@ func TestTheLineOfHeldViewsMendsHasABound(t *testing.T) {
 		req := f.heldRead(`sum(x)`, 6)
 		<-f.build(req)
 		f.pushLate(1, 3*step+1000)
-		if done, err := f.summaries().Build(req, f.Shards[0].Position()); done != nil || err != nil {
+		if done, err := f.summaries().Build(f.t.Context(), req, f.Shards[0].Position()); done != nil || err != nil {
 			t.Fatalf("without a line, it is built or refused: %v", err)
 		}
 		f.runShortOfCores()
-		if _, err := f.summaries().Build(req, f.Shards[0].Position()); !errors.Is(err, slabs.ErrBusy) {
+		if _, err := f.summaries().Build(f.t.Context(), req, f.Shards[0].Position()); !errors.Is(err, slabs.ErrBusy) {
 			t.Errorf("the error is %v", err)
 		}
 	})

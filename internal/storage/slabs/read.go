@@ -74,7 +74,7 @@ type ReadResponse struct {
 	Annotations []cells.Annotation
 	Kind        summary.Kind
 	Blocks      []block.Block // to be merged; they never change
-	Loaded      int64         // the bytes of those that were read from a shelf, and so are the reader's own
+	Loaded      int64         // the bytes of those that were read from a shelf or mended, and so are the reader's own
 
 	// These may be nil, and are set by the caller after Reset. A mend that takes turns ends with the context.
 	Waiter  Waiter

@@ -2,19 +2,24 @@ package slabs
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"vouch/internal/sched/share"
 )
 
 // A Workroom is the memory that the jobs of all a server's shards share. A job waits for what it is expected to take, and
 // while it holds any it waits for no more: what does not fit is given up, and comes again in shorter parts.
 // The room is in equal parts, so that new steps never wait for a backfill. A nil one keeps nobody waiting.
 type Workroom struct {
-	parts     [workroomParts]*semaphore.Weighted
+	parts     [workroomParts - 1]*semaphore.Weighted
 	partBytes int64
+	// Mends have the last part. Each of these lines takes its turns in one class, so none waits for a less urgent one.
+	rulesMends, mends, graphsMends *share.Line
 }
 
-const workroomParts = 4
+const workroomParts = 5
 
 // NewWorkroom returns one of a budget's WorkBytes.
 func NewWorkroom(b Budget) *Workroom {
@@ -22,8 +27,24 @@ func NewWorkroom(b Budget) *Workroom {
 	for i := range r.parts {
 		r.parts[i] = semaphore.NewWeighted(r.partBytes)
 	}
+	r.rulesMends, r.mends, r.graphsMends = share.NewLine(r.partBytes/4), share.NewLine(r.partBytes/2), share.NewLine(r.partBytes/4)
 	return r
 }
+
+func (r *Workroom) lineOfMends(kind Kind) *share.Line {
+	switch {
+	case r == nil:
+		return nil
+	case kind == forRulesMend:
+		return r.rulesMends
+	case kind == stepBuild:
+		return r.graphsMends
+	}
+	return r.mends
+}
+
+// MendsDelay is for how long the next of people's mends has waited for room.
+func (r *Workroom) MendsDelay() time.Duration { return r.lineOfMends(forMend).Delay() }
 
 func (r *Workroom) partFor(kind Kind) *semaphore.Weighted {
 	switch kind {

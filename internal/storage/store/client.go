@@ -26,10 +26,10 @@ import (
 func (s *Store) connect() {
 	client := *s.cfg.Client
 	client.Timeout, client.Transport, s.client = 0, peerTransport{cmp.Or(client.Transport, http.DefaultTransport), s}, &client
-	s.responses = &mirror.Client{Owners: s.route, InUse: s.cfg.InUse, Exchange: func(ctx context.Context, name string, request []byte) ([]byte, error) {
-		return s.exchange(ctx, name, http.MethodPost, "summaries", request)
-	}}
-	s.holders = &mirror.Holders{Writers: func(shard int) []string { return s.routes.Load().writers[shard] }, Exchange: s.sendHeld}
+	s.answers = newAnswerRooms(s.cfg.RemoteBytes)
+	s.responses = &mirror.Client{Owners: s.route, InUse: s.cfg.InUse, Exchange: s.askFor("summaries")}
+	s.holders = &mirror.Holders{Writers: func(shard int) []string { return s.routes.Load().writers[shard] }, Exchange: s.askFor("held"),
+		Self: s.cfg.Name, Open: func(ctx context.Context) func(shard.Place) *shard.Shard { return s.opener(ctx, heldWait) }}
 	s.raw = &remoteraw.Client{HTTP: s.client, MaxHeld: s.cfg.RemoteBytes, Owners: func(shard int) (urls []string) {
 		r := s.routes.Load()
 		for _, name := range r.reads[shard] {

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"runtime"
 	"strconv"
-	"sync"
 	"time"
 
 	"vouch/internal/log/placement"
@@ -45,8 +44,8 @@ func (s *Store) newMux() *http.ServeMux {
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/views", s.ofShard(serveViews))
 	mux.HandleFunc("POST "+PathPrefix+"shards/{shard}/exemplars", s.ofShard(serveExemplars))
 	mux.HandleFunc("GET "+PathPrefix+"shards/{shard}/survey", s.ofShard(serveSurvey))
-	mux.HandleFunc("POST "+PathPrefix+"summaries", exchanges(s.serveReads))
-	mux.HandleFunc("POST "+PathPrefix+"held", exchanges(s.serveHeld))
+	mux.HandleFunc("POST "+PathPrefix+"summaries", s.serveSummaries(readPositionWait, (*mirror.Responder).Reply))
+	mux.HandleFunc("POST "+PathPrefix+"held", s.serveSummaries(heldWait, s.replyOnceBuilt))
 	mux.HandleFunc("POST "+PathPrefix+"batches", s.serveBatches)
 	mux.HandleFunc("POST "+PathPrefix+"batches/refusing", s.serveBatchesWhileRefusing)
 	mux.Handle(remoteraw.PathPrefix, remoteraw.NewHandler(func(ctx context.Context, index int, position uint64) (*shard.Shard, error) {
@@ -96,15 +95,6 @@ func (s *Store) replicaAt(ctx context.Context, p shard.Place, wait time.Duration
 		return core
 	}
 	return nil
-}
-
-var owners = sync.Pool{New: func() any { return new(mirror.Responder) }}
-
-func (s *Store) serveReads(ctx context.Context, request []byte) ([]byte, error) {
-	h, deadline := owners.Get().(*mirror.Responder), now()+readPositionWait
-	defer owners.Put(h)
-	h.Open = func(p shard.Place) *shard.Shard { return s.replicaAt(ctx, p, deadline-now()) }
-	return h.Reply(ctx, nil, request)
 }
 
 func (s *Store) serveBatches(w http.ResponseWriter, req *http.Request) {

@@ -149,6 +149,7 @@ type Store struct {
 	client      *http.Client
 	responses   *mirror.Client
 	holders     *mirror.Holders
+	answers     answerRooms
 	raw         *remoteraw.Client
 	rawReads    rawstore.ReadWatch // of all replicas, which share a disk
 	groupCommit logwriter.GroupCommit

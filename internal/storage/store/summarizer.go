@@ -84,7 +84,7 @@ func restAfter(took time.Duration) time.Duration {
 func (s *summarizer) restFromRounds(ctx context.Context, took time.Duration) {
 	began, rest := now(), restAfter(took)
 	pause.For(ctx, min(took, rest))
-	for now() < began+rest && s.store.cfg.Turns.Delay(turns.Awaited) < lookEvery {
+	for now() < began+rest && s.store.cfg.Turns.Delay(turns.Awaited)+s.store.workroom.MendsDelay() < lookEvery {
 		if !pause.For(ctx, min(lookEvery, began+rest-now())) {
 			return
 		}

@@ -62,6 +62,8 @@ type Call struct {
 	Unconfirmed bool          // the client allows an answer that is
 	AsksStats   bool          // for Prometheus's statistics of a query
 	Warning     func() string // on that, or ""; nil unless it does
+
+	lent loan
 }
 
 // New returns a call whose body is yet to be read.
@@ -195,13 +197,15 @@ func (c *Call) Send(status int, contentType []string, body []byte) {
 	header := c.W.Header()
 	held := cap(body)
 	if len(body) >= minGzip && acceptsGzip(c.R.Header.Get("Accept-Encoding")) {
-		z := zippers.Get().(*zipper)
-		defer z.release()
-		body = z.compress(body)
-		held += cap(body)
+		out := compress(body)
+		defer releaseCompressed(out)
+		body = out.Bytes()
+		held = cap(body)
+		c.ReturnBuffer()
 		header.Set("Content-Encoding", "gzip")
 		header.Set("Vary", "Accept-Encoding")
 	}
+	c.lent.leaveRoom() // From here on, the outbox counts it.
 	header["Content-Type"] = contentType
 	header["Content-Length"] = []string{strconv.Itoa(len(body))}
 	c.W.WriteHeader(status)
@@ -218,28 +222,28 @@ func acceptsGzip(accepted string) bool {
 	return false
 }
 
-type zipper struct {
-	out bytes.Buffer
-	w   *gzip.Writer
+var (
+	zippers = sync.Pool{New: func() any {
+		w, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // The level is valid.
+		return w
+	}}
+	compressed = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+)
+
+// compress returns memory that is the caller's until releaseCompressed. A zipper has a megabyte of tables, which must not wait for a client.
+func compress(body []byte) *bytes.Buffer {
+	out, w := compressed.Get().(*bytes.Buffer), zippers.Get().(*gzip.Writer)
+	defer zippers.Put(w)
+	out.Reset()
+	w.Reset(out)
+	w.Write(body) // Writing to a buffer cannot fail.
+	w.Close()
+	return out
 }
 
-var zippers = sync.Pool{New: func() any {
-	w, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // The level is valid.
-	return &zipper{w: w}
-}}
-
-// compress returns memory that is the caller's until release. Writing to a buffer cannot fail.
-func (z *zipper) compress(body []byte) []byte {
-	z.out.Reset()
-	z.w.Reset(&z.out)
-	z.w.Write(body)
-	z.w.Close()
-	return z.out.Bytes()
-}
-
-func (z *zipper) release() {
-	if z.out.Cap() <= MaxPooled {
-		zippers.Put(z)
+func releaseCompressed(out *bytes.Buffer) {
+	if out.Cap() <= MaxPooled {
+		compressed.Put(out)
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"vouch/internal/sched/share"
 )
 
 const (
@@ -120,5 +122,9 @@ func (o *outbox) remove(d *delivery) {
 	}
 }
 
-// LimitReplies bounds the bytes that clients have yet to read. Zero is for the most.
-func LimitReplies(bytes int64) { outgoing.resize(int(min(cmp.Or(bytes, outboxBytes), outboxBytes))) }
+// LimitReplies bounds the bytes that clients have yet to read, and again those of the replies that are being made. Zero is for the most.
+func LimitReplies(bytes int64) {
+	bytes = min(cmp.Or(bytes, outboxBytes), outboxBytes)
+	outgoing.resize(int(bytes))
+	making.Store(share.NewLine(bytes))
+}

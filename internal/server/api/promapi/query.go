@@ -3,7 +3,7 @@ package promapi
 import (
 	"context"
 	"net/http"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -17,7 +17,7 @@ import (
 	"vouch/internal/wire/refusal"
 )
 
-var replies = sync.Pool{New: func() any { return new([]byte) }}
+var beforeData = slices.Clip([]byte(`{"status":"success","data":`))
 
 // latelyReady returns a function that believes for a moment that the server is ready. Asking takes the log's lock, and in a rush
 // dozens of queries would stand in line for that with the log itself. No answer rests on it.
@@ -38,7 +38,7 @@ func (a *handler) latelyReady() func(now time.Time) bool {
 }
 
 // queries serves instant or range queries, as grid reads them. It is the hot path: the engine
-// appends its data to a pooled buffer, the rest follows it there, and one write sends it.
+// appends its data to the call's buffer, the rest follows it there, and one write sends it.
 func (a *handler) queries(grid func(*call.Params) engine.Grid) http.HandlerFunc {
 	isReady := a.latelyReady()
 	return func(w http.ResponseWriter, r *http.Request) {
@@ -60,16 +60,14 @@ func (a *handler) queries(grid func(*call.Params) engine.Grid) http.HandlerFunc 
 			req, _, _ = a.parseQuery(c, grid)
 		}
 
-		buf := replies.Get().(*[]byte)
-		defer replies.Put(buf)
-		req.Encode = append((*buf)[:0], `{"status":"success","data":`...)
+		defer c.ReturnBuffer()
 		answer, err := a.answer(ctx, c, req)
 		if a.misdated(c) {
 			req, _, _ = a.parseQuery(c, grid)
-			req.Encode = append((*buf)[:0], `{"status":"success","data":`...)
 			answer, err = a.answer(ctx, c, req)
 		}
 		if err != nil {
+			c.ReturnBuffer()
 			f := call.Classify(err)
 			if early && f.Lagging && f.Refused != refusal.CutExpired { // It may have passed on a peer's word that the backfill is over.
 				f = call.Classify(refusal.New(refusal.Unavailable, "this server is still catching up, and %s", f.Message))
@@ -90,11 +88,9 @@ func (a *handler) queries(grid func(*call.Params) engine.Grid) http.HandlerFunc 
 			answer.Data = withStats(answer.Data, time.Since(began), c.Logged.Samples())
 		}
 		body := call.EndAnswer(answer)
+		answer.Data = nil // Only the compressed reply waits for a client that reads slowly.
 		c.Send(http.StatusOK, call.JsonType, body)
 		a.answers.WithLabelValues(string(answer.Certificate.Source)).Observe(time.Since(began).Seconds())
-		if cap(body) <= call.MaxPooled {
-			*buf = body
-		}
 	}
 }
 
@@ -140,6 +136,8 @@ func (a *handler) answer(ctx context.Context, c *call.Call, req query.Request) (
 	if b == nil {
 		return query.Unanswered(req.Options), call.ErrStarting
 	}
+	c.ReturnBuffer()
+	req.Encode, req.Buffer = beforeData, c.Buffer
 	req.Expr = engine.WithSubqueryStep(req.Expr, b.Ruler.Defaults().Interval)
 	var err error
 	if req.Expr, err = confine(ctx, b.Engine, c, req.Expr); err != nil {

@@ -62,10 +62,14 @@ func Client(owner func(shard int) *shard.Shard) *mirror.Client {
 	}
 }
 
-// Holders is Client for held views.
+// Holders is Client for held views. The asker itself is the second of those owners.
 func Holders(writer func(shard int) *shard.Shard) *mirror.Holders {
 	return &mirror.Holders{
 		Writers: ownerOf,
+		Self:    "1",
+		Open: func(context.Context) func(shard.Place) *shard.Shard {
+			return func(p shard.Place) *shard.Shard { return writer(p.Shard) }
+		},
 		Exchange: func(ctx context.Context, _ string, request []byte) ([]byte, error) {
 			h := mirror.Responder{Open: func(p shard.Place) *shard.Shard { return writer(p.Shard) }}
 			return h.ReplyOnceBuilt(ctx, nil, request)

@@ -156,7 +156,14 @@ func (w *writer) finish(g engine.Grid, notes []cells.Note, keys []string) Block 
 
 // lend is finish in memory that the next block takes.
 func (w *writer) lend(g engine.Grid, notes []cells.Note, keys []string) Block {
-	data := binary.AppendVarint(w.data[:0], g.Start)
+	w.data = append(w.appendHead(w.data[:0], g, notes, keys), w.cells...)
+	w.cells = w.cells[:0]
+	return Block{g, w.data, g.Len()}
+}
+
+// appendHead appends all that comes before the cells, once those have been written.
+func (w *writer) appendHead(data []byte, g engine.Grid, notes []cells.Note, keys []string) []byte {
+	data = binary.AppendVarint(data, g.Start)
 	data = binary.AppendUvarint(binary.AppendUvarint(data, uint64(g.Step)), uint64(g.Len()))
 	data = binary.AppendUvarint(data, uint64(len(notes)))
 	for _, n := range notes {
@@ -166,9 +173,8 @@ func (w *writer) lend(g engine.Grid, notes []cells.Note, keys []string) Block {
 	for _, group := range w.used {
 		data = appendField(data, keys[group])
 	}
-	w.data = append(data, w.cells...)
-	w.cells, w.cell, w.positions, w.used = w.cells[:0], w.cell[:0], w.positions[:0], w.used[:0]
-	return Block{g, w.data, g.Len()}
+	w.cell, w.positions, w.used = w.cell[:0], w.positions[:0], w.used[:0]
+	return data
 }
 
 func appendField[T ~string | ~[]byte](dst []byte, field T) []byte {

@@ -106,8 +106,11 @@ func (m *Merger) merge(i int, stateOf func(group int32) *summary.State) error {
 	return nil
 }
 
-// Block returns all the steps merged, without the notes. Its work follows the rows that the blocks have, and not their groups times their steps.
-func (m *Merger) Block() (b Block, err error) {
+// AppendBlock appends the data of a block with all the steps merged, and without the notes. It keeps no copy.
+// Its work follows the rows that the blocks have, and not their groups times their steps.
+func (m *Merger) AppendBlock(dst []byte) (_ []byte, err error) {
+	w := &m.writer
+	w.cells = dst
 	m.places = append(m.places[:0], make([]int32, len(m.keys))...)
 	for i := 0; i < len(m.newest) && err == nil; i++ {
 		m.states, m.present = m.states[:0], m.present[:0]
@@ -119,7 +122,9 @@ func (m *Merger) Block() (b Block, err error) {
 		}
 		m.writer.endCell()
 	}
-	return m.writer.finish(m.grid, nil, m.keys), err
+	all := w.cells
+	w.cells, w.data = nil, w.appendHead(w.data[:0], m.grid, nil, m.keys)
+	return slices.Insert(all, len(dst), w.data...), err
 }
 
 func (m *Merger) presentState(group int32) *summary.State {

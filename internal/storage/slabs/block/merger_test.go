@@ -29,8 +29,8 @@ func TestMergingGoesOnlyThroughTheGroupsThatAStepHas(t *testing.T) {
 	if err := m.Add(b, nil); err != nil {
 		t.Fatal(err)
 	}
-	merged, err := m.Block()
-	if same := bytes.Equal(merged.Data, b.Data); err != nil || !same || len(m.states) > each {
+	merged, err := m.AppendBlock([]byte("before"))
+	if same := bytes.Equal(merged, append([]byte("before"), b.Data...)); err != nil || !same || len(m.states) > each {
 		t.Errorf("a step took %d states; the same block: %v; error: %v", len(m.states), same, err)
 	}
 }
