@@ -202,6 +202,7 @@
 - [A plan changes by differences](summaries/plans-by-differences.md): Current. A change of the plan that costs what it changes.
 - [A rank sketch that replicas agree on](summaries/rank-sketch.md): Current. Quantiles with a bound on the rank, on which replicas agree.
 - [A backlog costs a panel only what it shows](summaries/readers-in-a-drain.md): Current. A panel neither reads nor caches its last steps if all is withheld there, keeps its points through the backlog of a withheld group, and shares what is left to mend.
+- [What is built for a client waits for its room first](summaries/room-before-turns.md): Current. Mends, replies to peers and replies to clients each have a line, in which they hold nothing. A reader on a writer's own server gets its blocks uncopied.
 - [Older steps on a shelf](summaries/shelves.md): Current. The steps that only an opening dashboard reads leave memory.
 - [Quantile sketches](summaries/sketches.md): Current. Quantiles with a bound on the value.
 - [Slabs in place of tables](summaries/slabs.md): Replaced in part by one-queue. One checked position for a shard in place of a table for each view, repairs on several cores, and files that only grow.
