@@ -14,10 +14,10 @@ func (p *Program) binary(e *parser.BinaryExpr) node {
 	if apply == nil && !e.Op.IsSetOperator() {
 		return nil
 	}
-	if number, ok := constant(e.RHS); ok {
+	if number, ok := Constant(e.RHS); ok {
 		return mapped(p.compile(e.LHS), operator.Filters(e), func(f float64) (float64, bool) { return apply(f, number) })
 	}
-	if number, ok := constant(e.LHS); ok {
+	if number, ok := Constant(e.LHS); ok {
 		return mapped(p.compile(e.RHS), operator.Filters(e), func(f float64) (float64, bool) { return apply(number, f) })
 	}
 	left := p.compile(e.LHS)

@@ -10,7 +10,7 @@ import (
 func (p *Program) call(e *parser.Call) node {
 	switch e.Func.Name {
 	case "vector":
-		if number, ok := constant(e.Args[0]); ok {
+		if number, ok := Constant(e.Args[0]); ok {
 			return func(*run) promql.Vector { return promql.Vector{{F: number}} }
 		}
 	case "absent":
@@ -18,7 +18,7 @@ func (p *Program) call(e *parser.Call) node {
 			return absent(operand)
 		}
 	case "histogram_quantile":
-		rank, ok := constant(e.Args[0])
+		rank, ok := Constant(e.Args[0])
 		if operand := p.compile(e.Args[1]); operand != nil && ok && 0 <= rank && rank <= 1 {
 			return histogramQuantile(rank, operand)
 		}

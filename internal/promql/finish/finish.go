@@ -125,25 +125,25 @@ func placeholder(e *parser.VectorSelector) node {
 	}
 }
 
-// constant returns the value of a scalar that is made of numbers alone.
-func constant(expr parser.Expr) (_ float64, ok bool) {
+// Constant returns the value of a scalar that is made of numbers alone.
+func Constant(expr parser.Expr) (_ float64, ok bool) {
 	switch e := expr.(type) {
 	case *parser.NumberLiteral:
 		return e.Val, true
 	case *parser.ParenExpr:
-		return constant(e.Expr)
+		return Constant(e.Expr)
 	case *parser.StepInvariantExpr:
-		return constant(e.Expr)
+		return Constant(e.Expr)
 	case *parser.BinaryExpr:
 		apply := operator.Of(e)
 		if apply == nil {
 			return 0, false
 		}
-		right, ok := constant(e.RHS) // First, since a long chain of operators leans to the left.
+		right, ok := Constant(e.RHS) // First, since a long chain of operators leans to the left.
 		if !ok {
 			return 0, false
 		}
-		left, ok := constant(e.LHS)
+		left, ok := Constant(e.LHS)
 		value, _ := apply(left, right)
 		return value, ok
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/certificate"
 	"vouch/internal/log/shardlog"
@@ -88,7 +89,8 @@ type Task struct {
 	Rule  *rule.Rule
 	Watch *whatif.Watch
 
-	stride int64 // while it catches up
+	stride      int64                   // while it catches up
+	needsGroups func(parser.Value) bool // see [whatif.Request.NeedsGroups]
 }
 
 func (t *Task) shift() int64 {
@@ -105,6 +107,7 @@ func (e *Evaluator) ask(ctx context.Context, task *Task, g engine.Grid, source c
 		req.Reading.Kind = reading.Saved
 	}
 	req.Source = source
+	req.NeedsGroups = task.needsGroups
 	req.MaxStaleness = maxStaleness
 	return e.whatIf.Query(ctx, req)
 }

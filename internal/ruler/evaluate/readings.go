@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
@@ -150,6 +151,8 @@ func (v *sight) askAgain(ctx context.Context, g engine.Grid, change func(*whatif
 		req.Grid = g
 		change(req)
 		kind = req.Reading.Kind
+		asksWhoIsLeft := kind == reading.Survivors || req.AwaitsSince != 0 // The others have their groups from the first reading.
+		req.NeedsGroups = func(parser.Value) bool { return asksWhoIsLeft }
 	})
 	switch {
 	case engine.IsClash(err) && (kind == reading.Resumed || kind == reading.Heard):

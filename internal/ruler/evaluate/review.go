@@ -5,6 +5,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/prometheus/prometheus/promql/parser"
+
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/ruler/alert"
@@ -21,12 +23,14 @@ func (e *Evaluator) Review(ctx context.Context, task *Task, s *alert.State, from
 	}
 	patient := *e
 	patient.options.Class = exact.Person // The present comes first.
-	answer, seen, err := patient.see(ctx, task, s, g, certificate.Auto)
+	// What is unknown can only take a correction back.
+	contradicts := func(value parser.Value) bool { return len(s.Review(r, g, engine.ToMatrix(value), nil)) > 0 }
+	answer, seen, err := patient.see(ctx, &Task{Rule: r, Watch: task.Watch, needsGroups: contradicts}, s, g, certificate.Auto)
 	if err == nil && answer.Certificate.Watermark < certificate.Seconds(g.End) {
 		return nil, ErrNotYet
 	}
 	var found []alert.Correction
-	if err == nil {
+	if err == nil && !answer.Bare {
 		found, err = seen.corrections(ctx, s)
 	}
 	if refused, ok := errors.AsType[*refusal.Error](err); ok && !refused.Final && refused.Reason != refusal.Incomplete {

@@ -25,14 +25,17 @@ type assumption struct {
 	watch           *Watch // or nil
 	countsDoubted   bool
 	demandsCoverage bool
+	expectsNothing  bool // the saved samples are to be tried first, if they can show that there is no result
+	needsGroups     func(parser.Value) bool
 	answer          *Answer     // nil unless the value is to be described
 	outer           *assumption // of the request that reads the recording rule whose query this is for, if any
 
 	// The rest is of one attempt.
 	query.Snapshot
-	overlay *overlay.Overlay // nil unless the reading changes some sample
-	loads   []overlay.Load   // of the query and the recording rules behind it, if it reads any
-	mu      sync.Mutex       // guards the answer's Away, to which the queries of those rules add
+	overlay   *overlay.Overlay // nil unless the reading changes some sample
+	loads     []overlay.Load   // of the query and the recording rules behind it, if it reads any
+	leftSaved bool             // the value is that of the saved samples, and is the reading's only if it is empty
+	mu        sync.Mutex       // guards the answer's Away, to which the queries of those rules add
 }
 
 // Assume returns an assumption whose value nobody describes. outer may be nil; see [query.Derived].
@@ -46,7 +49,7 @@ func (e *Engine) Assume(r reading.Reading, outer query.Assumption) query.Assumpt
 }
 
 func (a *assumption) Begin(s query.Snapshot) {
-	a.Snapshot, a.overlay, a.loads = s, nil, nil
+	a.Snapshot, a.overlay, a.loads, a.leftSaved = s, nil, nil, false
 	a.forgetAway()
 }
 
@@ -58,7 +61,9 @@ func (a *assumption) forgetAway() {
 }
 
 func (a *assumption) End() {
-	if a.answer != nil {
+	if a.leftSaved && !isEmpty(a.Answer().Value) {
+		return // It is asked again.
+	} else if a.answer != nil {
 		a.describe()
 	} else if a.outer != nil && a.outer.answer != nil {
 		away := a.overlay.Away()
@@ -84,9 +89,13 @@ func (a *assumption) Scaled(expr parser.Expr) parser.Expr {
 type marked struct {
 	expr         parser.Expr
 	onlyPresence bool
+	onlyShrinks  bool // see [overlay.OnlyShrinks]
 	uses         overlay.Uses
 	placeholders sync.Map // []markedPlaceholder by *forms.Variant
 }
+
+// mayLoseResults reports whether that is all that the reading Gone can do to the query's results on the saved samples.
+func (m *marked) mayLoseResults() bool { return m.onlyShrinks && !m.uses.AreSavedIn(reading.Gone) }
 
 func (a *assumption) marked() *marked {
 	q := a.Query()
@@ -95,6 +104,7 @@ func (a *assumption) marked() *marked {
 		m = new(marked)
 		m.expr, m.onlyPresence = reading.Mark(q.Expr, q.Rules().Counts)
 		m.uses = overlay.UsesOf(m.expr)
+		m.onlyShrinks = overlay.OnlyShrinks(m.expr)
 		q.Marked.Store(m)
 	}
 	return m
@@ -115,13 +125,13 @@ func (a *assumption) Lay() (parser.Expr, query.Overlay) {
 
 // lay sets the overlay for the snapshot's cut and grid, and returns the expression to evaluate on it.
 func (a *assumption) lay() parser.Expr {
-	a.overlay = nil
+	a.overlay, a.leftSaved = nil, false
 	expr := a.marked().expr // Even in calm, so that a rule takes its memory and its time before any host is missing.
 	var loads []overlay.Load
 	if a.outer != nil && a.reading.At != 0 { // Other readings are kept for any query, and so must not depend on this one.
 		loads = a.outer.loads
 	}
-	if !a.MayLackProducers() && loads == nil {
+	if !a.MayLackProducers() && loads == nil || a.Query().Rules() == nil && a.marked().uses.AreSavedIn(a.reading.Kind) {
 		return expr
 	}
 	fleet := a.fleet()

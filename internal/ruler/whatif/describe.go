@@ -3,6 +3,7 @@ package whatif
 import (
 	"slices"
 
+	"vouch/internal/query/coverage"
 	"vouch/internal/query/reading"
 	"vouch/internal/query/recording"
 	"vouch/internal/roster/rosterview"
@@ -13,13 +14,16 @@ import (
 // describe says what the value of a reading rests on, since nothing has been left out of it.
 func (a *assumption) describe() {
 	answer, q, g, completeness := a.answer, a.Query(), a.Grid(), a.Completeness()
-	someAreMissing := completeness.Count() > 0
+	answer.Bare = a.needsGroups != nil && q.Rules() == nil && !a.needsGroups(a.Answer().Value) // With rules, the value may be one of two.
+	someAreMissing := !answer.Bare && completeness.Count() > 0
 	answer.Away = append(a.overlay.Away(), answer.Away...)
 	answer.Settled = a.Answer().Certificate.Producers.AbsentCount == 0 || a.marked().onlyPresence
+	var fleet *overlay.Fleet
+	if someAreMissing {
+		fleet = a.fleet() // It brings the replacements up to date.
+	}
 	if a.reading.Kind == reading.Gone && someAreMissing {
-		fleet := a.fleet()
 		answer.Unheard = fleet.HasUnheard(a.readSoFar(), g.Start)
-		answer.Late = fleet.Late(a.readSoFar())
 		answer.Down = completeness.PresumesDown(g.End)
 		answer.Immovable = answer.Down && (overlay.ComparesWithClock(q.Expr) || !recording.CanResume(q.Rules()))
 		answer.Reach = max(0, g.Start-max(0, a.Reads(g).From))
@@ -35,6 +39,9 @@ func (a *assumption) describe() {
 	if someAreMissing {
 		a.Answer().Withheld = a.FallingShort()
 		answer.Missed = missedIn(a.Excused(), a.Reads(g))
+	}
+	if a.reading.Kind == reading.Gone && someAreMissing && slices.ContainsFunc(a.Answer().Withheld, func(w coverage.Withheld) bool { return w.Coverage == 0 }) {
+		answer.Late = fleet.Late(a.readSoFar())
 	}
 	if holes != nil {
 		answer.Unknown = rule.FromHoles(holes, g)

@@ -13,10 +13,12 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/cells"
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/finish"
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/summary"
 	"vouch/internal/query"
 	"vouch/internal/query/fill"
+	"vouch/internal/query/reading"
 	"vouch/internal/ruler/whatif/overlay"
 	"vouch/internal/ruler/whatif/still"
 	"vouch/internal/sched/meter"
@@ -41,6 +43,8 @@ type exchange struct {
 	kind   summary.Kind
 	shares []map[string]*groupShare // by step, and by the group's key
 	more   *exchange                // of other producers; it may be nil, or shared with other queries
+	// staysOut, if not nil, reports whether a group is no result if its extreme is no further out than some value.
+	staysOut func(extreme float64) bool
 }
 
 // A groupShare is what the producers with gaps give to one group at one step.
@@ -61,7 +65,23 @@ func (g *groupShare) add(side still.Side, s promql.Sample) {
 // A markedPlaceholder is one of a marked expression. Its selectors have the query's own lists, and say which see no made-up sample.
 type markedPlaceholder struct {
 	*plan.Placeholder
-	expr parser.Expr // of its part
+	expr     parser.Expr                // of its part
+	staysOut func(extreme float64) bool // as in an exchange
+}
+
+// staysOutOf is for a query that only compares a maximum or a minimum with a number, as in max(x) > 900. For others it returns nil.
+func staysOutOf(split *plan.Split) func(extreme float64) bool {
+	operand, limit, isAbove := overlay.Compared(split.Expr)
+	if _, isPlaceholder := operand.(*parser.VectorSelector); !isPlaceholder || len(split.Placeholders) != 1 {
+		return nil
+	}
+	switch number, ok := finish.Constant(limit); {
+	case ok && isAbove && split.Placeholders[0].Op == parser.MAX:
+		return func(extreme float64) bool { return extreme < number }
+	case ok && !isAbove && split.Placeholders[0].Op == parser.MIN:
+		return func(extreme float64) bool { return extreme > number }
+	}
+	return nil
 }
 
 // markedPlaceholders returns those that stand for the variant's, without siblings. It returns none if they do not correspond.
@@ -85,7 +105,7 @@ func (a *assumption) markedPlaceholders() (all []markedPlaceholder, _ error) {
 			return nil, err
 		}
 		h.Name = planned[i].Name
-		all = append(all, markedPlaceholder{h, expr})
+		all = append(all, markedPlaceholder{h, expr, staysOutOf(own)})
 	}
 	m.placeholders.Store(a.Variant(), all)
 	return all, nil
@@ -94,6 +114,10 @@ func (a *assumption) markedPlaceholders() (all []markedPlaceholder, _ error) {
 // Exchanges implements [query.Assumption].
 func (a *assumption) Exchanges(ctx context.Context) (map[string]fill.Exchange, error) {
 	a.overlay = nil
+	a.leftSaved = a.expectsNothing && a.reading.Kind == reading.Gone && a.MayLackProducers() && a.marked().mayLoseResults()
+	if a.leftSaved {
+		return nil, nil
+	}
 	fleet, silent, changing := a.divideReading()
 	if changing == nil && len(silent) == 0 {
 		return nil, nil
@@ -107,6 +131,7 @@ func (a *assumption) Exchanges(ctx context.Context) (map[string]fill.Exchange, e
 	all := map[string]fill.Exchange{}
 	for _, h := range placeholders {
 		x := newExchange(h, h.Grid(a.Grid()))
+		x.staysOut = h.staysOut
 		if len(silent) > 0 {
 			err = a.addStill(ctx, x, h, fleet, silent)
 		}
@@ -297,7 +322,7 @@ func (x *exchange) at(step int) iter.Seq2[string, *groupShare] {
 }
 
 // Apply changes the groups' states at a step. x may be nil. It reports false if a share cannot be taken out:
-// a minimum that was a missing producer's does not tell that of the others.
+// a minimum that was a missing producer's does not tell that of the others. It does bound it, which may be enough.
 func (x *exchange) Apply(step int, stateOf func(key string) *summary.State) bool {
 	// All is put in first, since that may give an extreme which nothing takes away.
 	for key, share := range x.at(step) {
@@ -308,7 +333,10 @@ func (x *exchange) Apply(step int, stateOf func(key string) *summary.State) bool
 		s.Include(&share.filled)
 	}
 	for key, share := range x.at(step) {
-		if x.kind != summary.Value && !share.saved.Empty() && !stateOf(key).Retract(share.saved.AppendTo(nil)) {
+		s := stateOf(key)
+		if x.kind == summary.Value || share.saved.Empty() || x.staysOut != nil && s.Floats() > 0 && x.staysOut(s.Extreme()) {
+			continue
+		} else if !s.Retract(share.saved.AppendTo(nil)) {
 			return false
 		}
 	}

@@ -26,6 +26,9 @@ func (r Request) shifted() Request {
 	r.Expr = r.Watch.text
 	r.Grid.Start -= by
 	r.Grid.End -= by
+	if needsGroups := r.NeedsGroups; needsGroups != nil {
+		r.NeedsGroups = func(value parser.Value) bool { return needsGroups(valueLater(value, by)) }
+	}
 	for _, t := range []*int64{&r.Reading.At, &r.Reading.Then.From, &r.Reading.Then.To, &r.AwaitsSince} {
 		if *t > 0 { // Or else it is not set.
 			*t = max(1, *t-by)

@@ -92,6 +92,18 @@ func (f *darkFleet) disturb() {
 	}
 }
 
+// wantAsFromRawSamples compares a rule's reading with that of a request which keeps nothing and takes no shortcut.
+func (f *darkFleet) wantAsFromRawSamples(expr string, r reading.Reading) {
+	want, wantErr := f.read(expr, r, nil, certificate.Exact)
+	if wantErr != nil || want.Certificate.Watermark < certificate.Seconds(f.Now()) {
+		return
+	}
+	got, err := f.read(expr, r, f.watches[expr], certificate.Auto)
+	if err != nil || len(got.Away) != len(want.Away) || querytest.Flatten(got.Value).Differences(querytest.Flatten(want.Value), 1e-12) != nil {
+		f.t.Fatalf("at %d, in reading %v, %s is %v (%v), and from raw samples %v", f.Now()-epoch, r, expr, got.Value, err, want.Value)
+	}
+}
+
 func FuzzKeptSharesChangeNoReading(fuzz *testing.F) {
 	exprs := []string{
 		`sum by (depot) (rate(x_total[3m]))`, `sum by (depot) (rate(x_total[3m])) > 1`, `sum(rate(x_total{code="500"}[1m])) / sum(rate(x_total[1m]))`,
@@ -109,14 +121,7 @@ func FuzzKeptSharesChangeNoReading(fuzz *testing.F) {
 			f.disturb()
 			for _, expr := range exprs {
 				for _, r := range []reading.Reading{{Kind: reading.Gone}, {Kind: reading.CarriedOn}, {Kind: reading.Unreachable, At: f.Now()}} {
-					want, wantErr := f.read(expr, r, nil, certificate.Exact)
-					if wantErr != nil || want.Certificate.Watermark < certificate.Seconds(f.Now()) {
-						continue
-					}
-					got, err := f.read(expr, r, f.watches[expr], certificate.Auto)
-					if err != nil || len(got.Away) != len(want.Away) || querytest.Flatten(got.Value).Differences(querytest.Flatten(want.Value), 1e-12) != nil {
-						t.Fatalf("seed %d, step %d: in reading %v, %s is %v (%v), and from raw samples %v", seed, step, r, expr, got.Value, err, want.Value)
-					}
+					f.wantAsFromRawSamples(expr, r)
 				}
 			}
 		}

@@ -17,7 +17,8 @@ type Watch struct {
 	// Shift is how long before a step its query is asked, in place of the request's own.
 	Shift int64
 
-	text string
+	text       string
+	hadResults bool // in the last reading Gone. It says what to try first, and changes no answer
 }
 
 // Watch finds the producers of a query.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
+	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query"
@@ -51,11 +53,15 @@ type Request struct {
 	AwaitsSince int64
 	// Watch, if not nil, is that of Expr.
 	Watch *Watch
+	// NeedsGroups, if not nil, reports whether anybody will ask, given a value, who is missing from which group. If not, the answer may be Bare.
+	NeedsGroups func(parser.Value) bool
 }
 
 // An Answer is a query's value in a reading, with what that rests on. Its Withheld has the groups that lack too many producers, though none is left out.
 type Answer struct {
 	*query.Answer
+	// Bare says that Withheld, Unheard, Down, Late and Missed have not been looked for.
+	Bare bool
 	// Undecided has the results that may or may not be there, each with all its labels and at one step.
 	Undecided []coverage.Withheld
 	// Unknown has the groups that are computed from what no reading can supply, such as time that was lost.
@@ -78,7 +84,7 @@ type Answer struct {
 	Away []reading.Lack
 	// Reach goes with Down. It is how long before a step the samples may be that it reads.
 	Reach int64
-	// Late has the times that those which are merely late have reached, if there are any.
+	// Late has the times that those which are merely late have reached, if there are any, and some group has nobody left.
 	Late *batch.Span
 	// Missed has the absent producers that have no successor and are not yet presumed down.
 	Missed Few
@@ -111,6 +117,9 @@ func (e *Engine) query(ctx context.Context, req Request, complete *sync.Map) (*A
 	ctx = lease.AskedAt(ctx, time.Now()) // One confirmation does for both evaluations.
 	shifted := req.shifted()
 	answer, err := e.evaluate(ctx, shifted, complete, false)
+	if req.Watch != nil && req.Reading.Kind == reading.Gone && err == nil {
+		req.Watch.hadResults = !isEmpty(answer.Value)
+	}
 	if err == nil && req.Reading.Kind != reading.None && len(answer.Doubted) > 0 {
 		answer, err = e.weighDoubted(ctx, shifted, answer)
 	}
@@ -121,21 +130,40 @@ func (e *Engine) query(ctx context.Context, req Request, complete *sync.Map) (*A
 	return answer, err
 }
 
-// evaluate asks the query engine once. With countsDoubted, the sent series that may be copies are taken not to be.
-func (e *Engine) evaluate(ctx context.Context, req Request, complete *sync.Map, countsDoubted bool) (_ *Answer, err error) {
-	answer := &Answer{complete: complete}
+// evaluate asks the query engine. With countsDoubted, the sent series that may be copies are taken not to be.
+//
+// Most rules have no result on most steps. Where the saved samples can show that, those of the missing producers are not read.
+func (e *Engine) evaluate(ctx context.Context, req Request, complete *sync.Map, countsDoubted bool) (*Answer, error) {
 	plain := query.Request{Expr: req.Expr, Grid: req.Grid, Options: req.Options, Quiet: req.Quiet, Own: req.Own}
 	if req.Watch != nil {
 		plain.Watch = &req.Watch.Watch
 	}
-	if req.Reading.Kind != reading.None {
-		answer.assumption = assumption{
-			engine: e, reading: req.Reading, awaitsSince: req.AwaitsSince, watch: req.Watch,
-			countsDoubted: countsDoubted, demandsCoverage: req.MinCoverage > 0, answer: answer,
+	for expectsNothing := req.Watch != nil && !req.Watch.hadResults; ; expectsNothing = false {
+		answer := &Answer{complete: complete}
+		if req.Reading.Kind != reading.None {
+			answer.assumption = assumption{
+				engine: e, reading: req.Reading, awaitsSince: req.AwaitsSince, watch: req.Watch, expectsNothing: expectsNothing,
+				countsDoubted: countsDoubted, demandsCoverage: req.MinCoverage > 0, needsGroups: req.NeedsGroups, answer: answer,
+			}
+			plain.Assumption = &answer.assumption
 		}
-		plain.Assumption = &answer.assumption
+		var err error
+		answer.Answer, err = e.queries.Query(ctx, plain)
+		leftSaved := answer.assumption.leftSaved
+		answer.assumption = assumption{} // Its overlay and its snapshot must not last as long as the answer.
+		if !leftSaved || err == nil && isEmpty(answer.Value) {
+			return answer, err
+		}
 	}
-	answer.Answer, err = e.queries.Query(ctx, plain)
-	answer.assumption = assumption{} // Its overlay and its snapshot must not last as long as the answer.
-	return answer, err
+}
+
+// isEmpty reports whether a value has no result at any step.
+func isEmpty(value parser.Value) bool {
+	switch v := value.(type) {
+	case promql.Vector:
+		return len(v) == 0
+	case promql.Matrix:
+		return len(v) == 0
+	}
+	return false
 }

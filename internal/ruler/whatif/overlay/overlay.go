@@ -143,10 +143,7 @@ func isRange(n parser.Node) bool {
 
 // eachGap visits what is missing from the time that the query reads. Nobody misses a pod that has a successor.
 func (f *Fleet) eachGap(reads batch.Span, visit func(rosterview.Absentee, rosterview.Missing)) {
-	for p := range f.Excused.Absent {
-		if !f.misses(p) {
-			continue
-		}
+	for p := range f.missed(f.Excused) {
 		for _, m := range p.Missing {
 			if isBack(m) && m.From < m.To {
 				m.Span = m.Of.Span // Between two samples, it can be filled however long it is.

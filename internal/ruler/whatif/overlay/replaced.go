@@ -18,9 +18,9 @@ func (o *Overlay) addEndings(u use, f *Fleet) {
 	if u.ranged || len(f.Replacements) == 0 { // A range passes over markers.
 		return
 	}
-	for p := range f.Completeness.Absent {
+	for p := range f.missed(f.Completeness) {
 		successor, replaced := f.Replacements[p.Key()]
-		if !replaced || p.Gone == batch.Forever || !f.misses(p) {
+		if !replaced || p.Gone == batch.Forever {
 			continue
 		}
 		for _, m := range p.Missing {

@@ -2,6 +2,8 @@ package overlay
 
 import (
 	"fmt"
+	"iter"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -19,12 +21,16 @@ type Uses struct {
 	text      string
 	readsUp   bool
 	looksBack bool // some selector takes the last value of its series
+	endable   bool // some selector has no range, even if it asks about presence
+	getsZeros bool
 }
 
 // UsesOf takes an expression that has been through [reading.Mark], and reads only saved samples.
 func UsesOf(marked parser.Expr) Uses {
 	ups, others := usesOf(marked, &Fleet{Stores: func([]*labels.Matcher) bool { return true }})
 	all := Uses{readsUp: len(ups) > 0}
+	all.endable = slices.ContainsFunc(slices.Concat(ups, others), func(u use) bool { return !u.ranged })
+	all.getsZeros = slices.ContainsFunc(ups, func(u use) bool { return !u.marked })
 	var text strings.Builder
 	for _, u := range others {
 		fmt.Fprintln(&text, u.matchers, u.marked, u.ranged, u.counter, u.sloped, u.varies)
@@ -32,6 +38,11 @@ func UsesOf(marked parser.Expr) Uses {
 	}
 	all.text = text.String()
 	return all
+}
+
+// AreSavedIn reports whether a kind of reading gives them just the saved samples, whoever is missing.
+func (u Uses) AreSavedIn(kind reading.Kind) bool {
+	return !u.getsZeros && (kind == reading.Saved || kind == reading.Gone && !u.endable)
 }
 
 // AreSeparateIn reports whether a kind of reading changes their series, and does so to each producer's whatever the step and the other producers.
@@ -58,4 +69,15 @@ func (f *Fleet) Only(missed func(id string) bool) *Fleet {
 	return &only
 }
 
-func (f *Fleet) misses(p rosterview.Absentee) bool { return f.only == nil || f.only(p.ID) }
+// missed yields those whom a report names and the fleet misses, in no order.
+func (f *Fleet) missed(c *rosterview.Completeness) iter.Seq[rosterview.Absentee] {
+	return func(yield func(rosterview.Absentee) bool) {
+		for i, list := range c.Lists {
+			for _, p := range list.Absentees {
+				if c.Names(p) && (f.only == nil || f.only(p.ID)) && !yield(c.Absentee(i, p)) {
+					return
+				}
+			}
+		}
+	}
+}

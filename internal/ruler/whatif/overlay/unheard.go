@@ -9,6 +9,9 @@ import (
 
 // eachUnheard visits what is missing from senders that could not have been heard at a step.
 func (f *Fleet) eachUnheard(reads batch.Span, step int64, visit func(rosterview.Absentee, rosterview.Missing)) {
+	if !f.Completeness.MayHaveUnheard(step) {
+		return
+	}
 	f.eachGap(reads, func(p rosterview.Absentee, m rosterview.Missing) {
 		if !isSilence(p, m) {
 			return

@@ -23,8 +23,9 @@ type silence struct {
 	ends bool // with a stale marker
 }
 
-// addZeros patches the selected targets that have a zero in what the query reads.
+// addZeros patches the selected targets that have a zero in what the query reads. A selector that asks about presence sees none.
 func (o *Overlay) addZeros(ups []use, f *Fleet) {
+	ups = slices.DeleteFunc(slices.Clone(ups), func(u use) bool { return u.marked })
 	if len(ups) == 0 {
 		return
 	}
