@@ -175,7 +175,7 @@ func (s *step) verdict(series labels.Labels, ifGone bool) verdict {
 		return isTrue // No reading below could end it, and they cost most just when many hosts are missing.
 	case short && ifGone && s.carriedOn().has(series) && s.raisedByStillness(series):
 		return unknown
-	case s.carriedOn().says(series, ifGone), s.presenceDecides(series, ifGone):
+	case s.carriedOn().says(series, ifGone), !s.gone.ReadsNoUp && s.presenceDecides(series, ifGone):
 		return verdictOf(ifGone)
 	case !ifGone:
 		return unknown
@@ -256,8 +256,11 @@ func (s *step) presenceDecides(series labels.Labels, outcome bool) bool {
 
 // survivorsDecide reports whether the hosts that are left in a series' group have made it true since the others went.
 func (s *step) survivorsDecide(series labels.Labels) bool {
+	if !s.now(reading.Survivors).says(series, true) { // It is seldom so, and that is cheaper to find than each series that is away.
+		return false
+	}
 	went, any := s.now(reading.Unreachable).firstAwayFrom(series)
-	if !any || s.Step-went < reading.SurvivorsAfter || !s.now(reading.Survivors).says(series, true) {
+	if !any || s.Step-went < reading.SurvivorsAfter {
 		return false
 	}
 	return s.view(reading.Reading{Kind: reading.Survivors, At: s.Step}, s.stepUpTo(went)).says(series, false)

@@ -33,6 +33,8 @@ type View struct {
 	Unmade bool
 	// Settled says that every reading but Heard has these results.
 	Settled bool
+	// ReadsNoUp says that it makes no difference whether a missing host counts as up. So Unreachable has the results of CarriedOn.
+	ReadsNoUp bool
 	// Named says that results which differ only in their metric's name may be different alerts.
 	Named bool
 

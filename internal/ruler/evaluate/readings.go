@@ -249,6 +249,7 @@ func viewsOf(r *rule.Rule, answer *whatif.Answer, g engine.Grid) []decide.View {
 			Late:      answer.Late,
 			Unheard:   answer.Unheard,
 			Settled:   answer.Settled,
+			ReadsNoUp: answer.ReadsNoUp,
 			Named:     named,
 		}
 	}

@@ -18,6 +18,7 @@ func (a *assumption) describe() {
 	someAreMissing := !answer.Bare && completeness.Count() > 0
 	answer.Away = append(a.overlay.Away(), answer.Away...)
 	answer.Settled = a.Answer().Certificate.Producers.AbsentCount == 0 || a.marked().onlyPresence
+	answer.ReadsNoUp = q.Rules() == nil && !a.marked().uses.ReadUp()
 	var fleet *overlay.Fleet
 	if someAreMissing {
 		fleet = a.fleet() // It brings the replacements up to date.

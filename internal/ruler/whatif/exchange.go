@@ -132,14 +132,15 @@ func (a *assumption) Exchanges(ctx context.Context) (map[string]fill.Exchange, e
 	for _, h := range placeholders {
 		x := newExchange(h, h.Grid(a.Grid()))
 		x.staysOut = h.staysOut
-		if len(silent) > 0 {
-			err = a.addStill(ctx, x, h, fleet, silent)
+		for _, alike := range silent {
+			if err := a.addStill(ctx, x, h, fleet, alike); err != nil {
+				return nil, err
+			}
 		}
-		if changing != nil && err == nil {
-			x.more, err = a.sharedExchange(ctx, h, changing)
-		}
-		if err != nil {
-			return nil, err
+		if changing != nil {
+			if x.more, err = a.sharedExchange(ctx, h, changing); err != nil {
+				return nil, err
+			}
 		}
 		all[h.Name] = x
 	}
@@ -147,19 +148,18 @@ func (a *assumption) Exchanges(ctx context.Context) (map[string]fill.Exchange, e
 }
 
 // divideReading returns the missing producers whose shares can be kept, and the overlay for the others, which may be nil.
-func (a *assumption) divideReading() (fleet *overlay.Fleet, silent stillProducers, changing *overlay.Overlay) {
+func (a *assumption) divideReading() (fleet *overlay.Fleet, silent []stillProducers, changing *overlay.Overlay) {
 	if !a.MayLackProducers() || !a.mayKeepShares() {
 		a.lay()
 		return nil, nil, a.overlay
 	}
-	if a.reading.At != 0 { // Its answer lists the series that are away.
+	if a.reading.Kind == reading.Unreachable { // Its answer lists the series that are away.
 		a.lay()
 	}
 	fleet = a.fleet()
-	silent = a.findStill(fleet)
-	if len(silent) < a.Completeness().Count() {
-		others := fleet.Only(func(id string) bool { return !silent.has(id) })
-		changing = overlay.Lay(a.reading, a.marked().expr, a.readSoFar(), others, nil)
+	silent, others := a.findStill(fleet)
+	if len(others) > 0 {
+		changing = overlay.Lay(a.reading, a.marked().expr, a.readSoFar(), fleet.Only(others), nil)
 	}
 	return fleet, silent, changing
 }

@@ -21,7 +21,8 @@ type fleetReplacements struct {
 	at, until int64 // when the last pass began, and when it is too old
 	found     map[string]coverage.Replacement
 
-	silent    map[string]bool // the producers that were known to be silent
+	silent    map[string]bool // the producers that were known to be silent, of those that somebody is new enough to have replaced
+	newest    int64           // when the last was born, at the last pass
 	positions []uint64        // of the last pass, by shard
 }
 
@@ -35,14 +36,14 @@ func (f *fleetReplacements) lacksNewcomer(shards []shard.Reader, cut []uint64) b
 	return false
 }
 
-// note reports whether a producer has fallen silent that was not known to have.
+// note reports whether a producer has fallen silent that was not known to have, and may have been replaced. In an outage hardly any may.
 func (f *fleetReplacements) note(c *rosterview.Completeness) (news bool) {
 	if f.silent == nil {
 		f.silent = map[string]bool{}
 	}
 	for _, list := range c.Lists {
 		for _, p := range list.Absentees {
-			if p.Gone != batch.Forever && !f.silent[p.ID] {
+			if p.Gone != batch.Forever && coverage.MayHaveSuccessor(p, max(f.newest, list.Newest)) && !f.silent[p.ID] {
 				f.silent[p.ID], news = true, true
 			}
 		}
@@ -79,6 +80,9 @@ func (e *Engine) pairFleet(shards []shard.Reader, outdated func(*fleetReplacemen
 		return f.found
 	}
 	f.positions = positions
+	for _, list := range fleet.Lists {
+		f.newest = max(f.newest, list.Newest)
+	}
 	f.note(fleet)
 	f.found = found
 	ended := e.queries.Now()

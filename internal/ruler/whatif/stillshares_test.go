@@ -99,7 +99,7 @@ func (f *darkFleet) wantAsFromRawSamples(expr string, r reading.Reading) {
 		return
 	}
 	got, err := f.read(expr, r, f.watches[expr], certificate.Auto)
-	if err != nil || len(got.Away) != len(want.Away) || querytest.Flatten(got.Value).Differences(querytest.Flatten(want.Value), 1e-12) != nil {
+	if err != nil || r.Kind == reading.Unreachable && len(got.Away) != len(want.Away) || querytest.Flatten(got.Value).Differences(querytest.Flatten(want.Value), 1e-12) != nil {
 		f.t.Fatalf("at %d, in reading %v, %s is %v (%v), and from raw samples %v", f.Now()-epoch, r, expr, got.Value, err, want.Value)
 	}
 }
@@ -120,7 +120,7 @@ func FuzzKeptSharesChangeNoReading(fuzz *testing.F) {
 			}
 			f.disturb()
 			for _, expr := range exprs {
-				for _, r := range []reading.Reading{{Kind: reading.Gone}, {Kind: reading.CarriedOn}, {Kind: reading.Unreachable, At: f.Now()}} {
+				for _, r := range []reading.Reading{{Kind: reading.Gone}, {Kind: reading.CarriedOn}, {Kind: reading.Unreachable, At: f.Now()}, {Kind: reading.LeftOut, At: f.Now()}, {Kind: reading.Survivors, At: f.Now()}} {
 					f.wantAsFromRawSamples(expr, r)
 				}
 			}

@@ -78,9 +78,11 @@ type Answer struct {
 	Immovable bool
 	// Settled says that no reading from Gone on can have another value.
 	Settled bool
+	// ReadsNoUp says that the query can select no `up`, and reads no recording rule.
+	ReadsNoUp bool
 	// Unscathed, if not nil, reports whether a result is computed from one producer alone, which has all its samples of that time.
 	Unscathed func(result labels.Labels, step int64) bool
-	// Away has the selected series that are missing at the At of the reading.
+	// Away has the selected series that are missing at the At of the reading Unreachable.
 	Away []reading.Lack
 	// Reach goes with Down. It is how long before a step the samples may be that it reads.
 	Reach int64

@@ -28,7 +28,7 @@ type Fleet struct {
 	// Every is the interval of the recording rule whose query it is, or 0.
 	Every int64
 
-	only func(id string) bool // see Only
+	only map[string]bool // see Only
 }
 
 // An Overlay is what a reading changes in the samples that one query reads.
@@ -236,10 +236,7 @@ func (o *Overlay) carry(producer string, m rosterview.Missing, l labels.Labels) 
 	its.firstGap = min(its.firstGap, max(m.From, 0))
 	o.readsBackTo = min(o.readsBackTo, max(m.From, 0)-2*trendWithin)
 	o.readsOnTo = max(o.readsOnTo, min(m.To, batch.Forever-joinWithin)+joinWithin)
-	if at := o.reading.At; at != 0 && covers(m.Span, at) {
-		series.awaySince = min(series.awaySince, m.From)
-		series.longAway = at-series.awaySince >= reading.SurvivorsAfter
-	}
+	series.noteAway(m.Span, o.reading.At)
 	return series
 }
 

@@ -35,6 +35,14 @@ func (p *patch) addGap(gap batch.Span) {
 	}
 }
 
+// noteAway takes one of its gaps, and the reading's At.
+func (p *patch) noteAway(gap batch.Span, at int64) {
+	if at != 0 && covers(gap, at) {
+		p.awaySince = min(p.awaySince, gap.From)
+		p.longAway = at-p.awaySince >= reading.SurvivorsAfter
+	}
+}
+
 func covers(s batch.Span, t int64) bool { return s.From < t && t <= s.To }
 
 func (p *patch) lacks(t int64) bool {

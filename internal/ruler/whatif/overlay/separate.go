@@ -40,6 +40,9 @@ func UsesOf(marked parser.Expr) Uses {
 	return all
 }
 
+// ReadUp reports whether one of them can select an `up`.
+func (u Uses) ReadUp() bool { return u.readsUp }
+
 // AreSavedIn reports whether a kind of reading gives them just the saved samples, whoever is missing.
 func (u Uses) AreSavedIn(kind reading.Kind) bool {
 	return !u.getsZeros && (kind == reading.Saved || kind == reading.Gone && !u.endable)
@@ -47,8 +50,19 @@ func (u Uses) AreSavedIn(kind reading.Kind) bool {
 
 // AreSeparateIn reports whether a kind of reading changes their series, and does so to each producer's whatever the step and the other producers.
 func (u Uses) AreSeparateIn(kind reading.Kind) bool {
-	changes := kind == reading.CarriedOn || kind == reading.Unreachable || kind == reading.Gone && u.looksBack
-	return changes && !u.readsUp
+	switch kind {
+	case reading.CarriedOn, reading.Unreachable, reading.LeftOut, reading.Survivors:
+		return !u.readsUp
+	}
+	return kind == reading.Gone && u.looksBack && !u.readsUp
+}
+
+// FateOf returns what such a reading does to a producer that is still. Two readings that give it the same fate give it the same samples.
+func FateOf(p *rosterview.Absentee, r reading.Reading) reading.Kind {
+	gap := p.Missing[0].Span
+	series := patch{gaps: []batch.Span{gap}, awaySince: batch.Forever}
+	series.noteAway(gap, r.At)
+	return series.fate(r.Kind)
 }
 
 // IsStill reports whether a whole producer is silent and lacks nothing else, and a kind of reading changes what a query reads of it.
@@ -63,7 +77,7 @@ func (f *Fleet) IsStill(p *rosterview.Absentee, kind reading.Kind, reads batch.S
 }
 
 // Only returns a fleet in which no producer is missed but some.
-func (f *Fleet) Only(missed func(id string) bool) *Fleet {
+func (f *Fleet) Only(missed map[string]bool) *Fleet {
 	only := *f
 	only.only = missed
 	return &only
@@ -74,7 +88,7 @@ func (f *Fleet) missed(c *rosterview.Completeness) iter.Seq[rosterview.Absentee]
 	return func(yield func(rosterview.Absentee) bool) {
 		for i, list := range c.Lists {
 			for _, p := range list.Absentees {
-				if c.Names(p) && (f.only == nil || f.only(p.ID)) && !yield(c.Absentee(i, p)) {
+				if (f.only == nil || f.only[p.ID]) && c.Names(p) && !yield(c.Absentee(i, p)) {
 					return
 				}
 			}

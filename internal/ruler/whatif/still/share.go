@@ -42,6 +42,9 @@ func ProducerOf(a *rosterview.Absentee, r *rosterview.View, position uint64) Pro
 	return Producer{silence{r, a.Catalog, a.Through, a.Missing[0].Span}, position, r.RevisedAt(a)}
 }
 
+// ID returns the producer's.
+func (p Producer) ID() string { return p.catalog.ID }
+
 // A Share is one producer's results for one part of a query, on some steps. It never changes once it is on a shelf.
 type Share struct {
 	of         Producer

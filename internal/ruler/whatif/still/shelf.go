@@ -25,7 +25,7 @@ const (
 type Key struct {
 	Uses  overlay.Uses
 	Part  plan.ID
-	Kind  reading.Kind
+	Kind  reading.Kind // the producer's fate; see [overlay.FateOf]
 	Every int64
 }
 
@@ -48,15 +48,14 @@ type Shelf struct {
 }
 
 // Find returns the shares that it has of some producers at a step, and the other producers.
-func (s *Shelf) Find(producers map[string]Producer, selectors []rosterview.Selector, step int64) (found map[string]*Share, lacking map[string]Producer) {
-	found = make(map[string]*Share, len(producers))
-	lacking = map[string]Producer{}
+func (s *Shelf) Find(producers []Producer, selectors []rosterview.Selector, step int64) (found []*Share, lacking []Producer) {
+	found = make([]*Share, 0, len(producers))
 	kept := *s.shares.Load()
-	for id, p := range producers {
-		if share := kept[id]; share != nil && share.holds(p, selectors, step) {
-			found[id] = share
+	for _, p := range producers {
+		if share := kept[p.ID()]; share != nil && share.holds(p, selectors, step) {
+			found = append(found, share)
 		} else {
-			lacking[id] = p
+			lacking = append(lacking, p)
 		}
 	}
 	return found, lacking
@@ -64,11 +63,11 @@ func (s *Shelf) Find(producers map[string]Producer, selectors []rosterview.Selec
 
 // AreDraining reports whether most of some producers have sent samples since their last shares, though they are still absent.
 // They are then sending their backlogs, and their next shares will not last either.
-func (s *Shelf) AreDraining(producers map[string]Producer) bool {
+func (s *Shelf) AreDraining(producers []Producer) bool {
 	kept := *s.shares.Load()
 	moved := 0
-	for id, p := range producers {
-		if share := kept[id]; share != nil && share.of.through != p.through {
+	for _, p := range producers {
+		if share := kept[p.ID()]; share != nil && share.of.through != p.through {
 			moved++
 		}
 	}
@@ -112,8 +111,18 @@ func (all *Store) Shelf(key Key, now int64) *Shelf {
 	return s
 }
 
-// Keep replaces what is on a shelf, unless the store would then take more than so many bytes.
-func (all *Store) Keep(s *Shelf, shares map[string]*Share, limit int64) {
+// Keep puts some shares on a shelf, and takes off those that end before a step, unless the store would then take more than so many bytes.
+// The others stay, since two readings of one step may each have only some of the producers. The caller has locked the shelf.
+func (all *Store) Keep(s *Shelf, found []*Share, step, limit int64) {
+	shares := make(map[string]*Share, len(found))
+	for id, share := range *s.shares.Load() {
+		if share.grid.End >= step {
+			shares[id] = share
+		}
+	}
+	for _, share := range found {
+		shares[share.of.ID()] = share
+	}
 	var bytes int64
 	for _, share := range shares {
 		bytes += share.bytes()
