@@ -74,13 +74,13 @@ func BenchmarkADarkQuarter(b *testing.B) {
 				}
 			}
 			var all time.Duration
-			line := phase.name
+			line := []any{phase.name}
 			for _, shape := range teamShapes {
 				all += took[shape[0]]
-				line += fmt.Sprintf("  %s %d", shape[0], took[shape[0]].Microseconds()/int64(services*phase.steps))
+				line = append(line, shape[0], took[shape[0]].Microseconds()/int64(services*phase.steps))
 			}
 			if phase.name != "warm" {
-				b.Log(line)
+				b.Log(line...)
 				b.ReportMetric(float64(all.Microseconds())/float64(len(rules)*phase.steps), phase.name+"-µs")
 			}
 		}

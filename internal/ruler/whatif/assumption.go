@@ -94,8 +94,10 @@ type marked struct {
 	placeholders sync.Map // []markedPlaceholder by *forms.Variant
 }
 
-// mayLoseResults reports whether that is all that the reading Gone can do to the query's results on the saved samples.
-func (m *marked) mayLoseResults() bool { return m.onlyShrinks && !m.uses.AreSavedIn(reading.Gone) }
+// mayOnlyLoseResults reports whether a kind of reading can take away results that the saved samples give, and can do nothing else.
+func (m *marked) mayOnlyLoseResults(kind reading.Kind) bool {
+	return kind == reading.Gone && m.onlyShrinks && !m.uses.AreSavedIn(kind)
+}
 
 func (a *assumption) marked() *marked {
 	q := a.Query()
@@ -131,7 +133,8 @@ func (a *assumption) lay() parser.Expr {
 	if a.outer != nil && a.reading.At != 0 { // Other readings are kept for any query, and so must not depend on this one.
 		loads = a.outer.loads
 	}
-	if !a.MayLackProducers() && loads == nil || a.Query().Rules() == nil && a.marked().uses.AreSavedIn(a.reading.Kind) {
+	lacksNobody := !a.MayLackProducers() && loads == nil
+	if lacksNobody || (a.Query().Rules() == nil && a.marked().uses.AreSavedIn(a.reading.Kind)) {
 		return expr
 	}
 	fleet := a.fleet()

@@ -114,7 +114,7 @@ func (a *assumption) markedPlaceholders() (all []markedPlaceholder, _ error) {
 // Exchanges implements [query.Assumption].
 func (a *assumption) Exchanges(ctx context.Context) (map[string]fill.Exchange, error) {
 	a.overlay = nil
-	a.leftSaved = a.expectsNothing && a.reading.Kind == reading.Gone && a.MayLackProducers() && a.marked().mayLoseResults()
+	a.leftSaved = a.expectsNothing && a.MayLackProducers() && a.marked().mayOnlyLoseResults(a.reading.Kind)
 	if a.leftSaved {
 		return nil, nil
 	}
@@ -334,7 +334,8 @@ func (x *exchange) Apply(step int, stateOf func(key string) *summary.State) bool
 	}
 	for key, share := range x.at(step) {
 		s := stateOf(key)
-		if x.kind == summary.Value || share.saved.Empty() || x.staysOut != nil && s.Floats() > 0 && x.staysOut(s.Extreme()) {
+		isNoResult := x.staysOut != nil && s.Floats() > 0 && x.staysOut(s.Extreme())
+		if x.kind == summary.Value || share.saved.Empty() || isNoResult {
 			continue
 		} else if !s.Retract(share.saved.AppendTo(nil)) {
 			return false

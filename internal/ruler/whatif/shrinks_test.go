@@ -1,6 +1,7 @@
 package whatif_test
 
 import (
+	"slices"
 	"testing"
 
 	"vouch/internal/certificate"
@@ -19,24 +20,7 @@ var thresholds = [...][]string{{
 }}
 
 func FuzzThresholdsAreReadAsFromRawSamples(fuzz *testing.F) {
-	exprs := append(thresholds[0], thresholds[1]...)
-	fuzz.Add(uint64(1))
-	fuzz.Fuzz(func(t *testing.T, seed uint64) {
-		f := newDarkFleet(t, seed, 1, 6, exprs...)
-		for step := range 40 {
-			f.step()
-			if step < 6 {
-				continue
-			}
-			f.disturb()
-			f.Backfill()
-			for _, expr := range exprs {
-				for _, r := range []reading.Reading{{Kind: reading.Gone}, {Kind: reading.CarriedOn}} {
-					f.wantAsFromRawSamples(expr, r)
-				}
-			}
-		}
-	})
+	fuzzReadings(fuzz, 1, slices.Concat(thresholds[:]...), reading.Gone, reading.CarriedOn)
 }
 
 func TestASilentHostIsNotReadForAThresholdThatNobodyReaches(t *testing.T) {

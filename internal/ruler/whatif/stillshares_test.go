@@ -110,9 +110,14 @@ func FuzzKeptSharesChangeNoReading(fuzz *testing.F) {
 		`max(max_over_time(g[2m]))`, `avg(g)`, `g > 50`, `sum(g) + sum(deriv(g[2m]))`, `sum(g)`, `sum(g offset 1m)`, `sum(changes(g[2m]))`,
 		`histogram_count(sum(rate(h[2m])))`, `count(g) < 20`,
 	}
+	fuzzReadings(fuzz, 2, exprs, reading.Gone, reading.CarriedOn, reading.Unreachable, reading.LeftOut, reading.Survivors)
+}
+
+// fuzzReadings takes some readings at each step of a fleet whose hosts come and go.
+func fuzzReadings(fuzz *testing.F, shards int, exprs []string, kinds ...reading.Kind) {
 	fuzz.Add(uint64(1))
 	fuzz.Fuzz(func(t *testing.T, seed uint64) {
-		f := newDarkFleet(t, seed, 2, 6, exprs...)
+		f := newDarkFleet(t, seed, shards, 6, exprs...)
 		for step := range 45 {
 			f.step()
 			if step < 6 {
@@ -120,8 +125,8 @@ func FuzzKeptSharesChangeNoReading(fuzz *testing.F) {
 			}
 			f.disturb()
 			for _, expr := range exprs {
-				for _, r := range []reading.Reading{{Kind: reading.Gone}, {Kind: reading.CarriedOn}, {Kind: reading.Unreachable, At: f.Now()}, {Kind: reading.LeftOut, At: f.Now()}, {Kind: reading.Survivors, At: f.Now()}} {
-					f.wantAsFromRawSamples(expr, r)
+				for _, kind := range kinds {
+					f.wantAsFromRawSamples(expr, reading.Reading{Kind: kind}.About(f.Now()))
 				}
 			}
 		}

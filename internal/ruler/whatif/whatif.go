@@ -153,7 +153,7 @@ func (e *Engine) evaluate(ctx context.Context, req Request, complete *sync.Map, 
 		answer.Answer, err = e.queries.Query(ctx, plain)
 		leftSaved := answer.assumption.leftSaved
 		answer.assumption = assumption{} // Its overlay and its snapshot must not last as long as the answer.
-		if !leftSaved || err == nil && isEmpty(answer.Value) {
+		if !leftSaved || (err == nil && isEmpty(answer.Value)) {
 			return answer, err
 		}
 	}

@@ -45,7 +45,8 @@ func (u Uses) ReadUp() bool { return u.readsUp }
 
 // AreSavedIn reports whether a kind of reading gives them just the saved samples, whoever is missing.
 func (u Uses) AreSavedIn(kind reading.Kind) bool {
-	return !u.getsZeros && (kind == reading.Saved || kind == reading.Gone && !u.endable)
+	endsNothing := kind == reading.Saved || (kind == reading.Gone && !u.endable)
+	return endsNothing && !u.getsZeros
 }
 
 // AreSeparateIn reports whether a kind of reading changes their series, and does so to each producer's whatever the step and the other producers.
@@ -88,7 +89,8 @@ func (f *Fleet) missed(c *rosterview.Completeness) iter.Seq[rosterview.Absentee]
 	return func(yield func(rosterview.Absentee) bool) {
 		for i, list := range c.Lists {
 			for _, p := range list.Absentees {
-				if (f.only == nil || f.only[p.ID]) && c.Names(p) && !yield(c.Absentee(i, p)) {
+				isMissed := f.only == nil || f.only[p.ID]
+				if isMissed && c.Names(p) && !yield(c.Absentee(i, p)) {
 					return
 				}
 			}

@@ -22,7 +22,11 @@ func OnlyShrinks(marked parser.Expr) bool {
 	}
 	operand, limit, isAbove := Compared(marked)
 	if a, ok := operand.(*parser.AggregateExpr); ok && !seesEndings(limit) {
-		return losesOnlySeries(a.Expr) && (isAbove && (a.Op == parser.MAX || a.Op == parser.COUNT) || !isAbove && a.Op == parser.MIN)
+		movesAway := a.Op == parser.MIN // from the limit, as series go
+		if isAbove {
+			movesAway = a.Op == parser.MAX || a.Op == parser.COUNT
+		}
+		return movesAway && losesOnlySeries(a.Expr)
 	}
 	return losesOnlySeries(marked)
 }
@@ -68,7 +72,8 @@ func losesOnlySeries(e parser.Expr) bool {
 func seesEndings(e parser.Expr) (sees bool) {
 	parser.Inspect(e, func(n parser.Node, path []parser.Node) error {
 		_, isSelector := n.(*parser.VectorSelector)
-		sees = sees || isSelector && !slices.ContainsFunc(path, isRange) || function.Selects.In(n)
+		isInstant := isSelector && !slices.ContainsFunc(path, isRange)
+		sees = sees || isInstant || function.Selects.In(n)
 		return nil
 	})
 	return sees
