@@ -54,10 +54,10 @@ type Config struct {
 type Message struct {
 	To string // Empty for all who listen.
 
-	kind    messageKind
-	history uint64
-	stream  int
-	repeats bool // It is not sent.
+	kind            messageKind
+	history         uint64
+	stream          int
+	repeats, trails bool // They are not sent.
 
 	// Each kind has one of these.
 	raft          *pb.Message
@@ -91,6 +91,9 @@ func (m *Message) Routine() bool {
 
 // Repeats reports whether the message matters only if an earlier one was lost, so that it may wait for the next beat.
 func (m *Message) Repeats() bool { return m.repeats }
+
+// Trails reports whether a Bulky message only tells of a commit, and may wait for the entry that is expected next.
+func (m *Message) Trails() bool { return m.trails }
 
 // Effects are what a node wants done, but for writing: see NextWrite.
 type Effects struct {

@@ -20,6 +20,8 @@ type Proposal struct {
 	Position uint64
 	Data     []byte
 	ID       uint64 // Set by Propose.
+	// Followed says that another is likely within milliseconds, and that nobody else waits for this one. It is not sent. See Message.Trails.
+	Followed bool
 
 	after uint64 // A position that was committed before it was first sent. A leader looks no further back for it.
 }
@@ -159,6 +161,9 @@ func (r *replica) take(member string, p Proposal) bool {
 			return false
 		}
 		index = r.Last.Index + 1
+	}
+	if p.Followed {
+		r.followed = index
 	}
 	r.waiting = append(r.waiting, waiter{member, index, Result{ID: p.ID, Position: h.position}})
 	r.drain()

@@ -38,6 +38,7 @@ type replica struct {
 	changed bool       // Its State differs from the last that was written.
 
 	waiting  []waiter // The proposals that it has taken as leader.
+	followed uint64   // The index of the last of those that was Followed.
 	changing uint64   // The index of the last change of members that it proposed.
 	calm     int      // For how many reviews the first owner could have led instead.
 
@@ -210,11 +211,15 @@ func (r *replica) deliver(messages ...*pb.Message) {
 		if m.GetType() == pb.MsgVoteResp && r.unwitnessed != 0 {
 			m.Context = []byte{1} // Raft has no use for it here.
 		}
-		r.node.send(r.node.memberOf(m.GetTo()), Message{kind: raftMessage, stream: r.stream, raft: m, repeats: r.acksAgain(m)})
+		r.node.send(r.node.memberOf(m.GetTo()), Message{kind: raftMessage, stream: r.stream, raft: m, repeats: r.acksAgain(m), trails: r.onlyCommitsFollowed(m)})
 		if m.GetType() == pb.MsgSnap { // If it is lost, the next append finds that out.
 			r.raft.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)
 		}
 	}
+}
+
+func (r *replica) onlyCommitsFollowed(m *pb.Message) bool {
+	return m.GetType() == pb.MsgApp && len(m.Entries) == 0 && r.followed != 0 && m.GetCommit() == r.followed
 }
 
 // acksAgain reports whether m acknowledges what the last one did. Raft answers so whenever the leader tells it of a commit.

@@ -27,6 +27,8 @@ const (
 	keepBytes = 1 << 20
 	// linger is how long a routine frame waits for the others of its beat.
 	linger = 2 * time.Millisecond
+	// trailFor outlasts the beat on which busy gateways send.
+	trailFor = 12 * time.Millisecond
 )
 
 // A Class says when a frame leaves. Frames keep their order, except that bulky ones may be overtaken by others.
@@ -34,10 +36,11 @@ type Class int
 
 // The classes.
 const (
-	Urgent  Class = iota // It leaves at once.
-	Bulky                // It gives way to the others.
-	Routine              // It leaves with the next write, or after a few milliseconds.
-	Spare                // It leaves with the next write, and causes none.
+	Urgent   Class = iota // It leaves at once.
+	Bulky                 // It gives way to the others.
+	Routine               // It leaves with the next write, or after a few milliseconds.
+	Spare                 // It leaves with the next write, and causes none.
+	Trailing              // It is Bulky, but leaves with the next write, at Hurry, or after trailFor.
 )
 
 // A listener is a connection that frames are sent on.
@@ -48,6 +51,8 @@ type listener struct {
 	mu            sync.Mutex // Guards the frames that wait.
 	urgent, bulky []byte
 	routine       bool // Some of them are.
+	trails        bool // Some are Trailing, and trailing is set.
+	trailing      *time.Timer
 }
 
 // Send queues the frame that encode appends, for one member, or for all who listen if to is empty.
@@ -70,11 +75,15 @@ func (m *Mesh) Send(to string, class Class, encode func(dst []byte) []byte) {
 // flush lets the routine frames go.
 func (m *Mesh) flush() {
 	m.flushing.Store(false)
+	m.wakeIf(func(l *listener) bool { return l.routine })
+}
+
+func (m *Mesh) wakeIf(isDue func(*listener) bool) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	for _, l := range m.listeners {
 		l.mu.Lock()
-		if l.routine {
+		if isDue(l) {
 			pause.Nudge(l.wake)
 		}
 		l.mu.Unlock()
@@ -89,7 +98,7 @@ func (l *listener) queue(class Class, encode func([]byte) []byte) {
 	defer l.mu.Unlock()
 	lane := &l.urgent
 	limit := maxUrgent
-	if class == Bulky {
+	if class == Bulky || class == Trailing {
 		lane = &l.bulky
 		limit = maxBulky
 	}
@@ -102,7 +111,17 @@ func (l *listener) queue(class Class, encode func([]byte) []byte) {
 		pause.Nudge(l.wake)
 	case Routine:
 		l.routine = true
+	case Trailing:
+		if !l.trails {
+			l.trails = true
+			l.trailing.Reset(trailFor)
+		}
 	}
+}
+
+// Hurry lets the trailing frames go.
+func (m *Mesh) Hurry() {
+	m.wakeIf(func(l *listener) bool { return l.trails })
 }
 
 func (m *Mesh) accept() {
@@ -136,6 +155,8 @@ func (m *Mesh) serve(conn net.Conn) {
 		_ = json.Unmarshal(line, &h) // It is then to nobody.
 	}
 	l := &listener{conn: conn, wake: make(chan struct{}, 1), urgent: []byte(greeting(m.cfg.InUse.Format()))}
+	l.trailing = time.AfterFunc(trailFor, func() { pause.Nudge(l.wake) })
+	l.trailing.Stop()
 	if !m.admit(h, l) {
 		if h == (hello{To: m.cfg.Name}) {
 			l.queue(Urgent, func(dst []byte) []byte { return append(dst, m.cfg.Asked()...) })
@@ -188,6 +209,8 @@ func (l *listener) write(life context.Context) {
 		if len(left) == 0 {
 			bulky, l.bulky = l.bulky, reuse(bulky)
 			left = bulky
+			l.trails = false
+			l.trailing.Stop()
 		}
 		l.mu.Unlock()
 		turn := 0

@@ -10,7 +10,8 @@ import (
 const (
 	// syncSpacing is the least time from the start of one write to that of the next. A sync costs more than the
 	// entries in it, and so does each round of messages that it sets off, so under load a short wait saves much.
-	syncSpacing = time.Millisecond
+	syncSpacing  = time.Millisecond
+	ownWriteWait = 2 * time.Millisecond
 
 	retryWrite    = 500 * time.Millisecond
 	retryRead     = time.Second
@@ -18,6 +19,31 @@ const (
 	sentinelEvery = time.Second
 	scrubEvery    = 250 * time.Millisecond
 )
+
+// An ownWrite is one that only a Followed entry of this member's own needs. That entry also needs a round trip, and meanwhile other
+// leaders' entries come. So the write waits for the next input, which is at the latest a follower's answer, and they share a sync.
+type ownWrite struct {
+	proposing bool        // such an entry, in the present input
+	limit     *time.Timer // nil unless one waits
+}
+
+// scheduleWrite ends every input. The caller holds the lock.
+func (l *Log) scheduleWrite() {
+	w := &l.ownWrite
+	mayWait := w.proposing && l.mesh != nil
+	w.proposing = false
+	switch {
+	case !l.node.WantsWrite():
+	case !mayWait:
+		pause.Nudge(l.writable)
+		if w.limit != nil {
+			w.limit.Stop()
+			w.limit = nil
+		}
+	case w.limit == nil:
+		w.limit = time.AfterFunc(ownWriteWait, func() { l.do(func() {}) })
+	}
+}
 
 // write puts the node's writes on the disk, one at a time, and a last one at Close.
 func (l *Log) write() {

@@ -67,6 +67,7 @@ type Log struct {
 	isolated  bool              // It listens to them.
 	claimed   map[string]string // The address that each member last gave for itself.
 	sleep     sleepWatch
+	ownWrite  ownWrite
 	message   *consensus.Message
 	encode    func([]byte) []byte // Encodes that.
 
@@ -209,9 +210,7 @@ func (l *Log) unlock() {
 		}
 	}
 	out.Reset()
-	if n.WantsWrite() {
-		pause.Nudge(l.writable)
-	}
+	l.scheduleWrite()
 }
 
 func classOf(m *consensus.Message) mesh.Class {
@@ -220,6 +219,8 @@ func classOf(m *consensus.Message) mesh.Class {
 		return mesh.Spare
 	case m.Routine():
 		return mesh.Routine
+	case m.Trails():
+		return mesh.Trailing
 	case m.Bulky():
 		return mesh.Bulky
 	}

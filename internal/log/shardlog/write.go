@@ -15,21 +15,35 @@ var ErrConflict = errors.New("another entry came first")
 // Append adds an entry and returns its position once a majority has synced it. It retries through elections until
 // ctx ends, and never adds the entry twice. After an error the entry may or may not be in the log. It does not keep data.
 func (l *Log) Append(ctx context.Context, stream string, data []byte) (position uint64, err error) {
-	return l.append(ctx, stream, 0, data)
+	return l.append(ctx, stream, consensus.Proposal{Data: data})
+}
+
+// AppendOneOfMany is Append for an entry that another will most likely follow within milliseconds. It takes fewer
+// syncs and messages, but the other replicas may hear of its commit only with the next entry, unless Hurry is called.
+func (l *Log) AppendOneOfMany(ctx context.Context, stream string, data []byte) (position uint64, err error) {
+	return l.append(ctx, stream, consensus.Proposal{Data: data, Followed: true})
+}
+
+// Hurry tells the other replicas of the commits that they have yet to hear of.
+func (l *Log) Hurry() {
+	if l.mesh != nil {
+		l.mesh.Hurry()
+	}
 }
 
 // AppendBy is Append for an entry that must not come after a position, however long it is held up on its way. It then
 // fails with ErrConflict. A leader of version 0.2 ignores the limit.
 func (l *Log) AppendBy(ctx context.Context, stream string, latest uint64, data []byte) error {
-	_, err := l.append(ctx, stream, latest, data)
+	_, err := l.append(ctx, stream, consensus.Proposal{Position: latest, Data: data})
 	return err
 }
 
-func (l *Log) append(ctx context.Context, stream string, latest uint64, data []byte) (position uint64, err error) {
-	if len(data) > MaxEntry {
-		return 0, fmt.Errorf("an entry of %d bytes is over the limit of %d; split it", len(data), MaxEntry)
+func (l *Log) append(ctx context.Context, stream string, p consensus.Proposal) (position uint64, err error) {
+	if len(p.Data) > MaxEntry {
+		return 0, fmt.Errorf("an entry of %d bytes is over the limit of %d; split it", len(p.Data), MaxEntry)
 	}
-	if position, err = l.propose(ctx, stream, consensus.Proposal{Kind: consensus.Append, Position: latest, Data: data}); err != nil {
+	p.Kind = consensus.Append
+	if position, err = l.propose(ctx, stream, p); err != nil {
 		return 0, fmt.Errorf("cannot append to %s: %w", stream, err)
 	}
 	return position, nil
@@ -57,6 +71,7 @@ func (l *Log) propose(ctx context.Context, name string, p consensus.Proposal) (p
 		if l.open.Err() == nil {
 			p.ID = l.node.Propose(stream, p)
 			l.results[p.ID] = done
+			l.ownWrite.proposing = p.Followed
 		}
 	})
 	result, err := await(ctx, l, done)

@@ -327,6 +327,7 @@ func (f *follower) settle() {
 		}
 	}
 	if len(f.peers.lagging(hold, awaited)) > 0 {
+		f.store.cfg.Log.Hurry()
 		r := f.replica // The timer may outlast the follower.
 		time.AfterFunc(askAfter, func() { r.askForPromises(hold, awaited) })
 	}

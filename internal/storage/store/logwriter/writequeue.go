@@ -221,6 +221,7 @@ func (l *writeQueue) fill(p *RecordInFlight, overQuotaRoom int) {
 		passes += k.Series / seriesPerByte
 		p.size = len(p.body) + passes
 		p.batches++
+		p.eager = p.eager || k.Eager
 		l.release(k)
 	}
 }

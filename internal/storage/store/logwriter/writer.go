@@ -47,6 +47,7 @@ type RecordInFlight struct {
 	size      int    // their weight
 	overQuota int    // bytes of it
 	batches   int
+	eager     bool // some of them are
 
 	Header   logrecord.Record
 	Sent     time.Duration
@@ -391,7 +392,11 @@ func (w *Writer) send(ctx context.Context, p *RecordInFlight) {
 	p.body = nil
 	limited, cancel := context.WithTimeout(ctx, AppendWait)
 	defer cancel()
-	position, err := w.cfg.Log.Append(limited, w.cfg.Stream, data)
+	appendEntry := w.cfg.Log.Append
+	if othersWait := p.Header.Flags != 0 || w.cfg.BarrierReads; p.eager && !othersWait {
+		appendEntry = w.cfg.Log.AppendOneOfMany
+	}
+	position, err := appendEntry(limited, w.cfg.Stream, data)
 	if err != nil {
 		if w.giveUp(p) && ctx.Err() == nil {
 			w.cfg.Logger.Warn("cannot append to the log; producers will send again; if this lasts, see `vouch status`", "err", err)
