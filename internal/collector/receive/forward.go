@@ -111,11 +111,14 @@ func (r *receiver) forward(ctx context.Context, proto protocol, body []byte, hel
 func (r *receiver) awaitTurn(ctx context.Context, out *outgoing, bytes int) (sending context.Context, done func(saved bool)) {
 	const longestFilling = 6000 // a little more than a Prometheus lets a request fill
 	now := r.cluster.Clock().Now().UnixMilli()
-	if out.hasSeveralHosts() {
-		if mayHaveMore := now > out.newest+longestFilling; mayHaveMore {
-			return uplink.AsBacklog(ctx), func(bool) {}
-		}
+	mayHaveMore := now > out.newest+longestFilling
+	switch several := out.hasSeveralHosts(); {
+	case several && mayHaveMore:
+		return uplink.AsBacklog(ctx), func(bool) {}
+	case several:
 		return uplink.AsQueued(ctx), func(bool) {}
+	case mayHaveMore:
+		ctx = uplink.AsQueued(ctx)
 	}
 	out.inLine.Store(true)
 	defer out.inLine.Store(false)

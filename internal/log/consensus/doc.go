@@ -42,6 +42,7 @@
 //     Only the placement and trims may do with one.
 //  3. No vote or acknowledgement leaves before the write that it stands on is synced, and no peer hears of a new
 //     history or a distrusted disk before that is synced.
+//     A replica may give its readers a user's entry before it has synced that itself, if the others have.
 //  4. An ID is never used by a disk that may have forgotten what it promised under it, except as resume and verify allow.
 //  5. Nothing but reports passes between members of different histories.
 package consensus

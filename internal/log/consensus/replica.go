@@ -33,9 +33,10 @@ type replica struct {
 	// unwitnessed, if not zero, is an index after which entries may have been committed that nobody has now. See seekWitness.
 	unwitnessed uint64
 
-	needs   uint64     // The write that holds all that it has promised so far.
-	held    []response // Oldest first.
-	changed bool       // Its State differs from the last that was written.
+	needs        uint64     // The write that holds all that it has promised so far.
+	needsToApply uint64     // The last that holds more than users' entries. See onlyAppends.
+	held         []response // Oldest first.
+	changed      bool       // Its State differs from the last that was written.
 
 	waiting  []waiter // The proposals that it has taken as leader.
 	followed uint64   // The index of the last of those that was Followed.
@@ -174,13 +175,29 @@ func (r *replica) store(m *pb.Message) {
 	if r.Last.compare(r.Floor) >= 0 {
 		r.Floor = Point{}
 	}
-	if r.needs <= r.node.synced {
-		r.deliver(m.Responses...)
-		return
+	if !r.onlyAppends(m) {
+		r.needsToApply = r.needs
 	}
 	for _, message := range m.Responses {
-		r.held = append(r.held, response{r.needs, message})
+		write := r.needs
+		if message.GetType() == pb.MsgStorageAppendResp { // It lets entries be applied once they are committed, and does not count towards that.
+			write = r.needsToApply
+		}
+		if write <= r.node.synced {
+			r.deliver(message)
+		} else {
+			r.held = append(r.held, response{write, message})
+		}
 	}
+}
+
+// onlyAppends reports whether a write changes nothing but what readers get. They need not wait for this member's disk
+// if the other two have synced it, or one slow disk would slow every ack that goes through its server.
+func (r *replica) onlyAppends(m *pb.Message) bool {
+	if !r.votes() || !raft.IsEmptySnap(m.Snapshot) || r.node.streams[r.stream] == PlacementStream {
+		return false
+	}
+	return !slices.ContainsFunc(m.Entries, func(e *pb.Entry) bool { return headerOf(e).kind != Append })
 }
 
 // write queues the entry of a slot for the disk.
@@ -192,12 +209,14 @@ func (r *replica) write(e *pb.Entry) {
 
 // release lets go of the responses whose write is synced.
 func (r *replica) release() {
-	n := 0
-	for ; n < len(r.held) && r.held[n].write <= r.node.synced; n++ {
-		r.deliver(r.held[n].message)
-	}
-	if n > 0 {
-		r.held = slices.Delete(r.held, 0, n)
+	before := len(r.held)
+	r.held = slices.DeleteFunc(r.held, func(h response) bool {
+		if h.write <= r.node.synced {
+			r.deliver(h.message)
+		}
+		return h.write <= r.node.synced
+	})
+	if len(r.held) < before {
 		r.drain()
 	}
 }

@@ -55,6 +55,13 @@ type listener struct {
 	trailing      *time.Timer
 }
 
+func newListener(conn net.Conn) *listener {
+	l := &listener{conn: conn, wake: make(chan struct{}, 1)}
+	l.trailing = time.AfterFunc(trailFor, func() { pause.Nudge(l.wake) })
+	l.trailing.Stop()
+	return l
+}
+
 // Send queues the frame that encode appends, for one member, or for all who listen if to is empty.
 func (m *Mesh) Send(to string, class Class, encode func(dst []byte) []byte) {
 	m.mu.RLock()
@@ -154,9 +161,8 @@ func (m *Mesh) serve(conn net.Conn) {
 		line, _ := r.ReadSlice('\n')
 		_ = json.Unmarshal(line, &h) // It is then to nobody.
 	}
-	l := &listener{conn: conn, wake: make(chan struct{}, 1), urgent: []byte(greeting(m.cfg.InUse.Format()))}
-	l.trailing = time.AfterFunc(trailFor, func() { pause.Nudge(l.wake) })
-	l.trailing.Stop()
+	l := newListener(conn)
+	l.urgent = []byte(greeting(m.cfg.InUse.Format()))
 	if !m.admit(h, l) {
 		if h == (hello{To: m.cfg.Name}) {
 			l.queue(Urgent, func(dst []byte) []byte { return append(dst, m.cfg.Asked()...) })

@@ -28,7 +28,7 @@ func TestRoutineFramesShareAWrite(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		conn := tally{writes: make(chan int, 10)}
-		l := &listener{conn: conn, wake: make(chan struct{}, 1)}
+		l := newListener(conn)
 		m := &Mesh{listeners: map[string]*listener{"b": l}}
 		m.flusher = time.AfterFunc(time.Hour, m.flush)
 		go l.write(ctx)
@@ -49,6 +49,10 @@ func TestRoutineFramesShareAWrite(t *testing.T) {
 		want(linger, Routine)
 		want(0, Routine, Urgent)
 		want(linger, Spare, Routine)
+		want(trailFor, Trailing, Trailing)
+		want(0, Trailing, Bulky)
+		time.AfterFunc(linger, m.Hurry)
+		want(linger, Trailing)
 
 		m.Send("b", Spare, func(dst []byte) []byte { return dst })
 		m.Send("c", Routine, nil)

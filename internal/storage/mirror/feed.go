@@ -21,8 +21,8 @@ import (
 
 // spacingPerMirror, up to mostSpacing, keeps apart the writes that acks wait for. While a whole fleet is late every record would
 // otherwise go to every mirror by itself, and bring a report to every replica. On the beat, all shards share those.
-// With a few mirrors it is less than the spacing of records, so that an ack does not wait for two beats.
-const spacingPerMirror, mostSpacing = 3 * time.Millisecond, 50 * time.Millisecond
+// With a few mirrors it is less than the gateways' beat, so that an ack does not wait for two.
+const spacingPerMirror, mostSpacing = time.Millisecond, 50 * time.Millisecond
 
 // feedEvery is how far a mirror's watermark may lag. What acks are waiting for goes at once.
 const feedEvery = 100 * time.Millisecond
