@@ -34,7 +34,7 @@ func TestOneSlowDiskOfThreeHoldsUpNeitherAcksNorItsOwnReaders(t *testing.T) {
 	for slow := range 3 {
 		w := started(t, 1, 3)
 		w.trimming = false
-		w.run(2 * second)
+		w.run(15 * second) // The first owner leads by then. An election does wait for disks.
 		m := w.Members[slow]
 		m.SyncTime = 800
 		for i := range 20 {
