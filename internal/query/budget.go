@@ -36,8 +36,10 @@ func (e *Engine) RequestBytes() int64 { return e.room.Used() }
 // CacheLimit is the most memory for prepared queries and their results.
 func (e *Engine) CacheLimit() int64 { return e.cache.limit }
 
-// CacheBytes is that of prepared queries, their results and the steps of recording rules.
-func (e *Engine) CacheBytes() int64 { return e.cache.bytes.Load() + e.ruleBytes.Load() + e.TileBytes() }
+// CacheBytes is that of prepared queries, their results, their counts of absent producers and the steps of recording rules.
+func (e *Engine) CacheBytes() int64 {
+	return e.cache.bytes.Load() + e.ruleBytes.Load() + e.TileBytes() + e.coverageRoom.Used()
+}
 
 // Metered returns a context for a request other than a query, such as a lookup, whose work is then
 // inside the same budget. The caller calls done when the work has ended.

@@ -35,7 +35,7 @@ func (a *cutState) coverageCache() *coverage.Cache {
 	if a.ownCache != nil {
 		return a.ownCache
 	}
-	return &a.query.selectorState.Coverage
+	return a.query.selectorState.Coverage.In(a.coverageRoom)
 }
 
 // reachesMoved reports whether a shard that the query needs has moved any time after one.

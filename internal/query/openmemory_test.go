@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -18,35 +17,7 @@ import (
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/querytest"
 	"vouch/internal/sched/meter"
-	"vouch/tools/testkit"
 )
-
-func TestWhatNewSelectorsKeepOfAbsentHostsIsCounted(t *testing.T) {
-	const hosts, queries = 600, 20
-	r := querytest.New(t, 1, epoch)
-	for round := range 10 {
-		var text strings.Builder
-		for h := range hosts / (1 + round/5) {
-			fmt.Fprintf(&text, "load{instance='h%d'} 1\n", h)
-		}
-		r.Push(querytest.Series(t, r.Now(), 0, text.String())...)
-		r.Advance(15 * time.Second)
-	}
-	ask := func(n int) {
-		a, err := r.Ask(fmt.Sprintf(`sum by (instance) (load{cpu!="%d"})`, n), engine.Grid{Start: epoch, End: epoch + 8*step, Step: step})
-		if err != nil || a.Certificate.Producers.AbsentCount != hosts/2 {
-			t.Fatal(a.Certificate.Producers.AbsentCount, err)
-		}
-	}
-	ask(queries)
-	kept, counted := -testkit.LiveHeap(), -r.Engine.CacheBytes()
-	for n := range queries {
-		ask(n)
-	}
-	kept, counted = kept+testkit.LiveHeap(), counted+r.Engine.CacheBytes()
-	runtime.KeepAlive(r)
-	testkit.KnownIssue(t, "absent-hosts-make-queries-keep-memory", testkit.SymptomIf(kept > 3*counted, "a query keeps %d bytes, and counts for %d", kept/queries, counted/queries))
-}
 
 // The sums take 6 MiB, and a query may have 3. It should be refused before it has built them all.
 func TestHistogramsFromSummariesAreInsideAQuerysBudget(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
+	"vouch/internal/query/coverage"
 	"vouch/internal/query/spread"
 	"vouch/internal/query/wording"
 	"vouch/internal/sched/admission"
@@ -99,6 +100,7 @@ type Engine struct {
 	loads        atomic.Int64 // under way
 	lookedBehind atomic.Int64 // see noteIfBehind
 
+	coverageRoom  *coverage.Room // Cleanups hold it, and must not hold the engine
 	wordingBudget wording.Budget
 
 	scatterCost int64
@@ -114,6 +116,7 @@ func New(cfg Config) *Engine {
 	size := cmp.Or(cfg.Memory, math.MaxInt64)
 	e := &Engine{cfg: cfg, history: xxhash.Sum64String(cfg.History), scatterCost: scatterCost,
 		ruleBytes: new(atomic.Int64), cache: cache{limit: min(maxCacheBytes, size.Results())}, room: share.Room{Bytes: min(roomBytes(), size.Requests())}}
+	e.coverageRoom = &coverage.Room{Limit: size.Coverage()}
 	e.tiles.init(size.Tiles())
 	return e
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
@@ -16,11 +17,21 @@ const maxCounts = 64
 // cache gives the same answers. It saves most if all its completeness reports are of the same selectors. It is safe
 // for concurrent use.
 type Cache struct {
+	room atomic.Pointer[Room] // nil if it lasts only as long as a request
+
 	mu     sync.Mutex
 	counts map[string]*producerCount
 	paired *pairing
 
 	inventories map[string]*inventory
+}
+
+// In returns the cache, which from then on keeps only what a room has space for.
+func (m *Cache) In(room *Room) *Cache {
+	if m.room.Load() == nil {
+		m.room.Store(room)
+	}
+	return m
 }
 
 func (m *Cache) inventory(o *origin) *inventory {
@@ -30,7 +41,8 @@ func (m *Cache) inventory(o *origin) *inventory {
 		if m.inventories == nil || len(m.inventories) == maxCounts {
 			m.inventories = map[string]*inventory{}
 		}
-		m.inventories[o.key] = &inventory{values: map[uint64]struct{}{}}
+		v := &inventory{values: map[uint64]struct{}{}}
+		v.lease, m.inventories[o.key] = leaseFor(v, m.room.Load()), v
 	}
 	return m.inventories[o.key]
 }
@@ -45,7 +57,7 @@ func (m *Cache) producerCount(o *operand) *producerCount {
 			m.counts = map[string]*producerCount{}
 		}
 		t = &producerCount{operand: o}
-		m.counts[key] = t
+		t.lease, m.counts[key] = leaseFor(t, m.room.Load()), t
 	}
 	t.idle = 0
 	return t
@@ -57,13 +69,27 @@ func (m *Cache) Sweep() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	maps.DeleteFunc(m.counts, func(_ string, t *producerCount) bool {
-		t.idle++
+		if t.idle++; t.idle > idleSweeps {
+			t.lease.end()
+		}
 		return t.idle > idleSweeps
 	})
-	maps.DeleteFunc(m.inventories, func(_ string, v *inventory) bool { return !v.isWorthKeeping() })
+	maps.DeleteFunc(m.inventories, func(_ string, v *inventory) bool {
+		keep := len(m.counts) > 0 && v.isWorthKeeping()
+		if !keep {
+			v.lease.end()
+		}
+		return !keep
+	})
 	if len(m.counts) == 0 {
-		m.counts = nil
-		m.inventories = nil
+		m.counts, m.inventories = nil, nil
+		m.unpair()
+	}
+}
+
+func (m *Cache) unpair() {
+	if m.paired != nil {
+		m.paired.lease.end()
 		m.paired = nil
 	}
 }
@@ -73,6 +99,7 @@ type pairing struct {
 	lists []*rosterview.ProducerList
 	since int64 // the first successor of the retired producers that it names
 	found map[string]Replacement
+	lease *lease
 }
 
 // pairing returns nil if nobody can have been replaced.
@@ -86,10 +113,15 @@ func (m *Cache) pairing(r *rosterview.Completeness, producerLabel string) *pairi
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if p := m.paired; p == nil || p.since != since || !slices.Equal(p.lists, r.Lists) {
-		m.paired = &pairing{slices.Clone(r.Lists), since, Replacements(r, producerLabel)}
+	if p := m.paired; p != nil && p.since == since && slices.Equal(p.lists, r.Lists) {
+		return p
 	}
-	return m.paired
+	m.unpair()
+	p := &pairing{lists: slices.Clone(r.Lists), since: since, found: Replacements(r, producerLabel)}
+	if p.lease = leaseFor(p, m.room.Load()); p.lease.renew(p.bytes(), true) {
+		m.paired = p
+	}
+	return p
 }
 
 // of is for a pairing that may be nil. By is nil for one who has not been replaced.

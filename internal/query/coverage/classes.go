@@ -2,13 +2,10 @@ package coverage
 
 import (
 	"cmp"
-	"encoding/binary"
-	"hash/maphash"
 	"maps"
 	"slices"
 
 	"vouch/internal/roster/rosterview"
-	"vouch/internal/wire/batch"
 )
 
 // A group is one result of the operand.
@@ -19,6 +16,9 @@ type group struct {
 	blind   bool     // see blindLabel
 	classes []*class // that count producers
 	alone   *class   // of those that feed no other; nil until it is needed
+
+	row  int32  // on the desk, if that has it there
+	seen uint64 // the classification's visit at which it was last counted
 }
 
 // A class is the producers that feed the same groups. All the hosts of a service have the same
@@ -42,8 +42,10 @@ func (c *class) has(g *group) bool {
 	return found
 }
 
-func (c *class) hasAll(other *class) bool {
-	return c == other || !slices.ContainsFunc(other.groups, func(g *group) bool { return !c.has(g) })
+func (c *class) noteLacks(some bool, producers int) {
+	if some {
+		c.lacking += producers
+	}
 }
 
 // countIn has a class's groups take account of it.
@@ -55,98 +57,80 @@ func (c *class) countIn() *class {
 	return c
 }
 
-// A classification has an operand's groups, and the class of each part of a producer.
+// A classification has an operand's groups, and the classes of its producers.
 type classification struct {
 	groups  []*group
+	sorted  int // so many of the first groups are in the order of their patterns
 	byHash  map[uint64]*group
-	classes map[uint64]*class
-	sheds   int
+	classes map[uint64]*class // by the sum of their groups' hashes
+	visit   uint64
+
+	textBytes, followedBytes int64 // of the groups' labels, and of the footprints
 
 	// These only save time.
-	known  map[part]*class // of the absentees' parts, since hosts that flap come again
-	signed map[signature]*class
-}
-
-// A signature is the same for parts that feed the same groups.
-type signature struct {
-	hash    uint64              // of what sign gives, or of the places of the series
-	catalog *rosterview.Catalog // that has those places
+	known    map[part]*class                    // of the absentees' parts that no footprint has
+	followed map[*rosterview.Catalog]*footprint // of the absentees, unless the operand only picks labels
 }
 
 func newClassification() classification {
-	return classification{byHash: map[uint64]*group{}, classes: map[uint64]*class{}, known: map[part]*class{}, signed: map[signature]*class{}}
+	return classification{byHash: map[uint64]*group{}, classes: map[uint64]*class{}, known: map[part]*class{}, followed: map[*rosterview.Catalog]*footprint{}}
 }
 
-func (all *classification) size() int { return len(all.classes) + len(all.known) + len(all.signed) }
+func (all *classification) size() int {
+	return len(all.groups) + len(all.classes) + len(all.known) + len(all.followed)
+}
 
-// shed drops what no count rests on. Under a backlog, each piece that arrives makes a new part.
+// shed drops what no count rests on.
 func (all *classification) shed() {
-	all.sheds++
-	clear(all.known)
-	clear(all.signed)
+	all.known, all.followed = map[part]*class{}, map[*rosterview.Catalog]*footprint{}
+	all.followedBytes = 0
 	maps.DeleteFunc(all.classes, func(_ uint64, c *class) bool { return !c.counts })
 }
 
+// sortGroups spares each query the sorting of what it withholds.
+func (all *classification) sortGroups() {
+	if all.sorted < len(all.groups) {
+		slices.SortFunc(all.groups, func(a, b *group) int { return a.pattern.compare(b.pattern) })
+		all.sorted = len(all.groups)
+	}
+}
+
 func (t *producerCount) find(p part) *class {
-	if c := t.known[p]; c != nil {
-		return c
-	}
-	key, ok := t.signatureOf(p)
-	if c := t.signed[key]; ok && c != nil {
-		return c
-	}
-	c, timeless := t.classify(p)
-	if ok && timeless {
-		t.signed[key] = c
-	}
-	return c
+	return t.classWith(t.appendGroups(make([]*group, 0, 32), p)...)
 }
 
-func (o *operand) signatureOf(p part) (_ signature, ok bool) {
-	text, picksLabels := o.sign(make([]byte, 0, 512), p)
-	if picksLabels {
-		return signature{hash: maphash.Bytes(seed, text)}, true
-	}
-	isLack := p.missed != batch.Span{}
-	if !isLack || p.absence.HasUnlisted() {
-		return signature{}, false
-	}
-	for i := range o.sources {
-		o.sources[i].selector.MissingPlaces(p.catalog, p.absence, func(place int) { text = binary.AppendUvarint(text, uint64(1+place)) })
-		text = append(text, 0)
-	}
-	return signature{maphash.Bytes(seed, text), p.catalog}, true
-}
-
-// classify also reports whether the class is the same whatever time the part has missed.
-func (t *producerCount) classify(p part) (_ *class, timeless bool) {
-	p.timed = new(bool)
-	_, patterns := t.feeds(p, t.fleet)
-	groups := make([]*group, len(patterns))
-	for i, pattern := range patterns {
-		groups[i] = t.group(pattern)
-	}
-	slices.SortFunc(groups, func(a, b *group) int { return cmp.Compare(a.hash, b.hash) })
-	return t.classWith(groups...), !*p.timed
-}
-
-func (t *producerCount) group(p Pattern) *group {
-	hash := p.hash()
-	if t.byHash[hash] == nil {
-		_, blind := p.find(blindLabel)
-		t.byHash[hash] = &group{pattern: unmarked(p), hash: hash, own: t.owns(p), blind: blind}
-		t.groups = append(t.groups, t.byHash[hash])
-	}
-	return t.byHash[hash]
-}
-
+// remember is for the parts that no footprint has.
 func (t *producerCount) remember(p part) *class {
 	c := t.known[p]
 	if c == nil {
-		c = t.find(p)
+		c = t.classify(p)
 		t.known[p] = c
 	}
 	return c
+}
+
+func (t *producerCount) classify(p part) *class {
+	var groups []*group
+	f := t.fleet.of(p.catalog)
+	for i := range t.sources {
+		t.each(&t.sources[i], p, f, func(pattern Pattern) { groups = append(groups, t.group(pattern)) })
+	}
+	return t.classWith(groups...)
+}
+
+// group does not keep the pattern.
+func (t *producerCount) group(p Pattern) *group {
+	hash := p.hash()
+	g := t.byHash[hash]
+	if g == nil {
+		_, blind := p.find(blindLabel)
+		g = &group{pattern: unmarked(p), hash: hash, own: t.owns(p), blind: blind}
+		t.byHash[hash], t.groups = g, append(t.groups, g)
+		for i := 0; i < len(p) && !t.picks; i++ { // Otherwise they are the catalogs'.
+			t.textBytes += int64(len(p[i].Name) + len(p[i].Value) + 2)
+		}
+	}
+	return g
 }
 
 // classOf returns the class that counts for one group alone.
@@ -157,15 +141,21 @@ func (all *classification) classOf(g *group) *class {
 	return g.alone
 }
 
-// classWith takes groups by their hashes.
+// classWith takes groups in any order, and some of them twice. It changes the list, and does not keep it.
 func (all *classification) classWith(groups ...*group) *class {
-	text := make([]byte, 0, 256)
+	all.visit++
+	var hash uint64
+	distinct := groups[:0]
 	for _, g := range groups {
-		text = binary.LittleEndian.AppendUint64(text, g.hash)
+		if g.seen != all.visit {
+			g.seen, hash, distinct = all.visit, hash+g.hash, append(distinct, g)
+		}
 	}
-	hash := maphash.Bytes(seed, text)
-	if all.classes[hash] == nil {
-		all.classes[hash] = &class{groups: slices.Clone(groups)}
+	c := all.classes[hash]
+	if c == nil {
+		c = &class{groups: slices.Clone(distinct)}
+		slices.SortFunc(c.groups, func(a, b *group) int { return cmp.Compare(a.hash, b.hash) })
+		all.classes[hash] = c
 	}
-	return all.classes[hash]
+	return c
 }

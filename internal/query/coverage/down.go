@@ -31,7 +31,7 @@ type outage struct {
 
 // outagesOf returns those of an absentee from the horizon on. They matter only once it is down, which in most incidents is never.
 func (t *producerCount) outagesOf(a *rosterview.Absentee) (all []outage) {
-	if t.firstDown(a) >= t.ceiling {
+	if !t.isExact() {
 		return nil
 	}
 	for _, m := range a.Missing {
@@ -39,11 +39,11 @@ func (t *producerCount) outagesOf(a *rosterview.Absentee) (all []outage) {
 		if !some || !t.reaches(down.To) || !t.knowsGroups(m.Of) {
 			continue
 		}
-		groups := t.remember(t.partOf(a.Base(), m))
+		groups := t.find(t.partOf(a.Base(), m))
 		if m.Of != nil && !a.LacksAll(m.Of) {
-			groups = t.starved(a, m, besideOnceDown(a, m))
+			groups = t.classWith(t.starved(a, m, besideOnceDown(a, m))...)
 		}
-		steps := t.appendMissing(nil, []lack{{Missing: rosterview.Missing{Span: down}}})
+		steps := t.appendMissing(nil, []rosterview.Missing{{Span: down}})
 		all = append(all, outage{groups, steps, m.Of != nil && !m.Of.Open()})
 	}
 	return all
@@ -76,14 +76,14 @@ func (t *producerCount) enterOutages(a *rosterview.Absentee, outages []outage, r
 			left = t.classWith(slices.DeleteFunc(slices.Clone(left.groups), func(g *group) bool { return !t.isLeftUnfed(g, a, replaced.By) })...).countIn()
 		}
 		for _, steps := range o.steps {
-			left.timeline.add(steps, stepCount{down: 1}, sign)
+			t.add(&left.timeline, steps, stepCount{down: 1}, sign)
 		}
 	}
 }
 
 // isLeftUnfed reports whether a group is of something that an absentee had, and that its successor should have and does not.
 func (t *producerCount) isLeftUnfed(g *group, a *rosterview.Absentee, successor *rosterview.Catalog) bool {
-	return !g.own && !g.pattern.rulesOut(a.Catalog, successor) && !t.remember(part{catalog: successor}).has(g) && g.pattern.setsApart(a.Catalog, successor)
+	return !g.own && !g.pattern.rulesOut(a.Catalog, successor) && !t.footprintOf(successor).own.has(g) && g.pattern.setsApart(a.Catalog, successor)
 }
 
 // appendPastOutages appends the steps at which a producer that has come back since was down, and so not complete in a group.

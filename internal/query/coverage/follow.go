@@ -29,7 +29,14 @@ const (
 )
 
 // unmarked returns the pattern of a group's results.
-var unmarked = drop(sideLabel, hiderLabel, blindLabel)
+func unmarked(p Pattern) (results Pattern) {
+	for i, l := range p {
+		if l.Name != sideLabel && l.Name != hiderLabel && l.Name != blindLabel {
+			results = append(slices.Grow(results, len(p)-i), l)
+		}
+	}
+	return results
+}
 
 // A hop is one operator on the way from a selector up to its operand's results.
 type hop struct {
@@ -159,8 +166,9 @@ type follower struct {
 	indexes map[*hop]map[uint64][]trail // the partners by their key; nil if some are not known
 	beyond  map[passage][]trail
 	// credit grows with each series and shrinks with each match, so that no join takes the square of its series.
-	credit int
-	effort *effort // shared with the followers that come from it
+	credit  int
+	crowded bool    // some series has used up more than its own credit
+	effort  *effort // shared with the followers that come from it
 }
 
 // An effort is the work on one producer count. That holds a lock, and so cannot wait for the request's budget. Instead it
@@ -297,6 +305,7 @@ func (f *follower) across(t trail, h, until *hop) (ends []trail, known bool) {
 		return nil, false
 	}
 	f.credit -= len(partners)
+	f.crowded = f.crowded || len(partners) > creditPerSeries/2
 	if f.credit < 0 {
 		return f.pay(nil), true
 	}
@@ -336,6 +345,7 @@ func keepsApart(trails []trail, same int, steps batch.Span) bool {
 func (f *follower) pay(ends []trail) []trail {
 	f.effort.spend(nil, 32*len(ends))
 	f.credit -= len(ends)
+	f.crowded = f.crowded || f.credit < 0 || len(ends) > creditPerSeries/2
 	if f.credit < 0 {
 		f.credit = 0
 		return []trail{{blind: true, during: always}}

@@ -87,15 +87,20 @@ func mostlyCopies(r *rosterview.Completeness) bool {
 }
 
 // putBack takes a report's copies of catalogs out again, with the pairing that was made of them. No budget has room for keeping them.
-func (t *producerCount) putBack(r *rosterview.Completeness, start int64, was *pairing) {
+func (t *producerCount) putBack(r *rosterview.Completeness, was *pairing) {
 	if t.fleet.used() || t.fleet.effort.overrun() { // Nothing else is kept.
-		t.pairing = was
 		return
 	}
 	t.excuse(was)
-	t.follow(r.Plain, start)
+	t.tidy(r.Plain, t.horizon)
+	t.follow(r.Plain)
 	maps.DeleteFunc(t.known, func(p part, _ *class) bool { return r.Copies[p.catalog] })
-	maps.DeleteFunc(t.signed, func(s signature, _ *class) bool { return r.Copies[s.catalog] })
+	for c := range r.Copies {
+		if f := t.followed[c]; f != nil {
+			t.followedBytes -= f.bytes()
+			delete(t.followed, c)
+		}
+	}
 }
 
 // missedRun returns the steps of g at which something that an absentee lacks may count against a source's groups, if there are some.

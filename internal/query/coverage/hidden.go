@@ -118,12 +118,14 @@ type inventory struct {
 	mu      sync.Mutex
 	seen    []*rosterview.ProducerList // by shard
 	values  map[uint64]struct{}        // by their patterns' hashes
-	isShown bool                       // one of them was, at the last look
+	lease   *lease
+	isShown bool // one of them was, at the last look
 }
 
 func (v *inventory) firstHidden(o *origin, report *rosterview.Completeness, since map[uint64]int64) int64 {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	defer v.fit()
 	first := batch.Never
 	v.isShown = false
 	take := func(hash uint64) {
@@ -160,6 +162,13 @@ func (v *inventory) firstHidden(o *origin, report *rosterview.Completeness, sinc
 		return batch.Forever
 	}
 	return first
+}
+
+// fit empties it unless there is room.
+func (v *inventory) fit() {
+	if !v.lease.renew(v.bytes(), true) {
+		v.seen, v.values = nil, map[uint64]struct{}{}
+	}
 }
 
 // isWorthKeeping is false if it may be held up by values that no series has any longer.

@@ -37,11 +37,13 @@ func (t *producerCount) withholdWithin(e *effort, r *rosterview.Completeness, re
 	defer t.mu.Unlock()
 	t.fleet = followFleet(r, t.producerLabel)
 	t.fleet.effort = e
+	t.desk = desks.Get().(*desk)
+	defer t.leave(g)
+	t.tidy(r, g.Start)
 	t.lookAheadTo(g.End)
-	t.follow(r, g.Start)
-	defer t.leave()
+	t.follow(r)
 	if r.Plain != nil {
-		defer t.putBack(r, g.Start, t.pairing)
+		defer t.putBack(r, t.pairing)
 	}
 	doubts := t.doubts(by)
 	if len(doubts) == 0 {
@@ -83,6 +85,7 @@ func (t *producerCount) doubts(by policy) (doubts []*group) {
 		mayHaveNobody := by.forClients && down > 0 && steady <= 0
 		return !mayHaveNobody && covered(max(steady, 0), lacking, g.needs(by.least))
 	}
+	t.sortGroups()
 	for _, g := range t.groups {
 		for !safe(g) {
 			if g.own || !t.countMore() {
@@ -152,7 +155,7 @@ func (t *producerCount) lit(r *rosterview.Completeness, dark map[uint64]bool, st
 		return c.steady() > 0 || h.present > 0
 	}
 	for a := range r.RetiredAbsent {
-		if t.lastStep(a.Gone) >= start && slices.ContainsFunc(t.remember(part{catalog: a.Base()}).groups, shown) {
+		if t.lastStep(a.Gone) >= start && slices.ContainsFunc(t.keepFootprint(a.Base()).own.groups, shown) {
 			return true
 		}
 	}

@@ -387,3 +387,16 @@ func (o twin) retired(r *listing, group uint64, d *doubt, g engine.Grid) {
 		}
 	}
 }
+
+// feeds returns the groups that a part of a producer feeds.
+func (o *operand) feeds(of part, fleet *follower) (groups []uint64, patterns []Pattern) {
+	seen, f := map[uint64]bool{}, fleet.of(of.catalog)
+	for i := range o.sources {
+		o.each(&o.sources[i], of, f, func(p Pattern) {
+			if group := p.hash(); !seen[group] {
+				seen[group], groups, patterns = true, append(groups, group), append(patterns, slices.Clone(p))
+			}
+		})
+	}
+	return groups, patterns
+}

@@ -2,7 +2,6 @@ package coverage
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -29,6 +28,8 @@ type operand struct {
 	// relabels says that a result may have the producer label with some other producer's value.
 	relabels bool
 	joins    bool // some series feed a group only while others are there
+	besides  bool // likewise, and they match on all their labels
+	picks    bool // all its sources have a by
 	expr     parser.Expr
 	key      atomic.Pointer[string] // worked out when first asked for
 }
@@ -40,7 +41,6 @@ type part struct {
 	ended   bool // with no absence: those that have, too
 	// missed is the time that they lack, if that bears on the series that they are joined to. Otherwise only present ones count.
 	missed batch.Span
-	timed  *bool // if not nil, it is set once that time has been looked at
 }
 
 // partOf returns the part that something missing is about.
@@ -58,9 +58,6 @@ func (o *operand) partOf(c *rosterview.Catalog, m rosterview.Missing) part {
 func (p part) meets(s *source, during batch.Span) bool {
 	if p.ended || during == always {
 		return true
-	}
-	if p.timed != nil {
-		*p.timed = true
 	}
 	if p.missed == (batch.Span{}) {
 		return during.To == batch.Forever
@@ -108,6 +105,8 @@ func newOperand(e parser.Expr, producerLabel string) *operand {
 			o.sources = append(o.sources, own)
 		}
 	}
+	o.besides = slices.ContainsFunc(o.sources, func(s source) bool { return s.beside != nil })
+	o.picks = !slices.ContainsFunc(o.sources, func(s source) bool { return s.by == nil })
 	return o
 }
 
@@ -296,7 +295,7 @@ func (o *operand) identity() string {
 			fmt.Fprintf(&b, "%d %d %t,", other.lag, other.window, other.pinned)
 		}
 	}
-	if slices.ContainsFunc(o.sources, func(s source) bool { return s.by == nil }) {
+	if !o.picks {
 		b.WriteString(o.expr.String())
 	}
 	o.key.Store(new(b.String()))
@@ -395,42 +394,4 @@ func (s *source) refusedGroups(a *rosterview.Absence, merged bool) (groups []Pat
 		groups = append(groups, drop(unknown...)(s.groupOf(set, nil)))
 	}
 	return groups, unknown == nil && (!more || s.by != nil)
-}
-
-// sign appends the values that decide which groups a part feeds, which is far cheaper than making those. It
-// reports false unless the groups are just picked labels.
-func (o *operand) sign(dst []byte, of part) (_ []byte, ok bool) {
-	unlisted := of.absence.HasUnlisted()
-	if of.ended || unlisted || slices.ContainsFunc(o.sources, func(s source) bool { return s.by == nil }) {
-		return dst, false
-	}
-	for _, s := range o.sources {
-		names := make([]string, 0, 8)
-		values := make([]string, 0, 8)
-		for _, by := range s.by {
-			names = append(names, by.Name)
-			values = append(values, "")
-		}
-		s.selector.Values(of.catalog, of.absence, names, values, func() {
-			dst = append(dst, 1)
-			for _, v := range values {
-				dst = append(binary.AppendUvarint(dst, uint64(len(v))), v...)
-			}
-		})
-		dst = append(dst, 0)
-	}
-	return dst, true
-}
-
-// feeds returns the groups that a part of a producer feeds.
-func (o *operand) feeds(of part, fleet *follower) (groups []uint64, patterns []Pattern) {
-	seen, f := map[uint64]bool{}, fleet.of(of.catalog)
-	for i := range o.sources {
-		o.each(&o.sources[i], of, f, func(p Pattern) {
-			if group := p.hash(); !seen[group] {
-				seen[group], groups, patterns = true, append(groups, group), append(patterns, slices.Clone(p))
-			}
-		})
-	}
-	return groups, patterns
 }

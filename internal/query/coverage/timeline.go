@@ -24,8 +24,10 @@ func (h stepCount) plus(o stepCount, sign int) stepCount {
 
 // A timeline is a count for every time that a step can have, and so serves any grid.
 type timeline struct {
-	levels  []edge // in order, each with the count after it
-	pending []edge // each with the change at it
+	first   stepCount // before any edge. The levels leave it out
+	isDraft bool      // it is only read from its pending edges
+	levels  []edge    // in order, each with the count after it
+	pending []edge    // each with the change at it
 }
 
 type edge struct {
@@ -33,27 +35,24 @@ type edge struct {
 	stepCount
 }
 
-// add counts somebody in, or with a sign of -1 out again, at the steps in a span.
-func (l *timeline) add(span batch.Span, h stepCount, sign int) {
-	if span.From >= span.To {
+// change merges what it can at once, since an absentee that is entered anew has mostly the edges that it had.
+func (l *timeline) change(after int64, h stepCount, sign int) {
+	if after == batch.Never {
+		l.first = l.first.plus(h, sign)
 		return
 	}
-	l.change(span.From, h, sign)
-	l.change(span.To, h, -sign)
-	if len(l.pending) > 2*len(l.levels)+1024 {
-		l.settle()
-	}
-}
-
-// change merges what it can at once, since one span mostly begins where the last began or ended.
-func (l *timeline) change(after int64, h stepCount, sign int) {
 	for i := len(l.pending) - 1; i >= max(0, len(l.pending)-8); i-- {
 		if e := &l.pending[i]; e.after == after {
-			e.stepCount = e.plus(h, sign)
+			if e.stepCount = e.plus(h, sign); e.stepCount == (stepCount{}) {
+				*e, l.pending = l.pending[len(l.pending)-1], l.pending[:len(l.pending)-1]
+			}
 			return
 		}
 	}
 	l.pending = append(l.pending, edge{after, stepCount{}.plus(h, sign)})
+	if len(l.pending) > 2*len(l.levels)+1024 && !l.isDraft {
+		l.settle()
+	}
 }
 
 func (l *timeline) settle() {
@@ -91,5 +90,5 @@ func (l *timeline) at(step int64) (h stepCount, through int64) {
 	if i > 0 {
 		h = l.levels[i-1].stepCount
 	}
-	return h, through
+	return h.plus(l.first, 1), through
 }

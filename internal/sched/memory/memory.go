@@ -58,6 +58,9 @@ func (s Size) Connections() int64 { return s.heap() / 4 }
 // Results is the share of prepared queries and their cached points.
 func (s Size) Results() int64 { return s.heap() / 10 }
 
+// Coverage is the share of what queries remember of the producers that their groups lack.
+func (s Size) Coverage() int64 { return s.heap() / 20 }
+
 // Tiles is the share of the steps of recording rules.
 func (s Size) Tiles() int64 { return s.heap() / 10 }
 
