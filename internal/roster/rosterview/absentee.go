@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/internal/roster/absence"
+	"vouch/internal/roster/evidence"
 	"vouch/internal/wire/batch"
 )
 
@@ -38,11 +39,13 @@ type Absentee struct {
 	trailing         trailing
 
 	// What follows from Missing.
-	latest  latestAbsence
-	always  bool  // every answer names it
-	whole   int64 // if so, it lacks nothing for that reason up to here
-	partial bool  // it has an Absence
-	delayed bool
+	latest    latestAbsence
+	always    bool  // every answer names it
+	whole     int64 // if so, it lacks nothing for that reason up to here
+	partial   bool  // it has an Absence
+	delayed   bool
+	delaysAll bool           // whoever selects one of its series selects a delayed one
+	grade     evidence.Grade // its catalog's
 }
 
 // An idHead is the first bytes of an ID, which mostly settle its order without the two further cache misses.
@@ -121,10 +124,12 @@ func (a Absentee) shared() *Absentee {
 	a.head, a.latest = headOf(a.ID), latestAbsence{Span: batch.Span{From: batch.Forever, To: math.MinInt64}}
 	a.always, a.whole = false, batch.Forever
 	a.partial = false
-	a.delayed = false
+	a.delayed, a.delaysAll, a.grade = false, false, a.times.Grade
 	for _, m := range a.Missing {
 		a.partial = a.partial || m.Of != nil
-		a.delayed = a.delayed || m.Of != nil && m.Of.Cause == Delayed
+		if m.isDelayed() {
+			a.delayed, a.delaysAll = true, a.delaysAll || a.concernsEveryScope(m.Of)
+		}
 		if m.absent() {
 			a.always, a.whole = true, min(a.whole, a.wholeUpTo(m))
 			a.latest = latestAbsence{batch.Span{From: math.MinInt64, To: math.MaxInt64}, math.MaxInt64}

@@ -138,42 +138,43 @@ var badDay = sync.OnceValue(func() (ticks []tick) {
 	return ticks
 })
 
-// A panel reads the rosters as a recurring query does, and looks at each absentee that is new to it, as its coverage does.
+// A panel reads the rosters as a recurring query does, and lists the first absentees as its certificate does.
 type panel struct {
-	selector rosterview.Selector
-	scopes   []*rosterview.Scope
-	lists    []*rosterview.ProducerList
-	read     uint64
+	scopes []*rosterview.Scope
+	read   uint64
 }
 
 func newPanel(s rosterview.Selector, shards int) *panel {
-	p := &panel{selector: s, lists: slices.Repeat([]*rosterview.ProducerList{{}}, shards)}
+	p := new(panel)
 	for range shards {
 		p.scopes = append(p.scopes, rosterview.NewScope([]rosterview.Selector{s}))
 	}
 	return p
 }
 
-func (p *panel) refresh(b *testing.B, mirrors []*rosterview.Mirror, now int64, report *rosterview.Completeness) {
+// refresh cuts up to a second behind the mirrors. In the backlog that is up to 6 s, and the summaries are further behind still.
+func (p *panel) refresh(b *testing.B, rng *rand.Rand, mirrors []*rosterview.Mirror, t tick, report *rosterview.Completeness) {
 	report.Reset()
-	d := rosterview.Demand{Reads: batch.Span{From: now - 300_000, To: now}, Time: now, Taken: now, Staleness: 60_000}
+	d := rosterview.Demand{Reads: batch.Span{From: t.now - 300_000, To: t.now}, Time: t.now, Taken: t.now, Staleness: 60_000}
+	newest := mirrors[0].Position()
+	position := newest - rng.Uint64N(1000/tickEvery)
+	if t.phase == "backlog" {
+		position, d.Served = newest-rng.Uint64N(6000/tickEvery), newest/8*8-10_000/tickEvery
+	}
 	for i, m := range mirrors {
-		m.Roster().Await(p.scopes[i], m.Position(), now-20_000, d.Staleness)
-		if _, err := m.Roster().Read(p.scopes[i], m.Position(), d, report); err != nil {
+		m.Roster().Await(p.scopes[i], newest, t.now-20_000, d.Staleness)
+		if _, err := m.Roster().Read(p.scopes[i], position, d, report); err != nil {
 			b.Fatal(err)
 		}
 		m.Roster().FirstAdded(p.scopes[i], p.read)
 	}
-	p.read = mirrors[0].Position()
-	report.Count()
-	names, values := []string{"op", "region"}, make([]string, 2)
-	for i, list := range report.Lists {
-		rosterview.Changes(p.lists[i].Absentees, list.Absentees, func(a *rosterview.Absentee, sign int) {
-			for n := 0; n < len(a.Missing) && sign > 0; n++ {
-				p.selector.Values(a.Base(), a.Missing[n].Of, names, values, func() {})
-			}
-		})
-		p.lists[i] = list
+	p.read = position
+	left := min(20, report.Count())
+	for a := range report.Absent {
+		a.Describe()
+		if left--; left == 0 {
+			break
+		}
 	}
 }
 
@@ -214,13 +215,13 @@ func BenchmarkABadDay(b *testing.B) {
 			}
 			timed(t.phase, selectors/refreshEvery, func() {
 				for i := n % refreshEvery; i < selectors; i += refreshEvery {
-					panels[i].refresh(b, mirrors, t.now, &report)
+					panels[i].refresh(b, rng, mirrors, t, &report)
 				}
 			})
 			if t.phase == "dark" {
 				timed("new", 4, func() {
 					for range 4 {
-						newPanel(teamsSelector(rng), shards).refresh(b, mirrors, t.now, &report)
+						newPanel(teamsSelector(rng), shards).refresh(b, rng, mirrors, t, &report)
 					}
 				})
 			}

@@ -164,9 +164,12 @@ func (r *View) catchingUp(p *Row, served uint64, then, now *Progress, c *Catalog
 }
 
 // forServed returns a second shared scope of the same members, under the same lock, in which they catch up from a position.
-func (c *sharedScope) forServed(served uint64, clock int64) *sharedScope {
-	if c.catching == nil || c.catching.served != served {
+// The served position moves every few seconds. Unless that would take it back, the scope then recounts only those whom that concerns.
+func (c *sharedScope) forServed(served, position uint64, clock int64) *sharedScope {
+	if old := c.catching; old == nil || (old.served != served && position < old.position) {
 		c.catching = &sharedScope{producers: c.producers, served: served}
+	} else if old.served != served {
+		old.served, old.trailing = served, nil
 	}
 	c.caught = clock
 	return c.catching

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"vouch/internal/prefetch"
 	"vouch/internal/roster/evidence"
 	"vouch/internal/sched/meter"
 	"vouch/internal/wire/batch"
@@ -189,11 +190,20 @@ func (g *Completeness) eachNamed(yield func(list int, _ *Absentee) bool) {
 			return
 		}
 		c := cursor{r.Absentees[place], list, place}
+		prefetch.Of(r.Absentees[min(place+1, len(r.Absentees)-1)]) // Both have come by the time that the other lists have had their turns.
+		prefetch.Of(c.Catalog)
+		prefetch.Slice(c.Missing)
 		i := len(next)
 		for next = append(next, c); i > 0 && byID(next[i-1].Absentee, c.Absentee) < 0; i-- {
 			next[i] = next[i-1]
 		}
 		next[i] = c
+	}
+	for _, r := range g.Lists {
+		if len(r.Absentees) > 0 {
+			prefetch.Of(&r.latest[0])
+			prefetch.Of(r.Absentees[0])
+		}
 	}
 	for i, r := range g.Lists {
 		if r.always > 0 || r.until > g.window.From {

@@ -1,6 +1,9 @@
 package rosterview
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 // A history is a producer's earlier progress, which cuts need for a CutLife. It gains an entry with every batch,
 // so an entry holds only what leads back from the progress after it, in about ten bytes:
@@ -42,17 +45,15 @@ func (h *history) add(was, now *Progress) {
 }
 
 // readEntry reads the one at the start of b.
-func readEntry(b []byte) (distance uint64, differences [8]int64, length int) {
+func readEntry(b []byte) (distance uint64, length int) {
 	distance, length = binary.Uvarint(b)
 	differ := b[length]
 	length++
-	for i := range differences {
-		if differ>>i&1 != 0 {
-			difference, n := binary.Varint(b[length:])
-			differences[i], length = difference, length+n
-		}
+	for range bits.OnesCount8(differ) {
+		_, n := binary.Varint(b[length:])
+		length += n
 	}
-	return distance, differences, length + 1
+	return distance, length + 1
 }
 
 // expire drops the progress that had been replaced by a position.
@@ -61,25 +62,53 @@ func (h *history) expire(oldest uint64) {
 		if distance, _ := binary.Uvarint(h.entries); h.first+distance > oldest {
 			return
 		}
-		distance, _, length := readEntry(h.entries)
+		distance, length := readEntry(h.entries)
 		h.first += distance
 		h.entries = h.entries[length:]
 	}
 	h.entries = nil
 }
 
+// A walk goes back through a history. Under a backlog that is by dozens of entries, so it touches only the fields that each has.
+type walk struct {
+	position uint64
+	fields   [8]int64
+	rest     []byte
+}
+
+func (p *Row) walkBack() walk { return walk{p.Position, p.fields(), p.Producer.history.entries} }
+
+// step reports false at the oldest.
+func (w *walk) step() bool {
+	if len(w.rest) == 0 {
+		return false
+	}
+	start := len(w.rest) - int(w.rest[len(w.rest)-1])
+	distance, n := binary.Uvarint(w.rest[start:])
+	for differ, entry := w.rest[start+n], w.rest[start+n+1:]; differ != 0; differ &= differ - 1 {
+		difference, n := binary.Varint(entry)
+		w.fields[bits.TrailingZeros8(differ)] -= difference
+		entry = entry[n:]
+	}
+	w.position, w.rest = w.position-distance, w.rest[:start]
+	return true
+}
+
+// before returns the progress at a position before the newest, and the position that replaced it. That is 0 if the producer had not been heard of.
+func (p *Row) before(position uint64) (_ Progress, replaced uint64) {
+	back := p.walkBack()
+	for replaced = back.position; back.step(); replaced = back.position {
+		if back.position <= position {
+			return progressOf(back.position, back.fields), replaced
+		}
+	}
+	return Progress{}, 0
+}
+
 // earlier yields what the producer's progress was before, newest first. The caller holds the roster's lock.
 func (p *Row) earlier(yield func(Progress) bool) {
-	position, fields := p.Position, p.fields()
-	for rest := p.Producer.history.entries; len(rest) > 0; {
-		start := len(rest) - int(rest[len(rest)-1])
-		distance, differences, _ := readEntry(rest[start:])
-		for i := range fields {
-			fields[i] -= differences[i]
-		}
-		position -= distance
-		rest = rest[:start]
-		if !yield(progressOf(position, fields)) {
+	for back := p.walkBack(); back.step(); {
+		if !yield(progressOf(back.position, back.fields)) {
 			return
 		}
 	}

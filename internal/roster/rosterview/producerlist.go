@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"vouch/internal/prefetch"
 	"vouch/internal/roster/evidence"
 	"vouch/internal/wire/batch"
 )
@@ -41,11 +42,12 @@ func (o *ProducerList) withAbsentees(absentees []*Absentee) *ProducerList {
 	r := &ProducerList{Producers: o.Producers, Catalogs: o.Catalogs, Newest: o.Newest, Absentees: absentees, Divided: o.Divided, divided: o.divided, grades: o.grades,
 		FirstSilent: batch.Forever, until: batch.Never, lastWhole: batch.Never, latest: make([]latestAbsence, len(absentees))}
 	for i, a := range absentees {
+		prefetch.Of(absentees[min(i+lookAhead/2, len(absentees)-1)])
 		r.latest[i] = a.latest
 		if a.OnlyUnlisted {
 			r.Newest = max(r.Newest, a.Born)
 		} else if a.always || a.State == Retired {
-			r.unrequired[a.times.Grade]++
+			r.unrequired[a.grade]++
 		}
 		if a.always {
 			r.always++

@@ -29,7 +29,7 @@ type Trail struct {
 	rebuilt        atomic.Pointer[rebuiltCatalog] // the last that was made from those
 	decided        atomic.Pointer[decided]        // by the last request, if it is slow
 	returnee       atomic.Pointer[returnee]       // likewise, if that has a Served
-	past           atomic.Pointer[pastState]      // the last that was asked for
+	past           atomic.Pointer[pastStates]     // the last that were asked for
 }
 
 // published is what readers see of a producer now. A query scans these, so they lie side by side.
@@ -77,20 +77,14 @@ func (p *Row) at(position uint64) (Progress, bool) {
 	if p.Position <= position {
 		return p.Progress, true
 	}
-	for s := range p.earlier {
-		if s.Position <= position {
-			return s, true
-		}
-	}
-	return Progress{}, false
+	then, replaced := p.before(position)
+	return then, replaced != 0
 }
 
 // expire drops what only positions before oldest would need.
 func (p *Trail) expire(oldest uint64) {
 	p.history.expire(oldest)
-	if last := p.past.Load(); last != nil && last.askedAt < oldest {
-		p.past.Store(nil)
-	}
+	p.past.Store(nil) // Readers make them again, if they still cut there.
 	if last := p.returnee.Load(); last != nil && last.served < oldest {
 		p.returnee.Store(nil)
 	}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"weak"
 
+	"vouch/internal/prefetch"
 	"vouch/internal/wire/batch"
 )
 
@@ -17,19 +18,21 @@ import (
 // to the next by the roster's log of transitions, so reading it costs nothing for a member that only carries on.
 type sharedScope struct {
 	producers []int32 // in order
-	served    uint64  // as in Demand
 
 	mu             sync.Mutex    // taken before the roster's lock
+	served         uint64        // as in Demand
+	countedFor     uint64        // the Served that its members were counted for
 	position       uint64        // that the rest is for
 	lastTransition uint64        // it is the same from this position on, but for the seals
 	seen           int           // of the roster's log of transitions
 	maxDelay       int64         // the least that any request has had with a usual delay
 	memberStates   []memberState // by place in producers; nil until it is first read
 
-	slow               []int32   // the places of the members whose absence depends on the request
-	decisions          decisions // about those, by the last request
-	seals              seals     // of the others that are required
-	required, repaired int       // if no series of theirs is overdue, or left out by the request
+	slow               []int32        // the places of the members whose absence depends on the request
+	decisions          decisions      // about those, by the last request
+	seals              seals          // of the others that are required
+	lowest             sealAtPosition // of those, as last found by a pass over them
+	required, repaired int            // if no series of theirs is overdue, or left out by the request
 	list               *ProducerList
 	revised            revisedSince
 
@@ -99,6 +102,9 @@ func (c *sharedScope) read(r *View, position uint64, maxDelay int64, d *Demand) 
 	if c != nil {
 		c.mu.Lock()
 		defer c.mu.Unlock()
+		prefetch.Of(c.list)
+		prefetch.Slice(c.seals[:min(len(c.seals), 16)])
+		prefetch.Slice(c.producers[:min(len(c.producers), 64)])
 	}
 	r.mu.RLock()
 	defer r.mu.RUnlock()
@@ -114,7 +120,7 @@ func (c *sharedScope) read(r *View, position uint64, maxDelay int64, d *Demand) 
 		if d.Served < r.oldest {
 			return scopeState{}, 0, ErrExpired
 		}
-		c = c.forServed(d.Served, newest)
+		c = c.forServed(d.Served, position, newest)
 	} else if newest > c.caught+trailFor {
 		c.catching = nil
 	}
@@ -159,11 +165,8 @@ func (c *sharedScope) rewind(r *View, to Publication) {
 	c.lastTransition = to.Position
 	c.seen = to.transitions
 	c.decisions = decisions{}
-	for place, producer := range c.producers {
-		if r.published[producer].mayDifferBetween(to.Position, from) {
-			c.recount(r, place, &edit)
-		}
-	}
+	c.recountAll(r, c.appendIf(make([]int32, 0, 64), r, func(p *Row) bool { return p.transitionAt > to.Position }), &edit,
+		func(p *Row) bool { return p.mayDifferBetween(to.Position, from) })
 	c.list = edit.done()
 	c.listSeals(r, to.Position)
 }
@@ -189,39 +192,61 @@ func (c *sharedScope) advance(r *View, to Publication, maxDelay int64) {
 	from := c.position
 	c.position = to.Position
 	c.maxDelay = min(c.maxDelay, maxDelay)
-	if everybody {
+	places := make([]int32, 0, 64)
+	switch {
+	case everybody:
 		c.seals = c.seals[:0]
-		for place := range c.producers {
-			c.recount(r, place, &edit)
-		}
-	} else {
-		for _, place := range c.appendTransitioned(make([]int, 0, 32), r, from, to) {
-			c.recount(r, place, &edit)
-		}
+		c.recountAll(r, c.appendIf(places, r, func(*Row) bool { return true }), &edit, nil)
+	case c.countedFor != c.served: // Who has only carried on since both is the same for either.
+		since := min(from, c.served, c.countedFor)
+		c.recountAll(r, c.appendIf(places, r, func(p *Row) bool { return p.transitionAt > since }), &edit, nil)
+	case 4*(to.transitions-c.seen) > len(c.producers): // It asks the members or the log, whichever is quicker.
+		c.recountAll(r, c.appendIf(places, r, func(p *Row) bool { return p.transitionAt > from }), &edit,
+			func(p *Row) bool { return p.mayDifferBetween(from, to.Position) })
+	default:
+		c.recountAll(r, c.appendLogged(places, r, to), &edit, nil)
 	}
-	c.seen = to.transitions
+	c.seen, c.countedFor = to.transitions, c.served
 	c.list = edit.done()
 }
 
-// appendTransitioned appends the places of the members that may have had a transition between a position and a publication.
-// It asks the log or the members, whichever is quicker.
-func (c *sharedScope) appendTransitioned(places []int, r *View, from uint64, to Publication) []int {
-	logged := r.transitions.producers[c.seen-r.transitions.dropped : to.transitions-r.transitions.dropped]
-	if 4*len(logged) > len(c.producers) {
-		for place, producer := range c.producers {
-			if r.published[producer].mayDifferBetween(from, to.Position) {
-				places = append(places, place)
-			}
+// appendIf appends the places of some members.
+func (c *sharedScope) appendIf(places []int32, r *View, takes func(*Row) bool) []int32 {
+	for place, producer := range c.producers {
+		if takes(&r.published[producer]) {
+			places = append(places, int32(place))
 		}
-		return places
 	}
-	for _, producer := range logged {
+	return places
+}
+
+// appendLogged appends the places of the members that the log has a transition of, up to a publication.
+func (c *sharedScope) appendLogged(places []int32, r *View, to Publication) []int32 {
+	for _, producer := range r.transitions.producers[c.seen-r.transitions.dropped : to.transitions-r.transitions.dropped] {
 		if place, in := slices.BinarySearch(c.producers, producer); in {
-			places = append(places, place)
+			places = append(places, int32(place))
 		}
 	}
 	slices.Sort(places)
 	return slices.Compact(places)
+}
+
+// recountAll recounts the members at some places, but for those that mayDiffer rules out. That may be nil.
+func (c *sharedScope) recountAll(r *View, places []int32, edit *listEdit, mayDiffer func(*Row) bool) {
+	for some := range slices.Chunk(places, lookAhead) {
+		c.prefetchAt(r, some, c.position)
+		for _, place := range some {
+			p := &r.published[c.producers[place]]
+			if edit.from.Catalogs[place] != p.base {
+				prefetch.Of(p.base)
+			}
+		}
+		for _, place := range some {
+			if mayDiffer == nil || mayDiffer(&r.published[c.producers[place]]) {
+				c.recount(r, int(place), edit)
+			}
+		}
+	}
 }
 
 func (c *sharedScope) recount(r *View, place int, edit *listEdit) {
@@ -240,11 +265,11 @@ func (c *sharedScope) recount(r *View, place int, edit *listEdit) {
 	} else if was.slow {
 		now.decided = was.decided
 	}
-	c.memberStates[place] = now
+	c.memberStates[place], c.lowest = now, sealAtPosition{}
 	c.required += int(bit(now.required)) - int(bit(was.required))
 	c.repaired += int(bit(now.repaired)) - int(bit(was.repaired))
 	if now.isInSeals() {
-		c.seals.push(sealOf{progress.Seal, int32(place)})
+		c.seals.push(sealOf{progress.Seal, int32(place), producer})
 	}
 	if now.slow && !was.slow {
 		c.slow = append(c.slow, int32(place))
@@ -254,80 +279,4 @@ func (c *sharedScope) recount(r *View, place int, edit *listEdit) {
 	}
 	edit.replace(was.absentee, now.absentee)
 	edit.setCatalog(place, catalog)
-}
-
-// lowestSeal is the least among the required members. Seals only rise between transitions, so one that was noted
-// earlier is a lower bound, and only the lowest of those need be looked up.
-func (c *sharedScope) lowestSeal(r *View, position uint64) int64 {
-	for budget := len(c.memberStates)/16 + 1; budget > 0 && position == c.position && len(c.seals) <= 2*len(c.memberStates); budget-- {
-		switch {
-		case len(c.seals) == 0:
-			return batch.Forever
-		case !c.memberStates[c.seals[0].place].isInSeals():
-			c.seals.pop()
-		case c.seals[0].seal == c.sealAt(r, c.seals[0].place, position):
-			return c.seals[0].seal
-		default:
-			c.seals[0].seal = c.sealAt(r, c.seals[0].place, position)
-			c.seals.sink(0)
-		}
-	}
-	// Many have moved, or the position is a moment older than the shared scope's. Its seals are lower bounds too.
-	return c.listSeals(r, position)
-}
-
-func (c *sharedScope) sealAt(r *View, place int32, position uint64) int64 {
-	progress, _ := r.published[c.producers[place]].at(position)
-	return progress.Seal
-}
-
-// listSeals notes them all afresh, and returns the lowest.
-func (c *sharedScope) listSeals(r *View, position uint64) int64 {
-	lowest := batch.Forever
-	c.seals = c.seals[:0]
-	for place, s := range c.memberStates {
-		if s.isInSeals() {
-			seal := c.sealAt(r, int32(place), position)
-			c.seals = append(c.seals, sealOf{seal, int32(place)})
-			lowest = min(lowest, seal)
-		}
-	}
-	for i := len(c.seals)/2 - 1; i >= 0; i-- {
-		c.seals.sink(i)
-	}
-	return lowest
-}
-
-// seals is a heap with the lowest first. A member may be in it twice, or after it has ceased to be required.
-// container/heap would allocate for each push.
-type seals []sealOf
-
-type sealOf struct {
-	seal  int64
-	place int32
-}
-
-func (h *seals) push(s sealOf) {
-	*h = append(*h, s)
-	for all, i := *h, len(*h)-1; i > 0 && all[i].seal < all[(i-1)/2].seal; i = (i - 1) / 2 {
-		all[i], all[(i-1)/2] = all[(i-1)/2], all[i]
-	}
-}
-
-func (h *seals) pop() {
-	last := len(*h) - 1
-	(*h)[0], *h = (*h)[last], (*h)[:last]
-	h.sink(0)
-}
-
-func (h seals) sink(i int) {
-	for child := 2*i + 1; child < len(h); i, child = child, 2*child+1 {
-		if child+1 < len(h) && h[child+1].seal < h[child].seal {
-			child++
-		}
-		if h[i].seal <= h[child].seal {
-			return
-		}
-		h[i], h[child] = h[child], h[i]
-	}
 }

@@ -117,6 +117,9 @@ func (r *View) show(b *Update, transitions []transition) {
 		if r.published[p.Index].Earliest != item.Earliest {
 			r.bornAt.Store(b.Position)
 		}
+		if was := &r.published[p.Index]; was.Producer == nil || was.Seal != item.Seal {
+			r.seals[p.Index].add(&item.Progress)
+		}
 		item.derived = r.published[p.Index].derived
 		if len(transitions) > 0 && transitions[0].item == i {
 			r.derive(&r.published[p.Index], item, &transitions[0], b.Position)
@@ -152,11 +155,11 @@ func (r *View) keepMemoryOf(items []Row) {
 // enroll gives a new producer its place, which may have been another's.
 func (r *View) enroll(p *Trail) {
 	if p.Index == len(r.published) {
-		r.published = append(r.published, Row{})
+		r.published, r.seals = append(r.published, Row{}), append(r.seals, recentSeals{})
 	} else if old := r.published[p.Index].Producer; r.byID[old.ID] == old {
 		delete(r.byID, old.ID)
 	}
-	r.published[p.Index] = Row{}
+	r.published[p.Index], r.seals[p.Index] = Row{}, recentSeals{}
 	r.byID[p.ID] = p
 }
 
@@ -216,13 +219,16 @@ func (r *View) Keeps(position uint64) bool {
 }
 
 func (r *View) at(position uint64) (Publication, bool) {
-	i := len(r.publications) - 1
-	ok := true
-	if i < 0 || r.publications[i].Position != position {
-		i, ok = slices.BinarySearchFunc(r.publications, position, func(m Publication, position uint64) int { return cmp.Compare(m.Position, position) })
-	}
-	if !ok || position < r.oldest {
+	all := r.publications
+	if len(all) == 0 || position < r.oldest || position > all[len(all)-1].Position {
 		return Publication{}, false
 	}
-	return r.publications[i], true
+	// Positions rise by at least one, so a recent one is among the last few.
+	all = all[len(all)-1-int(min(all[len(all)-1].Position-position, uint64(len(all)-1))):]
+	if all[0].Position == position {
+		return all[0], true
+	} else if i, ok := slices.BinarySearchFunc(all, position, func(m Publication, position uint64) int { return cmp.Compare(m.Position, position) }); ok {
+		return all[i], true
+	}
+	return Publication{}, false
 }

@@ -120,10 +120,13 @@ func (c *sharedScope) decide(r *View, position uint64, d Demand) {
 	ever := batch.Span{From: math.MinInt64, To: math.MaxInt64}
 	all := decisions{position: position, maxDelay: d.maxDelay(), time: ever, oldestFresh: ever, seal: batch.Forever}
 	edit := listEdit{from: c.list}
-	for _, place := range c.slow {
+	for i, place := range c.slow {
+		if i%lookAhead == 0 {
+			c.prefetchAt(r, c.slow[i:min(i+lookAhead, len(c.slow))], position)
+		}
 		p := &r.published[c.producers[place]]
 		state := &c.memberStates[place]
-		progress, _ := p.at(position)
+		progress, _, plain := p.absenteeAt(position)
 		if now := d.decide(&progress); now != state.decision {
 			absentee := p.absenteeBy(now, position)
 			edit.replace(state.absentee, absentee)
@@ -131,8 +134,7 @@ func (c *sharedScope) decide(r *View, position uint64, d Demand) {
 		}
 		all.add(d, &progress, state.decision)
 		if !state.leavesDelayed {
-			_, _, absentee := p.absenteeAt(position)
-			all.await(absentee, progress.lateSeal())
+			all.await(plain, progress.lateSeal())
 		}
 	}
 	if slices.Equal(all.awaited, c.decisions.awaited) { // Scopes know it by its address.
@@ -157,7 +159,7 @@ func (all *decisions) add(d Demand, g *Progress, made decision) {
 func (all *decisions) await(a *Absentee, lateSeal int64) {
 	switch {
 	case a == nil || !a.delayed:
-	case slices.ContainsFunc(a.Missing, func(m Missing) bool { return m.isDelayed() && a.concernsEveryScope(m.Of) }):
+	case a.delaysAll:
 		all.seal = min(all.seal, lateSeal)
 	default:
 		all.awaited = append(all.awaited, a)

@@ -205,36 +205,6 @@ func (s *Scope) membersAt(r *View, position uint64) members {
 	return then.members
 }
 
-// absenteeAt returns the producer as it was at a position: its progress, its catalog's base, and its absentee or
-// nil. The caller holds the lock.
-func (p *Row) absenteeAt(position uint64) (Progress, *Catalog, *Absentee) {
-	progress, known := p.at(position)
-	switch {
-	case !known:
-		return progress, &Catalog{ID: p.Producer.ID}, nil
-	case p.transitionAt <= position:
-		return progress, p.base, p.absentee
-	}
-	past := p.Producer.past.Load()
-	if past == nil || past.progress != progress.Position {
-		c := p.catalogAt(position)
-		past = &pastState{progress: progress.Position, askedAt: position, base: c.Base(), absentee: absenteeOf(p.Producer.Index, c, &progress)}
-		if past.absentee != nil && p.absentee != nil {
-			past.absentee.trailing = p.absentee.trailing
-		}
-		p.Producer.past.Store(past)
-	}
-	return progress, past.base, past.absentee
-}
-
-// A pastState is a producer before its last transition. Readers know an Absentee by its address, so they should keep getting the same.
-type pastState struct {
-	progress uint64 // the position of the update that it is for
-	askedAt  uint64 // a position at which it held
-	base     *Catalog
-	absentee *Absentee
-}
-
 // releaseEmptied gives up the cuts from before ForgetDeleted, whose catalogs hold the labels. The caller holds the lock.
 func (r *View) releaseEmptied(clock int64) {
 	if r.emptiedAt == 0 || clock < r.emptiedAt+leastCutLife {

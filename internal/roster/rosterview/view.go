@@ -41,9 +41,10 @@ type View struct {
 	byID         map[string]*Trail
 	deleting     []deletion // since the last publication
 	metadata     MetadataSet
-	published    []Row     // by producer
-	changes      changeLog // of those that other selectors may now match
-	transitions  changeLog // of those that did anything but carry on
+	published    []Row         // by producer
+	seals        []recentSeals // likewise
+	changes      changeLog     // of those that other selectors may now match
+	transitions  changeLog     // of those that did anything but carry on
 	sharedScopes sharedScopes
 	forgotten    int64 // the newest sample of any series that is in no catalog any more
 	publications []Publication
