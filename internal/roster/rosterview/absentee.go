@@ -155,15 +155,19 @@ func (a *Absentee) wholeUpTo(m Missing) int64 {
 
 // keeping returns the absentee itself if it loses nothing, and nil if nothing is left to say.
 func (a *Absentee) keeping(keep func(Missing) bool) *Absentee {
-	drop := func(m Missing) bool { return !keep(m) }
-	if !slices.ContainsFunc(a.Missing, drop) {
-		return a
+	kept := make([]Missing, 0, 16)
+	for _, m := range a.Missing {
+		if keep(m) {
+			kept = append(kept, m)
+		}
 	}
-	less := *a
-	less.Missing = slices.DeleteFunc(slices.Clone(a.Missing), drop)
-	if len(less.Missing) == 0 && a.State != Retired {
+	if len(kept) == len(a.Missing) {
+		return a
+	} else if len(kept) == 0 && a.State != Retired {
 		return nil
 	}
+	less := *a
+	less.Missing = append(make([]Missing, 0, len(kept)), kept...)
 	return less.shared()
 }
 

@@ -15,6 +15,15 @@ func (r *View) MembersOf(s *Scope) [2][]int32 {
 	return [2][]int32{s.producers(), s.onlyUnlisted}
 }
 
+// Unshared returns a scope that shares nothing with any other, and has never been read.
+func (r *View) Unshared(selectors []Selector) *Scope {
+	s := NewScope(selectors)
+	if s.refresh(r); s.sharedScope != nil {
+		s.sharedScope = &sharedScope{producers: s.producers()}
+	}
+	return s
+}
+
 func (c *Catalog) HasEntriesOf(other *Catalog) bool { return slices.Equal(c.entries, other.entries) }
 
 func (r *View) HasMetadataOf(other *View) bool { return reflect.DeepEqual(r.metadata, other.metadata) }

@@ -23,6 +23,13 @@ func TestAHistoryGivesBackWhatItWasGiven(t *testing.T) {
 			p.Producer.history.expire(append(slices.Clip(kept), next)[drop].Position)
 			kept = kept[drop:]
 		}
+		all := append(slices.Clip(kept), next)
+		if i := rng.IntN(len(all)); i < len(kept) {
+			then, replaced := p.before(all[i].Position + rng.Uint64N(all[i+1].Position-all[i].Position))
+			if then != all[i] || replaced != all[i+1].Position {
+				t.Fatalf("got %v until %d, want %v until %d", then, replaced, all[i], all[i+1].Position)
+			}
+		}
 		got := slices.Collect(p.earlier)
 		slices.Reverse(got)
 		if !slices.Equal(got, kept) {

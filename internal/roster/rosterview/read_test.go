@@ -100,6 +100,61 @@ func compare(t *testing.T, rng *rand.Rand, r *roster.Roster, q []rosterview.Sele
 	}
 }
 
+// A scope remembers the places of only a few series. Here it selects more, and those that are missing are anywhere among them.
+func TestAnAbsenceOfOneAmongManySelectedSeriesIsSeen(t *testing.T) {
+	rng, r, now := rand.New(rand.NewPCG(1, 0)), roster.New("instance"), int64(rostertest.Start)
+	queries := [][]rosterview.Selector{{selector("__name__", "x")}, {selector("__name__", "y"), selector("code", "58")}}
+	scopes := []*rosterview.Scope{rosterview.NewScope(queries[0]), rosterview.NewScope(queries[1])}
+	for step := range 200 {
+		now += 2000
+		r.Begin(r.Position()+1, now)
+		r.Tick(roster.DefaultLimits(), false)
+		for host := step % 5; host < 10; host += 5 {
+			var series []labels.Labels
+			for code := range 60 {
+				if step < 20 || code != (7*host+step/20*13)%90 {
+					series = append(series, labels.FromStrings("__name__", []string{"y", "x", "x", "z"}[code%4], "code", fmt.Sprint(code), "instance", fmt.Sprint(host)))
+				}
+			}
+			rostertest.Push(r, now, series, rostertest.One)
+		}
+		r.Publish()
+		for i, q := range queries {
+			compare(t, rng, r, q, scopes[i], r.Position(), now)
+		}
+	}
+}
+
+// The served position and the cuts move on, and now and then back, as they do in a drain.
+func TestAScopeThatFollowsTheServedPositionReadsAsANewOne(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 0))
+	fleet, q := rostertest.New(rng, 1, 80), []rosterview.Selector{selector("__name__", "x")}
+	r, scope, served, catchingUp := fleet.Rosters[0], rosterview.NewScope(q), uint64(1), 0
+	read := func(s *rosterview.Scope, position uint64) string {
+		d := rosterview.Demand{Reads: batch.Span{From: fleet.Now - 300_000, To: fleet.Now}, Time: fleet.Now, Staleness: 60_000, Served: served}
+		got := rosterview.Completeness{Watermark: batch.Forever}
+		_, err := r.View().Read(s, position, d, &got)
+		return fmt.Sprintln(err, got.Watermark, got.Required, got.Repaired, describe(slices.Collect(got.Absent), slices.Collect(got.Complete())))
+	}
+	for step := range 400 {
+		fleet.Step(40)
+		for i := 0; step > 30 && i < 2; i++ {
+			position := r.Position() - []uint64{0, 0, 0, 1, 3}[rng.IntN(5)]
+			if rng.IntN(3) == 0 {
+				served = r.Position() - 4 - rng.Uint64N(16)
+			}
+			got, want := read(scope, position), read(r.View().Unshared(q), position)
+			if got != want {
+				t.Fatalf("at %d of %d, served to %d:\n got %s\nwant %s", position, r.Position(), served, got, want)
+			}
+			catchingUp += strings.Count(want, rosterview.CatchingUp)
+		}
+	}
+	if catchingUp == 0 {
+		t.Error("nobody was ever catching up")
+	}
+}
+
 func TestAnOldCutDoesNotSeeAMemberWhoseSeriesWereForgottenAndCameAgain(t *testing.T) {
 	r, limits, q := roster.New("instance"), roster.DefaultLimits(), []rosterview.Selector{selector("__name__", "x")}
 	limits.Late, limits.Retire = time.Minute, time.Minute
