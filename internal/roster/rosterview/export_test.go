@@ -18,7 +18,8 @@ func (r *View) MembersOf(s *Scope) [2][]int32 {
 // Unshared returns a scope that shares nothing with any other, and has never been read.
 func (r *View) Unshared(selectors []Selector) *Scope {
 	s := NewScope(selectors)
-	if s.refresh(r); s.sharedScope != nil {
+	s.refresh(r)
+	if s.sharedScope != nil {
 		s.sharedScope = &sharedScope{producers: s.producers()}
 	}
 	return s

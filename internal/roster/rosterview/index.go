@@ -21,7 +21,7 @@ const (
 	// commonBits are for the pairs that all of a producer's series have, and ownBits for the others.
 	commonBits, ownBits = 1024, 3008
 	// mostNames is how many label names the index knows to be common. With others it only finds more candidates.
-	mostNames = 63
+	mostNames = 62
 	// mostValues bounds the alternatives of a matcher that are looked up.
 	mostValues = 256
 )
@@ -34,8 +34,8 @@ type index struct {
 
 // An indexBlock has a bit in each word for each of 64 producers.
 type indexBlock struct {
-	unlisted uint64            // it has series that its catalog lacks, which may have any pair
-	shares   [mostNames]uint64 // all its series have one value of that label
+	unlisted uint64                // it has series that its catalog lacks, which may have any pair
+	shares   [mostNames + 1]uint64 // all its series have one value of that label. The last is empty
 	common   [commonBits]uint64
 	own      [ownBits]uint64
 }
@@ -50,82 +50,86 @@ func hashPair(name, value string) pairHash {
 }
 
 // bitsAmong returns the three that the pair has in a filter of some size.
-func (h pairHash) bitsAmong(size uint64) [3]uint64 {
+func (h pairHash) bitsAmong(size pairHash) [3]uint16 {
 	const width, mask = 21, 1<<21 - 1
-	return [3]uint64{uint64(h) & mask * size >> width, uint64(h) >> width & mask * size >> width, uint64(h) >> (2 * width) & mask * size >> width}
+	return [3]uint16{uint16(h & mask * size >> width), uint16(h >> width & mask * size >> width), uint16(h >> (2 * width) & mask * size >> width)}
 }
 
-// holders returns the producers whose filters have the pair.
-func (h pairHash) holders(filters []uint64) uint64 {
-	at := h.bitsAmong(uint64(len(filters)))
-	return filters[at[0]] & filters[at[1]] & filters[at[2]]
+// A search is some selectors as the index looks for them. It is made for each use, as there are too many selectors to keep theirs.
+type search []alternative
+
+// An alternative is one value that a matcher allows. Those of a matcher come together, and so do the matchers of a selector.
+type alternative struct {
+	common, own  [3]uint16 // its bits
+	shares       uint8     // the label's place in indexBlock.shares, or mostNames
+	endsMatcher  bool
+	endsSelector bool // it stands for no value
 }
 
-// A term says that a selected series has one of some values of a label.
-type term struct {
-	name   string
-	values []pairHash
-}
-
-func termsOf(matchers []*labels.Matcher) (terms []term) {
-	for _, m := range matchers {
-		var values []string
-		switch m.Type {
-		case labels.MatchEqual:
-			values = []string{m.Value}
-		case labels.MatchRegexp:
-			values = m.SetMatches()
-		}
-		if len(values) == 0 || len(values) > mostValues || slices.Contains(values, "") {
-			continue
-		}
-		t := term{m.Name, make([]pairHash, len(values))}
-		for i, value := range values {
-			t.values[i] = hashPair(m.Name, value)
-		}
-		terms = append(terms, t)
-	}
-	return terms
-}
-
-// mayMatch returns those among some producers of a block that any of the selectors may match.
-func (x *index) mayMatch(selectors []Selector, block int, among uint64) (found uint64) {
-	b := x.blocks[block]
+// appendSearch takes the matchers that list their values, unless a series without the label would pass. The caller holds the lock.
+func (x *index) appendSearch(s search, selectors []Selector) search {
 	for i := range selectors {
-		left := among &^ found
-		for n := 0; n < len(selectors[i].terms) && left != 0; n++ {
-			t := &selectors[i].terms[n]
-			common, own := uint64(0), b.unlisted
-			for _, pair := range t.values {
-				common |= pair.holders(b.common[:])
-				own |= pair.holders(b.own[:])
+		for _, m := range selectors[i].matchers {
+			var values []string
+			switch m.Type {
+			case labels.MatchEqual:
+				values = []string{m.Value}
+			case labels.MatchRegexp:
+				values = m.SetMatches()
 			}
-			if own&^common&left != 0 {
-				if place, known := x.names[t.name]; known {
-					own &^= b.shares[place]
-				}
+			if len(values) > mostValues || slices.Contains(values, "") {
+				continue
 			}
-			left &= common | own
+			place, known := x.names[m.Name]
+			if !known {
+				place = mostNames
+			}
+			for n, value := range values {
+				pair := hashPair(m.Name, value)
+				s = append(s, alternative{common: pair.bitsAmong(commonBits), own: pair.bitsAmong(ownBits), shares: uint8(place), endsMatcher: n == len(values)-1})
+			}
 		}
-		found |= left
+		s = append(s, alternative{endsSelector: true})
+	}
+	return s
+}
+
+// mayMatch returns those among some producers of the block that any of the selectors may match.
+func (b *indexBlock) mayMatch(s search, among uint64) (found uint64) {
+	left, allowed := among, uint64(0)
+	for i := range s {
+		switch v := &s[i]; {
+		case v.endsSelector:
+			found |= left
+			left = among &^ found
+		case left != 0:
+			allowed |= b.common[v.common[0]] & b.common[v.common[1]] & b.common[v.common[2]]
+			if varies := left &^ b.shares[v.shares]; varies != 0 {
+				allowed |= varies & (b.unlisted | b.own[v.own[0]]&b.own[v.own[1]]&b.own[v.own[2]])
+			}
+			if v.endsMatcher {
+				left, allowed = left&allowed, 0
+			}
+		}
 	}
 	return found
 }
 
 // candidates returns, in order, producers among which are all that the selectors can match. The caller holds the lock.
 func (r *View) candidates(selectors []Selector) (found []int32) {
-	for block := range r.index.blocks {
-		published := uint64(1)<<min(64, len(r.published)-64*block) - 1
-		for some := r.index.mayMatch(selectors, block, published); some != 0; some &= some - 1 {
-			found = append(found, int32(64*block+bits.TrailingZeros64(some)))
+	s := r.index.appendSearch(make(search, 0, 16), selectors)
+	for i, block := range r.index.blocks {
+		published := uint64(1)<<min(64, len(r.published)-64*i) - 1
+		for some := block.mayMatch(s, published); some != 0; some &= some - 1 {
+			found = append(found, int32(64*i+bits.TrailingZeros64(some)))
 		}
 	}
 	return found
 }
 
-// isCandidate reports whether candidates would have a producer.
-func (r *View) isCandidate(selectors []Selector, producer int32) bool {
-	return r.index.mayMatch(selectors, int(producer/64), 1<<(producer%64)) != 0
+// isCandidate reports whether a search finds a producer.
+func (x *index) isCandidate(s search, producer int32) bool {
+	return x.blocks[producer/64].mayMatch(s, 1<<(producer%64)) != 0
 }
 
 // A posting is what a new catalog changes in the index. It is worked out before readers are locked out.

@@ -101,8 +101,12 @@ func (s *Scope) appendChanged(changed []int32, r *View) []int32 {
 		_, isUnlisted := slices.BinarySearch(s.onlyUnlisted, producer)
 		return isMember || isUnlisted || len(s.unmatched) > 0 // Those wait with their old catalogs.
 	}
+	if s.seen == r.changes.end() {
+		return changed
+	}
+	wanted := r.index.appendSearch(make(search, 0, 16), s.selectors)
 	for i, producer := range r.changes.producers[s.seen-r.changes.dropped:] {
-		concerns := r.isCandidate(s.selectors, producer) || has(producer)
+		concerns := r.index.isCandidate(wanted, producer) || has(producer)
 		if concerns && r.published[producer].lastChange == s.seen+i {
 			changed = append(changed, producer)
 		}

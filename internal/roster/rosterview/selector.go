@@ -17,7 +17,6 @@ import (
 // A Selector is a PromQL selector made ready to be tried on many catalogs.
 type Selector struct {
 	matchers []*labels.Matcher
-	terms    []term // for the index
 	metric   uint32
 	named    bool
 	slow     bool         // its regular expressions may be
@@ -33,7 +32,7 @@ func NewSelector(matchers []*labels.Matcher) Selector {
 	if bySender {
 		matchers = engine.AnySender(matchers)
 	}
-	return Selector{matchers: matchers, terms: termsOf(matchers), bySender: bySender, metric: absence.MetricHash(name), named: name != "", slow: meter.MayBeSlow(matchers)}
+	return Selector{matchers: matchers, bySender: bySender, metric: absence.MetricHash(name), named: name != "", slow: meter.MayBeSlow(matchers)}
 }
 
 // Timed returns the selector as one that passes over all series once a timer has run out.
