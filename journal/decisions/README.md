@@ -225,4 +225,5 @@
 - [Showing the known issues of speed](testing/showing-slowness.md): Current. Timed tests of the known issues of speed, and three issues that have none.
 - [A simulation of the core, and what it found](testing/simulation.md): Current. The core in one goroutine, and what that found.
 - [Splitting the largest types](testing/splitting-large-types.md): Current. Where the roster, the store, the API and a query were cut, and why the lane was not.
+- [The judge after a failed run](testing/the-judge-after-a-failed-run.md): Current. How the judge explains 500,000 refusals in seconds and bounds its memory, and why its senders never went back to a gateway.
 - [Enumerating small worlds](testing/worlds.md): Current. Every small world of a few senders, held to an oracle, and which still get wrong answers.
