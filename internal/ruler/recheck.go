@@ -108,10 +108,10 @@ func (c *rechecker) review(ctx context.Context) {
 		if from == settled || len(found) >= roundCorrections || round.Err() != nil {
 			continue
 		}
-		if state := c.state(s.rule.ID); state != nil {
-			task := &evaluate.Task{Rule: s.rule, Watch: s.watch.Load().Another()}
+		if state, watch := c.state(s.rule.ID), s.watch.Load(); state != nil && watch != nil {
+			task := &evaluate.Task{Rule: s.rule, Watch: watch.Another()}
 			if more, err := c.evaluator.Review(round, task, state, from); err == nil && round.Err() == nil {
-				if s.watch.Load().ReadsUp() { // That a silent target was running after all is no mistake.
+				if watch.ReadsUp() { // That a silent target was running after all is no mistake.
 					more = slices.DeleteFunc(more, func(c alert.Correction) bool { return c.Was == alert.True })
 				}
 				found = append(found, more[:min(len(more), roundCorrections)]...)

@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/recording/rulebook"
@@ -32,51 +31,62 @@ const (
 
 // A weigher estimates what rules keep. It is safe for concurrent use.
 type weigher struct {
-	mu        sync.Mutex     // guards selectors
-	selectors map[uint64]int // by the hash of an expression
+	mu    sync.Mutex           // guards sizes
+	sizes map[uint64]rule.Size // by the hash of an expression
 }
 
 // learn takes what reading some files has shown.
 func (w *weigher) learn(files map[string]rule.File) {
+	for _, f := range files {
+		for expr, size := range f.Sizes {
+			w.note(expr, size)
+		}
+	}
+}
+
+func (w *weigher) note(text string, size rule.Size) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for _, f := range files {
-		for expr, count := range f.Selectors {
-			w.note(xxhash.Sum64String(expr), count)
-		}
+	if w.sizes == nil || len(w.sizes) > 2*maxAlerting { // Most of them have gone by then.
+		w.sizes = map[uint64]rule.Size{}
 	}
+	w.sizes[xxhash.Sum64String(text)] = size
 }
 
-func (w *weigher) note(hash uint64, selectors int) {
-	if w.selectors == nil || len(w.selectors) > 2*maxAlerting { // Most of them have gone by then.
-		w.selectors = map[uint64]int{}
-	}
-	w.selectors[hash] = selectors
-}
-
-// countSelectors parses an expression only if another server, or an earlier process, has read its file.
-func (w *weigher) countSelectors(text string) int {
-	hash := xxhash.Sum64String(text)
-	count, known := w.selectors[hash]
+// sizeOf parses an expression only if another server, or an earlier process, has read its file.
+func (w *weigher) sizeOf(text string) rule.Size {
+	w.mu.Lock()
+	size, known := w.sizes[xxhash.Sum64String(text)]
+	w.mu.Unlock()
 	if !known {
 		if expr, err := engine.Parse(text); err == nil { // Or else an earlier release has saved it, and it is never evaluated.
-			count = len(parser.ExtractSelectors(expr))
+			size = rule.SizeOf(expr)
 		}
-		w.note(hash, count)
+		w.note(text, size)
 	}
-	return count
+	return size
 }
 
 // weigh returns the bytes of a set's rules by their teams, where "" is the cluster's own. book has its recording rules.
 func (w *weigher) weigh(set *rule.Set, book *rulebook.Book, shards, held int) map[string]int64 {
-	w.mu.Lock()
-	defer w.mu.Unlock()
+	type teamsPattern struct {
+		team string
+		key  uint64
+	}
+	counted := map[teamsPattern]bool{}
 	readsRecorded := set.Readers(slices.Collect(maps.Keys(set.Recording)))
 	behind := newBehindWeigher(book)
 	byTeam := map[string]int64{}
 	for _, r := range set.Rules {
 		bytes := int64(ruleBytes + exprByteBytes*len(r.Expr) + 2*int(r.Labels.ByteSize()+r.Annotations.ByteSize()))
-		bytes += int64(w.countSelectors(r.Expr) * (selectorBytes + scopeBytes*shards + viewBytes*held))
+		size := w.sizeOf(r.Expr)
+		bytes += int64(size.Selectors * (selectorBytes + scopeBytes*shards + viewBytes*held))
+		for _, p := range size.Patterns {
+			if key := (teamsPattern{set.Files[r.File].Team, p.Key}); !counted[key] {
+				counted[key] = true
+				bytes += p.Bytes
+			}
+		}
 		if !r.Records && readsRecorded(r.Expr) {
 			if expr, err := engine.Parse(r.Expr); err == nil {
 				bytes += behind.of(book.Bind(expr))

@@ -88,15 +88,17 @@ type Ruler struct {
 	opened    time.Time
 	barrier   atomic.Uint64 // the ruler is ready once it has applied this position
 
-	rules     atomic.Pointer[rule.Set] // nil until it is ready
-	defaults  atomic.Pointer[rule.Defaults]
-	global    atomic.Pointer[config.GlobalConfig]
-	lease     rulesLease
-	weigher   weigher
-	confirmed atomic.Int64              // since opened: when the last record of its own that it has applied was sent
-	sightless atomic.Bool               // the shards could not be read at the last try
-	share     atomic.Pointer[[]*slot]   // the rules that it owns
-	stoodIn   atomic.Pointer[time.Time] // when it last logged that it stands in for another
+	rules        atomic.Pointer[rule.Set] // nil until it is ready
+	defaults     atomic.Pointer[rule.Defaults]
+	global       atomic.Pointer[config.GlobalConfig]
+	lease        rulesLease
+	weigher      weigher
+	reservations reservations
+	warnOfRoom   sync.Once
+	confirmed    atomic.Int64              // since opened: when the last record of its own that it has applied was sent
+	sightless    atomic.Bool               // the shards could not be read at the last try
+	share        atomic.Pointer[[]*slot]   // the rules that it owns
+	stoodIn      atomic.Pointer[time.Time] // when it last logged that it stands in for another
 
 	refused      atomic.Pointer[alert.Alert] // nil unless samples were refused lately
 	filesRefused atomic.Bool

@@ -31,22 +31,23 @@ const (
 )
 
 // A slot is a rule that this server owns or may stand in for. It goes from the scheduler to a worker to the committer
-// and back, and only whoever has it may use the fields from due on.
+// and back, and only whoever has it may use the fields from reservation on.
 type slot struct {
 	rule    *rule.Rule
 	rank    int                          // 0 for its owner, and else this server's place among its stand-ins
 	watch   atomic.Pointer[whatif.Watch] // nil until a worker has found its producers
 	dropped bool                         // the scheduler's: the rule has changed, or has gone to another server
 
-	due        int64     // there is no need to look before this
-	last       int64     // the rule's last step, as this server last saw or decided it
-	excused    time.Time // when a stand-in last saw a reason not to take the next
-	completed  int64     // when its step was first seen to be complete, or 0
-	tries      int       // at that step
-	task       evaluate.Task
-	dispatched time.Time // when it was last found ready
-	decisions  []alert.Decision
-	before     map[rule.ID]progress // of the rules that it has waited for; see inTurn
+	reservation *reservation // nil until a worker has found it one
+	due         int64        // there is no need to look before this
+	last        int64        // the rule's last step, as this server last saw or decided it
+	excused     time.Time    // when a stand-in last saw a reason not to take the next
+	completed   int64        // when its step was first seen to be complete, or 0
+	tries       int          // at that step
+	task        evaluate.Task
+	dispatched  time.Time // when it was last found ready
+	decisions   []alert.Decision
+	before      map[rule.ID]progress // of the rules that it has waited for; see inTurn
 }
 
 // A progress is a rule's last step, and when that was first seen.
@@ -140,7 +141,7 @@ func (c *scheduler) reshare() {
 func (c *scheduler) newSlot(each *rule.Rule, rank int, former *slot) *slot {
 	s := &slot{rule: each, rank: rank}
 	if former != nil && asksTheSame(former.rule, each) && former.watch.Load() != nil {
-		s.equip(former.watch.Load().Another())
+		s.inherit(former)
 	}
 	c.rest(s)
 	return s
@@ -165,6 +166,7 @@ func (c *scheduler) wake(shards []shard.Reader) {
 	}
 	now := c.now()
 	for _, s := range append(c.released.takeAll(), c.due(now)...) {
+		s.makeWay()
 		switch {
 		case s.dropped:
 		case s.due > now, s.rank > 0 && !c.neglected(s, shards, now):

@@ -179,6 +179,10 @@ func restAfterTries(tries int, catchingUp bool) time.Duration {
 func (r *Ruler) prepare(ctx context.Context, s *slot) {
 	shards, err := r.cfg.Engine.ShardsAtHand(ctx)
 	if err == nil {
+		if rest := r.reserve(s, len(shards)); rest > 0 {
+			r.release(s, rest)
+			return
+		}
 		err = r.watchFor(s, shards)
 	}
 	if err != nil {

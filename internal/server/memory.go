@@ -35,13 +35,16 @@ func (s *server) keepCapacity(ctx context.Context, b *dispatch.Backend) {
 			}
 			return b.Control.DatedPolicy()
 		},
-		Excess:  func() int64 { return s.pressing() - s.cfg.Memory.HardLimit() },
+		Excess:   func() int64 { return s.pressing() - s.cfg.Memory.HardLimit() },
+		Pressing: s.memory.Pressing, HasBacklog: b.Store.HasBacklog, Surge: s.cfg.Memory.Surge(),
 		Reserve: s.cfg.Memory.HardLimit() / reserveShare,
 	})
 }
 
 // pressing is what counts against the soft and the hard limit.
-func (s *server) pressing() int64 { return s.memory.Pressing() + s.capacity.Promised() }
+func (s *server) pressing() int64 {
+	return s.memory.Pressing() + s.capacity.Promised() - s.capacity.Passing()
+}
 
 func (s *server) pressure() roster.Pressure {
 	switch kept := s.pressing(); {
@@ -63,6 +66,8 @@ func (s *server) account() memory.Account {
 		Requests:  b.Engine.RequestBytes() + program.Working.Used(),
 		Results:   b.Engine.CacheBytes(),
 		Summaries: b.Store.SummaryBytes(),
+		Plan:      b.Control.Bytes(),
+		Rules:     b.Ruler.Bytes(),
 		Shared:    memory.Shared(),
 	}
 }

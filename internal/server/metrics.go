@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"vouch/internal/sched/memory"
 	"vouch/internal/sched/ration"
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/wire/apiv1"
@@ -34,6 +35,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	r.gauge("vouch_upgrade_pending", "1 while this server knows a newer format, and the upgrade has not been finalized.", bit(g.formats.inUse.Format() < format.Current))
 	r.gauge("vouch_memory_limit_bytes", "This server's --memory.", float64(g.cfg.Memory))
 	r.gauge("vouch_memory_kept_bytes", "What its series, summaries and caches take.", float64(g.memory.Kept()))
+	r.gauge("vouch_memory_live_bytes", "Its whole heap, as the last garbage collection found it.", float64(memory.Live()))
 	for kind, bytes := range g.account().ByKind() {
 		r.gauge("vouch_memory_charged_bytes", "What it keeps or builds for clients, by its own count.", float64(bytes), "kind", kind)
 	}
@@ -141,6 +143,7 @@ func (r reading) plan(b *dispatch.Backend) {
 	rollout, err := b.Engine.Rollout(ctx)
 	r.gauge("vouch_plan_version", "The newest plan.", float64(b.Control.Plan().Version))
 	r.gauge("vouch_plan_views", "Views in the newest plan.", float64(rollout.Views))
+	r.gauge("vouch_plan_left_out_queries", "Queries that this server leaves out of its plan, as they do not fit its memory.", float64(b.Control.LeftOut()))
 	if err != nil {
 		return
 	}

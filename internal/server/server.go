@@ -275,6 +275,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 
 	b.Control = control.New(control.Config{
 		Log: b.Log, ProducerLabel: cfg.ProducerLabel, OnPlan: b.Store.SetPlan, Turns: cfg.Exact.Turns, LearnAfter: cfg.LearnAfter, InUse: b.InUse, Clock: s.clock, Logger: s.log,
+		Memory: cfg.Memory, ShardsHeld: func() int { return cfg.shardsHeld(len(s.members.all())) },
 		OverBudget: func(ctx context.Context) (func(plan.ID) string, error) { return b.Engine.OverBudget(ctx) },
 	})
 	checker := canary.New(s.registry, s.log)

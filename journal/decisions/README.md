@@ -16,7 +16,7 @@
 - [A rule with offsets is asked earlier](alerts/offsets.md): Current. A step waits only for the times that its selectors read.
 - [The outbox: every episode reaches Alertmanager](alerts/outbox.md): Current. Every episode of an alert reaches Alertmanager.
 - [Paging on part of a group](alerts/partial-pages.md): Replaced in part by two-readings. Paging on part of a group, and knowing a deploy from an outage.
-- [Rules get a share of memory, by an estimate](alerts/room-for-rules.md): Current. An edit whose rules would not fit `--memory` is refused before it is written.
+- [Rules get a share of memory, by an estimate](alerts/room-for-rules.md): Current. An edit whose rules would not fit `--memory` is refused before it is written. One account has since added compiled patterns.
 - [Rules in batches](alerts/rules-in-batches.md): Current. What a rule's step costs, in calm and with a region dark.
 - [Deciding alerts by two readings](alerts/two-readings.md): Current. Deciding alerts by values, with the missing hosts gone and carried on.
 
@@ -172,6 +172,7 @@
 - [A series in tens of bytes, and one flag that bounds a server](storage/memory-bound.md): Current. A series in tens of bytes, and one flag that bounds a server.
 - [Memory](storage/memory.md): Replaced by memory-bound. Where it went, with the TSDB.
 - [A backup restores into more shards](storage/more-shards.md): Current. Restoring a backup into more shards.
+- [One account of what clients make a server keep](storage/one-account.md): Current. Patterns and held definitions are kept once and measured, the plan has shares, and a test holds the sum to the heap.
 - [Rarer collections of garbage](storage/rarer-collections.md): Current. How often a server and a gateway collect, when their heaps or their connections are many.
 - [A raw store of our own](storage/raw-store.md): Current. The store that replaced Prometheus's TSDB.
 - [The retention goes through the log](storage/retention-in-the-log.md): Current. Making replicas and summaries agree on what has gone.

@@ -1,6 +1,9 @@
 package engine
 
 import (
+	"cmp"
+	"hash/maphash"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -38,11 +41,25 @@ func sharePatterns(matchers []*labels.Matcher, text string) {
 	}
 }
 
-// PatternBytes is what a parsed matcher's compiled pattern takes, once for all who keep it. It is 0 for any other matcher.
-func PatternBytes(m *labels.Matcher) int64 {
-	if !isPattern(m) {
-		return 0
-	}
-	_, bytes := patterns.Find(patternKey{m.Type, m.Name, m.Value})
-	return bytes
+// A Pattern stands for a compiled one, and does not keep it alive.
+type Pattern struct {
+	Key   uint64
+	Bytes int64 // that it takes, once for all who keep it
 }
+
+// Patterns returns those of some parsed selectors, each once.
+func Patterns(selectors [][]*labels.Matcher) (all []Pattern) {
+	for _, matchers := range selectors {
+		for _, m := range matchers {
+			if isPattern(m) {
+				key := patternKey{m.Type, m.Name, m.Value}
+				_, bytes := patterns.Find(key)
+				all = append(all, Pattern{maphash.Comparable(patternSeed, key), bytes})
+			}
+		}
+	}
+	slices.SortFunc(all, func(a, b Pattern) int { return cmp.Compare(a.Key, b.Key) })
+	return slices.Compact(all)
+}
+
+var patternSeed = maphash.MakeSeed()

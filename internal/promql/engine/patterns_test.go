@@ -44,7 +44,7 @@ func TestAPatternIsKeptOnceAndWeighsWhatItTakes(t *testing.T) {
 		took, weight := -testkit.LiveHeap(), int64(0)
 		for i, text := range texts {
 			kept[i] = patternOf(t, text)
-			weight += engine.PatternBytes(kept[i])
+			weight += engine.Patterns([][]*labels.Matcher{kept[i : i+1]})[0].Bytes
 			if patternOf(t, "sum("+text+")") != kept[i] {
 				t.Fatalf("%.40s is kept twice", text)
 			}

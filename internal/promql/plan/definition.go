@@ -268,7 +268,7 @@ func lift(selectors []*parser.VectorSelector) (names, values []string) {
 			continue
 		}
 		names = append(names, m.Name)
-		values = append(values, m.Value)
+		values = append(values, strings.Clone(m.Value)) // Or it would keep the query's text alive.
 		for _, s := range selectors {
 			s.LabelMatchers = slices.DeleteFunc(s.LabelMatchers, same)
 		}

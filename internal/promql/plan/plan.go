@@ -205,15 +205,3 @@ func (p *Plan) Views(q Query) iter.Seq[ID] {
 		}
 	}
 }
-
-// Weight is what a query counts for against a limit on text. A short one can have many views, or
-// large regular expressions.
-func (p *Plan) Weight(q Query) (bytes int) {
-	const viewBytes = 256
-	cost, _ := engine.ParseCost(q.Expr)
-	bytes = max(len(q.Expr), int(cost.Bytes/engine.CompileCost(1).Bytes))
-	for _, n := range needsOf(q, p.producerLabel, map[ID]*Definition{}) {
-		bytes += viewBytes + len(n.Text)
-	}
-	return bytes
-}

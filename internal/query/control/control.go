@@ -16,6 +16,7 @@ import (
 	"vouch/internal/clock"
 	"vouch/internal/log/statelog"
 	"vouch/internal/promql/plan"
+	"vouch/internal/sched/memory"
 	"vouch/internal/sched/pause"
 	"vouch/internal/sched/turns"
 	"vouch/internal/team"
@@ -41,6 +42,8 @@ type Config struct {
 	LearnAfter time.Duration
 	Turns      *turns.Queue  // for parsing many queries; may be nil
 	InUse      *format.InUse // may be nil
+	Memory     memory.Size   // the server's, or 0 if it has no bound
+	ShardsHeld func() int    // by the server; it goes with Memory
 	Clock      *clock.Clock
 	Logger     *slog.Logger
 }
@@ -53,6 +56,7 @@ type Control struct {
 	barrier   atomic.Uint64 // the node is ready once it has applied this position
 	ready     chan struct{}
 	plan      atomic.Pointer[plan.Plan]
+	usage     atomic.Pointer[usage]       // the plan's
 	policy    atomic.Pointer[team.Policy] // the state's
 	watcher   watcher
 	dropped   atomic.Pointer[map[keyID]string] // why
@@ -63,9 +67,10 @@ type Control struct {
 	confirming sync.Mutex // guards the next
 	confirmed  time.Time  // when the last record of Confirm was sent
 
-	publishing sync.Mutex // guards the next two, and is taken before mu
+	publishing sync.Mutex // guards the next three, and is taken before mu
 	waiting    int        // learned queries that are not in the plan yet
 	builtAt    time.Time
+	fitter     plan.Fitter
 
 	mu      sync.Mutex // guards the rest; only the follower changes state
 	state   *state
@@ -80,6 +85,7 @@ func New(cfg Config) *Control {
 		state: newState(), waiters: map[uint64]chan<- outcome{},
 	}
 	c.plan.Store(plan.Build(0, nil, cfg.ProducerLabel, nil))
+	c.usage.Store(new(usage))
 	c.policy.Store(c.state.Policy)
 	c.barrier.Store(math.MaxUint64)
 	return c

@@ -15,18 +15,12 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/plan"
 	"vouch/internal/sched/meter"
+	"vouch/internal/team"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/format"
 )
 
-const (
-	maxSetName = 256 // bytes
-
-	// The limits on all sets together. Edits that race may pass them a little.
-	maxSets          = 10_000
-	MaxDeclared      = 500_000   // queries
-	maxDeclaredBytes = 256 << 20 // of expressions
-)
+const maxSetName = 256 // bytes
 
 // Invalid is the error for an edit that is wrong in itself, and has changed nothing.
 type Invalid struct{ error }
@@ -48,19 +42,24 @@ var errOvertaken = errors.New("this server fell behind the control stream and ca
 // queries, once Plan is at least that new. After an error other than Invalid, the set may or may
 // not be put, but never over a later Put or Delete.
 func (c *Control) Put(ctx context.Context, set string, queries []plan.Query) (version uint64, err error) {
-	return c.put(ctx, set, queries, c.Plan().Has)
-}
-
-// PutParsed is Put for queries that are known to be PromQL.
-func (c *Control) PutParsed(ctx context.Context, set string, queries []plan.Query) (version uint64, err error) {
-	return c.put(ctx, set, queries, func(string) bool { return true })
-}
-
-func (c *Control) put(ctx context.Context, set string, queries []plan.Query, isParsed func(expr string) bool) (version uint64, err error) {
-	if queries, err = validate(ctx, queries, isParsed); err != nil {
+	if queries, err = validate(ctx, queries, c.Plan().Has); err != nil {
+		return 0, err
+	} else if err := c.checkRoom(team.Of(ctx), set, queries); err != nil {
 		return 0, err
 	}
-	if err := c.checkRoom(set, queries); err != nil {
+	return c.put(ctx, set, queries)
+}
+
+// PutParsed is Put for the queries of rules, which are known to be PromQL, and have been weighed with those.
+func (c *Control) PutParsed(ctx context.Context, set string, queries []plan.Query) (version uint64, err error) {
+	if queries, err = validate(ctx, queries, func(string) bool { return true }); err != nil {
+		return 0, err
+	}
+	return c.put(ctx, set, queries)
+}
+
+func (c *Control) put(ctx context.Context, set string, queries []plan.Query) (version uint64, err error) {
+	if err := c.checkLimits(set, queries); err != nil {
 		return 0, err
 	}
 	return c.edit(ctx, edit{Set: set, Queries: queries})
@@ -101,23 +100,6 @@ func validate(ctx context.Context, queries []plan.Query, isParsed func(expr stri
 		valid[i] = q
 	}
 	return valid, nil
-}
-
-func (c *Control) checkRoom(name string, queries []plan.Query) error {
-	sets := c.Sets()
-	sets[name] = queries
-	var count, size int
-	for _, queries := range sets {
-		count += len(queries)
-		for _, q := range queries {
-			size += len(q.Expr)
-		}
-	}
-	if len(sets) > maxSets || count > MaxDeclared || size > maxDeclaredBytes {
-		return invalid("that would make %d sets with %d queries of %d MiB, and the limits are %d, %d and %d MiB; delete sets that are no longer used",
-			len(sets), count, size>>20, maxSets, MaxDeclared, maxDeclaredBytes>>20)
-	}
-	return nil
 }
 
 func (c *Control) edit(ctx context.Context, e edit) (version uint64, err error) {

@@ -80,10 +80,7 @@ func (c *Control) publish(urgency int) {
 	if wasReady && version == previous.Version {
 		return
 	}
-	if change.whole {
-		change.lacks = previous.QueriesBeyond(change.has)
-	}
-	p := previous.Change(version, change.has, change.lacks, c.cfg.Turns)
+	p := c.fit(previous, version, change)
 	c.builtAt = c.cfg.Clock.Now()
 	c.plan.Store(p)
 	c.cfg.OnPlan(p)

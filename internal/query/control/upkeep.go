@@ -60,7 +60,11 @@ func (c *Control) propose(ctx context.Context) error {
 			continue
 		}
 		q.Range = roundUp(q.Range)
-		l.Add[id], l.Extra[id] = q, p.Weight(q)-len(q.Expr)
+		if weight := c.learnedWeight(p, q); weight > maxLearnedBytes/largestLearnedPart {
+			delete(l.Add, id)
+		} else {
+			l.Add[id], l.Extra[id] = q, weight-len(q.Expr)
+		}
 	}
 	if len(l.Add)+len(l.Renew) == 0 && !quiet {
 		return nil

@@ -34,6 +34,9 @@ func (c *ListCache) Parse(ctx context.Context, text, producerLabel string, refus
 	if lists != nil {
 		q.Bytes = int64(4096+16*(len(general)+min(len(text), plan.MaxLiteral))) + compiled
 	}
+	for _, p := range engine.Patterns(parser.ExtractSelectors(expr)) {
+		q.Bytes += p.Bytes
+	}
 	switch {
 	case q.Unplannable != nil:
 	case lists != nil:

@@ -42,7 +42,7 @@ func (d Defaults) read(ctx context.Context, content []byte) (File, error) {
 	if len(roots) == 0 {
 		roots = []*yaml.Node{{}} // It is empty, or Prometheus says what is wrong.
 	}
-	r := fileReader{Defaults: d, file: File{Selectors: map[string]int{}}, named: map[string]bool{}, objects: map[string]string{}}
+	r := fileReader{Defaults: d, file: File{Sizes: map[string]Size{}}, named: map[string]bool{}, objects: map[string]string{}}
 	documents, err := r.ruleDocuments(roots)
 	if err != nil {
 		return File{}, err

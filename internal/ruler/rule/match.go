@@ -89,7 +89,7 @@ func (g *Group) fullName() string    { return g.Object + g.writtenName() }
 func (s *Set) Successors(files map[string]File) map[string]File {
 	all := make(map[string]File, len(files))
 	for name, file := range files {
-		file.Selectors = nil
+		file.Sizes = nil
 		file.Groups = slices.Clone(file.Groups)
 		for i := range file.Groups {
 			file.Groups[i].Rules = slices.Clone(file.Groups[i].Rules)

@@ -36,8 +36,8 @@ type File struct {
 	Source []byte `json:",omitempty"`
 	// Namespace is the first that a file for Mimir's ruler names. Its Source is kept too, as Mimir's clients compare it with theirs.
 	Namespace string `json:",omitempty"`
-	// Selectors counts those of each expression, so that nobody has to parse it for that. Only a file that has just been read has them.
-	Selectors map[string]int `json:"-"`
+	// Sizes has that of each expression, so that nobody has to parse it for that. Only a file that has just been read has them.
+	Sizes map[string]Size `json:"-"`
 }
 
 // TextBytes is the length of its rules' texts, with each alias and each label of a group written out.
@@ -79,7 +79,7 @@ type Spec struct {
 
 // add takes the groups of the first document in content. root is that document in its place in the file.
 func (d *fileReader) add(ctx context.Context, content []byte, root *yaml.Node) error {
-	parsed, errs := parse(ctx, content, d.file.Selectors)
+	parsed, errs := parse(ctx, content, d.file.Sizes)
 	if i := slices.IndexFunc(errs, meter.IsStopped); i >= 0 {
 		return errs[i]
 	} else if len(errs) > 0 {
@@ -140,9 +140,21 @@ func (d *fileReader) add(ctx context.Context, content []byte, root *yaml.Node) e
 	return errors.Join(errs[:min(len(errs), maxMistakes)]...)
 }
 
-// parse notes the selectors of each expression, unless the map is nil.
-func parse(ctx context.Context, content []byte, selectors map[string]int) (*rulefmt.RuleGroups, []error) {
-	return rulefmt.Parse(content, false, model.UTF8Validation, vectorParser{ctx: ctx, selectors: selectors}, slog.New(slog.DiscardHandler))
+// A Size is what an expression's memory depends on, beside its length.
+type Size struct {
+	Selectors int
+	Patterns  []engine.Pattern
+}
+
+// SizeOf takes one that has been parsed.
+func SizeOf(expr parser.Expr) Size {
+	selectors := parser.ExtractSelectors(expr)
+	return Size{len(selectors), engine.Patterns(selectors)}
+}
+
+// parse notes the size of each expression, unless the map is nil.
+func parse(ctx context.Context, content []byte, sizes map[string]Size) (*rulefmt.RuleGroups, []error) {
+	return rulefmt.Parse(content, false, model.UTF8Validation, vectorParser{ctx: ctx, sizes: sizes}, slog.New(slog.DiscardHandler))
 }
 
 func millis(d model.Duration) int64 { return time.Duration(d).Milliseconds() }
@@ -150,8 +162,8 @@ func millis(d model.Duration) int64 { return time.Duration(d).Milliseconds() }
 // vectorParser accepts just what a server can evaluate as a rule. Rule files need no other method.
 type vectorParser struct {
 	parser.Parser
-	ctx       context.Context
-	selectors map[string]int
+	ctx   context.Context
+	sizes map[string]Size
 }
 
 func (p vectorParser) ParseExpr(text string) (parser.Expr, error) {
@@ -159,8 +171,8 @@ func (p vectorParser) ParseExpr(text string) (parser.Expr, error) {
 	if err == nil && expr.Type() != parser.ValueTypeVector && expr.Type() != parser.ValueTypeScalar {
 		err = fmt.Errorf("a rule must give an instant vector or a scalar, not a %s", parser.DocumentedType(expr.Type()))
 	}
-	if err == nil && p.selectors != nil {
-		p.selectors[text] = len(parser.ExtractSelectors(expr))
+	if err == nil && p.sizes != nil {
+		p.sizes[text] = SizeOf(expr)
 	}
 	return expr, err
 }

@@ -21,9 +21,9 @@ func (d Defaults) ParseFor(ctx context.Context, t *team.Team, content []byte) (F
 	var errs []error
 	for _, g := range file.Groups {
 		for i := range g.Rules {
-			selectors := file.Selectors[g.Rules[i].Expr]
+			size := file.Sizes[g.Rules[i].Expr]
 			err := g.Rules[i].confine(ctx, t)
-			file.Selectors[g.Rules[i].Expr] = selectors
+			file.Sizes[g.Rules[i].Expr] = size
 			if meter.IsStopped(err) {
 				return File{}, err
 			} else if err != nil && len(errs) < maxMistakes {

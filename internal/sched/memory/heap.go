@@ -95,6 +95,9 @@ func (k *HeapMonitor) Run(ctx context.Context, step time.Duration) {
 	}
 }
 
+// Live is the heap that the last collection found in use.
+func Live() int64 { return int64(readHeap().live) }
+
 type heap struct{ live, used, free, collections float64 }
 
 func readHeap() heap {

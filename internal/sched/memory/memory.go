@@ -2,8 +2,8 @@
 //
 // Three things take memory, and each is held in its own way:
 //
-//   - What readers cause has a fixed share each: requests, replies, cached results and summaries. Beyond
-//     its share a query is refused or answered exactly, so no reader can cost a sample.
+//   - What readers cause has a fixed share each: requests, replies, cached results, summaries, the plan and rules. Beyond
+//     its share a query is refused or answered exactly, so no reader can cost a sample. One [Account] adds them up.
 //   - Series take what they need, and cannot be given back at will. A [HeapMonitor] watches the heap. As it
 //     fills, the shards first forget ended series early, and at last refuse new ones, which certificates say.
 //   - Garbage gets room in proportion to the heap, and Go's own limit is the last line.
@@ -75,6 +75,15 @@ func (s Size) Windows() int64 { return s.heap() / 10 }
 
 // Rules is the share of what alerting and recording rules keep while they are loaded.
 func (s Size) Rules() int64 { return s.heap() / 100 * 30 }
+
+// Declared is the share of the definitions of declared queries, with their place in each shard.
+func (s Size) Declared() int64 { return s.heap() / 5 }
+
+// Learned is likewise the share of those that are learned.
+func (s Size) Learned() int64 { return s.heap() / 20 }
+
+// Surge is the most that a backlog may take for a while without counting against the limits on series.
+func (s Size) Surge() int64 { return s.heap() / 100 * 15 }
 
 // Exemplars is their share, in all shards together. A query may go through all of it.
 func (s Size) Exemplars() int64 { return min(s.heap()/100, 128<<20) }

@@ -23,6 +23,10 @@ type Config struct {
 	Policy  func() (*team.Policy, quota.Basis) // nil until the server knows it
 	Excess  func() int64                       // bytes by which its memory is over the limit; positive while it is full
 	Reserve int64                              // bytes that new series may take even then
+
+	Pressing   func() int64 // the heap that is taken for series
+	HasBacklog func() bool
+	Surge      int64 // the most of that which a backlog may be taken to have caused
 }
 
 // A Keeper makes one server's quotas. The zero value has no opinion until Run. It is safe for concurrent use.
@@ -32,6 +36,7 @@ type verdict struct {
 	quotas    quota.List
 	exhausted bool
 	promised  int64
+	passing   int64
 	series    map[string]int // by team
 }
 
@@ -57,6 +62,14 @@ func (k *Keeper) Promised() int64 {
 	return 0
 }
 
+// Passing is the memory that a backlog has taken, and will give back.
+func (k *Keeper) Passing() int64 {
+	if v := k.latest.Load(); v != nil {
+		return v.passing
+	}
+	return 0
+}
+
 // SeriesOf counts those of a team that have not ended.
 func (k *Keeper) SeriesOf(team string) int {
 	if v := k.latest.Load(); v != nil {
@@ -70,6 +83,7 @@ func (k *Keeper) Run(ctx context.Context, cfg Config) {
 	var count counter
 	var heap backstop
 	var lists lister
+	var backlog surge
 	spare := reserve{size: cfg.Reserve}
 	for starting := true; pause.For(ctx, countEvery); {
 		policy, basis := cfg.Policy()
@@ -88,6 +102,7 @@ func (k *Keeper) Run(ctx context.Context, cfg Config) {
 		} else {
 			spare.observe(count.changed)
 		}
+		passing := min(cfg.Surge, backlog.observe(cfg.Pressing(), spare.added, cfg.HasBacklog(), time.Now()))
 		excess := cfg.Excess()
 		refused, exhausted := spare.decide(excess > 0)
 		if heap.isPassed(excess, cfg.Reserve*3/2, time.Now()) {
@@ -98,7 +113,7 @@ func (k *Keeper) Run(ctx context.Context, cfg Config) {
 			why := fmt.Sprintf("a server's memory is full, and %.300s has grown most, so it gets no new series; drop or delete some, raise --memory or add servers", o)
 			quotas = append(quotas, quota.Quota{Kind: quota.Memory, Selector: o.selector(), Why: why})
 		}
-		k.latest.Store(&verdict{quotas: lists.next(policy, basis, quotas, starting), exhausted: exhausted,
+		k.latest.Store(&verdict{quotas: lists.next(policy, basis, quotas, starting), exhausted: exhausted, passing: passing,
 			promised: int64(count.staying) * leavingBytes, series: maps.Clone(count.series)})
 	}
 }

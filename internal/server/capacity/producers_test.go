@@ -23,6 +23,7 @@ func TestNewProducersAreChargedBeforeTheHeapShowsThem(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), countEvery*3/2)
 			defer cancel()
 			keeper.Run(ctx, Config{
+				Pressing: func() int64 { return 0 }, HasBacklog: func() bool { return false },
 				Name:    server,
 				Rosters: func() []*rosterview.View { return []*rosterview.View{rig.Shards[0].Roster()} },
 				Policy:  func() (*team.Policy, quota.Basis) { return new(team.Policy), quota.Basis{} },

@@ -40,3 +40,10 @@ func (s *Summaries) Costly() (n int) {
 	}
 	return n
 }
+
+// HeldWeight is what the held views count for against their room.
+func (s *Summaries) HeldWeight() int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.views.heldWeight()
+}

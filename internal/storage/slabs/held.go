@@ -8,6 +8,7 @@ import (
 
 	"vouch/internal/promql/cells"
 	"vouch/internal/promql/plan"
+	"vouch/internal/sched/memory"
 	"vouch/internal/wire/batch"
 )
 
@@ -49,6 +50,8 @@ type holding struct {
 	isCostly   atomic.Bool  // it is computed only for its readers
 	followedAt atomic.Int64 // when a read last asked for that
 
+	fixedBytes int64 // the part of overhead that it has without any producer
+
 	building bool // guarded by builds.mu
 
 	// These are guarded by Summaries.mu.
@@ -77,23 +80,41 @@ func (s *Summaries) hold(req *ReadRequest) *view {
 	var defined *plan.View
 	if v != nil {
 		defined = v.View
-	} else if _, all, _ := plan.Decode(req.Hold.Definition); len(all) == 1 && heldID(all[0].ID) == req.View {
-		defined = all[0]
-		defined.ID = req.View
-	} else {
+	} else if defined = definitionOf(req); defined == nil {
 		return nil
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if v = s.views.byID[req.View]; v == nil {
-		v = s.views.create(defined, &holding{tidiedAt: s.Clock()})
+		v = s.views.create(defined, &holding{tidiedAt: s.Clock(), fixedBytes: defined.BytesInShard()})
 		v.held.followedAt.Store(batch.Never)
+		s.views.heldCount.Count(defined, 1)
 		s.views.weighHeld(v, 0)
 		s.wake(HeldSteps)
 	}
 	v.keep(max(v.history, min(req.Hold.History, plan.MaxSpan.Milliseconds())), unplanned)
 	s.ReachBack(v.input, v.reach())
 	return v
+}
+
+// All of a server's shards share a held view's definition, as do the views that differ only in their values.
+var (
+	heldViews       memory.Interner[plan.ID, plan.View]
+	heldDefinitions memory.Interner[plan.ID, plan.Definition]
+)
+
+// definitionOf returns nil if a read's cannot be used here.
+func definitionOf(req *ReadRequest) *plan.View {
+	if known, _ := heldViews.Find(req.View); known != nil {
+		return known
+	}
+	_, all, _ := plan.Decode(req.Hold.Definition)
+	if len(all) != 1 || heldID(all[0].ID) != req.View {
+		return nil
+	}
+	v := all[0]
+	v.ID, v.Def = req.View, heldDefinitions.Add(v.Def.ID, v.Def, v.Def.Bytes())
+	return heldViews.Add(v.ID, v, v.Bytes())
 }
 
 func (v *view) keeps(history int64) bool {
@@ -104,12 +125,15 @@ func (v *view) keeps(history int64) bool {
 
 // weighHeld counts what a held view takes in the index and the programs of so many producers.
 func (all *views) weighHeld(v *view, feeders int) {
-	const viewBytes, feederBytes = 2 << 10, 160
-	bytes := viewBytes + feederBytes*int64(feeders)
+	const viewBytes, feederBytes = 512, 160
+	bytes := viewBytes + v.held.fixedBytes + feederBytes*int64(feeders)
 	all.heldBytes += bytes - v.held.overhead
 	v.held.overhead = bytes
 	all.makeRoom(v)
 }
+
+// heldWeight includes their definitions, which other shards may have too, since this one may be the last.
+func (all *views) heldWeight() int64 { return all.heldBytes + all.heldCount.On(0) }
 
 // makeRoom follows the growth of a held view. Together they may take half of what the plan leaves of the shard's budget, and an eighth
 // in any case. Those that were read longest ago go first.
@@ -118,11 +142,11 @@ func (all *views) makeRoom(grown *view) {
 		all.close(grown, why)
 	}
 	room := max(all.budget.ShardBytes/8, (all.budget.ShardBytes-all.bytes)/2)
-	if all.heldBytes <= room {
+	if all.heldWeight() <= room {
 		return
 	}
 	for _, v := range slices.SortedFunc(maps.Keys(all.held), func(a, b *view) int { return cmp.Compare(a.used.Load(), b.used.Load()) }) {
-		if v != grown && all.heldBytes > room-room/8 {
+		if v != grown && all.heldWeight() > room-room/8 {
 			all.remove(v)
 		}
 	}

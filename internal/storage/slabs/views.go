@@ -29,6 +29,7 @@ type views struct {
 	free    []int32              // numbers
 	loaded  map[plan.ID][]extent // until there is a plan
 
+	heldCount    plan.Counter
 	heldBytes    int64
 	bytes        int64 // of the planned ones
 	shelvedBytes int64 // of those
@@ -80,6 +81,7 @@ func (all *views) remove(v *view) {
 	all.close(v, "")
 	if v.held != nil {
 		all.heldBytes -= v.held.overhead
+		all.heldCount.Count(v.View, -1)
 		delete(all.held, v)
 	}
 	all.idMu.Lock()

@@ -82,6 +82,9 @@ func (s *Store) noteBacklog(late lateBatches, written int64, isSlow bool) {
 	}
 }
 
+// HasBacklog reports whether many late samples have lately come, whether or not they had to wait.
+func (s *Store) HasBacklog() bool { return s.pressure.isBacklog(lateBatches{}, now()) }
+
 // IsPressed reports whether late samples have lately had to wait for cores.
 func (s *Store) IsPressed() bool {
 	s.pressure.mu.Lock()

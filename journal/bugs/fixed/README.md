@@ -443,6 +443,7 @@
 
 ## ingest
 
+- [A backlog can make a server refuse new series, though it has room](ingest/a-backlog-makes-a-roomy-server-full.md)
 - [A collector's receipt could go unheeded, so that a loss was not named](ingest/a-collectors-receipt-went-unheeded.md)
 - [One flipped bit in a collector's label file deleted its whole spool](ingest/a-damaged-label-file-cost-the-spool.md)
 - [A collector kept a stream for every pod that it had ever federated](ingest/a-federated-up-kept-its-stream-for-ever.md)
@@ -830,6 +831,7 @@
 - [New folders were not synced into their parents](storage/new-folders-were-not-synced.md)
 - [`vouch give-up-day` deleted a sound day's only copy](storage/one-server-gave-up-a-sound-day.md)
 - [One server's absence halted the retention](storage/one-servers-absence-halted-the-retention.md)
+- [What patterns compile to is not counted, in rules and held views](storage/patterns-are-not-weighed.md)
 - [Pruning deleted the last backup that had lost samples](storage/pruning-deleted-the-last-whole-backup.md)
 - [Pruning could delete the last backup from before a loss](storage/pruning-goes-by-counts.md)
 - [One failed read at a start set a shard's store aside, and a second deleted it](storage/read-error-at-start-discarded-store.md)
@@ -879,6 +881,7 @@
 - [Replicas diverged after one had dropped an old file](summaries/replicas-diverge-after-retention.md)
 - [A second import crashed every server](summaries/second-import-crashed-every-server.md)
 - [A small push made every replica read whole histories into memory](summaries/small-push-reads-all-history.md)
+- [Declared and learned queries have no share of memory](summaries/the-plan-has-no-share-of-memory.md)
 - [`vouch verify` passed a sum that was off](summaries/verify-passed-a-sum-that-was-off.md)
 - [Views that make long labels took gigabytes together](summaries/views-that-grow-labels-took-gigabytes.md)
 

@@ -1,6 +1,6 @@
 # Rules get a share of memory, by an estimate
 
-> Current. An edit whose rules would not fit `--memory` is refused before it is written.
+> Current. An edit whose rules would not fit `--memory` is refused before it is written. [One account](../storage/one-account.md) has since added compiled patterns.
 
 ## The problem
 

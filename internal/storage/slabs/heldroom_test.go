@@ -21,11 +21,13 @@ func TestAHeldViewCountsItsDefinition(t *testing.T) {
 		<-f.build(f.heldRead(fmt.Sprintf(`sum(x{n!="%d",pod!~%q})`, value, strings.Join(pods, "|")), 6))
 	}
 	open(views)
-	kept, counted := -testkit.LiveHeap(), -f.summaries().MemoryBytes()
+	kept, counted := -testkit.LiveHeap(), -f.summaries().HeldWeight()
 	for value := range views {
 		open(value)
 	}
-	kept, counted = kept+testkit.LiveHeap(), counted+f.summaries().MemoryBytes()
+	kept, counted = kept+testkit.LiveHeap(), counted+f.summaries().HeldWeight()
 	runtime.KeepAlive(f)
-	testkit.KnownIssue(t, "patterns-are-not-weighed", testkit.SymptomIf(kept > 4*counted, "a view keeps %d bytes, and counts for %d", kept/views, counted/views))
+	if kept > 2*counted {
+		t.Errorf("a view keeps %d bytes, and counts for %d", kept/views, counted/views)
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"vouch/internal/query/querytest"
-	"vouch/tools/testkit"
 )
 
 func TestARulesEstimateCountsWhatItsPatternsCompileTo(t *testing.T) {
@@ -17,5 +16,7 @@ func TestARulesEstimateCountsWhatItsPatternsCompileTo(t *testing.T) {
 		}
 	})
 	estimate := d.weigher.weigh(d.ledger.Rules(), d.KnownRecordings().Book(), 1, 1)[""]
-	testkit.KnownIssue(t, "patterns-are-not-weighed", testkit.SymptomIf(kept > 2*estimate, "a rule keeps %d bytes, for an estimate of %d", kept/alerts, estimate/alerts))
+	if kept > estimate*5/4 || estimate > 2*kept {
+		t.Errorf("a rule keeps %d bytes, for an estimate of %d", kept/alerts, estimate/alerts)
+	}
 }
