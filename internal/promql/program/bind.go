@@ -45,14 +45,31 @@ type binder struct {
 	series   []int32
 	placeOf  map[uint64]int // of a list of series, by its hash
 	input    []byte
+	order    []*draft
+	once     Program
 }
 
 // Bind gives some views of a program new series. A match without any takes its view out. The other views cost only a copy.
 // Once the frame's Deadline has passed, the remaining matches are taken out too.
 func (f *Frame) Bind(p *Program, names shape.List, matches []Match) {
-	if len(matches) == 0 {
-		return
+	if len(matches) > 0 {
+		f.bind(p, names, matches, Program{})
 	}
+}
+
+// BindOnce returns a program of only some views. It lasts until the next call, which takes its memory.
+func (f *Frame) BindOnce(names shape.List, matches []Match) *Program {
+	p := &f.binder.once
+	spare := *p
+	clear(spare.bindings)
+	clear(spare.groups)
+	*p = Program{}
+	f.bind(p, names, matches, spare)
+	return p
+}
+
+// bind may use the memory of a spare program, which has been cleared.
+func (f *Frame) bind(p *Program, names shape.List, matches []Match, spare Program) {
 	b := &f.binder
 	b.sorted = b.sorted[:0]
 	b.setAside(p, matches)
@@ -69,7 +86,7 @@ func (f *Frame) Bind(p *Program, names shape.List, matches []Match) {
 			b.drafts = append(b.drafts, b.draft(m.View, names, series))
 		}
 	}
-	*p = b.layOut(names)
+	*p = b.layOut(names, spare)
 	clear(b.drafts)
 	b.drafts = b.drafts[:0]
 	b.replaced = nil
@@ -116,11 +133,16 @@ func (b *binder) draft(view *cells.View, names shape.List, series []int32) draft
 }
 
 // layOut makes a program of the drafts. Those that read one metric are side by side, and so are those that can share their partials.
-func (b *binder) layOut(names shape.List) Program {
+func (b *binder) layOut(names shape.List, spare Program) Program {
+	const fewLists = 64
 	b.series = b.series[:0]
-	b.placeOf = make(map[uint64]int, len(b.drafts)/2)
+	if b.placeOf == nil || len(b.placeOf) > fewLists { // Clearing a map costs its largest size ever.
+		b.placeOf = make(map[uint64]int, len(b.drafts)/2)
+	}
+	clear(b.placeOf)
 	groups := 0
-	order := make([]*draft, len(b.drafts))
+	b.order = sized(b.order, len(b.drafts))
+	order := b.order
 	for i := range b.drafts {
 		d := &b.drafts[i]
 		order[i] = d
@@ -134,7 +156,7 @@ func (b *binder) layOut(names shape.List) Program {
 		}
 		return cmp.Or(cmp.Compare(x.own[0], y.own[0]), cmp.Compare(x.series, y.series), cmp.Compare(x.routine.rank, y.routine.rank), cmp.Compare(x.number, y.number))
 	})
-	p := Program{bindings: make([]binding, len(b.drafts)), series: slices.Clone(b.series), groups: make([]atomic.Int32, groups), version: versions.Add(1)}
+	p := Program{bindings: sized(spare.bindings, len(b.drafts)), series: append(spare.series[:0], b.series...), groups: sized(spare.groups, groups), version: versions.Add(1)}
 	groups = 0
 	for i, d := range order {
 		d.groups = uint32(groups)
@@ -145,6 +167,14 @@ func (b *binder) layOut(names shape.List) Program {
 		groups += len(d.routine.ends)
 	}
 	return p
+}
+
+// sized returns a list of a length, in the memory of another if that has room.
+func sized[T any](spare []T, n int) []T {
+	if cap(spare) < n {
+		return make([]T, n)
+	}
+	return spare[:n]
 }
 
 // place returns where a list of series is in the new program.

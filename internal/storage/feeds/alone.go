@@ -1,11 +1,13 @@
 package feeds
 
 import (
+	"slices"
+
 	"vouch/internal/promql/program"
 )
 
 // A reader's task has one target, and may run on a replica that has bound no views. Binding a view into a producer's program
-// copies all the others, so each producer gets a program of that view alone, which is thrown away.
+// copies all the others, so each producer gets a program of that view alone, which is thrown away. So it is for the views of a first load.
 
 // EvaluateAlone is Evaluate for a task with one target, which needs no Prepare. It takes no collector's partials.
 func (e *Evaluator) EvaluateAlone(feeder Feeder) {
@@ -28,10 +30,20 @@ func (e *Evaluator) EvaluateAlone(feeder Feeder) {
 	d := &l.desks[e.task.Desk]
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	list := e.turnToLineage(l)
-	var alone program.Program
-	e.matched = target.Input.match(e.matched[:0], list, nil)
-	e.frame.Bind(&alone, list.names, []program.Match{{View: target.View, Series: e.matched}})
-	e.run(&alone, list.names, e.passAt(e.task.Position, list.names, &e.Fresh))
+	e.evaluateOnce([]unit{u}, l)
 	e.counts.mended.Add(1)
+}
+
+// evaluateOnce is for a lineage whose desk's lock is held. It leaves the desk's program as it is.
+func (e *Evaluator) evaluateOnce(units []unit, l *lineage) (evaluated int) {
+	list := e.turnToLineage(l)
+	e.matched = e.matched[:0]
+	for _, u := range units {
+		target, first := &e.task.Targets[u.target], len(e.matched)
+		e.matched = append(e.matched, target.Input.match(e.matched[first:], list, nil)...)
+		e.matches = append(e.matches, program.Match{View: target.View, Series: e.matched[first:]})
+	}
+	p := e.frame.BindOnce(list.names, e.matches)
+	e.matches = slices.Delete(e.matches, 0, len(e.matches))
+	return e.run(p, list.names, e.passAt(e.task.Position, list.names, &e.Fresh))
 }

@@ -49,6 +49,7 @@ type Evaluator struct {
 	frame   program.Frame
 	narrow  func(*cells.Patch, engine.Grid) engine.Grid // stepsToEvaluate, which is bound only once
 	matched []int32
+	matches []program.Match
 	debts   []debt // by view number
 	offers  offerReader
 }
@@ -257,6 +258,9 @@ func (e *Evaluator) evaluateLineage(units []unit, l *lineage) (evaluated int) {
 	d := &l.desks[e.task.Desk]
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if e.task.Once {
+		return e.evaluateOnce(units, l)
+	}
 	list := e.prepare(units, l)
 	e.takeOffers(list.names)
 	fresh := e.passAt(e.task.Position, list.names, &e.Fresh)

@@ -21,6 +21,8 @@ type Task struct {
 	Follows bool
 	// Again means that they have been computed before.
 	Again bool
+	// Once means that no other task is likely to have its views at its desk, so the producers keep no programs of them.
+	Once bool
 
 	firstInput           int32   // a build has a few new inputs, whose numbers follow the plan's tens of thousands
 	byInput              []int32 // by number from that on: one of its targets, plus one

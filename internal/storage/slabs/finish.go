@@ -51,7 +51,10 @@ func (j *Job) finishSlab(n int) {
 		}
 	}
 	if f.writer.entries > 0 {
-		data := bytes.Clone(f.writer.end())
+		data := f.writer.end()
+		if kind := j.work.kind; kind.follows() || !kind.isOfHeld() { // Otherwise nothing keeps the slab: its blocks are copied out.
+			data = bytes.Clone(data)
+		}
 		if !j.work.kind.isOfHeld() {
 			s.outbox.post(post{slab: data, clock: s.Clock(), first: !j.task.Again})
 		}

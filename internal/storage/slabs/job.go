@@ -28,10 +28,12 @@ type Job struct {
 
 // Start returns a job for as much of the work as one should take. The rest stays in the work.
 func (w *Work) Start() *Job {
+	isFirst := !w.started
 	w.started = true
 	j := &Job{work: w, budget: w.s.Budget()}
 	j.task = feeds.Task{Position: w.now.Position, Limits: j.budget.limits(), Follows: w.kind.follows(), Desk: w.kind.desk()}
 	j.takeNeeds()
+	j.task.Once = w.kind == graphBuild && isFirst && w.Empty()
 	j.task.Again = !slices.ContainsFunc(j.needs, need.missing)
 	j.findChanges()
 	j.producers = w.s.Prepare(&j.task)
