@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"vouch/internal/certificate"
@@ -134,6 +135,10 @@ const zoomed, zoomStep = `sum by (n) (rate(x_total[1m]))`, 5000
 
 func newZoom(t *testing.T) zoom {
 	t.Parallel()
+	return startZoom(t)
+}
+
+func startZoom(t *testing.T) zoom {
 	z := zoom{querytest.New(t, 2, epoch), t, 8}
 	for host := range z.hosts {
 		z.Push(querytest.Series(t, epoch-600_000, 5*time.Second, fmt.Sprintf(`x_total{instance="h%d",n="%d"} 0+%[1]dx120`, host, host%2))...)
@@ -268,6 +273,28 @@ func TestALoadThatItsViewerHasLeftFinishesIntoTheCache(t *testing.T) {
 	if reads.Load() != 1 {
 		t.Errorf("the graph was read %d times", reads.Load())
 	}
+}
+
+func TestALoadEndsSoonAfterItsLastViewerHasHungUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		z := startZoom(t)
+		z.HoldViews()
+		ctx, leave := context.WithCancel(t.Context())
+		z.BeforeHeld = func() {
+			leave()
+			time.Sleep(5 * time.Second)
+		}
+		req := query.Request{Expr: zoomed, Grid: z.grid(), Options: query.Defaults(), Encode: []byte{}}
+		if _, err := z.Engine.Query(ctx, req); !errors.Is(err, context.Canceled) {
+			t.Errorf("the viewer got %v", err)
+		}
+		time.Sleep(10 * time.Second)
+		if builds := z.builds(); builds != 0 {
+			t.Errorf("%d builds were for nobody", builds)
+		}
+		z.BeforeHeld = nil
+		z.refresh()
+	})
 }
 
 // declareMany makes the plan large. With a small one, a reader holds out for the newest step.

@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"vouch/internal/certificate"
@@ -14,9 +15,13 @@ import (
 
 // A held graph is loaded into its results cache by an attempt that has no client. Its viewers wait for that one load, without a lock or
 // a pass, and then answer from the cache. If they give up, as they must in a crowd without a chair, it goes on, and their retry finds it done.
+// If they have all hung up, it ends, and so do its requests to the writers and the builds that those wait for.
 
 // mostLoads are under way at once. Each is a goroutine that mostly waits.
 const mostLoads = 4096
+
+// abandonLoadAfter is how long one outlasts its last viewer, who may only be reloading.
+const abandonLoadAfter = 2 * time.Second
 
 // A load is the error that ends an attempt which has to wait for it.
 type load struct {
@@ -24,6 +29,18 @@ type load struct {
 	held  *heldPlan
 	done  chan struct{}
 	err   error // once that is closed; nil if the viewers are to see for themselves
+
+	cancel func()
+	// viewers counts those that wait, those that have only just hung up, and for good those that were told that it will be ready.
+	viewers atomic.Int64
+}
+
+func (l *load) hangUp() {
+	time.AfterFunc(abandonLoadAfter, func() {
+		if l.viewers.Add(-1) == 0 {
+			l.cancel()
+		}
+	})
 }
 
 func (*load) Error() string { return "the graph is being loaded" }
@@ -49,13 +66,13 @@ func (a *attempt) startLoad() error {
 		e.loads.Add(-1)
 		return refusal.New(refusal.Overloaded, "this server is loading too many new panels; retry shortly")
 	}
-	l := &load{query: a.query, held: a.held, done: make(chan struct{})}
+	ctx, cancel := context.WithTimeout(lease.AskedAt(context.Background(), time.Now()), slabs.LongestBuild)
+	l := &load{query: a.query, held: a.held, done: make(chan struct{}), cancel: cancel}
 	m.load.Store(l)
 	req := Request{Expr: a.req.Expr, Grid: a.req.Grid, Options: a.req.Options, Encode: []byte{}, Quiet: true, loaded: l, isLoad: true, team: a.req.team}
 	req.Source = certificate.Summary
 	go func() {
 		defer e.loads.Add(-1)
-		ctx, cancel := context.WithTimeout(lease.AskedAt(context.Background(), time.Now()), slabs.LongestBuild)
 		defer cancel()
 		_, err := e.attemptUntilServed(ctx, req)
 		if refused, ok := errors.AsType[*refusal.Error](err); ok && refused.Reason == refusal.Overloaded {
@@ -73,6 +90,7 @@ func (a *attempt) awaitLoad(ctx context.Context, l *load) error {
 		a.wait.arrived = a.positions()
 	}
 	a.wait.sameCut = true
+	l.viewers.Add(1)
 	if !a.wait.chair.IsTaken() && a.cfg.Gate.CheckRoom() != nil {
 		return errStillLoading
 	}
@@ -86,6 +104,7 @@ func (a *attempt) awaitLoad(ctx context.Context, l *load) error {
 		return l.err
 	case <-waiting.Done():
 		if ctx.Err() != nil {
+			l.hangUp()
 			return ctx.Err()
 		}
 		return errStillLoading

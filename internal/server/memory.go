@@ -10,6 +10,7 @@ import (
 	"vouch/internal/roster"
 	"vouch/internal/roster/quota"
 	"vouch/internal/sched/memory"
+	"vouch/internal/sched/share"
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/server/capacity"
 	"vouch/internal/storage/slabs"
@@ -63,7 +64,7 @@ func (s *server) account() memory.Account {
 		return memory.Account{}
 	}
 	return memory.Account{
-		Requests:  b.Engine.RequestBytes() + program.Working.Used(),
+		Requests:  b.Engine.RequestBytes() + program.Working.Used() + share.Placed(),
 		Results:   b.Engine.CacheBytes(),
 		Summaries: b.Store.SummaryBytes(),
 		Plan:      b.Control.Bytes(),

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -18,6 +19,12 @@ type Line struct {
 	mu      sync.Mutex
 	waiting list.List // of the times at which they came
 }
+
+// placed is of the process, as its memory is.
+var placed atomic.Int64
+
+// Placed is the bytes of all the places in all lines.
+func Placed() int64 { return placed.Load() }
 
 // NewLine returns one with so many bytes.
 func NewLine(bytes int64) *Line { return &Line{bytes: bytes, room: semaphore.NewWeighted(bytes)} }
@@ -36,6 +43,11 @@ type Place struct {
 	bytes int64
 }
 
+func (l *Line) place(bytes int64) Place {
+	placed.Add(bytes)
+	return Place{l, bytes}
+}
+
 // TryEnter returns a place if there is one now, and nobody is waiting.
 func (l *Line) TryEnter(bytes int64) (_ Place, ok bool) {
 	if l == nil {
@@ -43,7 +55,7 @@ func (l *Line) TryEnter(bytes int64) (_ Place, ok bool) {
 	} else if bytes = min(bytes, l.bytes); !l.room.TryAcquire(bytes) {
 		return Place{}, false
 	}
-	return Place{l, bytes}, true
+	return l.place(bytes), true
 }
 
 // Enter waits for a place, unless the context ends.
@@ -62,7 +74,7 @@ func (l *Line) Enter(ctx context.Context, bytes int64) (Place, error) {
 	if err != nil {
 		return Place{}, err
 	}
-	return Place{l, bytes}, nil
+	return l.place(bytes), nil
 }
 
 // Delay is for how long the first in line has waited, or 0 if there is none.
@@ -81,6 +93,7 @@ func (l *Line) Delay() time.Duration {
 // Leave does nothing the second time.
 func (p *Place) Leave() {
 	if p.line != nil {
+		placed.Add(-p.bytes)
 		p.line.room.Release(p.bytes)
 	}
 	*p = Place{}
