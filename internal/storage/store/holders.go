@@ -65,9 +65,13 @@ var responders = sync.Pool{New: func() any { return new(mirror.Responder) }}
 func (s *Store) serveSummaries(wait time.Duration, reply func(h *mirror.Responder, ctx context.Context, dst, request []byte) ([]byte, error)) http.HandlerFunc {
 	const sendWait, eachByte = 3 * time.Second, time.Second / (1 << 20)
 	return func(w http.ResponseWriter, req *http.Request) {
-		h := responders.Get().(*mirror.Responder)
-		defer responders.Put(h)
-		defer h.Release()
+		h, hasEnded := responders.Get().(*mirror.Responder), false
+		defer func() {
+			h.Release()
+			if hasEnded { // A panic may have left its merger half changed.
+				responders.Put(h)
+			}
+		}()
 		exchanges(func(ctx context.Context, request []byte) ([]byte, error) {
 			h.Open, h.Room = s.opener(ctx, wait), s.answers.outgoing
 			body, err := reply(h, ctx, nil, request)
@@ -76,6 +80,7 @@ func (s *Store) serveSummaries(wait time.Duration, reply func(h *mirror.Responde
 			}
 			return body, err
 		})(w, req)
+		hasEnded = true
 	}
 }
 

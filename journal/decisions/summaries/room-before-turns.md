@@ -41,3 +41,14 @@ These are from 45 to 65 s of the public bad day, before these changes, in core-s
 | the first touch of new heap, wherever it was | about 100 |
 
 In the worst 10 s each server had 4.9 to 5.6 cores of its own work, beside the network. So the builds mostly waited for cores. The two slowest servers had half of their builds moved to other replicas, and still did those that they had been sent. They now drop them.
+
+**A first load's views are bound once.** Binding was 22 of the builds' 119 core-seconds. About half of that was looking through and copying the program that each host keeps for builds, though a graph is built only once.
+A graph that takes one job now has a program of its own, in memory that the next host uses again. Its slab is no longer copied either, since its blocks are copied out of it.
+`BenchmarkOpening`, in turn on four cores, with both changes:
+
+| | µs a host | MB allocated |
+| --- | --- | --- |
+| before | 912, 939, 972 | 43.3, 42.8, 42.2 |
+| after | 853, 909, 945 | 37.5, 35.6, 35.5 |
+
+That is less than the profile promised. The benchmark's hosts keep the views of one dashboard, and it touches no new heap.

@@ -10,4 +10,4 @@
 
 **What it cost.** A query that fits neither way is now tried both ways before it is refused.
 
-**Test.** `TestAGraphThatRawSamplesAnswerIsNotRefusedForItsSummaries`.
+**Test.** `TestAGraphThatRawSamplesAnswerIsNotRefusedForItsSummaries` and `TestAGraphThatIsTooLargeForSummariesGoesOnToRawSamples`.

@@ -5,6 +5,7 @@
 | how it showed | cause | fix | test |
 | --- | --- | --- | --- |
 | A writer built and mended for readers that had left. | A request to it ran for its own 30 s. | It ends a second after its last reader. A build that has not begun then goes too. | `TestAWritersWorkEndsWithItsLastReader`, `TestABuildThatHasNotBegunEndsWithItsReaders` |
+| A load went on for a minute after its viewers had hung up. | It has no client. | It ends 2 s after the last, unless one was told that it will be ready. | `TestALoadEndsSoonAfterItsLastViewerHasHungUp` |
 | After 30 s, all three replicas built a view and followed it. | A reader waited half as long as a build may take, and took a slow writer for a dead one. | A load, its requests and its builds have one limit, and end with whoever asked. Only the first replica that can be reached follows. | `TestASlowWriterIsWaitedForAndAloneFollowsItsView` |
 | With a writer's HTTP port blocked, each refresh took 3 s. | A failure was remembered only within one read. | After a failure or a wait of 2 s, the writer is sent an empty request. It is passed over until it answers one. | `TestAWriterThatGetsNoPacketsIsPassedOverUntilItIsBack` |
 | Any amount of work passed a lane's bound. | A build counted as nothing if its view had another, whatever their ranges. | It counts for the steps that no other has. | `TestALongBuildCountsBesideAShortOneOfItsView` |
