@@ -2,9 +2,11 @@ package coverage
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 
+	"vouch/internal/prefetch"
 	"vouch/internal/roster/rosterview"
 )
 
@@ -12,6 +14,7 @@ import (
 type group struct {
 	pattern Pattern
 	hash    uint64
+	results *group   // that has the same results, and no mark such as sideLabel. It is mostly the group itself
 	own     bool     // of one producer
 	blind   bool     // see blindLabel
 	classes []*class // that count producers
@@ -19,6 +22,7 @@ type group struct {
 
 	row  int32  // on the desk, if that has it there
 	seen uint64 // the classification's visit at which it was last counted
+	dark uint64 // the one at which it was last withheld at every step
 }
 
 // A class is the producers that feed the same groups. All the hosts of a service have the same
@@ -89,9 +93,44 @@ func (all *classification) shed() {
 
 // sortGroups spares each query the sorting of what it withholds.
 func (all *classification) sortGroups() {
-	if all.sorted < len(all.groups) {
-		slices.SortFunc(all.groups, func(a, b *group) int { return a.pattern.compare(b.pattern) })
-		all.sorted = len(all.groups)
+	byPattern := func(a, b *group) int { return a.pattern.compare(b.pattern) }
+	newer := slices.SortedFunc(slices.Values(all.groups[all.sorted:]), byPattern)
+	for n, g := range slices.Backward(newer) { // It has n others to come before it.
+		i, _ := slices.BinarySearchFunc(all.groups[:all.sorted], g, byPattern)
+		copy(all.groups[i+n+1:], all.groups[i:all.sorted])
+		all.groups[i+n], all.sorted = g, i
+	}
+	all.sorted = len(all.groups)
+}
+
+// fetching yields some groups, and has the processor fetch each batch first, with its classes. A count was last
+// used a refresh ago, so all of it is a cache miss.
+func fetching(groups []*group, timelines bool) iter.Seq[*group] {
+	return func(yield func(*group) bool) {
+		for some := range slices.Chunk(groups, 16) {
+			for _, g := range some {
+				prefetch.Of(g)
+			}
+			for _, g := range some {
+				prefetch.Slice(g.classes)
+			}
+			for _, g := range some {
+				for _, c := range g.classes {
+					prefetch.Of(c)
+				}
+			}
+			for i := 0; timelines && i < len(some); i++ {
+				prefetch.Slice(some[i].pattern)
+				for _, c := range some[i].classes {
+					prefetch.Slice(c.timeline.levels[max(0, len(c.timeline.levels)-16):])
+				}
+			}
+			for _, g := range some {
+				if !yield(g) {
+					return
+				}
+			}
+		}
 	}
 }
 
@@ -126,6 +165,10 @@ func (t *producerCount) group(p Pattern) *group {
 		_, blind := p.find(blindLabel)
 		g = &group{pattern: unmarked(p), hash: hash, own: t.owns(p), blind: blind}
 		t.byHash[hash], t.groups = g, append(t.groups, g)
+		g.results = g
+		if len(g.pattern) < len(p) {
+			g.results = t.group(g.pattern)
+		}
 		for i := 0; i < len(p) && !t.picks; i++ { // Otherwise they are the catalogs'.
 			t.textBytes += int64(len(p[i].Name) + len(p[i].Value) + 2)
 		}

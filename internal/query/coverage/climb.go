@@ -14,6 +14,7 @@ import (
 type climber struct {
 	leaf   func(parser.Expr, engine.Grid) (_ []Withheld, taken bool)
 	latest bool // only the last step of a subquery counts
+	reuses bool // leaf keeps none of its lists, so their memory is the climber's
 	// asOne, if not nil, judges an aggregation that the query does not have; see asone.go. It is nil for an alerting rule.
 	asOne func(*parser.AggregateExpr, engine.Grid) []Withheld
 	// ones goes with asOne. It gives the runs of steps at which a computed k takes one series.
@@ -54,7 +55,8 @@ func (c climber) climbFrom(some []parser.Expr, e parser.Expr, g engine.Grid) (fo
 // appendAbove appends what is withheld from e's results because of what is from a child's.
 func (c climber) appendAbove(found []Withheld, e, child parser.Expr, below []Withheld, g engine.Grid) []Withheld {
 	up, _ := upward(e, child)
-	if zeroFills(e, child) {
+	fills := zeroFills(e, child)
+	if fills {
 		found, up = append(found, below...), project(true)
 	}
 	// One dead host must not withhold for a day all that its labels are merged into, as in scalar(x). Those are down only if all their producers are.
@@ -65,8 +67,11 @@ func (c climber) appendAbove(found []Withheld, e, child parser.Expr, below []Wit
 			below = append(below, slices.DeleteFunc(c.asOne(wider, g), func(w Withheld) bool { return !w.Down })...)
 		}
 	}
+	if found == nil && c.reuses {
+		found = below[:0]
+	}
 	for _, w := range below {
-		if zeroFills(e, child) {
+		if fills {
 			w = Withheld{From: w.From, To: w.To, Coverage: w.Coverage, Bare: true, Down: w.Down}
 		} else {
 			w.Pattern, w.Bare, w.Shard = up(w.Pattern), w.Bare && keepsBare(e), w.Shard.upward(e, child)

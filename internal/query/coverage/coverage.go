@@ -161,7 +161,7 @@ const fewOperands, maxFollowed = 8, 1 << 17
 func (r *Rule) spread(top parser.Expr, g engine.Grid, by policy, judge func(*operand, engine.Grid) ([]Withheld, bool)) (withheld []Withheld, blank bool) {
 	operands, total := 0, 0
 	tooMany := func() bool { return !by.latest && operands > fewOperands && total > maxFollowed }
-	c := climber{latest: by.latest, leaf: func(e parser.Expr, g engine.Grid) ([]Withheld, bool) {
+	c := climber{latest: by.latest, reuses: true, leaf: func(e parser.Expr, g engine.Grid) ([]Withheld, bool) {
 		o := r.operand(e)
 		if o == nil || len(o.sources) == 0 || tooMany() {
 			return nil, o != nil

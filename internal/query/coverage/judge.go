@@ -51,16 +51,23 @@ func (t *producerCount) withholdWithin(e *effort, r *rosterview.Completeness, re
 	}
 	t.excuse(replacements())
 	old := t.lastStep(r.Forgotten)
-	dark := map[uint64]bool{} // by the pattern of the results
-	for _, group := range doubts {
+	t.visit++
+	dark, unbroken := t.visit, false
+	withheld = make([]Withheld, 0, len(doubts))
+	for group := range fetching(doubts, true) {
 		before := len(withheld)
 		withheld = group.judge(withheld, by, g, old)
 		if runs := withheld[before:]; adjoin(runs, g.Step) {
-			hash := group.pattern.hash()
-			dark[hash] = dark[hash] || runs[0].From == g.Start && runs[len(runs)-1].To == g.At(g.Len()-1)
+			unbroken = true
+			if runs[0].From == g.Start && runs[len(runs)-1].To == g.At(g.Len()-1) {
+				group.results.dark = dark
+			}
 		}
 	}
-	return withheld, len(dark) > 0 && !t.lit(r, dark, g.Start)
+	if len(withheld) == 0 {
+		return nil, false
+	}
+	return withheld, unbroken && !t.lit(r, dark, g.Start)
 }
 
 // adjoin reports whether there are runs, and no step lies between them.
@@ -86,7 +93,7 @@ func (t *producerCount) doubts(by policy) (doubts []*group) {
 		return !mayHaveNobody && covered(max(steady, 0), lacking, g.needs(by.least))
 	}
 	t.sortGroups()
-	for _, g := range t.groups {
+	for g := range fetching(t.groups, false) {
 		for !safe(g) {
 			if g.own || !t.countMore() {
 				doubts = append(doubts, g)
@@ -147,9 +154,9 @@ func (group *group) judge(withheld []Withheld, by policy, g engine.Grid, old int
 	return withheld
 }
 
-// lit reports whether some producer that is not gone by the first step feeds a group that is not dark.
-func (t *producerCount) lit(r *rosterview.Completeness, dark map[uint64]bool, start int64) bool {
-	shown := func(g *group) bool { return !dark[g.pattern.hash()] }
+// lit reports whether some producer that is not gone by the first step feeds a group that was not dark at some visit.
+func (t *producerCount) lit(r *rosterview.Completeness, dark uint64, start int64) bool {
+	shown := func(g *group) bool { return g.results.dark != dark }
 	fed := func(c *class) bool {
 		h, _ := c.timeline.at(start)
 		return c.steady() > 0 || h.present > 0

@@ -29,9 +29,14 @@ func patternOf(l labels.Labels) (p Pattern) {
 }
 
 func (p Pattern) compare(o Pattern) int {
-	return slices.CompareFunc(p, o, func(a, b labels.Label) int {
-		return cmp.Or(strings.Compare(a.Name, b.Name), strings.Compare(a.Value, b.Value))
-	})
+	for i := range min(len(p), len(o)) {
+		if a, b := &p[i], &o[i]; a.Name != b.Name {
+			return strings.Compare(a.Name, b.Name)
+		} else if order := strings.Compare(a.Value, b.Value); order != 0 {
+			return order
+		}
+	}
+	return cmp.Compare(len(p), len(o))
 }
 
 // seed is secret, so that no sender can give its own group the hash of another's.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"sync"
 
 	"vouch/internal/wire/batch"
 )
@@ -55,9 +56,14 @@ func (l *timeline) change(after int64, h stepCount, sign int) {
 	}
 }
 
+// mergers are for the levels of a timeline, which are then copied back into its own array.
+var mergers = sync.Pool{New: func() any { return new([]edge) }}
+
 func (l *timeline) settle() {
+	merger := mergers.Get().(*[]edge)
+	defer mergers.Put(merger)
 	slices.SortFunc(l.pending, func(a, b edge) int { return cmp.Compare(a.after, b.after) })
-	levels, old, pending := make([]edge, 0, len(l.levels)+len(l.pending)/2), l.levels, l.pending
+	levels, old, pending := (*merger)[:0], l.levels, l.pending
 	var was, change, last stepCount
 	for len(old)+len(pending) > 0 {
 		var at int64
@@ -73,13 +79,16 @@ func (l *timeline) settle() {
 			levels, last = append(levels, edge{at, now}), now
 		}
 	}
-	l.levels = levels
+	if len(levels) > cap(l.levels) || 2*len(levels) < cap(l.levels) {
+		l.levels = make([]edge, 0, len(levels)*9/8)
+	}
+	l.levels, *merger = append(l.levels[:0], levels...), levels
 	l.pending = nil
 }
 
 // at returns the count at a step, and the last time at which it is sure to be the same.
 func (l *timeline) at(step int64) (h stepCount, through int64) {
-	if len(l.pending) > 0 {
+	if len(l.pending) > min(len(l.levels)/32, 16) { // A few are looked at more cheaply than a long list is rewritten.
 		l.settle()
 	}
 	i := sort.Search(len(l.levels), func(i int) bool { return l.levels[i].after >= step })
@@ -89,6 +98,13 @@ func (l *timeline) at(step int64) (h stepCount, through int64) {
 	}
 	if i > 0 {
 		h = l.levels[i-1].stepCount
+	}
+	for _, e := range l.pending {
+		if e.after < step {
+			h = h.plus(e.stepCount, 1)
+		} else {
+			through = min(through, e.after)
+		}
 	}
 	return h.plus(l.first, 1), through
 }

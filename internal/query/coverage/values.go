@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -102,16 +103,16 @@ func (r *Rule) byValue(agg *parser.AggregateExpr, missing []Withheld, least floa
 }
 
 // producersOf returns nil unless each group is of one producer.
-func producersOf(groups []Withheld, producerLabel string) (all []string) {
+func producersOf(groups []Withheld, producerLabel string) []string {
+	all := map[string]struct{}{}
 	for _, w := range groups {
 		id, known := w.Pattern.value(producerLabel)
 		if !known {
 			return nil
 		}
-		all = append(all, id)
+		all[id] = struct{}{}
 	}
-	slices.Sort(all)
-	return slices.Compact(all)
+	return slices.Sorted(maps.Keys(all))
 }
 
 // sortOut sorts the points at which members are missing into their groups.

@@ -28,14 +28,9 @@ const (
 	proposers = 8
 )
 
-type candidate struct {
-	certificate.Group
-	others map[string]bool // the label's values among the complete producers
-}
-
 // findGroup returns the label that most of the missing have, and no complete producer. Of several it takes the broadest, which has the fewest other values.
 func findGroup(report *rosterview.Completeness, missing int) *certificate.Group {
-	var complete []labels.Labels
+	complete := make([]labels.Labels, 0, mostCompared+1)
 	for c := range report.Complete() {
 		complete = append(complete, c.Common)
 		if len(complete) > mostCompared {
@@ -47,24 +42,41 @@ func findGroup(report *rosterview.Completeness, missing int) *certificate.Group 
 		return nil
 	}
 	for p := range report.Described {
+		state := ""
 		for i := range all {
-			if g := &all[i].Group; p.Common.Get(g.Name) == g.Value {
-				include(g, &p)
+			g := &all[i]
+			if p.Common.Get(g.Name) != g.Value {
+				continue
+			} else if state == "" && g.State != mixed {
+				state, _ = p.Describe()
 			}
+			include(g, state, missingSince(&p))
 		}
 	}
-	best := slices.MinFunc(all, func(a, b candidate) int {
-		return cmp.Or(b.Count-a.Count, len(a.others)-len(b.others), strings.Compare(a.Name, b.Name))
+	best := slices.MinFunc(all, func(a, b certificate.Group) int {
+		if a.Count != b.Count {
+			return b.Count - a.Count
+		}
+		return cmp.Or(valuesAmong(complete, a.Name)-valuesAmong(complete, b.Name), strings.Compare(a.Name, b.Name))
 	})
 	if best.Count <= missing/2 {
 		return nil
 	}
 	best.All = len(complete) <= mostCompared
 	best.Others = len(complete) > 0
-	return &best.Group
+	return &best
 }
 
-func propose(report *rosterview.Completeness, missing int, complete []labels.Labels) (all []candidate) {
+// valuesAmong counts the values that a label has.
+func valuesAmong(all []labels.Labels, name string) int {
+	values := map[string]bool{}
+	for _, l := range all {
+		values[l.Get(name)] = true
+	}
+	return len(values)
+}
+
+func propose(report *rosterview.Completeness, missing int, complete []labels.Labels) (all []certificate.Group) {
 	tried := map[labels.Label]bool{}
 	place := 0
 	try := func(l labels.Label) {
@@ -72,14 +84,9 @@ func propose(report *rosterview.Completeness, missing int, complete []labels.Lab
 			return
 		}
 		tried[l] = true
-		others := map[string]bool{}
-		for _, common := range complete {
-			if common.Get(l.Name) == l.Value {
-				return
-			}
-			others[common.Get(l.Name)] = true
+		if !slices.ContainsFunc(complete, func(common labels.Labels) bool { return common.Get(l.Name) == l.Value }) {
+			all = append(all, certificate.Group{Label: l})
 		}
-		all = append(all, candidate{certificate.Group{Label: l}, others})
 	}
 	for p := range report.Described {
 		if place%max(1, missing/proposers) == 0 {
@@ -94,13 +101,15 @@ func propose(report *rosterview.Completeness, missing int, complete []labels.Lab
 	return all
 }
 
-func include(g *certificate.Group, p *rosterview.Absentee) {
-	state, _ := p.Describe()
+// mixed is the state of a group whose producers are in several.
+const mixed = "missing"
+
+func include(g *certificate.Group, state string, since int64) {
 	if g.Count > 0 && g.State != state {
-		state = "missing"
+		state = mixed
 	}
 	g.State = state
-	g.Since = max(g.Since, missingSince(p))
+	g.Since = max(g.Since, since)
 	g.Count++
 }
 
