@@ -2,11 +2,9 @@ package coverage
 
 import (
 	"cmp"
-	"iter"
 	"maps"
 	"slices"
 
-	"vouch/internal/prefetch"
 	"vouch/internal/roster/rosterview"
 )
 
@@ -101,37 +99,6 @@ func (all *classification) sortGroups() {
 		all.groups[i+n], all.sorted = g, i
 	}
 	all.sorted = len(all.groups)
-}
-
-// fetching yields some groups, and has the processor fetch each batch first, with its classes. A count was last
-// used a refresh ago, so all of it is a cache miss.
-func fetching(groups []*group, timelines bool) iter.Seq[*group] {
-	return func(yield func(*group) bool) {
-		for some := range slices.Chunk(groups, 16) {
-			for _, g := range some {
-				prefetch.Of(g)
-			}
-			for _, g := range some {
-				prefetch.Slice(g.classes)
-			}
-			for _, g := range some {
-				for _, c := range g.classes {
-					prefetch.Of(c)
-				}
-			}
-			for i := 0; timelines && i < len(some); i++ {
-				prefetch.Slice(some[i].pattern)
-				for _, c := range some[i].classes {
-					prefetch.Slice(c.timeline.levels[max(0, len(c.timeline.levels)-16):])
-				}
-			}
-			for _, g := range some {
-				if !yield(g) {
-					return
-				}
-			}
-		}
-	}
 }
 
 func (t *producerCount) find(p part) *class {

@@ -14,6 +14,9 @@ type desk struct {
 	places    []int32
 	groups    []*group
 
+	absentees []*rosterview.Absentee // that are about to be entered,
+	signs     []int                  // or taken out
+
 	// These are of the absentee that is being entered.
 	lacks   []rosterview.Missing // but for those that count at the same times as an earlier one
 	touched []*group             // each at its row
@@ -38,6 +41,7 @@ var desks = sync.Pool{New: func() any { return new(desk) }}
 func (d *desk) leave() {
 	d.footprint = footprint{cells: wiped(d.footprint.cells)}
 	d.groups, d.touched, d.lacks, d.here = wiped(d.groups), wiped(d.touched), wiped(d.lacks), wiped(d.here)
+	d.absentees, d.signs = wiped(d.absentees), d.signs[:0]
 	desks.Put(d)
 }
 

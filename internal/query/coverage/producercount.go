@@ -71,11 +71,26 @@ func (t *producerCount) tidy(r *rosterview.Completeness, start int64) {
 
 // follow brings the producer count to a completeness report.
 func (t *producerCount) follow(r *rosterview.Completeness) {
+	d := t.desk
+	enterAll := func() {
+		d.fetchAbsentees()
+		for i, a := range d.absentees {
+			t.enter(a, d.signs[i])
+		}
+		d.absentees, d.signs = d.absentees[:0], d.signs[:0]
+	}
+	for i, list := range r.Lists {
+		rosterview.Changes(t.shards[i].Absentees, list.Absentees, func(a *rosterview.Absentee, sign int) {
+			d.absentees, d.signs = append(d.absentees, a), append(d.signs, sign)
+			if len(d.absentees) == batchSize {
+				enterAll()
+			}
+		})
+	}
+	enterAll()
 	for i, list := range r.Lists {
 		if s := &t.shards[i]; s.ProducerList != list {
-			t.changed = true
-			rosterview.Changes(s.Absentees, list.Absentees, t.enter)
-			s.ProducerList, s.counted = list, t.recount(*s, list)
+			s.ProducerList, s.counted, t.changed = list, t.recount(*s, list), true
 		}
 	}
 }
@@ -162,15 +177,20 @@ func (t *producerCount) recount(old entered, now *rosterview.ProducerList) (coun
 }
 
 // countMore about doubles the members that are counted, and reports false if all are already.
-func (t *producerCount) countMore() (more bool) {
+func (t *producerCount) countMore() bool {
+	var more []*rosterview.Catalog
 	for i := range t.shards {
 		s := &t.shards[i]
-		for end := min(2*s.counted+1, len(s.Catalogs)); s.counted < end; s.counted++ {
-			t.count(s.Catalogs[s.counted], 1)
-			more = true
+		end := min(2*s.counted+1, len(s.Catalogs))
+		more, s.counted = append(more, s.Catalogs[s.counted:end]...), end
+	}
+	for some := range slices.Chunk(more, batchSize) {
+		rosterview.PrefetchCatalogs(some)
+		for _, c := range some {
+			t.count(c, 1)
 		}
 	}
-	return more
+	return len(more) > 0
 }
 
 // count adds a member, or with a sign of -1 takes it out again.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"vouch/internal/prefetch"
-	"vouch/internal/promql/shape"
 	"vouch/internal/sched/meter"
 	"vouch/internal/sched/pause"
 	"vouch/internal/wire/batch"
@@ -120,7 +119,7 @@ func (s *Scope) rematch(r *View, candidates []candidate, timer *meter.Timer) {
 	s.unmatched = nil
 	for n, c := range candidates {
 		if n%lookAhead == 0 {
-			prefetchCatalogs(candidates[n:min(n+lookAhead, len(candidates))])
+			prefetchCandidates(candidates[n:min(n+lookAhead, len(candidates))])
 		}
 		series, since, onlyUnlisted := s.match(c.catalog, timer)
 		if timer.Err() != nil {
@@ -152,18 +151,15 @@ func (s *Scope) rematch(r *View, candidates []candidate, timer *meter.Timer) {
 	}
 }
 
-// prefetchCatalogs asks for what matching will read. Each pass needs what the one before has asked for.
-func prefetchCatalogs(some []candidate) {
+// prefetchCandidates asks for what matching will read.
+func prefetchCandidates(some []candidate) {
+	catalogs := make([]*Catalog, 0, lookAhead)
 	for _, c := range some {
-		prefetch.Of(c.catalog)
+		catalogs = append(catalogs, c.catalog)
 	}
-	for _, c := range some {
-		shape.Prefetch(c.catalog.Common)
-		prefetch.Slice(c.catalog.births)
-		c.catalog.names.PrefetchIndex()
-	}
-	for _, c := range some {
-		c.catalog.names.PrefetchHashes()
+	PrefetchCatalogs(catalogs)
+	for _, c := range catalogs {
+		prefetch.Slice(c.births)
 	}
 }
 
