@@ -13,8 +13,8 @@ import (
 const (
 	// maxDecoders bounds the pushes that are held inflated.
 	maxDecoders = 4
-	// maxUndecodedBytes is about half a second's work for one decoder.
-	maxUndecodedBytes = 32 << 20
+	// maxUndecodedBytes holds a push from each of 1,200 queues, as when another gateway has died. That is about a second's work for one decoder.
+	maxUndecodedBytes = 64 << 20
 	// bytesPerSecond is how much smaller a waiting push counts for each second that it has waited.
 	bytesPerSecond = 1 << 20
 )

@@ -68,6 +68,7 @@ type receiver struct {
 	shapes      knownShapes
 	backlogs    backlogs
 	convoys     convoys
+	balance     balance
 	teams       knownTeams
 	forbidden   forbiddenPushes
 	waiting     waitingPushes
@@ -129,6 +130,9 @@ func (r *receiver) endpoint(negotiate func(http.Header) (protocol, error)) http.
 			if overload {
 				r.backlogs.sent(r.cluster.Clock().Now().UnixMilli(), 0, true)
 			}
+		}
+		if err == nil && r.balance.letsGo(req.RemoteAddr, time.Now()) {
+			w.Header().Set("Connection", "close")
 		}
 		if proto.report != nil {
 			proto.report(w.Header(), saved)

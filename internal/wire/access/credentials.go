@@ -298,6 +298,7 @@ func (c *Credentials) Anonymous(base *http.Transport) http.RoundTripper {
 func (c *Credentials) Client() *http.Client {
 	base := http.DefaultTransport.(*http.Transport).Clone()
 	base.MaxIdleConnsPerHost, base.MaxIdleConns = 128, 0 // The default is 100 for all servers together.
+	base.WriteBufferSize = 32 << 10                      // So a gateway's usual request is one write, and one packet where those are large.
 	return &http.Client{Transport: c.Transport(base)}
 }
 
