@@ -8,8 +8,9 @@ import (
 )
 
 // A sender keeps its connection for good, and a load balancer chooses only for new ones. So the senders of a gateway that was away
-// would stay with the others, unless those let them go. But a sender that moves has all its series lists read anew, which takes
-// ten times as long as its usual pushes. So a gateway lets many go only after many have come at once, and only as many.
+// would stay with the others. And a gateway that takes over a Prometheus's queues must read all their series lists anew, at ten times
+// the usual cost, just when its work has doubled. So busy senders are let go all the time, and every gateway knows their lists.
+// The others are many, and their handshakes dear. They are let go after many have come at once, and only as many.
 // See journal/decisions/ingest/sharing-senders.md.
 
 const (
@@ -19,8 +20,8 @@ const (
 	learningCounts, suddenShare = 12, 0.1
 	// Those that will not go elsewhere become its own over about guestCounts.
 	guestCounts = 120
-	// One push in seldom ends its connection in any case, which evens out what a long absence has left.
-	seldom = 1000
+	// A connection ends after about so many samples, which for a queue is under a minute, or else after so many pushes.
+	samplesOfConnection, pushesOfConnection = 100_000, 1000
 )
 
 // A balance chooses the connections that are to end. It is safe for concurrent use.
@@ -34,7 +35,7 @@ type balance struct {
 }
 
 // letsGo reports whether a push's connection should end with its reply.
-func (b *balance) letsGo(address string, now time.Time) bool {
+func (b *balance) letsGo(address string, samples int, now time.Time) bool {
 	key := maphash.String(seed, address)
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -42,7 +43,7 @@ func (b *balance) letsGo(address string, now time.Time) bool {
 		b.endCount()
 		b.since = now
 	}
-	chance := 1.0 / seldom
+	chance := max(float64(samples)/samplesOfConnection, 1.0/pushesOfConnection)
 	if !b.pushing[key] {
 		chance += b.guests / max(1, b.last)
 	}

@@ -5,6 +5,8 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"vouch/internal/wire/batch"
 )
 
 // A pool is gateways behind a balancer that gives each new connection to any that is up.
@@ -14,6 +16,7 @@ type pool struct {
 	now         time.Time
 	queues      [700]struct{ gateway, connection int }
 	connections int
+	samples     int // of each push
 }
 
 // run has every queue push once a second, and returns the first gateway's share at the end.
@@ -26,7 +29,7 @@ func (p *pool) run(d time.Duration) (share float64) {
 				p.connections++
 				q.gateway, q.connection = rand.IntN(p.up), p.connections
 			}
-			if p.gateways[q.gateway].letsGo(strconv.Itoa(q.connection), p.now) {
+			if p.gateways[q.gateway].letsGo(strconv.Itoa(q.connection), p.samples, p.now) {
 				q.connection = 0
 			}
 			share += float64(1-q.gateway) / float64(len(p.queues))
@@ -35,7 +38,7 @@ func (p *pool) run(d time.Duration) (share float64) {
 	return share
 }
 
-func TestAGatewayGetsItsSendersBackAndFewMoveOtherwise(t *testing.T) {
+func TestAGatewayGetsItsSmallSendersBackAndFewMoveOtherwise(t *testing.T) {
 	for away, within := range map[time.Duration]time.Duration{2 * time.Minute: 3 * time.Minute, time.Hour: time.Hour} {
 		p := &pool{up: 2, now: time.Now()}
 		p.run(10 * time.Minute)
@@ -48,6 +51,29 @@ func TestAGatewayGetsItsSendersBackAndFewMoveOtherwise(t *testing.T) {
 		share := p.run(within)
 		if share < 0.35 || share > 0.68 {
 			t.Errorf("%s after the other was away for %s, a gateway has %.2f of the queues", within, away, share)
+		}
+	}
+}
+
+func TestBusyQueuesGoRoundTheGateways(t *testing.T) {
+	p := &pool{up: 1, now: time.Now(), samples: 2000}
+	p.run(time.Second)
+	p.up = 2
+	if share := p.run(150 * time.Second); share < 0.35 || share > 0.68 {
+		t.Errorf("a gateway has %.2f of the queues", share)
+	}
+}
+
+func TestAListThatHasRecurredOutlastsItsSendersStayAtAnotherGateway(t *testing.T) {
+	const once, twice = 1<<20 | recurredBit, 2 << 20 // A fingerprint may have any bits.
+	lists := newSeriesLists()
+	lists.remember(once, batch.Digest{1})
+	lists.remember(twice, batch.Digest{2})
+	lists.recognize([]piece{{fingerprint: twice}})
+	for generation := int64(1); generation <= sweepEvery; generation++ {
+		lists.age(generation * 2 * listsLife)
+		if lists.knows(once) != (generation < 2) || lists.knows(twice) != (generation < sweepEvery) {
+			t.Errorf("after %d generations it knows a list that came once: %t; twice: %t", generation, lists.knows(once), lists.knows(twice))
 		}
 	}
 }

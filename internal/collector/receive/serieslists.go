@@ -11,6 +11,8 @@ const (
 	// A generation of series lists lasts listsLife, unless the table is full sooner. A list that has not come for a whole one is sent
 	// in full again. That is mostly a piece that the end of a request has cut in two. Its shard soon forgets it, and would have to ask.
 	listsLife = 150_000
+	// A list that has come again lasts until the next of every sweepEvery generations. Its sender may be at another gateway, and come back.
+	sweepEvery = 12
 	// maxLists is 40,000 hosts' from a pair with 50 queues each. Each takes 30 to 48 bytes.
 	maxLists = 4_000_000
 	// A known list's metadata is sent again once in so many generations, which is well within the time for which a shard keeps it.
@@ -30,13 +32,16 @@ type seriesLists struct {
 }
 
 type knownList struct {
-	key    uint64 // a fingerprint, whose lowest bits are the next two; 0 in a free slot
+	key    uint64 // a fingerprint, whose lowest bits are the next three; 0 in a free slot
 	digest batch.Digest
 }
 
 const (
-	usedBit  = 1 << iota // the list has come in this generation
-	takenBit             // always set
+	usedBit     = 1 << iota // the list has come in this generation
+	takenBit                // always set
+	recurredBit             // it has come again since it was remembered
+
+	flagBits = usedBit | takenBit | recurredBit
 )
 
 func newSeriesLists() *seriesLists {
@@ -47,9 +52,9 @@ func newSeriesLists() *seriesLists {
 
 // slot returns that of a fingerprint, or the free one where it would go.
 func (l *seriesLists) slot(fingerprint uint64) *knownList {
-	key := fingerprint | takenBit | usedBit
+	key := fingerprint | flagBits
 	i, _ := bits.Mul64(key, uint64(len(l.slots)))
-	for l.slots[i].key != 0 && l.slots[i].key|usedBit != key {
+	for l.slots[i].key != 0 && l.slots[i].key|flagBits != key {
 		i++
 		if i == uint64(len(l.slots)) {
 			i = 0
@@ -71,7 +76,7 @@ func (l *seriesLists) recognize(pieces []piece) {
 		g.digest = known.digest
 		if known.key != 0 {
 			g.describeAgain = l.isDueToDescribe(known, g.fingerprint)
-			known.key |= usedBit
+			known.key |= usedBit | recurredBit
 		}
 	}
 }
@@ -94,7 +99,7 @@ func (l *seriesLists) withoutLabels(fingerprint uint64) (batch.Digest, bool) {
 	if known.key == 0 || l.isDueToDescribe(known, fingerprint) {
 		return batch.Digest{}, false
 	}
-	known.key |= usedBit
+	known.key |= usedBit | recurredBit
 	return known.digest, true
 }
 
@@ -112,7 +117,7 @@ func (l *seriesLists) remember(fingerprint uint64, digest batch.Digest) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for l.taken >= maxLists {
-		l.forgetUnused()
+		l.forgetUnused(true)
 	}
 	if l.taken >= len(l.slots)/5*4 {
 		l.resize()
@@ -121,7 +126,7 @@ func (l *seriesLists) remember(fingerprint uint64, digest batch.Digest) {
 	if slot.key == 0 {
 		l.taken++
 	}
-	*slot = knownList{fingerprint | takenBit | usedBit, digest}
+	*slot = knownList{fingerprint&^recurredBit | takenBit | usedBit, digest}
 }
 
 // age begins a new generation if it is time, and reports that.
@@ -132,16 +137,18 @@ func (l *seriesLists) age(now int64) bool {
 		return false
 	}
 	l.since = now
-	l.forgetUnused()
+	l.forgetUnused((l.generation+1)%sweepEvery == 0)
 	return true
 }
 
-func (l *seriesLists) forgetUnused() {
+func (l *seriesLists) forgetUnused(sweep bool) {
 	l.generation++
 	for i, known := range l.slots {
-		if known.key&usedBit != 0 {
+		switch {
+		case known.key&usedBit != 0:
 			l.slots[i].key &^= usedBit
-		} else if known.key != 0 {
+		case known.key&recurredBit != 0 && !sweep:
+		case known.key != 0:
 			l.slots[i] = knownList{}
 			l.taken--
 		}

@@ -24,8 +24,8 @@ const (
 	backlogSpacing = 4 * time.Millisecond
 	// eagerBeat is for senders whose next push waits for this one's ack. A push has batches for every server, and takes as long as the last
 	// of them. So all routes send at the same moments, and it waits once. So do all gateways whose clocks are right, and they then share records.
-	// See journal/decisions/ingest/quick-acks.md.
-	eagerBeat = 8 * time.Millisecond
+	// A backlog's is half of that. See journal/decisions/ingest/quick-acks.md.
+	eagerBeat = 12 * time.Millisecond
 	// spacingPerRequest is added for each request in flight. A slow cluster then gets fewer and
 	// larger requests at an even pace. Bursts would leave silences, which look like a paused server.
 	spacingPerRequest = 2 * time.Millisecond
@@ -42,17 +42,18 @@ type limits struct {
 	wait         time.Duration // in the queue, after which an order is turned away
 	hedgeDelay   time.Duration // see request
 	spacing      time.Duration // the most between two requests, besides spacingPerRequest
+	beat         time.Duration // in its place, after an eager request
 	prompt       bool          // a request of several orders asks for prompt verdicts, and some may be batch.Held
 }
 
 var (
 	// The usual lane turns nobody away: its callers bound it.
-	usualLimits = limits{inFlight: 64, requestBytes: orderBytes, queueBytes: math.MaxInt, wait: giveUpAfter, hedgeDelay: silentAfter, spacing: busySpacing, prompt: true}
+	usualLimits = limits{inFlight: 64, requestBytes: orderBytes, queueBytes: math.MaxInt, wait: giveUpAfter, hedgeDelay: silentAfter, spacing: busySpacing, beat: eagerBeat, prompt: true}
 	// What was held, and backlogs, wait in a lane of their own, where they keep nobody waiting who would not wait anyway.
-	heldLimits = limits{inFlight: 16, requestBytes: orderBytes, queueBytes: math.MaxInt, wait: giveUpAfter, hedgeDelay: silentAfter, spacing: backlogSpacing}
+	heldLimits = limits{inFlight: 16, requestBytes: orderBytes, queueBytes: math.MaxInt, wait: giveUpAfter, hedgeDelay: silentAfter, spacing: backlogSpacing, beat: eagerBeat / 2}
 	// A server may keep over-quota batches waiting for two seconds, and a second request would only add to the load.
 	// The queue holds a push of each of 900 queues of Prometheus servers that are catching up.
-	overQuotaLimits = limits{inFlight: 16, requestBytes: 256 << 10, queueBytes: 16 << 20, wait: 2 * time.Second, hedgeDelay: 3 * time.Second, spacing: backlogSpacing}
+	overQuotaLimits = limits{inFlight: 16, requestBytes: 256 << 10, queueBytes: 16 << 20, wait: 2 * time.Second, hedgeDelay: 3 * time.Second, spacing: backlogSpacing, beat: eagerBeat / 2}
 )
 
 // An order is batches of one caller that go in one request.
@@ -180,8 +181,8 @@ func (l *lane) run(ctx context.Context, deliver deliverFunc) {
 func (l *lane) nextAfter(p *parcel, inFlight int) time.Time {
 	now := time.Now()
 	if p.eager {
-		least := now.Add(eagerBeat/4 + time.Duration(inFlight)*spacingPerRequest)
-		return least.Add(least.Truncate(eagerBeat).Add(eagerBeat).Sub(least)) // Only the phase comes from the wall clock.
+		least := now.Add(l.beat/4 + time.Duration(inFlight)*spacingPerRequest)
+		return least.Add(least.Truncate(l.beat).Add(l.beat).Sub(least)) // Only the phase comes from the wall clock.
 	}
 	gap := min(spacing+time.Duration(len(p.orders)-1)*spacingPerOrder, l.spacing)
 	return now.Add(gap + time.Duration(inFlight)*spacingPerRequest)

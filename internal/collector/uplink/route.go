@@ -8,11 +8,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"vouch/internal/sched/pause"
 	"vouch/internal/wire/batch"
 )
 
 // manyProducers is how many a collector must have for a second route to be worth its connections.
 const manyProducers = 64
+
+const returnEvery = 10 * time.Second
 
 // awaitedInTurn is for how long one slow route may keep a caller from what its others have to send again, or to report.
 const awaitedInTurn = 50 * time.Millisecond
@@ -28,6 +31,7 @@ type route struct {
 
 	turnover  atomic.Int64  // of the cluster, when it listed its servers
 	outdated  chan struct{} // it has grown since
+	returned  atomic.Int64  // since started, when returnSoon last had that done
 	failing   atomic.Bool   // the last exchange found no server that answered
 	answers   atomic.Uint64 // how many exchanges have found one
 	allowance atomic.Int64  // how long verdicts have lately taken
@@ -46,6 +50,15 @@ func (r *route) run(ctx context.Context) {
 		wg.Go(func() { l.run(ctx, r.deliver) })
 	}
 	r.discover(ctx)
+}
+
+// returnSoon has a route that has failed over ask its own server again within seconds. Any other must pass its records on
+// to their leader. A fleet of collectors could not afford that, and waits for its next refresh.
+func (r *route) returnSoon() {
+	now, last := int64(time.Since(r.started)), r.returned.Load()
+	if now > last+int64(returnEvery) && r.servers.hasFailedOver() && r.returned.CompareAndSwap(last, now) {
+		pause.Nudge(r.outdated)
+	}
 }
 
 // routeFor opens a route if none leads to a producer's shard. The caller holds the lock.

@@ -181,6 +181,12 @@ func (s *servers) own() *server {
 	return s.list[0]
 }
 
+func (s *servers) hasFailedOver() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Index(s.list, s.preferred) > 0
+}
+
 // fromOwn lists this process's own server, and then the rest from the preferred one.
 func (s *servers) fromOwn() []*server {
 	own := s.own()

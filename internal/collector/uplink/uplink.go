@@ -277,6 +277,9 @@ func (r *route) deliver(ctx context.Context, p *parcel, hedgeDelay time.Duration
 	err := r.exchangeEach(ctx, order, request{batchesPath(promptly, p.eager), hedgeDelay, silentAfter + allowance}, p.nextRequest)
 	if p.replies > repliesBefore {
 		r.allowance.Store(int64(min(maxAllowance, max(time.Since(began), allowance*3/4))))
+		if p.eager {
+			r.returnSoon()
+		}
 		return nil
 	}
 	if !errors.Is(err, ErrOverloaded) && r.allegiance.inDoubt() {

@@ -322,6 +322,29 @@ func TestTheUplinkReturnsToItsOwnServer(t *testing.T) {
 	})
 }
 
+func TestAGatewayOfQueuesReturnsToItsOwnServerWithinSeconds(t *testing.T) {
+	run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
+		pushFor := func(d time.Duration) (lastHost string) {
+			for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(time.Second / 4) {
+				if _, err := u.Send(AsQueued(t.Context()), [][]byte{numbered(1)}); err != nil {
+					t.Error(err)
+				}
+			}
+			hosts := n.take()
+			return hosts[len(hosts)-1]
+		}
+		own := pushFor(2 * refreshEvery)
+		for range 5 {
+			n.set(unready, own)
+			pushFor(3 * returnEvery)
+			n.set(condition{}, own)
+			if host := pushFor(returnEvery + 3*time.Second); host != own {
+				t.Fatalf("it stays with %s, and not %s", host, own)
+			}
+		}
+	})
+}
+
 func TestANewServerIsKnownBeforeTheOldOnesHaveGone(t *testing.T) {
 	run(t, func(t *testing.T, u *Uplink, n *network, _ string) {
 		n.mu.Lock()

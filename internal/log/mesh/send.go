@@ -28,7 +28,7 @@ const (
 	// linger is how long a routine frame waits for the others of its beat.
 	linger = 2 * time.Millisecond
 	// trailFor outlasts the beat on which busy gateways send.
-	trailFor = 12 * time.Millisecond
+	trailFor = 16 * time.Millisecond
 )
 
 // A Class says when a frame leaves. Frames keep their order, except that bulky ones may be overtaken by others.
