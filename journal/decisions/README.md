@@ -64,6 +64,7 @@
 - [Quick acks for senders that wait](ingest/quick-acks.md): Current. The pushes of a Prometheus's queues leave all gateways on one beat of 8 ms, and do not wait for a server's group commit.
 - [The defaults of real senders and files](ingest/real-senders.md): Current. Right numbers under the defaults of Prometheus, its Operator, OpenTelemetry and Grafana.
 - [Coming back from an outage](ingest/recovery.md): Current. Draining a whole fleet's backlog after an outage.
+- [Gateways share their senders](ingest/sharing-senders.md): Current. A gateway ends a push's connection now and then, so that the load evens out and every gateway knows every queue's series.
 - [Keeping 40,000 collectors out of step](ingest/stampedes.md): Current. Keeping 40,000 collectors out of step.
 - [Lists of series that are nearly known](ingest/sublists.md): Current. Sending no labels for a piece that a request has cut.
 - [From a gateway's request to its acks](ingest/submitting.md): Current. Acks that waited for a tick, the garbage of lining batches up, and how fast a backlog drains.

@@ -2,9 +2,12 @@ package receive
 
 import (
 	"math/rand/v2"
+	"net/http"
 	"strconv"
 	"testing"
 	"time"
+
+	"github.com/prometheus/prometheus/prompb"
 
 	"vouch/internal/wire/batch"
 )
@@ -75,5 +78,16 @@ func TestAListThatHasRecurredOutlastsItsSendersStayAtAnotherGateway(t *testing.T
 		if lists.knows(once) != (generation < 2) || lists.knows(twice) != (generation < sweepEvery) {
 			t.Errorf("after %d generations it knows a list that came once: %t; twice: %t", generation, lists.knows(once), lists.knows(twice))
 		}
+	}
+}
+
+func TestTheReplyToAConnectionsWorthOfSamplesEndsIt(t *testing.T) {
+	_, g := newLedger(t)
+	series := sample(1, 1, "__name__", "a", "instance", "x")
+	for at := range int64(samplesOfConnection) {
+		series.Samples = append(series.Samples, prompb.Sample{Timestamp: 2 + at})
+	}
+	if header := g.write(http.StatusNoContent, "", series); header.Get("Connection") != "close" {
+		t.Errorf("the reply has %v", header)
 	}
 }

@@ -131,11 +131,7 @@ func (r *receiver) endpoint(negotiate func(http.Header) (protocol, error)) http.
 				r.backlogs.sent(r.cluster.Clock().Now().UnixMilli(), 0, true)
 			}
 		}
-		samples := saved.floats + saved.histograms
-		if isByOTLP(req) { // What a gateway learns of those does not last.
-			samples = 0
-		}
-		if err == nil && r.balance.letsGo(req.RemoteAddr, samples, time.Now()) {
+		if err == nil && r.balance.letsGo(req.RemoteAddr, saved.floats+saved.histograms, time.Now()) {
 			w.Header().Set("Connection", "close")
 		}
 		if proto.report != nil {

@@ -26,7 +26,7 @@ The last needs lists that outlast a stay elsewhere. They lasted 150 to 300 s. On
 ## What it costs
 
 Each gateway behind one address learns the whole fleet's lists, once: about 25 core-seconds for half of the fleet, and by the tables' sizes about 70 MB. A new pod's are learned by each gateway that its queues visit.
-A queue has a handshake for every 50 pushes. OTLP is left out of the second rule, since what a gateway learns of its shapes was not made to last.
+A queue has a handshake for every 50 pushes.
 
 The shares above are from `TestAGatewayGetsItsSmallSendersBackAndFewMoveOtherwise`, 40 runs with a balancer that chooses at random.
 
