@@ -18,8 +18,8 @@ const (
 	countEvery = 15 * time.Second
 	// In its first learningCounts, all that come are a gateway's own. Later, a rise by suddenShare or more is taken for another's senders.
 	learningCounts, suddenShare = 12, 0.1
-	// Those that will not go elsewhere become its own over about guestCounts.
-	guestCounts = 120
+	// Those that will not go elsewhere become its own over about surplusCounts.
+	surplusCounts = 120
 	// A connection ends after about so many samples, which for a queue is under a minute, or else after so many pushes.
 	samplesOfConnection, pushesOfConnection = 100_000, 1000
 )
@@ -31,7 +31,7 @@ type balance struct {
 	pushing map[uint64]bool // the connections of that count, by the hash of their address
 	counts  int
 	last    float64 // how many the last count had
-	guests  float64 // of those
+	surplus float64 // of those, how many have come at once and have yet to go
 }
 
 // letsGo reports whether a push's connection should end with its reply.
@@ -45,7 +45,7 @@ func (b *balance) letsGo(address string, samples int, now time.Time) bool {
 	}
 	chance := max(float64(samples)/samplesOfConnection, 1.0/pushesOfConnection)
 	if !b.pushing[key] {
-		chance += b.guests / max(1, b.last)
+		chance += b.surplus / max(1, b.last)
 	}
 	if rand.Float64() < chance {
 		delete(b.pushing, key) // Its sender may come back on another.
@@ -62,9 +62,9 @@ func (b *balance) endCount() {
 	b.counts++
 	rise := connections - b.last
 	if isSudden := b.counts > learningCounts && rise > suddenShare*b.last; isSudden || rise < 0 {
-		b.guests = max(0, b.guests+rise)
+		b.surplus = max(0, b.surplus+rise)
 	}
-	b.guests -= b.guests / guestCounts
+	b.surplus -= b.surplus / surplusCounts
 	b.last = connections
 	b.pushing = make(map[uint64]bool, len(b.pushing))
 }
