@@ -10,6 +10,7 @@ import (
 	"vouch/internal/sched/exact"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
+	"vouch/internal/wire/refusal"
 )
 
 // A client waits for late summaries on its own goroutine. A rule must not, since thousands share a few workers, and those
@@ -114,7 +115,15 @@ func (a *attempt) leavesEarlyCut() bool {
 	return true
 }
 
-// noteArrival comes after it.
+var errTooEarly = refusal.New(refusal.Stale, "the step is not complete yet, and will be tried again")
+
+// isTooEarly reports whether a rule's step is incomplete after all. An answer for an earlier time would be of no use to it,
+// and while a backlog comes in, that time has most to be mended.
+func (a *attempt) isTooEarly() bool {
+	return a.req.isWatched() && a.req.Grid.Step == 0 && a.evidence.Watermark < a.req.Grid.Start
+}
+
+// noteArrival comes after an attempt.
 func (a *attempt) noteArrival(err error) {
 	if !a.req.isWatched() {
 		return

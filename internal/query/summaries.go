@@ -108,6 +108,10 @@ func (a *attempt) try(ctx context.Context) (failure *refusal.Error, err error) {
 	if err := a.look(ctx, certificate.Summary); err != nil {
 		return nil, err
 	}
+	if a.isTooEarly() {
+		a.certify() // It says who is waited for.
+		return nil, errTooEarly
+	}
 	if a.completeness.Unsummarized {
 		m = nil // A producer that is not waited for can change these points, and that is no revision.
 	}

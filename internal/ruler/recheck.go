@@ -45,10 +45,7 @@ func (r *Ruler) recheck(ctx context.Context) {
 
 // awaitsBacklog puts a round off while many hosts are returning, but not for long. Each of their rules would be mended, and then revised again.
 func (c *rechecker) awaitsBacklog(shards []shard.Reader) bool {
-	isTakingBacklog := func(s shard.Reader) bool {
-		return s != shard.Omitted && s.Roster().ServedFor(s.Served(), c.now(), s.Roster().ManyReturning()) != 0
-	}
-	if slices.ContainsFunc(shards, isTakingBacklog) && time.Since(c.unhindered) < longestRecheckRest {
+	if c.manyAreReturning(shards) && time.Since(c.unhindered) < longestRecheckRest {
 		return true
 	}
 	c.unhindered = time.Now()

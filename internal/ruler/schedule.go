@@ -227,14 +227,25 @@ func (c *scheduler) handOut(ctx context.Context, ready []*slot, shards []shard.R
 		c.cfg.Awake(lease.AskedAt(ctx, dispatched), rulesTerm)
 	}
 	isRationed := c.cfg.Engine.Rations().Bounds(ration.LateRules)
+	mayBeLate := len(ready) > 0 && (isRationed || c.manyAreReturning(shards))
 	for _, s := range ready {
 		s.dispatched = dispatched
-		if isRationed && s.task.Watch.HasBacklog(shards) {
-			c.hand(c.rationed, s)
-		} else {
+		switch {
+		case !mayBeLate || !s.task.Watch.HasBacklog(shards):
 			c.hand(queue, s)
+		case isRationed && !s.task.Watch.ReadsOnlyUp(): // That is one series a host, and says who has not come back.
+			c.hand(c.rationed, s)
+		default:
+			c.hand(c.mending, s)
 		}
 	}
+}
+
+// manyAreReturning reports whether some shard is taking in the backlogs of many hosts, or has yet to summarize them.
+func (r *Ruler) manyAreReturning(shards []shard.Reader) bool {
+	return slices.ContainsFunc(shards, func(s shard.Reader) bool {
+		return s != shard.Omitted && s.Roster().ServedFor(s.Served(), r.now(), s.Roster().ManyReturning()) != 0
+	})
 }
 
 func (r *Ruler) begin(q *queue, s *slot) {

@@ -35,12 +35,13 @@ type queues struct {
 	slow, late               *queue // they need raw samples; late if they are catching up
 	slowOnUp                 *queue // those of slow that read nothing but up
 	standInFast, standInSlow *queue
-	rationed                 *queue // their own hosts are sending a backlog, which is short of cores
+	mending                  *queue // their own hosts are sending a backlog, so their summaries may have to be mended
+	rationed                 *queue // as those, and the backlog is short of cores
 	decided                  chan *slot
 }
 
 func newQueues() (q queues) {
-	for _, each := range []**queue{&q.unprepared, &q.fast, &q.far, &q.slow, &q.late, &q.slowOnUp, &q.standInFast, &q.standInSlow, &q.rationed} {
+	for _, each := range []**queue{&q.unprepared, &q.fast, &q.far, &q.slow, &q.late, &q.slowOnUp, &q.standInFast, &q.standInSlow, &q.mending, &q.rationed} {
 		*each = newQueue()
 	}
 	q.decided = make(chan *slot, maxAlerting)
@@ -71,7 +72,8 @@ func (r *Ruler) release(s *slot, rest time.Duration) {
 }
 
 // work has several pools, so that rules which wait for the exact path hold up none that summaries
-// decide, those that are new or catch up hold up none that are live, and those of other servers hold up none of its own.
+// decide, those that are new or catch up hold up none that are live, those on a backlog hold up none on punctual hosts,
+// and those of other servers hold up none of its own.
 func (r *Ruler) work(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
@@ -97,6 +99,7 @@ func (r *Ruler) work(ctx context.Context) {
 	}
 	pool(max(2, runtime.GOMAXPROCS(0)), r.fast, r.fast, certificate.Summary)
 	pool(farWorkers, r.far, r.far, certificate.Summary)
+	pool(farWorkers, r.mending, r.mending, certificate.Summary)
 	pool(max(2, runtime.GOMAXPROCS(0)/2), r.unprepared, r.unprepared, certificate.Summary)
 	pool(exactWorkers, r.slow, r.slowOnUp, certificate.Auto)
 	pool(catchUpWorkers, r.late, r.late, certificate.Auto)
