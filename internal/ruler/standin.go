@@ -59,7 +59,9 @@ func (r *Ruler) neglected(s *slot, shards []shard.Reader, now int64) bool {
 }
 
 // fastIsWanted and exactIsWanted report whether a stand-in would take a turn from work that is this server's own.
-func (r *Ruler) fastIsWanted() bool { return r.fast.len()+r.far.len()+r.mending.len()+r.rationed.len() > 0 }
+func (r *Ruler) fastIsWanted() bool {
+	return r.fast.len()+r.far.len()+r.mending.len()+r.rationed.len() > 0
+}
 
 func (r *Ruler) exactIsWanted() bool {
 	return r.fastIsWanted() || r.slow.len()+r.slowOnUp.len()+r.late.len() > 0 || r.cfg.Engine.RecurringWait()

@@ -19,7 +19,7 @@ type Question struct {
 	Alerts         []alert.Alert // that the rule has
 	Policy         rule.Policy
 	ProducerLabel  string
-	// Read evaluates the rule at a time. Every call is for the same cut.
+	// Read evaluates the rule at a time. Every call is for the same cut. The At of a reading Gone says up to when further calls will follow.
 	Read func(r reading.Reading, at int64) (*View, error)
 	// AwaitDown takes the first reading again, but with the hosts that have fallen silent since a time still in their groups.
 	AwaitDown func(since int64) (*View, error)

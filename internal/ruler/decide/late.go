@@ -1,6 +1,8 @@
 package decide
 
 import (
+	"slices"
+
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
@@ -34,8 +36,18 @@ func (s *step) lateResults() (found promql.Vector) {
 	if late == nil || s.Policy != rule.Auto || s.gone.Settled || !s.gone.Short.HasEmptyGroup() {
 		return nil
 	}
+	var steps []int64
 	for at := s.stepUpTo(max(late.From, s.Step-alert.RecheckFor)); at <= late.To && at < s.Step; at += s.Interval {
-		then := s.view(reading.Reading{Kind: reading.Gone}, at)
+		if !s.gone.KnowsReached || slices.ContainsFunc(s.gone.Reached, func(t int64) bool { return s.stepUpTo(t) == at }) {
+			steps = append(steps, at)
+		}
+	}
+	for _, at := range steps {
+		through := late.To
+		if s.gone.KnowsReached {
+			through = steps[len(steps)-1]
+		}
+		then := s.view(reading.Reading{Kind: reading.Gone, At: through}, at)
 		for _, result := range then.Results {
 			series := result.Metric
 			if its, ok := s.reached(series); ok && its == at && !then.Undecided.Has(series) && s.unreachableAt(at).says(series, true) {

@@ -29,6 +29,9 @@ type View struct {
 	Reach     int64       // how long before a step the samples may be that it reads
 	Immovable bool        // their samples cannot be moved forward, so there is no reading Resumed
 	Late      *batch.Span // how far those have got that are merely late, if any are
+	// Reached has those of the times that a whole group may have reached, in order, if KnowsReached.
+	Reached      []int64
+	KnowsReached bool
 	// Unmade says that the reading could not be made. It then says of no series that the rule is true, or that it is false.
 	Unmade bool
 	// Settled says that every reading but Heard has these results.

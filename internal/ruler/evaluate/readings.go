@@ -92,7 +92,7 @@ func (v *sight) observation(ctx context.Context, i int, s *alert.State) (Observa
 // read takes a further reading. The second is taken for all the steps at once. The others only break ties, and are of one step.
 func (v *sight) read(ctx context.Context, r reading.Reading, at int64) (_ *decide.View, err error) {
 	if r.Kind == reading.Gone {
-		return v.readEarlier(ctx, at)
+		return v.readEarlier(ctx, at, r.At)
 	}
 	if r.Kind != reading.CarriedOn {
 		views, err := v.reread(ctx, r, engine.Grid{Start: at, End: r.At, Step: r.At - at})
@@ -109,12 +109,12 @@ func (v *sight) read(ctx context.Context, r reading.Reading, at int64) (_ *decid
 	return &v.carriedOn[positionOf(at, v.grid)], nil
 }
 
-// readEarlier takes the first reading at a step that some late host has reached, and at once for those that others have.
-func (v *sight) readEarlier(ctx context.Context, at int64) (*decide.View, error) {
+// readEarlier takes the first reading at a step that some late host has reached, and at once for the further ones up to a time.
+func (v *sight) readEarlier(ctx context.Context, at, through int64) (*decide.View, error) {
 	if v.earlier[at] != nil {
 		return v.earlier[at], nil
 	}
-	g := engine.Grid{Start: at, End: min(v.gone.Late.To, v.grid.End), Step: v.rule.Group.Interval}
+	g := engine.Grid{Start: at, End: min(through, v.grid.End), Step: v.rule.Group.Interval}
 	views, err := v.reread(ctx, reading.Reading{Kind: reading.Gone}, g)
 	v.earlier = map[int64]*decide.View{}
 	for i := range views {
@@ -237,20 +237,22 @@ func viewsOf(r *rule.Rule, answer *whatif.Answer, g engine.Grid) []decide.View {
 	named := r.LabelsMayReadName()
 	for i := range views {
 		views[i] = decide.View{
-			Short:     groupsAt(answer.Withheld, g.At(i)),
-			Unknown:   groupsAt(answer.Unknown, g.At(i)),
-			OneWindow: answer.OneWindow,
-			OneScrape: answer.OneScrape,
-			Unscathed: answer.Unscathed,
-			Away:      answer.Away,
-			Down:      answer.Down,
-			Reach:     answer.Reach,
-			Immovable: answer.Immovable,
-			Late:      answer.Late,
-			Unheard:   answer.Unheard,
-			Settled:   answer.Settled,
-			ReadsNoUp: answer.ReadsNoUp,
-			Named:     named,
+			Short:        groupsAt(answer.Withheld, g.At(i)),
+			Unknown:      groupsAt(answer.Unknown, g.At(i)),
+			OneWindow:    answer.OneWindow,
+			OneScrape:    answer.OneScrape,
+			Unscathed:    answer.Unscathed,
+			Away:         answer.Away,
+			Down:         answer.Down,
+			Reach:        answer.Reach,
+			Immovable:    answer.Immovable,
+			Late:         answer.Late,
+			Reached:      answer.Reached,
+			KnowsReached: answer.KnowsReached,
+			Unheard:      answer.Unheard,
+			Settled:      answer.Settled,
+			ReadsNoUp:    answer.ReadsNoUp,
+			Named:        named,
 		}
 	}
 	for _, w := range answer.Undecided {

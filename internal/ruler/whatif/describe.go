@@ -41,8 +41,8 @@ func (a *assumption) describe() {
 		a.Answer().Withheld = a.FallingShort()
 		answer.Missed = missedIn(a.Excused(), a.Reads(g))
 	}
-	if a.reading.Kind == reading.Gone && someAreMissing && slices.ContainsFunc(a.Answer().Withheld, func(w coverage.Withheld) bool { return w.Coverage == 0 }) {
-		answer.Late = fleet.Late(a.readSoFar())
+	if a.reading.Kind == reading.Gone && someAreMissing {
+		a.describeLate(fleet)
 	}
 	if holes != nil {
 		answer.Unknown = rule.FromHoles(holes, g)
@@ -50,6 +50,23 @@ func (a *assumption) describe() {
 		answer.OneWindow = overlay.HasOneWindow(q.Expr)
 		answer.OneScrape = q.Rules() == nil && !a.asksPresence() && overlay.IsOfOneScrape(q.Expr, a.producerLabel())
 		answer.Unscathed = a.unscathed()
+	}
+}
+
+// describeLate follows the groups that fall short. Who is late matters only to those that have nobody left.
+func (a *assumption) describeLate(fleet *overlay.Fleet) {
+	var empty []coverage.Withheld
+	for _, w := range a.Answer().Withheld {
+		if w.Coverage == 0 {
+			empty = append(empty, w)
+		}
+	}
+	answer, g := a.answer, a.Grid()
+	if empty != nil {
+		answer.Late = fleet.Late(a.readSoFar())
+	}
+	if answer.Late != nil && g.Step == 0 && a.Query().Rules() == nil {
+		answer.Reached, answer.KnowsReached = fleet.Reached(a.marked().expr, a.readSoFar(), g.End, empty), true
 	}
 }
 

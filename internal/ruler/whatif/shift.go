@@ -57,6 +57,9 @@ func (a *Answer) later(by int64) {
 	if a.Late != nil {
 		a.Late = &batch.Span{From: a.Late.From + by, To: a.Late.To + by}
 	}
+	for i := range a.Reached {
+		a.Reached[i] += by
+	}
 	if a.LostUntil != 0 {
 		a.LostUntil += by
 	}

@@ -88,6 +88,9 @@ type Answer struct {
 	Reach int64
 	// Late has the times that those which are merely late have reached, if there are any, and some group has nobody left.
 	Late *batch.Span
+	// Reached has those of the times at which a group with nobody left may have all its samples, in order, if KnowsReached.
+	Reached      []int64
+	KnowsReached bool
 	// Missed has the absent producers that have no successor and are not yet presumed down.
 	Missed Few
 	// LostUntil is the end of the last time that the query reads and that a restore or a recovery has lost.
