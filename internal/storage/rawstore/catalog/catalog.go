@@ -33,11 +33,12 @@ type Catalog struct {
 	producers []*producer  // only appended to
 	byID      map[string]*producer
 	shapes    *shapeTable
+	holders   holders
 	series    int
 	bundles   map[bundle.ID]*members
 
 	indexing sync.Mutex // guards indexes among those who hold mu for reading
-	indexes  map[string]*index
+	indexes  map[string]index
 
 	newest    bundle.ID
 	shortcuts bundle.Shortcuts[members]
@@ -49,6 +50,7 @@ type producer struct {
 	Common  []labels.Label // never changed in place
 	Bundles []*members
 
+	rank    rank
 	byShape []entry // sorted
 }
 
@@ -236,7 +238,7 @@ func (c *Catalog) lastBundleOf(p *producer, sender string) int {
 func (c *Catalog) prepare(l labels.Labels) (*producer, labels.Labels) {
 	p := c.byID[l.Get(c.label)]
 	if p == nil {
-		p = &producer{ID: l.Get(c.label)}
+		p = &producer{ID: l.Get(c.label), rank: rank(len(c.producers))}
 		l.Range(func(label labels.Label) {
 			if len(p.Common) < maxCommon || label.Name == c.label {
 				p.Common = append(p.Common, label)
@@ -257,6 +259,7 @@ func (c *Catalog) place(p *producer, e entry, rest labels.Labels) {
 	m, slot := p.at(e)
 	s := c.shapes.intern(rest)
 	m.Shapes[slot] = s
+	c.holders.note(&c.shapes.shapeList, s, p.rank)
 	m.filled |= 1 << slot
 	m.metrics |= filterOf(rest.Get(model.MetricNameLabel))
 	at, _ := p.search(s)
@@ -289,6 +292,7 @@ func (c *Catalog) index(p *producer) {
 		m.owner = p
 		for slot, s := range m.Shapes {
 			if s != vacant {
+				c.holders.note(&c.shapes.shapeList, s, p.rank)
 				m.filled |= 1 << slot
 				p.byShape = append(p.byShape, entry(i*bundle.Size+slot))
 				m.metrics |= filterOf(c.shapes.get(s, model.MetricNameLabel))

@@ -40,10 +40,10 @@ func (c *Catalog) fewValues(name string, matchers []*labels.Matcher) map[string]
 	producers := len(c.candidates(matchers))
 	c.mu.RLock()
 	shapes := c.shapes.shapeList
-	var common map[string][]*producer
+	var common index
 	isWorthIt := producers > producersAtOnce && len(shapes.symbols) <= symbolsPerProducer*producers
 	if isWorthIt {
-		common = c.indexOf(name).byValue
+		common = c.indexOf(name)
 	}
 	c.mu.RUnlock()
 	if !isWorthIt || len(common) > producers/4 {

@@ -145,11 +145,19 @@ func (t *shapeTable) endShape(hash uint32) shape {
 	return shape(s)
 }
 
-func (t *shapeTable) numberOf(label labels.Label) uint32 {
+func (t *shapeTable) findSymbol(label labels.Label) (number uint32, ok bool) {
 	for number := range t.byLabel.probe(hashOf(label)) {
 		if t.label(number) == label {
-			return number
+			return number, true
 		}
+	}
+	return 0, false
+}
+
+// numberOf is findSymbol, but adds the label if it must.
+func (t *shapeTable) numberOf(label labels.Label) uint32 {
+	if number, ok := t.findSymbol(label); ok {
+		return number
 	}
 	number := uint32(len(t.symbols))
 	t.symbols = append(t.symbols, symbol{len(t.text), uint32(len(label.Name)), uint32(len(label.Value))})

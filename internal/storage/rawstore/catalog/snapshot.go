@@ -77,7 +77,8 @@ func (s *Snapshot) Catalog() *Catalog {
 	c.newest = s.newest
 	c.shapes = s.from.only(s.shapes[1:])
 	c.producers = s.producers
-	for _, p := range c.producers {
+	for i, p := range c.producers {
+		p.rank = rank(i)
 		c.index(p)
 		c.byID[p.ID], c.series = p, c.series+len(p.byShape)
 		for _, m := range p.Bundles {
