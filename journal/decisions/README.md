@@ -167,7 +167,7 @@
 - [Servers collect their garbage together](storage/collecting-together.md): Current. All servers start their collections at the same moments of a step, since every push and dashboard waits for the slowest.
 - [Deleting series](storage/deletion.md): Current. Deleting series, when every cache assumes that samples are only added.
 - [A final backup loses nothing and names nothing](storage/final-backups.md): Current. Halting a cluster for the backup that moves it to more shards.
-- [Finding series in the raw store](storage/finding-series.md): A selection looks only at the producers that have each label that it asks for.
+- [Finding series in the raw store](storage/finding-series.md): Current. A selection looks only at the producers that have each label that it asks for.
 - [Backups in a bucket, which share their segments](storage/incremental-backups.md): Current. Backups in a bucket, which share their segments and run on a schedule.
 - [Long windows from stored aggregates](storage/long-windows.md): Current. Weeks of samples from stored aggregates, with the same bits.
 - [Lost spans, backups and readiness](storage/lost-spans.md): Current. Damage that is no loss, and a loss that must not keep a restore from being ready.

@@ -1,6 +1,6 @@
 # Finding series in the raw store
 
-> A selection looks only at the producers that have each label that it asks for.
+> Current. A selection looks only at the producers that have each label that it asks for.
 
 ## The problem
 
