@@ -68,6 +68,7 @@
 - [Keeping 40,000 collectors out of step](ingest/stampedes.md): Current. Keeping 40,000 collectors out of step.
 - [Lists of series that are nearly known](ingest/sublists.md): Current. Sending no labels for a piece that a request has cut.
 - [From a gateway's request to its acks](ingest/submitting.md): Current. Acks that waited for a tick, the garbage of lining batches up, and how fast a backlog drains.
+- [A gateway offers a stranger's lists by their digests](ingest/taking-over-senders.md): Current. A gateway that restarts or takes over senders sends no labels that the shards already have.
 - [Snappy and the gateway's connections go back to libraries](ingest/two-libraries.md): Current. What our own decoder and our own HTTP pool saved, and why we gave that up.
 - [Taking the files and senders that people already have](ingest/what-people-have.md): Current. OTLP over gRPC, rule objects and their sync, and Alertmanagers by discovery.
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"runtime"
@@ -24,9 +25,11 @@ import (
 
 // A traffic is a way in which senders push a fleet's scrapes.
 type traffic struct {
+	senders                   int // each has hosts and queues of its own
 	hosts, queues, perRequest int
 	replicas                  []string
-	histograms                int  // of a host's series
+	histograms                int // of a host's series
+	newToShards               bool
 	allNew                    bool // no piece is known. Otherwise all are, but those that the end of a request cuts
 	path, media               string
 	encode                    func([]prompb.TimeSeries) []byte
@@ -34,10 +37,11 @@ type traffic struct {
 
 // requests returns those for one scrape of every host.
 func (tr traffic) requests(turn int) (bodies [][]byte) {
-	for _, replica := range tr.replicas {
+	for n := range tr.senders * len(tr.replicas) {
+		replica := tr.replicas[n/tr.senders]
 		queues := make([][]prompb.TimeSeries, tr.queues)
 		for host := range tr.hosts {
-			host = (host + 37*turn) % tr.hosts // So the requests end within other pieces at each turn.
+			host = n%tr.senders*tr.hosts + (host+37*turn)%tr.hosts // So the requests end within other pieces at each turn.
 			scrape := pushtest.Scrape{Host: host, Turn: turn, Time: 1_800_000_000_000 + int64(7*host), Replica: replica, Histograms: tr.histograms}
 			scrape.Deal(queues)
 		}
@@ -99,12 +103,16 @@ func (tr traffic) benchmark(b *testing.B) {
 		b.StartTimer()
 		before := processorNanoseconds()
 		if tr.allNew {
-			handler = Handler(link, defaults)
+			r := newReceiver(link, defaults, memoryBudget)
+			for i := 0; tr.newToShards && i < len(r.strangers); i++ {
+				r.strangers[i].Store(math.MaxInt64)
+			}
+			handler = r.routes()
 		}
 		tr.push(b, handler, bodies)
 		spent += processorNanoseconds() - before
 	}
-	b.ReportMetric(float64(spent)/float64(b.N*tr.hosts*pushtest.SeriesOfHost*len(tr.replicas)), "cpu-ns/sample")
+	b.ReportMetric(float64(spent)/float64(b.N*tr.senders*tr.hosts*pushtest.SeriesOfHost*len(tr.replicas)), "cpu-ns/sample")
 }
 
 func (tr traffic) push(b *testing.B, handler http.Handler, bodies [][]byte) {
@@ -137,7 +145,7 @@ func BenchmarkFleet(b *testing.B) {
 		tr.perRequest = pushtest.SeriesOfHost
 	}
 	run := func(name string, changes ...func(*traffic)) {
-		tr := traffic{hosts: 1000, queues: 16, perRequest: 2000, replicas: []string{""}, path: RemoteWritePath, media: protobufType, encode: pushtest.AsRemoteWrite1}
+		tr := traffic{senders: 1, hosts: 1000, queues: 16, perRequest: 2000, replicas: []string{""}, path: RemoteWritePath, media: protobufType, encode: pushtest.AsRemoteWrite1}
 		for _, change := range changes {
 			change(&tr)
 		}
@@ -145,8 +153,10 @@ func BenchmarkFleet(b *testing.B) {
 	}
 	run("whole scrapes", whole)
 	run("16 queues")
+	run("10 senders", func(tr *traffic) { tr.senders = 10 }) // Their lists do not fit in the processor's caches.
+	run("10 senders taken over", func(tr *traffic) { tr.senders, tr.allNew = 10, true })
 	run("50 queues", func(tr *traffic) { tr.queues = 50 })
-	run("new pieces", func(tr *traffic) { tr.allNew = true })
+	run("new pieces", func(tr *traffic) { tr.allNew, tr.newToShards = true, true })
 	run("a pair", func(tr *traffic) { tr.replicas = []string{"a", "b"} })
 	run("native histograms", func(tr *traffic) { tr.histograms = pushtest.SeriesOfHost })
 	run("version 2", version2)

@@ -218,6 +218,7 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, thi
 	if isFirst {
 		r.seriesLists.recognize(p.pieces)
 	}
+	isStranger := isFirst && r.strangers.mayOffer(p, &r.library, r.cluster.Clock().Now().UnixMilli())
 	for i := range p.pieces {
 		g := &p.pieces[i]
 		if this.only != nil && !this.only[g.producer] {
@@ -232,9 +233,11 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, thi
 		isCut := len(p.pieces) > 1 && (i == 0 || i == len(p.pieces)-1)
 		switch {
 		case g.isKnown() && out.addByDigest(p, g):
+		case !g.isKnown() && isStranger && !isCut:
+			out.addWithSeriesList(p, g, true)
 		case !g.isKnown() && isFirst && p.allowsSublists() && out.addBySublists(p, g, &r.library, isCut):
 		default:
-			out.addWithSeriesList(p, g)
+			out.addWithSeriesList(p, g, false)
 		}
 	}
 	for i := 0; confined && i < len(out.encoded); i++ { // The servers see only the gateway's token.
@@ -282,8 +285,13 @@ func (r *receiver) send(ctx context.Context, out *outgoing, these shipment, resu
 	if err != nil {
 		return left, fmt.Errorf("cannot tell whether the push was saved; send it again: %w", err)
 	}
+	offered, lacked := 0, 0
 	for i, v := range verdicts {
-		switch b := these.batches[i]; {
+		b := these.batches[i]
+		if b.offered {
+			offered++
+		}
+		switch {
 		case v.Outcome == batch.Saved:
 			result.countSaved(these.encoded[i], b, v)
 			if b.teaches != (batch.Digest{}) {
@@ -300,7 +308,9 @@ func (r *receiver) send(ctx context.Context, out *outgoing, these shipment, resu
 				result.forgotten = map[string]bool{}
 			}
 			result.forgotten[b.producer] = true
-			if b.sublisted != nil {
+			if b.offered {
+				lacked++
+			} else if b.sublisted != nil {
 				r.library.Forget(b.sublisted.owner, b.sublisted.sublists)
 			}
 		case v.Outcome == batch.Busy:
@@ -311,6 +321,7 @@ func (r *receiver) send(ctx context.Context, out *outgoing, these shipment, resu
 			err = fmt.Errorf("cannot tell whether the samples of producer %.200q were saved; send the push again", b.producer)
 		}
 	}
+	r.strangers.noteOffer(originOf(ctx), offered, lacked, r.cluster.Clock().Now().UnixMilli())
 	return left, err
 }
 

@@ -2,6 +2,7 @@ package receive
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -65,6 +66,56 @@ func (p *labelParser) check(wire []byte, scope string) ([]batch.Label, error) {
 	if len(wire) > maxLabelBytes {
 		return nil, fmt.Errorf("its labels take more than %d bytes", maxLabelBytes)
 	}
+	if scope == "" && p.listIfUsual(wire) {
+		return p.list, nil
+	}
+	return p.checkAny(wire, scope)
+}
+
+// listIfUsual is checkAny for labels that are short, in order and valid, as nearly all are. It reports false for any others.
+func (p *labelParser) listIfUsual(wire []byte) bool {
+	var (
+		list                       = p.list[:0]
+		previous                   []byte
+		named, ofHost, hasReplicas bool
+	)
+	for at := 0; at < len(wire); {
+		nameEnd, end, ok := shortLabelAt(wire, at)
+		if !ok {
+			return false
+		}
+		name, value := wire[at+4:nameEnd], wire[nameEnd+2:end]
+		at = end
+		if p.drop.has(name) {
+			hasReplicas = true
+			continue
+		}
+		if len(name) == 0 || previous != nil && previous[0] >= name[0] && bytes.Compare(previous, name) >= 0 {
+			return false
+		}
+		previous = name
+		named = named || string(name) == model.MetricNameLabel
+		ofHost = ofHost || string(name) == model.InstanceLabel
+		list = append(list, batch.Label{})
+		list[len(list)-1].Name, list[len(list)-1].Value = name, value
+	}
+	p.list = list
+	return named && (ofHost || !hasReplicas) && utf8.Valid(wire) // All that lies between the texts is ASCII.
+}
+
+// shortLabelAt reports whether a series goes on with a label of a name and then a value, not empty, that has under 128 bytes in all.
+// Its name is wire[at+4:nameEnd], and its value wire[nameEnd+2:end].
+func shortLabelAt(wire []byte, at int) (nameEnd, end int, ok bool) {
+	const tags, tagsMask = uint32(seriesLabel | labelName<<16), 0x00_ff_80_ff // The mask also has the bit of a long length.
+	if at+4 >= len(wire) {
+		return
+	}
+	head := binary.LittleEndian.Uint32(wire[at:])
+	end, nameEnd = at+2+int(head>>8&0xff), at+4+int(head>>24)
+	return nameEnd, end, head&tagsMask == tags && end <= len(wire) && nameEnd+2 < end && wire[nameEnd] == byte(labelValue) && nameEnd+2+int(wire[nameEnd+1]) == end
+}
+
+func (p *labelParser) checkAny(wire []byte, scope string) ([]batch.Label, error) {
 	var shard []byte
 	p.list = slices.DeleteFunc(listLabels(p.list[:0], wire), func(l batch.Label) bool {
 		ofReplica := p.drop.has(l.Name)

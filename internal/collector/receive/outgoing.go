@@ -75,6 +75,7 @@ type pending struct {
 	first int // the place of its first sample among its piece's
 	counts
 	byDigest  bool
+	offered   bool       // by a digest that this gateway has never sent
 	sublisted *sublisted // or nil
 
 	// Once the batch is saved, teaches may stand for labels with this fingerprint, unless it is zero.
@@ -94,7 +95,8 @@ func (o *outgoing) addByDigest(p *push, g *piece) bool {
 }
 
 // addWithSeriesList checks a piece's labels, and adds its valid series in as many batches as they need.
-func (o *outgoing) addWithSeriesList(p *push, g *piece) {
+// With offers, it leaves out the list of a piece that is all valid; see strangers.
+func (o *outgoing) addWithSeriesList(p *push, g *piece, offers bool) {
 	var (
 		seriesList       = p.seriesList[:0]
 		interval         uint32
@@ -141,6 +143,15 @@ func (o *outgoing) addWithSeriesList(p *push, g *piece) {
 	var note pending
 	if !refused && !chained {
 		note = p.lessonOf(g, b.Samples.Digest)
+	}
+	if offers && !refused && len(seriesList) > 0 {
+		offer, byDigest := note, *b
+		offer.byDigest, offer.offered = true, true
+		byDigest.Samples.SeriesList = nil
+		byDigest.Interval = 0
+		if o.add(p, &byDigest, offer) {
+			return
+		}
 	}
 	if !o.add(p, b, note) {
 		o.addInHalves(p, b, 0)

@@ -65,6 +65,7 @@ type receiver struct {
 	intervals   jobIntervals
 	seriesLists *seriesLists
 	library     sublist.Library
+	strangers   strangers
 	shapes      knownShapes
 	backlogs    backlogs
 	convoys     convoys

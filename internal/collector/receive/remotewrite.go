@@ -160,15 +160,12 @@ func (p *push) readLabel(wire []byte, o *owner) error {
 // skipLabels passes over the labels at the start of a series that have a short name and then a short value.
 // Nearly all do.
 func (p *push) skipLabels(wire []byte) (o owner, length int) {
-	const tags, tagsMask = uint32(seriesLabel | labelName<<16), 0x00_ff_80_ff // The mask also has the bit of a long length.
-	for length+4 < len(wire) {
-		head := binary.LittleEndian.Uint32(wire[length : length+4])
-		end := length + 2 + int(head>>8&0xff)
-		nameEnd := length + 4 + int(head>>24)
-		if head&tagsMask != tags || end > len(wire) || nameEnd+2 >= end || wire[nameEnd] != byte(labelValue) || nameEnd+2+int(wire[nameEnd+1]) != end {
+	for {
+		nameEnd, end, ok := shortLabelAt(wire, length)
+		if !ok {
 			break
 		}
-		if p.wanted.mayHave(wire[length+4], int(head>>24)) {
+		if p.wanted.mayHave(wire[length+4], nameEnd-length-4) {
 			if name := wire[length+4 : nameEnd]; string(name) == p.label {
 				o.producer = wire[nameEnd+2 : end]
 			} else if p.ReplicaLabels.has(name) {

@@ -173,6 +173,13 @@ func (b *Library) Find(owner uint64, hashes []uint64, toKeep bool) []batch.Subli
 	return sublists
 }
 
+// MayHave reports whether some series are likely to be in the owner's lists.
+func (b *Library) MayHave(owner uint64, hashes []uint64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return mayHaveMost(b.byOwner[owner], hashes)
+}
+
 // mayHaveMost tries three of some series, so that a list which is wholly new takes no long search.
 func mayHaveMost(lists []*List, hashes []uint64) bool {
 	last := len(hashes) - 1
