@@ -201,14 +201,14 @@ func (c *cache) grow(q *Prepared, bytes int64) bool {
 	return q.cached && c.bytes.Add(bytes) < c.limit
 }
 
-// countScopes counts a new query's lists of producers, which can be far larger than its text.
+// countScopes counts the most that a query's lists of producers have taken, which can be far more than its text.
 func (a *attempt) countScopes() {
-	const producerBytes = 32
-	if q := a.query; q.scopeBytes.Load() == 0 {
-		bytes := int64(1 + producerBytes*a.answer.Certificate.Producers.Required*len(q.selectors))
-		if q.scopeBytes.CompareAndSwap(0, bytes) {
-			a.cache.grow(q, bytes)
-		}
+	if a.completeness == nil {
+		return
+	}
+	q, bytes := a.query, a.completeness.KeptBytes
+	if counted := q.scopeBytes.Load(); bytes > counted && q.scopeBytes.CompareAndSwap(counted, bytes) {
+		a.cache.grow(q, bytes-counted)
 	}
 }
 

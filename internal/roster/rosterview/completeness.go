@@ -27,6 +27,8 @@ type Completeness struct {
 	Pay func(meter.Cost) bool
 	// Forgotten is the time of the newest sample in any series that the rosters have dropped, or 0.
 	Forgotten int64
+	// KeptBytes is about what the scopes that were read keep for their next reads.
+	KeptBytes int64
 	// Recall, if not nil, looks such series up.
 	Recall Recaller
 	// Copies has the catalogs that [Completeness.Recalling] has made for this report, and Plain is the report that it began with.

@@ -3,6 +3,7 @@ package rosterview
 import (
 	"math"
 	"slices"
+	"unsafe"
 
 	"vouch/internal/prefetch"
 )
@@ -10,6 +11,7 @@ import (
 // An absenceFilter takes from a shared scope's producer list the absences of series that its scope does not select.
 type absenceFilter struct {
 	in, out *ProducerList
+	bytes   int         // that the rest takes
 	partial []narrowing // of those in in.partial that are not idle
 }
 
@@ -40,8 +42,23 @@ func (s *Scope) filtered(in *ProducerList) *ProducerList {
 	if v.in != in {
 		v.partial = s.narrowAll(v.in.partial, v.partial, in.partial)
 		v.in, v.out = in, narrowed(in, v.partial)
+		v.bytes = v.measure()
 	}
 	return v.out
+}
+
+func (v *absenceFilter) measure() int {
+	const listedBytes, copyBytes = 48, int(unsafe.Sizeof(Absentee{}) + 2*unsafe.Sizeof(Missing{}))
+	bytes := cap(v.partial) * int(unsafe.Sizeof(narrowing{}))
+	if v.out != v.in {
+		bytes += listedBytes * len(v.out.Absentees)
+	}
+	for _, n := range v.partial {
+		if n.left != n.from && n.left != nil {
+			bytes += copyBytes
+		}
+	}
+	return bytes
 }
 
 // narrowAll goes from the narrowings of some absentees to those of others. All are by ID.

@@ -59,9 +59,19 @@ func (r *View) Read(s *Scope, position uint64, d Demand, g *Completeness) (match
 		g.Required += n
 		g.Graded[grade] += n + int(whole.grades[grade]-whole.unrequired[grade])
 	}
-	g.Lists = append(g.Lists, list)
+	g.Lists, g.KeptBytes = append(g.Lists, list), g.KeptBytes+s.keptBytes(list)
 	g.sources = append(g.sources, source{r, Publication{Position: position, Clock: clock}, whole, s.selectors})
 	return matched, nil
+}
+
+// keptBytes takes the list that a read has given. A member takes 4 bytes in the scope, and 76 in a shared scope that it seldom has to itself.
+func (s *Scope) keptBytes(list *ProducerList) int64 {
+	const scopeBytes, memberBytes = 256, 32
+	bytes := scopeBytes + memberBytes*len(list.Producers)*len(s.selectors)
+	if s.filter != nil {
+		bytes += s.filter.bytes
+	}
+	return int64(bytes)
 }
 
 // judgeUnlisted takes a producer of whose catalog the scope has no series, and returns its Absentee or nil.

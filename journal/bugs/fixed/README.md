@@ -667,6 +667,7 @@
 - [A forwarded refusal lost the header with its reason](queries/a-forwarded-refusal-lost-its-reason.md)
 - [A query that panicked killed every server, again at each start](queries/a-query-that-panicked-killed-every-server.md)
 - [A rank sketch decided a comparison wrongly beside NaNs](queries/a-rank-sketch-decided-beside-nans.md)
+- [What a scope kept of absent hosts was not counted](queries/a-scopes-absentees-were-not-counted.md)
 - [While hosts were absent, each new selector kept memory that was not counted](queries/absent-hosts-make-queries-keep-memory.md)
 - [A range query for a time before 1678 took all memory](queries/an-ancient-start-took-all-memory.md)
 - [The bodies of requests were outside `--memory`](queries/bodies-outside-memory.md)
