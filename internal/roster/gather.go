@@ -218,8 +218,11 @@ func (r *Roster) beginGatheringInRecord(p *Producer, g *gathering, b *batch.Batc
 
 // EndRecord admits what was gathered only for the current record. Its verdicts must not be given before that is published.
 func (r *Roster) EndRecord() {
-	for _, p := range r.inRecord {
-		r.admitGathered(p)
+	for some := range slices.Chunk(r.inRecord, lookAheadScrapes) {
+		r.ahead.atScrapes(r, some)
+		for _, p := range some {
+			r.admitGathered(p)
+		}
 	}
 	clear(r.inRecord)
 	r.inRecord = r.inRecord[:0]

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"math"
 	"math/bits"
 
 	"github.com/cespare/xxhash/v2"
@@ -15,6 +16,9 @@ import (
 
 // LookAheadBatches is as many as the cache keeps until they are admitted.
 const LookAheadBatches = 64
+
+// lookAheadScrapes is the same for whole scrapes of a backlog, each of which needs all of its lane.
+const lookAheadScrapes = 8
 
 // A lookAhead has only hints. No decision depends on it.
 type lookAhead struct {
@@ -65,6 +69,34 @@ func (r *Roster) LookAhead(encoded [][]byte, yield func(place int, producer stri
 	}
 	clear(some)
 	return true
+}
+
+// atScrapes asks for the memory that some producers' gatherings will need. By the end of a large record, that of their first pieces has gone.
+func (a *lookAhead) atScrapes(r *Roster, some []*Producer) {
+	for depth := range producerDepth {
+		for _, p := range some {
+			p.prefetch(r, nil, depth)
+			p.prefetchWhole(depth)
+			if a.forEffects != nil {
+				a.forEffects(p.Index, depth)
+			}
+		}
+	}
+}
+
+// prefetchWhole adds what a late scrape needs to what prefetch asks for.
+func (p *Producer) prefetchWhole(depth int) {
+	const fewBlocks = 16
+	if depth < 2 || len(p.columns.bounds) > fewBlocks {
+		return
+	}
+	p.late.pieces.prefetch(depth - 2)
+	for i := 0; depth == 2 && i < len(p.columns.bounds); i++ {
+		p.columns.bounds[i].Prefetch(math.MaxUint64)
+	}
+	for i := 0; depth == producerDepth-1 && i < len(p.Lanes); i++ {
+		p.Lanes[i].PrefetchAll()
+	}
 }
 
 func (a *lookAhead) findProducers(r *Roster, some []glimpse, encoded [][]byte) {

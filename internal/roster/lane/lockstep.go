@@ -209,6 +209,15 @@ func (t *seriesTable) place(column int32) int { return int(t.places[column] - 1)
 // Len counts the series that it has.
 func (t *seriesTable) Len() int { return t.size }
 
+// PrefetchAll asks for every series.
+func (t *seriesTable) PrefetchAll() {
+	const atOnce = 40
+	prefetch.Slice(t.places)
+	for some := range slices.Chunk(t.series, atOnce) { // They are in the order of their queues, which the processor cannot follow.
+		prefetch.Slice(some)
+	}
+}
+
 // prefetchSeries asks for some series, or with deeper false for what leads to them.
 func (t *seriesTable) prefetchSeries(columns []int32, deeper bool) {
 	if t.series == nil || len(columns) > manySeries {

@@ -53,7 +53,7 @@ type fleet struct {
 
 type fleetPiece struct {
 	batch.Batch
-	phase, queuePhase int64
+	phase, queuePhase, behind int64
 }
 
 type sentPiece struct {
@@ -142,7 +142,7 @@ func (f *fleet) scrape(scrapes int, delay int64) {
 		}
 		b = piece.Batch
 		b.Samples = samples
-		t += delay + f.unevenly*piece.queuePhase/requestEvery
+		t += delay + piece.behind + f.unevenly*piece.queuePhase/requestEvery
 		f.due = append(f.due, sentPiece{t + requestEvery - (t+piece.queuePhase)%requestEvery, b.AppendTo(nil), len(samples.Times)})
 	}
 	f.turn += int64(scrapes)
@@ -253,6 +253,13 @@ func (f *fleet) drainRounds(behind int64, n int) {
 	}
 }
 
+// convoyRounds gains a second in two.
+func (f *fleet) convoyRounds(behind int64) {
+	for ; behind > 0; behind -= fleetInterval / 2 {
+		f.round(behind)
+	}
+}
+
 // report ends a phase.
 func (f *fleet) report(phase string) {
 	if phase != "" {
@@ -337,6 +344,18 @@ func BenchmarkFleet(b *testing.B) {
 		for behind := int64(dark); behind > 0; behind -= fleetInterval * 2 / 3 {
 			f.round(behind)
 		}
+		f.report("late")
+	})
+	run("convoys", fleetQueues, 1, func(f *fleet) {
+		f.rounds(6)
+		const dark = 90_000
+		f.play(f.now + dark)
+		f.report("")
+		for i := range f.pieces { // A sender's pushes go together, and one queue in eight is a little behind.
+			f.pieces[i].queuePhase = int64(i / fleetQueues % 4 * requestEvery / 4)
+			f.pieces[i].behind = int64(i%8/7) * requestEvery / 2
+		}
+		f.convoyRounds(dark)
 		f.report("late")
 	})
 	run("drain", fleetQueues, 1, func(f *fleet) {
