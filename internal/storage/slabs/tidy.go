@@ -49,9 +49,9 @@ func (e *editor) tidy(v *view, clock int64, x *validator) {
 	e.Lock()
 	defer e.Unlock()
 	s.mu.RLock()
-	anyPinned := slices.ContainsFunc(v.extents, isPinned)
+	anyPassedOver := slices.ContainsFunc(v.extents, s.isPassedOver)
 	s.mu.RUnlock()
-	if anyPinned {
+	if anyPassedOver {
 		x.position = s.checked.Load()
 		e.check(v, x)
 	}
@@ -71,7 +71,7 @@ func (e *editor) tidy(v *view, clock int64, x *validator) {
 	if v.lacksHistory(clock) {
 		v.fallBehind()
 	}
-	if !slices.ContainsFunc(v.extents, isPinned) {
+	if !slices.ContainsFunc(v.extents, s.isPassedOver) {
 		return
 	}
 	// Its repair may have failed, or the writer may have seen no need for one.
@@ -81,6 +81,10 @@ func (e *editor) tidy(v *view, clock int64, x *validator) {
 		v.missed = true
 	}
 }
+
+// isPassedOver reports whether an extent is still pinned after a round that came later. Until there has been one, a look at it would search
+// a whole backlog's changes, on every replica, and only find that it is stale.
+func (s *Summaries) isPassedOver(r extent) bool { return r.pinned && r.until < s.Served() }
 
 // lacksHistory reports whether the view has a hole, or steps that no round will repair, or has gone long without a step.
 func (v *view) lacksHistory(clock int64) bool {
