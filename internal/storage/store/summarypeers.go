@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"vouch/internal/sched/pause"
+	"vouch/internal/sched/ration"
 	"vouch/internal/storage/slabs"
 )
 
@@ -88,18 +89,20 @@ func (s *summarizer) followWriter(ctx context.Context) {
 	subscription := s.summaries.Subscribe()
 	var writer string
 	var heard time.Duration
-	for ctx.Err() == nil {
-		if first := s.order()[0]; first != writer {
+	for isWriting := false; ctx.Err() == nil; {
+		if first := s.order()[0]; first != writer && !(isWriting && s.keepsWriter()) {
 			writer = first
 			heard = now()
 		}
 		own := writer == s.store.cfg.Name
 		s.setWriting(own || now()-heard >= silentAfter)
+		isWriting = true
 		if own {
 			pause.Beat(ctx, roundEvery)
 		} else if err := s.takeNews(ctx, writer, subscription); err == nil {
 			heard = now()
 		} else {
+			isWriting = false
 			s.logger.Debug("cannot follow the summaries' writer", "peer", writer, "err", err)
 			if errors.Is(err, syscall.ECONNREFUSED) {
 				s.refusedBy.Store(&refusedConnection{writer, now()})
@@ -108,6 +111,10 @@ func (s *summarizer) followWriter(ctx context.Context) {
 		}
 	}
 }
+
+// keepsWriter is true while a backlog is short of cores. Replicas then look slow or behind by turns, and a new writer would be no
+// better off. It would first have to bind all the views, and read all their windows, on the cores that the backlog lacks.
+func (s *summarizer) keepsWriter() bool { return s.store.cfg.Turns.Rations().Bounds(ration.Rounds) }
 
 func (s *summarizer) takeNews(ctx context.Context, writer string, subscription *slabs.Subscription) error {
 	reply, err := s.post(ctx, writer, "stream", subscription.Request(), silentAfter)
