@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -50,10 +51,22 @@ func newCheckpointer(r *replica, db *rawstore.DB, core *shard.Shard) checkpointe
 	return c
 }
 
-// schedule draws the next time at random, which spreads shards and nodes out.
+// checkpointPhase says at what part of each period a replica saves. A shard's owners take turns, so after a power cut one of them has a third
+// of a period to replay at most, and can take samples while the others still do. A server's shards are spread out too.
+func checkpointPhase(shard int, owners []string, name string) float64 {
+	_, phase := math.Modf(float64(shard)*math.Phi + float64(max(0, slices.Index(owners, name)))/float64(max(1, len(owners))))
+	return phase
+}
+
+// untilPhase is the wait from a time until the first with a phase that is at least half a period away.
+func untilPhase(t time.Time, phase float64, period time.Duration) time.Duration {
+	past := (time.Duration(t.UnixNano()) + period/2 - time.Duration(phase*float64(period))) % period
+	return period/2 + (period-past)%period
+}
+
 func (c *checkpointer) schedule() {
-	every := c.replica.store.cfg.CheckpointEvery
-	c.due = now() + every/2 + rand.N(every)
+	cfg := &c.replica.store.cfg
+	c.due = now() + untilPhase(cfg.Clock.Now(), c.replica.phase, cfg.CheckpointEvery)
 	c.logBytes = 0
 	c.samples = 0
 	c.series = int(c.db.Series())

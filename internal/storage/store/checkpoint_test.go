@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -44,6 +45,30 @@ func TestSoDoesABackfillButNotTheStepsAfterIt(t *testing.T) {
 		}
 		if wait := c.due - now(); (wait < 2*time.Hour) != then.isEarly {
 			t.Errorf("with %d bytes of summaries, it is due in %v", then.bytes, wait)
+		}
+	}
+}
+
+func TestSomeOwnerOfEachShardHasLittleToReplay(t *testing.T) {
+	const period = 2 * time.Minute
+	owners, began := []string{"a", "b", "c"}, time.Unix(1_800_000_007, 0)
+	for shard := range 16 {
+		var saves []time.Time
+		for i, name := range owners {
+			for at := began.Add(time.Duration(i) * 17 * time.Second); at.Before(began.Add(time.Hour)); {
+				wait := untilPhase(at, checkpointPhase(shard, owners, name), period)
+				if wait < period/2 || wait >= period*3/2 {
+					t.Fatalf("%s waits for %v", name, wait)
+				}
+				saves = append(saves, at.Add(wait))
+				at = at.Add(wait + 30*time.Millisecond) // It starts a little late.
+			}
+		}
+		slices.SortFunc(saves, time.Time.Compare)
+		for i := len(owners); i < len(saves)-len(owners); i++ {
+			if gap := saves[i].Sub(saves[i-1]); gap > period/3+time.Second {
+				t.Fatalf("no owner saves shard %d for %v", shard, gap)
+			}
 		}
 	}
 }

@@ -71,6 +71,7 @@ type replica struct {
 
 	trimmed   atomic.Uint64 // the log is known to be trimmed behind this position
 	source    string        // the peer that gave the last snapshot; belongs to run
+	phase     float64       // of its checkpoints; likewise
 	hasFailed bool          // at some time; likewise
 
 	bucket        bucketState
@@ -210,6 +211,7 @@ func (r *replica) serve(ctx context.Context, convert bool) error {
 	if len(core.WorkingRoster().Producers()) > 0 { // Otherwise it may never have had a tick.
 		r.store.retention.Saw(core.WorkingRoster().Keep())
 	}
+	r.phase = checkpointPhase(r.handle.index, r.store.cfg.Log.Owners(r.stream), r.store.cfg.Name)
 	r.loadExemplars(core)
 	r.silences.started.Store(r.store.cfg.Clock.Now().UnixMilli())
 	r.silences.resume(core.WorkingRoster().LogTime(), core.WorkingRoster().SavedSilences())
