@@ -5,6 +5,8 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+
+	"vouch/internal/wire/batch"
 )
 
 // A fedIndex lists the inputs that each producer feeds. It is the inputs' feeders, turned around.
@@ -58,19 +60,44 @@ func (x *fedIndex) of(producer int32) []feeding {
 	return x.byProducer[producer]
 }
 
-// Reached returns the numbers of at least the inputs that the changes' producers feed.
-func (f *Feeds) Reached(changes Changes) ([]int32, error) {
+// A Reach says that the input with a number may have changes, but none before a time.
+type Reach struct {
+	Input int32
+	First int64
+}
+
+// Reached returns at least the inputs that the changes' producers feed.
+func (f *Feeds) Reached(changes Changes) ([]Reach, error) {
 	// These come first, since an input is in the index by the time that it has settled.
-	reached, err := f.unsettledInputs()
+	unsettled, err := f.unsettledInputs()
+	var reached numberSet
+	first := firstChanges.Get().(*[]int64) // by input, of those that are reached
+	defer firstChanges.Put(first)
+	reach := func(input int32, from int64) {
+		*first = append(*first, make([]int64, max(0, int(input)+1-len(*first)))...)
+		if reached.add(input) || from < (*first)[input] {
+			(*first)[input] = from
+		}
+	}
+	for _, input := range unsettled.appendTo(nil) {
+		reach(input, batch.Never)
+	}
 	f.fed.mu.RLock()
 	defer f.fed.mu.RUnlock()
 	for _, c := range changes.list {
 		for _, fed := range f.fed.of(c.Producer) {
-			reached.add(fed.input)
+			reach(fed.input, c.First)
 		}
 	}
-	return reached.appendTo(nil), err
+	inputs := reached.appendTo(nil)
+	all := make([]Reach, len(inputs))
+	for i, input := range inputs {
+		all[i] = Reach{input, (*first)[input]}
+	}
+	return all, err
 }
+
+var firstChanges = sync.Pool{New: func() any { return new([]int64) }}
 
 // A numberSet has a bit for each.
 type numberSet []uint64

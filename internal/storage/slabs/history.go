@@ -137,7 +137,8 @@ func (w *Work) keepHistory(v *view, due int64, needs []need) []need {
 		return nil
 	case len(needs) > 0:
 	case catchingUp:
-		v.askAfter = clock + 4*askEvery
+		const quickestPace = 8 // of a backlog of the whole shard
+		v.askAfter = clock + min(max(4*askEvery, (clock-due)/quickestPace), 20*askEvery)
 	default:
 		s.views.markFilled(v)
 	}

@@ -106,9 +106,9 @@ func (w *Work) findNewSteps(*validator) {
 	seals := gather(s.Feeds, w.now.Clock)
 	base := plan.BaseStep.Milliseconds()
 	w.leavesLate = s.givesWay() && cells.Floor(seals.limit, base) <= s.schedule.limit.Load()
-	pending := w.takePending(seals.limit)
-	w.needs = make([]need, 0, len(pending))
 	w.stepped = Stepped{Whole: seals.limit, Through: seals.limit, Position: w.now.Position}
+	pending := w.takePending(&seals)
+	w.needs = make([]need, 0, len(pending))
 	for views := range slices.Chunk(pending, 256) {
 		w.task.Yield()
 		w.findSteps(views, &seals)
@@ -145,10 +145,10 @@ func (w *Work) anyDue() bool {
 	return due || !s.tended.Load()
 }
 
-// takePending returns the views that lack a step up to a limit. They stay pending until they have it.
-func (w *Work) takePending(limit int64) []*view {
+// takePending returns the views that lack a step up to the seals' limit, unless they are stalled. They stay pending until they have it.
+func (w *Work) takePending(seals *seals) []*view {
 	s := w.s
-	clock := w.now.Clock
+	limit, clock := seals.limit, w.now.Clock
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	grids := s.views.byGrid()
@@ -165,7 +165,11 @@ func (w *Work) takePending(limit int64) []*view {
 	s.schedule.pending = slices.DeleteFunc(s.schedule.pending, func(v *view) bool {
 		lacksStep := max(v.newest(), v.unfedAt)+v.step <= limit
 		v.setPending(lacksStep && v.eager(clock) && !v.newborn())
-		if v.pending && v.restUntil <= clock {
+		switch {
+		case !v.pending || v.restUntil > clock:
+		case seals.lasts(v.stall, v.newest()+v.step, clock), w.leavesLate && clock < v.stall.until && isOfBacklog(v.stall.due+v.step, clock):
+			w.stepped.Whole = min(w.stepped.Whole, min(v.stall.due, v.newest())+v.step-1)
+		default:
 			taken = append(taken, v)
 		}
 		return !v.pending
@@ -178,6 +182,7 @@ func (w *Work) findSteps(views []*view, seals *seals) {
 	clock := w.now.Clock
 	first := len(w.needs)
 	var failed []*view
+	stalls := make([]stall, 0, len(views)) // by need
 	for _, v := range views {
 		feeders, err := s.feedersOf(v)
 		if err != nil {
@@ -187,6 +192,7 @@ func (w *Work) findSteps(views []*view, seals *seals) {
 		due := seals.dueStep(v.step, feeders)
 		w.stepped.Whole = min(w.stepped.Whole, due+v.step-1)
 		w.needs = append(w.needs, need{view: v, feeders: feeders, grid: v.steps(due, due)})
+		stalls = append(stalls, seals.stallOf(feeders, v.step, due, clock))
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -195,8 +201,9 @@ func (w *Work) findSteps(views []*view, seals *seals) {
 	}
 	found := w.needs[first:]
 	w.needs = w.needs[:first]
-	for _, n := range found {
+	for i, n := range found {
 		v := n.view
+		v.stall = stalls[i]
 		v.due = max(v.due, n.grid.End)
 		n.grid.Start = max(v.newest()+v.step, v.oldest(clock))
 		if len(n.feeders) == 0 {

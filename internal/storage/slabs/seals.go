@@ -16,6 +16,7 @@ type seals struct {
 	most       int64 // up to which so many are that no view need wait for the rest
 	byProducer []int64
 	late       []int64 // memory for dueStep
+	awaited    int64   // the seal by which that last went
 }
 
 // gather spares few producers, since repairing one costs many times what its step does.
@@ -54,5 +55,33 @@ func (s *seals) dueStep(step int64, feeders []feeds.Feeder) int64 {
 			s.late = append(s.late, s.byProducer[f.Producer])
 		}
 	}
-	return cells.Floor(max(s.most, sealedBut(s.late, len(feeders)/8, due)), step)
+	s.awaited = sealedBut(s.late, len(feeders)/8, due)
+	return cells.Floor(max(s.most, s.awaited), step)
+}
+
+// A stall is why a view's next step was not due. In a backlog tens of thousands of views wait for many seconds, and to go through
+// all their feeders at each look would take longer than their steps do.
+type stall struct {
+	producer int32 // the feeder that decided. Another may overtake it, which shows at the latest by until
+	until    int64
+	due      int64
+}
+
+// stallOf follows a dueStep. It is zero unless a feeder has kept that from the limit.
+func (s *seals) stallOf(feeders []feeds.Feeder, step, due, clock int64) stall {
+	const longest = 3000
+	if due+step > s.limit {
+		return stall{}
+	}
+	for _, f := range feeders {
+		if int(f.Producer) < len(s.byProducer) && s.byProducer[f.Producer] == s.awaited {
+			return stall{f.Producer, clock + longest, due}
+		}
+	}
+	return stall{}
+}
+
+// lasts reports whether nothing has happened that is likely to have made a step due.
+func (s *seals) lasts(st stall, step, clock int64) bool {
+	return clock < st.until && st.due < step && max(s.most, s.byProducer[st.producer]) < step
 }

@@ -64,15 +64,15 @@ func (e *editor) reached(position uint64) []*view {
 	return slices.Collect(maps.Values(s.views.byID))
 }
 
-// viewsOf returns those of some inputs that have any steps.
-func (e *editor) viewsOf(inputs []int32) []*view {
+// viewsOf returns those of some inputs that have a step which can read their changes. One that waits for a backlog has none.
+func (e *editor) viewsOf(inputs []feeds.Reach) []*view {
 	s := e.s
 	found := make([]*view, 0, len(inputs))
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	for _, input := range inputs {
-		for v := s.views.byInput[input]; v != nil; v = v.sibling {
-			if len(v.extents) > 0 {
+	for _, reach := range inputs {
+		for v := s.views.byInput[reach.Input]; v != nil; v = v.sibling {
+			if len(v.extents) > 0 && reach.First <= v.newest()-v.Def.Lag {
 				found = append(found, v)
 			}
 		}

@@ -61,6 +61,7 @@ type view struct {
 	due        int64 // its newest step that has been found worth computing
 	unfedAt    int64 // the last step at which no producer fed it
 	askAfter   int64 // for its history
+	stall      stall
 	closure
 
 	cells     *cells.View   // nil until this replica computes it
