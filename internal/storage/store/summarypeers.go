@@ -90,7 +90,7 @@ func (s *summarizer) followWriter(ctx context.Context) {
 	var writer string
 	var heard time.Duration
 	for isWriting := false; ctx.Err() == nil; {
-		if first := s.order()[0]; first != writer && !(isWriting && s.keepsWriter()) {
+		if first := s.order()[0]; first != writer && !(isWriting && s.keeps(writer)) {
 			writer = first
 			heard = now()
 		}
@@ -112,9 +112,11 @@ func (s *summarizer) followWriter(ctx context.Context) {
 	}
 }
 
-// keepsWriter is true while a backlog is short of cores. Replicas then look slow or behind by turns, and a new writer would be no
-// better off. It would first have to bind all the views, and read all their windows, on the cores that the backlog lacks.
-func (s *summarizer) keepsWriter() bool { return s.store.cfg.Turns.Rations().Bounds(ration.Rounds) }
+// keeps is true of a shard's usual writer while a backlog is short of cores. Replicas then look slow or behind by turns, and a new writer
+// would be no better off. It would first have to bind all the views, and read all their windows, on the cores that the backlog lacks.
+func (s *summarizer) keeps(writer string) bool {
+	return s.store.cfg.Turns.Rations().Bounds(ration.Rounds) && slices.Index(s.store.cfg.Log.Owners(s.stream), writer) == 0
+}
 
 func (s *summarizer) takeNews(ctx context.Context, writer string, subscription *slabs.Subscription) error {
 	reply, err := s.post(ctx, writer, "stream", subscription.Request(), silentAfter)
