@@ -9,6 +9,7 @@ import (
 	"vouch/internal/promql/partial"
 	"vouch/internal/promql/plan"
 	"vouch/internal/promql/summary"
+	"vouch/internal/sched/ration"
 	"vouch/internal/sched/turns"
 	"vouch/internal/storage/shard"
 	"vouch/internal/storage/slabs"
@@ -153,5 +154,37 @@ func TestSavedSummariesBringTheHorizonUnderWhichTheyWereComputed(t *testing.T) {
 	n.awaitReady()
 	if got := n.store.Load().Horizon(); got != 12345 {
 		t.Errorf("after a restart the horizon is %d", got)
+	}
+}
+
+func TestTheUsualWriterStaysWhileABacklogIsShortOfCores(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 3, func(cfg *Config) { cfg.Turns = turns.New(2, 2, nil) })
+	nodes[0].save("host-", 1)
+	owners := nodes[0].store.Load().cfg.Log.Owners(nodes[0].replicaOf("host-0").stream)
+	usual := nodes[slices.IndexFunc(nodes, func(n *node) bool { return n.store.Load().cfg.Name == owners[0] })]
+	usualWritesAlone := func() bool {
+		return !slices.ContainsFunc(nodes, func(n *node) bool { return n.computes("host-0") != (n == usual) })
+	}
+	eventually(t, "all are whole, and the usual writer writes", func() bool {
+		return usualWritesAlone() && !slices.ContainsFunc(nodes, func(n *node) bool { return !n.replicaOf("host-0").filled.Load() || n.store.Load().Returning() })
+	})
+	runShort := func() (share float64) {
+		for _, n := range nodes {
+			rations := n.store.Load().cfg.Turns.Rations()
+			rations.Tighten()
+			share = max(share, rations.Share(ration.Rounds))
+		}
+		return share
+	}
+	eventually(t, "rounds give way", func() bool { return runShort() < 1.0/8 })
+	eventually(t, "the usual writer still writes", usualWritesAlone)
+	usual.replicaOf("host-0").returning.Store(true) // As after a lease has lapsed.
+	for range 200 {
+		runShort()
+		if !usual.computes("host-0") {
+			t.Fatal("it has left the shard to another")
+		}
+		time.Sleep(10 * time.Millisecond)
 	}
 }

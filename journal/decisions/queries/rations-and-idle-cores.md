@@ -1,0 +1,51 @@
+# Nobody is rationed beside idle cores
+
+> Current. [Rations](rations.md) fall only while no core is idle, and come back as fast once one is. Rounds give way after people.
+
+## The problem
+
+In the whole fleet's bad day, on eight servers of 8 cores, the drain took 100 s and nearly every dashboard failed. Meanwhile 9 to 11 of the live servers' 56 cores were idle, and 1,500 queries a server stood at the gate or behind another viewer.
+A server answered 50 to 120 queries a second, where it had answered 950.
+
+- Shares halved whenever a late record had waited 100 ms and the process used 65% of its cores. They halved four times a second, and doubled once in 2 s. So one wait in 2 s, for any reason, kept them least.
+- What the backlog waited for was not cores. Four of a server's six followers were waiting for their logs, while each gateway held 150 pushes.
+- A region that limps is a slow backlog, and stayed one for 30 s. So a real drain began with readers already rationed.
+- Rounds had the same share as people, but small mends take no turns, and those of rules have no ration. Mends took 390 core-seconds in 80 s, at 87 µs for one host in one view.
+
+## What we weighed
+
+| option | |
+| --- | --- |
+| **Look at the cores four times a second. If an eighth are idle, and at least 0.4, double the shares and halve none** | Chosen. Whatever holds a backlog up, readers have what it cannot use |
+| Mark a sender as slow by itself, if it gains nothing while no record waits | Not built. A gateway that has just started is slow by itself too, and its backlog would then never count |
+| Delete the measure of pace | Not built. A quick drain fills the cores, and would take them all from readers |
+| **End the 30 s once the backlog comes at four times the live rate** | Chosen |
+| **Rounds are halved twice less than people, as late rules are** | Chosen. It was not run by itself |
+| Have readers give way to any backlog while they are being refused anyway | Not built. With readers at their least, the whole fleet's acks still took 200 to 400 ms, and its drain as long |
+
+`vouch_core_share` shows the shares.
+
+## What it gained
+
+One run of the whole fleet each. The second also has quicker acks, and other work on queries.
+
+| in the drain | before | after |
+| --- | --- | --- |
+| people's share, at each look of each server | not shown | whole at 77 of 84 |
+| idle cores of a live server | 1.3 to 1.6 | 0.4 to 1.3 |
+| dashboards that failed, from 140 to 180 s | not counted; a server answered a tenth of its queries | 34% |
+| the backlog was in after | 102 s | 90 s |
+
+**The day is still missed.** It recovered 103 s after the last fault.
+
+## What stands in the way
+
+The cores are now full. Of 3,100 core-seconds, people's queries take 19%, new steps, rounds and builds 16%, applying 11%, mends 10%, garbage 8% and rules 7%.
+
+- **Acks take 220 to 500 ms, so the dark region comes at a little over twice the live rate.** That is just too quick for rations. Of the waiting submissions, 45% are in the log, 30% wait for other servers and 25% are in line. A follower is busy a tenth of the time.
+- **Rounds are put off for everybody while hosts return.** Mends rise from 50 to 5,000 a second on each server, two thirds of them for panels. We think that most are for the limping region, and did not show it. Rounds of the views that no returning host feeds would spare some.
+- A backlog's changes share an entry of the change log for a second, which can reach back beyond the served position. Panels then mend a step of hosts that they name. That is from reading.
+
+**A wrong guess:** that applying late samples sets the pace at full size. It does so only where the cores are few.
+
+**Tests.** `TestNobodyIsRationedBesideIdleCores` and `TestAQuickDrainIsNotSlowForTheLateSendersBeforeIt`.
