@@ -122,7 +122,8 @@
 - [No one type for all caches](queries/one-cache-type.md): Current. The caches keep their own maps, since a library's costs more and fits only two of them.
 - [One queue for all long work](queries/one-queue.md): Current. All long work takes turns, by weight.
 - [Twelve servers, and no dashboard waits for more than one](queries/prefetching.md): Current. Twelve servers, of which a dashboard waits for only one.
-- [Readers' time is rationed while a backlog is short of cores](queries/rations.md): Current. While a slow backlog waits for cores, people, rounds and the rules of its own hosts each get a share of the time, which halves until it waits no longer.
+- [Nobody is rationed beside idle cores](queries/rations-and-idle-cores.md): Current. Rations fall only while no core is idle, and come back as fast once one is. Rounds give way after people.
+- [Readers' time is rationed while a backlog is short of cores](queries/rations.md): Current. While a slow backlog waits for cores, people, rounds and the rules of its own hosts each get a share of the time, which halves until it waits no longer. They now heed idle cores.
 - [One URL for queries](queries/read-proxy.md): Replaced in part by two-libraries. One URL for queries, through a server's failure.
 - [Reads in a rush](queries/reads-in-a-rush.md): Current. A results cache for exact answers, and how long a query may wait.
 - [Writing replies](queries/replies.md): Current. Writing JSON fast, and byte for byte.
@@ -178,6 +179,7 @@
 - [One account of what clients make a server keep](storage/one-account.md): Current. Patterns and held definitions are kept once and measured, the plan has shares, and a test holds the sum to the heap.
 - [Rarer collections of garbage](storage/rarer-collections.md): Current. How often a server and a gateway collect, when their heaps or their connections are many.
 - [A raw store of our own](storage/raw-store.md): Current. The store that replaced Prometheus's TSDB.
+- [A restart's first samples wait for one owner's short replay](storage/restarts.md): Current. A shard's owners take turns at checkpoints, a backfill is saved at once, and opening spells out no labels.
 - [The retention goes through the log](storage/retention-in-the-log.md): Current. Making replicas and summaries agree on what has gone.
 - [Repairing damage by content](storage/scrubbing.md): Current. Repairing a damaged file from replicas whose files are all different.
 - [Shorter pauses for checkpoints](storage/short-pauses.md): Current. One replica's pause holds up every late push, so a checkpoint's draft is made on several cores.
@@ -199,6 +201,7 @@
 - [Views that the writers hold, outside the plan](summaries/held-views.md): Current. An undeclared panel is built once by the shards' writers, and held while it is read. The plan learns only what lasts.
 - [Does learning work on what is really sent?](summaries/learning.md): Current. Whether learning works on what clients really send.
 - [Grafana's lists of values](summaries/lists.md): Current. Grafana's lists of values.
+- [Views that wait for a backlog are left alone](summaries/looking-in-a-backlog.md): Current. They are not looked at, swept or tidied until something has happened to them, and their shard keeps its writer.
 - [A reader mends stale steps, and waits for no repair](summaries/mending.md): Current. A read brings stale steps to its own cut, for only the hosts that it will show, and leaves the view as it is.
 - [One writer for each summary, and repairs in rounds](summaries/one-writer.md): Current. One replica computes each summary and repairs in rounds, but readers no longer wait for those: they mend.
 - [A query orders the repair of its own views](summaries/ordered-repairs.md): Replaced by mending. Under a backlog, a query has only its own views repaired.
