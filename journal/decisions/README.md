@@ -50,7 +50,7 @@
 - [What a server spends on a sample and on a series](ingest/applying.md): Current. What a server spends on a sample and on a series, in calm, behind and under churn.
 - [Bad input: a limit on inflated bytes is not a limit on memory](ingest/bad-input.md): Current. The worst input that fits each limit.
 - [The format of a batch](ingest/batch-format.md): Current. What a producer sends, with its labels only once.
-- [One beat for a server's shards](ingest/beat.md): Current. A server's shards append to the log together.
+- [One beat for a server's shards](ingest/beat.md): Replaced in part by quick-acks. A server's shards append to the log together.
 - [Discovery, reloading, and why a target is down](ingest/collecting.md): Current. Service discovery within the collector's budget, reloading, and why a target is down.
 - [Seals, epochs and the spool](ingest/collector-streams.md): Current. Seals, epochs and the spool.
 - [Exemplars](ingest/exemplars.md): Current. Through the log, into a queue that is bounded by bytes.
@@ -61,7 +61,7 @@
 - [Importing a Prometheus's history](ingest/import.md): Current. A Prometheus's history as marked pushes, and dashboards without their variables.
 - [Keeping connections when acks are slow](ingest/keeping-connections.md): Current. A request that has lost a race lingers until its reply, where we had meant to use HTTP/2.
 - [Scrapes that come in pieces](ingest/pieces.md): Current. Admitting scrapes that a Prometheus has split, in work, memory and cache misses.
-- [Quick acks for senders that wait](ingest/quick-acks.md): Current. The pushes of a Prometheus's queues leave all gateways on one beat of 8 ms, and do not wait for a server's group commit.
+- [Quick acks for senders that wait](ingest/quick-acks.md): Current. The pushes of a Prometheus's queues leave all gateways on one beat of 12 ms, and do not wait for a server's group commit. The aim of a 12 ms ack is missed.
 - [The defaults of real senders and files](ingest/real-senders.md): Current. Right numbers under the defaults of Prometheus, its Operator, OpenTelemetry and Grafana.
 - [Coming back from an outage](ingest/recovery.md): Current. Draining a whole fleet's backlog after an outage.
 - [Gateways share their senders](ingest/sharing-senders.md): Current. A gateway ends a push's connection now and then, so that the load evens out and every gateway knows every queue's series.

@@ -760,6 +760,7 @@
 - [After a read error that had passed, the log deleted a sound file](replication/failed-read-deleted-the-log.md)
 - [Most servers that were paused together could answer without a late sample](replication/most-servers-paused-together.md)
 - [One bad disk could stop a log until `vouch recover`, if a sound server had just restarted](replication/one-bad-disk-can-need-a-recovery.md)
+- [One slow disk slowed acks, though two of three were well](replication/one-slow-disk-slows-acks.md)
 - [Probing a follower stalled every log](replication/probing-a-follower-stalled-every-log.md)
 - [A recovery looked only at logs, and discarded the stores that did not fit](replication/recovery-ignored-checkpoints.md)
 - [A removal never ended if the new server rebooted in mid-move](replication/removal-stuck-after-a-reboot.md)

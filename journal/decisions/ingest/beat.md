@@ -1,6 +1,6 @@
 # One beat for a server's shards
 
-> Current. A server's shards append to the log together.
+> Replaced in part by [quick-acks](quick-acks.md). A server's shards append to the log together.
 
 Taking samples cost a server more in syscalls and wake-ups than in work, since each of its eight shards appended to the log on a timer of its own. They now append at the same
 moments, and a busy gateway sends a little less often than that. The servers' CPU for ingest fell by 23%, and the median acknowledgement from 35 ms to 24.

@@ -9,7 +9,7 @@
 //	backlog.go      lets only a few collectors at a time bring their backlogs
 //	window.go       bounds the over-quota data that is in the log and not yet applied
 //	turnedaway.go   lists for each tick the producers that were kept waiting, so that their silence pages nobody
-//	groupcommit.go  has all shards append at the same moments, so that they share a sync
+//	groupcommit.go  has all shards append at the same moments, so that they share a sync. Eager batches wait for none
 //	writer.go       makes the records, and hands each its verdicts once the store has applied it
 //
 // All times are readings of package uptime.
