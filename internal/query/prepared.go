@@ -145,8 +145,22 @@ type cache struct {
 
 	mu          sync.RWMutex
 	queries     map[string]*Prepared
+	patterns    patternSet   // of those
 	bytes       atomic.Int64 // at the last sweep, and added since
 	oneOffBytes atomic.Int64 // of results, since the last sweep
+}
+
+// A patternSet counts a compiled pattern once, however many queries have it.
+type patternSet map[uint64]bool
+
+// add returns the bytes of a query's patterns that are new.
+func (s patternSet) add(q *Prepared) (bytes int64) {
+	for _, p := range q.Patterns {
+		if !s[p.Key] {
+			s[p.Key], bytes = true, bytes+p.Bytes
+		}
+	}
+	return bytes
 }
 
 // get fails with Invalid, or with a refusal from the context's meter, or from screen, which is asked about a new text unless it is nil.
@@ -185,12 +199,12 @@ func (c *cache) put(text string, q *Prepared) *Prepared {
 		return first
 	}
 	if c.queries == nil {
-		c.queries = map[string]*Prepared{}
+		c.queries, c.patterns = map[string]*Prepared{}, patternSet{}
 	}
 	q.cached = c.bytes.Load() < c.limit
 	if q.cached {
 		c.queries[text] = q
-		c.bytes.Add(q.bytes.Load())
+		c.bytes.Add(q.bytes.Load() + c.patterns.add(q))
 	}
 	return q
 }
@@ -225,6 +239,7 @@ func (c *cache) sweep(now int64) {
 		uses int64
 	}
 	var kept []ranked
+	patterns := patternSet{}
 	for text, q := range queries {
 		idle, uses := now-q.usedAt.Load(), q.uses.Load()
 		if idle > idleFor || uses < 2 && idle > oneOffFor {
@@ -235,12 +250,21 @@ func (c *cache) sweep(now int64) {
 			q.dropResults()
 		}
 		kept = append(kept, ranked{text, uses})
-		bytes += q.bytes.Load()
+		bytes += q.bytes.Load() + patterns.add(q)
 	}
 	if bytes > c.limit*3/4 {
-		slices.SortFunc(kept, func(a, b ranked) int { return cmp.Compare(a.uses, b.uses) })
-		for ; bytes > c.limit*3/4 && len(kept) > 0; kept = kept[1:] {
-			drop, bytes = append(drop, kept[0].text), bytes-queries[kept[0].text].bytes.Load()
+		slices.SortFunc(kept, func(a, b ranked) int { return cmp.Compare(b.uses, a.uses) })
+		bytes, patterns = 0, patternSet{}
+		for ; len(kept) > 0; kept = kept[1:] {
+			q := queries[kept[0].text]
+			more := q.bytes.Load() + patterns.add(q)
+			if bytes+more > c.limit*3/4 {
+				break
+			}
+			bytes += more
+		}
+		for _, each := range kept {
+			drop = append(drop, each.text)
 		}
 	}
 	c.mu.Lock()
@@ -248,6 +272,7 @@ func (c *cache) sweep(now int64) {
 	for _, text := range drop {
 		delete(c.queries, text)
 	}
+	c.patterns = patterns
 	c.bytes.Store(bytes)
 	c.oneOffBytes.Store(0)
 }

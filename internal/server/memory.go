@@ -11,6 +11,7 @@ import (
 	"vouch/internal/roster/quota"
 	"vouch/internal/sched/memory"
 	"vouch/internal/sched/share"
+	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/server/capacity"
 	"vouch/internal/storage/slabs"
@@ -64,7 +65,7 @@ func (s *server) account() memory.Account {
 		return memory.Account{}
 	}
 	return memory.Account{
-		Requests:  b.Engine.RequestBytes() + program.Working.Used() + share.Placed(),
+		Requests:  b.Engine.RequestBytes() + program.Working.Used() + share.Placed() + call.UnreadBytes(),
 		Results:   b.Engine.CacheBytes(),
 		Summaries: b.Store.SummaryBytes(),
 		Plan:      b.Control.Bytes(),

@@ -13,9 +13,10 @@ import (
 
 // A Query is a parsed expression.
 type Query struct {
-	Expr  parser.Expr
-	Lists *Lists // nil if it has no long ones
-	Bytes int64  // about what it takes
+	Expr     parser.Expr
+	Lists    *Lists           // nil if it has no long ones
+	Bytes    int64            // about what it takes
+	Patterns []engine.Pattern // which are not in that, as other queries may share them
 
 	Split       *plan.Split // the usual one; nil if Unplannable says why
 	Unplannable error
@@ -34,9 +35,7 @@ func (c *ListCache) Parse(ctx context.Context, text, producerLabel string, refus
 	if lists != nil {
 		q.Bytes = int64(4096+16*(len(general)+min(len(text), plan.MaxLiteral))) + compiled
 	}
-	for _, p := range engine.Patterns(parser.ExtractSelectors(expr)) {
-		q.Bytes += p.Bytes
-	}
+	q.Patterns = engine.Patterns(parser.ExtractSelectors(expr))
 	switch {
 	case q.Unplannable != nil:
 	case lists != nil:

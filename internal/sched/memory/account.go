@@ -8,7 +8,7 @@ import (
 // An Account is the bytes that a server keeps or builds for its clients, as their owners count them. Whatever it lacks is
 // taken for series, and so has a server refuse them early.
 type Account struct {
-	Requests  int64 // queries while they run, and the making of summaries
+	Requests  int64 // queries while they run, their replies, and the making and mending of summaries
 	Results   int64 // prepared queries, and their cached points
 	Summaries int64 // with the views that are held for readers
 	Plan      int64 // the definitions of declared and learned queries, and those of rules, with their place in each shard

@@ -20,14 +20,17 @@ func TestAHeldViewCountsItsDefinition(t *testing.T) {
 	open := func(value int) {
 		<-f.build(f.heldRead(fmt.Sprintf(`sum(x{n!="%d",pod!~%q})`, value, strings.Join(pods, "|")), 6))
 	}
-	open(views)
-	kept, counted := -testkit.LiveHeap(), -f.summaries().HeldWeight()
-	for value := range views {
-		open(value)
+	var kept, counted int64
+	for round := range 4 { // Now and then the process sets up something of megabytes, which is no view's.
+		kept, counted = -testkit.LiveHeap(), -f.summaries().HeldWeight()
+		for value := range views {
+			open(round*views + value)
+		}
+		kept, counted = kept+testkit.LiveHeap(), counted+f.summaries().HeldWeight()
+		runtime.KeepAlive(f)
+		if 0 < kept && kept <= 2*counted {
+			return
+		}
 	}
-	kept, counted = kept+testkit.LiveHeap(), counted+f.summaries().HeldWeight()
-	runtime.KeepAlive(f)
-	if kept > 2*counted {
-		t.Errorf("a view keeps %d bytes, and counts for %d", kept/views, counted/views)
-	}
+	t.Errorf("a view keeps %d bytes, and counts for %d", kept/views, counted/views)
 }

@@ -1,5 +1,7 @@
 package slabs
 
+import "vouch/internal/sched/memory"
+
 // The rules of one view ask at one cut, each for several readings, and the viewers of a panel come moments apart. So a view keeps the
 // steps of its last mend, and the next begins from there, with only the producers that have changed since.
 
@@ -20,7 +22,9 @@ func (x *validator) keep(m *mend, mended []extent) {
 	} else if last := m.view.lastMend.Load(); last != nil && last.since > x.position {
 		return
 	}
-	m.view.lastMend.Store(&lastMend{extent{Block: mended[0].Block, since: x.position, until: x.position, pinned: true}, m.origin})
+	kept := &lastMend{extent{Block: mended[0].Block, since: x.position, until: x.position, pinned: true}, m.origin}
+	memory.ChargeWhileAlive(kept, int64(len(kept.Data)))
+	m.view.lastMend.Store(kept)
 }
 
 // fromLastMend returns a need for the same steps, which has those of the last mend as its stale ones if fewer producers have changed since then.

@@ -47,6 +47,12 @@ func (o *outbox) post(p post) {
 	o.news.Raise()
 }
 
+func (o *outbox) size() int64 {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return int64(o.bytes)
+}
+
 func (o *outbox) expire(clock int64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()

@@ -65,3 +65,10 @@ func (b Budget) forVersions(age int64) int64 {
 	}
 	return 0
 }
+
+// RecentBytes is the memory of what is kept for some seconds beside the views' steps: those that were replaced, and the outbox.
+func (s *Summaries) RecentBytes() int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.versions.bytes + s.outbox.size()
+}

@@ -200,7 +200,7 @@ func (s *summarizer) warnOf(err error) {
 func (s *Store) SummaryBytes() (bytes int64) {
 	for _, t := range s.handles {
 		if core := t.replica.core.Load(); core != nil {
-			bytes += core.Summaries().MemoryBytes() + core.Summaries().ColumnBytes()
+			bytes += core.Summaries().MemoryBytes() + core.Summaries().RecentBytes() + core.Summaries().ColumnBytes()
 		}
 		if db := t.replica.db.Load(); db != nil {
 			bytes += db.WindowCacheBytes()

@@ -28,7 +28,7 @@ A share counts a pattern once for all its users within that share, and the accou
 
 ## The plan
 
-A plain query takes about 13 KB with 8 shards, nearly all of it in the shards: the view, its input, and its place in a sieve.
+A plain query takes about 15 KB with 8 shards, nearly all of it in the shards: the view, its input, and its place in a sieve.
 
 | option | outcome |
 | --- | --- |
@@ -45,7 +45,9 @@ Not evaluating those beyond the share would lose pages. So they take turns at a 
 
 `tools/memory` starts a real server for each kind of load, and compares the growth of its live heap with that of its account. A test within one process would not show that the server has forgotten to add a part.
 Wrong guesses that it showed: a rule seemed to take 40 KB, of which 21 were the log's compressors, which take 16 MB each at their first large record. And each shard files a list under every one of its values, which no estimate had.
+Under late samples the heap grew by 93 MB and the account by 11: it lacked the writer's outbox, replaced steps, each view's last mend, and unread replies. A first version had each cached query count a shared pattern for itself, which filled that cache with 38 MB that were not there.
+The servers run with `GODEBUG=gcstoptheworld=1`, since a concurrent collection takes all that is allocated meanwhile for live.
 
 ## What is left
 
-A planned view's list of producers grows with the fleet, and is not counted. The shares add up to more than all, since they are not all full at once.
+A planned view's list of producers grows with the fleet, and is not counted. A shard's outbox, of up to 64 MiB, and the last mends are counted, but their bounds do not follow `--memory`. The shares add up to more than all, since they are not all full at once.

@@ -68,6 +68,13 @@ func (o *outbox) write(w http.ResponseWriter, body []byte, held int) error {
 	return nil
 }
 
+// UnreadBytes is the memory of the replies that clients have yet to read.
+func UnreadBytes() int64 {
+	outgoing.mu.Lock()
+	defer outgoing.mu.Unlock()
+	return int64(outgoing.bytes)
+}
+
 func (o *outbox) resize(limit int) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
