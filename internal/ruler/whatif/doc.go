@@ -8,6 +8,8 @@
 //	raw samples  an overlay patches the missing series while they are read (package overlay).
 //	             The complete producers are read once for all the readings at a cut (apart.go)
 //
+// Where the reading Gone can only take results away, the saved samples are tried first, and mostly have none ([overlay.OnlyShrinks]).
+//
 // Nothing is withheld from the value. Instead the [Answer] says what the value rests on (describe.go).
 // All that this package knows of a request comes from its [query.Snapshot].
 package whatif

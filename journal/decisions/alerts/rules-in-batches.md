@@ -1,6 +1,6 @@
 # Rules in batches
 
-> Current. What a rule's step costs, in calm and with a region dark.
+> Current. What a rule's step costs, in calm and with a region dark. [Less is read now](rules-under-absence.md).
 
 A decision on one step of an alerting rule cost 0.7 to 2 ms, and with a region dark nearly 6. At 20,000 rules every 15 s, that is from one core to eight.
 The work itself is to read a cell from each shard and compare a number, which should take a few microseconds.

@@ -85,7 +85,7 @@ Each is one run on a busy machine, so **the gain is not shown, and the two minut
 ## What it costs, and what stands in the way
 
 - [Timed on a quiet machine](../../runs/rations-timed.md), calm costs nothing that shows. **The bad day's worst minute was worse in each of three runs,** at a quarter of the fleet: 1.1 s for 0.9, 3.6 s for 0.4, and failures for 3.5 s.
-- While the shares are least, nearly all dashboards fail, also those of punctual hosts. A rule that covers any late host, such as `up == 0` over the fleet, stands in the line of late rules.
+- While the shares are least, nearly all dashboards fail, also those of punctual hosts. A rule that covers any late host stands in the line of late rules, [unless it reads only `up`](../alerts/rules-under-absence.md).
 - A large sender that is always over 15 s late counts as a slow backlog. In a rush that crowds the cores, readers then give way to it.
 - **A whole fleet that is late in a rush still falls behind.** The bad day's dashboards were opened as 97% of the hosts returned from a minute's cut, with calm at about 77%. In one run 0.5 to 0.8 of the live rate was saved.
   Queries had 0.06 cores, and rules 0.1. But applying took 0.62, four times the cost of calm for each sample, and new steps 0.4. Those of panels' views have no ration, which is the next thing to try.
