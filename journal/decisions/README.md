@@ -17,7 +17,8 @@
 - [The outbox: every episode reaches Alertmanager](alerts/outbox.md): Current. Every episode of an alert reaches Alertmanager.
 - [Paging on part of a group](alerts/partial-pages.md): Replaced in part by two-readings. Paging on part of a group, and knowing a deploy from an outage.
 - [Rules get a share of memory, by an estimate](alerts/room-for-rules.md): Current. An edit whose rules would not fit `--memory` is refused before it is written. One account has since added compiled patterns.
-- [Rules in batches](alerts/rules-in-batches.md): Current. What a rule's step costs, in calm and with a region dark.
+- [Rules in batches](alerts/rules-in-batches.md): Current. What a rule's step costs, in calm and with a region dark. Less is read now.
+- [What a rule leaves out while hosts are missing](alerts/rules-under-absence.md): Current. A step reads missing hosts only where they can change its result, and earlier steps only where a whole group has reached them.
 - [Deciding alerts by two readings](alerts/two-readings.md): Current. Deciding alerts by values, with the missing hosts gone and carried on.
 
 ## clocks
