@@ -12,7 +12,8 @@ const (
 	Repairs                // in rounds, each of which spares many mends
 	Awaited                // the larger mends, whose readers are waiting
 	HeldSteps              // of the views that nobody has declared, and their repairs
-	Graphs                 // what the readers of those wait for: first loads, and their mends
+	Builds                 // of the steps that their readers lack
+	Graphs                 // what each of those readers has for itself: its mends, replies and finishing
 	Recurring              // raw samples for a query that has been asked before
 	NewViews               // the steps of a new view that queries are waiting for
 	History                // its other steps
@@ -21,7 +22,7 @@ const (
 )
 
 // weights are the classes' shares of the turns, among those that are waiting.
-var weights = [classes]float64{NewSteps: 96, Alerts: 32, Repairs: 24, Awaited: 24, HeldSteps: 16, Graphs: 8, Recurring: 3, NewViews: 6, History: 8, OneOff: 2}
+var weights = [classes]float64{NewSteps: 96, Alerts: 32, Repairs: 24, Awaited: 24, HeldSteps: 24, Builds: 24, Graphs: 8, Recurring: 3, NewViews: 6, History: 8, OneOff: 2}
 
 // keepsTurns reports whether a class has as many turns on crowded cores as otherwise. A rush of queries must not delay every page,
 // nor the round that would make those queries cheap again.

@@ -183,7 +183,7 @@ func (x *validator) runMends(mends []mend, work int64, inTurns bool, req *ReadRe
 func (s *Summaries) checkHeldLine(req *ReadRequest) error {
 	kind := forHeldMend
 	if req.IsGraph() {
-		kind = stepBuild
+		kind = forGraphsMend
 	}
 	if s.delayOfMends(kind) > longestHeldLine {
 		return ErrBusy
@@ -194,7 +194,7 @@ func (s *Summaries) checkHeldLine(req *ReadRequest) error {
 // delayOfMends is how long the next of people's mends have waited for room and for a turn.
 func (s *Summaries) delayOfMends(kind Kind) time.Duration {
 	help, class := s.help.Load(), turns.Awaited
-	if kind == stepBuild {
+	if kind == forGraphsMend {
 		class = turns.Graphs
 	}
 	return help.Room.lineOfMends(kind).Delay() + help.Turns.Delay(class)
@@ -244,7 +244,7 @@ func (x *validator) kindOfMends() Kind {
 	defer v.mu.Unlock()
 	switch {
 	case v.held != nil && x.isForGraph:
-		return stepBuild
+		return forGraphsMend
 	case v.held != nil:
 		return forHeldMend
 	case x.asker == Rule, v.class == forRule && x.mayBeRule:

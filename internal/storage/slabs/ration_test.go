@@ -1,6 +1,7 @@
 package slabs_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -60,6 +61,31 @@ func TestTheLineOfHeldViewsMendsHasABound(t *testing.T) {
 		if _, err := f.summaries().Build(f.t.Context(), req, f.Shards[0].Position()); !errors.Is(err, slabs.ErrBusy) {
 			t.Errorf("the error is %v", err)
 		}
+	})
+}
+
+func TestABuildDoesNotStandInLineWithItsReaders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readers, turn = 200, 2 * time.Millisecond
+		f, q := startFleet(t), turns.New(1, 1, nil)
+		f.summaries().SetHelp(slabs.Help{Turns: q})
+		ctx, cancel := context.WithCancel(t.Context())
+		for range readers {
+			go func() {
+				task := q.Task(turns.Graphs).Within(ctx)
+				defer task.Stop()
+				for task.Yield(); pause.For(ctx, turn); task.Yield() {
+				}
+			}()
+		}
+		time.Sleep(time.Second)
+		began := time.Now()
+		<-f.build(f.heldRead(`sum(x)`, 6))
+		if took := time.Since(began); took > readers*turn/4 {
+			t.Errorf("it took %s", took)
+		}
+		cancel()
+		time.Sleep(time.Second) // The timers run out.
 	})
 }
 

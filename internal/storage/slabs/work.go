@@ -27,6 +27,7 @@ const (
 	stepBuild   // see builds, like the next two
 	graphBuild
 	dearBuild
+	forGraphsMend // of a held view, like the next
 	forHeldMend
 	forMend
 	forRulesMend
@@ -80,7 +81,9 @@ func (h *Help) taskFor(kind Kind) *turns.Task {
 		return h.Turns.Task(turns.NewViews)
 	case HeldSteps, HeldRepairs:
 		return h.Turns.Task(turns.HeldSteps)
-	case stepBuild, graphBuild: // However many they are, they do not starve the work that would spare them.
+	case stepBuild, graphBuild: // They are few, and each has many readers. In a line with those they would hardly run.
+		return h.Turns.Task(turns.Builds)
+	case forGraphsMend: // However many they are, they do not starve the work that would spare them.
 		return h.Turns.Task(turns.Graphs)
 	}
 	return h.Turns.Task(turns.OneOff)

@@ -37,7 +37,7 @@ func (r *Workroom) lineOfMends(kind Kind) *share.Line {
 		return nil
 	case kind == forRulesMend:
 		return r.rulesMends
-	case kind == stepBuild:
+	case kind == forGraphsMend:
 		return r.graphsMends
 	}
 	return r.mends

@@ -1,0 +1,29 @@
+# Builds have turns of their own
+
+> Current. A build of held views no longer stands in one line with its readers' mends, replies and finishing.
+
+## The problem
+
+In the whole fleet's drain, with no rations, up to 84% of dashboards failed, though 18% of the hosts were late. The dumps showed where they waited.
+
+| goroutines, from 165 to 225 s | the two worst servers | the two best |
+| --- | --- | --- |
+| reads that wait for a build | 640, 520 | 7, 3 |
+| builders that wait for a turn | 14, 14 | 1, 3 |
+| queries at the gate | 382, 297 | 177, 405 |
+
+A held view needs all 16 writers, so the worst servers filled every server's gate. They were probably those that had taken over from the dead one, and had its held views to build.
+On the worst, builds had **7 of 482 core-seconds.** Crowded cores leave people's work two turns. Of those the class `Graphs` had a sixth, and builds shared that, turn by turn, with hundreds of the readers' own tasks.
+
+## What we weighed
+
+| option | |
+| --- | --- |
+| More turns on crowded cores | Not tried. Acks would wait for them |
+| More weight for `Graphs` | Not tried. A build would still get one turn in hundreds |
+| **A class of their own, with the weight of mends** | Chosen. New steps of held views get that weight too, since they spare builds |
+
+## What it gains
+
+Beside 200 readers' tasks and one turn, a build took 798 ms, and takes under 100: `TestABuildDoesNotStandInLineWithItsReaders`. **The whole fleet had not been run with it when this was written.**
+In an opening, builds now have as much as the mends of open panels, where they had a third.
