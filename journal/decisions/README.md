@@ -108,6 +108,7 @@
 ## queries
 
 - [Which queries a server works on](queries/admission.md): Current. Which of people's queries a server works on in an overload.
+- [Builds have turns of their own](queries/builds-have-their-own-turns.md): Current. A build of held views no longer stands in one line with its readers' mends, replies and finishing.
 - [Bursts and backfill](queries/bursts.md): Replaced in part by incident. Keeping queries quick through each step's burst, and through backfill.
 - [Cold queries and lookups](queries/cold-queries.md): Current. Label values without a walk over all series, and idle cores for one large query.
 - [Correctly rounded sums, without a fork of Prometheus's engine](queries/engine.md): Current. Getting those from Prometheus's engine without a fork.
