@@ -19,13 +19,14 @@ import (
 type Pattern []labels.Label
 
 // patternOf leaves out the name, which comes and goes on the way up.
-func patternOf(l labels.Labels) (p Pattern) {
+func patternOf(l labels.Labels) Pattern {
+	p := make(Pattern, 0, 16)
 	l.Range(func(l labels.Label) {
 		if !schema.IsMetadataLabel(l.Name) {
 			p = append(p, l)
 		}
 	})
-	return p
+	return append(Pattern(nil), p...)
 }
 
 func (p Pattern) compare(o Pattern) int {
@@ -73,13 +74,14 @@ type transform func(Pattern) Pattern
 func same(p Pattern) Pattern { return p }
 
 func project(on bool, names ...string) transform {
-	return func(p Pattern) (kept Pattern) {
+	return func(p Pattern) Pattern {
+		kept := make(Pattern, 0, 16)
 		for _, l := range p {
 			if slices.Contains(names, l.Name) == on {
 				kept = append(kept, l)
 			}
 		}
-		return kept
+		return append(Pattern(nil), kept...)
 	}
 }
 

@@ -62,6 +62,21 @@ func playRegion(b *testing.B, hosts int) {
 		caches = make([]coverage.Cache, len(panels))
 		b.ReportMetric(float64(kept-testkit.LiveHeap())/1e6, "MB")
 		play("first", 15, 0, 0)
+		b.ReportMetric(everySeries(b, f).Seconds()*1000, "ms/series")
 		play("drain", 30, 3000, 0)
 	}
+}
+
+// everySeries times a query that has a group for each of 20 series of every host, as count_values does, once its count is made.
+func everySeries(b *testing.B, f *sendingFleet) time.Duration {
+	const times = 5
+	p, cache, report := newPanel(b, `round(rate(requests_total[5m]), 0.1)`, len(f.rosters)), new(coverage.Cache), new(rosterview.Completeness)
+	g := engine.Grid{Start: f.now - 30*60_000, End: f.now, Step: 15_000}
+	p.read(b, f.rosters, 0, g, 60_000, report)
+	p.rule.Withhold(cache, report, 0.9, g, nil)
+	began := time.Now()
+	for range times {
+		p.rule.Withhold(cache, report, 0.9, g, nil)
+	}
+	return time.Since(began) / times
 }
