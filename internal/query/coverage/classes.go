@@ -71,21 +71,22 @@ type classification struct {
 
 	// These only save time.
 	known    map[part]*class                    // of the absentees' parts that no footprint has
-	followed map[*rosterview.Catalog]*footprint // of the absentees, unless the operand only picks labels
+	followed map[*rosterview.Catalog]*footprint // of the absentees
+	alike    map[uint64]*footprint              // by a hash of their cells, those that several may share
 }
 
 func newClassification() classification {
-	return classification{byHash: map[uint64]*group{}, classes: map[uint64]*class{}, known: map[part]*class{}, followed: map[*rosterview.Catalog]*footprint{}}
+	return classification{byHash: map[uint64]*group{}, classes: map[uint64]*class{}, known: map[part]*class{}, followed: map[*rosterview.Catalog]*footprint{}, alike: map[uint64]*footprint{}}
 }
 
 func (all *classification) size() int {
-	return len(all.groups) + len(all.classes) + len(all.known) + len(all.followed)
+	return len(all.groups) + len(all.classes) + len(all.known) + len(all.followed) + len(all.alike)
 }
 
 // shed drops what no count rests on.
 func (all *classification) shed() {
 	all.known, all.followed = map[part]*class{}, map[*rosterview.Catalog]*footprint{}
-	all.followedBytes = 0
+	all.alike, all.followedBytes = map[uint64]*footprint{}, 0
 	maps.DeleteFunc(all.classes, func(_ uint64, c *class) bool { return !c.counts })
 }
 

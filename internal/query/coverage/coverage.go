@@ -130,6 +130,7 @@ type policy struct {
 	latest     bool // only the last step of a subquery counts
 	forClients bool // what is in down.go and asone.go applies. Alerting rules have readings instead
 	ones       TopOnes
+	unordered  bool // the groups may come in any order, and twice
 }
 
 // FallingShort returns the groups that lack too many producers at the steps of g themselves. Withhold
@@ -189,6 +190,9 @@ func (r *Rule) spread(top parser.Expr, g engine.Grid, by policy, judge func(*ope
 		return []Withheld{{From: g.Start, To: g.At(g.Len() - 1)}}, true
 	}
 	blank = blank || WithholdsAll(withheld, g)
+	if by.unordered {
+		return withheld, blank
+	}
 	slices.SortFunc(withheld, func(a, b Withheld) int {
 		return cmp.Or(a.Pattern.compare(b.Pattern), cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), cmp.Compare(a.Coverage, b.Coverage))
 	})

@@ -10,7 +10,8 @@ import (
 
 // A desk is the memory in which a producer count enters absentees. It has one only while it works.
 type desk struct {
-	footprint footprint // the last that was made
+	footprint footprint           // the last that was made,
+	catalog   *rosterview.Catalog // and whose that is
 	places    []int32
 	groups    []*group
 
@@ -39,7 +40,7 @@ var desks = sync.Pool{New: func() any { return new(desk) }}
 
 // leave lets go of all that the desk points to.
 func (d *desk) leave() {
-	d.footprint = footprint{cells: wiped(d.footprint.cells)}
+	d.footprint, d.catalog = footprint{cells: wiped(d.footprint.cells)}, nil
 	d.groups, d.touched, d.lacks, d.here = wiped(d.groups), wiped(d.touched), wiped(d.lacks), wiped(d.here)
 	d.absentees, d.signs = wiped(d.absentees), d.signs[:0]
 	desks.Put(d)

@@ -41,7 +41,7 @@ func (t *producerCount) enterAs(a *rosterview.Absentee, replaced Replacement, si
 	}
 	t.enterOutages(a, outages, replaced, sign)
 	footprint := t.keepFootprint(a.Base())
-	own, life := footprint.own.countIn(), footprint.life
+	own, life := footprint.own.countIn(), t.lifetimeOf(a.Base(), footprint)
 	own.aside += sign
 	t.countLifetime(life, own, -sign)
 	feeds := batch.Span{From: life.born, To: t.lastStep(a.Gone)}
@@ -57,8 +57,8 @@ func (t *producerCount) enterAs(a *rosterview.Absentee, replaced Replacement, si
 		return
 	}
 	carried := t.carried(a, lacks)
-	feedsAllAlike := replaced.By == nil && len(life.former)+len(life.joined)+len(life.away)+len(life.alone)+len(left)+len(carried) == 0 &&
-		!slices.ContainsFunc(outages, func(o outage) bool { return o.over })
+	differs := len(left)+len(carried) > 0 || slices.ContainsFunc(outages, func(o outage) bool { return o.over })
+	feedsAllAlike := replaced.By == nil && life.isUneventful() && !differs
 	if feedsAllAlike && d.touchesOnly(own) {
 		t.traceWithin(own, feeds, a.StandsFor(), sign)
 		return

@@ -14,7 +14,8 @@ import (
 const batchSize = 16
 
 // fetchAbsentees asks for what entering them will read.
-func (d *desk) fetchAbsentees() {
+func (t *producerCount) fetchAbsentees() {
+	d := t.desk
 	for _, a := range d.absentees {
 		prefetch.Of(a)
 	}
@@ -24,7 +25,12 @@ func (d *desk) fetchAbsentees() {
 	}
 	bases := make([]*rosterview.Catalog, 0, batchSize)
 	for _, a := range d.absentees {
-		bases = append(bases, a.Base())
+		prefetch.Of(a.Base())
+		if f := t.followed[a.Base()]; f != nil {
+			prefetch.Of(f)
+		} else {
+			bases = append(bases, a.Base())
+		}
 		for _, m := range a.Missing {
 			prefetch.Of(m.Of)
 		}
@@ -36,6 +42,26 @@ func (d *desk) fetchAbsentees() {
 				prefetch.Slice(m.Of.Series)
 			}
 		}
+	}
+}
+
+// fetchingCatalogs yields some catalogs once they have been asked for.
+func fetchingCatalogs(all iter.Seq[*rosterview.Catalog]) iter.Seq[*rosterview.Catalog] {
+	return func(yield func(*rosterview.Catalog) bool) {
+		some := make([]*rosterview.Catalog, 0, batchSize)
+		flush := func() bool {
+			rosterview.PrefetchCatalogs(some)
+			stopped := slices.ContainsFunc(some, func(c *rosterview.Catalog) bool { return !yield(c) })
+			some = some[:0]
+			return !stopped
+		}
+		for c := range all {
+			some = append(some, c)
+			if len(some) == batchSize && !flush() {
+				return
+			}
+		}
+		flush()
 	}
 }
 

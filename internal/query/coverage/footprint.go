@@ -12,21 +12,23 @@ import (
 // A footprint says which groups each of a producer's series feeds. It takes one pass over the catalog. A host behind a
 // Prometheus has an absence for each of that sender's queues, and the groups of those then follow from their bitmaps.
 type footprint struct {
-	catalog *rosterview.Catalog
-	cells   []cell
-	own     *class // of its active series
-	life    lifetime
+	cells []cell
+	own   *class   // of its active series
+	life  lifetime // but for when it was born, so that hosts of one kind can share a footprint
 	// crowded says that what a series feeds may depend on which others are followed with it, so the cells are of no use.
 	crowded bool
+	shared  bool // it is among the count's alike
 }
 
 // A cell is one series in one group.
 type cell struct {
 	place  int32
 	source int32
-	group  *group     // nil for a series that has ended, which few absences are about
-	during batch.Span // the steps at which it has partners for that
+	group  *group      // nil for a series that has ended, which few absences are about
+	during *batch.Span // the steps at which it has partners for that; nil for all
 }
+
+func (c *cell) meets(p part, s *source) bool { return c.during == nil || p.meets(s, *c.during) }
 
 // footprintOf takes a base catalog. The cells last until it is called with another.
 func (t *producerCount) footprintOf(c *rosterview.Catalog) *footprint {
@@ -34,10 +36,10 @@ func (t *producerCount) footprintOf(c *rosterview.Catalog) *footprint {
 		return f
 	}
 	f := &t.desk.footprint
-	if f.catalog == c {
+	if t.desk.catalog == c {
 		return f
 	}
-	*f = footprint{catalog: c, cells: f.cells[:0]}
+	*f, t.desk.catalog = footprint{cells: f.cells[:0]}, c
 	var follower *follower
 	if !t.picks {
 		follower = t.fleet.of(c)
@@ -62,31 +64,49 @@ func (t *producerCount) footprintOf(c *rosterview.Catalog) *footprint {
 	} else {
 		groups := t.desk.groups[:0]
 		for _, cell := range f.cells {
-			lasting = lasting && cell.during == always
-			if cell.during.To == batch.Forever {
+			lasting = lasting && cell.during == nil
+			if cell.group != nil && (cell.during == nil || cell.during.To == batch.Forever) {
 				groups = append(groups, cell.group)
 			}
 		}
 		f.own, t.desk.groups = t.classWith(groups...), groups
 	}
-	if lasting && !f.crowded && !t.besides {
-		f.life = lifetime{born: t.lastStep(c.Born - 1)}
-	} else {
-		f.life = t.findLifetime(c, f.own, lasting && !f.crowded)
+	if lasting = lasting && !f.crowded; !lasting || t.besides {
+		f.life = t.findLifetime(c, f.own, lasting)
 	}
 	return f
 }
 
+// lifetimeOf takes the catalog's footprint.
+func (t *producerCount) lifetimeOf(c *rosterview.Catalog, f *footprint) lifetime {
+	l := f.life
+	l.born = t.lastStep(c.Born - 1)
+	return l
+}
+
 // keepFootprint is footprintOf for an absentee, which under a backlog is entered anew at every refresh.
-// Picking labels again costs little more than fetching them would, and takes no memory.
 func (t *producerCount) keepFootprint(c *rosterview.Catalog) *footprint {
-	f := t.footprintOf(c)
-	if !t.picks && f == &t.desk.footprint {
-		f = new(*f)
-		f.cells = slices.Clone(f.cells)
-		t.followed[c] = f
-		t.followedBytes += f.bytes()
+	made := t.footprintOf(c)
+	if made != &t.desk.footprint {
+		return made
 	}
+	hash, isShared := uint64(len(made.cells)), !made.crowded && made.life.isUneventful()
+	for _, cell := range made.cells {
+		hash, isShared = 31*hash+uint64(cell.place), isShared && cell.during == nil
+		if cell.group != nil {
+			hash ^= cell.group.hash
+		}
+	}
+	f := t.alike[hash]
+	if !isShared || f == nil || !slices.Equal(f.cells, made.cells) {
+		f = new(*made)
+		f.cells, f.shared = slices.Clone(f.cells), isShared
+		t.followedBytes += f.bytes()
+		if isShared {
+			t.alike[hash] = f
+		}
+	}
+	t.followed[c] = f
 	return f
 }
 
@@ -96,7 +116,10 @@ func (t *producerCount) appendCells(cells []cell, c *rosterview.Catalog, source 
 	if s.by == nil {
 		for _, place := range places {
 			t.groupsEver(s, c.Names().At(int(place)), f, nil, func(p Pattern, during batch.Span) {
-				cells = append(cells, cell{place, int32(source), t.group(p), during})
+				cells = append(cells, cell{place, int32(source), t.group(p), nil})
+				if during != always {
+					cells[len(cells)-1].during = new(during)
+				}
 			})
 		}
 		return cells
@@ -126,7 +149,7 @@ func (t *producerCount) appendCells(cells []cell, c *rosterview.Catalog, source 
 		if g == nil {
 			g = t.group(pattern)
 		}
-		cells = append(cells, cell{place, int32(source), g, always})
+		cells = append(cells, cell{place, int32(source), g, nil})
 	}
 	return cells
 }
@@ -144,12 +167,12 @@ func (t *producerCount) appendGroups(groups []*group, p part) []*group {
 		switch c := &f.cells[i]; {
 		case p.absence != nil && !p.absence.Series.Has(c.place):
 		case c.group != nil:
-			if c.during == always || p.meets(&t.sources[c.source], c.during) {
+			if c.meets(p, &t.sources[c.source]) {
 				groups = append(groups, c.group)
 			}
 		case p.absence != nil:
 			for _, ended := range t.appendCells(make([]cell, 0, 4), p.catalog, int(c.source), []int32{c.place}, t.fleet.of(p.catalog)) {
-				if p.meets(&t.sources[c.source], ended.during) {
+				if ended.meets(p, &t.sources[c.source]) {
 					groups = append(groups, ended.group)
 				}
 			}

@@ -96,10 +96,10 @@ func (t *producerCount) putBack(r *rosterview.Completeness, was *pairing) {
 	t.follow(r.Plain)
 	maps.DeleteFunc(t.known, func(p part, _ *class) bool { return r.Copies[p.catalog] })
 	for c := range r.Copies {
-		if f := t.followed[c]; f != nil {
+		if f := t.followed[c]; f != nil && !f.shared {
 			t.followedBytes -= f.bytes()
-			delete(t.followed, c)
 		}
+		delete(t.followed, c)
 	}
 }
 

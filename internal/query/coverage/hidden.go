@@ -148,7 +148,7 @@ func (v *inventory) firstHidden(o *origin, report *rosterview.Completeness, sinc
 		take(hash)
 	}
 	for i := 0; i < len(report.Lists) && !v.isShown; i++ {
-		for c := range report.Lists[i].CatalogsNotIn(v.seen[i]) {
+		for c := range fetchingCatalogs(report.Lists[i].CatalogsNotIn(v.seen[i])) {
 			for _, s := range o.selectors {
 				s.AllValues(c, o.names, values, add)
 			}

@@ -92,7 +92,9 @@ func (t *producerCount) doubts(by policy) (doubts []*group) {
 		mayHaveNobody := by.forClients && down > 0 && steady <= 0
 		return !mayHaveNobody && covered(max(steady, 0), lacking, g.needs(by.least))
 	}
-	t.sortGroups()
+	if !by.unordered {
+		t.sortGroups()
+	}
 	for g := range fetching(t.groups, false) {
 		for !safe(g) {
 			if g.own || !t.countMore() {

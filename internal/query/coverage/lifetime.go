@@ -41,6 +41,11 @@ func (t *producerCount) findLifetime(c *rosterview.Catalog, own *class, lasting 
 	return l
 }
 
+// isUneventful reports whether it has fed the same groups ever since it was born.
+func (l lifetime) isUneventful() bool {
+	return len(l.former)+len(l.joined)+len(l.away)+len(l.alone) == 0
+}
+
 // from returns the step after which it feeds a group.
 func (l lifetime) from(g *group) int64 {
 	if joined, later := l.joined[g]; later {

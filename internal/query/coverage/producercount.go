@@ -58,14 +58,14 @@ func (t *producerCount) tidy(r *rosterview.Completeness, start int64) {
 	fits := len(t.shards) == len(r.Lists) && t.horizon <= start && slices.Equal(divided, t.divided)
 	if size = max(size, 2*t.built); fits && t.size() > size { // Old catalogs pile up,
 		t.shed()
-		t.desk.footprint.catalog = nil
+		t.desk.catalog = nil
 		fits = t.size() <= size*3/4 // and so do old groups.
 	}
 	if !fits {
 		t.shards = slices.Repeat([]entered{{ProducerList: &rosterview.ProducerList{}}}, len(r.Lists))
 		t.horizon = start - 60_000 // Viewers' clocks differ.
 		t.classification, t.divided, t.built, t.nextDown = newClassification(), divided, 0, math.MaxInt64
-		t.desk.footprint.catalog = nil
+		t.desk.catalog = nil
 	}
 }
 
@@ -73,7 +73,7 @@ func (t *producerCount) tidy(r *rosterview.Completeness, start int64) {
 func (t *producerCount) follow(r *rosterview.Completeness) {
 	d := t.desk
 	enterAll := func() {
-		d.fetchAbsentees()
+		t.fetchAbsentees()
 		for i, a := range d.absentees {
 			t.enter(a, d.signs[i])
 		}
@@ -184,11 +184,8 @@ func (t *producerCount) countMore() bool {
 		end := min(2*s.counted+1, len(s.Catalogs))
 		more, s.counted = append(more, s.Catalogs[s.counted:end]...), end
 	}
-	for some := range slices.Chunk(more, batchSize) {
-		rosterview.PrefetchCatalogs(some)
-		for _, c := range some {
-			t.count(c, 1)
-		}
+	for c := range fetchingCatalogs(slices.Values(more)) {
+		t.count(c, 1)
 	}
 	return len(more) > 0
 }
@@ -196,7 +193,7 @@ func (t *producerCount) countMore() bool {
 // count adds a member, or with a sign of -1 takes it out again.
 func (t *producerCount) count(c *rosterview.Catalog, sign int) {
 	f := t.footprintOf(c)
-	own, l := f.own.countIn(), f.life
+	own, l := f.own.countIn(), t.lifetimeOf(c, f)
 	own.members += sign
 	t.until, t.changed = batch.Forever, true
 	t.countLifetime(l, own, sign)

@@ -72,7 +72,7 @@ func listBytes(list *rosterview.ProducerList) int64 {
 }
 
 func (t *producerCount) bytes() int64 {
-	n := int64(unsafe.Sizeof(*t)) + arrayBytes(t.shards) + arrayBytes(t.groups) + mapBytes(t.byHash) + mapBytes(t.classes) + mapBytes(t.known) + mapBytes(t.followed)
+	n := int64(unsafe.Sizeof(*t)) + arrayBytes(t.shards) + arrayBytes(t.groups) + mapBytes(t.byHash) + mapBytes(t.classes) + mapBytes(t.known) + mapBytes(t.followed) + mapBytes(t.alike)
 	for _, s := range t.shards {
 		n += listBytes(s.ProducerList)
 	}

@@ -36,7 +36,7 @@ func (r *Rule) ByValue(cache *Cache, completeness *rosterview.Completeness, leas
 			return nil, false
 		}
 		agg := o.expr.(*parser.AggregateExpr)
-		missing, _ := NewRule(agg.Expr, r.producerLabel).withhold(agg.Expr, cache, completeness, by, g)
+		missing, _ := NewRule(agg.Expr, r.producerLabel).withhold(agg.Expr, cache, completeness, policy{least: least, unordered: true}, g)
 		if len(missing) == 0 {
 			return nil, false
 		} else if evaluated++; evaluated > mostByValue {
