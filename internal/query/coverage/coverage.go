@@ -194,10 +194,13 @@ func (r *Rule) spread(top parser.Expr, g engine.Grid, by policy, judge func(*ope
 		return withheld, blank
 	}
 	slices.SortFunc(withheld, func(a, b Withheld) int {
-		return cmp.Or(a.Pattern.compare(b.Pattern), cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), cmp.Compare(a.Coverage, b.Coverage))
+		if order := a.Pattern.compare(b.Pattern); order != 0 {
+			return order
+		}
+		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), cmp.Compare(a.Coverage, b.Coverage), byGroup(a, b))
 	})
 	return slices.CompactFunc(withheld, func(a, b Withheld) bool {
-		return a.Pattern.compare(b.Pattern) == 0 && a.From == b.From && a.To == b.To && a.Bare == b.Bare && a.Down == b.Down
+		return a.From == b.From && a.To == b.To && a.Bare == b.Bare && a.Down == b.Down && a.Pattern.compare(b.Pattern) == 0
 	}), blank
 }
 

@@ -16,6 +16,9 @@
 // are entered once, and taken out when the roster says something new of them. Any grid is then judged
 // by looking up its steps, whether five are missing or five thousand.
 //
+// Entering a producer takes one pass over its catalog, which gives its footprint: the groups of each series. Those of any absence then follow
+// from its bitmap (footprint.go, enter.go). Hosts of one kind share a footprint. A [Room] bounds the bytes that all caches keep.
+//
 // What must hold:
 //
 //   - Every answer is a pure function of the expression, the grid and a completeness report of the roster. No

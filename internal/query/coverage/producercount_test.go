@@ -77,6 +77,7 @@ func FuzzWhatIsWithheldIsThatOfTheNaiveTwin(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Add(uint64(177)) // A series is presumed down before its partner in a join ends.
+	f.Add(uint64(183)) // Two sides of a join withhold the same steps of a group, and only one is down.
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		t.Parallel()
 		rng := rand.New(rand.NewPCG(seed, 0))
