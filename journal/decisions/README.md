@@ -37,6 +37,7 @@
 - [Several sources in one producer, and silences that are no loss](completeness/members.md): Current. Several sources in one producer, and silences that are no loss.
 - [What is missing is neither empty nor zero](completeness/neither-empty-nor-zero.md): Current. Groups whose producers are all down, `topk(1, …)` and empty answers, and hosts that went after the time asked for.
 - [The cluster's own trouble is no host's fault](completeness/own-trouble.md): Current. Why no host pages for the cluster's outage, refusal or lost shard.
+- [What a read of the roster waits for](completeness/reading-the-roster.md): Current. Reads behind the newest position, and what a scope keeps while absences change.
 - [Readings that cost what has changed](completeness/readings.md): Current. Why a query costs no more when thousands of its producers are absent.
 - [How long a refused sample is missing](completeness/refused-samples.md): Current. How long a refused sample is missing, samples out of turn, and what naming a producer costs its acks.
 - [A merged absence keeps the times between its parts](completeness/respites.md): Current. Why one failed scrape a day no longer withholds most of a year.

@@ -231,3 +231,48 @@ func BenchmarkABadDay(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkSomeSeriesAreDelayed has 300 hosts that each send one series 50 s late, which requests wait for if they select it. Each
+// second one host begins another series. It gives the microseconds of a read that selects none of the late ones.
+func BenchmarkSomeSeriesAreDelayed(b *testing.B) {
+	const hosts, selectors = 300, 100
+	r, now := roster.New("instance"), int64(rostertest.Start)
+	second := func() {
+		now += 1000
+		r.Begin(r.Position()+1, now)
+		r.Tick(roster.DefaultLimits(), false)
+		for host := int(now / 1000 % 10); host < hosts; host += 10 {
+			of := func(name string) labels.Labels {
+				return labels.FromStrings("__name__", name, "instance", fmt.Sprint(host))
+			}
+			punctual := []labels.Labels{of("x"), of("y")}
+			for n := range (now - rostertest.Start + 1000*int64(host)) / (1000 * hosts) {
+				punctual = append(punctual, of(fmt.Sprint("new", n)))
+			}
+			rostertest.Push(r, now, punctual, rostertest.One)
+			rostertest.Push(r, now-50_000, []labels.Labels{of("late")}, rostertest.One)
+		}
+		r.Publish()
+	}
+	for range 200 {
+		second()
+	}
+	var scopes []*rosterview.Scope
+	for range selectors {
+		scopes = append(scopes, rosterview.NewScope([]rosterview.Selector{selector("__name__", "x")}))
+	}
+	var took time.Duration
+	var report rosterview.Completeness
+	for b.Loop() {
+		second()
+		began, d := time.Now(), rosterview.Demand{Reads: batch.Span{From: now - 300_000, To: now}, Time: now, Taken: now, Staleness: 120_000}
+		for _, s := range scopes {
+			report.Reset()
+			if _, err := r.View().Read(s, r.Position(), d, &report); err != nil {
+				b.Fatal(err)
+			}
+		}
+		took += time.Since(began)
+	}
+	b.ReportMetric(float64(took.Microseconds())/float64(b.N*selectors), "read-µs")
+}

@@ -18,6 +18,7 @@
 //	Completeness  the report to a query: a producer list for each shard, and the query's window of time
 //
 // So the twenty panels of a dashboard pay once for a host that falls silent, and nothing while it stays so.
+// Most reads are a little behind the newest position, and share what past.go keeps of that.
 // Only senders that are later than a request will wait are judged one by one, as that depends on the request.
 //
 // # What must hold

@@ -94,6 +94,7 @@ func (c *sharedScope) prefetchAt(r *View, places []int32, position uint64) {
 			prefetch.Of(p.Producer)
 		}
 		prefetch.Of(p.absentee)
+		prefetch.Of(c.memberStates[place].absentee)
 	}
 	for _, place := range places {
 		if p := &r.published[c.producers[place]]; p.Position > position {

@@ -167,10 +167,31 @@ func (all *decisions) await(a *Absentee, lateSeal int64) {
 	}
 }
 
-// A delayFilter says whose delayed series a scope leaves out, among those that its shared scope awaits.
+// A delayFilter says whose delayed series a scope selects, among those that its shared scope awaits.
 type delayFilter struct {
 	awaited []*Absentee
-	passed  []bool // by place in that: it is known to select none
+	verdict []delayVerdict // by place in that
+}
+
+type delayVerdict uint8
+
+const (
+	unasked delayVerdict = iota
+	selectsNone
+	selectsSome
+)
+
+// followed returns the filter for other absentees, with the verdicts on those that stay. It may be nil.
+func (f *delayFilter) followed(awaited []*Absentee) *delayFilter {
+	next := &delayFilter{awaited, make([]delayVerdict, len(awaited))}
+	// Those that stay keep their order, and few change at once. One that is not found is only asked about again.
+	const nearby = 32
+	for i, was := 0, 0; f != nil && i < len(awaited); i++ {
+		if skipped := slices.Index(f.awaited[was:min(was+nearby, len(f.awaited))], awaited[i]); skipped >= 0 {
+			next.verdict[i], was = f.verdict[was+skipped], was+skipped+1
+		}
+	}
+	return next
 }
 
 // lateSeal returns how far the delayed series are complete that the scope waits for.
@@ -180,16 +201,21 @@ func (s *Scope) lateSeal(all *decisions) int64 {
 		return batch.Forever
 	}
 	if s.delayFilter == nil || &s.delayFilter.awaited[0] != &all.awaited[0] {
-		s.delayFilter = &delayFilter{awaited: all.awaited, passed: make([]bool, len(all.awaited))}
+		s.delayFilter = s.delayFilter.followed(all.awaited)
 	}
 	seal := batch.Forever
 	for i, a := range all.awaited {
-		switch {
-		case all.lateSeals[i] >= seal || s.delayFilter.passed[i]:
-		case slices.ContainsFunc(a.Missing, func(m Missing) bool { return m.isDelayed() && s.touches(a.Catalog, m.Of) }):
+		verdict := &s.delayFilter.verdict[i]
+		if all.lateSeals[i] >= seal {
+			continue
+		} else if *verdict == unasked {
+			*verdict = selectsNone
+			if slices.ContainsFunc(a.Missing, func(m Missing) bool { return m.isDelayed() && s.touches(a.Catalog, m.Of) }) {
+				*verdict = selectsSome
+			}
+		}
+		if *verdict == selectsSome {
 			seal = all.lateSeals[i]
-		default:
-			s.delayFilter.passed[i] = true
 		}
 	}
 	return seal

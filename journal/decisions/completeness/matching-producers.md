@@ -24,4 +24,20 @@ A look at a catalog is six or more cache misses, each waiting for the last.
 Common pairs have bits of their own, so that `instance="a"` stays sharp for a producer whose other bits are all set. One with many thousands of pairs is a candidate for most selectors, as it was before.
 A producer with unlisted series is one for all that its common labels allow.
 
-**Tests.** `TestAScopeHasTheProducersThatALookAtEachFinds`, and `BenchmarkABadDay`, in which a new selector's first read of eight shards went from 8.6 ms to 1.9.
+**A first version kept each selector's hashes.** A query that reads a chain of rules has hundreds of selectors, and three tests of the rules' memory failed. They are now made for each search.
+
+## Measured
+
+| | before | after |
+| --- | --- | --- |
+| `BenchmarkABadDay`: a new selector's first read of eight shards, ms | 6.6; 7.6; 8.2 | 1.8; 1.8; 1.9 |
+| and what eight mirrors take for a publication, ms, with the fleet's first scrape in it | 4.5; 5.7; 6.1 | **5.9; 7.3; 7.4** |
+| the whole fleet on `storm.py`'s day: matching, of the servers' time in calm | 2.4% | 0.9% |
+| in the dark | 3.4% | 0.9% |
+| in the rush | 10.8% | 1.7% |
+
+The whole fleet was run once each, and the second run had other changes too. The cost is a hash of each label of each new series, once on each server.
+
+**What is left.** A regular expression that lists no values, such as `service=~"auth.*"`, rules nobody out. A selector that matches the whole fleet still looks at every catalog once.
+
+**Test.** `TestAScopeHasTheProducersThatALookAtEachFinds`.
