@@ -41,13 +41,26 @@ Other work on the machine moved the cores by a tenth between runs.
 
 A gateway also no longer has a goroutine for each route of a push, which was a fifth of its profile here. That was not timed by itself, nor were the feeds or the eager history.
 
+## At full size
+
+The calm of the bad day, on separate machines. Each is one run, on other machines and with others' changes too. Hosts took 3 or 4 of the servers' 64 cores.
+
+| | before | a beat of 8 ms, and nothing else | now |
+| --- | --- | --- | --- |
+| ack, median, ms | 107, in another run | 31 | 41 |
+| a server's mean submit, ms | 16 to 23 | 8 to 12 | 7 to 17 |
+| requests a second to a server | 50 | 235 | 160 |
+| cores for taking batches, the log's writes and its messages | 1.4 | 2.3 | 2.2 |
+
+**There it costs about 0.8 cores,** and the savings in the log hardly show. Loading the history took 123 to 152 s with or without eager history, so no gain is known for that.
+
 ## What we weighed
 
 | option | |
 | --- | --- |
 | No timers, and one request in flight on each route | It was the first idea. A round would take 6 ms, or 2 on a near network, and the routes drift apart. That is twice to six times the requests, each of which costs about 0.2 ms at either end. Not built |
 | A beat of 4 ms | On three servers it was **slower** than 8: 19 ms against 16, on 1.82 cores against 1.35. A writer has one append under way, and that outlasts the beat |
-| A beat of 8 ms | One run at full size, before the savings in the log: medians of 35 to 60 ms, with about 1.1 cores more in the log and the scheduler, and 2.7 in the machines' tunnels. Its 2 ms are not worth that |
+| A beat of 8 ms | One run at full size, before the savings in the log: medians of 35 to 60 ms, with about 1.1 cores more in the log and the scheduler, and 2.7 in the machines' tunnels. We took 12 for its fewer packets, as the aim was out of reach either way |
 | Several appends under way | A record must not overtake one that may yet land, and each gateway would have records of its own. Not built |
 | Ask for [promises](../replication/promises.md) at once | One named host would then have every query wait for a mirror. Not built |
 

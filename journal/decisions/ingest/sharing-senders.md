@@ -30,6 +30,9 @@ A queue has a handshake for every 50 pushes.
 
 The shares above are from `TestAGatewayGetsItsSmallSendersBackAndFewMoveOtherwise`, 40 runs with a balancer that chooses at random.
 
+With real processes at a twentieth of the fleet, a gateway was killed for 30 s. No push was refused, and no sample or answer was wrong. It had 24% of the pushes 100 s after its return.
+Those queues push a quarter as often as the fleet's, and move as much more slowly. **It has not been seen at full size,** where the survivor's cores are the question.
+
 ## Back to the leader
 
 After the power cut, three of eight servers got no request for over two minutes. Their routes had failed over while they started, and a route goes back only at its refresh, after one to three minutes.
