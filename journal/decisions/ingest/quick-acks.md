@@ -50,9 +50,9 @@ The calm of the bad day, on separate machines. Each is one run, on other machine
 | ack, median, ms | 107, in another run | 31 | 41 |
 | a server's mean submit, ms | 16 to 23 | 8 to 12 | 7 to 17 |
 | requests a second to a server | 50 | 235 | 160 |
-| cores for taking batches, the log's writes and its messages | 1.4 | 2.3 | 2.2 |
+| cores for taking batches, the log's writes and its messages | 1.4 | 2.4 | 2.3 |
 
-**There it costs about 0.8 cores,** and the savings in the log hardly show. Loading the history took 123 to 152 s with or without eager history, so no gain is known for that.
+**There it costs about 0.9 cores,** and the savings in the log hardly show. Loading the history took 123 to 152 s with or without eager history, so no gain is known for that.
 
 ## What we weighed
 
