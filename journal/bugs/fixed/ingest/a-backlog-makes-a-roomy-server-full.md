@@ -6,7 +6,7 @@
 
 **Cause.** All of the heap that no owner counts was taken for series. A backlog takes much for a while: its absences, its changes, and the rounds that mend it. It remained once [the backlog shrank](readers-kept-a-backlog-from-shrinking.md).
 
-**Fix.** During a backlog and for five minutes after it, series are taken to have grown by no more than four times what the catalogs' count has. The rest is excused, up to 15% of the memory, so a flood under a backlog is still refused in time.
+**Fix.** During a backlog and for five minutes after it, series are taken to have grown by no more than four times what the catalogs' count has. The rest is excused, up to 15% of the memory, so a flood under a backlog is still refused in time. What has stayed for half an hour counts, since some fleets always have late samples.
 Counting each structure of a backlog instead was not built: there are many, and the next would be forgotten.
 
 **Cost.** Growth that the catalogs do not show, such as a further replica's, may reach 75% in place of 60% meanwhile. A server has no calm to go by in its first minute.
