@@ -209,7 +209,9 @@ func (c *Call) Send(status int, contentType []string, body []byte) {
 	header["Content-Type"] = contentType
 	header["Content-Length"] = []string{strconv.Itoa(len(body))}
 	c.W.WriteHeader(status)
-	_ = outgoing.write(c.W, body, held) // The client has gone, or can tell by the length.
+	access.InFewPackets(c.W, c.R, len(body), func() {
+		_ = outgoing.write(c.W, body, held) // The client has gone, or can tell by the length.
+	})
 }
 
 func acceptsGzip(accepted string) bool {

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package access
+
+func cork(uintptr)   {}
+func uncork(uintptr) {}
