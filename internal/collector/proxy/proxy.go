@@ -28,8 +28,6 @@ const (
 	// room bounds the bodies of reads and their replies. Changes have as much again, so readers cannot keep them out.
 	room      = 512 << 20
 	maxPooled = 1 << 20
-	// maxConnections to one server. More requests than that wait here, where they cost less. A server lets up to 1,792 wait for long.
-	maxConnections = 2048
 	// clientTimeout is how long a client may take over sending its body, and over reading its reply.
 	clientTimeout = 30 * time.Second
 )
@@ -38,6 +36,7 @@ const (
 type Proxy struct {
 	list                   func() (urls []string, members int)
 	reads, changes, probes http.RoundTripper
+	largeReads             http.RoundTripper
 	readRoom, changeRoom   share.Uploads
 	used                   chan struct{}
 	first, hedged, retried prometheus.Counter
@@ -63,9 +62,7 @@ func New(list func() (urls []string, members int), credentials *access.Credentia
 		Name: "vouch_collector_proxied_total", Help: "API requests passed to a server: first, hedged as another was silent, or retried as another had failed.",
 	}, []string{"attempt"})
 	return &Proxy{
-		list: list, reads: transport(maxConnections),
-		// Probes have connections of their own, so that they never wait behind reads.
-		probes: transport(2),
+		list: list, reads: newPool(credentials.AsNobody()), probes: newPool(credentials.AsNobody()), largeReads: transport(maxConnections),
 		// A change gets a new connection: on one that had died while idle, nobody could tell whether it was sent.
 		changes:  transport(0),
 		readRoom: share.Uploads{Room: share.Room{Bytes: room}}, changeRoom: share.Uploads{Room: share.Room{Bytes: room}},
@@ -123,7 +120,7 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Length", strconv.Itoa(len(got.body)))
 		}
 		w.WriteHeader(got.status)
-		w.Write(got.body) // It fails only if the client has gone.
+		access.InFewPackets(w, r, len(got.body), func() { w.Write(got.body) }) // It fails only if the client has gone.
 	}
 }
 

@@ -98,12 +98,14 @@ type reply struct {
 	status int
 	header http.Header
 	body   []byte
+	buffer *[]byte       // from bodies, once the reply has begun
 	stream io.ReadCloser // in place of the body, or nil
 	hangUp func()        // ends the attempt, if that may outlast its routing
 	claim  share.Claim
 }
 
-var replies = sync.Pool{New: func() any { return new(reply) }}
+// bodies are taken only when a reply begins. Thousands of requests may wait, and each buffer grows to the largest that it has held.
+var bodies = sync.Pool{New: func() any { return new([]byte) }}
 
 func (r *reply) release() {
 	if r == nil {
@@ -116,9 +118,9 @@ func (r *reply) release() {
 	if r.stream != nil {
 		r.stream.Close()
 	}
-	if cap(r.body) <= maxPooled {
-		*r = reply{body: r.body[:0]}
-		replies.Put(r)
+	if r.buffer != nil && cap(r.body) <= maxPooled {
+		*r.buffer = r.body[:0]
+		bodies.Put(r.buffer)
 	}
 }
 
@@ -129,8 +131,7 @@ func (r *reply) final() bool {
 
 // attempt asks one server, and notes what that shows of its health.
 func (p *Proxy) attempt(ctx context.Context, q *request, s *server) *reply {
-	r := replies.Get().(*reply)
-	r.from, r.claim = s, q.room.Claim()
+	r := &reply{from: s, claim: q.room.Claim()}
 	overdue := time.AfterFunc(lateAfter, func() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -165,8 +166,10 @@ func (p *Proxy) exchange(ctx context.Context, q *request, r *reply) error {
 	}
 	req.Header = q.header
 	transport := p.changes
-	if q.read {
+	if q.read && len(q.uri)+len(q.body) <= largestPooledRequest {
 		transport = p.reads
+	} else if q.read {
+		transport = p.largeReads
 	}
 	resp, err := transport.RoundTrip(req)
 	if err != nil {
@@ -179,7 +182,8 @@ func (p *Proxy) exchange(ctx context.Context, q *request, r *reply) error {
 		return nil
 	}
 	defer resp.Body.Close()
-	r.body, err = appendAll(r.body, resp.Body, resp.ContentLength, &r.claim)
+	r.buffer = bodies.Get().(*[]byte)
+	r.body, err = appendAll(*r.buffer, resp.Body, resp.ContentLength, &r.claim)
 	return err
 }
 

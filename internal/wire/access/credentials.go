@@ -289,9 +289,21 @@ func (c *Credentials) Anonymous(base *http.Transport) http.RoundTripper {
 	if c == nil {
 		return base
 	}
+	return c.nobody().Transport(base)
+}
+
+func (c *Credentials) nobody() *Credentials {
 	nobody := &Credentials{roots: c.roots, now: c.now}
 	nobody.latest.Store(new(contents))
-	return nobody.Transport(base)
+	return nobody
+}
+
+// AsNobody is the settings of Anonymous, for a connection of one's own.
+func (c *Credentials) AsNobody() *tls.Config {
+	if c == nil {
+		return nil
+	}
+	return c.nobody().WithMembers()
 }
 
 // Client reaches the cluster's servers as the holder.

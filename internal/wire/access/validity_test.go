@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"net/http"
 	"net/http/httptest"
 	"path/filepath"
 	"testing"
@@ -36,9 +35,7 @@ func TestAServerWhoseClockIsSetFarOffStillKnowsItsPeersAndClients(t *testing.T) 
 	r.Header.Set("Authorization", "Bearer "+issued(t, dir, ForRole(Read)).current().token)
 	for _, wall := range []time.Time{time.Unix(0, 0), time.Now().Add(2 * DefaultLife)} {
 		wrong.wallClock = func() time.Time { return wall }
-		base := new(http.Transport)
-		wrong.Anonymous(base)
-		if asNobody := base.TLSClientConfig.Time(); time.Since(asNobody).Abs() > time.Hour {
+		if asNobody := wrong.AsNobody().Time(); time.Since(asNobody).Abs() > time.Hour {
 			t.Errorf("a request that is passed on goes by %s", asNobody)
 		}
 		_, refused := Port{Credentials: wrong}.identifier()(r)

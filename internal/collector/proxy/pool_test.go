@@ -48,7 +48,6 @@ func startRepeater(t *testing.T) (*httptest.Server, *atomic.Int32) {
 func askRepeater(ctx context.Context, by http.RoundTripper, base, word string, times int) (*http.Response, error) {
 	req, _ := http.NewRequestWithContext(ctx, "POST", fmt.Sprint(base, "/api/v1/query?times=", times), strings.NewReader("word="+word))
 	req.Header.Set("Content-Type", "application/x-www-form-urlencoded")
-	req.Header = newRequest(req).header
 	return by.RoundTrip(req)
 }
 
@@ -67,7 +66,7 @@ func mustRepeat(t *testing.T, by http.RoundTripper, base, word string, times int
 
 func TestNobodyGetsTheRestOfAReplyThatAnotherHasLeft(t *testing.T) {
 	server, _ := startRepeater(t)
-	p := New(nil, nil, prometheus.NewRegistry()).reads
+	p := newPool(nil)
 	var clients sync.WaitGroup
 	for client := range uint64(8) {
 		clients.Go(func() {
@@ -84,11 +83,16 @@ func TestNobodyGetsTheRestOfAReplyThatAnotherHasLeft(t *testing.T) {
 		})
 	}
 	clients.Wait()
+	for _, h := range p.hosts {
+		if len(h.turns) > 0 {
+			t.Errorf("%d turns were never given back", len(h.turns))
+		}
+	}
 }
 
 func TestAConnectionIsUsedAgainAndReplacedIfItClosedWhileIdle(t *testing.T) {
 	server, connections := startRepeater(t)
-	p := New(nil, nil, prometheus.NewRegistry()).reads
+	p := newPool(nil)
 	for times := range 10 {
 		if times == 5 {
 			server.CloseClientConnections()
