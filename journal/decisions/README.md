@@ -71,7 +71,7 @@
 - [Lists of series that are nearly known](ingest/sublists.md): Current. Sending no labels for a piece that a request has cut.
 - [From a gateway's request to its acks](ingest/submitting.md): Current. Acks that waited for a tick, the garbage of lining batches up, and how fast a backlog drains.
 - [A gateway offers a stranger's lists by their digests](ingest/taking-over-senders.md): Current. A gateway that restarts or takes over senders sends no labels that the shards already have.
-- [Snappy and the gateway's connections go back to libraries](ingest/two-libraries.md): Current. What our own decoder and our own HTTP pool saved, and why we gave that up.
+- [Snappy and the gateway's connections go back to libraries](ingest/two-libraries.md): Current. What our own decoder and our own HTTP pool saved, and why we gave that up. The pool has since come back.
 - [Taking the files and senders that people already have](ingest/what-people-have.md): Current. OTLP over gRPC, rule objects and their sync, and Alertmanagers by discovery.
 
 ## operating
@@ -108,6 +108,7 @@
 
 ## queries
 
+- [A gateway's reads go by our pool again, and replies leave in full packets](queries/a-gateway-in-a-rush.md): Current. What a read that is passed on costs when thousands are under way, and the three changes that cut it by a fifth.
 - [Which queries a server works on](queries/admission.md): Current. Which of people's queries a server works on in an overload.
 - [Builds have turns of their own](queries/builds-have-their-own-turns.md): Current. A build of held views no longer stands in one line with its readers' mends, replies and finishing.
 - [Bursts and backfill](queries/bursts.md): Replaced in part by incident. Keeping queries quick through each step's burst, and through backfill.

@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 
 	"vouch/internal/wire/batch"
 )
@@ -16,8 +17,10 @@ type piece struct {
 	pieceKey
 	sender      string // the value of its replica label
 	series      []series
-	fingerprint uint64 // of the series' hashes, in order
-	guessed     bool   // some of its series were skimmed, and may be others' or no series at all
+	fingerprint uint64   // of the series' hashes, in order
+	borrows     bool     // series is in the room of the push's runs, and
+	spare       []series // this is its own memory
+	guessed     bool     // some of its series were skimmed, and may be others' or no series at all
 
 	digest        batch.Digest // of its series list, or zero if that is not known
 	unlabelled    int          // how many of its series came by a known shape of OTLP, and so have no labels
@@ -32,6 +35,27 @@ type piece struct {
 }
 
 func (g *piece) isKnown() bool { return g.digest != batch.Digest{} }
+
+// borrow spares a copy to memory that has mostly left the processor's caches since the last push. The piece must have no series.
+func (g *piece) borrow(all []series) {
+	g.spare, g.series, g.borrows = g.room(), slices.Clip(all), true
+}
+
+// room returns the piece's own memory for series, emptied.
+func (g *piece) room() []series {
+	if g.borrows {
+		return g.spare
+	}
+	return g.series[:0]
+}
+
+// ownSeries returns its series, to be appended to.
+func (g *piece) ownSeries() []series {
+	if g.borrows {
+		g.series, g.borrows = append(g.spare, g.series...), false
+	}
+	return g.series
+}
 
 type pieceKey struct {
 	producer string

@@ -108,7 +108,7 @@ func (p *push) reset(label string, settings Settings) {
 	p.producers.Grow(min(namesBefore*5/4, pushOverhead/2))
 	p.current = nil
 	p.histogram = prompb.Histogram{}
-	p.run.series = p.run.series[:0]
+	p.run.series = p.run.room
 	p.stream = 0
 	p.ups = p.ups[:0]
 	p.incomplete = emptied(p.incomplete)
@@ -166,22 +166,34 @@ func (p *push) addHistogram(owner []byte, t int64, h *histogram.Histogram, fh *h
 
 // addSeries gives a series the samples between two indexes. It takes the fields one by one, since copying a new series stalls the processor.
 func (p *push) addSeries(g *piece, wire []byte, hash uint64, from, to int, about int32, isUp bool) error {
-	p.series++
-	if p.series > maxSeries || len(p.pieces) > maxProducers {
-		return errTooLarge
+	if err := p.countSeries(1); err != nil {
+		return err
 	}
-	g.series = append(g.series, series{})
+	g.series = append(g.ownSeries(), series{})
 	s := &g.series[len(g.series)-1]
 	s.wire = wire
 	s.hash = hash
 	s.from = int32(from)
 	s.to = int32(to)
 	s.about = about
-	g.fingerprint = fold(g.fingerprint, hash)
+	p.noteSeries(g, s, isUp)
+	return nil
+}
+
+func (p *push) countSeries(n int) error {
+	p.series += n
+	if p.series > maxSeries || len(p.pieces) > maxProducers {
+		return errTooLarge
+	}
+	return nil
+}
+
+// noteSeries is told of each of a piece's in turn.
+func (p *push) noteSeries(g *piece, s *series, isUp bool) {
+	g.fingerprint = fold(g.fingerprint, s.hash)
 	if isUp {
 		p.ups = append(p.ups, upSeries{*s, g.replica})
 	}
-	return nil
 }
 
 // wantsExemplar counts one that is still encoded, and reports whether it is within the limits.
@@ -232,7 +244,7 @@ func (p *push) pieceOf(producer, sender []byte) *piece {
 		p.producers.Grow(len(producer)) // It doubles, so that few outgrown arrays are kept alive.
 		p.producers.Write(producer)
 		key := pieceKey{p.producers.String()[p.producers.Len()-len(producer):], replica, stream}
-		p.pieces[i] = piece{pieceKey: key, sender: p.sender, series: p.pieces[i].series[:0]}
+		p.pieces[i] = piece{pieceKey: key, sender: p.sender, series: p.pieces[i].room()}
 		p.byProducer[key] = i
 	}
 	p.current = &p.pieces[i]

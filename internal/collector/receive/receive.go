@@ -16,7 +16,6 @@ import (
 	"vouch/internal/sched/share"
 	"vouch/internal/wire/access"
 	"vouch/internal/wire/batch"
-	"vouch/internal/wire/codec"
 	"vouch/internal/wire/holdup"
 )
 
@@ -121,6 +120,9 @@ func (r *receiver) endpoint(negotiate func(http.Header) (protocol, error)) http.
 		if err == nil {
 			saved, err = r.forward(ctx, proto, body, &held)
 		}
+		if !isByOTLP(req) { // That is read in place, and not only inflated.
+			defer reuseBody(body)
+		}
 		switch {
 		case errors.Is(err, errTooLarge):
 			known, _ := errors.AsType[oversizedError](err)
@@ -168,7 +170,7 @@ func readBody(w http.ResponseWriter, req *http.Request, held *reservation) ([]by
 	if err := held.grow(pushOverhead); err != nil {
 		return nil, err
 	}
-	body, err := codec.ReadAll(held, req.ContentLength, share.Unclaimed)
+	body, err := readReusable(held, req.ContentLength)
 	switch over, _ := errors.AsType[*http.MaxBytesError](err); {
 	case over != nil:
 		return nil, errTooLarge

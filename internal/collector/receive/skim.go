@@ -37,7 +37,8 @@ const (
 
 // A run is the latest series that were skimmed, all with one timestamp. They are in no piece yet.
 type run struct {
-	series    []series
+	series    []series // in room, after those that pieces have borrowed
+	room      []series
 	first     owner
 	time      int64
 	timeField uint64 // as it is on the wire
@@ -68,15 +69,17 @@ func (p *push) skimSeries(wire []byte) (bool, error) {
 		}
 		r.timeField = timeField
 	}
-	r.series = r.series[:len(r.series)+1]
+	r.series = append(r.series, series{})
 	s := &r.series[len(r.series)-1]
 	s.wire = labels
 	s.hash = maphash.Bytes(seed, labels)
+	s.from = int32(len(p.samples.Times))
+	s.to = s.from + 1
 	return true, p.addFloat(r.time, value)
 }
 
-// longestRun keeps a run in the processor's nearest cache.
-const longestRun = 256
+// longestRun keeps a run in the processor's nearest cache. mostLent is twice the series of a usual push.
+const longestRun, mostLent = 256, 4000
 
 // beginRun ends the last one. It reports false if the series is not as it seems.
 func (p *push) beginRun(labels, timeField []byte) (bool, error) {
@@ -88,8 +91,9 @@ func (p *push) beginRun(labels, timeField []byte) (bool, error) {
 	if timeField[0] != byte(sampleTime) || 1+n != timeBytes || !onlyLabels {
 		return false, nil
 	}
-	if p.run.series == nil {
-		p.run.series = make([]series, 0, longestRun)
+	if p.run.room == nil {
+		p.run.room = make([]series, 0, mostLent+longestRun)
+		p.run.series = p.run.room
 	}
 	p.run.first = first
 	p.run.time = int64(t)
@@ -103,16 +107,22 @@ func (p *push) endRun() error {
 		return nil
 	}
 	p.run.series = all[:0]
-	from := len(p.samples.Times) - len(all)
-	if err := p.addSkimmed(all[:1], from, p.run.first); err != nil {
+	last, onlyLabels := p.run.first, true
+	if len(all) > 1 {
+		last, onlyLabels = p.ownerOf(all[len(all)-1].wire)
+	}
+	if onlyLabels && last.is(p.run.first) {
+		return p.addSkimmed(all, last, cap(all)-len(all) >= longestRun)
+	}
+	if err := p.addSkimmed(all[:1], p.run.first, false); err != nil {
 		return err
 	}
-	_, err := p.divide(all[1:], from+1, p.run.first)
+	_, err := p.divide(all[1:], p.run.first)
 	return err
 }
 
 // divide adds series that follow one of some owner, and returns the owner of the last. Where that changes, it halves them to find the place.
-func (p *push) divide(all []series, from int, before owner) (owner, error) {
+func (p *push) divide(all []series, before owner) (owner, error) {
 	if len(all) == 0 {
 		return before, nil
 	}
@@ -122,27 +132,34 @@ func (p *push) divide(all []series, from int, before owner) (owner, error) {
 		return last, errWrongGuess
 	}
 	if last.is(before) {
-		return last, p.addSkimmed(all, from, last)
+		return last, p.addSkimmed(all, last, false)
 	}
 	half := len(all) / 2
-	middle, err := p.divide(all[:half], from, before)
+	middle, err := p.divide(all[:half], before)
 	if err != nil {
 		return last, err
 	}
-	if _, err := p.divide(all[half:end], from+half, middle); err != nil {
+	if _, err := p.divide(all[half:end], middle); err != nil {
 		return last, err
 	}
-	return last, p.addSkimmed(all[end:], from+end, last)
+	return last, p.addSkimmed(all[end:], last, false)
 }
 
-// addSkimmed gives each series one sample, from an index on.
-func (p *push) addSkimmed(all []series, from int, o owner) error {
+// addSkimmed adds some of the run. With mayLend they are all of it, and a piece that has no others leaves them where they are.
+func (p *push) addSkimmed(all []series, o owner, mayLend bool) error {
 	g := p.pieceOf(o.producer, o.replica)
 	g.guessed = g.guessed || len(all) > 1
+	if err := p.countSeries(len(all)); err != nil {
+		return err
+	}
 	for i := range all {
-		if err := p.addSeries(g, all[i].wire, all[i].hash, from+i, from+i+1, 0, isUp(all[i].wire)); err != nil {
-			return err
-		}
+		p.noteSeries(g, &all[i], isUp(all[i].wire))
+	}
+	if mayLend && len(g.series) == 0 {
+		g.borrow(all)
+		p.run.series = all[len(all):]
+	} else {
+		g.series = append(g.ownSeries(), all...)
 	}
 	return nil
 }

@@ -106,6 +106,32 @@ func TestNoWrongGuessOfSkimmingIsKept(t *testing.T) {
 	}
 }
 
+func TestPiecesThatBorrowKeepTheirSeriesInPushesOfAnySize(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 0))
+	p := &push{lists: newSeriesLists()}
+	for round := range 12 {
+		var wire []byte
+		for at, size := int64(recently), random.IntN(3*mostLent); size > 0; at++ {
+			host := labelField("instance", fmt.Sprint(random.IntN(100))) // Many come twice.
+			for range 1 + random.IntN(1<<random.IntN(10)) {
+				size--
+				when := at
+				if random.IntN(200) == 0 {
+					when = 1 // It is not skimmed.
+				}
+				wire = appendField(wire, 1, slices.Concat(labelField("__name__", fmt.Sprint("m", size)), host, sampleField(when, float64(round))))
+			}
+		}
+		p.reset("instance", defaults)
+		if err := decodeRemoteWrite1(p, snappy.Encode(nil, wire)); err != nil || *p.skimPauses.of(p.origin) > 0 {
+			t.Fatalf("push %d was not skimmed: %v", round, err)
+		}
+		if !slices.Equal(samplesIn(p), samplesByPrometheus(t, wire)) {
+			t.Fatalf("push %d has other samples than Prometheus reads", round)
+		}
+	}
+}
+
 func TestHostsThatShareATimestampAndAreMixedKeepTheirOwnSamples(t *testing.T) {
 	l, g := newLedger(t)
 	want := map[string]float64{}

@@ -30,3 +30,9 @@ Labels that are short and in order, as nearly all are, are now checked in one pa
 | `new pieces`, which the shards lack too: the check of labels by itself | 2,693, 2,799, 2,882 | 2,754, 2,446, 2,064 |
 
 **What it costs.** The benchmark's server has every list. A real shard has one that was made of [sublists](sublists.md) under another digest, so most pushes of a stranger are decoded a second time, for a piece or two, and wait for a second verdict.
+
+## A push of known pieces
+
+Two smaller things stood out in the same run. Bodies were 29% of all garbage, and now come from pools. Copying each skimmed series to its piece was a tenth of decoding, nearly all in waits for memory:
+143 arrays, which had left the caches since the last push. A piece now borrows its series where they were skimmed, and copies them only if it gets more.
+Together they took `BenchmarkFleet/16_queues` from 262, 243 and 246 ns to 228, 216 and 213. Of the rest, snappy is a third, and [stays the library's](two-libraries.md).

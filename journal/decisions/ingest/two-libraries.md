@@ -1,6 +1,6 @@
 # Snappy and the gateway's connections go back to libraries
 
-> Current. What our own decoder and our own HTTP pool saved, and why we gave that up.
+> Current. What our own decoder and our own HTTP pool saved, and why we gave that up. The pool has since come back.
 
 **The problem.** A gateway had [its own snappy decoder](gateway.md) and [its own pool of HTTP connections](../queries/read-proxy.md#the-pool-after-all), 385 lines together.
 One parsed strangers' bytes with overlapping copies. In the other, a slip would give one client the rest of another's answer. A review of the design put their gain at 0.16 cores for the whole fleet, which takes about 11.
@@ -18,7 +18,7 @@ So a gateway takes 15 to 24% more CPU for remote write, before its sockets, and 
 Snappy's 51 to 78 ns are more than the 35 that we expected from the old figures, and the pool's cost is about half of the 30 µs that we expected.
 Scaling the review's figures by those gives about 0.15 cores for the fleet. That is an estimate: no fleet was run.
 
-**Chosen:** the libraries, for less code that must be right. Each change is one commit, should a gateway's CPU become the limit.
+**Chosen:** the libraries, for less code that must be right. Each change is one commit, should a gateway's CPU become the limit. It did, and [the pool is back](../queries/a-gateway-in-a-rush.md).
 
 **What stays.** A block's stated size is checked before any memory is taken, and the caller's buffer is used again. It no longer needs room for a copy of the block.
 A server gets at most 1,024 connections for reads, and replies still claim their room as they arrive. Probes have connections of their own. A change still gets a new connection, and credentials still refuse clear text.
