@@ -52,3 +52,19 @@ A graph that takes one job now has a program of its own, in memory that the next
 | after | 853, 909, 945 | 37.5, 35.6, 35.5 |
 
 That is less than the profile promised. The benchmark's hosts keep the views of one dashboard, and it touches no new heap.
+
+**Afterwards.** The next full-size run had all this but the binding, and also cheaper coverage and acks, so it shows no gain by itself. At 60 s a server had 3 to 40 viewers waiting for a load, where it had had 550 to 870.
+The opening still missed its aims: the p99 of all dashboards was 4.1 s from 50 to 60 s, and 158 of them failed from 60 to 90 s. Why they failed was not found. The refusals that the servers logged were all of one-off queries.
+
+## What it costs
+
+The first 90 to 100 s of the bad day ran at a twentieth of the fleet, with five servers and the judge on four cores. These are three pairs of runs, without the binding. No checked answer was wrong.
+
+| | before | after |
+| --- | --- | --- |
+| cores | 1.91, 1.86, 1.87 | 1.97, 1.90, 1.86 |
+| dashboards, median, ms | 10.0, 9.1, 9.3 | 10.7, 10.6, 9.5 |
+| all dashboards, worst minute, ms | 154, 167, 135 | 237, 230, 120 |
+
+So two pairs were worse, and a copy that small has no line of builds to gain from. Profiles of the third show no difference in queries, builds or replies, and half as much again in garbage collection, over 20 s. That was not traced.
+`BenchmarkSummaryAnswer` and `BenchmarkSend` did not change beyond their noise.
