@@ -46,7 +46,10 @@ An alert that is held, such as one for dropped traffic, cost most of all: four r
 At full size, with 1 to 5 and with the roster's and coverage's changes of the same hour, rules took 0.75 cores in calm, 1.8 while dark and 1.5 in the rush, where they had taken 0.8, 3.0 and 2.1. Each is one run.
 Steps that needed raw samples fell from about 270 a server to about 50. The backlog was no better in that run: the worst minute's pages took 75 s, and had taken 90.
 
-**6 to 8 have not been timed at full size, nor by themselves.** At 22% of the fleet on four cores, with three regions of eight sending 100 s of backlog and a server killed, the slowest of 220 pages took 7 s.
+**6 to 8 have not been timed by themselves.** With them, and with changes to acks and rations, one more run at full size had pages of 45 s in its worst minute. None of 500 was lost or false in any of these runs.
+Rules still fell behind as the backlog began and a server died, and the aim of 10 s is missed.
+
+At 22% of the fleet on four cores, with three regions of eight sending 100 s of backlog and a server killed, the slowest of 220 pages took 7 s.
 That has no run without them beside it. At 15% the worst minute took 6.3 s before 7 and 8, and 8.0 s with them, with the faults at other moments of a step. Small copies do not fall behind, and so show no gain.
 
 The price of 1 is a second read of the summaries at the step at which a rule gets its first result, and at each step while only a dark host is over the threshold. That of 5 is a further shelf for a held alert.
