@@ -57,6 +57,7 @@ The rests, and refusing at once, have [since been deleted](../../decisions/summa
 
 **What is left.** The promise is two minutes. A cluster that is 65% busy [misses it in about half the runs](../../runs/rations-timed.md), and a busier one in all. Dashboards stay away for 10 to 55 s after the backlog has drained. We found no loop in that time:
 the cores compute the steps that were put off, and the rules that have waited. Pages that fell due in the fault were up to 180 s late. `TestABusyClusterRecoversFromAMinutesGapWithinTwo` shows the slow recovery. It is [timed](../../decisions/testing/showing-slowness.md), so CI leaves it out.
+With [less looking](../../decisions/summaries/looking-in-a-backlog.md), a minute's backlog at 83% was in after 105 s, and dashboards still failed at 130.
 We did not answer from unrepaired summaries with the late hosts named, since such an answer would lack samples that were acknowledged.
 
 **What failed.** An earlier gateway let only some late senders go while acks took over 500 ms. That drained the backlog in 185 s. But 0.3 to 0.9 s of delay before an idle server passed for overload,

@@ -32,6 +32,7 @@ With 7,200 hosts on three servers and four cores, all servers were killed for 60
 | recovered after, s | 76 | 51 |
 
 Much of that is the earlier checkpoint, since the old build also replayed the loading of its history.
+With all three, 2,800 hosts on four servers and two cores, of which calm took 68%, recovered after 46 s. That is one run, in which no checked answer was wrong, and no sample or page was lost.
 
 ## What we weighed
 
