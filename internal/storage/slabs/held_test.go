@@ -57,7 +57,7 @@ func TestHeldViewsMakeRoomForEachOtherAndNeverTakeThePlans(t *testing.T) {
 }
 
 func TestOnlyDearBuildsAreRefusedWhenDearOnesAreWaiting(t *testing.T) {
-	f := newFleet(t)
+	f := startFleet(t) // An evaluation has a limit of real time, which it may pass beside other tests.
 	queue := turns.New(1, 1, nil)
 	f.summaries().SetHelp(slabs.Help{Turns: queue})
 	dear := func(i int) *slabs.ReadRequest {
@@ -82,7 +82,8 @@ func TestOnlyDearBuildsAreRefusedWhenDearOnesAreWaiting(t *testing.T) {
 		<-done
 	}
 	if !f.has(dear(0)) {
-		t.Error("a build for which nobody waited was lost")
+		_, why := f.summaries().Weigh(dear(0).View)
+		t.Errorf("a build for which nobody waited was lost: %q", why)
 	}
 	if _, err := f.summaries().Build(f.t.Context(), f.heldRead(`sum(max_over_time(x[10m:1s]))`, 100_000), f.Shards[0].Position()); !errors.Is(err, slabs.ErrTooDear) {
 		t.Errorf("a ruinous build got %v", err)

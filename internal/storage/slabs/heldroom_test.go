@@ -16,7 +16,7 @@ func TestAHeldViewCountsItsDefinition(t *testing.T) {
 	for i := range 1000 {
 		pods = append(pods, fmt.Sprint("pod-", i))
 	}
-	f := newFleet(t, panel(`sum(x)`))
+	f := startFleet(t, panel(`sum(x)`)) // The heap is the process's, so no test may run beside it.
 	open := func(value int) {
 		<-f.build(f.heldRead(fmt.Sprintf(`sum(x{n!="%d",pod!~%q})`, value, strings.Join(pods, "|")), 6))
 	}
