@@ -21,7 +21,10 @@ func TestAServerStartsWithMoreSavedThanFitsAndDecidesEveryRule(t *testing.T) {
 	s.feed(few)
 	exprs := numbered(queries, `sum(x{pod=~"p1|%[1]dx|`+s.alternatives(250, "")+`"})`) // Each shard files it under every name.
 	harness.Must(t, s.declare("a", "5m", exprs))
-	harness.Must(t, s.loadRules("a", numbered(rules, `count(up{host!~"%[1]d`+strings.Repeat(`\\pL`, 60)+`"}) > 0`)))
+	err := s.loadRules("a", numbered(rules, `count(up{host!~"%[1]d`+strings.Repeat(`\\pL`, 60)+`"}) > 0`))
+	if err != nil && !strings.Contains(err.Error(), "the rules are saved") { // Planning them may outlast the request, and goes on.
+		t.Fatal(err)
+	}
 
 	s.Up.Stop(syscall.SIGTERM)
 	restarted := time.Now()

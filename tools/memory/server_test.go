@@ -33,10 +33,12 @@ type server struct {
 	t       *testing.T
 	rng     *rand.Rand
 	viewers int
+	gateway string // for the feeder, which goes on during a restart
 }
 
 func start(t *testing.T, memory string) *server {
-	return &server{Cluster: harness.Up(t, "--nodes", "1", "--memory", memory), t: t, rng: rand.New(rand.NewPCG(1, 2))}
+	c := harness.Up(t, "--nodes", "1", "--memory", memory)
+	return &server{Cluster: c, gateway: c.Push[0], t: t, rng: rand.New(rand.NewPCG(1, 2))}
 }
 
 // A fleet has hosts h0, h1 and so on. Each has up, and x for each of the pods p0, p1 and so on.
@@ -76,7 +78,7 @@ func (s *server) push(f fleet, firstHost, hosts int, from, to, offset int64) err
 	if err != nil {
 		return err
 	}
-	return s.send(http.MethodPost, s.Push[0]+"/api/v1/write", snappy.Encode(nil, body), "Content-Type", "application/x-protobuf", "Content-Encoding", "snappy")
+	return s.send(http.MethodPost, s.gateway+"/api/v1/write", snappy.Encode(nil, body), "Content-Type", "application/x-protobuf", "Content-Encoding", "snappy")
 }
 
 func (s *server) send(method, url string, body []byte, headers ...string) error {
