@@ -31,6 +31,7 @@
 - [Counting absentees while a backlog drains](completeness/coverage-in-a-drain.md): Current. Counting absentees when every one of them changes between two refreshes.
 - [Series that their target dates](completeness/dated-series.md): Current. How a pushed cAdvisor is judged, whose timestamps keep no interval.
 - [A series ends only on proof](completeness/ending-on-proof.md): Current. What a stale marker means, and when a silent series has ended.
+- [One pass over a host for all its absences](completeness/footprints.md): Current. What it costs to find the groups that lack hosts, with thousands of shapes of query and a dark quarter of the fleet.
 - [A guess may name, but never end, hide or merge](completeness/guesses-only-name.md): Current. What the roster and the ruler may do on evidence that two histories would both leave.
 - [When a series was there](completeness/lifetimes.md): Current. When a series was there, once the roster has forgotten it, and what is withheld if too many are.
 - [Which producers a selector matches](completeness/matching-producers.md): Current. Bloom filters of every label pair, laid crosswise, in place of postings of common labels.

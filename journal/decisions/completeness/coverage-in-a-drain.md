@@ -2,6 +2,8 @@
 
 > Current. Counting absentees when every one of them changes between two refreshes.
 
+The caches of the first table have since given way to [footprints](footprints.md).
+
 **The problem.** To decide which groups to withhold, a panel keeps a count of the producers that are missing from each group at each step, and enters only the absentees that have changed.
 While a region is dark, few change. While its backlog drains, every one changes between any two refreshes, since a scrape comes in pieces. That took 14 of 162 CPU seconds in a profile of six servers.
 
