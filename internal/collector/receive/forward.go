@@ -59,8 +59,8 @@ func (r *result) err() error {
 	return statusError{status, fmt.Errorf("these were not taken, and the rest is saved: %s", text), r.hasSaved(), r.rejectedPoints}
 }
 
-// forward saves a push. While it waits it holds only the compressed body and the batches: on the
-// rare occasion that a shard has forgotten a series list, the body is decoded again.
+// forward saves a push. While it waits it holds only the compressed body and the batches: if a
+// shard lacks a series list, the body is decoded again.
 func (r *receiver) forward(ctx context.Context, proto protocol, body []byte, held *reservation) (counts, error) {
 	out, err := r.prepareFirst(ctx, proto, body)
 	if err != nil {
@@ -127,8 +127,8 @@ func (r *receiver) awaitTurn(ctx context.Context, out *outgoing, bytes int) (sen
 
 // A pass is one decoding of a push. The zero value is the first. Any other gives every batch its series list.
 type pass struct {
-	only    map[string]bool // the producers to send again
-	recount *recount        // takes the batches, and nothing is sent
+	only    map[pieceKey]bool // the pieces to send again, in any stream
+	recount *recount          // takes the batches, and nothing is sent
 }
 
 // prepareFirst refuses series as not a team's only by a definition that is confirmed.
@@ -221,7 +221,7 @@ func (r *receiver) prepare(ctx context.Context, proto protocol, body []byte, thi
 	isStranger := isFirst && r.strangers.mayOffer(p, &r.library, r.cluster.Clock().Now().UnixMilli())
 	for i := range p.pieces {
 		g := &p.pieces[i]
-		if this.only != nil && !this.only[g.producer] {
+		if this.only != nil && !this.only[g.inAnyStream()] {
 			continue
 		}
 		if !g.isKnown() {
@@ -264,8 +264,8 @@ type result struct {
 	refusals
 	since     time.Time // the push has waited
 	saved     counts
-	decided   bool            // nothing has to be sent again
-	forgotten map[string]bool // producers whose shards asked for their series lists
+	decided   bool              // nothing has to be sent again
+	forgotten map[pieceKey]bool // pieces whose shards asked for their series lists
 
 	rejectedPoints int // of OTLP, once it is decided
 }
@@ -305,9 +305,9 @@ func (r *receiver) send(ctx context.Context, out *outgoing, these shipment, resu
 			result.add("all %d samples of producer %.200q: %s", b.floats+b.histograms, b.producer, v.Detail)
 		case v.Outcome == batch.UnknownSeriesList && b.byDigest:
 			if result.forgotten == nil {
-				result.forgotten = map[string]bool{}
+				result.forgotten = map[pieceKey]bool{}
 			}
-			result.forgotten[b.producer] = true
+			result.forgotten[b.inAnyStream()] = true
 			if b.offered {
 				lacked++
 			} else if b.sublisted != nil {

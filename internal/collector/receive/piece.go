@@ -63,6 +63,8 @@ type pieceKey struct {
 	stream   batch.Stream
 }
 
+func (k pieceKey) inAnyStream() pieceKey { return pieceKey{producer: k.producer, replica: k.replica} }
+
 // A series is one entry of a push.
 type series struct {
 	wire     []byte // what the push's dialect needs to give its labels

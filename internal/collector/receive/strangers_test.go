@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"reflect"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/prometheus/prometheus/prompb"
@@ -85,4 +86,16 @@ func FuzzUsualLabelsAreCheckedLikeAny(f *testing.F) {
 			t.Errorf("got %q, want %q, %v", usual.list, want, err)
 		}
 	})
+}
+
+func TestOnlyTheReplicaWhoseListIsLackedIsSentAgain(t *testing.T) {
+	g := newGateway(t)
+	all := pushtest.Scrape{Time: g.now, Replica: "a"}.Series()[:1] // It comes with its labels, as the first piece.
+	for host := range leastOffered {
+		all = append(all, pushtest.Scrape{Host: host, Time: g.now, Replica: "b"}.Series()[:2]...)
+	}
+	written := g.post(RemoteWritePath, pushtest.AsRemoteWrite2(all), http.StatusNoContent, "", "Content-Type", version2Type)
+	if got := written.Get("X-Prometheus-Remote-Write-Samples-Written"); got != strconv.Itoa(len(all)) {
+		t.Errorf("%s of %d samples are written", got, len(all))
+	}
 }

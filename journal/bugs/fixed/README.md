@@ -456,6 +456,7 @@
 - [A null in OTLP's JSON became a sum of 0, or lost its export](ingest/a-null-sum-was-a-zero.md)
 - [A target with a refused `up` was named if it recovered with fewer series, or was removed](ingest/a-refused-count-proves-no-ending.md)
 - [A good configuration was refused, and applied all the same](ingest/a-reload-that-failed-took-effect.md)
+- [A push's second pass counted another replica's samples twice](ingest/a-second-pass-counted-samples-twice.md)
 - [The label of an Operator's shard broke joins, and counted a host twice](ingest/a-shards-label-broke-joins.md)
 - [A collector that had seen two clusters joined one as soon as the other was silent](ingest/a-silent-cluster-lost-the-roll-call.md)
 - [A starting server made a gateway save OTLP points without their instance](ingest/a-starting-server-changed-otlp-labels.md)
