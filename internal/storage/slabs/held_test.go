@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"vouch/internal/promql/engine"
@@ -56,8 +57,13 @@ func TestHeldViewsMakeRoomForEachOtherAndNeverTakeThePlans(t *testing.T) {
 	}
 }
 
+// An evaluation has half a second, which these take under the race detector. In a bubble they take no time.
 func TestOnlyDearBuildsAreRefusedWhenDearOnesAreWaiting(t *testing.T) {
-	f := startFleet(t) // An evaluation has a limit of real time, which it may pass beside other tests.
+	synctest.Test(t, testDearBuilds)
+}
+
+func testDearBuilds(t *testing.T) {
+	f := startFleet(t)
 	queue := turns.New(1, 1, nil)
 	f.summaries().SetHelp(slabs.Help{Turns: queue})
 	dear := func(i int) *slabs.ReadRequest {
