@@ -22,6 +22,7 @@ func TestAQuerysWeightCountsWhatItsPatternsCompileTo(t *testing.T) {
 		}
 		queries = append(queries, plan.Query{Expr: fmt.Sprintf(`sum(x{pod=~%q})`, strings.Join(pods, "|")), Step: plan.BaseStep, Learned: true})
 	}
+	plan.Build(0, []plan.Query{{Expr: `sum(x{pod=~"a.+"})`}}, "instance", nil) // The first plan of a process sets up the engine.
 	before := testkit.LiveHeap()
 	p := plan.Build(1, queries, "instance", nil)
 	kept := testkit.LiveHeap() - before
