@@ -126,11 +126,14 @@ func New(cfg Config) *Engine {
 func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
 	ctx = lease.AskedAt(ctx, time.Now())
 	req.team = team.Of(ctx)
-	if req.isClients() {
-		e.cfg.Gate.Arrive()
-		defer e.cfg.Gate.Depart()
+	if !req.isClients() {
+		return e.answer(ctx, req)
 	}
-	return e.answer(ctx, req)
+	e.cfg.Gate.Arrive()
+	defer e.cfg.Gate.Depart()
+	answer, err := e.answer(ctx, req)
+	e.Rations().NoteQuery(answer.Certificate.Refused == refusal.Overloaded)
+	return answer, err
 }
 
 // Unanswered goes with a query that never reached the engine. Its certificate vouches for nothing.

@@ -18,7 +18,7 @@
 //  1. However many readers there are, a line takes its share and what it had begun, and no more.
 //  2. People give way before rules and rounds do, and no line is ever stopped.
 //  3. Only rules whose own hosts are sending the backlog are in a line.
-//  4. No line has a bound for more than two seconds beside idle cores.
+//  4. No line has a bound for more than two seconds while an eighth of the cores are idle, or a quarter in a [Rations.Sprint].
 //
 // See journal/decisions/queries/rations.md.
 package ration
@@ -55,22 +55,26 @@ const (
 
 // Rations are one server's. A nil one bounds nothing. It is safe for concurrent use.
 type Rations struct {
-	cores   float64
-	hasIdle func() bool // or nil
-	areOn   atomic.Bool // some share has yet to come back
+	cores          float64
+	idleCores      func() float64 // or nil
+	asked, refused atomic.Int64   // people's queries, since they were counted
+	areOn          atomic.Bool    // some share has yet to come back
 
-	mu        sync.Mutex       // guards the rest, and changes of the above
-	until     [lines]time.Time // when each share will have come back
-	tightened [lines]time.Time
-	owed      [lines]float64 // in seconds of one core
-	paid      time.Time
-	looked    time.Time // at the cores
-	wereIdle  bool
+	mu           sync.Mutex       // guards the rest, and changes of the above
+	until        [lines]time.Time // when each share will have come back
+	tightened    [lines]time.Time
+	owed         [lines]float64 // in seconds of one core
+	paid         time.Time
+	looked       time.Time // at the cores
+	idle         float64   // then
+	counted      time.Time // the refusals
+	failsMany    bool      // then
+	sprintsUntil time.Time
 }
 
-// New returns those of a server with so many cores. hasIdle, which may be nil, reports whether some have been idle since its last call.
-func New(cores int, hasIdle func() bool) *Rations {
-	return &Rations{cores: float64(cores), hasIdle: hasIdle}
+// New returns those of a server with so many cores. idleCores, which may be nil, says how many have been idle since its last call.
+func New(cores int, idleCores func() float64) *Rations {
+	return &Rations{cores: float64(cores), idleCores: idleCores}
 }
 
 // Tighten says that a backlog which shrinks too slowly has just had to wait for cores.
@@ -100,7 +104,7 @@ func (r *Rations) halve(some ...Line) {
 	defer r.mu.Unlock()
 	now := time.Now()
 	r.settle(now)
-	if r.wereIdle {
+	if r.hasIdle(now) {
 		return
 	}
 	for _, line := range some {
@@ -140,15 +144,24 @@ func (r *Rations) settle(now time.Time) (shares [lines]float64) {
 
 // lookAtCores doubles the shares if cores have been idle. The caller holds the lock.
 func (r *Rations) lookAtCores(now time.Time) {
-	if r.hasIdle == nil || now.Sub(r.looked) < halveEvery {
+	if r.idleCores == nil || now.Sub(r.looked) < halveEvery {
 		return
 	}
-	r.looked, r.wereIdle = now, r.hasIdle()
+	r.looked, r.idle = now, r.idleCores()
 	for line := range lines {
-		if r.wereIdle && r.until[line].After(now) {
+		if r.hasIdle(now) && r.until[line].After(now) {
 			r.until[line] = r.until[line].Add(-doubleEvery)
 		}
 	}
+}
+
+// hasIdle wants more in a sprint. Each of an acknowledgement's twenty hops must then find a core at once.
+func (r *Rations) hasIdle(now time.Time) bool {
+	const least, usualShare, sprintShare = 0.4, 1.0 / 8, 1.0 / 4
+	if now.Before(r.sprintsUntil) {
+		return r.idle >= max(least, sprintShare*r.cores)
+	}
+	return r.idle >= max(least, usualShare*r.cores)
 }
 
 func (r *Rations) areOff() bool { return r == nil || !r.areOn.Load() }

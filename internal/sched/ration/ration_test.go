@@ -43,13 +43,13 @@ func TestSharesFallWhileABacklogWaitsAndComeBackByThemselves(t *testing.T) {
 
 func TestNobodyIsRationedBesideIdleCores(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		isIdle := false
-		r := New(1, func() bool { return isIdle })
+		idle := 0.0
+		r := New(1, func() float64 { return idle })
 		coresTaken(t, r, People, true)
 		if r.Share(People) > 0.02 {
 			t.Fatalf("on full cores, people have %.3f of them", r.Share(People))
 		}
-		isIdle = true
+		idle = 0.5
 		for range 20 {
 			r.Tighten()
 			time.Sleep(100 * time.Millisecond)
@@ -95,6 +95,32 @@ func TestOnlyPeopleGiveWayToALongRoundAndOnlyWhileTheyHoldItUp(t *testing.T) {
 			time.Sleep(mostHalvings * doubleEvery)
 			if r.Bounds(People) {
 				t.Error("people still give way to a round that is done")
+			}
+		})
+	}
+}
+
+func TestPeopleGiveWayToAQuickBacklogOnlyIfTheyFailAnyway(t *testing.T) {
+	for _, c := range []struct {
+		refusedOf100 int
+		idle         float64
+		giveWay      bool
+	}{{0, 0.5, false}, {10, 0.5, false}, {30, 0.5, true}, {30, 1.5, true}, {30, 2.5, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			r := New(8, func() float64 { return c.idle })
+			for range 50 {
+				for i := range 100 {
+					r.NoteQuery(i < c.refusedOf100)
+				}
+				r.Sprint()
+				time.Sleep(100 * time.Millisecond)
+			}
+			if r.Bounds(People) != c.giveWay || r.Bounds(LateRules) || r.Bounds(Rounds) {
+				t.Errorf("%+v: people have %.3f of the cores, rules %.3f and rounds %.3f", c, r.Share(People), r.Share(LateRules), r.Share(Rounds))
+			}
+			time.Sleep(mostHalvings * doubleEvery)
+			if r.Bounds(People) {
+				t.Errorf("%+v: people still give way after the backlog", c)
 			}
 		})
 	}

@@ -1,6 +1,7 @@
 package turns
 
 import (
+	"runtime"
 	"syscall"
 	"time"
 
@@ -10,21 +11,26 @@ import (
 // idleTimes are how long the processors that the process may use have been idle, and how long it has run, in seconds.
 // Waits alone cannot show that cores are short: a virtual machine takes long to wake a core that is idle.
 type idleTimes struct {
-	cores      int     // that the process is to use
-	enough     float64 // idle ones
+	cores      int // that the process is to use
 	at         time.Time
 	idle, used float64
 }
 
-// hasIdleCores reports whether enough have been idle since the last call, which the process could have used.
-// It is false where the kernel does not tell.
-func (last *idleTimes) hasIdleCores() bool {
-	now := idleTimes{cores: last.cores, enough: last.enough, at: time.Now(), idle: readIdle(), used: readUsed()}
+// idleCores says how many have been idle since the last call, which the process could have used. It is 0 where the kernel does not tell.
+func (last *idleTimes) idleCores() float64 {
+	now := idleTimes{cores: last.cores, at: time.Now(), idle: readIdle(), used: readUsed()}
 	elapsed := now.at.Sub(last.at).Seconds()
 	idle := min(now.idle-last.idle, float64(now.cores)*elapsed-(now.used-last.used)) / elapsed
-	isFirst := last.at.IsZero()
+	if isFirst := last.at.IsZero(); isFirst {
+		idle = 0
+	}
 	*last = now
-	return !isFirst && idle >= now.enough
+	return idle
+}
+
+// hasIdleCores reports whether that is more than a core.
+func (last *idleTimes) hasIdleCores() bool {
+	return last.idleCores() >= 1+float64(min(last.cores, runtime.NumCPU()))/32
 }
 
 func readIdle() (seconds float64) {

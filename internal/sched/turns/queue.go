@@ -57,9 +57,8 @@ func New(usual, most int, contention func() float64) *Queue {
 func ForProcess() *Queue {
 	cores := runtime.GOMAXPROCS(0)
 	q := New(max(2, (cores+1)/2), max(2, cores-1), new(threadTimes).contention)
-	usable := float64(min(cores, runtime.NumCPU()))
-	q.rations = ration.New(cores, (&idleTimes{cores: cores, enough: max(0.4, usable/8)}).hasIdleCores)
-	q.hasIdle = (&idleTimes{cores: cores, enough: 1 + usable/32}).hasIdleCores
+	q.rations = ration.New(cores, (&idleTimes{cores: cores}).idleCores)
+	q.hasIdle = (&idleTimes{cores: cores}).hasIdleCores
 	return q
 }
 

@@ -139,7 +139,7 @@ func (f *follower) apply(entries []shardlog.Entry) error {
 	if err := f.core.Publish(); err != nil {
 		return fmt.Errorf("cannot publish: %w", err)
 	}
-	f.store.noteBacklog(f.late, f.record.Time, f.gain.isSlow(f.record.Time))
+	f.store.noteBacklog(f.late, f.record.Time, &f.gain)
 	f.late = lateBatches{}
 	f.advanced.Raise()
 	f.handle.advanced.Raise()

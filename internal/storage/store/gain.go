@@ -13,12 +13,14 @@ import (
 type gain struct {
 	followed map[uint64]lastAdvance // by the hashes of their names
 
-	began          int64 // the count of the next three
+	began          int64 // the count of the next five
 	batches        int
 	advanced, took int64 // by their samples' times, and by the cluster's
+	advances, lag  int64 // in all
 
-	wellAt    int64 // when there last was no backlog, or a quick one
-	slowUntil int64
+	wellAt     int64 // when there last was no backlog, or a quick one
+	slowUntil  int64
+	shortUntil int64
 }
 
 // A lastAdvance is a producer's newest sample, and when that was written.
@@ -39,6 +41,8 @@ const (
 	slowAfter = 15_000 / leastPace
 	// slowFor outlasts the quick pace that rations bring about, or they would end themselves.
 	slowFor = 30_000
+	// A backlog is short if it reaches back no further than longestShort. With all the cores it would be over in under a minute.
+	longestShort = 4 * 60_000
 	// followedFor is the pause after which the next late sample is of another backlog.
 	followedFor = 60_000
 )
@@ -56,6 +60,8 @@ func (g *gain) note(b *batch.Batch, written int64) {
 	case isFollowed && newest > last.newest:
 		g.advanced += newest - last.newest
 		g.took += written - last.at
+		g.advances++
+		g.lag += written - newest
 	case isFollowed, len(g.followed) >= mostFollowed:
 		return
 	}
@@ -72,7 +78,10 @@ func (g *gain) count(now int64) {
 	} else if now >= g.wellAt+slowAfter {
 		g.slowUntil = now + slowFor
 	}
-	g.began, g.batches, g.advanced, g.took = now, 0, 0, 0
+	if shrinks := g.advanced > 0 && 2*g.advanced >= 3*g.took; isBacklog && shrinks && g.lag <= g.advances*longestShort {
+		g.shortUntil = now + slowAfter
+	}
+	g.began, g.batches, g.advanced, g.took, g.advances, g.lag = now, 0, 0, 0, 0, 0
 	maps.DeleteFunc(g.followed, func(_ uint64, last lastAdvance) bool { return now > last.at+followedFor })
 	if len(g.followed) == 0 {
 		g.followed = map[uint64]lastAdvance{}
@@ -81,3 +90,6 @@ func (g *gain) count(now int64) {
 
 // isSlow reports whether the backlog has lately come at less than leastPace.
 func (g *gain) isSlow(now int64) bool { return now < g.slowUntil }
+
+// isShort reports whether it is that, and has lately come half as fast again as it was made. Senders that are always late do not.
+func (g *gain) isShort(now int64) bool { return now < g.shortUntil }

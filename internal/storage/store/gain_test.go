@@ -46,3 +46,21 @@ func TestAQuickDrainIsNotSlowForTheLateSendersBeforeIt(t *testing.T) {
 		t.Error("readers still give way, after 5 s of a drain at ten times the live rate")
 	}
 }
+
+func TestABacklogIsShortIfItShrinksAndHasMinutesLeft(t *testing.T) {
+	const start, hosts = 1_800_000_000_000, 100
+	for _, c := range []struct {
+		behind, pace int64
+		isShort      bool
+	}{{20_000, 1, false}, {150_000, 1, false}, {150_000, 2, true}, {900_000, 3, false}} {
+		var g gain
+		for now := int64(start); now <= start+10_000; now += 1000 {
+			for host := range hosts {
+				g.note(&batch.Batch{Producer: fmt.Sprint(host), Samples: batch.Samples{Times: []int64{start - c.behind + c.pace*(now-start)}}}, now)
+			}
+		}
+		if g.isShort(start+10_000) != c.isShort || g.isShort(start+30_000) {
+			t.Errorf("%+v: it is short: %t; 20 s after it: %t", c, g.isShort(start+10_000), g.isShort(start+30_000))
+		}
+	}
+}

@@ -70,13 +70,16 @@ func isLatePiece(h batch.Header, span batch.Span, now int64) bool {
 
 // noteBacklog follows the publication of some such batches at once. If their backlog is slow, readers give way to it.
 // A slow disk or link does not count, since convoys would not help.
-func (s *Store) noteBacklog(late lateBatches, written int64, isSlow bool) {
+func (s *Store) noteBacklog(late lateBatches, written int64, pace *gain) {
 	if late.ofBacklog+late.ofTail <= mostStragglers || !s.pressure.isBacklog(late, now()) {
 		return
 	}
 	if waited := s.cfg.Clock.Now().Sub(time.UnixMilli(written)); waited > promptWait/2 && (s.cfg.Turns.IsCrowded() || s.cfg.Spare.Busy()) {
 		s.pressure.press(now(), waited)
-		if isSlow {
+		if pace.isShort(written) {
+			s.cfg.Turns.Rations().Sprint()
+		}
+		if pace.isSlow(written) {
 			s.cfg.Turns.Rations().Tighten()
 		}
 	}

@@ -21,7 +21,7 @@ A server answered 50 to 120 queries a second, where it had answered 950.
 | Delete the measure of pace | Not built. A quick drain fills the cores, and would take them all from readers |
 | **End the 30 s once the backlog comes at four times the live rate** | Chosen |
 | **Rounds are halved twice less than people, as late rules are** | Chosen. It was not run by itself |
-| Have readers give way to any backlog while they are being refused anyway | Not built. With readers at their least, the whole fleet's acks still took 200 to 400 ms, and its drain as long |
+| Have readers give way to any backlog while they are being refused anyway | Not at first: with readers at their least, acks had still taken 200 to 400 ms. See [the sprint](#the-sprint) |
 
 `vouch_core_share` shows the shares.
 
@@ -45,6 +45,16 @@ The cores are now full. Of 3,100 core-seconds, people's queries take 19%, new st
 - **Acks take 220 to 500 ms, so the dark region comes at a little over twice the live rate.** That is just too quick for rations. Of the waiting submissions, 45% are in the log, 30% wait for other servers and 25% are in line. A follower is busy a tenth of the time.
 - **Rounds are put off for everybody while hosts return.** Mends rise from 50 to 5,000 a second on each server, two thirds of them for panels. We think that most are for the limping region, and did not show it. Rounds of the views that no returning host feeds would spare some.
 - A backlog's changes share an entry of the change log for a second, which can reach back beyond the served position. Panels then mend a step of hosts that they name. That is from reading.
+
+## The sprint
+
+On the storm's day, with quicker acks and gateways, a quarter of the fleet came at 2.1 times the live rate, which is not slow. So nobody was rationed at most looks, each server had half a core idle, and a submit took 100 ms for the rush's 10.
+The backlog lasted over 100 s, and from its 25th second every dashboard failed. After a power cut, with no readers, the same cluster saved twice as many pushes.
+
+People now also give way to a backlog of up to four minutes that comes at 1.5 times the live rate or more, while a fifth of their queries are refused as overloaded. They do so until a quarter of the cores are idle.
+Rules and rounds do not. A bad day on which a tenth were refused at the worst had 2,400 failures, and would have had more in a sprint. Those with a quarter and more had 23,000 and 36,000.
+
+**Why is anything mended for hosts that are catching up?** Of the mends for a server's own readers, half were for rules, which never name them. The rest we did not trace: a query is spared only the groups that it withholds, and only in some shapes.
 
 **A wrong guess:** that applying late samples sets the pace at full size. It does so only where the cores are few.
 

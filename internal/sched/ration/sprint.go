@@ -1,0 +1,44 @@
+package ration
+
+import "time"
+
+// A backlog makes readers dear, and they keep it slow. Once so many are refused that most dashboards fail anyway, the fewest
+// fail if it is soon over. See journal/decisions/queries/rations-and-idle-cores.md.
+
+const (
+	// A dashboard has many panels, so most fail once one query in failingShare does. That is not told from fewer than leastAsked.
+	failingShare, leastAsked = 5, 50
+	countEvery               = time.Second
+)
+
+// NoteQuery follows each of people's.
+func (r *Rations) NoteQuery(wasOverloaded bool) {
+	if r == nil {
+		return
+	}
+	r.asked.Add(1)
+	if wasOverloaded {
+		r.refused.Add(1)
+	}
+}
+
+// Sprint says that a short backlog, which shrinks, has just had to wait for cores. If many of people's queries are being refused, their share halves.
+func (r *Rations) Sprint() {
+	if r != nil && r.beginsSprint() {
+		r.halve(People)
+	}
+}
+
+func (r *Rations) beginsSprint() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	if now.Sub(r.counted) >= countEvery && r.asked.Load() >= leastAsked {
+		r.counted, r.failsMany = now, failingShare*r.refused.Swap(0) >= r.asked.Swap(0)
+	}
+	if isRecent := now.Sub(r.counted) < 2*doubleEvery; !r.failsMany || !isRecent {
+		return false
+	}
+	r.sprintsUntil = now.Add(doubleEvery)
+	return true
+}
