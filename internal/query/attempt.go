@@ -50,8 +50,9 @@ type attempt struct {
 	withheld   results.Withholding
 	unrecalled bool                // coverage asked for more forgotten series than are looked up
 	byValue    results.Withholding // the part that judgeValues has found
-	overlay    Overlay             // nil unless the request's assumption changes some raw sample
-	exchanged  bool                // the assumption has changed what summaries gave
+	picks      picks
+	overlay    Overlay // nil unless the request's assumption changes some raw sample
+	exchanged  bool    // the assumption has changed what summaries gave
 }
 
 func (e *Engine) newAttempt(req Request) *attempt {

@@ -18,12 +18,12 @@ import (
 // judgeValues finds the groups of count_values that lack too much, and the top ones. It comes once the grid is final, and before the
 // attempt takes a slot of the exact path, since the queries that it asks may need one.
 func (a *attempt) judgeValues(ctx context.Context) (err error) {
-	a.byValue, a.topOnes = nil, nil
+	a.byValue, a.topOnes, a.picks = nil, nil, picks{}
 	if a.grid.Len() == 0 || a.req.prefetch || a.query.rules != nil || a.completeness.Count() == 0 {
 		return nil
 	}
 	a.narrow()
-	if err := a.findTopOnes(ctx); err != nil {
+	if err := a.findChoices(ctx); err != nil {
 		return err
 	}
 	rule := a.coverageRule()

@@ -179,7 +179,7 @@ func (a *attempt) readRules(ctx context.Context, expr parser.Expr) (_ parser.Exp
 			return nil, err
 		}
 	}
-	if err := a.findTopOnes(ctx); err != nil {
+	if err := a.findChoices(ctx); err != nil {
 		return nil, err
 	}
 	return rest, a.evaluateAggregations(ctx, aggregations)

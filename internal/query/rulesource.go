@@ -239,11 +239,12 @@ func (a *attempt) judgeRule(ctx context.Context) (*recording.Evidence, error) {
 		if _, err := a.findSent(ctx); err != nil {
 			return nil, err
 		}
-		if err := a.findTopOnes(ctx); err != nil {
+		if err := a.findChoices(ctx); err != nil {
 			return nil, err
 		}
 		found = a.view.Evidence()
 		found.Withheld, _ = a.withheldOf(a.view, lens.MinCoverage)
+		found.Withheld = append(found.Withheld, a.picks.withheld...)
 	} else if err := a.judgeValues(ctx); err != nil {
 		return nil, err
 	} else if a.inReading() {

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -13,33 +14,51 @@ import (
 	"vouch/internal/query/recording"
 )
 
-// findTopOnes evaluates the computed k of each topk and bottomk, if coverage may turn on one. Like judgeValues, it comes before
+// findChoices evaluates what the aggregations that choose among their members do, if coverage may turn on that. Like judgeValues, it comes before
 // the attempt takes a slot of the exact path. A query that reads rules must have its view.
-func (a *attempt) findTopOnes(ctx context.Context) (err error) {
-	a.topOnes = nil
+func (a *attempt) findChoices(ctx context.Context) error {
+	a.topOnes, a.picks = nil, picks{}
 	mayLack := a.evidence.Missing > 0 || (a.view != nil && a.view.HasEvidence())
 	mayWithhold := mayLack && a.req.MinCoverage > 0 && !a.req.prefetch
-	if !mayWithhold || !coverage.HasComputedK(a.query.Expr) {
+	if !mayWithhold {
+		return nil
+	} else if err := a.findTopOnes(ctx); err != nil {
+		return err
+	}
+	return a.findPicks(ctx)
+}
+
+// findTopOnes evaluates the computed k of each topk and bottomk.
+func (a *attempt) findTopOnes(ctx context.Context) error {
+	if !coverage.HasComputedK(a.query.Expr) {
 		return nil
 	}
 	expr, err := engine.Resolve(a.query.Expr, a.req.Grid)
 	if err != nil {
 		return err
 	}
-	a.topOnes, err = coverage.FindTopOnes(expr, a.grid, func(k parser.Expr, g engine.Grid) (promql.Matrix, error) { return a.evaluateK(ctx, k, g) })
+	a.topOnes, err = coverage.FindTopOnes(expr, a.grid, func(k parser.Expr, g engine.Grid) (promql.Matrix, error) {
+		m, err := a.evaluatePart(ctx, k, g)
+		if err == errInCycle {
+			return coverage.AlwaysOne(g), nil
+		}
+		return m, err
+	})
 	return err
 }
 
-// evaluateK returns the values of a part of the query, with nothing withheld.
-func (a *attempt) evaluateK(ctx context.Context, k parser.Expr, g engine.Grid) (promql.Matrix, error) {
+var errInCycle = errors.New("its steps can be read only while their cycle is evaluated")
+
+// evaluatePart returns the values of a part of the query, with nothing withheld.
+func (a *attempt) evaluatePart(ctx context.Context, e parser.Expr, g engine.Grid) (promql.Matrix, error) {
 	if a.query.rules == nil {
-		return a.askAtCut(ctx, k, g)
+		return a.askAtCut(ctx, e, g)
 	}
-	part := a.query.rules.Part(k)
-	if slices.ContainsFunc(slices.Collect(part.Rules), a.reader.InCycleWith) { // Such steps can be read only while the cycle is evaluated.
-		return coverage.AlwaysOne(g), nil
+	part := a.query.rules.Part(e)
+	if slices.ContainsFunc(slices.Collect(part.Rules), a.reader.InCycleWith) {
+		return nil, errInCycle
 	} else if !part.ReadsRules() {
-		return a.askAtCut(ctx, k, g)
+		return a.askAtCut(ctx, e, g)
 	}
 	q, err := a.bindRules(new(atomic.Pointer[Prepared]), part, a.purse())
 	if err != nil {

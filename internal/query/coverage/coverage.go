@@ -26,6 +26,7 @@ type Withheld struct {
 	// Down says that no producer counts against the group any longer, but that it has none left.
 	Down bool `json:",omitempty"`
 
+	lone       bool        // the group has just one producer
 	shortfalls []shortfall // its steps that forgotten series may make good
 }
 

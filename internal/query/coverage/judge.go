@@ -144,10 +144,11 @@ func (group *group) judge(withheld []Withheld, by policy, g engine.Grid, old int
 			continue
 		}
 		if !running || withheld[len(withheld)-1].Down != allDown {
-			running, withheld = true, append(withheld, Withheld{Pattern: group.pattern, From: g.At(at), Coverage: 1, Down: allDown})
+			running, withheld = true, append(withheld, Withheld{Pattern: group.pattern, From: g.At(at), Coverage: 1, Down: allDown, lone: true})
 		}
 		w := &withheld[len(withheld)-1]
 		w.To, w.Coverage = g.At(next-1), min(w.Coverage, share(complete, missing))
+		w.lone = w.lone && complete+missing+down <= 1
 		if g.At(at) <= old && !group.own && !group.blind {
 			steps, _ := runIn(g, batch.Span{From: g.At(at) - 1, To: min(w.To, old)})
 			w.shortfalls = append(w.shortfalls, shortfall{steps, missing})

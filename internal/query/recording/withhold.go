@@ -27,7 +27,7 @@ func (v *View) Withheld(producerLabel string, judge Judge, ones coverage.TopOnes
 		}
 		found, none, seesThrough := v.judgeOperand(e, g, producerLabel, judge)
 		if !seesThrough {
-			carried := v.follow(e, g, false, func(e *Evidence) []coverage.Withheld { return e.Withheld })
+			carried := v.carried(e, g)
 			found = append(found, carried...)
 			none = none || len(carried) > 0 && !v.hasShownSeries(e) && !v.outweighs(e, g, producerLabel, judge)
 		}
@@ -43,6 +43,26 @@ func (v *View) Withheld(producerLabel string, judge Judge, ones coverage.TopOnes
 		})
 	}
 	return withheld, blank || coverage.WithholdsAll(withheld, v.grid)
+}
+
+// carried returns the results of e that are computed from steps that are withheld.
+func (v *View) carried(e parser.Expr, g engine.Grid) []coverage.Withheld {
+	return v.follow(e, g, false, func(e *Evidence) []coverage.Withheld { return e.Withheld })
+}
+
+// Expr returns the resolved expression that the view is of, which must not be changed.
+func (v *View) Expr() parser.Expr { return v.expr }
+
+// WithheldOfPart returns what an aggregation within that lacks by itself, or what the rules behind a selector do.
+func (v *View) WithheldOfPart(e parser.Expr, g engine.Grid, producerLabel string, judge Judge) []coverage.Withheld {
+	if rulebook.SelectorOf(e) != nil {
+		return v.carried(e, g)
+	}
+	found, _, seesThrough := v.judgeOperand(e, g, producerLabel, judge)
+	if !seesThrough {
+		found = append(found, v.carried(e, g)...)
+	}
+	return found
 }
 
 // LacksAsOne is that of package coverage. Pinned steps have no producers to judge.

@@ -117,6 +117,10 @@ func (c *check) checkValues() error {
 			return fmt.Errorf("%v is %v, but the saved samples give %v (found: %t)", p, got, v, ok)
 		}
 	}
+	picks, err := c.picks()
+	if err != nil {
+		return err
+	}
 	sets := map[string]labels.Labels{}
 	for p, v := range want {
 		if _, ok := sets[p.Series]; !ok {
@@ -127,6 +131,11 @@ func (c *check) checkValues() error {
 		_, shown := c.Values[p]
 		if declared := c.declaredWithheld(sets[p.Series], p.T); shown == declared {
 			return fmt.Errorf("%v should be %v; it is shown: %t, and said to be withheld: %t", p, v, shown, declared)
+		}
+		if shown && picks.isPartial(sets[p.Series], p.T, v) {
+			return fmt.Errorf("%v is the value of a total that lacks too many of its producers", p)
+		} else if !shown && picks.mayBePartial(sets[p.Series], p.T, v) {
+			continue
 		}
 		if err := c.checkCoverage(sets[p.Series], p.T, shown); err != nil {
 			return fmt.Errorf("%v: %w", p, err)
