@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"vouch/internal/query/gaps"
 	"vouch/internal/query/ownseries"
 	"vouch/internal/query/recall"
+	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/spread"
 	"vouch/internal/sched/meter"
@@ -98,11 +100,21 @@ func (e *Engine) recorded(ctx context.Context, matchers []*labels.Matcher, start
 		return nil, nil
 	}
 	req := rangeOf(matchers, start, end, options)
-	req.Take = func(_ context.Context, s Snapshot) error {
-		if view := s.a.view; view != nil {
-			over = view.Only
+	if at != nil {
+		req.lens = &recording.Lens{MinCoverage: at.minCoverage, Gaps: at.minCoverage > 0}
+	}
+	req.Take = func(ctx context.Context, s Snapshot) error {
+		view := s.a.view
+		if view == nil {
+			return nil
 		}
-		return nil
+		over = view.Only
+		if at == nil {
+			return nil
+		}
+		sent := &sentSeries{attempt: s.a, ctx: ctx, readers: s.a.shards}
+		err := view.FindOriginals(ctx, sent.any)
+		return cmp.Or(err, sent.err)
 	}
 	_, err = e.Query(ctx, req)
 	return over, err
@@ -153,6 +165,10 @@ func (e *Engine) layers(ctx context.Context, matchers []*labels.Matcher, start, 
 	if e.derived == nil {
 		saved, err = e.lookup(ctx, [][]*labels.Matcher{matchers}, nil, nil, at)
 		return saved, func(saved storage.Queryable) storage.Queryable { return saved }, err
+	}
+	if ownseries.SelectsBuiltin(matchers) && engine.MetricName(matchers) != ownseries.Alerts { // What is sent under such a name could only be forged.
+		own, err := e.alertsOf(at, matchers)
+		return spread.Union{}, func(storage.Queryable) storage.Queryable { return own.Builtin() }, err
 	}
 	withRules, err := e.recorded(ctx, matchers, start, end, at) // Its queries take turns of their own, so it comes first.
 	if err != nil {

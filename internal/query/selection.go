@@ -25,10 +25,13 @@ import (
 type Selection struct {
 	fixed *attempt // that has fixed the cut, and evaluates nothing
 	token string   // of the cut
+
+	minCoverage float64
 }
 
 // Select fixes a cut that has every acknowledged sample of some selectors, unless the token of an earlier one is given.
-func (e *Engine) Select(ctx context.Context, selectors [][]*labels.Matcher, token string) (_ *Selection, err error) {
+// It lacks the steps of recording rules that a query with minCoverage withholds.
+func (e *Engine) Select(ctx context.Context, selectors [][]*labels.Matcher, token string, minCoverage float64) (_ *Selection, err error) {
 	a := e.newAttempt(Request{Options: Options{Cut: token}})
 	a.query = &Prepared{need: needOf(selectors, e.cfg.ProducerLabel)}
 	if e.derived != nil {
@@ -51,7 +54,7 @@ func (e *Engine) Select(ctx context.Context, selectors [][]*labels.Matcher, toke
 		return nil, err
 	}
 	a.cut.Ceiling = min(a.cut.Ceiling, a.cut.Taken)
-	return &Selection{a, a.cut.String()}, nil
+	return &Selection{a, a.cut.String(), minCoverage}, nil
 }
 
 // Explain words an error of reading from the selection. A client that gave no cut only has to retry if that has ended.

@@ -41,7 +41,7 @@ func (c Client) Gaps(ctx context.Context, selector string, from, to int64) (apiv
 	return reply.Data, err
 }
 
-// A Read asks for the samples that there are at a cut, whatever is missing.
+// A Read asks for the samples that there are at a cut, whatever is missing, but for the recorded steps that a query withholds.
 type Read struct {
 	Matchers []*labels.Matcher
 	From, To int64
@@ -58,7 +58,7 @@ func (c Client) Stream(ctx context.Context, r Read, visit func(labels.Labels, []
 		q.Matchers = append(q.Matchers, &prompb.LabelMatcher{Type: kinds[m.Type], Name: m.Name, Value: m.Value})
 	}
 	request, _ := (&prompb.ReadRequest{Queries: []*prompb.Query{q}, AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{prompb.ReadRequest_STREAMED_XOR_CHUNKS}}).Marshal() // It cannot fail.
-	params := url.Values{"min_coverage": {"0"}, "cut": {r.Cut}, "after": {forURL(r.After)}}
+	params := url.Values{"min_coverage": {"0"}, "withheld": {"omit"}, "cut": {r.Cut}, "after": {forURL(r.After)}}
 	return c.watched(ctx, "read?"+params.Encode(), "application/x-protobuf", snappy.Encode(nil, request), func(resp *http.Response, body io.Reader) error {
 		if !readstream.Is(resp) {
 			return Declined{Err: c.unreadable(resp.StatusCode, []byte(resp.Header.Get("Content-Type"))), Status: resp.StatusCode}

@@ -26,7 +26,7 @@ type Withheld struct {
 	// Down says that no producer counts against the group any longer, but that it has none left.
 	Down bool `json:",omitempty"`
 
-	lone       bool        // the group has just one producer
+	lone       bool        // just one producer counts in the group. If all are Down, there is just one outage, and one producer may have several
 	shortfalls []shortfall // its steps that forgotten series may make good
 }
 
@@ -200,9 +200,19 @@ func (r *Rule) spread(top parser.Expr, g engine.Grid, by policy, judge func(*ope
 		}
 		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), cmp.Compare(a.Coverage, b.Coverage), byGroup(a, b))
 	})
-	return slices.CompactFunc(withheld, func(a, b Withheld) bool {
-		return a.From == b.From && a.To == b.To && a.Bare == b.Bare && a.Down == b.Down && a.Pattern.compare(b.Pattern) == 0
-	}), blank
+	kept := withheld[:0]
+	for _, w := range withheld {
+		if last := len(kept) - 1; last >= 0 && isSame(&kept[last], &w) {
+			kept[last].lone = kept[last].lone && w.lone
+		} else {
+			kept = append(kept, w)
+		}
+	}
+	return kept, blank
+}
+
+func isSame(a, b *Withheld) bool {
+	return a.From == b.From && a.To == b.To && a.Bare == b.Bare && a.Down == b.Down && a.Pattern.compare(b.Pattern) == 0
 }
 
 // WithholdsAll reports whether every result is withheld at every step of g.

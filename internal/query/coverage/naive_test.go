@@ -304,7 +304,8 @@ func (d *doubt) judge(withheld []Withheld, least float64, g engine.Grid) []Withh
 			}
 		}
 		for _, a := range d.absentees {
-			if complete == 0 && slices.ContainsFunc(a.excused, func(m [2]int) bool { return m[0] <= at && at <= m[1] }) {
+			here := func(m [2]int) bool { return !elsewhere(m) }
+			if complete == 0 && slices.ContainsFunc(a.excused, here) && !slices.ContainsFunc(a.missing, here) {
 				missing++
 			}
 		}
@@ -316,12 +317,21 @@ func (d *doubt) judge(withheld []Withheld, least float64, g engine.Grid) []Withh
 			continue
 		}
 		if !running || withheld[len(withheld)-1].Down != allDown {
-			running, withheld = true, append(withheld, Withheld{Pattern: unmarked(d.pattern), From: g.At(at), Coverage: 1, Down: allDown})
+			running, withheld = true, append(withheld, Withheld{Pattern: unmarked(d.pattern), From: g.At(at), Coverage: 1, Down: allDown, lone: true})
 		}
 		w := &withheld[len(withheld)-1]
 		w.To, w.Coverage = g.At(edges[i+1]-1), min(w.Coverage, share(complete, missing))
+		w.lone = w.lone && complete+missing <= 1
 	}
 	return withheld
+}
+
+// AsTheTwinKnows takes out whether a group that is down has one outage, since the twin does not count those.
+func AsTheTwinKnows(withheld []Withheld, blank bool) ([]Withheld, bool) {
+	for i := range withheld {
+		withheld[i].lone = withheld[i].lone || withheld[i].Down
+	}
+	return withheld, blank
 }
 
 // former adds to a doubt the producers whose series in it have all ended, while their others go on.

@@ -98,7 +98,7 @@ func FuzzWhatIsWithheldIsThatOfTheNaiveTwin(f *testing.F) {
 				completeness = coverage.Excuse(completeness, coverage.Replacements(completeness, "instance"))
 			}
 			least := []float64{0.9, 0.9, 0.5, 1}[rng.IntN(4)]
-			got, want := fmt.Sprint(p.rule.Withhold(&caches[i%len(caches)], completeness, least, g, nil)), fmt.Sprint(p.rule.NaiveWithhold(completeness, least, g))
+			got, want := fmt.Sprint(coverage.AsTheTwinKnows(p.rule.Withhold(&caches[i%len(caches)], completeness, least, g, nil))), fmt.Sprint(p.rule.NaiveWithhold(completeness, least, g))
 			if got != want {
 				t.Fatalf("%s on %+v with %g:\n got %s\nwant %s", p.expr, g, least, got, want)
 			}

@@ -187,7 +187,7 @@ func TestHostsBehindQueuesAreJudgedAsTheNaiveTwinDoes(t *testing.T) {
 			g.Start = g.End - g.Step*rng.Int64N(20)
 			p.read(t, f.rosters, uint64(rng.IntN(2)), g, 60_000, report)
 			found, blank := p.rule.Withhold(caches[i].In(room), report, 0.9, g, nil)
-			if got, want := fmt.Sprint(found, blank), fmt.Sprint(p.rule.NaiveWithhold(report, 0.9, g)); got != want {
+			if got, want := fmt.Sprint(coverage.AsTheTwinKnows(found, blank)), fmt.Sprint(p.rule.NaiveWithhold(report, 0.9, g)); got != want {
 				t.Fatalf("seed %d: %s on %+v:\n got %s\nwant %s", seed, p.expr, g, got, want)
 			} else if room.Used() > room.Limit {
 				t.Fatalf("seed %d: %d bytes are kept in a room of %d", seed, room.Used(), room.Limit)

@@ -58,24 +58,42 @@ func (rd *read) oldest() int64 {
 
 // fillOriginals gets the results of which what was sent may be copies.
 func (v *View) fillOriginals(ctx context.Context) error {
-	wasArchived := func(p part) bool {
-		hasPoints := slices.ContainsFunc(p.pieces, func(piece tile.Piece) bool { return len(piece.Series) > 0 })
-		return p.rule.Sent && (hasPoints || slices.ContainsFunc(p.pinned, func(b pinnedBlock) bool { return len(b.Sent) > 0 }))
-	}
 	for _, rd := range v.reads {
-		if rd == nil || engine.TakesAnyName(rd.Use.Matchers) || !rd.sent && !slices.ContainsFunc(rd.parts, wasArchived) {
+		if rd == nil || engine.TakesAnyName(rd.Use.Matchers) || !rd.sent && !slices.ContainsFunc(rd.parts, part.wasArchived) {
 			continue
 		}
-		rd.originals = slices.DeleteFunc(v.partsOf(rd, copyLag), func(p part) bool { return p.rule.Sent })
-		for i := range rd.originals {
-			if err := v.open(ctx, rd, &rd.originals[i], false); err != nil {
-				return err
-			} else if err := v.fill(ctx, rd, &rd.originals[i], true); err != nil {
-				return err
-			}
+		if err := v.fillOriginalsOf(ctx, rd, func(*rulebook.Rule) bool { return true }); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (v *View) fillOriginalsOf(ctx context.Context, rd *read, wanted func(*rulebook.Rule) bool) error {
+	rd.originals = slices.DeleteFunc(v.partsOf(rd, copyLag), func(p part) bool { return p.rule.Sent || !wanted(p.rule) })
+	for i := range rd.originals {
+		if err := v.open(ctx, rd, &rd.originals[i], false); err != nil {
+			return err
+		} else if err := v.fill(ctx, rd, &rd.originals[i], true); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// wasArchived reports whether it has points of what was sent.
+func (p part) wasArchived() bool {
+	hasPoints := slices.ContainsFunc(p.pieces, func(piece tile.Piece) bool { return len(piece.Series) > 0 })
+	return p.rule.Sent && (hasPoints || slices.ContainsFunc(p.pinned, func(b pinnedBlock) bool { return len(b.Sent) > 0 }))
+}
+
+func byName(all []*selected) map[string][]*selected {
+	named := map[string][]*selected{}
+	for _, s := range all {
+		name := s.Labels().Get(model.MetricNameLabel)
+		named[name] = append(named[name], s)
+	}
+	return named
 }
 
 // addSaved adds to the rules' series those that were sent under their names, and returns the others apart.
@@ -120,11 +138,7 @@ func (v *View) withoutCopies(rd *read, all, originals []*selected) (kept []*sele
 	if !slices.ContainsFunc(all, (*selected).onlySent) || engine.TakesAnyName(rd.Use.Matchers) {
 		return all, nil
 	}
-	results := map[string][]*selected{}
-	for _, s := range originals {
-		name := s.Labels().Get(model.MetricNameLabel)
-		results[name] = append(results[name], s)
-	}
+	results := byName(originals)
 	var sent []*selected
 	for _, s := range all {
 		if s.onlySent() {

@@ -117,7 +117,9 @@ func (q *querier) Select(ctx context.Context, sorted bool, hints *storage.Select
 			return storage.ErrSeriesSet(err)
 		}
 	}
-	if q.only == nil { // An export has no warnings, so it must leave nothing out.
+	if q.only != nil {
+		rd.cutCopies(own, originals)
+	} else {
 		var err error
 		if own, err = q.view.withoutCopies(rd, own, originals); err != nil {
 			return storage.ErrSeriesSet(err)

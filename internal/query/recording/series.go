@@ -29,6 +29,7 @@ type selected struct {
 	saved    storage.Series  // nil unless samples were sent with the same labels
 	earlier  int64           // see findEarlier; 0 if it has none
 	mask     *mask           // nil unless it may be a copy
+	copied   sight           // the same on a way out; see cutCopies
 }
 
 // A run is a series' points in one piece.
@@ -118,6 +119,8 @@ func (s *selected) Iterator(chunkenc.Iterator) chunkenc.Iterator {
 		return failedIterator{chunkenc.NewNopIterator(), err}
 	} else if s.mask != nil {
 		points = s.mask.cover(s.read, points)
+	} else if s.copied != nil {
+		points = s.copied.without(points)
 	}
 	return iterate(points)
 }

@@ -62,7 +62,7 @@ func (a *handler) federate(ctx context.Context, c *call.Call, b *dispatch.Backen
 		selectors[i] = c.Team().Narrow(selectors[i])
 	}
 	through := min(now, int64(math.Round(counted.Certificate.Watermark*1000)))
-	samples, err := newestSamples(ctx, b.Engine, selectors, counted.Certificate.Cut, through)
+	samples, err := newestSamples(ctx, b.Engine, selectors, counted.Certificate.Cut, through, options.MinCoverage)
 	if err != nil {
 		return err
 	}
@@ -77,8 +77,8 @@ func (a *handler) federate(ctx context.Context, c *call.Call, b *dispatch.Backen
 }
 
 // newestSamples returns what instant selectors would see at a time, with the samples' own timestamps. A series may come twice.
-func newestSamples(ctx context.Context, e *query.Engine, selectors [][]*labels.Matcher, cut string, through int64) (all promql.Vector, _ error) {
-	at, err := e.Select(ctx, selectors, cut)
+func newestSamples(ctx context.Context, e *query.Engine, selectors [][]*labels.Matcher, cut string, through int64, minCoverage float64) (all promql.Vector, _ error) {
+	at, err := e.Select(ctx, selectors, cut, minCoverage)
 	if err != nil {
 		return nil, retryIfExpired(err)
 	}

@@ -30,7 +30,7 @@ func (a *handler) serveGaps(ctx context.Context, c *call.Call, e *query.Engine) 
 	if err != nil {
 		return err
 	}
-	at, err := e.Select(ctx, [][]*labels.Matcher{matchers}, p.Get("cut"))
+	at, err := e.Select(ctx, [][]*labels.Matcher{matchers}, p.Get("cut"), 0)
 	if err != nil {
 		return err
 	}

@@ -3,10 +3,7 @@ package promapi
 import (
 	"context"
 	"errors"
-	"fmt"
-	"log/slog"
 	"net/http/httptest"
-	"net/url"
 	"slices"
 	"strings"
 	"testing"
@@ -16,111 +13,16 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 
-	"vouch/internal/clock"
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
-	"vouch/internal/ruler"
-	"vouch/internal/ruler/evaluate"
-	"vouch/internal/ruler/rule"
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
-	"vouch/internal/server/querylog"
 	"vouch/internal/team"
 	"vouch/internal/wire/batch"
 	"vouch/tools/testkit"
 )
 
 // These tests show open bugs in which another way out gives what no query would.
-
-// A site is a server with one recording rule, total, of twelve depots that have three hosts each.
-type site struct {
-	*querytest.Rig
-	dispatch.Node // has only Backend
-	t             *testing.T
-}
-
-func (s site) Backend() *dispatch.Backend {
-	return &dispatch.Backend{Engine: s.Engine, Ruler: new(ruler.Ruler)}
-}
-
-// newSite also gets some more series throughout, and has lacked so many hosts for 90 s.
-func newSite(t *testing.T, more string, dark int) site {
-	s := site{Rig: querytest.New(t, 1, querytest.Epoch), t: t}
-	file, err := rule.Parse([]byte(`groups: [{name: g, rules: [{record: total, expr: 'sum by (depot) (last_over_time(load[20s]))'}]}]`))
-	if err == nil {
-		_, err = ruler.Simulate(t.Context(), ruler.Config{Engine: s.Engine, Options: query.Defaults()}, map[string]rule.File{"f": file}, labels.EmptyLabels(), evaluate.Shift{})
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	for round := range 12 {
-		var text strings.Builder
-		for h := dark * (round / 6); h < 36; h++ {
-			fmt.Fprintf(&text, "load{instance='h%d',depot='d%d',site='north'} 10\n", h, h/3)
-		}
-		s.Advance(15 * time.Second)
-		s.Push(querytest.Series(t, s.Now(), 0, text.String()+more)...)
-	}
-	return s
-}
-
-// results is how many a query has.
-func (s site) results(expr string) int {
-	a, err := s.Ask(expr, querytest.At(s.Now()))
-	if err != nil {
-		s.t.Fatal(err)
-	}
-	return len(querytest.Flatten(a.Value))
-}
-
-func (s site) federate(match string) (page string, _ error) {
-	stopped := clock.NewServer("a", func() (wall, monotonic time.Duration) { return time.Duration(s.Now()) * time.Millisecond, 0 })
-	stopped.Steer(1)
-	a := &handler{defaults: query.Defaults(), Dispatcher: &dispatch.Dispatcher{Config: dispatch.Config{Node: s, Clock: stopped, QueryLog: querylog.New(slog.New(slog.DiscardHandler), time.Hour)}}}
-	w := httptest.NewRecorder()
-	err := a.federate(s.t.Context(), call.New(w, httptest.NewRequest("GET", "/?match[]="+url.QueryEscape(match), nil)), s.Backend())
-	return w.Body.String(), err
-}
-
-// federated is how many series of a metric a scrape gets.
-func (s site) federated(metric string) int {
-	page, err := s.federate(metric)
-	if err != nil {
-		s.t.Fatal(err)
-	}
-	return strings.Count(page, "\n"+metric+"{")
-}
-
-func TestNoWayOutHasACopyBesideItsRulesResult(t *testing.T) {
-	s := newSite(t, `total{depot="d0",site="north"} 30`, 0)
-	if n := s.results(`total`); n != 12 {
-		t.Fatalf("a query has %d totals", n)
-	}
-	reply, _, err := readFrom(t, s.Rig, "", &prompb.Query{EndTimestampMs: s.Now(), Matchers: []*prompb.LabelMatcher{{Name: "__name__", Value: "total"}}})
-	if err != nil {
-		t.Fatal(err)
-	}
-	for way, n := range map[string]int{"/federate": s.federated("total"), "remote read": len(reply.Results[0].Timeseries)} {
-		testkit.KnownIssue(t, "the-ways-out-count-a-recorded-name-twice", testkit.SymptomIf(n > 12, "%s has %d totals of 12 depots", way, n))
-	}
-}
-
-func TestFederationHasNoTotalThatAQueryWithholds(t *testing.T) {
-	s := newSite(t, "", 2)
-	if n := s.results(`total`); n != 11 {
-		t.Fatalf("a query has %d totals", n)
-	}
-	page, _ := s.federate("total") // A refusal would do.
-	testkit.KnownIssue(t, "federation-gives-a-withheld-total", testkit.SymptomIf(strings.Contains(page, `depot="d0"`), "it has the dark depot's"))
-}
-
-func TestFederationHasTheClustersOwnSeries(t *testing.T) {
-	s := newSite(t, "", 1)
-	if s.results(`vouch_producer_absent`) == 0 {
-		t.Fatal("a query has no absent host")
-	}
-	testkit.KnownIssue(t, "federation-lacks-own-series", testkit.SymptomIf(s.federated("vouch_producer_absent") == 0, "it has no absent host"))
-}
 
 func TestFederationTakesASelectorThatMatchesEverything(t *testing.T) {
 	s := newSite(t, "", 0)

@@ -116,6 +116,10 @@ func (a *handler) fixRead(ctx context.Context, c *call.Call, e *query.Engine, pa
 	options := a.defaults
 	options.MaxStaleness = call.Param(&p, "max_staleness", options.MaxStaleness, apiv1.ParseDuration)
 	options.MinCoverage = call.Param(&p, "min_coverage", options.MinCoverage, parseShare)
+	ofRules := options.MinCoverage
+	if p.Get("withheld") == "omit" { // An export wants no refusal, and no partial total either.
+		ofRules = max(ofRules, a.defaults.MinCoverage)
+	}
 	if p.Err != nil || len(parts) == 0 {
 		return nil, nil, p.Err
 	}
@@ -123,7 +127,7 @@ func (a *handler) fixRead(ctx context.Context, c *call.Call, e *query.Engine, pa
 	for _, part := range parts {
 		selectors = append(selectors, part.matchers)
 	}
-	at, err := e.Select(ctx, selectors, p.Get("cut"))
+	at, err := e.Select(ctx, selectors, p.Get("cut"), ofRules)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -1,0 +1,149 @@
+package promapi
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/prompb"
+
+	"vouch/internal/clock"
+	"vouch/internal/query"
+	"vouch/internal/query/querytest"
+	"vouch/internal/ruler"
+	"vouch/internal/ruler/evaluate"
+	"vouch/internal/ruler/rule"
+	"vouch/internal/server/api/call"
+	"vouch/internal/server/api/dispatch"
+	"vouch/internal/server/querylog"
+)
+
+// A site is a server with one recording rule, total, of twelve depots that have three hosts each.
+type site struct {
+	*querytest.Rig
+	dispatch.Node // has only Backend
+	t             *testing.T
+}
+
+func (s site) Backend() *dispatch.Backend {
+	return &dispatch.Backend{Engine: s.Engine, Ruler: new(ruler.Ruler)}
+}
+
+// newSite also gets some more series throughout, and has lacked so many hosts for 90 s.
+func newSite(t *testing.T, more string, dark int) site {
+	s := site{Rig: querytest.New(t, 1, querytest.Epoch), t: t}
+	file, err := rule.Parse([]byte(`groups: [{name: g, rules: [{record: total, expr: 'sum by (depot) (last_over_time(load[20s]))'}]}]`))
+	if err == nil {
+		_, err = ruler.Simulate(t.Context(), ruler.Config{Engine: s.Engine, Options: query.Defaults()}, map[string]rule.File{"f": file}, labels.EmptyLabels(), evaluate.Shift{})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for round := range 12 {
+		var text strings.Builder
+		for h := dark * (round / 6); h < 36; h++ {
+			fmt.Fprintf(&text, "load{instance='h%d',depot='d%d',site='north'} 10\n", h, h/3)
+		}
+		s.Advance(15 * time.Second)
+		s.Push(querytest.Series(t, s.Now(), 0, text.String()+more)...)
+	}
+	return s
+}
+
+// results is how many a query has.
+func (s site) results(expr string) int {
+	a, err := s.Ask(expr, querytest.At(s.Now()))
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return len(querytest.Flatten(a.Value))
+}
+
+func (s site) federate(match string) (page string, _ error) {
+	stopped := clock.NewServer("a", func() (wall, monotonic time.Duration) { return time.Duration(s.Now()) * time.Millisecond, 0 })
+	stopped.Steer(1)
+	a := &handler{defaults: query.Defaults(), Dispatcher: &dispatch.Dispatcher{Config: dispatch.Config{Node: s, Clock: stopped, QueryLog: querylog.New(slog.New(slog.DiscardHandler), time.Hour)}}}
+	w := httptest.NewRecorder()
+	err := a.federate(s.t.Context(), call.New(w, httptest.NewRequest("GET", "/?match[]="+url.QueryEscape(match), nil)), s.Backend())
+	return w.Body.String(), err
+}
+
+// federated is how many series of a metric a scrape gets.
+func (s site) federated(metric string) int {
+	page, err := s.federate(metric)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return strings.Count(page, "\n"+metric+"{")
+}
+
+// read returns the values that a remote read has of a metric at the last push, by their series.
+func (s site) read(params, metric string, matchers ...*prompb.LabelMatcher) map[string]float64 {
+	reply, _, err := readFrom(s.t, s.Rig, params, &prompb.Query{EndTimestampMs: s.Now(), Matchers: matchers})
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	found := map[string]float64{}
+	for _, series := range reply.Results[0].Timeseries {
+		l, last := series.ToLabels(new(labels.ScratchBuilder), nil), series.Samples[len(series.Samples)-1]
+		if l.Get("__name__") == metric && !value.IsStaleNaN(last.Value) {
+			found[l.String()] = last.Value
+		}
+	}
+	return found
+}
+
+func named(metric string) *prompb.LabelMatcher {
+	return &prompb.LabelMatcher{Name: "__name__", Value: metric}
+}
+
+var anyName = &prompb.LabelMatcher{Type: prompb.LabelMatcher_NEQ, Name: "__name__"}
+
+// The second series that is sent is of a depot which the rule lacks, and so is no copy.
+func TestNoWayOutHasACopyBesideItsRulesResult(t *testing.T) {
+	s := newSite(t, "total{depot='d0',site='north'} 30\ntotal{depot='far',site='south'} 7", 0)
+	all, _ := s.federate(`{depot!=""}`)
+	for way, n := range map[string]int{
+		"a query": s.results(`total`), "/federate": s.federated("total"), "/federate of any name": strings.Count(all, "\ntotal{"),
+		"remote read": len(s.read("", "total", named("total"))), "remote read of any name": len(s.read("", "total", anyName)),
+	} {
+		if n != 13 {
+			t.Errorf("%s has %d totals of 13 depots", way, n)
+		}
+	}
+	if sent := s.read("", "total", named("total"), &prompb.LabelMatcher{Name: "__sent__"}); len(sent) != 2 {
+		t.Errorf("what was sent is %v", sent)
+	}
+}
+
+func TestNoWayOutHasATotalThatAQueryWithholds(t *testing.T) {
+	s := newSite(t, "", 2)
+	const ofExport = "min_coverage=0&withheld=omit"
+	for way, n := range map[string]int{
+		"a query": s.results(`total`), "/federate": s.federated("total"),
+		"an export": len(s.read(ofExport, "total", named("total"))), "an export of all": len(s.read(ofExport, "total", anyName)),
+	} {
+		if n != 11 {
+			t.Errorf("%s has %d totals, though one of 12 depots is dark", way, n)
+		}
+	}
+	if all := s.read("min_coverage=0", "total", named("total")); len(all) != 12 {
+		t.Errorf("with nothing withheld, a read has %v", all)
+	}
+}
+
+func TestTheWaysOutHaveTheClustersOwnSeries(t *testing.T) {
+	s := newSite(t, `vouch_producer_absent{instance="forger"} 1`, 1)
+	for _, metric := range []string{"vouch_producer_absent", "vouch_producer_up"} {
+		asked, scraped, read := s.results(metric), s.federated(metric), len(s.read("min_coverage=0", metric, named(metric)))
+		if asked == 0 || scraped != asked || read != asked {
+			t.Errorf("%s has %d series in a query, %d in a scrape and %d in a read", metric, asked, scraped, read)
+		}
+	}
+}
