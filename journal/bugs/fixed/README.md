@@ -407,6 +407,7 @@
 - [A pushed target with `honor_labels` that failed at a new address was clean](completeness/pushgateway-failure-at-a-new-address.md)
 - [A Pushgateway's failure was clean if its up and its markers went through different gateways](completeness/pushgateway-failure-through-two-gateways.md)
 - [A failed scrape of a Pushgateway was clean](completeness/pushgateway-failure.md)
+- [A ranking or an extreme shows a group that lacks its hosts](completeness/rankings-show-a-dark-group.md)
 - [The count of a summed rate of a gauge histogram differed from Prometheus's](completeness/rate-of-a-gauge-histogram.md)
 - [A sample that was too old was named for minutes after the next had been saved](completeness/refused-sample-outlasted-the-next.md)
 - [Series that a limit refused withheld groups that have no samples](completeness/refused-series-withhold-empty-groups.md)
@@ -677,6 +678,7 @@
 - [A long graph of new series took a server far past its memory](queries/empty-steps-took-memory.md)
 - [`explain` promised summaries that never answered](queries/explain-promised-summaries.md)
 - [`explain` promised summaries that another server had given up](queries/explain-through-mirrors.md)
+- [`/federate` lacks the cluster's own series](queries/federation-lacks-own-series.md)
 - [A query for the future, or for an old cut with no `time`, was misread](queries/future-instants-are-misread.md)
 - [Connections that declared a body and sent none kept out every writer](queries/idle-uploads-keep-out-writers.md)
 - [A late sender's ending series made every query stale](queries/late-sender-held-the-seal.md)
@@ -728,6 +730,7 @@
 - [A jump of the clocks expired the archives of recording rules](recording-rules/archives-expired-by-a-jump.md)
 - [An archive missed an import after a restart, and had one interval for all the rules of its name](recording-rules/archives-miss-some-steps.md)
 - [One failing step stopped an archive, and took sound steps with it](recording-rules/failed-step-stops-archive.md)
+- [`/federate` gives a recorded total that a query withholds](recording-rules/federation-gives-a-withheld-total.md)
 - [Lookups lacked the recorded series that had been brief](recording-rules/lookups-lack-recorded-series.md)
 - [Deleting a rule dropped its archive, if a namesake had a shorter retention](recording-rules/namesake-drops-archive.md)
 - [If one of several rules of an archived name is deleted, its last steps are left out of clean answers](recording-rules/one-of-a-names-rules-is-deleted.md)
@@ -741,6 +744,7 @@
 - [Some reads are clean and too short](recording-rules/some-reads-are-clean-and-short.md)
 - [Steps expired before they were archived](recording-rules/steps-expired-before-they-were-archived.md)
 - [The steps of a deleted rule that had yet to be archived were empty, and not withheld](recording-rules/the-last-steps-of-a-deleted-rule-were-empty.md)
+- [Federation, remote read and exports count a recorded name twice](recording-rules/the-ways-out-count-a-recorded-name-twice.md)
 
 ## replication
 
