@@ -26,7 +26,7 @@ func (a *attempt) findPicks(ctx context.Context) (err error) {
 	}
 	p := coverage.Picker{ProducerLabel: a.cfg.ProducerLabel, Evaluate: func(part parser.Expr, g engine.Grid) (promql.Matrix, bool, error) {
 		m, err := a.evaluatePart(ctx, part, g)
-		if refused, ok := errors.AsType[*refusal.Error](err); ok && refused.Reason == refusal.Unplanned || err == errInCycle {
+		if refused, ok := errors.AsType[*refusal.Error](err); (ok && refused.Reason == refusal.Unplanned) || err == errInCycle {
 			return nil, false, nil
 		} else if err != nil {
 			return nil, false, err

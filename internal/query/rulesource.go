@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
+	"vouch/internal/query/coverage"
 	"vouch/internal/query/cut"
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/rulebook"
@@ -244,7 +245,7 @@ func (a *attempt) judgeRule(ctx context.Context) (*recording.Evidence, error) {
 		}
 		found = a.view.Evidence()
 		found.Withheld, _ = a.withheldOf(a.view, lens.MinCoverage)
-		found.Withheld = append(found.Withheld, a.picks.withheld...)
+		found.Withheld = coverage.With(found.Withheld, a.picks.withheld, a.grid.Step)
 	} else if err := a.judgeValues(ctx); err != nil {
 		return nil, err
 	} else if a.inReading() {

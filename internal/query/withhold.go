@@ -22,14 +22,14 @@ func (a *attempt) decideCoverage() (blank bool) {
 	a.withheld = nil
 	if a.view != nil && a.req.MinCoverage > 0 {
 		a.withheld, blank = a.withheldOf(a.view, a.req.MinCoverage)
-		a.withheld = append(append(a.withheld, a.viewed.Lacking...), a.picks.withheld...)
+		a.withheld = coverage.With(append(a.withheld, a.viewed.Lacking...), a.picks.withheld, a.grid.Step)
 		return blank || a.picks.blank || len(a.viewed.Lacking) > 0
 	}
 	if a.evidence.Missing == 0 || a.req.MinCoverage == 0 {
 		return false
 	}
 	a.withheld, blank = a.withholdByRoster()
-	a.withheld = append(append(a.withheld, a.byValue...), a.picks.withheld...)
+	a.withheld = coverage.With(append(a.withheld, a.byValue...), a.picks.withheld, a.grid.Step)
 	return blank || a.picks.blank || len(a.byValue) > 0
 }
 

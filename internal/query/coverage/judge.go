@@ -148,7 +148,8 @@ func (group *group) judge(withheld []Withheld, by policy, g engine.Grid, old int
 		}
 		w := &withheld[len(withheld)-1]
 		w.To, w.Coverage = g.At(next-1), min(w.Coverage, share(complete, missing))
-		w.lone = w.lone && complete+missing <= 1 && (!allDown || down == 1)
+		several := complete+missing > 1 || (allDown && down > 1)
+		w.lone = w.lone && !several
 		if g.At(at) <= old && !group.own && !group.blind {
 			steps, _ := runIn(g, batch.Span{From: g.At(at) - 1, To: min(w.To, old)})
 			w.shortfalls = append(w.shortfalls, shortfall{steps, missing})

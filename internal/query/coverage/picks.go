@@ -39,7 +39,7 @@ func MayPickTotals(e parser.Expr, producerLabel string) bool {
 		if isPicked && mayBeTotal(e, producerLabel) {
 			return true
 		}
-		isPicked = pickerOf(e) != nil || isPicked && !judged(e)
+		isPicked = pickerOf(e) != nil || (isPicked && !judged(e))
 		return slices.ContainsFunc(children(e), func(child parser.Expr) bool { return has(child, isPicked) })
 	}
 	return has(e, false)
@@ -47,7 +47,7 @@ func MayPickTotals(e parser.Expr, producerLabel string) bool {
 
 // pickerOf returns nil unless e is an aggregation that picks.
 func pickerOf(e parser.Expr) *parser.AggregateExpr {
-	if a, ok := e.(*parser.AggregateExpr); ok && (a.Op == parser.MIN || a.Op == parser.MAX || a.Op == parser.QUANTILE) {
+	if a, ok := e.(*parser.AggregateExpr); ok && slices.Contains([]parser.ItemType{parser.MIN, parser.MAX, parser.QUANTILE}, a.Op) {
 		return a
 	}
 	return rankingOf(e)
@@ -110,7 +110,8 @@ func (p *Picker) doubtful(a *parser.AggregateExpr, g engine.Grid, outermost bool
 		return slices.DeleteFunc(p.Judge(e, g), isOfOne), true
 	}}
 	members := append(totals.climb(a.Expr, g), p.picked(a.Expr, g, false)...)
-	if len(members) == 0 || !outermost || !merges(a) && literalK(a) == nil {
+	isJudgedWhole := outermost && (merges(a) || literalK(a) != nil)
+	if len(members) == 0 || !isJudgedWhole {
 		return members
 	}
 	// Nothing need be evaluated for a group that lacks too much as a whole.
@@ -119,7 +120,9 @@ func (p *Picker) doubtful(a *parser.AggregateExpr, g engine.Grid, outermost bool
 		own := group(w.Pattern)
 		whole.Covering(labels.New(own...), func(all Withheld) {
 			isKnown := !slices.ContainsFunc(all.Pattern, func(l labels.Label) bool { return !slices.Contains(own, l) })
-			hidden = hidden || isKnown && all.From <= w.From && w.To <= all.To
+			if isKnown && all.From <= w.From && w.To <= all.To {
+				hidden = true
+			}
 		})
 		return hidden
 	})
@@ -147,7 +150,7 @@ func (p *Picker) take(a *parser.AggregateExpr, doubtful []Withheld, g engine.Gri
 	} else {
 		found = doubtfulPoints(members, NewIndex(doubtful))
 	}
-	p.merged = p.merged || merges(a) && len(found) > 0
+	p.merged = p.merged || (merges(a) && len(found) > 0)
 	return joinRuns(found, g.Step)
 }
 
@@ -259,6 +262,14 @@ func doubtAt(all []candidate, share float64, skipsNaN bool) *Withheld {
 		}
 	}
 	return nil
+}
+
+// With adds what a Picker has found to what else is withheld, of which it may repeat some.
+func With(withheld, picked []Withheld, step int64) []Withheld {
+	if len(picked) == 0 {
+		return withheld
+	}
+	return joinRuns(slices.Concat(withheld, picked), step)
 }
 
 // WithholdPart is Withhold for an aggregation within the query.
