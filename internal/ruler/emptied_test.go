@@ -3,6 +3,7 @@ package ruler
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -42,6 +43,25 @@ func short(workers []worker, step int) bool {
 		return missing+down > 0
 	}
 	return missing > 1 && float64(complete)/float64(complete+missing) < 0.9
+}
+
+// picksShort reports whether the queue with the greatest total, times a sign, has several workers and is short. Another may tie with it.
+func picksShort(workers []worker, step, sign int) (is, ties bool) {
+	const lookbackSteps = 20
+	totals, members := map[int]int{}, map[int][]worker{}
+	for i, w := range workers {
+		members[w.queue] = append(members[w.queue], w)
+		lingers := !w.fails && step < w.last+lookbackSteps
+		if w.last == 0 || step <= w.last || lingers {
+			totals[w.queue] += sign * (1 + i)
+		}
+	}
+	queues := slices.SortedFunc(maps.Keys(totals), func(a, b int) int { return totals[b] - totals[a] })
+	if len(queues) == 0 {
+		return false, false
+	}
+	picked := members[queues[0]]
+	return len(picked) > 1 && short(picked, step), len(queues) > 1 && totals[queues[0]] == totals[queues[1]]
 }
 
 // Each form is asked of saved series and of a recorded name, from both sources, at an instant and over a range.
@@ -88,6 +108,11 @@ func FuzzWhatIsMissingIsNeitherEmptyNorZero(f *testing.F) {
 			{`vector(scalar(F))`, ofFirst, 1}, {`vector(1) unless on () (F < 0)`, ofFirst, 1},
 			{`busiest`, asOne, 1}, {`filled`, emptied, 1}, {`backlog`, emptied, 0}, {`sum(backlog) or vector(0)`, asOne, 1},
 		}
+		// Where these pick a short queue, one number is refused, and a ranking is left empty.
+		picking := map[string]struct {
+			sign      int
+			isRanking bool
+		}{`max(Q)`: {1, false}, `vector(scalar(topk(1, Q)))`: {1, false}, `topk(1, Q)`: {1, true}, `busiest`: {1, true}, `bottomk(1, Q) * 2`: {-1, true}}
 		spellings := []*strings.Replacer{
 			strings.NewReplacer("Q", `sum by (queue) (x)`, "F", `sum by (queue) (x{queue="0"})`),
 			strings.NewReplacer("Q", `queued`, "F", `queued{queue="0"}`),
@@ -124,14 +149,25 @@ func FuzzWhatIsMissingIsNeitherEmptyNorZero(f *testing.F) {
 			}
 			d.Backfill()
 			for _, form := range forms {
+				isRefused, results := form.refused(step), form.results
+				if p, picks := picking[form.expr]; picks && !isRefused {
+					switch isShort, ties := picksShort(workers, step, p.sign); {
+					case ties:
+						continue
+					case isShort && p.isRanking:
+						results = 0
+					case isShort:
+						isRefused = true
+					}
+				}
 				for _, spelling := range spellings {
 					for _, g := range []engine.Grid{querytest.At(d.Now()), {Start: d.Now() - queueStep, End: d.Now(), Step: queueStep}} {
 						for _, source := range []certificate.Source{certificate.Auto, certificate.Exact} {
 							expr := spelling.Replace(form.expr)
 							a, err := d.Ask(expr, g, querytest.From(source))
-							if refused := a.Certificate.Refused == refusal.Incomplete; refused != form.refused(step) || err != nil && !refused {
+							if refused := a.Certificate.Refused == refusal.Incomplete; refused != isRefused || err != nil && !refused {
 								t.Errorf("step %d: %s from %s on %v is %v, %v", step, expr, source, g, a.Value, err)
-							} else if n := len(engine.ToMatrix(a.Value)); !refused && n != form.results {
+							} else if n := len(engine.ToMatrix(a.Value)); !refused && n != results {
 								t.Errorf("step %d: %s from %s on %v has %d results: %v", step, expr, source, g, n, a.Value)
 							}
 							cached, _ := d.Ask(expr, g, querytest.From(source), func(r *query.Request) { r.Encode = []byte{} })

@@ -19,3 +19,4 @@ The naive twin found that, and turned out itself to count a replaced host twice 
 **Not covered.** A sum over a recorded `bottomk(1, …)` is judged on all the producers behind it, since coverage sees through the rule without its values.
 
 **Test.** `TestNoRankingShowsAGroupThatIsWithheldByItself` in `internal/query`, and `tools/sim/testdata/partial_totals.txt`. The judge and the simulator's oracle work out which member is picked, and check both showing and withholding.
+`FuzzWhatIsMissingIsNeitherEmptyNorZero` had demanded that a dark queue be picked. It now works out which is, and demands that a short one is not shown.
