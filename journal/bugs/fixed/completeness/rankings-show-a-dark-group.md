@@ -10,7 +10,16 @@
 and withholds the points whose value only such totals have. An outermost ranking needs no values, since its results have their members' labels. Nor does a group that lacks too much as a whole.
 
 **Cost.** Only while a producer is missing: a walk of the query's tree, and for a query that picks among totals, a count of those totals' producers. While one of them is withheld, its operand is evaluated a second time for those steps,
-past the results cache. That was not timed. `topk(1, …)` lists a dark total as withheld, picked or not, as `topk(2, …)` does.
+past the results cache. With 2,000 hosts in 200 depots, one of them dark, a cached refresh of 15 minutes took, in three alternate runs without and with the fix:
+
+| of the depots' sums | without, µs | with, µs |
+| --- | --- | --- |
+| themselves | 250, 174, 246 | 248, 227, 241 |
+| `topk(5, …)` | 23, 15, 29 | 25, 26, 25 |
+| `topk(1, …)` | 10, 9, 17 | 15, 15, 23 |
+| `max` | 9, 8, 15 | 1,184, 1,292, 1,265 |
+
+`topk(1, …)` lists a dark total as withheld, picked or not, as `topk(2, …)` does.
 Past eight evaluations, in a cycle of rules, or if `source=summary` cannot give the members, the result is withheld whatever it picks.
 
 **What failed.** Counting the producers that are down, to tell a group of one: the count is of outages, so one host could pass for two. It now decides only where all are down, and errs towards withholding.
