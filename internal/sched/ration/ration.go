@@ -80,12 +80,13 @@ func New(cores int, idleCores func() float64) *Rations {
 // Tighten says that a backlog which shrinks too slowly has just had to wait for cores.
 func (r *Rations) Tighten() { r.halve(People, LateRules, Rounds) }
 
-// Favor is for a round, which spares all readers their mends. Once that has taken a time, people's share halves whenever they hold it up, until it is done.
+// Favor is for a round, which spares all readers their mends. Once that has taken a time, people's share halves whenever they hold it up,
+// until it is done. That is only if they fail anyway: every held view needs this server, so all servers' dashboards fail with its own.
 func (r *Rations) Favor(ctx context.Context, after time.Duration, isHeldUp func() bool) (done func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	overdue := time.AfterFunc(after, func() {
 		for pause.For(ctx, lookAgain) {
-			if isHeldUp() {
+			if isHeldUp() && r.areManyRefused() {
 				r.halve(People)
 			}
 		}

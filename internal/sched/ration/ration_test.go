@@ -78,18 +78,23 @@ func TestPeopleGiveWayBeforeRulesAndRounds(t *testing.T) {
 }
 
 func TestOnlyPeopleGiveWayToALongRoundAndOnlyWhileTheyHoldItUp(t *testing.T) {
-	for _, isHeldUp := range []bool{false, true} {
+	for _, c := range []struct{ isHeldUp, areRefused bool }{{false, true}, {true, false}, {true, true}} {
 		synctest.Test(t, func(t *testing.T) {
 			const long = 15 * time.Second
 			r := New(1, nil)
-			done := r.Favor(t.Context(), long, func() bool { return isHeldUp })
+			done := r.Favor(t.Context(), long, func() bool {
+				for range 10 {
+					r.NoteQuery(c.areRefused)
+				}
+				return c.isHeldUp
+			})
 			time.Sleep(long - time.Second)
 			if r.Bounds(People) {
 				t.Error("people give way to a round that is not long yet")
 			}
 			time.Sleep(5 * time.Second)
-			if got := coresTaken(t, r, People, false); (got < 0.02) != isHeldUp || r.Bounds(Rounds) || r.Bounds(LateRules) {
-				t.Errorf("held up: %t; people have %.3f of the core; rounds are bounded: %t; rules: %t", isHeldUp, got, r.Bounds(Rounds), r.Bounds(LateRules))
+			if got := coresTaken(t, r, People, false); (got < 0.02) != (c.isHeldUp && c.areRefused) || r.Bounds(Rounds) || r.Bounds(LateRules) {
+				t.Errorf("%+v: people have %.3f of the core; rounds are bounded: %t; rules: %t", c, got, r.Bounds(Rounds), r.Bounds(LateRules))
 			}
 			done()
 			time.Sleep(mostHalvings * doubleEvery)

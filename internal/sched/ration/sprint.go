@@ -24,21 +24,24 @@ func (r *Rations) NoteQuery(wasOverloaded bool) {
 
 // Sprint says that a short backlog, which shrinks, has just had to wait for cores. If many of people's queries are being refused, their share halves.
 func (r *Rations) Sprint() {
-	if r != nil && r.beginsSprint() {
-		r.halve(People)
+	if !r.areManyRefused() {
+		return
 	}
+	r.mu.Lock()
+	r.sprintsUntil = time.Now().Add(doubleEvery)
+	r.mu.Unlock()
+	r.halve(People)
 }
 
-func (r *Rations) beginsSprint() bool {
+func (r *Rations) areManyRefused() bool {
+	if r == nil {
+		return false
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
 	if now.Sub(r.counted) >= countEvery && r.asked.Load() >= leastAsked {
 		r.counted, r.failsMany = now, failingShare*r.refused.Swap(0) >= r.asked.Swap(0)
 	}
-	if isRecent := now.Sub(r.counted) < 2*doubleEvery; !r.failsMany || !isRecent {
-		return false
-	}
-	r.sprintsUntil = now.Add(doubleEvery)
-	return true
+	return r.failsMany && now.Sub(r.counted) < 2*doubleEvery
 }

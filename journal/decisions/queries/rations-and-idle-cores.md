@@ -54,7 +54,11 @@ The backlog lasted over 100 s, and from its 25th second every dashboard failed. 
 People now also give way to a backlog of up to four minutes that comes at 1.5 times the live rate or more, while a fifth of their queries are refused as overloaded. They do so until a quarter of the cores are idle.
 Rules and rounds do not. A bad day on which a tenth were refused at the worst had 2,400 failures, and would have had more in a sprint. Those with a quarter and more had 23,000 and 36,000.
 
-**Why is anything mended for hosts that are catching up?** Of the mends for a server's own readers, half were for rules, which never name them. The rest we did not trace: a query is spared only the groups that it withholds, and only in some shapes.
+**One server's ration fails every server's dashboards,** since each held view needs all writers. In a later bad day no backlog counted as slow, but one server [favored a long round](rations.md#the-round-after-the-backlog) for 30 s, with people at 1/128.
+Failures rose from 45% of the dashboards to 99%. A round is now favored only while a fifth of the queries are refused anyway. On that day they were, so this would not have saved it: [held steps](builds-have-their-own-turns.md#held-steps) had begun it.
+
+**Why is anything mended for hosts that are catching up?** A twentieth of the storm ran with late acks held for 1.2 s, and a count in each mend. Of 18,000 hosts that were mended, 35% were for rules, which never name them.
+Another 52% were for panels that had nothing withheld. In a sample, all of those views had a result for each host or series, such as `rate(x[5m])`. A named host's own series are shown, so they must be right.
 
 **A wrong guess:** that applying late samples sets the pace at full size. It does so only where the cores are few.
 
