@@ -40,7 +40,7 @@ type Line int
 const (
 	People    Line = iota // their queries, and all long work that is done for those
 	LateRules             // whose own hosts are sending a backlog
-	Rounds                // of repairs, which the backlog puts out of date again at once
+	Rounds                // of repairs, which the backlog puts out of date again at once, and held views' new steps
 	lines
 )
 

@@ -22,15 +22,18 @@ const (
 )
 
 // weights are the classes' shares of the turns, among those that are waiting.
-var weights = [classes]float64{NewSteps: 96, Alerts: 32, Repairs: 24, Awaited: 24, HeldSteps: 24, Builds: 24, Graphs: 8, Recurring: 3, NewViews: 6, History: 8, OneOff: 2}
+var weights = [classes]float64{NewSteps: 96, Alerts: 32, Repairs: 24, Awaited: 24, HeldSteps: 48, Builds: 24, Graphs: 8, Recurring: 3, NewViews: 6, History: 8, OneOff: 2}
 
 // keepsTurns reports whether a class has as many turns on crowded cores as otherwise. A rush of queries must not delay every page,
-// nor the round that would make those queries cheap again.
-func (c Class) keepsTurns() bool { return c == NewSteps || c == Alerts || c == Repairs }
+// nor the rounds and held steps that would make those queries cheap again.
+func (c Class) keepsTurns() bool { return c == NewSteps || c == Alerts || c.sparesReaders() }
+
+// sparesReaders reports whether a class does once, for all views, what each reader would otherwise ask for by itself at many times the cost.
+func (c Class) sparesReaders() bool { return c == Repairs || c == HeldSteps }
 
 // line returns the ration that a class's work comes out of. What punctual rules wait for has none.
 func (c Class) line() (_ ration.Line, isRationed bool) {
-	if c == Repairs {
+	if c.sparesReaders() {
 		return ration.Rounds, true
 	}
 	return ration.People, c != NewSteps && c != Alerts && c != NewViews
@@ -40,4 +43,10 @@ func (c Class) line() (_ ration.Line, isRationed bool) {
 func (c Class) holdsSlot() bool { return c == Recurring || c == OneOff }
 
 // leavesRoom reports whether a class keeps to the usual cores. Such work comes in bursts that would fill any number, and can wait a moment.
-func (c Class) leavesRoom() bool { return c == NewSteps || c == NewViews || c == History }
+func (c Class) leavesRoom() bool {
+	switch c {
+	case NewSteps, HeldSteps, NewViews, History:
+		return true
+	}
+	return false
+}

@@ -15,7 +15,7 @@
 // round is due. Within 2 ms one of the three yields, and the repair runs. If the repair needs all three
 // turns for a while, it gets about two thirds of their time.
 //
-// Applying logs and refreshing panels may need more than the core that is left, and other processes may have the machine's. So all work but new steps, rules and rounds has
+// Applying logs and refreshing panels may need more than the core that is left, and other processes may have the machine's. So all work but new steps, held ones too, rules and rounds has
 // fewer turns for as long as a task that offers its core has to wait to get it back, or the kernel keeps the process's threads waiting,
 // unless the machine has idle cores all the same.
 //

@@ -81,6 +81,7 @@ func TestThereAreFewerTurnsWhileOtherProcessesHaveTheCores(t *testing.T) {
 		expect(t, q, map[turns.Class]int64{turns.Awaited: 1000, turns.NewSteps: 2000})
 		expect(t, q, map[turns.Class]int64{turns.Awaited: 1000, turns.Repairs: 3000})
 		expect(t, q, map[turns.Class]int64{turns.Awaited: 1000, turns.Alerts: 3000})
+		expect(t, q, map[turns.Class]int64{turns.Awaited: 1000, turns.HeldSteps: 2000})
 		adjust(0)
 		expect(t, q, map[turns.Class]int64{turns.Recurring: 4000})
 	})

@@ -27,3 +27,17 @@ On the worst, builds had **7 of 482 core-seconds.** Crowded cores leave people's
 
 Beside 200 readers' tasks and one turn, a build took 798 ms, and takes under 100: `TestABuildDoesNotStandInLineWithItsReaders`. **The whole fleet had not been run with it when this was written.**
 In an opening, builds now have as much as the mends of open panels, where they had a third.
+
+## Held steps
+
+The next bad day had that change, and 17,800 dashboards failed in its drain. Another, without it, had 2,400, and a third 23,000. So **the class alone shows no gain.**
+The dumps say why there were builds at all. A read waits for a held view's next step for 20 s, and then has it built.
+
+| from 160 s, at each look | the day with 17,800 | the day with 2,400 |
+| --- | --- | --- |
+| shards, of 16, whose held steps wait for a turn | 8 to 15 | 0 to 6 |
+| cores of a server that they had, 165 to 195 s | 0.10 | 0.15 |
+| reads that wait for a build | 470 to 4,500 | 0 to 970 |
+
+Held steps shared people's two turns with hundreds of mends. Once they were late, each view was built by itself, from those same turns.
+They now keep their turns on crowded cores, as the plan's steps do, within the usual half of the cores. Their ration is that of rounds. **This too had not been run at full size.**

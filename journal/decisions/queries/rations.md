@@ -41,7 +41,7 @@ If its records then wait for 100 ms on crowded cores, the shares halve, up to fo
 | line | what it has | least share of the cores |
 | --- | --- | --- |
 | people | the gate's passes, and the turns of mends, builds, held views, history and exact queries | 1/128 |
-| rounds | their turns | 1/32; at first 1/128 |
+| rounds | their turns, and since then those of held views' new steps | 1/32; at first 1/128 |
 | late rules | the steps of rules whose own hosts are sending the backlog | 1/32 |
 | none | applying, new steps, and all other rules | |
 
