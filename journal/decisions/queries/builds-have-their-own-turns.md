@@ -25,7 +25,7 @@ On the worst, builds had **7 of 482 core-seconds.** Crowded cores leave people's
 
 ## What it gains
 
-Beside 200 readers' tasks and one turn, a build took 798 ms, and takes under 100: `TestABuildDoesNotStandInLineWithItsReaders`. **The whole fleet had not been run with it when this was written.**
+Beside 200 readers' tasks and one turn, a build took 798 ms, and takes under 100: `TestABuildDoesNotStandInLineWithItsReaders`.
 In an opening, builds now have as much as the mends of open panels, where they had a third.
 
 ## Held steps
@@ -40,4 +40,7 @@ The dumps say why there were builds at all. A read waits for a held view's next 
 | reads that wait for a build | 470 to 4,500 | 0 to 970 |
 
 Held steps shared people's two turns with hundreds of mends. Once they were late, each view was built by itself, from those same turns.
-They now keep their turns on crowded cores, as the plan's steps do, within the usual half of the cores. Their ration is that of rounds. **This too had not been run at full size.**
+They now keep their turns on crowded cores, as the plan's steps do, within the usual half of the cores. Their ration is that of rounds.
+
+With that, the drain's failures fell from 9,800 to 3,400, and the day recovered after 54 s, for 67. Those are one run each, with other work between them, and like runs have differed sevenfold.
+The second also had 1,400 failures in its opening, where the three before had none or one. They seem to be of one panel over the whole fleet, which read raw samples for 19 s. That is not traced.

@@ -54,6 +54,15 @@ The backlog lasted over 100 s, and from its 25th second every dashboard failed. 
 People now also give way to a backlog of up to four minutes that comes at 1.5 times the live rate or more, while a fifth of their queries are refused as overloaded. They do so until a quarter of the cores are idle.
 Rules and rounds do not. A bad day on which a tenth were refused at the worst had 2,400 failures, and would have had more in a sprint. Those with a quarter and more had 23,000 and 36,000.
 
+| one run each | before | with the sprint |
+| --- | --- | --- |
+| the storm: the backlog was in after, s | over 105 | 60 |
+| its slowest 1% of pages, s | 45 | 14 |
+| its failed dashboards, until the run ended at 300 s | 36,100, and going on | 36,800, and falling |
+| the bad day: failed dashboards; recovered after, s | 17,800; 85 | 9,800; 67 |
+
+**It does not empty the machine.** With people at 1/128, the storm's servers had 0.5 to 1.1 cores idle, and acks took 210 ms. Steps and rounds took 1.4 cores of each, applying 1.0, rules 0.6, and mends for peers and rules about as much.
+
 **One server's ration fails every server's dashboards,** since each held view needs all writers. In a later bad day no backlog counted as slow, but one server [favored a long round](rations.md#the-round-after-the-backlog) for 30 s, with people at 1/128.
 Failures rose from 45% of the dashboards to 99%. A round is now favored only while a fifth of the queries are refused anyway. On that day they were, so this would not have saved it: [held steps](builds-have-their-own-turns.md#held-steps) had begun it.
 

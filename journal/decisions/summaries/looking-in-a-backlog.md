@@ -45,5 +45,5 @@ Each row is one run, on a shared machine. The gateway is back at 80 s.
 | with [rations that heed idle cores](../queries/rations-and-idle-cores.md) | 91% | 76 84 78 62 52 54 58 | the writers changed at 170 s |
 | and the tidying, the first rule for writers, and asking ahead | 83% | 69 61 38 26 14 2 1 | in after 105 s; dashboards still failed at 130 s |
 
-With all of these, and quicker acks and gateways, a gap of 45 s at 71% passed once: the backlog was in after 50 s, dashboards were whole after 90 s, and no page was lost. **A minute at 80% was not run again.**
+With all of these, and quicker acks and gateways, a gap of 45 s at 71% passed once: the backlog was in after 50 s, dashboards were whole after 90 s, and no page was lost. A later build passed at 61%, and was whole after 70 s. **A minute at 80% was not run again.**
 The 40 s between go on the round that was rationed, and on the mends of rules that catch up beside it.
