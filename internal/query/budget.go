@@ -22,6 +22,8 @@ type account struct {
 	pass    admission.Pass
 	metered meter.Context
 	unpaid  error // why the budget did not allow for its coverage
+
+	hasBuffer bool // of the request's lender
 }
 
 // roomBytes is the most memory for all requests together. Large ones get half of it, which is the limit
@@ -64,6 +66,7 @@ func (b *firstTimers) Wait(ctx context.Context, work int64) (meter.Turn, error) 
 // Wait makes an attempt the queue of its own meter.
 func (a *account) Wait(ctx context.Context, work int64) (meter.Turn, error) {
 	a.pass.Leave()
+	a.beforeWaiting()
 	return a.cfg.Budget.Acquire(ctx, a.req.Class, a.firstTime(), work)
 }
 

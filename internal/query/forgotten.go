@@ -10,10 +10,15 @@ import (
 // A recallPayer is an attempt as package recall sees it.
 type recallPayer struct{ *attempt }
 
-func (p recallPayer) Claim(work int64) exact.Claim { return p.claim(work) }
-func (p recallPayer) Keep(bytes int64) bool        { return p.cache.grow(p.query, bytes) }
-func (p recallPayer) Fail(err error)               { p.unpaid = cmp.Or(p.unpaid, p.expired(err)) }
-func (p recallPayer) HasFailed() bool              { return p.unpaid != nil }
+// Claim comes before each read, which may be of another server.
+func (p recallPayer) Claim(work int64) exact.Claim {
+	p.beforeWaiting()
+	return p.claim(work)
+}
+
+func (p recallPayer) Keep(bytes int64) bool { return p.cache.grow(p.query, bytes) }
+func (p recallPayer) Fail(err error)        { p.unpaid = cmp.Or(p.unpaid, p.expired(err)) }
+func (p recallPayer) HasFailed() bool       { return p.unpaid != nil }
 
 func (a *attempt) recaller() *recall.Recaller {
 	return &recall.Recaller{Payer: recallPayer{a}, Context: &a.metered, Report: a.completeness, Shards: a.shards, Cut: a.cut.Positions,

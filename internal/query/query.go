@@ -199,6 +199,9 @@ func (a *attempt) within(ctx context.Context, work func(context.Context) error) 
 		if bug, ok := errors.AsType[*Bug](err); ok {
 			a.reportBug(bug)
 		}
+		if err != nil {
+			a.dropReply()
+		}
 	}()
 	a.metered.Context, a.metered.Meter.Room, a.metered.Meter.Queue = ctx, &a.room, a
 	defer a.metered.Meter.Close()

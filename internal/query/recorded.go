@@ -50,6 +50,7 @@ type ruleState struct {
 func (a *attempt) fromRules(ctx context.Context) error {
 	err := a.fromRawCached(ctx)
 	if a.view.LackedPoints() {
+		a.dropReply()
 		a.allPoints = true
 		a.view = nil
 		a.viewed = nil

@@ -25,8 +25,8 @@ type Request struct {
 
 	// Encode, if not nil, asks for Answer.Data instead of Answer.Value, appended to this buffer.
 	Encode []byte
-	// Buffer, if not nil, lends the memory for about so many bytes of that, to which Encode is copied. It may wait for it.
-	Buffer func(ctx context.Context, bytes int) ([]byte, error)
+	// Lender, if not nil, has the memory for that, to which Encode is copied.
+	Lender Lender
 	// Quiet marks a request that is no client's, so that nothing is learned from it.
 	Quiet bool
 	// Own marks a text that the server wrote for itself, which no user could declare.

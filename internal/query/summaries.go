@@ -27,6 +27,7 @@ func (a *attempt) fromSummaries(ctx context.Context) (failure *refusal.Error, er
 	if !errors.Is(err, meter.ErrLimit) || a.req.Source == certificate.Summary {
 		return failure, err
 	}
+	a.dropReply()
 	for i := 0; a.scratch != nil && i < len(a.scratch.responses); i++ {
 		a.scratch.responses[i].Reset()
 	}
@@ -51,7 +52,9 @@ func (a *attempt) tryVariants(ctx context.Context) (failure *refusal.Error, err 
 		a.variant = variants[i]
 		if failure, err = a.try(ctx); failure == nil {
 			break
-		} else if failure.Reason == refusal.Accuracy {
+		}
+		a.dropReply()
+		if failure.Reason == refusal.Accuracy {
 			a.inaccurate = append(a.inaccurate, a.variant)
 		}
 		if i < len(variants)-1 {

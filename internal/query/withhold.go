@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/prometheus/prometheus/promql"
@@ -127,16 +126,6 @@ func (a *attempt) deliver(value parser.Value) {
 	} else if dst, ok := a.replyBuffer(2 * int(engine.Size(value))); ok {
 		a.answer.Data = promjson.AppendData(dst, value)
 	}
-}
-
-// replyBuffer returns what so many bytes of data are to be appended to. If it reports false, the attempt will end with an error.
-func (a *attempt) replyBuffer(bytes int) (_ []byte, ok bool) {
-	if a.req.Buffer == nil {
-		return a.req.Encode, true
-	}
-	dst, err := a.req.Buffer(&a.metered, bytes)
-	a.unpaid = cmp.Or(a.unpaid, err)
-	return append(dst, a.req.Encode...), err == nil
 }
 
 // maxAnnotations is the number of the engine's annotations, of each kind, that Prometheus shows.

@@ -84,7 +84,7 @@ func (c *Canary) Offer(req *query.Request, a *query.Answer) {
 		return
 	}
 	s := sample{request: *req, certificate: a.Certificate}
-	s.request.Encode, s.request.Buffer = nil, nil
+	s.request.Encode, s.request.Lender = nil, nil
 	if req.Encode != nil {
 		s.data = slices.Clone(a.Data[len(req.Encode):])
 	} else {

@@ -33,8 +33,6 @@ type loan struct {
 	place  share.Place
 }
 
-func (l *loan) leaveRoom() { l.place.Leave() }
-
 func poolFor(bytes int) *sync.Pool {
 	if bytes <= smallBuffer {
 		return &smallBuffers
@@ -61,9 +59,12 @@ func (c *Call) Buffer(ctx context.Context, bytes int) (_ []byte, err error) {
 	return *buffer, nil
 }
 
+// LeaveRoom is for a call that keeps its buffer, and is about to wait.
+func (c *Call) LeaveRoom() { c.lent.place.Leave() }
+
 // ReturnBuffer does nothing if the call has none.
 func (c *Call) ReturnBuffer() {
-	c.lent.leaveRoom()
+	c.LeaveRoom()
 	if buffer := c.lent.buffer; buffer != nil && cap(*buffer) <= MaxPooled {
 		c.lent.pool.Put(buffer)
 	}

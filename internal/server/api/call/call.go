@@ -205,7 +205,7 @@ func (c *Call) Send(status int, contentType []string, body []byte) {
 		header.Set("Content-Encoding", "gzip")
 		header.Set("Vary", "Accept-Encoding")
 	}
-	c.lent.leaveRoom() // From here on, the outbox counts it.
+	c.LeaveRoom() // From here on, the outbox counts it.
 	header["Content-Type"] = contentType
 	header["Content-Length"] = []string{strconv.Itoa(len(body))}
 	c.W.WriteHeader(status)

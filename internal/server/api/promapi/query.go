@@ -137,7 +137,7 @@ func (a *handler) answer(ctx context.Context, c *call.Call, req query.Request) (
 		return query.Unanswered(req.Options), call.ErrStarting
 	}
 	c.ReturnBuffer()
-	req.Encode, req.Buffer = beforeData, c.Buffer
+	req.Encode, req.Lender = beforeData, c
 	req.Expr = engine.WithSubqueryStep(req.Expr, b.Ruler.Defaults().Interval)
 	var err error
 	if req.Expr, err = confine(ctx, b.Engine, c, req.Expr); err != nil {
