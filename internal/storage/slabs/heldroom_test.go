@@ -20,17 +20,16 @@ func TestAHeldViewCountsItsDefinition(t *testing.T) {
 	open := func(value int) {
 		<-f.build(f.heldRead(fmt.Sprintf(`sum(x{n!="%d",pod!~%q})`, value, strings.Join(pods, "|")), 6))
 	}
-	var kept, counted int64
-	for round := range 4 { // Now and then the process sets up something of megabytes, which is no view's.
-		kept, counted = -testkit.LiveHeap(), -f.summaries().HeldWeight()
-		for value := range views {
-			open(round*views + value)
-		}
-		kept, counted = kept+testkit.LiveHeap(), counted+f.summaries().HeldWeight()
-		runtime.KeepAlive(f)
-		if 0 < kept && kept <= 2*counted {
-			return
-		}
+	open(views) // The first sets up what the others share.
+	kept, counted := -testkit.LiveHeap(), -f.summaries().HeldWeight()
+	for value := range views {
+		open(value)
 	}
-	t.Errorf("a view keeps %d bytes, and counts for %d", kept/views, counted/views)
+	kept, counted = kept+testkit.LiveHeap(), counted+f.summaries().HeldWeight()
+	runtime.KeepAlive(f)
+	runtime.KeepAlive(pods)
+	t.Logf("a view keeps %d bytes, and counts for %d", kept/views, counted/views)
+	if kept <= 0 || kept > 2*counted {
+		t.Error("that is too far off")
+	}
 }

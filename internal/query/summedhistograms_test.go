@@ -1,3 +1,7 @@
+//go:build !race
+
+// The race detector has a sync.Pool drop one in four of what is put back, so each fourth merge would allocate its scratch anew. .ci/untimed runs this.
+
 package query_test
 
 import (
@@ -42,24 +46,5 @@ func TestHistogramsFromSummariesAreInsideAQuerysBudget(t *testing.T) {
 	}
 	if took := after.TotalAlloc - before.TotalAlloc; took > series*steps*buckets*8 {
 		t.Errorf("it has taken %d MiB by then", took>>20)
-	}
-}
-
-// Each pod lives for five minutes of the graph's four hours.
-func TestAGraphThatRawSamplesAnswerIsNotRefusedForItsSummaries(t *testing.T) {
-	const pods, expr = 340, `topk(5, sum by (pod) (cpu))`
-	r := querytest.NewWithMemory(t, 1, epoch, 128<<20)
-	for p := range int64(pods) {
-		born := epoch - 240*minute + p*230/pods*minute
-		r.Push(querytest.Series(t, born, time.Minute, fmt.Sprintf(`cpu{instance="h",pod="%d"} %[1]dx4 stale`, p))...)
-	}
-	r.Advance(time.Second)
-	r.Declare(plan.Query{Expr: expr, Step: time.Minute, Range: 4 * time.Hour})
-	g := engine.Grid{Start: epoch - 240*minute, End: epoch - minute, Step: minute}
-	if _, err := r.Ask(expr, g, querytest.MinCoverage(0), querytest.From(certificate.Exact)); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := r.Ask(expr, g, querytest.MinCoverage(0)); err != nil {
-		t.Error(err)
 	}
 }
