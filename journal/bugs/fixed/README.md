@@ -665,6 +665,7 @@
 - [A declared query was `unplanned` while its summaries were out of reach](queries/a-declared-query-is-unplanned-out-of-reach.md)
 - [A declared query was refused as `unplanned` just after `backfilling` had turned false](queries/a-declared-query-was-briefly-unplanned.md)
 - [A duplicate match was no error from summaries](queries/a-duplicate-match-is-no-error-from-summaries.md)
+- [A reply that fails a check keeps its place in the line for room](queries/a-failed-sketch-keeps-the-replies-room.md)
 - [A fixed time was moved back as if it were a lagging panel's](queries/a-fixed-time-passed-for-a-panels.md)
 - [A forwarded refusal lost the header with its reason](queries/a-forwarded-refusal-lost-its-reason.md)
 - [A query that panicked killed every server, again at each start](queries/a-query-that-panicked-killed-every-server.md)
@@ -903,6 +904,7 @@
 - [The simulation's oracle blamed two right answers on wrong clocks](testing/oracle-and-wrong-clocks.md)
 - [The simulation's oracle did not know that a slow scrape is waited for](testing/oracle-did-not-know-that-slow-scrapes-are-waited-for.md)
 - [Some simulated runs named or withheld too much](testing/seeds-that-name-too-much.md)
+- [Tests of the heap count what is not theirs](testing/tests-of-the-heap-count-what-is-not-theirs.md)
 - [Two tests passed or failed by the phase of the clock](testing/tests-that-depended-on-the-grid.md)
 - [Five tests could fail though Vouch was right](testing/tests-that-failed-by-luck.md)
 - [The simulation's oracle did not know that a sign-off names a scrape that was due](testing/the-oracle-knew-no-scrape-missed-at-a-sign-off.md)
