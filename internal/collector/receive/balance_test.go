@@ -3,6 +3,7 @@ package receive
 import (
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -81,13 +82,26 @@ func TestAListThatHasRecurredOutlastsItsSendersStayAtAnotherGateway(t *testing.T
 	}
 }
 
-func TestTheReplyToAConnectionsWorthOfSamplesEndsIt(t *testing.T) {
-	_, g := newLedger(t)
+type trackingCluster struct {
+	Cluster
+	allHeard bool
+}
+
+func (trackingCluster) Serves(_, _ uint32)  {}
+func (c trackingCluster) LetGo(uint32) bool { return c.allHeard }
+
+func TestTheReplyToAConnectionsWorthOfSamplesEndsItUnlessAGatewayIsSilent(t *testing.T) {
 	series := sample(1, 1, "__name__", "a", "instance", "x")
 	for at := range int64(samplesOfConnection) {
 		series.Samples = append(series.Samples, prompb.Sample{Timestamp: 2 + at})
 	}
-	if header := g.write(http.StatusNoContent, "", series); header.Get("Connection") != "close" {
-		t.Errorf("the reply has %v", header)
+	takesAll := clusterFunc(func(encoded [][]byte) ([]batch.Verdict, error) {
+		return slices.Repeat([]batch.Verdict{{Outcome: batch.Saved}}, len(encoded)), nil
+	})
+	for allHeard, want := range map[bool]string{true: "close", false: ""} {
+		g := &gateway{T: t, handler: Handler(trackingCluster{takesAll, allHeard}, defaults)}
+		if header := g.write(http.StatusNoContent, "", series); header.Get("Connection") != want {
+			t.Errorf("with all gateways heard: %t, the reply has %v", allHeard, header)
+		}
 	}
 }

@@ -19,7 +19,16 @@ func (r *receiver) heldUp(ctx context.Context, newest int64, awaited bool) {
 }
 
 // A SenderTracker is a Cluster that wants to know who pushes here, for when this gateway has gone.
-type SenderTracker interface{ Serves(origin, witness uint32) }
+type SenderTracker interface {
+	Serves(origin, witness uint32)
+	LetGo(origin uint32) (allowed bool)
+}
+
+// letGo reports whether a push's connection may be ended, and if so tells the cluster.
+func (r *receiver) letGo(ctx context.Context) bool {
+	tracker, ok := r.cluster.(SenderTracker)
+	return ok && tracker.LetGo(originOf(ctx).hash)
+}
 
 func (r *receiver) noteServed(ctx context.Context, batches []pending) {
 	witness := uint32(holdup.NoWitness)

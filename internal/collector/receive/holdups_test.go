@@ -64,6 +64,7 @@ type throttlingCluster struct {
 }
 
 func (c *throttlingCluster) Serves(origin, _ uint32) { c.served.Store(origin) }
+func (c *throttlingCluster) LetGo(uint32) bool       { return false }
 func (c *throttlingCluster) HeldUp(s holdup.Sender)  { c.held.Store(s.Origin) }
 
 func (*throttlingCluster) Teams(context.Context, map[string]float64) ([]apiv1.Team, error) {

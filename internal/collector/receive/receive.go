@@ -134,7 +134,8 @@ func (r *receiver) endpoint(negotiate func(http.Header) (protocol, error)) http.
 				r.backlogs.sent(r.cluster.Clock().Now().UnixMilli(), 0, true)
 			}
 		}
-		if err == nil && r.balance.letsGo(req.RemoteAddr, saved.floats+saved.histograms, time.Now()) {
+		isChosen := err == nil && r.balance.letsGo(req.RemoteAddr, saved.floats+saved.histograms, time.Now())
+		if isChosen && r.letGo(ctx) {
 			w.Header().Set("Connection", "close")
 		}
 		if proto.report != nil {

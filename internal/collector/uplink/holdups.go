@@ -48,7 +48,7 @@ func (u *Uplink) reportHoldUps(ctx context.Context) {
 				return
 			}
 		}
-		u.tellAll(ctx, &calls, holdup.Path, list)
+		u.tellAll(ctx, &calls, holdup.Path, list, func([]byte) {})
 		if !pause.For(ctx, holdUpsEvery) {
 			return
 		}
@@ -66,16 +66,33 @@ func (u *Uplink) ReportServed(ctx context.Context, gateway string) {
 	defer calls.Wait()
 	path := holdup.Path + "?" + url.Values{holdup.GatewayParam: {gateway}}.Encode()
 	for pause.For(ctx, holdUpsEvery) {
-		u.tellAll(ctx, &calls, path, u.served.List())
+		u.tellAll(ctx, &calls, path, u.served.List(), u.hearOfGateways)
 	}
 }
 
-func (u *Uplink) tellAll(ctx context.Context, calls *sync.WaitGroup, path string, list holdup.List) {
+func (u *Uplink) hearOfGateways(reply []byte) {
+	now := time.Now()
+	if string(reply) == holdup.AllHeard {
+		u.allHeard.Store(&now)
+	} else {
+		u.oneSilent.Store(&now)
+	}
+}
+
+// LetGo reports whether a sender's connection may be ended, and if so notes that it is. Its next could reach any gateway, so all must be well.
+func (u *Uplink) LetGo(origin uint32) bool {
+	isRecent := func(at *time.Time) bool { return at != nil && time.Since(*at) < 2*holdUpsEvery }
+	return isRecent(u.allHeard.Load()) && !isRecent(u.oneSilent.Load()) && u.served.NoteLeft(origin)
+}
+
+func (u *Uplink) tellAll(ctx context.Context, calls *sync.WaitGroup, path string, list holdup.List, hear func(reply []byte)) {
 	for _, s := range u.first.servers.fromOwn() {
 		calls.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, 3*holdUpsEvery)
 			defer cancel()
-			_, _ = u.first.call(ctx, s, path, []byte(list)) // It is told again in a moment.
+			if reply, err := u.first.call(ctx, s, path, []byte(list)); err == nil { // Else it is told again in a moment.
+				hear(reply)
+			}
 		})
 	}
 }

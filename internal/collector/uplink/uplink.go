@@ -42,6 +42,8 @@ type Uplink struct {
 	holdUps holdup.Set
 	served  holdup.Set
 	heldUp  chan struct{}
+	// allHeard is when a server last said that it hears every gateway, and oneSilent when one last did not.
+	allHeard, oneSilent atomic.Pointer[time.Time]
 
 	client     *http.Client
 	lingering  chan struct{} // has a token for each request that does; see fetch

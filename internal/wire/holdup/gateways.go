@@ -12,6 +12,9 @@ import (
 // A dead gateway cannot say whom it keeps waiting. So while it lives, it tells every server each second whose pushes it takes.
 // Senders behind one address have one origin. So each entry has, in place of a time, the least HashOf among the producers that have
 // come from there: its witness. A sender that uses two gateways, or has moved to another, has the same witness at both.
+//
+// Gateways end their senders' connections now and then, and the next may reach a gateway that hangs. Every gateway then has the same
+// witness, which shows nothing. The roster still sees which hosts have gone on. No connection is ended while any gateway is silent.
 
 const (
 	// GatewayParam names the gateway in a request to Path. Its List is then of the senders that it serves.
@@ -19,10 +22,15 @@ const (
 	// ServedFor is how long after a push a gateway counts the sender as its own.
 	ServedFor = 6 * time.Minute
 
+	// AllHeard is the reply to such a request while no gateway is silent.
+	AllHeard = "all heard"
+
 	// NoWitness is for an origin that has sent no producer. A gateway of an earlier version sends 0.
 	NoWitness = math.MaxUint32
 
-	goneAfter = 3 * time.Second
+	// silentAfter leaves time to tell the other gateways, before one is gone.
+	silentAfter = 2 * time.Second
+	goneAfter   = 3 * time.Second
 	// goneHoldsFor is bounded, since the gateway may have died with its site.
 	goneHoldsFor = 90 * time.Second
 	goneKeptFor  = 15 * time.Minute
@@ -46,6 +54,18 @@ func (s *Set) HearGateway(name string, served List, now time.Time) {
 	s.addGateway(&Gateway{Name: name, Heard: uint32(now.Unix()), served: served, reported: time.Now()})
 }
 
+// HearsAllGateways reports whether every gateway that it remembers is still reporting.
+func (s *Set) HearsAllGateways() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, g := range s.gateways {
+		if silent := time.Since(g.reported); silent > silentAfter && silent <= goneKeptFor {
+			return false
+		}
+	}
+	return true
+}
+
 func byOrigin(a, b Sender) int { return cmp.Compare(a.Origin, b.Origin) }
 
 func (s *Set) addGateway(g *Gateway) {
@@ -62,7 +82,7 @@ func (s *Set) addGateway(g *Gateway) {
 	}
 }
 
-// Gone returns the gateways that have stopped reporting, and had senders that use no other.
+// Gone returns the gateways that have stopped reporting, and may have senders that use no other.
 func (s *Set) Gone() (gone []Gateway) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -74,11 +94,32 @@ func (s *Set) Gone() (gone []Gateway) {
 		if g.found.IsZero() { // Time in which this server was frozen does not count.
 			g.found = time.Now()
 		}
-		if stranded := slices.DeleteFunc(slices.Clone(g.senders), s.isServed); len(stranded) > 0 {
+		if stranded := s.strandedAt(g); len(stranded) > 0 {
 			gone = append(gone, Gateway{Name: g.Name, Heard: g.Heard, Missed: time.Since(g.found), senders: stranded})
 		}
 	}
 	return gone
+}
+
+// strandedAt returns the origins of a gateway, and those that have left a live one, unless they are served.
+func (s *Set) strandedAt(gone *Gateway) (all []Sender) {
+	stranded, roams := map[uint32]bool{}, map[uint32]bool{}
+	for _, g := range s.gateways {
+		isLive := !g.isGone()
+		for _, sender := range g.senders {
+			if sender.Roams {
+				roams[sender.Origin] = true
+			}
+			mayBeThere := g == gone || (isLive && sender.Left)
+			if mayBeThere && !s.isServed(sender, g == gone) {
+				stranded[sender.Origin] = true
+			}
+		}
+	}
+	for _, origin := range slices.Sorted(maps.Keys(stranded)) {
+		all = append(all, Sender{Origin: origin, Roams: roams[origin]})
+	}
+	return all
 }
 
 // HeldUntil is a time of the cluster, in seconds, up to which its senders have been listed as waiting for it.
@@ -88,9 +129,17 @@ func (g *Gateway) HeldUntil() uint32 {
 
 func (g *Gateway) isGone() bool { return time.Since(g.reported) > goneAfter }
 
-func (s *Set) isServed(sender Sender) bool {
+// isServed reports whether a live gateway has a sender. If its origin roams and has used the gone one, some of its queues may be stuck there.
+func (s *Set) isServed(sender Sender, usedGone bool) bool {
 	for _, g := range s.gateways {
-		if i, has := slices.BinarySearchFunc(g.senders, sender, byOrigin); has && !g.isGone() && mayBeOne(g.senders[i].StuckAt, sender.StuckAt) {
+		i, has := slices.BinarySearchFunc(g.senders, sender, byOrigin)
+		if !has || g.isGone() {
+			continue
+		}
+		there := g.senders[i]
+		roams := there.Roams || sender.Roams
+		mayBeStuck := there.Left || (usedGone && roams)
+		if !mayBeStuck && mayBeOne(there.StuckAt, sender.StuckAt) {
 			return true
 		}
 	}
@@ -111,6 +160,10 @@ func (s *Set) behindGone() (all []Sender) {
 				break
 			}
 			all = append(all, sender)
+			if g.senders[i].Roams { // It may have been let go before the silence was noticed.
+				sender.StuckAt += uint32(goneAfter / time.Second)
+				all = append(all, sender)
+			}
 		}
 	}
 	return all

@@ -112,3 +112,48 @@ func TestAHostThatDiesWithItsGatewayIsExcusedForAWhile(t *testing.T) {
 		}
 	})
 }
+
+func TestASenderThatWasLetGoIsStrandedAtAGatewayThatHangs(t *testing.T) {
+	const origin = 1
+	for _, itsLastReport := range []List{ListOf(Sender{Origin: origin, StuckAt: 7}), ListOf(Sender{Origin: origin, StuckAt: 7, Roams: true, Left: true}), ""} {
+		synctest.Test(t, func(t *testing.T) {
+			var server Set
+			lives := Set{KeptFor: ServedFor}
+			lives.Note(Sender{Origin: origin, StuckAt: 7})
+			lives.NoteLeft(origin)
+			server.HearGateway("hangs", itsLastReport, time.Now())
+			went := uint32(time.Now().Unix())
+			wantAfter := func(d time.Duration, allHeard bool, want ...Sender) {
+				t.Helper()
+				time.Sleep(d)
+				server.HearGateway("lives", lives.List(), time.Now())
+				if got := slices.Collect(server.List().All); !slices.Equal(got, want) || server.HearsAllGateways() != allHeard {
+					t.Errorf("got %+v, want %+v; all are heard: %t", got, want, server.HearsAllGateways())
+				}
+			}
+			wantAfter(time.Second, true)
+			wantAfter(1500*time.Millisecond, false)
+			stranded := []Sender{{Origin: origin, StuckAt: went, Stranded: true}, {Origin: origin, StuckAt: went + 3, Stranded: true}}
+			wantAfter(time.Minute, false, stranded...)
+			lives.Note(Sender{Origin: origin, StuckAt: 7}) // It may be another sender behind that address.
+			if itsLastReport == "" {
+				stranded = nil
+			}
+			wantAfter(time.Second, false, stranded...)
+			wantAfter(goneKeptFor, true)
+		})
+	}
+}
+
+func TestAnOriginThatWasLetGoLongAgoIsServedLikeAnyOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		served, sender := Set{KeptFor: ServedFor}, Sender{Origin: 1, StuckAt: 7}
+		served.Note(sender)
+		served.NoteLeft(sender.Origin)
+		time.Sleep(ServedFor + time.Second)
+		served.Note(sender)
+		if got := served.List(); got != ListOf(sender) {
+			t.Errorf("got %+v", slices.Collect(got.All))
+		}
+	})
+}

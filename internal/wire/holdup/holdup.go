@@ -42,6 +42,8 @@ type Sender struct {
 	Awaited bool
 	// Stranded says that its gateway went at StuckAt. A host that has been heard since has found another way.
 	Stranded bool
+	// Roams says that the reporting gateway has lately ended a connection of that origin. Left says that it has had no push since.
+	Roams, Left bool
 }
 
 // HashOf returns the Producer of whoever sends for a producer. It is never 0.
@@ -57,6 +59,8 @@ const (
 	ofProducer = 1 << iota
 	isAwaited
 	isStranded
+	doesRoam
+	hasLeft
 )
 
 // ListOf encodes senders.
@@ -73,6 +77,12 @@ func ListOf(senders ...Sender) List {
 		if s.Stranded {
 			flags |= isStranded
 		}
+		if s.Roams {
+			flags |= doesRoam
+		}
+		if s.Left {
+			flags |= hasLeft
+		}
 		encoded = binary.BigEndian.AppendUint32(encoded, s.Origin|s.Producer)
 		encoded = binary.BigEndian.AppendUint32(encoded, s.StuckAt)
 		encoded = append(encoded, flags)
@@ -86,6 +96,7 @@ func (l List) All(yield func(Sender) bool) {
 	for ; len(encoded) >= entryBytes; encoded = encoded[entryBytes:] {
 		flags := encoded[entryBytes-1]
 		s := Sender{StuckAt: binary.BigEndian.Uint32(encoded[4:]), Awaited: flags&isAwaited != 0, Stranded: flags&isStranded != 0}
+		s.Roams, s.Left = flags&doesRoam != 0, flags&hasLeft != 0
 		id := binary.BigEndian.Uint32(encoded)
 		if flags&ofProducer != 0 {
 			s.Producer = id
@@ -110,6 +121,8 @@ type Set struct {
 type note struct {
 	stuckAt uint32
 	made    time.Time
+	letGo   time.Time
+	left    bool
 }
 
 func (s *Set) expired(n note) bool { return time.Since(n.made) > cmp.Or(s.KeptFor, keptFor) }
@@ -126,9 +139,25 @@ func (s *Set) Note(sender Sender) {
 	if _, known := s.senders[key]; !known && len(s.senders) >= Most {
 		key = key.widened()
 	}
-	if old, known := s.senders[key]; !known || s.expired(old) || sender.StuckAt <= old.stuckAt {
-		s.senders[key] = note{sender.StuckAt, time.Now()}
+	n, known := s.senders[key]
+	if !known || s.expired(n) || sender.StuckAt <= n.stuckAt {
+		n.stuckAt, n.made = sender.StuckAt, time.Now()
 	}
+	n.left = false
+	s.senders[key] = n
+}
+
+// NoteLeft marks an origin as one that Roams for as long as a gateway counts it as its own, and as Left until its next Note. It reports false for one that the set does not tell apart.
+func (s *Set) NoteLeft(origin uint32) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	key := Sender{Origin: origin}
+	n, known := s.senders[key]
+	if known {
+		n.letGo, n.left = time.Now(), true
+		s.senders[key] = n
+	}
+	return known
 }
 
 func (s Sender) widened() Sender {
@@ -148,7 +177,8 @@ func (s *Set) List() List {
 	maps.DeleteFunc(s.senders, func(_ Sender, n note) bool { return s.expired(n) })
 	all := slices.Collect(maps.Keys(s.senders))
 	for i, key := range all {
-		all[i].StuckAt = s.senders[key].stuckAt
+		n := s.senders[key]
+		all[i].StuckAt, all[i].Roams, all[i].Left = n.stuckAt, time.Since(n.letGo) <= ServedFor, n.left
 	}
 	return ListOf(append(all, stranded...)...)
 }

@@ -14,7 +14,7 @@ func TestASenderIsStuckAtItsOldestPushThatIsStillRefused(t *testing.T) {
 			t.Helper()
 			time.Sleep(wait)
 			set.Note(Sender{Origin: 0xabc, StuckAt: stuckAt, Awaited: true})
-			if got := slices.Collect(set.List().All); !slices.Equal(got, []Sender{{0xabc, 0, want, true, false}}) {
+			if got := slices.Collect(set.List().All); !slices.Equal(got, []Sender{{Origin: 0xabc, StuckAt: want, Awaited: true}}) {
 				t.Errorf("got %v, want it stuck at %d", got, want)
 			}
 		}

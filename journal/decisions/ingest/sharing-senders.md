@@ -27,6 +27,7 @@ The last needs lists that outlast a stay elsewhere. They lasted 150 to 300 s. On
 
 Each gateway behind one address learns the whole fleet's lists, once: about 25 core-seconds for half of the fleet, and by the tables' sizes about 70 MB. A new pod's are learned by each gateway that its queues visit.
 A queue has a handshake for every 50 pushes.
+It also let [a hung gateway page every host](../../bugs/fixed/alerts/a-hung-gateway-pages-every-host.md), so nobody is let go while a gateway is silent.
 
 The shares above are from `TestAGatewayGetsItsSmallSendersBackAndFewMoveOtherwise`, 40 runs with a balancer that chooses at random.
 

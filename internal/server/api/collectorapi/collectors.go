@@ -69,15 +69,19 @@ func (a *handler) holdUps(c *call.Call) error {
 	}
 	const mostBytes = 32 * holdup.Most
 	list := holdup.List(c.Body[:min(len(c.Body), mostBytes)])
+	var reply []byte
 	if gateway := c.R.URL.Query().Get(holdup.GatewayParam); gateway != "" {
 		const longestName = 300
 		b.HoldUps.HearGateway(strings.Clone(strings.ToValidUTF8(gateway[:min(len(gateway), longestName)], "")), list, a.Clock.Now())
+		if b.HoldUps.HearsAllGateways() {
+			reply = []byte(holdup.AllHeard)
+		}
 	} else {
 		for sender := range list.All {
 			b.HoldUps.Note(sender)
 		}
 	}
-	c.Send(http.StatusOK, call.BinaryType, nil)
+	c.Send(http.StatusOK, call.BinaryType, reply)
 	return nil
 }
 
