@@ -111,7 +111,8 @@ func lacksSteps(p certificate.Part) bool {
 // isWorthHolding leaves to the exact path the queries that may never come again, if they are cheap or ruinous.
 func (a *attempt) isWorthHolding(q plan.Query, wasHeld bool) bool {
 	repeats := a.req.Cut != "" && !a.nested
-	recurs := !repeats && !a.nested && a.req.isClients() && a.now-a.query.asked.ask(a.now) >= recursAfter
+	now := a.cfg.Now().UnixMilli() // The attempt may have waited for long behind another viewer, who read raw samples.
+	recurs := !repeats && !a.nested && a.req.isClients() && now-a.query.asked.ask(now) >= recursAfter
 	isRefresh := a.fresh.Len() <= slabs.FewSteps
 	g := a.req.Grid
 	switch {

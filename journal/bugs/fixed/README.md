@@ -694,6 +694,7 @@
 - [Summaries lost the sign of a histogram's zero](queries/summaries-lost-the-sign-of-a-histograms-zero.md)
 - [One request of tiny batches stopped a server's writes to a shard](queries/tiny-batches-stopped-a-writer.md)
 - [`topk by (instance)` lost its order in summaries](queries/topk-by-host-lost-its-order.md)
+- [The viewers of a new panel each read raw samples, one after another](queries/viewers-of-a-new-panel-read-raw-samples-in-turn.md)
 
 ## recording-rules
 
