@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -33,6 +34,8 @@ func (q Query) origin() Origin {
 type Room struct {
 	Bytes  [Origins]int64
 	Shards int // that it holds
+	// SetsAndRules lets sets pass their own share, while the two together keep within it.
+	SetsAndRules int64
 }
 
 // A Fitter makes one server's plans, and leaves out of them what does not fit its memory. To that server and to those that read
@@ -65,7 +68,9 @@ func (f *Fitter) Change(p *Plan, version uint64, has, lacks []Query, room Room, 
 		has = slices.AppendSeq(slices.Clone(has), maps.Values(f.left))
 		f.left = nil
 	}
-	has = slices.SortedFunc(slices.Values(has), Query.Compare) // So servers that start with too many leave out the same.
+	has = slices.SortedFunc(slices.Values(has), func(a, b Query) int { // So servers that start with too many leave out the same.
+		return cmp.Or(cmp.Compare(a.origin(), b.origin()), a.Compare(b))
+	})
 
 	var isFull [Origins]bool
 	for {
@@ -83,7 +88,7 @@ func (f *Fitter) Change(p *Plan, version uint64, has, lacks []Query, room Room, 
 		for _, q := range piece {
 			o, needs := q.origin(), p.queries.get(q.unranked()).needs
 			f.counters[o].countQuery(q, needs, 1)
-			if isFull[o] = isFull[o] || f.counters[o].On(room.Shards) > room.Bytes[o]; isFull[o] {
+			if isFull[o] = isFull[o] || f.counters[o].On(room.Shards) > f.limit(o, room); isFull[o] {
 				f.counters[o].countQuery(q, needs, -1)
 				lacks = f.leaveOut(q, lacks)
 			}
@@ -92,6 +97,13 @@ func (f *Fitter) Change(p *Plan, version uint64, has, lacks []Query, room Room, 
 			return p
 		}
 	}
+}
+
+func (f *Fitter) limit(o Origin, room Room) int64 {
+	if o == OfSets {
+		return max(room.Bytes[o], room.SetsAndRules-f.counters[OfRules].On(room.Shards))
+	}
+	return room.Bytes[o]
 }
 
 func (f *Fitter) leaveOut(q Query, lacks []Query) []Query {

@@ -82,3 +82,24 @@ func FuzzAPlanKeepsToItsRoomAndLeavesOutNoMoreThanItMust(f *testing.F) {
 		}
 	})
 }
+
+// The last release had no shares, and served more than they allow.
+func TestSavedSetsTakeTheRoomThatRulesLeave(t *testing.T) {
+	const each = 20
+	var sets, rules []plan.Query
+	for i := range each {
+		sets = append(sets, plan.Query{Expr: fmt.Sprintf(`sum(a%02d)`, i), Step: plan.BaseStep})
+		rules = append(rules, plan.Query{Expr: fmt.Sprintf(`sum(b%02d)`, i), Step: plan.BaseStep, Urgent: true})
+	}
+	empty := plan.Build(0, nil, "instance", nil)
+	var all plan.Counter
+	empty.Weigh(&all, sets...)
+	room := plan.Room{Bytes: [plan.Origins]int64{plan.OfRules: all.On(1), plan.OfSets: all.On(1) / 2}, SetsAndRules: all.On(1), Shards: 1}
+	for count, want := range map[int]int{0: 0, each / 4: each / 4, each: each / 2} {
+		var fitter plan.Fitter
+		p := fitter.Change(empty, 1, slices.Concat(sets, rules[:count]), nil, room, nil)
+		if fitter.LeftOut() != want || slices.ContainsFunc(rules[:count], func(q plan.Query) bool { return !p.Has(q.Expr) }) {
+			t.Errorf("beside %d rules, %d queries are left out, and only %d of the sets' should be", count, fitter.LeftOut(), want)
+		}
+	}
+}

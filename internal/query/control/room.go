@@ -46,6 +46,7 @@ func (c *Control) fit(previous *plan.Plan, version uint64, next change) *plan.Pl
 	}
 	room := c.room()
 	room.Bytes[plan.OfSets] += room.Bytes[plan.OfSets] / 4 // for edits that have raced
+	room.SetsAndRules = max(0, c.cfg.Memory.SavedPlan())
 	p := c.fitter.Change(previous, version, next.has, next.lacks, room, c.cfg.Turns)
 	now := &usage{leftOut: c.fitter.LeftOut()}
 	for o := range plan.Origins {

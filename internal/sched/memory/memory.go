@@ -79,7 +79,10 @@ func (s Size) Rules() int64 { return s.heap() / 100 * 30 }
 // Declared is the share of the definitions of declared queries, with their place in each shard.
 func (s Size) Declared() int64 { return s.heap() / 5 }
 
-// Learned is likewise the share of those that are learned.
+// SavedPlan is what declared queries that are already saved may take together with those of rules, if that is more than their share.
+func (s Size) SavedPlan() int64 { return s.heap() / 5 * 2 }
+
+// Learned is the share of the definitions of learned queries.
 func (s Size) Learned() int64 { return s.heap() / 20 }
 
 // Surge is the most that a backlog may take for a while without counting against the limits on series.
