@@ -64,13 +64,15 @@ func (s *server) account() memory.Account {
 	if b == nil {
 		return memory.Account{}
 	}
+	rules := b.Ruler.Bytes()
 	return memory.Account{
 		Requests:  b.Engine.RequestBytes() + program.Working.Used() + share.Placed() + call.UnreadBytes(),
 		Results:   b.Engine.CacheBytes(),
 		Summaries: b.Store.SummaryBytes(),
 		Plan:      b.Control.Bytes(),
-		Rules:     b.Ruler.Bytes(),
+		Rules:     rules,
 		Shared:    memory.Shared(),
+		Defined:   b.Control.DefinedBytes() + rules,
 	}
 }
 

@@ -68,6 +68,12 @@ func (c *Control) Bytes() (bytes int64) {
 	return bytes
 }
 
+// DefinedBytes is the memory of the queries of sets and rules, with their patterns.
+func (c *Control) DefinedBytes() int64 {
+	shards, footprints := c.room().Shards, &c.usage.Load().footprints
+	return footprints[plan.OfRules].On(shards) + footprints[plan.OfSets].On(shards)
+}
+
 // LeftOut counts the queries that this server's plan lacks for want of memory.
 func (c *Control) LeftOut() int { return c.usage.Load().leftOut }
 

@@ -14,10 +14,15 @@ type Account struct {
 	Plan      int64 // the definitions of declared and learned queries, and those of rules, with their place in each shard
 	Rules     int64 // what else they keep
 	Shared    int64 // see ChargeWhileAlive
+
+	// Defined is the part of the last three that is for sets and rules. No reader causes it, and nothing evicts it.
+	Defined int64
 }
 
-// Kept is the part that outlives requests.
-func (a Account) Kept() int64 { return a.Results + a.Summaries + a.Plan + a.Rules + a.Shared }
+// caches is what outlives requests, and readers can make grow.
+func (a Account) caches() int64 {
+	return a.Results + a.Summaries + max(0, a.Plan+a.Rules+a.Shared-a.Defined)
+}
 
 // ByKind returns the parts by their names.
 func (a Account) ByKind() map[string]int64 {

@@ -48,7 +48,7 @@ func (k *HeapMonitor) Kept() int64 {
 	return max(k.kept.Load(), int64(readHeap().live)-max(k.Account().Requests, k.requests.Load())-k.Size.heap()/12)
 }
 
-// Pressing is what counts against the soft and the hard limit. That is Kept, but for what is kept for clients beyond
+// Pressing is what counts against the soft and the hard limit. That is Kept, but for what is kept for readers beyond
 // a third of it. Otherwise a reader could fill the caches, and so have a server with few series refuse new ones.
 func (k *HeapMonitor) Pressing() int64 {
 	kept := k.Kept()
@@ -86,7 +86,7 @@ func (k *HeapMonitor) Run(ctx context.Context, step time.Duration) {
 		look := time.Since(began) / (step / looksInStep) % looksInStep
 		account := k.Account()
 		k.requests.Store(peak.note(h.collections, account.Requests))
-		k.caches.Store(account.Kept())
+		k.caches.Store(account.caches())
 		kept[look] = max(0, int64(h.live)-k.requests.Load())
 		k.kept.Store(slices.Min(kept[:]))
 		if os.Getenv("GOGC") == "" {

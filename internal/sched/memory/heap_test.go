@@ -22,6 +22,21 @@ func TestReadersCannotBringAServerToRefuseSeries(t *testing.T) {
 	}
 }
 
+func TestSetsAndRulesLeaveLessRoomForSeries(t *testing.T) {
+	const size = Size(1 << 40)
+	percent := size.heap() / 100
+	for defined, refuses := range map[int64]bool{0: false, 30: true} { // The same bytes are first those of learned queries and their patterns.
+		k := HeapMonitor{Size: size, Account: func() Account {
+			return Account{Summaries: 10 * percent, Plan: 20 * percent, Shared: 10 * percent, Defined: defined * percent}
+		}}
+		k.kept.Store((25 + 40) * percent)
+		k.caches.Store(k.Account().caches())
+		if got := k.Pressing() > size.HardLimit(); got != refuses {
+			t.Errorf("with %d%% for sets and rules: got %t", defined, got)
+		}
+	}
+}
+
 func TestARequestCountsUntilACollectionHasRunWithoutIt(t *testing.T) {
 	var p requestPeak
 	for i, c := range []struct{ collections, held, want int64 }{{1, 0, 0}, {1, 500, 500}, {2, 0, 500}, {2, 7, 500}, {3, 0, 7}, {4, 0, 0}} {
