@@ -875,6 +875,7 @@
 - [An acknowledged piece of a scrape was lost after a long stop or a restore](summaries/an-acknowledged-piece-was-judged-again.md)
 - [An acknowledged set was unseen on other servers, or not yet planned](summaries/an-acknowledged-set-was-unseen.md)
 - [New panels hung for 30 s while one server's HTTP port was blocked](summaries/an-unreachable-writer-hung-new-panels.md)
+- [An upgrade leaves out declared queries that fitted](summaries/an-upgrade-leaves-out-queries-that-fitted.md)
 - [Answers from summaries were built outside the budget of memory](summaries/answers-are-built-outside-the-budget.md)
 - [A graph that raw samples would answer was refused for its summaries](summaries/asking-again-is-refused-for-good.md)
 - [Builds and mends outlived their readers, and a panic in one ended the server](summaries/builds-and-mends-outlived-their-readers.md)
