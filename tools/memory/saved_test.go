@@ -16,7 +16,7 @@ import (
 
 func TestAServerStartsWithMoreSavedThanFitsAndDecidesEveryRule(t *testing.T) {
 	t.Parallel()
-	const queries, rules = 600, 200
+	const queries, rules = 800, 200 // About 700 fit the smallest server.
 	s := start(t, "8GiB")
 	s.feed(few)
 	exprs := numbered(queries, `sum(x{pod=~"p1|%[1]dx|`+s.alternatives(250, "")+`"})`) // Each shard files it under every name.
