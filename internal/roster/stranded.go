@@ -3,6 +3,7 @@ package roster
 import (
 	"slices"
 
+	"vouch/internal/wire/format"
 	"vouch/internal/wire/holdup"
 )
 
@@ -20,4 +21,14 @@ func (r *Roster) backdated(list holdup.List) holdup.List {
 		}
 	}
 	return holdup.ListOf(senders...)
+}
+
+// hasFoundAnotherWay reports whether a sender has been heard since its gateway went. What was being gathered then is heard only once it is admitted.
+func (r *Roster) hasFoundAnotherWay(s *sender, heard, went int64) bool {
+	went += outageGap
+	mayBeGathered := s.IsLarge() && s.Progress().Newest <= went
+	if mayBeGathered && r.log.GoesBy(format.GatheredPiecesAreStranded) {
+		went += longestGathering
+	}
+	return heard > went
 }

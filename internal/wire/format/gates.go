@@ -26,6 +26,8 @@ const (
 	SealsAwaitStandbys Gate = 9
 	// SeamsOfShortLives mends the joins of series and targets that have had only a scrape or two, as around a relabelling.
 	SeamsOfShortLives Gate = 9
+	// GatheredPiecesAreStranded goes on excusing a host of whose last scrape a dead gateway had passed on only a part.
+	GatheredPiecesAreStranded Gate = 9
 	// HoldsHaveDeadlines ends any hold of a target's seal that the lanes have left far behind, and names the target.
 	HoldsHaveDeadlines Gate = 9
 	// ResultsOfRules takes no result of a sender's rule for a series that its target dates, and no end of an alert for a failure.
