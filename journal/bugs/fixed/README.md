@@ -50,6 +50,7 @@
 - [A dark depot paged for the others' share of a total](alerts/a-dark-depot-raised-the-share-of-the-others.md)
 - [A dark host's alert resolved after 15 minutes](alerts/a-dark-hosts-alert-resolved.md)
 - [A dead gateway could go unnoticed, and page its healthy hosts](alerts/a-dead-gateway-goes-unnoticed.md)
+- [A dead gateway paged the healthy host whose scrape had come in part](alerts/a-dead-gateway-pages-a-host-with-half-a-scrape.md)
 - [A dead host's page had an error for a label](alerts/a-dead-hosts-page-had-an-error-for-a-label.md)
 - [On an overloaded server, a dead host's page waited for every rule that needs raw samples](alerts/a-dead-hosts-page-waited-for-all-rules.md)
 - [A rolling deploy paged on the last values of the replaced pods](alerts/a-deploy-paged-on-the-old-pods-last-values.md)
