@@ -43,12 +43,14 @@ func (r *pushReader) isBesideResumed(p push, near []Sample, interval int64) bool
 	if t == nil || !r.goesBy(format.WholeResumedScrapes) {
 		return false
 	}
-	resumed := t.term(t.placeOf(p.t))
-	if resumed.lane == nobody {
-		resumed = t.term(t.placeOf(p.t) + 1)
-	} else if !p.fills {
+	place := t.placeOf(p.t)
+	if t.term(place).lane != nobody && !p.fills {
 		return false
 	}
+	for place < len(t.terms) && t.term(place).lane == nobody { // Settled time may be several terms, and none of them is a rival's.
+		place++
+	}
+	resumed := t.term(place)
 	isRivalsTurn := func(w turn) bool {
 		return w.lane != p.lane && w.lane != nobody && max(w.t-p.t, p.t-w.t) < leastGapBefore(interval)
 	}

@@ -612,6 +612,7 @@
 - [An import took its own other slices for another scraper](pairs/an-import-was-its-own-rival.md)
 - [A replica's backlog of over 15 minutes was not held to one view](pairs/an-old-backlog-was-not-compared.md)
 - [A reset from before a replica's start let a false one through](pairs/an-old-reset-explained-a-false-one.md)
+- [An old spool left one scrape hidden](pairs/an-old-spool-left-one-scrape-hidden.md)
 - [Undoing a drop named every healthy pair](pairs/an-undone-drop-named-every-pair.md)
 - [Answers did not wait for a replica whose `up` was far ahead of its series](pairs/an-up-far-ahead-of-its-series.md)
 - [After an upgrade, a pair's samples went to the wrong sender](pairs/an-upgrade-gave-samples-to-the-wrong-sender.md)
