@@ -19,6 +19,7 @@
 - [Showing the fleet on real machines](scale.md): Showing the fleet on real machines.
 - [The last large runs of 0.6](the-last-large-runs.md): The whole fleet's bad day recovers in 39 to 85 s and still fails dashboards, the whole platform runs, and 40,000 collectors start slowly.
 - [Timing 0.6](timing-0.6.md): 0.6 on a quiet machine, in calm and on the bad day, beside 0.5, the first version and VictoriaMetrics: every run.
+- [Timing 0.7](timing-0.7.md): 0.7 on a quiet machine, in calm and on queries that nothing was planned for, beside 0.6 and VictoriaMetrics: every run.
 - [Upgrading from 0.5](upgrade-from-0.5.md): Whether format 8 gives the same past: real Prometheus servers, generated worlds, and old backups.
 - [What a drain waits for](what-a-drain-waits-for.md): The runs behind promises, collecting together, slow drains and the round of held views, and why a whole fleet that is late still recovers slowly.
 - [Where the bad day's time goes](where-the-bad-days-time-goes.md): The whole fleet's bad day on separate machines, before and after the work on serving: each phase beside its limit.
