@@ -45,8 +45,8 @@ func short(workers []worker, step int) bool {
 	return missing > 1 && float64(complete)/float64(complete+missing) < 0.9
 }
 
-// picksShort reports whether the queue with the greatest total, times a sign, has several workers and is short. Another may tie with it.
-func picksShort(workers []worker, step, sign int) (is, ties bool) {
+// picksShort reports whether the queue with the greatest total, times a sign, has several workers and is short. It is unsure if such a one ties with another.
+func picksShort(workers []worker, step, sign int) (is, unsure bool) {
 	const lookbackSteps = 20
 	totals, members := map[int]int{}, map[int][]worker{}
 	for i, w := range workers {
@@ -60,8 +60,9 @@ func picksShort(workers []worker, step, sign int) (is, ties bool) {
 	if len(queues) == 0 {
 		return false, false
 	}
-	picked := members[queues[0]]
-	return len(picked) > 1 && short(picked, step), len(queues) > 1 && totals[queues[0]] == totals[queues[1]]
+	tied := slices.DeleteFunc(slices.Clone(queues), func(queue int) bool { return totals[queue] != totals[queues[0]] })
+	is = slices.ContainsFunc(tied, func(queue int) bool { return len(members[queue]) > 1 && short(members[queue], step) })
+	return is, is && len(tied) > 1
 }
 
 // Each form is asked of saved series and of a recorded name, from both sources, at an instant and over a range.
@@ -151,8 +152,8 @@ func FuzzWhatIsMissingIsNeitherEmptyNorZero(f *testing.F) {
 			for _, form := range forms {
 				isRefused, results := form.refused(step), form.results
 				if p, picks := picking[form.expr]; picks && !isRefused {
-					switch isShort, ties := picksShort(workers, step, p.sign); {
-					case ties:
+					switch isShort, unsure := picksShort(workers, step, p.sign); {
+					case unsure:
 						continue
 					case isShort && p.isRanking:
 						results = 0
