@@ -49,7 +49,7 @@ func (a *attempt) findTopOnes(ctx context.Context) error {
 
 var errInCycle = errors.New("its steps can be read only while their cycle is evaluated")
 
-// evaluatePart returns the values of a part of the query, with nothing withheld.
+// evaluatePart returns the values of a part of the query, with no result withheld. Its windows lack the same steps of rules as the answer's.
 func (a *attempt) evaluatePart(ctx context.Context, e parser.Expr, g engine.Grid) (promql.Matrix, error) {
 	if a.query.rules == nil {
 		return a.askAtCut(ctx, e, g)
@@ -64,7 +64,12 @@ func (a *attempt) evaluatePart(ctx context.Context, e parser.Expr, g engine.Grid
 	if err != nil {
 		return nil, err
 	}
-	nested := a.source.nest(q, a.req.Expr, g, recording.Lens{})
+	var lens recording.Lens
+	if own := a.lens(); own.Gaps {
+		lens = recording.Lens{MinCoverage: own.MinCoverage, Gaps: true}
+	}
+	nested := a.source.nest(q, a.req.Expr, g, lens)
+	nested.req.MinCoverage = 0
 	nested.reader = a.reader
 	if err := a.source.finish(ctx, nested, func(ctx context.Context, n *attempt) error { return n.evaluateQuery(ctx) }); err != nil {
 		return nil, err
