@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -103,18 +102,11 @@ func (e *Engine) recorded(ctx context.Context, matchers []*labels.Matcher, start
 	if at != nil {
 		req.lens = &recording.Lens{MinCoverage: at.minCoverage, Gaps: at.minCoverage > 0}
 	}
-	req.Take = func(ctx context.Context, s Snapshot) error {
-		view := s.a.view
-		if view == nil {
-			return nil
+	req.Take = func(_ context.Context, s Snapshot) error {
+		if view := s.a.view; view != nil {
+			over = view.Only
 		}
-		over = view.Only
-		if at == nil {
-			return nil
-		}
-		sent := &sentSeries{attempt: s.a, ctx: ctx, readers: s.a.shards}
-		err := view.FindOriginals(ctx, sent.any)
-		return cmp.Or(err, sent.err)
+		return nil
 	}
 	_, err = e.Query(ctx, req)
 	return over, err
@@ -166,9 +158,9 @@ func (e *Engine) layers(ctx context.Context, matchers []*labels.Matcher, start, 
 		saved, err = e.lookup(ctx, [][]*labels.Matcher{matchers}, nil, nil, at)
 		return saved, func(saved storage.Queryable) storage.Queryable { return saved }, err
 	}
-	if ownseries.SelectsBuiltin(matchers) && engine.MetricName(matchers) != ownseries.Alerts { // What is sent under such a name could only be forged.
+	if isOnlyOwn(matchers) {
 		own, err := e.alertsOf(at, matchers)
-		return spread.Union{}, func(storage.Queryable) storage.Queryable { return own.Builtin() }, err
+		return spread.Union{}, func(storage.Queryable) storage.Queryable { return at.upToCut(own.Builtin()) }, err
 	}
 	withRules, err := e.recorded(ctx, matchers, start, end, at) // Its queries take turns of their own, so it comes first.
 	if err != nil {
@@ -185,6 +177,11 @@ func (e *Engine) layers(ctx context.Context, matchers []*labels.Matcher, start, 
 		}
 		return all
 	}, err
+}
+
+// isOnlyOwn reports whether a selector has only what the cluster makes up. What is sent under such a name could only be forged.
+func isOnlyOwn(matchers []*labels.Matcher) bool {
+	return ownseries.SelectsBuiltin(matchers) && engine.MetricName(matchers) != ownseries.Alerts
 }
 
 // shardsOf returns those of a selection, or if that is nil, those that have every acknowledged sample of some selectors.

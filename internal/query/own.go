@@ -82,7 +82,10 @@ func (a *attempt) sentAlerts(sent *sentSeries, matchers []*labels.Matcher) []str
 
 func (a *attempt) warnOfUnseenOwn() {
 	for _, selector := range a.unseenOwn {
-		a.answer.Warnings = append(a.answer.Warnings, fmt.Sprintf(
-			`Vouch: samples that were sent as %s are left out, since the cluster makes such series itself. Select them with __sent__="".`, selector))
+		a.answer.Warnings = append(a.answer.Warnings, "Vouch: "+unseenOwnText(selector)+".")
 	}
+}
+
+func unseenOwnText(selector string) string {
+	return fmt.Sprintf(`samples that were sent as %s are left out, since the cluster makes such series itself. Select them with __sent__=""`, selector)
 }

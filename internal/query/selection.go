@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -14,9 +15,11 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/ownseries"
+	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/tile"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/storage/shard"
+	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
@@ -78,6 +81,31 @@ func (e *Engine) alertsOf(s *Selection, matchers []*labels.Matcher) (ownseries.A
 	return e.derived.OwnAt(s.fixed.logged)
 }
 
+// upToCut ends the cluster's own series at the time of the cut. They go on past it by a guess, which the next read would not repeat.
+// The selection may be nil, and then has all.
+func (s *Selection) upToCut(own storage.Queryable) storage.Queryable {
+	if s == nil {
+		return own
+	}
+	return storage.QueryableFunc(func(mint, maxt int64) (storage.Querier, error) {
+		q, err := own.Querier(mint, min(maxt, s.fixed.cut.Taken))
+		return endingQuerier{q, s.fixed.cut.Taken}, err
+	})
+}
+
+type endingQuerier struct {
+	storage.Querier
+	end int64
+}
+
+func (q endingQuerier) Select(ctx context.Context, sorted bool, hints *storage.SelectHints, matchers ...*labels.Matcher) storage.SeriesSet {
+	if hints != nil {
+		hints = new(*hints)
+		hints.End = min(hints.End, q.end)
+	}
+	return q.Querier.Select(ctx, sorted, hints, matchers...)
+}
+
 // samplesOf returns a shard's at its position in the cut. The selection may be nil, and then has the newest.
 func (s *Selection) samplesOf(r shard.Reader, position uint64) storage.Queryable {
 	if s == nil {
@@ -86,27 +114,51 @@ func (s *Selection) samplesOf(r shard.Reader, position uint64) storage.Queryable
 	return r.At(position, batch.Forever)
 }
 
-// Certify says what the samples of a selector lack from start to end, and reads none.
+// Certify says what the samples of a selector lack from start to end, and which of those that were sent it leaves out.
 // The error is a refusal if a query of that range would withhold some series, or if the certificate cannot say what is lacking.
-func (s *Selection) Certify(ctx context.Context, matchers []*labels.Matcher, start, end int64, o Options) (certificate.Certificate, error) {
+func (s *Selection) Certify(ctx context.Context, matchers []*labels.Matcher, start, end int64, o Options) (_ certificate.Certificate, leftOut []apiv1.Gap, _ error) {
 	var lack error
-	c, err := s.survey(ctx, matchers, start, end, o, func(a *attempt, start, end int64) { lack = a.lackIn(start, end) })
-	return c, cmp.Or(err, lack)
+	c, leftOut, err := s.survey(ctx, matchers, start, end, o, func(a *attempt, start, end int64) { lack = a.lackIn(start, end) })
+	return c, leftOut, cmp.Or(err, lack)
 }
 
 // survey certifies the part of a range that the cut has. In place of evaluating that, it shows the attempt to look.
-func (s *Selection) survey(ctx context.Context, matchers []*labels.Matcher, start, end int64, o Options, look func(a *attempt, start, end int64)) (certificate.Certificate, error) {
+func (s *Selection) survey(ctx context.Context, matchers []*labels.Matcher, start, end int64, o Options, look func(a *attempt, start, end int64)) (_ certificate.Certificate, leftOut []apiv1.Gap, _ error) {
+	asked := tile.Span{From: start, To: end}
 	end = max(0, min(end, s.fixed.cut.Taken))
 	o.Cut = s.token
 	start = min(max(0, start), end)
 	req := rangeOf(matchers, start, end, o)
+	var view *recording.View
+	var unseenOwn []string
 	req.Take = func(_ context.Context, at Snapshot) error {
 		look(at.a, start, end)
+		view, unseenOwn = at.a.view, at.a.unseenOwn
 		return nil
 	}
 	answer, err := s.fixed.Query(ctx, req)
 	answer.Certificate.Cut = s.token // It is of all the selectors, and so must not stop at this one's watermark.
-	return answer.Certificate, s.Explain(err)
+	if err == nil && view.MayCutCopies() {
+		leftOut, err = s.copiesIn(ctx, view, matchers, asked)
+	} else if len(unseenOwn) > 0 && isOnlyOwn(matchers) {
+		leftOut = []apiv1.Gap{{From: start, To: end, Why: unseenOwnText(unseenOwn[0])}}
+	}
+	return answer.Certificate, leftOut, s.Explain(err)
+}
+
+// copiesIn lists the sent series that a view leaves out. It keeps no turn.
+func (s *Selection) copiesIn(ctx context.Context, view *recording.View, matchers []*labels.Matcher, times tile.Span) (all []apiv1.Gap, _ error) {
+	ctx, done := s.fixed.Metered(ctx)
+	defer done()
+	saved, err := s.fixed.lookup(ctx, [][]*labels.Matcher{matchers}, nil, nil, s)
+	if err != nil {
+		return nil, err
+	}
+	copies, err := view.Copies(ctx, saved, matchers, times)
+	for _, c := range copies {
+		all = append(all, apiv1.Gap{From: c.From, To: c.To, Why: fmt.Sprintf("samples that were sent as %s %s", c.Labels, recording.CopyAdvice)})
+	}
+	return all, err
 }
 
 // lackIn returns a refusal if a producer counts against coverage at the end of the attempt's range, or if all are down at both its ends.

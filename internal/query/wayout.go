@@ -63,7 +63,7 @@ func (s *Selection) count(ctx context.Context, matchers []*labels.Matcher, start
 func (s *Selection) Gaps(ctx context.Context, matchers []*labels.Matcher, start, end int64, o Options) (apiv1.Gaps, error) {
 	found := apiv1.Gaps{Cut: s.token, Taken: s.fixed.cut.Taken}
 	var whole int64
-	c, err := s.survey(ctx, matchers, start, end, o, func(a *attempt, start, end int64) {
+	c, leftOut, err := s.survey(ctx, matchers, start, end, o, func(a *attempt, start, end int64) {
 		whole = a.narrowToAllOf(start, end)
 		found.Gaps = a.gapsIn(start, end)
 		found.Earliest, found.KeptFrom = min(a.gaps().Earliest(), found.Taken), a.gaps().KeptFrom()
@@ -71,6 +71,7 @@ func (s *Selection) Gaps(ctx context.Context, matchers []*labels.Matcher, start,
 			found.Earliest = min(found.Earliest, a.rules.Terms.First())
 		}
 	})
+	found.Gaps = append(found.Gaps, leftOut...)
 	found.Watermark = min(whole, int64(math.Round(c.Watermark*1000)))
 	return found, err
 }

@@ -62,20 +62,13 @@ func (v *View) fillOriginals(ctx context.Context) error {
 		if rd == nil || engine.TakesAnyName(rd.Use.Matchers) || !rd.sent && !slices.ContainsFunc(rd.parts, part.wasArchived) {
 			continue
 		}
-		if err := v.fillOriginalsOf(ctx, rd, func(*rulebook.Rule) bool { return true }); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (v *View) fillOriginalsOf(ctx context.Context, rd *read, wanted func(*rulebook.Rule) bool) error {
-	rd.originals = slices.DeleteFunc(v.partsOf(rd, copyLag), func(p part) bool { return p.rule.Sent || !wanted(p.rule) })
-	for i := range rd.originals {
-		if err := v.open(ctx, rd, &rd.originals[i], false); err != nil {
-			return err
-		} else if err := v.fill(ctx, rd, &rd.originals[i], true); err != nil {
-			return err
+		rd.originals = slices.DeleteFunc(v.partsOf(rd, copyLag), func(p part) bool { return p.rule.Sent })
+		for i := range rd.originals {
+			if err := v.open(ctx, rd, &rd.originals[i], false); err != nil {
+				return err
+			} else if err := v.fill(ctx, rd, &rd.originals[i], true); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -42,7 +42,7 @@ func (v *View) Describe(e *Evidence) (lacks []string, doubted []labels.Labels) {
 			rule, text := v.Quote(n.Note)
 			lacks = append(lacks, fmt.Sprintf("the series of the recording rule %s are left out where it fails: %s", rule, text))
 		case tile.LeftOut:
-			lacks = append(lacks, fmt.Sprintf(`samples that were sent as %s are left out, since a recording rule has that name, and they may be copies of its results. Select them with __sent__=""`, n.Text))
+			lacks = append(lacks, fmt.Sprintf("samples that were sent as %s %s", n.Text, CopyAdvice))
 		case tile.Pinned:
 			lacks = append(lacks, fmt.Sprintf("the older steps of %s are read from its archive, as they were certified then, and can no longer be verified", n.Text))
 		case tile.Doubted:

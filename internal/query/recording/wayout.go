@@ -2,31 +2,64 @@ package recording
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sort"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
 
-	"vouch/internal/promql/engine"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/recording/tile"
 )
 
-// Samples that leave the cluster are added up by whoever takes them. So a possible copy has only those that an instant selector on its name would see.
+// Samples that leave the cluster are added up by whoever takes them. So a possible copy has only those that an instant selector would see.
+// As in a query, one that takes any name leaves nothing out, and any other says what it does.
 
-// FindOriginals prepares for Only a view that is filled. A query that takes any name leaves no copy out, and so has not looked.
-func (v *View) FindOriginals(ctx context.Context, sent Sent) error {
-	rd := v.reads[0]
-	if !engine.TakesAnyName(rd.Use.Matchers) {
-		return nil
+// CopyAdvice follows the words for some samples that were sent.
+const CopyAdvice = `are left out, since a recording rule has that name, and they may be copies of its results. Select them with __sent__=""`
+
+// A Copy is a sent series that Only leaves out, with the times of the first and last sample that it lacks.
+type Copy struct {
+	Labels labels.Labels
+	tile.Span
+}
+
+// MayCutCopies is false if Only leaves nothing out of a view that is filled. The view may be nil.
+func (v *View) MayCutCopies() bool {
+	return v != nil && v.reads[0] != nil && len(v.reads[0].originals) > 0
+}
+
+// Copies returns what Only leaves out at some times.
+func (v *View) Copies(ctx context.Context, saved storage.Queryable, matchers []*labels.Matcher, times tile.Span) (all []Copy, _ error) {
+	q, _ := v.Only(saved).Querier(times.From, times.To) // It cannot fail.
+	defer q.Close()
+	names := map[string]bool{} // A pattern may match far more than these.
+	for _, p := range v.reads[0].originals {
+		names[p.rule.Name] = true
 	}
-	wasSent := map[string]bool{}
-	for _, p := range rd.parts {
-		named := []*labels.Matcher{rulebook.Equal(model.MetricNameLabel, p.rule.Name)}
-		wasSent[p.rule.Name] = wasSent[p.rule.Name] || p.wasArchived() || sent(named, rd.oldest())
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		set := q.Select(ctx, true, nil, append(slices.Clip(matchers), rulebook.Equal(model.MetricNameLabel, name))...)
+		for set.Next() {
+			s, is := set.At().(*selected)
+			if !is || s.copied == nil {
+				continue
+			}
+			points, err := s.points()
+			if err != nil {
+				return nil, err
+			}
+			points = slices.DeleteFunc(points, func(p point) bool { return p.t < times.From || p.t > times.To || !s.copied.has(p) })
+			if len(points) > 0 {
+				all = append(all, Copy{s.Labels().Copy(), tile.Span{From: points[0].t, To: points[len(points)-1].t}})
+			}
+		}
+		if set.Err() != nil {
+			return nil, set.Err()
+		}
 	}
-	return v.fillOriginalsOf(ctx, rd, func(r *rulebook.Rule) bool { return wasSent[r.Name] })
+	return all, nil
 }
 
 // cutCopies takes from the sent series their samples at the times at which they may be copies of some originals.
@@ -48,9 +81,11 @@ func (rd *read) cutCopies(all, originals []*selected) {
 	}
 }
 
+func (s sight) has(p point) bool { return s.meets(tile.Span{From: p.t, To: p.t}) }
+
 // without leaves out the points at its times, and ends those that would stand into them.
 func (s sight) without(points []point) []point {
-	points = slices.DeleteFunc(points, func(p point) bool { return s.meets(tile.Span{From: p.t, To: p.t}) })
+	points = slices.DeleteFunc(points, s.has)
 	for i, p := range points {
 		next := sort.Search(len(s), func(i int) bool { return s[i].From > p.t })
 		if next < len(s) && s[next].From < min(p.until, p.t+orLookback(0)) {

@@ -24,6 +24,12 @@ import (
 
 // These tests show open bugs in which another way out gives what no query would.
 
+func TestNoSelectorOfAnyNameHasACopyBesideItsRulesResult(t *testing.T) {
+	s := newSite(t, `total{depot="d0",site="north"} 30`, 0)
+	n := len(s.read("", "total", anyName))
+	testkit.KnownIssue(t, "any-name-has-a-copy-too", testkit.SymptomIf(n > 12, "remote read has %d totals of 12 depots", n))
+}
+
 func TestFederationTakesASelectorThatMatchesEverything(t *testing.T) {
 	s := newSite(t, "", 0)
 	if _, err := s.federate(`{depot=~".+"}`); err != nil {

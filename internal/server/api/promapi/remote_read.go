@@ -39,7 +39,7 @@ const (
 
 var protobufType = []string{"application/x-protobuf"}
 
-// remoteRead gives every acknowledged sample, stale markers included.
+// remoteRead gives every acknowledged sample that a query would see, stale markers included.
 func (a *handler) remoteRead(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 	size, _ := snappy.DecodedLen(c.Body)
 	if err := meter.Charge(ctx, meter.Cost{Bytes: 8 * int64(min(size, maxReadRequest))}); err != nil {
@@ -138,8 +138,10 @@ func (a *handler) fixRead(ctx context.Context, c *call.Call, e *query.Engine, pa
 // certifyRead returns the certificate of the first part that a query would withhold from, or else of the one that names most, or is least fresh.
 // A Prometheus reads neither headers nor warnings, so the former is a refusal unless the URL asks for what there is.
 func certifyRead(ctx context.Context, at *query.Selection, parts []readSelection, options query.Options) (worst *certificate.Certificate, _ error) {
+	var leftOut []apiv1.Gap
 	for _, part := range parts {
-		found, err := at.Certify(ctx, part.matchers, part.span.Start, part.span.End, options)
+		found, own, err := at.Certify(ctx, part.matchers, part.span.Start, part.span.End, options)
+		leftOut = append(leftOut, own...)
 		refused, isRefused := errors.AsType[*refusal.Error](err)
 		switch {
 		case isRefused && refused.Reason == refusal.CutExpired:
@@ -153,7 +155,21 @@ func certifyRead(ctx context.Context, at *query.Selection, parts []readSelection
 			worst = &found
 		}
 	}
+	if len(leftOut) > 0 {
+		warnOf(worst, leftOut)
+	}
 	return worst, nil
+}
+
+// warnOf fails the check "complete" for some series that are left out, since a read has no warnings. The header has room for only the first.
+func warnOf(c *certificate.Certificate, leftOut []apiv1.Gap) {
+	failed := certificate.Check{Name: "complete", Detail: fmt.Sprintf("%.500s (1 of %d, which /api/v1/gaps lists)", leftOut[0].Why, len(leftOut))}
+	c.Checks = slices.Clone(c.Checks)
+	if i := slices.IndexFunc(c.Checks, func(check certificate.Check) bool { return check.Name == failed.Name }); i >= 0 {
+		c.Checks[i] = failed
+	} else {
+		c.Checks = append(c.Checks, failed)
+	}
 }
 
 func decodeRead(body []byte) (request prompb.ReadRequest, err error) {

@@ -108,17 +108,78 @@ var anyName = &prompb.LabelMatcher{Type: prompb.LabelMatcher_NEQ, Name: "__name_
 // The second series that is sent is of a depot which the rule lacks, and so is no copy.
 func TestNoWayOutHasACopyBesideItsRulesResult(t *testing.T) {
 	s := newSite(t, "total{depot='d0',site='north'} 30\ntotal{depot='far',site='south'} 7", 0)
-	all, _ := s.federate(`{depot!=""}`)
-	for way, n := range map[string]int{
-		"a query": s.results(`total`), "/federate": s.federated("total"), "/federate of any name": strings.Count(all, "\ntotal{"),
-		"remote read": len(s.read("", "total", named("total"))), "remote read of any name": len(s.read("", "total", anyName)),
-	} {
+	for way, n := range map[string]int{"a query": s.results(`total`), "/federate": s.federated("total"), "remote read": len(s.read("", "total", named("total")))} {
 		if n != 13 {
 			t.Errorf("%s has %d totals of 13 depots", way, n)
 		}
 	}
 	if sent := s.read("", "total", named("total"), &prompb.LabelMatcher{Name: "__sent__"}); len(sent) != 2 {
 		t.Errorf("what was sent is %v", sent)
+	}
+}
+
+// gaps returns the reply that an export goes by, up to a time.
+func (s site) gaps(match string, end int64) string {
+	w := httptest.NewRecorder()
+	target := fmt.Sprintf("/?match=%s&start=0&end=%de-3", url.QueryEscape(match), end)
+	if err := testHandler().serveGaps(s.t.Context(), call.New(w, httptest.NewRequest("GET", target, nil)), s.Engine); err != nil {
+		s.t.Fatal(err)
+	}
+	return w.Body.String()
+}
+
+// An edge sends only its own result, which may pass for a copy.
+func TestAWayOutHasWhatWasSentOrSaysThatItLacksIt(t *testing.T) {
+	s := newSite(t, "total{depot='d0',site='edge'} 777\nvouch_producer_up{instance='h0',depot='d0',site='north',by='edge'} 777", 0)
+	equal := func(name, value string) *prompb.LabelMatcher { return &prompb.LabelMatcher{Name: name, Value: value} }
+	for _, c := range []struct {
+		match   string
+		matcher *prompb.LabelMatcher
+		lacks   bool
+	}{
+		{`total`, named("total"), true},
+		{`{__name__=~"total|load"}`, &prompb.LabelMatcher{Type: prompb.LabelMatcher_RE, Name: "__name__", Value: "total|load"}, true},
+		{`vouch_producer_up`, named("vouch_producer_up"), true},
+		{`{__name__!=""}`, anyName, false}, {`{depot="d0"}`, equal("depot", "d0"), false}, {`{site="edge"}`, equal("site", "edge"), false},
+	} {
+		check := func(way string, has, says bool) {
+			if has == c.lacks || says != c.lacks {
+				t.Errorf("%s of %s: it has the edge's series: %t; it says that it lacks some: %t", way, c.match, has, says)
+			}
+		}
+		page, err := s.federate(c.match)
+		if err != nil {
+			t.Fatal(err)
+		}
+		check("/federate", strings.Contains(page, "} 777 "), strings.Contains(page, "vouch_federate_clean 0"))
+		other := &prompb.Query{EndTimestampMs: s.Now(), Matchers: []*prompb.LabelMatcher{named("load")}}
+		reply, certificate, err := readFrom(t, s.Rig, "", other, &prompb.Query{EndTimestampMs: s.Now(), Matchers: []*prompb.LabelMatcher{c.matcher}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		has := strings.Contains(reply.Results[1].String(), "value:777 ")
+		check("remote read", has, strings.Contains(certificate, "are left out"))
+		check("an export", has, strings.Contains(s.gaps(c.match, s.Now()), "are left out"))
+	}
+	if gaps := s.gaps(`total`, s.Now()); !strings.Contains(gaps, `site=\"edge\"`) {
+		t.Errorf("the series is not named in %s", gaps)
+	}
+	if gaps := s.gaps(`total`, querytest.Epoch); !strings.Contains(gaps, `"gaps":[]`) {
+		t.Errorf("before anything was sent, it says %s", gaps)
+	}
+}
+
+func TestARemoteReadHasNoOwnSeriesAfterItsCut(t *testing.T) {
+	s := newSite(t, "", 0)
+	q := &prompb.Query{EndTimestampMs: s.Now() + 3600_000, Matchers: []*prompb.LabelMatcher{named("vouch_producer_up")}}
+	reply, _, err := readFrom(t, s.Rig, "", q)
+	if err != nil || len(reply.Results[0].Timeseries) != 36 {
+		t.Fatal(reply, err)
+	}
+	for _, series := range reply.Results[0].Timeseries {
+		if last := series.Samples[len(series.Samples)-1].Timestamp; last > s.Now() {
+			t.Fatalf("%v has a sample %d ms ahead", series.Labels, last-s.Now())
+		}
 	}
 }
 
