@@ -350,6 +350,7 @@
 - [A failed scrape of a third replica passed for an ending](completeness/a-third-replicas-failure-was-an-ending.md)
 - [A target with `track_timestamps_staleness` was clean and absent for seconds as it moved to a Prometheus](completeness/a-tracked-move-left-a-short-hole.md)
 - [A view without a metric name failed on histograms](completeness/a-view-without-a-metric-name-failed.md)
+- [`min` and `quantile` gave a window of a recorded total that is withheld](completeness/a-window-of-a-recorded-total-was-picked.md)
 - [A target that a source on the network dropped while its collector was down stayed absent](completeness/an-empty-source-left-its-last-target-absent.md)
 - [An ending in the first batch of a backlog, or in an old one, hid its series' later holes](completeness/an-ending-in-a-backlog-hid-later-holes.md)
 - [A pushed series with no up that ends in the millisecond in which any pushed target begins to fail is named](completeness/an-ending-in-the-millisecond-of-a-failure.md)
@@ -688,6 +689,7 @@
 - [A late sender's ending series made every query stale](queries/late-sender-held-the-seal.md)
 - [`metadata?limit_per_metric=-1` gave nothing](queries/metadata-without-a-limit-per-metric.md)
 - [One host could fill the memory with held samples, or with what old cuts need](queries/one-host-multiplied-what-is-kept.md)
+- [Remote read had the cluster's own series a minute into the future](queries/remote-read-had-own-series-of-the-future.md)
 - [A Prometheus that read an ended native histogram remotely missed its stale marker](queries/remote-read-lost-a-histograms-marker.md)
 - [Remote read was partial in silence](queries/remote-read-was-partial-in-silence.md)
 - [Three requests that Prometheus takes got a 400](queries/requests-that-prometheus-takes-were-refused.md)
@@ -722,6 +724,7 @@
 - [An archive overlooked what was sent under the recorded names that its rule uses](recording-rules/an-archive-overlooked-sent-series.md)
 - [An archive repeated or skipped samples that were still saved](recording-rules/an-archive-resampled-sent-series.md)
 - [An archived step whose window had lost time lacked the warning of that](recording-rules/an-archived-step-after-lost-time-was-clean.md)
+- [Exports, remote read and `/federate` left out another site's results in silence](recording-rules/an-edges-results-left-no-trace.md)
 - [An import after a deletion invented archived points, or was left out](recording-rules/an-import-after-a-deletion-invented-archived-points.md)
 - [An import does not get into archived steps whose rule has been edited, or whose samples have been deleted](recording-rules/an-import-after-an-edit-is-not-archived.md)
 - [An import left the archive of a rule with a filter wrong](recording-rules/an-import-left-a-filtering-archive-wrong.md)

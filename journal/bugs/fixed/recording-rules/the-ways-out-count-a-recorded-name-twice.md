@@ -6,9 +6,9 @@
 
 **Cause.** These read through `recording/select.go`, which keeps copies on purpose, since an export has no warnings.
 
-**Fix.** `recording/wayout.go` cuts from a possible copy the samples at which an instant selector on its name would leave it out, and ends it with a stale marker where a result begins. That holds for a selector that takes any name too, as an export's does.
+**Fix.** `recording/wayout.go` cuts from a possible copy the samples at which an instant selector on its name would leave it out, and ends it with a stale marker where a result begins. For a selector that takes any name it [lost samples](an-edges-results-left-no-trace.md), so that part is [open again](../../open/any-name-has-a-copy-too.md).
 `__sent__=""` still gives all that was sent.
 
-**Cost.** A selector that takes any name makes one look-up for each recorded name, and reads the steps of those that were also sent a second time. That was not timed. A query warns that it has left a copy out, and these ways cannot.
+**Cost.** It was not timed.
 
 **Test.** `TestNoWayOutHasACopyBesideItsRulesResult` in `internal/server/api/promapi`.
