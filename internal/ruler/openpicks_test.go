@@ -1,10 +1,7 @@
 package ruler
 
 import (
-	"fmt"
-	"strings"
 	"testing"
-	"time"
 
 	"vouch/internal/query/querytest"
 	"vouch/tools/testkit"
@@ -14,14 +11,7 @@ import (
 func TestNoSumOfARecordedMinimumHasAPartialTotal(t *testing.T) {
 	d := newDesk(t, epoch)
 	d.load("rules", `groups: [{name: g, interval: 15s, rules: [{record: lowest, expr: 'min(sum by (depot) (last_over_time(load[20s])))'}]}]`)
-	for round := range 12 {
-		var text strings.Builder
-		for h := 2 * (round / 6); h < 36; h++ {
-			fmt.Fprintf(&text, "load{instance='h%d',depot='d%d'} 10\n", h, h/3)
-		}
-		d.Advance(15 * time.Second)
-		d.Push(querytest.Series(t, d.Now(), 0, text.String())...)
-	}
+	d.darkenTwo(t, "instance", 36, 10)
 	isShown := func(expr string) bool {
 		a, err := d.Ask(expr, querytest.At(d.Now()))
 		return err == nil && len(querytest.Flatten(a.Value)) > 0
@@ -37,14 +27,7 @@ func TestNoSumOfARecordedMinimumHasAPartialTotal(t *testing.T) {
 // Twenty depots have three hosts each, which have no label instance. Two of the first depot's are dark.
 func TestNoMinimumHasAPartialTotalWithoutAHostsLabel(t *testing.T) {
 	d := newDesk(t, epoch)
-	for round := range 12 {
-		var text strings.Builder
-		for h := 2 * (round / 6); h < 60; h++ {
-			fmt.Fprintf(&text, "load{host='h%d',depot='d%d'} 10\n", h, h/3)
-		}
-		d.Advance(15 * time.Second)
-		d.Push(querytest.Series(t, d.Now(), 0, text.String())...)
-	}
+	d.darkenTwo(t, "host", 60, 10)
 	const totals = `sum without (host) (last_over_time(load[20s]))`
 	if a, err := d.Ask(totals, querytest.At(d.Now())); err != nil || len(querytest.Flatten(a.Value)) != 19 {
 		t.Fatalf("the totals are %v, %v", a.Value, err)
