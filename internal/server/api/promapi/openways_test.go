@@ -15,6 +15,9 @@ import (
 
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
+	"vouch/internal/ruler"
+	"vouch/internal/ruler/evaluate"
+	"vouch/internal/ruler/rule"
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/team"
@@ -28,6 +31,32 @@ func TestNoSelectorOfAnyNameHasACopyBesideItsRulesResult(t *testing.T) {
 	s := newSite(t, `total{depot="d0",site="north"} 30`, 0)
 	n := len(s.read("", "total", anyName))
 	testkit.KnownIssue(t, "any-name-has-a-copy-too", testkit.SymptomIf(n > 12, "remote read has %d totals of 12 depots", n))
+}
+
+func TestAWayOutHasSentAlertsOrSaysThatItLacksThem(t *testing.T) {
+	s := newSite(t, "ALERTS{alertname='Busy',instance='far',site='edge'} 1\nALERTS{alertname='Other',instance='far',site='edge'} 1", 0)
+	file, err := rule.Parse([]byte(`groups: [{name: g, rules: [{alert: Busy, expr: load > 99}]}]`))
+	if err == nil {
+		_, err = ruler.Simulate(t.Context(), ruler.Config{Engine: s.Engine, Options: query.Defaults()}, map[string]rule.File{"f": file}, labels.EmptyLabels(), evaluate.Shift{})
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if sent := s.read("", "ALERTS", named("ALERTS"), &prompb.LabelMatcher{Name: "__sent__"}); len(sent) != 2 {
+		t.Fatalf("what was sent is %v", sent)
+	}
+	var silent []string
+	for match, matcher := range map[string]*prompb.LabelMatcher{`ALERTS`: named("ALERTS"), `{__name__!=""}`: anyName} {
+		reply, certificate, err := readFrom(t, s.Rig, "", &prompb.Query{EndTimestampMs: s.Now(), Matchers: []*prompb.LabelMatcher{matcher}})
+		if err != nil || !strings.Contains(reply.String(), "Other") {
+			t.Fatalf("%s lacks an alert that only the edge has: %v", match, err)
+		}
+		says := strings.Contains(certificate, "left out") && strings.Contains(s.gaps(match, s.Now()), "left out")
+		if !says && !strings.Contains(reply.String(), "Busy") {
+			silent = append(silent, match)
+		}
+	}
+	testkit.KnownIssue(t, "sent-alerts-leave-no-trace", testkit.SymptomIf(len(silent) > 0, "the edge's alert is left out of %v in silence", silent))
 }
 
 func TestFederationTakesASelectorThatMatchesEverything(t *testing.T) {
