@@ -13,7 +13,7 @@ const seriesBytes, labelCopies = 300, 2
 
 // producerBytes is what a producer needs beside its series, from its first sample until it has retired.
 // It takes leavingBytes of those only as it goes, for its absences and its last catalogs, and nothing can refuse them then.
-const producerBytes, leavingBytes = 8 << 10, 2 << 10
+const producerBytes, leavingBytes = 10 << 10, 3 << 10
 
 // A counter follows the rosters' catalogs. A pass costs one comparison for each producer, and a look at each new series.
 type counter struct {

@@ -105,7 +105,7 @@ func (k *Keeper) Run(ctx context.Context, cfg Config) {
 		passing := min(cfg.Surge, backlog.observe(cfg.Pressing(), spare.added, cfg.HasBacklog(), time.Now()))
 		excess := cfg.Excess()
 		refused, exhausted := spare.decide(excess > 0)
-		if heap.isPassed(excess, cfg.Reserve*3/2, time.Now()) {
+		if heap.isPassed(excess, k.Promised(), cfg.Reserve*3/2, time.Now()) {
 			exhausted = true
 		}
 		quotas := append(quotasOf(policy, count.series), cfg.roomForProducers(excess, len(rosters)))

@@ -83,7 +83,24 @@ func TestGrowthThatNobodyOwnsEndsAtTheBackstop(t *testing.T) {
 		second, excess int64
 		passed         bool
 	}{{1, -5, false}, {2, 10, false}, {10, 500, false}, {60, 590, false}, {70, 610, true}, {80, -1, false}, {81, 700, false}} {
-		if b.isPassed(c.excess, 100, time.Unix(c.second, 0)) != c.passed {
+		if b.isPassed(c.excess, 0, 100, time.Unix(c.second, 0)) != c.passed {
+			t.Errorf("%+v is not so", c)
+		}
+	}
+}
+
+func TestProducersThatGoLeaveTheHeapNoRoomToGrow(t *testing.T) {
+	var b backstop
+	for _, c := range []struct {
+		second, onHeap, promised int64
+		passed                   bool
+	}{
+		{1, -400, 300, false}, {2, -200, 300, false}, // The promises alone make it full.
+		{40, -110, 200, false}, {50, -90, 100, true},
+		{60, -400, 0, false}, {61, 500, 300, false},
+		{100, 590, 150, false}, {110, 610, 0, true},
+	} {
+		if b.isPassed(c.onHeap+c.promised, c.promised, 100, time.Unix(c.second, 0)) != c.passed {
 			t.Errorf("%+v is not so", c)
 		}
 	}

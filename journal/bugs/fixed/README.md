@@ -523,6 +523,7 @@
 - [The documented recovery from two dead machines never ended](operating/dead-machines-never-replaced.md)
 - [`vouch rules delete` said "Deleted" for a name that no file had](operating/deleted-a-rule-file-that-was-not-there.md)
 - [An export of empty resources held a gateway's decoder](operating/empty-resources-held-a-decoder.md)
+- [Pods that left a full server made room that was not there](operating/gone-pods-made-room-that-was-not-there.md)
 - [`helm upgrade` stopped all ingest](operating/helm-upgrade-stopped-all-ingest.md)
 - [Two hosts could make up a receipt, and one host's true receipt was not believed](operating/hosts-made-up-receipts.md)
 - [A resumed import left out history, and succeeded](operating/import-resumes-past-history.md)
