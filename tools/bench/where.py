@@ -4,6 +4,7 @@
 
 RUN has a folder of record.py for each machine, named server-*, gateway-* or judge. The last also has the judge's
 report.json, and `zero`, the Unix time at which it began to measure. The phases are those of bad-day.yaml, unless given.
+Any others must have an opening and a backlog among them.
 """
 
 import collections
@@ -86,6 +87,8 @@ def machines(role, start, end):
     total = collections.Counter()
     folders = list(run.glob(f"{role}-*"))
     for folder in folders:
+        if lines_of(folder / "metrics.jsonl")[-1]["at"] < zero + (start + end) / 2:  # A dead server's idle cores are of no use.
+            continue
         rate, process = (change(lines_of(folder / name), start, end) for name in ("machine.jsonl", "metrics.jsonl"))
         busy, ours = rate("user|nice|system|irq|softirq") / 100, process("process_cpu_seconds_total")
         total.update({
@@ -135,12 +138,14 @@ def building_the_plan(rows):
 
 def tails():
     refused = r'vouch_query_failures_total\{reason="(overloaded|stale)"\}'
+    opening, backlog = (next(start for name, start, _ in phases if name == wanted) for wanted in ("opening", "backlog"))
+    last = min(350, int(lines_of(run / "judge/machine.jsonl")[-1]["at"] - zero) - 10)
     print("\n| seconds until a server, to 5 s | half | 90% | the last | which was last |\n| --- | --- | --- | --- | --- |")
     for what, seconds in {
         "had built the plan": building_the_plan,
-        "stopped refusing the rush, from 45 s": until_quiet(refused, 45, 140, lambda _: 2),
-        "took no more samples than in calm, from 140 s": until_quiet(r"vouch_shard_samples_total.*", 140, 350, lambda calm: 1.2 * calm),
-        "stopped refusing, from 140 s": until_quiet(refused, 140, 350, lambda _: 2),
+        f"stopped refusing the rush, from {opening} s": until_quiet(refused, opening, backlog, lambda _: 2),
+        f"took no more samples than in calm, from {backlog} s": until_quiet(r"vouch_shard_samples_total.*", backlog, last, lambda calm: 1.2 * calm),
+        f"stopped refusing, from {backlog} s": until_quiet(refused, backlog, last, lambda _: 2),
     }.items():
         ends = [(seconds(lines_of(folder / "metrics.jsonl")), folder.name) for folder in run.glob("server-*")]
         ends = sorted(end for end in ends if end[0] is not None)
