@@ -23,6 +23,7 @@
 - [Upgrading from 0.5](upgrade-from-0.5.md): Whether format 8 gives the same past: real Prometheus servers, generated worlds, and old backups.
 - [What a drain waits for](what-a-drain-waits-for.md): The runs behind promises, collecting together, slow drains and the round of held views, and why a whole fleet that is late still recovers slowly.
 - [Where the bad day's time goes](where-the-bad-days-time-goes.md): The whole fleet's bad day on separate machines, before and after the work on serving: each phase beside its limit.
+- [Where the time goes in 0.7](where-the-time-goes-in-0.7.md): The whole fleet on two bad days, before and after the work on speed: the dark and the rush now hold, and the backlog still fails most dashboards.
 - [Getting the whole fleet to start](whole-fleet-start.md): Why the whole fleet could not catch up, though calm had become cheap.
 - [The whole fleet through gateways](whole-fleet.md): 40,000 pushers through gateways, when we first held them.
 - [The whole fleet, with 400 shapes and TLS](wide-fleet.md): The whole fleet with 400 shapes and TLS, and what collapsed.

@@ -121,7 +121,7 @@ No checked answer was wrong, no sample was lost or doubled, and no page was lost
 - A quarter of all dashboards still lack a panel, which is refused as incomplete while a region is dark or catching up. The judge's ledgers bear those refusals out.
 - The first 422 of each run that printed one was a `quantile` over the whole fleet that would load too many samples.
 
-These are the dashboards that failed without excuse in each 10 s, and the p99 of all in ms. `python3 tools/bench/plot_day.py <journal/runs/timing-0.6.md >docs/bad-day.svg` draws them.
+These are the dashboards that failed without excuse in each 10 s, and the p99 of all in ms. `python3 tools/bench/plot_day.py` draws [them](bad-day.svg) from this page.
 
 | run | from, s | 0 | 10 | 20 | 30 | 40 | 50 | 60 | 70 | 80 | 90 | 100 | 110 | 120 | 130 | 140 | 150 | 160 | 170 | 180 | 190 | 200 | 210 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |

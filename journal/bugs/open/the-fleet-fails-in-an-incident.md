@@ -13,3 +13,6 @@
 **Since the work on serving,** 32% fail other than as incomplete, nearly all while the backlog drains. [Where the time goes](../../runs/where-the-bad-days-time-goes.md#what-stands-in-the-way) says what stands in the way.
 
 **Since the work on backlogs,** 1.3 to 15% do, for about a minute. [The last runs](../../runs/the-last-large-runs.md) have that, and what is left.
+
+**In 0.7,** with gateways of 4 cores, the dark and the rush hold, and 16 to 43% fail in the backlog. With a collector on each host a fifth fail in calm, no collector sends partials, and hosts that lack nothing are named as having gaps from the start.
+[Where the time goes](../../runs/where-the-time-goes-in-0.7.md#what-stands-in-the-way) has both.
