@@ -5,7 +5,7 @@
 ## Method
 
 [The questions](questions-of-0.7.md) came first. The machines, commands and limits are [those of before](where-the-bad-days-time-goes.md#method): eight servers of 8 cores, two gateways of 4 and the judge on 8, all virtual and 2 ms apart.
-Their tunnels use their own cores, their hosts took 1 to 8 of the servers' 64, and processors differ between machines. Five such clusters ran side by side. Two servers that lost three cores each to their host were replaced once.
+Their tunnels use their own cores, their hosts took 1 to 8 of the servers' 64, and processors differ between machines. Up to five such clusters ran side by side, and all runs together took about 650 core-hours. Two servers that lost three cores each to their host were replaced once.
 
 *The bad day* is `bad-day.yaml`. *The storm* is what `storm.py` writes: thousands of shapes of query, a dark quarter from 45 s, a rush from 85 s, and its backlog at 195 s. `server-1` is killed 2 s into each backlog.
 *Failed* leaves out dashboards that the judge excuses. A dead server's cores are in no table.
@@ -274,7 +274,16 @@ Each is one run with 10 minutes of history, cut off at 240 to 300 s, and each bu
 | `b262960c` | [the sprint](../decisions/queries/rations-and-idle-cores.md#the-sprint) | 9,786; 2; 67 | 36,820; 313; 14 |
 | `13b5d5ab` | [held steps' turns](../decisions/queries/builds-have-their-own-turns.md) | 4,784; [1,404](../bugs/fixed/queries/viewers-of-a-new-panel-read-raw-samples-in-turn.md); 54 | 34,470; 308; 15 |
 
-LATE
+The last runs failed more than the last row, so four more bad days asked why. They were cut off at 240 s, and 0.6's at 300 s.
+
+| build | history | failed | before the backlog | recovered after, s | pages at p99, s |
+| --- | --- | --- | --- | --- | --- |
+| `13b5d5ab` again, on the third run's machines | 15 minutes | 13,094 | 2 | never | 14 |
+| `bd9cc68a` without the sprint, on the first run's | 15 | 24,765 | 871 | 89 | 20 |
+| the same, on the second run's | 15 | 38,950 | 4,563 | never | 37 |
+| 0.6, `46ae9285` | 10 | 67,641 of 110,859 | 8,680 | never | 120 |
+
+So the sprint is not the cause, and it stays. One build gave 4,784 and 13,094, on other machines and with more history. **That the later fixes cost something is not ruled out.** We did not fetch the machines' records of the first three, and do not know why two failed before the backlog.
 
 ## Calm
 
