@@ -10,6 +10,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/query/coverage"
 	"vouch/internal/roster/rosterview"
+	"vouch/internal/sched/exact"
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/history"
 	"vouch/internal/wire/batch"
@@ -59,6 +60,14 @@ func (a *attempt) readmitDeparted(ctx context.Context, demand rosterview.Demand,
 	a.movedState = movedState{readsMoved: a.anyReachesMoved(reads.From)}
 	if !a.readsMoved || source == certificate.Summary { // That fails its first check.
 		return nil
+	}
+	if exact.NoteMoved(ctx) { // A team's queries wait for the bucket in its own line, and not among everybody's.
+		a.pass.Leave()
+		settle, err := exact.PayerOf(ctx).Pay(ctx, 0)
+		if err != nil {
+			return err
+		}
+		defer settle(false)
 	}
 	var past []pastShard
 	for i := range a.shards {

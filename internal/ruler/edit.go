@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/url"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -28,7 +29,7 @@ import (
 )
 
 const (
-	maxFileName = 256
+	maxFileName = 256       // characters
 	maxAlerting = 200_000   // rules
 	maxBadFiles = 20        // whose mistakes one error reports
 	maxPutBytes = 128 << 20 // Each file may swell by its aliases, so the size of a request is no bound.
@@ -47,14 +48,22 @@ func (r *Ruler) Put(ctx context.Context, name string, content []byte) error {
 	return r.PutAll(ctx, map[string][]byte{name: content})
 }
 
+// charactersOf counts a file's name as its author wrote it. The ruler's API escapes each byte that is no Latin letter.
+func charactersOf(name string) int {
+	if plain, err := url.PathUnescape(name); err == nil {
+		name = plain
+	}
+	return utf8.RuneCountInString(name)
+}
+
 // ParseAll returns the files that PutAll would load.
 func (r *Ruler) ParseAll(ctx context.Context, contents map[string][]byte) (map[string]rule.File, error) {
 	files := map[string]rule.File{}
 	size := 0
 	var errs []error
 	for _, name := range slices.Sorted(maps.Keys(contents)) {
-		if name == "" || len(name) > maxFileName || !utf8.ValidString(name) {
-			return nil, Invalid{fmt.Errorf("a rule file's name must be 1 to %d bytes of UTF-8", maxFileName)}
+		if name == "" || charactersOf(name) > maxFileName || !utf8.ValidString(name) {
+			return nil, Invalid{fmt.Errorf("a rule file's name must be 1 to %d characters of UTF-8", maxFileName)}
 		} else if err := ctx.Err(); err != nil {
 			return nil, fmt.Errorf("the rules were not changed; send the change again: %w", err)
 		}

@@ -19,22 +19,24 @@ const floodAfter = 3 * time.Second
 // A Limiter keeps each team's queries to their share of one server.
 //
 // A team has two lines. A request starts in the first, and moves to the second if it is to read raw samples. So a team's flood
-// waits in its own lines, and not in the server's, and its slow queries do not hold up its own dashboards.
+// waits in its own lines, and not in the server's, and its slow queries do not hold up its own dashboards. Those of days that
+// have moved have a second line of their own, since they may wait for a bucket that hangs.
 type Limiter struct {
 	Cores  int      // the server's
 	shares sync.Map // a *share by name
 }
 
 type share struct {
-	team       *Team
-	any, exact line
-	samples    Rate
-	foreign    peak
-	pushed     peak
+	team              *Team
+	any, exact, moved line
+	samples           Rate
+	foreign           peak
+	pushed            peak
 }
 
 // A line lets so many requests through at once, in order.
 type line struct {
+	kind         string
 	places       chan struct{}
 	waiting      crowd
 	backlogSince atomic.Pointer[time.Time] // nil if the last request did not have to wait
@@ -49,6 +51,8 @@ func (l *Limiter) shareOf(t *Team) *share {
 	s := &share{team: t}
 	s.any.places = make(chan struct{}, queries)
 	s.exact.places = make(chan struct{}, max(1, queries/2))
+	s.moved.places = make(chan struct{}, max(1, queries/2))
+	s.any.kind, s.exact.kind, s.moved.kind = "queries", "queries of raw samples", "queries of days in the bucket"
 	if ok {
 		l.shares.CompareAndDelete(t.Name, known)
 	}
@@ -56,7 +60,7 @@ func (l *Limiter) shareOf(t *Team) *share {
 	return first.(*share)
 }
 
-func (l *line) enter(ctx context.Context, t *Team, kind string) error {
+func (l *line) enter(ctx context.Context, t *Team) error {
 	earlier := l.backlogSince.Load()
 	select {
 	case l.places <- struct{}{}:
@@ -74,7 +78,7 @@ func (l *line) enter(ctx context.Context, t *Team, kind string) error {
 		case <-ctx.Done():
 		}
 	}
-	return refusal.New(refusal.Overloaded, "team %s may run %d %s at once on a server, and this one got no turn; retry shortly, or raise its --max-queries", t.Name, cap(l.places), kind)
+	return refusal.New(refusal.Overloaded, "team %s may run %d %s at once on a server, and this one got no turn; retry shortly, or raise its --max-queries", t.Name, cap(l.places), l.kind)
 }
 
 func (l *line) leave() { <-l.places }
@@ -82,17 +86,19 @@ func (l *line) leave() { <-l.places }
 // A Visit is one request's place in its team's lines. It is safe for concurrent use.
 type Visit struct {
 	*share
-	left atomic.Bool // the first line
+	left       atomic.Bool // the first line
+	readsMoved atomic.Bool
 
 	mu      sync.Mutex // guards the rest
 	readers int        // parts of the request that share its place in the second line
+	second  *line      // the one in which it has that
 	entered time.Time  // when it got that
 }
 
 // Enter waits until one of a team's requests may start. Any error is a *refusal.Error. Otherwise the caller calls Leave.
 func (l *Limiter) Enter(ctx context.Context, t *Team) (*Visit, error) {
 	s := l.shareOf(t)
-	return &Visit{share: s}, s.any.enter(ctx, t, "queries")
+	return &Visit{share: s}, s.any.enter(ctx, t)
 }
 
 // Leave may be called more than once.
@@ -108,11 +114,12 @@ func (v *Visit) Pay(ctx context.Context, samples int64) (settle func(read bool),
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.readers == 0 {
-		if err := v.exact.enter(ctx, v.team, "queries of raw samples"); err != nil {
+		v.second = v.nextLine()
+		if err := v.second.enter(ctx, v.team); err != nil {
 			return nil, err
 		}
 		if v.samples.Overdrawn(v.team.MaxExact, time.Now()) {
-			v.exact.leave()
+			v.second.leave()
 			return nil, refusal.New(refusal.Overloaded, "team %s has read more than its %d raw samples a second; retry later, "+
 				"declare the query so that summaries answer it, or raise the team's --max-exact-samples", v.team.Name, v.team.MaxExact)
 		}
@@ -132,17 +139,30 @@ func (v *Visit) Pay(ctx context.Context, samples int64) (settle func(read bool),
 	}, nil
 }
 
+// NoteMoved implements exact.Payer.
+func (v *Visit) NoteMoved() (hasLine bool) {
+	v.readsMoved.Store(true)
+	return true
+}
+
+func (v *Visit) nextLine() *line {
+	if v.readsMoved.Load() {
+		return &v.moved
+	}
+	return &v.exact
+}
+
 func (v *Visit) leaveSecondLine() {
-	rest := v.exact.waiting.restAfter(time.Since(v.entered))
+	rest := v.second.waiting.restAfter(time.Since(v.entered))
 	if rest == 0 || v.team.MaxQueries > 0 { // Places that an admin has granted are the team's to fill.
-		v.exact.leave()
+		v.second.leave()
 		return
 	}
-	time.AfterFunc(rest, v.exact.leave)
+	time.AfterFunc(rest, v.second.leave)
 }
 
 // IsFlooding implements exact.Payer.
 func (v *Visit) IsFlooding() bool {
-	since := v.exact.backlogSince.Load()
+	since := v.nextLine().backlogSince.Load()
 	return since != nil && time.Since(*since) > floodAfter
 }

@@ -55,7 +55,9 @@ rules:
 		admin.gets(400, "POST", own, []byte(bad), why)
 	}
 	admin.gets(202, "POST", own, []byte(group))
-	admin.gets(200, "GET", c.Push[0]+"/prometheus/api/v1/rules", nil, "FromMimir")
+	admin.gets(200, "GET", c.Push[0]+"/prometheus/api/v1/rules?file[]="+url.QueryEscape(namespace), nil, "FromMimir")
+	admin.gets(200, "GET", c.Push[0]+"/prometheus/api/v1/status/buildinfo", nil, `"ruler_config_api":"true"`)
+	admin.gets(200, "GET", c.Push[0]+"/api/v1/rules", nil, url.PathEscape(namespace)+"/") // as vouch rules knows it
 	listed := map[string]any{namespace: []any{read(group)}}
 	for url, want := range map[string]any{all: listed, own: listed, one: read(group)} {
 		if got := admin.gets(200, "GET", url, nil); !reflect.DeepEqual(read(got), want) {

@@ -8,6 +8,8 @@ type Payer interface {
 	Pay(ctx context.Context, samples int64) (settle func(read bool), err error)
 	// IsFlooding reports whether it has long had more queries waiting. The budget cannot see those.
 	IsFlooding() bool
+	// NoteMoved says that the request reads days in the bucket. It reports whether Pay then bounds how many such requests there are.
+	NoteMoved() (hasLine bool)
 }
 
 type payerKey struct{}
@@ -36,6 +38,12 @@ func PayerOf(ctx context.Context) Payer {
 func IsFlooding(ctx context.Context) bool {
 	payer := PayerOf(ctx)
 	return payer != nil && payer.IsFlooding()
+}
+
+// NoteMoved is that of the context's payer, if it has one.
+func NoteMoved(ctx context.Context) (hasLine bool) {
+	payer := PayerOf(ctx)
+	return payer != nil && payer.NoteMoved()
 }
 
 // Acquire waits until a query that reads about this many samples may run. The caller releases the slot

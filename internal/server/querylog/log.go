@@ -94,6 +94,9 @@ func (q *Query) Samples() int64 { return q.samples.Load() }
 // IsFlooding implements exact.Payer.
 func (q *Query) IsFlooding() bool { return exact.IsFlooding(q.paying.Context) }
 
+// NoteMoved implements exact.Payer.
+func (q *Query) NoteMoved() bool { return exact.NoteMoved(q.paying.Context) }
+
 // End follows Begin.
 func (l *Log) End(q *Query) {
 	took := time.Since(q.began)

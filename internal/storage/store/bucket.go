@@ -253,17 +253,6 @@ func (s *Store) BucketStatus() (status BucketStatus) {
 	return status
 }
 
-// LocalFrom returns the time from which on no shard has moved a day, or batch.Never.
-func (s *Store) LocalFrom() int64 {
-	from := batch.Never
-	for _, r := range s.Rosters() {
-		if r != nil && r.Moved() != nil {
-			from = max(from, r.Moved().Until)
-		}
-	}
-	return from
-}
-
 // dueFloorOfMoved returns the end of the latest moved day that is past the retention, or zero.
 func dueFloorOfMoved(db *rawstore.DB, days *moved.Days) (floor int64) {
 	if days == nil {

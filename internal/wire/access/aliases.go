@@ -3,11 +3,18 @@ package access
 import (
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 )
 
 // RuleGroupsPath is Vouch's own path for the configuration API of Mimir's ruler.
 const RuleGroupsPath = "/api/v1/config/rules"
+
+// AsMimir is the parameter that marks a request for one of mimirsOwn. Unlike the path, it survives being passed on.
+const AsMimir = "as_mimir"
+
+// mimirsOwn are the paths whose replies tell Grafana how to edit rules, which it can only under their prefix.
+var mimirsOwn = []string{"/prometheus/api/v1/rules", "/prometheus/api/v1/status/buildinfo"}
 
 // aliases are the paths that clients of Mimir and Thanos use, each with ours. One stands also for the paths below it.
 var aliases = [][2]string{
@@ -26,8 +33,12 @@ func underOurPaths(next http.Handler) http.Handler {
 			theirs, ours := alias[0], alias[1]
 			if rest, ok := strings.CutPrefix(r.URL.Path, theirs); ok && (rest == "" || rest[0] == '/') {
 				escaped := ours + strings.TrimPrefix(r.URL.EscapedPath(), theirs)
+				query := r.URL.RawQuery
+				if slices.Contains(mimirsOwn, r.URL.Path) {
+					query = AsMimir + "=1&" + query
+				}
 				r = r.WithContext(r.Context()) // It is a copy.
-				r.URL = &url.URL{Path: ours + rest, RawPath: escaped, RawQuery: r.URL.RawQuery}
+				r.URL = &url.URL{Path: ours + rest, RawPath: escaped, RawQuery: query}
 				break
 			}
 		}

@@ -8,7 +8,9 @@
 - [A gateway refused samples by a cut-off server's teams](access/a-gateway-believed-a-cut-off-servers-teams.md)
 - [A gateway without credentials passes on changes of rules, drops and retirements](access/a-gateway-passes-on-changes.md)
 - [One team's series muted another's host](access/a-guest-muted-a-host.md)
+- [A header let a team read series that lack its label](access/a-header-read-beyond-a-team.md)
 - [A host's token, or a standby that could not reach its targets, had others' endings named as failing](access/a-hosts-failures-named-other-producers.md)
+- [A hung bucket held up a team's queries of the present](access/a-hung-bucket-held-a-teams-queries.md)
 - [In a flood, a starved server could close a new connection without a reply](access/a-new-connection-is-closed-in-a-flood.md)
 - [A spool was deleted while its token was refused](access/a-refused-token-deleted-the-spool.md)
 - [A selector with U+FFFD kept servers down, or dropped nothing](access/a-selector-did-not-read-back.md)
@@ -31,6 +33,7 @@
 - [Series that had ended came back beyond their team's limit](access/ended-series-passed-a-teams-limit.md)
 - [URLs and headers that never ended took a server to four times its memory](access/heads-outside-memory.md)
 - [Nothing warned that the hosts' tokens were about to expire](access/hosts-tokens-expired-unannounced.md)
+- [Some look-ups without a start needed the bucket](access/lookups-without-a-start-needed-the-bucket.md)
 - [One team's limit blanked another's panels](access/one-teams-limit-blanked-anothers-panels.md)
 - [A team's query, or one for the future, was parsed outside the budget](access/queries-were-parsed-outside-the-budget.md)
 - [A team's failing or dead target was clean if its `up` was refused and others shared its instance](access/refused-ups-on-a-shared-exporter.md)
@@ -153,6 +156,7 @@
 - [The end of a gap paged falsely, and a short one held a rule for its whole window](alerts/end-of-a-gap-pages.md)
 - [The example rules missed hosts that died behind a central collector](alerts/example-rules-missed-scraped-hosts.md)
 - [Missing hosts still sway some rules on a share, or on a load per live host](alerts/forms-of-rule-that-a-lack-still-sways.md)
+- [Grafana could not edit rules through the ruler's API](alerts/grafana-could-not-edit-rules.md)
 - [Half of the servers kept their old rules if the members changed while they were cut off](alerts/half-keep-old-rules-as-members-change.md)
 - [The two sources could differ with nothing wrong, and the canary would page](alerts/honest-sources-differed.md)
 - [Hosts whose samples waited behind a few refused ones could page](alerts/hosts-behind-a-few-refused-ones-paged.md)
@@ -195,6 +199,7 @@
 - [A target that discovery dropped while its collector was down paged as dead](alerts/target-removed-while-collector-was-down-paged.md)
 - [A template could resolve its alert, or grow without bound](alerts/templates-disturb-alerts.md)
 - [The web page was green over refusals, and showed other numbers than it said](alerts/the-page-said-more-than-it-knew.md)
+- [The ruler's API refused short names that are not in Latin letters](alerts/the-rulers-api-refused-short-names.md)
 - [A failing job whose runs are new pods never paged](alerts/the-runs-of-a-failing-job-never-paged.md)
 - [`count(up)` as the size of a fleet forgot the dead, and true alerts resolved](alerts/the-size-of-a-fleet-forgot-its-dead.md)
 - [A large graph, or an alerting rule, judges old steps without the series that are forgotten](alerts/too-much-is-forgotten-to-look-up.md)

@@ -54,11 +54,16 @@ func (b *Backend) Metadata(ctx context.Context, c *call.Call) ([]batch.Metadata,
 	if t == nil || err != nil {
 		return withoutTeams(all), err
 	}
-	own, err := metricsOf(ctx, b.Engine.LookupNames, t.Narrow(nil))
+	from, err := b.Engine.OnDisksFrom(ctx, nil) // An editor asks for this, and should not need the bucket.
 	if err != nil {
 		return nil, err
 	}
-	shared, err := metricsOf(ctx, b.Engine.LookupSent, t.Others()...)
+	from = max(from, -apiv1.Farthest)
+	own, err := metricsOf(ctx, b.Engine.LookupNames, from, t.Narrow(nil))
+	if err != nil {
+		return nil, err
+	}
+	shared, err := metricsOf(ctx, b.Engine.LookupSent, from, t.Others()...)
 	if err != nil {
 		return nil, err
 	}
@@ -96,13 +101,13 @@ func withoutTeams(all []batch.Metadata) []batch.Metadata {
 	return kept
 }
 
-// metricsOf returns the names of the series that some selectors match.
-func metricsOf(ctx context.Context, look func(context.Context, [][]*labels.Matcher, int64, int64) (storage.Queryable, error), selectors ...[]*labels.Matcher) (map[string]bool, error) {
-	raw, err := look(ctx, selectors, -apiv1.Farthest, apiv1.Farthest)
+// metricsOf returns the names of the series that some selectors match from a time on.
+func metricsOf(ctx context.Context, look func(context.Context, [][]*labels.Matcher, int64, int64) (storage.Queryable, error), from int64, selectors ...[]*labels.Matcher) (map[string]bool, error) {
+	raw, err := look(ctx, selectors, from, apiv1.Farthest)
 	if err != nil {
 		return nil, err
 	}
-	q, err := raw.Querier(-apiv1.Farthest, apiv1.Farthest)
+	q, err := raw.Querier(from, apiv1.Farthest)
 	if err != nil {
 		return nil, err
 	}

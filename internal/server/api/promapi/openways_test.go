@@ -1,15 +1,10 @@
 package promapi
 
 import (
-	"context"
-	"errors"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 
@@ -18,10 +13,6 @@ import (
 	"vouch/internal/ruler"
 	"vouch/internal/ruler/evaluate"
 	"vouch/internal/ruler/rule"
-	"vouch/internal/server/api/call"
-	"vouch/internal/server/api/dispatch"
-	"vouch/internal/team"
-	"vouch/internal/wire/batch"
 	"vouch/tools/testkit"
 )
 
@@ -81,54 +72,4 @@ func TestAReadIsInOrderWithoutTheReadersExternalLabels(t *testing.T) {
 		bare = append(bare, labels.NewBuilder(s.ToLabels(new(labels.ScratchBuilder), nil)).Del("site").Labels())
 	}
 	testkit.KnownIssue(t, "reading-back-counts-a-series-twice", testkit.SymptomIf(!slices.IsSortedFunc(bare, labels.Compare), "the order is %v", bare))
-}
-
-// The team's matcher is given as a replica label, and the sender's name has the team's value.
-func TestNoHeaderLetsATeamReadBeyondItsSelector(t *testing.T) {
-	r := querytest.New(t, 1, querytest.Epoch)
-	b, s := &batch.Batch{Producer: "h", Sender: "prod", HAReplica: batch.HAReplicaOf([]byte("prod"))}, querytest.Series(t, r.Now(), 0, `revenue{instance="h"} 7`)[0]
-	b.Samples.Add(s.Metric, s.Floats, nil)
-	r.Send(b)
-	ctx := team.With(t.Context(), team.Within(`{env="prod"}`))
-	seriesWith := func(replicaLabels ...string) int {
-		w, reply := httptest.NewRecorder(), new(prompb.ReadResponse)
-		c := call.New(w, httptest.NewRequestWithContext(ctx, "POST", "/?min_coverage=0", nil))
-		c.R.Header[batch.ReplicaLabelHeader] = replicaLabels
-		q := &prompb.Query{EndTimestampMs: r.Now(), Matchers: []*prompb.LabelMatcher{{Name: "__name__", Value: "revenue"}}}
-		if err := (&handler{defaults: query.Defaults()}).serveRead(ctx, c, r.Engine, prompb.ReadRequest{Queries: []*prompb.Query{q}}); err != nil {
-			return 0
-		}
-		body, err := snappy.Decode(nil, w.Body.Bytes())
-		if err := errors.Join(err, reply.Unmarshal(body)); err != nil {
-			t.Fatal(err)
-		}
-		return len(reply.Results[0].Timeseries)
-	}
-	if seriesWith() > 0 {
-		t.Fatal("the team reads it without the header")
-	}
-	testkit.KnownIssue(t, "a-header-reads-beyond-a-team", testkit.SymptomIf(seriesWith("env") > 0, "the team reads a series that has no env"))
-}
-
-func TestATeamsMetadataNeedsNoBucket(t *testing.T) {
-	r := querytest.New(t, 1, querytest.Epoch)
-	r.Push(querytest.Series(t, r.Now()-3600_000, time.Minute, `x{instance="h",team="ours"} 1x10 stale`)...)
-	r.Jump(r.Now() + 24*3600_000)
-	r.Advance(time.Minute)
-	if r.MoveDays(querytest.Epoch) == 0 {
-		t.Fatal("no day has moved")
-	}
-	ourMetadata(t, r)
-	r.BeforeRead.Store(new(func(context.Context) error { return errors.New("connection refused") }))
-	ctx := team.With(t.Context(), team.Within(`{team="ours"}`))
-	err := metadata(ctx, call.New(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, "GET", "/", nil)), &dispatch.Backend{Engine: r.Engine})
-	testkit.KnownIssue(t, "lookups-without-a-start-need-the-bucket", err)
-}
-
-func TestBuildInfoTellsGrafanaOfTheRulersAPI(t *testing.T) {
-	w := httptest.NewRecorder()
-	if err := buildInfo(call.New(w, httptest.NewRequest("GET", "/", nil))); err != nil {
-		t.Fatal(err)
-	}
-	testkit.KnownIssue(t, "grafana-cannot-edit-rules", testkit.SymptomIf(!strings.Contains(w.Body.String(), "ruler_config_api"), "it has no such feature: %s", w.Body))
 }

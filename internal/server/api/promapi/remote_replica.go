@@ -12,6 +12,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/roster/sendername"
+	"vouch/internal/team"
 	"vouch/internal/wire/batch"
 )
 
@@ -45,7 +46,8 @@ func selectionsOf(ctx context.Context, q *prompb.Query, replicaLabels []string) 
 	}
 	all := []readSelection{{matchers: asked}}
 	if sender != "" {
-		all = append(all, readSelection{matchers: append(sent, labels.MustNewMatcher(labels.MatchEqual, engine.SenderLabel, sendername.OfReplica(sender))), bySender: true})
+		sent = append(sent, labels.MustNewMatcher(labels.MatchEqual, engine.SenderLabel, sendername.OfReplica(sender)))
+		all = append(all, readSelection{matchers: team.Of(ctx).Narrow(sent), bySender: true}) // One of the team's may have been replaced.
 	}
 	return all, nil
 }

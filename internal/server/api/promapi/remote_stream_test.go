@@ -123,6 +123,7 @@ func randomFleet(t *testing.T, rng *rand.Rand) (*querytest.Rig, []promql.Series)
 type countingPayer struct{ samples, open int64 }
 
 func (p *countingPayer) IsFlooding() bool { return false }
+func (p *countingPayer) NoteMoved() bool  { return false }
 
 func (p *countingPayer) Pay(_ context.Context, samples int64) (func(bool), error) {
 	p.open++

@@ -17,10 +17,12 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/roster/moved"
+	"vouch/internal/sched/exact"
 	"vouch/internal/sched/meter"
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
 	"vouch/internal/storage/store/logrecord"
+	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/promjson"
@@ -76,8 +78,14 @@ func openLookup(ctx context.Context, c *call.Call, b *dispatch.Backend) (*lookup
 	} else if label == engine.SenderLabel {
 		l.selectors = bySender(l.selectors)
 	}
-	if p.Get("start") == "" && b.Store != nil {
-		l.keepToDisks(b.Store.LocalFrom())
+	onDisks, err := b.Engine.OnDisksFrom(ctx, l.selectors)
+	if err != nil {
+		return nil, err
+	} else if p.Get("start") == "" {
+		l.keepToDisks(onDisks)
+	}
+	if l.start < onDisks {
+		exact.NoteMoved(ctx)
 	}
 	raw, err := look(ctx, l.selectors, l.start, l.end)
 	if err == nil {
@@ -91,7 +99,7 @@ func openLookup(ctx context.Context, c *call.Call, b *dispatch.Backend) (*lookup
 func (l *lookup) keepToDisks(from int64) {
 	if l.start < from && from <= l.end {
 		l.start = from
-		l.warnings = append(l.warnings, "Vouch: the days before "+moved.DateOf(from).String()+" are in the bucket, and are left out since no start is given.")
+		l.warnings = append(l.warnings, "Vouch: the days before "+moved.DateOf(from).String()+" are in the bucket, and are left out since no start is given. So are the steps of rules that read them.")
 	}
 }
 
@@ -278,13 +286,16 @@ func formatQuery(ctx context.Context, c *call.Call, _ *dispatch.Backend) error {
 
 // buildInfo gives the linked Prometheus's version, from which clients infer what the API can do.
 func buildInfo(c *call.Call) error {
-	info := map[string]string{"application": "Vouch", "version": engine.Version(), "revision": "", "goVersion": runtime.Version()}
+	info := map[string]any{"application": "Vouch", "version": engine.Version(), "revision": "", "goVersion": runtime.Version()}
 	if build, ok := debug.ReadBuildInfo(); ok {
 		for _, s := range build.Settings {
 			if s.Key == "vcs.revision" {
 				info["revision"] = s.Value
 			}
 		}
+	}
+	if c.R.URL.Query().Has(access.AsMimir) {
+		info["features"] = map[string]string{"ruler_config_api": "true"}
 	}
 	return c.SendData(info)
 }

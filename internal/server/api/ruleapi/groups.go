@@ -24,6 +24,20 @@ func groupFileName(c *call.Call, namespace, group string) string {
 	return c.Team().Prefix() + url.PathEscape(namespace) + "/" + url.PathEscape(group)
 }
 
+// isOwnGroup reports whether the caller has loaded a file through these routes.
+func isOwnGroup(c *call.Call, name string, f rule.File) bool {
+	isOneGroup := f.Namespace != "" && len(f.Groups) == 1
+	return isOneGroup && !f.Local && name == groupFileName(c, f.Namespace, f.Groups[0].Name)
+}
+
+// namespaceOrName is what Mimir gives as a group's file.
+func namespaceOrName(c *call.Call, name string, f rule.File) string {
+	if isOwnGroup(c, name, f) {
+		return f.Namespace
+	}
+	return c.ShownName(name)
+}
+
 // groupFiles returns the caller's groups that the path chooses. It is an error if that names a namespace, and there are none.
 func groupFiles(ctx context.Context, c *call.Call, b *dispatch.Backend) (map[string]rule.File, error) {
 	l, err := b.Ruler.Current(ctx)
@@ -33,8 +47,7 @@ func groupFiles(ctx context.Context, c *call.Call, b *dispatch.Backend) (map[str
 	namespace, group := c.R.PathValue("namespace"), c.R.PathValue("group")
 	chosen := map[string]rule.File{}
 	for name, f := range l.Files {
-		isOwnGroup := f.Namespace != "" && len(f.Groups) == 1 && name == groupFileName(c, f.Namespace, f.Groups[0].Name)
-		if !isOwnGroup || f.Local || !f.IsSeenBy(c.Team()) {
+		if !isOwnGroup(c, name, f) || !f.IsSeenBy(c.Team()) {
 			continue
 		}
 		if (namespace == "" || namespace == f.Namespace) && (group == "" || group == f.Groups[0].Name) {

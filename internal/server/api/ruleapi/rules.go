@@ -15,6 +15,7 @@ import (
 	"vouch/internal/sched/meter"
 	"vouch/internal/server/api/call"
 	"vouch/internal/server/api/dispatch"
+	"vouch/internal/wire/access"
 	"vouch/internal/wire/apiv1"
 )
 
@@ -40,7 +41,11 @@ func listRules(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 	if err != nil {
 		return err
 	}
-	page, next, err := filter.page(ctx, c.Rules(l), c.ShownName)
+	shown := c.ShownName
+	if p.Get(access.AsMimir) != "" {
+		shown = func(file string) string { return namespaceOrName(c, file, l.Files[file]) }
+	}
+	page, next, err := filter.page(ctx, c.Rules(l), shown)
 	if err != nil {
 		return err
 	}
@@ -55,7 +60,7 @@ func listRules(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 			described = describeRule(r, l, servers, bare)
 		}
 		if r.Group != last {
-			groups = append(groups, apiv1.RuleGroup{Name: r.Group.Name, File: c.ShownName(r.File), Team: c.OtherTeam(l.Files[r.File]), Interval: certificate.Seconds(r.Group.Interval), Limit: r.Group.Limit})
+			groups = append(groups, apiv1.RuleGroup{Name: r.Group.Name, File: shown(r.File), Team: c.OtherTeam(l.Files[r.File]), Interval: certificate.Seconds(r.Group.Interval), Limit: r.Group.Limit})
 			last = r.Group
 		}
 		g := &groups[len(groups)-1]
