@@ -80,3 +80,22 @@ func arbitrarySenders(rng *rand.Rand, end int) (pushes []string, longest int) {
 	}
 	return pushes, max(scrapes, rules)
 }
+
+// A punctual host also sends one new series each second, all with the same time.
+func TestNewSeriesWithOneOldTimeHoldNoAnswerBack(t *testing.T) {
+	const interval, longestHold = 5, 20
+	for _, samples := range []string{`y{k="%[1]d"}@41`, `y{k="%[1]d"}@38 y{k="%[1]d"}@39 y{k="%[1]d"}@41`} {
+		s := &story{t: t, rig: querytest.New(t, 1, querytest.Epoch), due: map[int][]*batch.Batch{}}
+		s.do("push 5..150/5 : up samples=1 x")
+		for second := 42; second < 120; second++ {
+			s.do(fmt.Sprintf("push %[1]d : "+samples, second))
+		}
+		for now := 42; now < 150; now++ {
+			s.runUntil(now)
+			s.text = "x"
+			if behind := now - int(s.ask(now).Certificate.Watermark-float64(querytest.Epoch/1000)); behind > interval+longestHold {
+				t.Fatalf("%s: at %d the watermark is %d s behind", samples, now, behind)
+			}
+		}
+	}
+}

@@ -95,13 +95,3 @@ func TestOneReplicasFailedScrapesLeaveNoTraceInResults(t *testing.T) {
 	named := tell(t, append(pushes, "named 20..110 : host:rate")...)
 	testkit.KnownIssue(t, "a-cut-off-replica-shows-in-results", testkit.SymptomIf(named != "never", "%s", named))
 }
-
-// A punctual host also sends one new series each second, all with the same time.
-func TestNewSeriesWithOneOldTimeHoldNoAnswerBack(t *testing.T) {
-	pushes := []string{"push 5..120/5 : up samples=1 x"}
-	for second := 42; second < 90; second++ {
-		pushes = append(pushes, fmt.Sprintf(`push %d : y{k="%d"}@41`, second, second))
-	}
-	got := tell(t, append(pushes, "ask 84 : x")...)
-	testkit.KnownIssue(t, "new-series-with-one-old-time-hold-the-watermark", testkit.SymptomIf(strings.HasSuffix(got, "as of 41"), "%s", got))
-}

@@ -136,8 +136,7 @@ func (r *Roster) Begin(position uint64, logTime int64) {
 		r.endLost()
 	}
 	if r.clock-before > outageGap {
-		r.listening = r.clock
-		r.noteOutage(before)
+		r.pauseSince(before)
 	}
 	r.tellLanes()
 	if r.clock/sweepEvery != before/sweepEvery {

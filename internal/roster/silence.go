@@ -69,9 +69,31 @@ func (r *Roster) Attend(hears bool) {
 
 // pauseAbsence restarts every producer's timers.
 func (r *Roster) pauseAbsence() {
-	r.listening = r.clock
-	r.noteOutage(r.clock - outageGap)
+	r.pauseSince(r.clock - outageGap)
 	r.tellLanes()
+}
+
+// pauseSince ends a time in which some senders could not get through.
+func (r *Roster) pauseSince(from int64) {
+	if closedFor := r.closedFor(); closedFor > 0 {
+		for _, p := range r.producers {
+			for _, l := range p.Lanes {
+				l.SitOut(closedFor)
+			}
+		}
+	}
+	r.listening = r.clock
+	r.noteOutage(from)
+}
+
+// closedFor is how much of the time since the last pause was an outage: for a good while, no owner could hear senders, and none got through.
+func (r *Roster) closedFor() int64 {
+	const goodWhile = 10_000
+	from := max(r.listening, r.attended+goodWhile)
+	for i := 0; i < len(r.producers) && from < r.clock; i++ {
+		from = max(from, r.producers[i].heard+goodWhile)
+	}
+	return r.clock - from
 }
 
 // noteOutage records that the shard has taken no samples from a time until now.

@@ -3,6 +3,8 @@ package lane
 import (
 	"cmp"
 
+	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 	"vouch/internal/wire/holdup"
 )
 
@@ -20,6 +22,7 @@ type arrears struct {
 	heldUp     int64 // when a tick last said that it is to be waited for
 	gained     int64 // when it last made up ground
 	allowedLag int64 // at that time
+	patience   int64 // what pausesCountUntil was moved to by the last outage, or 0
 }
 
 // listening returns the time from which the lane's timers count at the earliest.
@@ -33,7 +36,25 @@ func (v *review) wasPushedOnce(s *series, due int64) bool {
 }
 
 // LastHeldUp is when the cluster last stood in the lane's way.
-func (l *Lane) LastHeldUp() int64 { return max(l.Listening, l.arrears.heldUp) }
+func (l *Lane) LastHeldUp() int64 {
+	return max(min(l.Listening, l.pausesCountUntil()), l.arrears.heldUp)
+}
+
+// pausesCountUntil is the time after which the shard's pauses no longer restart the lane's timers. An overloaded shard
+// pauses again and again, and would wait for a silent sender for good.
+func (l *Lane) pausesCountUntil() int64 {
+	if l.state != Live || !l.GoesBy(format.PausesHaveDeadlines) {
+		return batch.Forever
+	}
+	return max(l.arrears.patience, min(l.due, l.Clock)+maxCatchUp)
+}
+
+// SitOut takes a length of time in which the shard was closed to every sender. That uses up none of the wait for this one.
+func (l *Lane) SitOut(closedFor int64) {
+	if until := l.pausesCountUntil(); until != batch.Forever {
+		l.arrears.patience = until + closedFor
+	}
+}
 
 // Origin is that of the lane's last push, or 0.
 func (l *Lane) Origin() uint32 { return uint32(l.arrears.origin) }
@@ -67,7 +88,7 @@ func (l *Lane) HoldBack(senders []holdup.Sender) {
 // noteProgress follows a batch that had news.
 func (l *Lane) noteProgress() {
 	a, overdue := &l.arrears, l.Times.Overdue.Milliseconds()
-	troubled := max(l.Listening, a.heldUp)
+	troubled := l.LastHeldUp()
 	if l.state != Live || l.Clock > troubled+maxCatchUp || l.Clock > l.listening()+overdue {
 		return
 	}

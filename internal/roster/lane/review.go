@@ -382,11 +382,12 @@ func (v *review) seal(accompanied bool) {
 type waiting struct {
 	delay centis // a request waits only if its max_staleness allows this
 	lag   centis // how far behind the clock the series holds the watermark just before that sample is due
+	apart bool   // that is no usual lag, so requests about other series do not wait for it
 }
 
 // await is for a series that is not late.
 func (v *review) await(s *series, w waiting, mark, due int64) {
-	if v.state == Live && w.lag.millis() > v.Wait { // Summaries go on without it, and take its samples as revisions.
+	if v.state == Live && (w.apart || w.lag.millis() > v.Wait) { // Summaries go on without it, and take its samples as revisions.
 		v.setStatus(s, delayed)
 		v.lateSeal = min(v.lateSeal, mark)
 		v.lateDelay = max(v.lateDelay, w.delay, 1)

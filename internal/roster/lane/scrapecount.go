@@ -416,15 +416,18 @@ func (l *Lane) lagsFar(i int32) bool {
 // waitFor takes what expectOf has returned. A counted series is complete only up to about its last scrape, so its interval
 // and its delay both hold the watermark back.
 func (l *Lane) waitFor(i int32, mark, due int64) waiting {
-	delay := l.delayOf(l.at(i))
-	if l.countOf(i) == nil {
-		return waiting{delay, delay}
+	s, c := l.at(i), l.countOf(i)
+	delay := l.delayOf(s)
+	if c == nil {
+		return waiting{delay: delay, lag: delay}
 	}
 	lag := centisOf(min(due-mark, MaxDelay))
+	isNew := s.gaps[1] == 0 || s.added != 0
+	apart := isNew && lag.millis() > c.Interval()+l.Times.Overdue.Milliseconds() && l.GoesBy(format.NewSeriesHoldNoOthers)
 	if l.lagsFar(i) { // Only the requests that can afford all of that wait for it.
-		return waiting{lag, lag}
+		return waiting{delay: lag, lag: lag, apart: apart}
 	}
-	return waiting{delay, max(delay, lag)}
+	return waiting{delay: delay, lag: max(delay, lag), apart: apart}
 }
 
 // missingOf is the same for missing.

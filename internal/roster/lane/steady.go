@@ -206,6 +206,6 @@ func (v *review) sealPlain(s *series, due int64, accompanied bool) bool {
 	if late {
 		return s.status == overdue
 	}
-	v.await(s, waiting{s.delay, s.delay}, mark, due)
+	v.await(s, waiting{delay: s.delay, lag: s.delay}, mark, due)
 	return true
 }

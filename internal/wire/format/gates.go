@@ -30,6 +30,10 @@ const (
 	GatheredPiecesAreStranded Gate = 9
 	// HoldsHaveDeadlines ends any hold of a target's seal that the lanes have left far behind, and names the target.
 	HoldsHaveDeadlines Gate = 9
+	// PausesHaveDeadlines ends the wait for a sender three minutes after it was due, however often its shard pauses.
+	PausesHaveDeadlines Gate = 9
+	// NewSeriesHoldNoOthers has only the requests that read it wait for a new series whose first samples are dated far back.
+	NewSeriesHoldNoOthers Gate = 9
 	// ResultsOfRules takes no result of a sender's rule for a series that its target dates, and no end of an alert for a failure.
 	ResultsOfRules Gate = 9
 	// DoubtsCostOneSeries publishes a turn in spite of an untyped series that falls, and names only that one.
