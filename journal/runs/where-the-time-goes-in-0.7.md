@@ -326,7 +326,7 @@ That is half as many cores again as the target has, and not the one machine on w
 
 | | |
 | --- | --- |
-| the start | The hosts were in after 429 s, and [the watermark stood still](../bugs/open/recurring-pauses-hold-the-watermark.md) for most of that. The plan took 275 s more |
+| the start | The hosts were in after 429 s, and [the watermark stood still](../bugs/fixed/completeness/recurring-pauses-hold-the-watermark.md) for most of that. The plan took 275 s more |
 | calm | **21% of dashboards failed,** mostly as overloaded. The others took 854 ms at the median, and an ack 364 ms. The servers took 39 cores of 60, and their machines 52 |
 | a rollout at 60 s, and 1,000 collectors restarted at 150 s | **From 212 s to the end, 78 to 97% failed.** The new plan never became ready |
 | partials that came from collectors | **none,** so the servers summarized every host. That is not traced |

@@ -22,7 +22,7 @@ type arrears struct {
 	heldUp     int64 // when a tick last said that it is to be waited for
 	gained     int64 // when it last made up ground
 	allowedLag int64 // at that time
-	patience   int64 // what pausesCountUntil was moved to by the last outage, or 0
+	waitEnds   int64 // what pausesCountUntil was moved to by the last outage, or 0
 }
 
 // listening returns the time from which the lane's timers count at the earliest.
@@ -46,13 +46,13 @@ func (l *Lane) pausesCountUntil() int64 {
 	if l.state != Live || !l.GoesBy(format.PausesHaveDeadlines) {
 		return batch.Forever
 	}
-	return max(l.arrears.patience, min(l.due, l.Clock)+maxCatchUp)
+	return max(l.arrears.waitEnds, min(l.due, l.Clock)+maxCatchUp)
 }
 
 // SitOut takes a length of time in which the shard was closed to every sender. That uses up none of the wait for this one.
 func (l *Lane) SitOut(closedFor int64) {
 	if until := l.pausesCountUntil(); until != batch.Forever {
-		l.arrears.patience = until + closedFor
+		l.arrears.waitEnds = until + closedFor
 	}
 }
 

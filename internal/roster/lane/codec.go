@@ -40,7 +40,7 @@ func (l *Lane) Encode(e *encoding.Encbuf) {
 	l.encodeRhythms(e)
 	l.encodeCounts(e)
 	e.PutByte(bit(l.confined))
-	e.PutByte(bit(l.arrears.patience != 0)<<3 | bit(l.drain != drain{})<<2 | bit(l.promised != 0)<<1 | bit(l.succeeded))
+	e.PutByte(bit(l.arrears.waitEnds != 0)<<3 | bit(l.drain != drain{})<<2 | bit(l.promised != 0)<<1 | bit(l.succeeded))
 	if l.drain != (drain{}) {
 		e.PutVarint64(l.drain.soonestEnd)
 		e.PutVarint64(l.drain.gained)
@@ -48,8 +48,8 @@ func (l *Lane) Encode(e *encoding.Encbuf) {
 	if l.promised != 0 {
 		e.PutVarint64(l.promised)
 	}
-	if l.arrears.patience != 0 {
-		e.PutVarint64(l.arrears.patience)
+	if l.arrears.waitEnds != 0 {
+		e.PutVarint64(l.arrears.waitEnds)
 	}
 	l.scrapes.Encode(e)
 }
@@ -118,7 +118,7 @@ func Decode(d *codec.Decoder, producer *Common) *Lane {
 		l.promised = d.Varint64()
 	}
 	if tail&8 != 0 {
-		l.arrears.patience = d.Varint64()
+		l.arrears.waitEnds = d.Varint64()
 	}
 	l.scrapes.Decode(d, l.Labels.Len())
 	l.restoreDerived()

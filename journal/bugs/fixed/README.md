@@ -401,6 +401,7 @@
 - [Many failing targets of one producer stopped its shard](completeness/many-failing-targets.md)
 - [Descriptions of metrics filled servers and gateways, and only one of each metric was kept](completeness/metadata-fills-memory.md)
 - [A host was named whenever its slow job had a new series](completeness/new-series-of-a-slow-job.md)
+- [A stream of new series with one old timestamp held the watermark for a minute](completeness/new-series-with-one-old-time-hold-the-watermark.md)
 - [An outage was no longer withheld once it was forgotten or merged](completeness/old-outages-shown-as-zero.md)
 - [One answer about a histogram was refused after a move from Prometheus 2](completeness/one-answer-is-refused-after-a-move.md)
 - [After one odd gap, a pusher's losses were clean and its new interval was a gap for good](completeness/one-odd-gap-unsettled-a-pace.md)
@@ -417,6 +418,7 @@
 - [A failed scrape of a Pushgateway was clean](completeness/pushgateway-failure.md)
 - [A ranking or an extreme shows a group that lacks its hosts](completeness/rankings-show-a-dark-group.md)
 - [The count of a summed rate of a gauge histogram differed from Prometheus's](completeness/rate-of-a-gauge-histogram.md)
+- [A shard whose pauses recur waited for a silent host with no deadline](completeness/recurring-pauses-hold-the-watermark.md)
 - [A sample that was too old was named for minutes after the next had been saved](completeness/refused-sample-outlasted-the-next.md)
 - [Series that a limit refused withheld groups that have no samples](completeness/refused-series-withhold-empty-groups.md)
 - [A reload of a job's timeout left healthy targets named for a gap](completeness/reload-moved-a-targets-turn.md)

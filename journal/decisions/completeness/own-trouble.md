@@ -46,5 +46,5 @@ It now lets the watermark lie as far back as a producer that has sent news witho
 
 - An origin is an address, with any `X-Forwarded-For`. Senders behind a proxy that hides both are one origin, and a host that dies while any of them is stuck pages only afterwards.
 - A gateway that reaches no server looks like a dead site. It [pages once](../../bugs/fixed/alerts/own-trouble-pages-healthy-hosts.md), and its hosts do after two minutes.
-- The three minutes do not bound a whole shard's pauses, so [those that recur hold answers back for good](../../bugs/open/recurring-pauses-hold-the-watermark.md).
+- Until format 9 the three minutes did not bound a whole shard's pauses, so [those that recurred held answers back for good](../../bugs/fixed/completeness/recurring-pauses-hold-the-watermark.md).
 - A server whose relays are all in use still [pauses absence for everybody](../../limits/many-senders-pause-absence.md).

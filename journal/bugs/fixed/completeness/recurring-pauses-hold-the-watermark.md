@@ -1,8 +1,8 @@
-# A shard whose pauses recur waits for a silent host with no deadline (open)
+# A shard whose pauses recur waited for a silent host with no deadline
 
 **How it showed.** 40,000 collectors started at once, each with five minutes of history, against 15 servers of 4 cores with 30 shards, on `a80063dc`.
 From 135 s to 429 s every query over the fleet was refused as `stale`, also with `min_coverage=0`, and the watermark was up to 400 s behind.
-2,300 to 2,900 hosts were `late`, and so live, and 470 to 640 were `absent`. The last ones' seals were 340 s old, and did not move. [Three minutes](../../decisions/completeness/own-trouble.md) is the most that was meant.
+2,300 to 2,900 hosts were `late`, and so live, and 470 to 640 were `absent`. The last ones' seals were 340 s old, and did not move. [Three minutes](../../../decisions/completeness/own-trouble.md) is the most that was meant.
 
 **Found by.** A run with a real collector on each host.
 
@@ -27,13 +27,12 @@ So the line for backlogs alone keeps its deadline. Even that has answers refused
 
 **Not shown.** Which of the three kinds of pause the run had. It was not repeated, and the rule was found by reading. One server's dump of goroutines had 185 relays in use at that moment.
 
-**Since.** `46ae9285` has the same code in all these places.
+**Fix.** From format 9, pauses restart a live lane's timers only until three minutes after its sample was due. Time in which the shard was closed to everybody is added to that: from 10 s after an owner last heard senders or a batch last came.
+So after an outage of any length a host has nearly all of its three minutes, and no pattern of pauses is without an end. Pages wait for pauses as before.
 
-**Fix.** None has been tried. This is proposed, behind a gate, since it changes how a log is applied:
+**What lost.** Both were reasoned, and not built. Three minutes from a lane's last batch would name every host after a long outage. Three minutes from another producer's next news would never end in a shard that has only the silent host.
 
-1. A lane keeps the time at which its shard first took another producer's news after its own last. Pauses excuse it from answers until three minutes after that, and from pages as they do now. A true outage takes nobody's news, so its hosts still get their three minutes afterwards.
-2. A server whose relays are full lists the producers that it refuses, which it has read, and pauses nobody else.
+**Cost.** A pass over the shard's lanes for each tick of an outage, and 6 bytes of checkpoint for each lane that has had one. A host that is kept out by pauses for over three minutes is named, which is true. It pages once more than 64 separate pauses have followed its silence.
+Answers are still `stale` for two of the three minutes. A server whose relays are full still pauses all its shards.
 
-Bounding the timers by three minutes after a lane's last batch ends the test's symptom. That is no fix: after an outage of over three minutes, it would name every host at once.
-
-**Test.** `TestAnOverloadedShardWaitsForACollectorForThreeMinutesAtMost` in `internal/roster` is expected to fail, for full relays and for a log that stalls. It passes without the pauses.
+**Test.** `TestAnOverloadedShardWaitsForACollectorForThreeMinutesAtMost` and `TestAnOutageUsesUpNoWaitForACollector` in `internal/roster`. The run of 40,000 collectors was not repeated.
