@@ -107,7 +107,7 @@ func (d *desk) load(name, content string) {
 }
 
 func (d *desk) slot(r *rule.Rule) *slot {
-	if s := d.slots[r.ID]; s == nil || s.rule != r {
+	if s := d.slots[r.ID]; s == nil || s.rule != r || s.watch.Load() != nil && d.isOutdated(s, s.watch.Load()) {
 		s = &slot{rule: r}
 		d.prepare(d.t.Context(), s)
 		d.slots[r.ID] = s

@@ -35,6 +35,7 @@ func TestAlertsAreReadAtTheTimeAskedFor(t *testing.T) {
 
 // A stoppedServer is a desk's server at one moment.
 type stoppedServer struct {
+	notifierSource
 	ledger *alert.Ledger
 	now    int64
 }
@@ -57,7 +58,7 @@ func (d *desk) firstPost() (alerts []notifier.Alert) {
 	}))
 	defer endpoint.Close()
 	d.record(alert.Record{Server: "a"})
-	n := notify.New(notify.Config{Name: "a", Server: stoppedServer{d.Ledger(), d.Now()}, Logger: quiet})
+	n := notify.New(notify.Config{Name: "a", Server: stoppedServer{notifierSource{d.Ruler}, d.Ledger(), d.Now()}, Logger: quiet})
 	n.Configure(must(Settings{Alertmanagers: []string{endpoint.URL}}.alertingConfig()))
 	ctx, stop := context.WithCancel(d.t.Context())
 	var running sync.WaitGroup

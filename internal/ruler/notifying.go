@@ -93,3 +93,10 @@ func (s notifierSource) NeverReady() bool {
 }
 
 func (s notifierSource) OwnAlerts() []alert.Alert { return s.r.ownAlerts() }
+
+func (s notifierSource) AsDue(e *alert.Occurrence) string {
+	if rules := s.r.rules.Load(); rules != nil && rules.Alerting[e.Rule] != nil {
+		return s.r.KnownRecordings().Book().AsDue(e.Expr, rules.Alerting[e.Rule].Group.Offset)
+	}
+	return e.Expr
+}

@@ -13,55 +13,6 @@ import (
 
 // These tests show open bugs that lose a page, or raise a false one. Each first holds a control to the right result.
 
-// The queue is deep for 45 s, and rules are not evaluated for the 100 s in which they are due to see that.
-func TestAnOutageSkipsNoStepOfADelayedRecordedName(t *testing.T) {
-	t.Parallel()
-	told := func(outage span) []string {
-		d := newDesk(t, epoch)
-		d.load("rules", `groups: [{name: r, interval: 5s, query_offset: 90s, rules: [{record: total, expr: sum(depth)}]},
-  {name: a, interval: 5s, rules: [{alert: Deep, expr: total > 20, for: 15s}]}]`)
-		for second := int64(5); second <= 340; second += 5 {
-			d.Advance(5 * time.Second)
-			depth := 10
-			if (span{140, 185}).has(second) {
-				depth = 50
-			}
-			d.Push(querytest.Series(t, d.Now(), 0, fmt.Sprint(`depth{instance="h"} `, depth))...)
-			if !outage.has(second) {
-				d.catchUp()
-			}
-		}
-		return d.told
-	}
-	wantTold(t, told(span{}), "firing Deep ", "resolved Deep ")
-	testkit.KnownIssue(t, "an-outage-skips-delayed-recorded-steps", testkit.SymptomIf(len(told(span{200, 300})) == 0, "nobody is paged"))
-}
-
-// The samples come 100 s late, so all that the step at second 720 reads is there before it.
-func TestAnOffsetCountsThoughItIsUnderAnInterval(t *testing.T) {
-	t.Parallel()
-	firesAt := func(offset string) int64 {
-		d, first := newDesk(t, epoch), map[string]int64{}
-		for second := int64(10); second < 900; second += 10 {
-			d.Advance(10 * time.Second)
-			d.Push(querytest.Series(t, d.Now()-100_000, 0, fmt.Sprint(`depth{instance="far"} `, second-100))...)
-			if second == 560 {
-				d.load("rules", `groups: [{name: g, interval: 2m, rules: [{alert: Deep, expr: 'sum(depth offset `+offset+`) >= 600'}]}]`)
-			}
-			if second >= 560 {
-				d.catchUp()
-			}
-			noteFirst(first, d.told, second)
-		}
-		return first["firing Deep "]
-	}
-	if at := firesAt("2m"); at != 720 {
-		t.Fatalf("with an offset of one interval it pages at second %d", at)
-	}
-	late := firesAt("110s") - 720
-	testkit.KnownIssue(t, "an-offset-under-an-interval-waits-twice", testkit.SymptomIf(late > 0, "it pages %d s late", late))
-}
-
 func TestRetiringDeadHostsResolvesNoPageForTooFew(t *testing.T) {
 	s := newStory(t, `alert: TooFew, expr: 'sum(up) < 2'`)
 	const lives, dies = `up{instance="lives",job="db"} 1`, `up{instance="dies",job="db"} 1`

@@ -44,6 +44,7 @@ type slot struct {
 	excused     time.Time    // when a stand-in last saw a reason not to take the next
 	completed   int64        // when its step was first seen to be complete, or 0
 	tries       int          // at that step
+	book        uint64       // the ID of the recording rules beside which its watch was last found right
 	task        evaluate.Task
 	dispatched  time.Time // when it was last found ready
 	decisions   []alert.Decision

@@ -136,3 +136,31 @@ func TestARuleThatAlsoReadsThePresentWaitsOnlyForWhatItReads(t *testing.T) {
 	}
 	testkit.KnownIssue(t, "mixed-offsets-wait-twice", symptom)
 }
+
+// The samples come 100 s late, so all that the step at second 720 reads is there before it.
+func TestAnOffsetCountsThoughItIsUnderAnInterval(t *testing.T) {
+	t.Parallel()
+	firesAt := func(offset string) int64 {
+		d, first := newDesk(t, epoch), map[string]int64{}
+		for second := int64(10); second < 900; second += 10 {
+			d.Advance(10 * time.Second)
+			d.Push(querytest.Series(t, d.Now()-100_000, 0, fmt.Sprint(`depth{instance="far"} `, second-100))...)
+			if second == 560 {
+				d.load("rules", `groups: [{name: g, interval: 2m, rules: [{alert: Deep, expr: 'sum(depth offset `+offset+`) >= 600'}]}]`)
+			}
+			if second >= 560 {
+				d.catchUp()
+			}
+			noteFirst(first, d.told, second)
+		}
+		if d.exact > 1 {
+			t.Errorf("with an offset of %s, %d steps took raw samples", offset, d.exact)
+		}
+		return first["firing Deep "]
+	}
+	for _, offset := range []string{"2m", "110s", "105s"} {
+		if at := firesAt(offset); at != 720 {
+			t.Errorf("with an offset of %s it pages at second %d", offset, at)
+		}
+	}
+}

@@ -104,10 +104,10 @@ func planned(rules *rule.Set, book *rulebook.Book, sets map[string][]plan.Query)
 		if r.Records {
 			continue
 		}
-		expr, shift := r.Shifted()
+		expr, shift := r.Shifted(book)
 		for _, need := range book.Needs(expr) {
 			if need.Interval == 0 {
-				add(plan.Query{Expr: need.Expr, Step: millis(r.Group.Interval), Range: alertingHistory + min(millis(r.Group.Offset+shift), plan.MaxSpan), Urgent: true})
+				add(plan.Query{Expr: need.Expr, Step: millis(r.SummaryStep(shift)), Range: alertingHistory + min(millis(r.Group.Offset+shift), plan.MaxSpan), Urgent: true})
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"vouch/internal/certificate"
 	"vouch/internal/ruler/evaluate"
+	"vouch/internal/ruler/whatif"
 	"vouch/internal/sched/pause"
 	"vouch/internal/sched/ration"
 	"vouch/internal/storage/lease"
@@ -133,7 +134,7 @@ func (r *Ruler) evaluate(ctx context.Context, s *slot, source certificate.Source
 	ctx = lease.AskedAt(ctx, s.dispatched) // Thousands are ready at once, and a few workers cannot wait for an echo for each.
 	watch := s.watch.Load()
 	state := r.state(s.rule.ID)
-	if watch == nil || state == nil {
+	if watch == nil || state == nil || r.isOutdated(s, watch) {
 		r.prepare(ctx, s)
 		return
 	} else if state.Last != s.last { // Another server has taken the step meanwhile, and the next may not be due.
@@ -195,9 +196,18 @@ func (r *Ruler) prepare(ctx context.Context, s *slot) {
 	r.release(s, 0)
 }
 
+// isOutdated reports whether an edit of the recording rules has changed what a slot's rule is to ask.
+func (r *Ruler) isOutdated(s *slot, watch *whatif.Watch) bool {
+	book := r.KnownRecordings().Book()
+	if s.book != book.ID && watch.Asks(s.rule.Shifted(book)) {
+		s.book = book.ID
+	}
+	return s.book != book.ID
+}
+
 // watchFor finds the producers of a slot's rule.
 func (r *Ruler) watchFor(s *slot, shards []shard.Reader) error {
-	expr, shift := s.rule.Shifted()
+	expr, shift := s.rule.Shifted(r.KnownRecordings().Book())
 	watch, err := r.whatIf.Watch(shards, expr)
 	if err == nil {
 		watch.Shift = shift

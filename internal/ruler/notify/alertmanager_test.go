@@ -109,6 +109,7 @@ type unreadyServer struct{}
 func (unreadyServer) ReadLedger(func(*alert.Ledger, int64)) {}
 func (unreadyServer) Unconfirmed() (time.Duration, bool)    { return time.Hour, false }
 func (unreadyServer) NeverReady() bool                      { return true }
+func (unreadyServer) AsDue(e *alert.Occurrence) string      { return e.Expr }
 func (unreadyServer) OwnAlerts() []alert.Alert              { return nil }
 
 func TestNotifyingBeginsWhenTheCAFileComes(t *testing.T) {

@@ -40,6 +40,8 @@ type Server interface {
 	NeverReady() bool
 	// OwnAlerts returns the alerts that this server raises by itself, past the log.
 	OwnAlerts() []alert.Alert
+	// AsDue returns the query that has an alert's results at the time of its step.
+	AsDue(*alert.Occurrence) string
 }
 
 // A Notifier is safe for concurrent use.

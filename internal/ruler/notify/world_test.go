@@ -202,6 +202,8 @@ func (s *server) NeverReady() (never bool) {
 
 func (s *server) OwnAlerts() []alert.Alert { return nil }
 
+func (s *server) AsDue(e *alert.Occurrence) string { return e.Expr }
+
 func (s *server) RoundTrip(r *http.Request) (*http.Response, error) {
 	am := s.w.am(r.URL.Host)
 	var ways []way

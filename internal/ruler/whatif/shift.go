@@ -19,11 +19,13 @@ func (r *Request) isShifted() bool { return r.Watch != nil && r.Watch.Shift != 0
 
 // shifted returns the request as the query engine is to see it.
 func (r Request) shifted() Request {
+	if r.Watch != nil {
+		r.Expr = r.Watch.text
+	}
 	if !r.isShifted() {
 		return r
 	}
 	by := r.Watch.Shift
-	r.Expr = r.Watch.text
 	r.Grid.Start -= by
 	r.Grid.End -= by
 	if needsGroups := r.NeedsGroups; needsGroups != nil {

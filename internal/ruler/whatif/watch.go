@@ -35,6 +35,9 @@ func (w *Watch) Another() *Watch {
 	return &Watch{Watch: *w.Watch.Another(), Shift: w.Shift, text: w.text}
 }
 
+// Asks reports whether it is that of a query with a shift.
+func (w *Watch) Asks(expr string, shift int64) bool { return w.text == expr && w.Shift == shift }
+
 // Complete reports whether the query's watermark has reached a step; see [query.Watch.Complete].
 func (w *Watch) Complete(shards []shard.Reader, step int64) bool {
 	return w.Watch.Complete(shards, step-w.Shift)

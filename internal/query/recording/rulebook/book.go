@@ -30,6 +30,8 @@ type Book struct {
 	volatile  func([]*labels.Matcher) bool
 	unstarted int64
 
+	longestDelay int64 // of any rule
+
 	needs, earlierNeeds *sync.Map // *textNeeds by the texts of queries, in this book and in the one before
 }
 
@@ -82,6 +84,7 @@ func New(c Contents, earlier *Book) *Book {
 	link(loaded, b.index)
 	eachCycle(all, func(members []*node) { b.finish(members, earlier) })
 	for _, n := range all {
+		b.longestDelay = max(b.longestDelay, n.rule.Delay())
 		if n.term != nil {
 			b.Terms[n.serial] = n.rule
 		}
