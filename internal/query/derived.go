@@ -93,12 +93,15 @@ func (a *attempt) fixOwn() (err error) {
 	return a.expired(err)
 }
 
-// ownSource is for an engine that has derived series.
-func (a *cutState) ownSource() ownseries.AlertSource {
-	if a.own != nil {
-		return a.own
+// ownSource is for an engine that has derived series. Of all rules, only the alerting ones in the shadow see the alerts that are there.
+func (a *cutState) ownSource() (source ownseries.AlertSource) {
+	if source = a.derived; a.own != nil {
+		source = a.own
 	}
-	return a.derived
+	if isRecording := a.req.lens != nil; isRecording || a.req.Watch != nil && !a.req.Watch.InShadow {
+		return source.Live()
+	}
+	return source
 }
 
 // holdForRules keeps a client's watermark short of the first step that a rule has yet to decide, from which on ALERTS may change. A

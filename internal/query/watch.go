@@ -27,6 +27,8 @@ import (
 type Watch struct {
 	// MaxStaleness is that of the requests to come, which says whom they wait for.
 	MaxStaleness time.Duration
+	// InShadow is set for a rule that is there.
+	InShadow bool
 
 	engine  *Engine
 	written *Prepared
@@ -36,7 +38,7 @@ type Watch struct {
 
 // Another returns one for the same query, for another goroutine.
 func (w *Watch) Another() *Watch {
-	return &Watch{MaxStaleness: Defaults().MaxStaleness, engine: w.engine, written: w.written}
+	return &Watch{MaxStaleness: Defaults().MaxStaleness, InShadow: w.InShadow, engine: w.engine, written: w.written}
 }
 
 // ForgetCut undoes CutAt.

@@ -3,7 +3,6 @@ package ruler
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 
 	"vouch/internal/ruler/alert"
@@ -18,7 +17,7 @@ func (r *Ruler) PutAll(ctx context.Context, contents map[string][]byte, remove .
 	return r.put(ctx, contents, remove, func(rule.File) bool { return false })
 }
 
-// PutInShadow is PutAll for files whose alerts notify nobody. It refuses to silence a file that does.
+// PutInShadow is PutAll for files whose alerts notify nobody. It refuses to change anything that is live.
 func (r *Ruler) PutInShadow(ctx context.Context, contents map[string][]byte, remove ...string) error {
 	return r.put(ctx, contents, remove, func(rule.File) bool { return true })
 }
@@ -49,10 +48,8 @@ func (r *Ruler) put(ctx context.Context, contents map[string][]byte, remove []st
 		return alert.Edit{Put: files, Remove: remove}
 	}
 	return r.editIf(ctx, change, func(ctx context.Context, before *alert.Ledger, after *rule.Set) error {
-		for _, each := range before.Rules().Rules {
-			if notifies := !each.Records && !each.Shadow; notifies && after.Files[each.File].Shadow {
-				return Invalid{fmt.Errorf("%s is loaded and notifies, which it would no longer do in the shadow; try your copy under another name, or delete that file first", each.File)}
-			}
+		if err := r.checkShadow(before, after, files, remove); err != nil {
+			return Invalid{err}
 		}
 		return r.checkRoom(ctx, before, after)
 	})

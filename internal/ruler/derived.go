@@ -53,11 +53,10 @@ func (r *Ruler) HasAlerts() bool {
 }
 
 // AlertNames implements query.Derived.
-func (r *Ruler) AlertNames() ownseries.AlertNames {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return ownSeries{r, r.ledger}.AlertNames()
-}
+func (r *Ruler) AlertNames() ownseries.AlertNames { return ownSeries{ruler: r}.AlertNames() }
+
+// Live implements query.Derived.
+func (r *Ruler) Live() ownseries.AlertSource { return ownSeries{ruler: r}.Live() }
 
 // Builtin implements query.Derived.
 func (r *Ruler) Builtin() storage.Queryable { return ownSeries{ruler: r}.Builtin() }
@@ -71,24 +70,37 @@ func (r *Ruler) OwnAt(position uint64) (query.OwnSeries, error) {
 	history, newest := r.history, r.ledger.Clone()
 	r.mu.RUnlock()
 	if l := history.At(newest, position); l != nil {
-		return ownSeries{r, l}, nil
+		return ownSeries{ruler: r, ledger: l}, nil
 	}
 	return nil, rosterview.ErrExpired
 }
 
 // ownSeries implements query.OwnSeries.
 type ownSeries struct {
-	ruler  *Ruler
-	ledger *alert.Ledger // if nil, Builtin reads the newest
+	ruler    *Ruler
+	ledger   *alert.Ledger // if nil, it reads the newest
+	onlyLive bool          // it has no alert of the shadow
+}
+
+func (o ownSeries) Live() ownseries.AlertSource {
+	o.onlyLive = true
+	return o
 }
 
 func (o ownSeries) AlertNames() ownseries.AlertNames {
 	r, names := o.ruler, ownseries.AlertNames{}
+	if o.ledger == nil {
+		r.mu.RLock()
+		defer r.mu.RUnlock()
+		o.ledger = r.ledger
+	}
 	for _, each := range o.ledger.Rules().Alerting {
-		names[each.Name] = append(names[each.Name], r.teamOf(each))
+		if !o.onlyLive || !each.Shadow {
+			names[each.Name] = append(names[each.Name], r.teamOf(each))
+		}
 	}
 	for _, e := range o.ledger.Ended { // Its rule may have been deleted.
-		if !names.Has(e.Labels) {
+		if !names.Has(e.Labels) && !(o.onlyLive && builtin.IsOfShadow(o.ledger, e)) {
 			name := e.Labels.Get(labels.AlertName)
 			names[name] = append(names[name], r.ownerOf(e.Labels))
 		}
@@ -178,7 +190,7 @@ func (o ownSeries) timelines(ctx context.Context, matchers []*labels.Matcher, mi
 	l, members := o.read()
 	switch engine.MetricName(matchers) {
 	case ownseries.Alerts:
-		all = builtin.Alerts(l, mint)
+		all = builtin.Alerts(l, mint, o.onlyLive)
 	case ownseries.ProducerIncomplete:
 		rosters, err := r.whatIf.Rosters(ctx)
 		if err != nil {

@@ -36,6 +36,9 @@ type Health struct {
 
 // Health reports on a recording rule.
 func (r *Ruler) Health(written *rule.Rule) Health {
+	if rules := r.rules.Load(); rules != nil && rules.IsOverruled(written) {
+		return Health{Known: true, Error: "it is in the shadow, and a live rule records that name in its place; give it another name"}
+	}
 	each := r.KnownRecordings().Book().Find(written.Definition())
 	if each == nil {
 		return Health{}

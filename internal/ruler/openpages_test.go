@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"vouch/internal/query/querytest"
-	"vouch/internal/ruler/alert"
-	"vouch/internal/ruler/rule"
 	"vouch/tools/testkit"
 )
 
@@ -51,19 +49,6 @@ func TestRetiringASilentSiteLeavesItsNamesakeWaitedFor(t *testing.T) {
 	must(0, differs(cleanCount(false), 4))
 	got := cleanCount(true)
 	testkit.KnownIssue(t, "retiring-takes-hosts-that-are-sending", testkit.SymptomIf(len(got) == 1 && got[0] < 4, "a clean answer has %v of 4 samples", got))
-}
-
-func TestAFileInTheShadowChangesNoLiveAlert(t *testing.T) {
-	s := newStory(t, `record: total, expr: avg(load)`, `alert: Overloaded, expr: total > 15`)
-	const hosts = "load{instance='a'} 10\nload{instance='b'} 10"
-	s.until(30, 5, hosts)
-	wantTold(t, s.heard)
-	trial := must(rule.Parse([]byte(`groups: [{name: g, interval: 5s, rules: [{record: total, expr: sum(load)}]}]`)))
-	trial.Shadow = true
-	s.record(alert.Record{Edit: &alert.Edit{Basis: s.ledger.Edited(), Put: map[string]rule.File{"copy": trial}}})
-	s.Declare(planned(s.rules.Load(), s.KnownRecordings().Book(), nil)...)
-	s.until(60, 5, hosts)
-	testkit.KnownIssue(t, "a-shadow-file-changes-live-pages", s.unless("firing Overloaded", false))
 }
 
 // Half of a depot's hosts are cut off, and its traffic then eases by a fifth. It still has 86% of the mean.

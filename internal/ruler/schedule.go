@@ -154,7 +154,7 @@ func asksTheSame(a, b *rule.Rule) bool {
 }
 
 func (s *slot) equip(watch *whatif.Watch) {
-	watch.Every = s.rule.Group.Interval
+	watch.Every, watch.InShadow = s.rule.Group.Interval, s.rule.Shadow
 	s.task = evaluate.Task{Rule: s.rule, Watch: watch}
 	s.watch.Store(watch)
 }
@@ -292,7 +292,7 @@ func (r *Ruler) inTurn(s *slot, step int64) bool {
 		if other.ID == s.rule.ID {
 			passed = true
 			continue
-		} else if state == nil || state.Last >= step {
+		} else if state == nil || state.Last >= step || other.Shadow && !s.rule.Shadow {
 			continue
 		}
 		goesFirst := !passed && other.File == s.rule.File && other.Group.Name == s.rule.Group.Name

@@ -17,6 +17,8 @@ import (
 type AlertSource interface {
 	Builtin() storage.Queryable
 	AlertNames() AlertNames
+	// Live returns it as if no rule were in the shadow.
+	Live() AlertSource
 }
 
 // AlertNames has, for the name of each of the cluster's own alerts, the teams that have such a rule. Nil stands for the whole cluster.

@@ -147,14 +147,23 @@ func Servers(l *alert.Ledger, members []string) (all []Timeline) {
 	return all
 }
 
-// Alerts returns the series of ALERTS, as far as they matter from mint on.
-func Alerts(l *alert.Ledger, mint int64) []Timeline {
+// IsOfShadow reports whether an alert is of a rule in the shadow, or has fired and ended there.
+func IsOfShadow(l *alert.Ledger, e *alert.Occurrence) bool {
+	r := l.Rules().Alerting[e.Rule]
+	return r != nil && r.Shadow || e.Shadow && e.EndedAt != 0
+}
+
+// Alerts returns the series of ALERTS, as far as they matter from mint on. With onlyLive, it has none of the shadow.
+func Alerts(l *alert.Ledger, mint int64, onlyLive bool) []Timeline {
 	var phases []phase
 	add := func(e *alert.Occurrence, name string, from, until int64) {
 		b := labels.NewBuilder(e.Labels).Set(model.MetricNameLabel, ownseries.Alerts).Set("alertstate", name)
 		phases = append(phases, phase{b.Labels(), valueSpan{from, until, e.Interval, 1}})
 	}
 	occurrence := func(e *alert.Occurrence, until int64) {
+		if onlyLive && IsOfShadow(l, e) {
+			return
+		}
 		if e.FiredAt != 0 {
 			add(e, "firing", e.FiredAt, until)
 			until = e.FiredAt

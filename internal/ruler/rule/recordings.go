@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/recording/pinned"
+	"vouch/internal/query/recording/rulebook"
 )
 
 // Definition is that of a recording rule.
@@ -21,18 +22,57 @@ func (r *Rule) Definition() pinned.Definition {
 // Definitions returns those of the recording rules, in their order.
 func (s *Set) Definitions() []pinned.Definition { return DefinitionsOf(s.Files) }
 
-// DefinitionsOf is Definitions without the cost of a set.
+// DefinitionsOf is Definitions without the cost of a set. A rule in the shadow records nothing beside a live one that can have the same series.
 func DefinitionsOf(files map[string]File) (all []pinned.Definition) {
+	var inShadow []bool
+	live := map[string][]pinned.Definition{}
 	for _, name := range slices.Sorted(maps.Keys(files)) {
 		for _, g := range files[name].Groups {
 			for _, spec := range g.Rules {
 				if spec.Records {
-					all = append(all, (&Rule{Spec: &spec, Group: &g}).Definition())
+					all, inShadow = append(all, (&Rule{Spec: &spec, Group: &g}).Definition()), append(inShadow, files[name].Shadow)
 				}
 			}
 		}
 	}
-	return all
+	if !slices.Contains(inShadow, true) {
+		return all
+	}
+	for i, d := range all {
+		if !inShadow[i] {
+			live[d.Name] = append(live[d.Name], d)
+		}
+	}
+	kept := all[:0]
+	for i, d := range all {
+		if !inShadow[i] || !slices.ContainsFunc(live[d.Name], func(rival pinned.Definition) bool { return rulebook.MayShareSeries(&d, &rival) }) {
+			kept = append(kept, d)
+		}
+	}
+	return kept
+}
+
+// RecordsAs reports whether two recording rules have the same steps at the same times.
+func (r *Rule) RecordsAs(other *Rule) bool {
+	a, b := r.Definition(), other.Definition()
+	return a.ID() == b.ID() && a.Offset == b.Offset
+}
+
+// IsOverruled reports whether a recording rule is in the shadow, and live rules have other results in its place.
+func (s *Set) IsOverruled(r *Rule) (is bool) {
+	if !s.Files[r.File].Shadow {
+		return false
+	}
+	d := r.Definition()
+	for _, other := range s.Recording[r.Name] {
+		if rival := other.Definition(); !s.Files[other.File].Shadow && rulebook.MayShareSeries(&d, &rival) {
+			if r.RecordsAs(other) {
+				return false
+			}
+			is = true
+		}
+	}
+	return is
 }
 
 // Recorders returns what DefinitionsOf needs of some files, so that the rest can be freed.
@@ -41,7 +81,7 @@ func Recorders(files map[string]File) map[string]File {
 	kept := map[string]File{}
 	for name, f := range files {
 		if slices.ContainsFunc(f.Groups, records) {
-			kept[name] = File{Groups: f.Groups}
+			kept[name] = File{Groups: f.Groups, Shadow: f.Shadow}
 		}
 	}
 	return kept
