@@ -95,10 +95,12 @@ func (a *attempt) fixOwn() (err error) {
 
 // ownSource is for an engine that has derived series. Of all rules, only the alerting ones in the shadow see the alerts that are there.
 func (a *cutState) ownSource() (source ownseries.AlertSource) {
-	if source = a.derived; a.own != nil {
+	source = a.derived
+	if a.own != nil {
 		source = a.own
 	}
-	if isRecording := a.req.lens != nil; isRecording || a.req.Watch != nil && !a.req.Watch.InShadow {
+	isRecording, isLiveAlert := a.req.lens != nil, a.req.Watch != nil && !a.req.Watch.InShadow
+	if isRecording || isLiveAlert {
 		return source.Live()
 	}
 	return source

@@ -292,7 +292,9 @@ func (r *Ruler) inTurn(s *slot, step int64) bool {
 		if other.ID == s.rule.ID {
 			passed = true
 			continue
-		} else if state == nil || state.Last >= step || other.Shadow && !s.rule.Shadow {
+		} else if state == nil || state.Last >= step {
+			continue
+		} else if other.Shadow && !s.rule.Shadow { // It does not see that one's alerts.
 			continue
 		}
 		goesFirst := !passed && other.File == s.rule.File && other.Group.Name == s.rule.Group.Name

@@ -150,7 +150,8 @@ func Servers(l *alert.Ledger, members []string) (all []Timeline) {
 // IsOfShadow reports whether an alert is of a rule in the shadow, or has fired and ended there.
 func IsOfShadow(l *alert.Ledger, e *alert.Occurrence) bool {
 	r := l.Rules().Alerting[e.Rule]
-	return r != nil && r.Shadow || e.Shadow && e.EndedAt != 0
+	endedThere := e.Shadow && e.EndedAt != 0
+	return endedThere || (r != nil && r.Shadow)
 }
 
 // Alerts returns the series of ALERTS, as far as they matter from mint on. With onlyLive, it has none of the shadow.

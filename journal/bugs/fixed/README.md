@@ -101,6 +101,7 @@
 - [Three pushed scrapes were missing during an import](alerts/a-scrape-was-missing-during-an-import.md)
 - [A server refused a configuration with Docker discovery](alerts/a-server-refused-docker-discovery.md)
 - [A server whose reads hung kept its rules, and they did not page](alerts/a-server-that-could-not-evaluate-kept-its-rules.md)
+- [A file in the shadow raised and resolved live pages](alerts/a-shadow-file-changes-live-pages.md)
 - [A share by a label that only one metric has paged for the healthy tenants](alerts/a-share-by-a-label-of-one-metric-paged.md)
 - [A shared instance or alert name hid a team's own](alerts/a-shared-name-hid-a-teams-own.md)
 - [An alert of a few seconds in a short outage was sent only as resolved](alerts/a-short-alert-in-a-short-outage.md)
@@ -133,10 +134,12 @@
 - [An episode that ended while it was refused never paged](alerts/an-episode-that-ended-while-refused.md)
 - [An external label muted a moved alert](alerts/an-external-label-muted-a-moved-alert.md)
 - [An import hid the scrapes just before remote write began, if the series had lately fallen](alerts/an-import-hid-scrapes-after-a-fall.md)
+- [An offset counted only in whole intervals](alerts/an-offset-under-an-interval-waits-twice.md)
 - [After an upgrade, a rule with `@ end()` inside a subquery froze its alerts and held up every edit](alerts/an-old-rule-froze-alerts-and-edits.md)
 - [An old step of a missing host's gauge passed for a trend, and confirmed a false page](alerts/an-old-step-of-a-gauge-passed-for-a-trend.md)
 - [`up == 0 or pg_up == 0` did not page for a host that died with its collector](alerts/an-or-muted-up-equals-zero.md)
 - [An outage of Vouch resolved an alert on presence](alerts/an-outage-resolved-an-alert-on-presence.md)
+- [An outage lost a page that rested on a delayed recorded name](alerts/an-outage-skips-delayed-recorded-steps.md)
 - [A renamed job paged for good if its sender's upgrade overlapped it](alerts/an-overlapped-upgrade-paged-for-good.md)
 - [A `helm upgrade` from 0.3 paged its first node's targets](alerts/an-upgrade-from-0.3-pages-its-first-node.md)
 - [Any 400 counted as a delivery, so one server with a wrong scheme muted every page](alerts/any-400-counted-as-a-delivery.md)

@@ -15,7 +15,7 @@ A cloud provider's samples come 100 s late, so the rule reads them with `offset 
 | **Ask an equal query at an earlier time** | Kept. Summaries, readings and late hosts then work as for `query_offset`, and the engine knows nothing of it. |
 
 `engine.Shift` takes the least offset out of every selector, and gives the time back to `time()`, `hour()` and `predict_linear`. A subquery gives up its own offset first, and the rest must be a multiple of its step.
-The shift is a multiple of the rule's interval, since summaries are kept on that. What remains is under one interval, as is the phase of Prometheus's own timer. It is at most 15 minutes, since summaries must keep that much more.
+The shift is a multiple of the step on which the rule's summaries are kept, which is [15 s if need be](../../bugs/fixed/alerts/an-offset-under-an-interval-waits-twice.md). It is at most 15 minutes, since summaries must keep that much more.
 
 A negative offset shifts the other way, so the step waits for what it reads. That goes only as far as the group's `query_offset`: Prometheus waits no longer, and `unless x offset -1h` must not delay a page by an hour.
 

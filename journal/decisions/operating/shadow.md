@@ -16,5 +16,5 @@ Nothing was measured: a step tests two more booleans. Both fields are new in for
 - A file that notifies cannot be put into the shadow. Somebody who tries an edit with `--shadow` would otherwise silence the original.
 - A rule in the shadow does not count for `VouchRulesUnknown`.
 - A change of a team's selector reads its files again, in two places. Both keep the flag.
-- Recording rules have no shadow, since the alerts that are tried read them. Nor does `ALERTS`, so a live rule on it sees such alerts.
+- At first recording rules and `ALERTS` had no shadow, which [changed live pages](../../bugs/fixed/alerts/a-shadow-file-changes-live-pages.md).
 - The alert keeps its true start. So if it ends just after leaving, it is shown for up to five minutes, like any that was sent late.

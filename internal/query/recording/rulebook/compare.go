@@ -16,7 +16,7 @@ func MayShareSeries(a, b *pinned.Definition) bool {
 func (b *Book) ReadsOtherwise(other *Book, text string) (differs bool) {
 	if expr, err := engine.Parse(text); err == nil { // Or else it reads nothing in either.
 		EachSelector(expr, engine.Grid{}, func(s Site) {
-			differs = differs || !engine.TakesAnyName(s.Matchers) && !slices.Equal(b.meanings(s), other.meanings(s))
+			differs = differs || (!engine.TakesAnyName(s.Matchers) && !slices.Equal(b.meanings(s), other.meanings(s)))
 		})
 	}
 	return differs
