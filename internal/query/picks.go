@@ -21,7 +21,7 @@ type picks struct {
 
 // findPicks does nothing for an alerting rule, which has its readings instead.
 func (a *attempt) findPicks(ctx context.Context) (err error) {
-	if a.inReading() || !coverage.MayPickTotals(a.query.Expr, a.cfg.ProducerLabel) {
+	if a.inReading() || (!coverage.MayPickTotals(a.query.Expr) && !a.view.HasPicks()) {
 		return nil
 	}
 	p := coverage.Picker{ProducerLabel: a.cfg.ProducerLabel, Evaluate: func(part parser.Expr, g engine.Grid) (promql.Matrix, bool, error) {
@@ -36,6 +36,7 @@ func (a *attempt) findPicks(ctx context.Context) (err error) {
 	}}
 	var expr parser.Expr
 	if a.view != nil {
+		p.Recorded = a.view.Picked
 		expr, p.Judge = a.view.Expr(), func(part parser.Expr, g engine.Grid) []coverage.Withheld {
 			return a.view.WithheldOfPart(part, g, a.cfg.ProducerLabel, a.judgeBy(a.req.MinCoverage))
 		}
@@ -45,6 +46,10 @@ func (a *attempt) findPicks(ctx context.Context) (err error) {
 		}
 	} else {
 		return nil
+	}
+	if a.reader != nil {
+		a.picks.withheld, err = p.Beneath(expr, a.grid)
+		return err
 	}
 	a.picks.withheld, a.picks.blank, err = p.Withhold(expr, a.grid)
 	return err

@@ -254,6 +254,7 @@ func (a *attempt) judgeRule(ctx context.Context) (*recording.Evidence, error) {
 		a.decideCoverage()
 		found.Withheld = a.withheld
 	}
+	found.Picked = a.picks.withheld
 	if a.inReading() {
 		for p := range a.completeness.Absent {
 			for _, m := range p.Missing {

@@ -27,7 +27,13 @@ type Withheld struct {
 	Down bool `json:",omitempty"`
 
 	lone       bool        // just one producer counts in the group. If all are Down, there is just one outage, and one producer may have several
+	shared     bool        // several do, whatever its labels say. A pinned step has neither mark
 	shortfalls []shortfall // its steps that forgotten series may make good
+}
+
+// takeIn has w stand for another run of its group's steps too.
+func (w *Withheld) takeIn(other Withheld) {
+	w.lone, w.shared = w.lone && other.lone, w.shared || other.shared
 }
 
 // Covers reports whether a series is withheld at the steps of w.
@@ -131,6 +137,7 @@ type policy struct {
 	latest     bool // only the last step of a subquery counts
 	forClients bool // what is in down.go and asone.go applies. Alerting rules have readings instead
 	ones       TopOnes
+	onlyTotals bool // the groups of one producer are not wanted
 	unordered  bool // the groups may come in any order, and twice
 }
 
@@ -203,7 +210,7 @@ func (r *Rule) spread(top parser.Expr, g engine.Grid, by policy, judge func(*ope
 	kept := withheld[:0]
 	for _, w := range withheld {
 		if last := len(kept) - 1; last >= 0 && isSame(&kept[last], &w) {
-			kept[last].lone = kept[last].lone && w.lone
+			kept[last].takeIn(w)
 		} else {
 			kept = append(kept, w)
 		}

@@ -96,7 +96,7 @@ func (t *producerCount) doubts(by policy) (doubts []*group) {
 		t.sortGroups()
 	}
 	for g := range fetching(t.groups, false) {
-		for !safe(g) {
+		for !(g.own && by.onlyTotals) && !safe(g) {
 			if g.own || !t.countMore() {
 				doubts = append(doubts, g)
 				break
@@ -149,7 +149,7 @@ func (group *group) judge(withheld []Withheld, by policy, g engine.Grid, old int
 		w := &withheld[len(withheld)-1]
 		w.To, w.Coverage = g.At(next-1), min(w.Coverage, share(complete, missing))
 		several := complete+missing > 1 || (allDown && down > 1)
-		w.lone = w.lone && !several
+		w.takeIn(Withheld{lone: !several, shared: several && !group.own})
 		if g.At(at) <= old && !group.own && !group.blind {
 			steps, _ := runIn(g, batch.Span{From: g.At(at) - 1, To: min(w.To, old)})
 			w.shortfalls = append(w.shortfalls, shortfall{steps, missing})

@@ -321,7 +321,7 @@ func (d *doubt) judge(withheld []Withheld, least float64, g engine.Grid) []Withh
 		}
 		w := &withheld[len(withheld)-1]
 		w.To, w.Coverage = g.At(edges[i+1]-1), min(w.Coverage, share(complete, missing))
-		w.lone = w.lone && complete+missing <= 1
+		w.takeIn(Withheld{lone: complete+missing <= 1, shared: complete+missing > 1})
 	}
 	return withheld
 }
@@ -329,7 +329,7 @@ func (d *doubt) judge(withheld []Withheld, least float64, g engine.Grid) []Withh
 // AsTheTwinKnows takes out whether a group that is down has one outage, since the twin does not count those.
 func AsTheTwinKnows(withheld []Withheld, blank bool) ([]Withheld, bool) {
 	for i := range withheld {
-		withheld[i].lone = withheld[i].lone || withheld[i].Down
+		withheld[i].lone, withheld[i].shared = withheld[i].lone || withheld[i].Down, withheld[i].shared && !withheld[i].Down
 	}
 	return withheld, blank
 }

@@ -24,6 +24,8 @@ type Picker struct {
 	ProducerLabel string
 	// Judge returns what is withheld of an aggregation, or of a selector on a recorded name, as if it were the query.
 	Judge func(parser.Expr, engine.Grid) []Withheld
+	// Recorded returns what the rules behind a selector have picked, as Beneath has found it. It is nil if the query reads none.
+	Recorded func(parser.Expr, engine.Grid) []Withheld
 	// Evaluate gives the values of a part of the query, with nothing withheld, unless they cannot be known now.
 	Evaluate func(parser.Expr, engine.Grid) (_ promql.Matrix, known bool, _ error)
 
@@ -32,11 +34,11 @@ type Picker struct {
 	err       error
 }
 
-// MayPickTotals is false if a Picker can have nothing to do.
-func MayPickTotals(e parser.Expr, producerLabel string) bool {
+// MayPickTotals is false if a Picker can have nothing to do but follow what rules have picked.
+func MayPickTotals(e parser.Expr) bool {
 	var has func(e parser.Expr, isPicked bool) bool
 	has = func(e parser.Expr, isPicked bool) bool {
-		if isPicked && mayBeTotal(e, producerLabel) {
+		if isPicked && mayBeTotal(e) {
 			return true
 		}
 		isPicked = pickerOf(e) != nil || (isPicked && !judged(e))
@@ -53,13 +55,14 @@ func pickerOf(e parser.Expr) *parser.AggregateExpr {
 	return rankingOf(e)
 }
 
-// mayBeTotal reports whether e is an operand of which one result may have several producers.
-func mayBeTotal(e parser.Expr, producerLabel string) bool {
+// mayBeTotal reports whether e is an operand of which one result may have several producers. To keep the producer label does not rule that out:
+// hosts may lack it, share its value, or be given another's.
+func mayBeTotal(e parser.Expr) bool {
 	switch n := e.(type) {
 	case *parser.AggregateExpr:
-		return merges(n) && slices.Contains(n.Grouping, producerLabel) == n.Without
+		return merges(n)
 	case *parser.MatrixSelector:
-		return mayBeTotal(n.VectorSelector, producerLabel)
+		return mayBeTotal(n.VectorSelector)
 	case *parser.VectorSelector:
 		return slices.ContainsFunc(n.LabelMatchers, func(m *labels.Matcher) bool { return m.Name == Recorded })
 	}
@@ -78,6 +81,11 @@ func (p *Picker) Withhold(expr parser.Expr, g engine.Grid) (_ []Withheld, blank 
 	return joinRuns(found, g.Step), p.merged || WithholdsAll(found, g), p.err
 }
 
+// Beneath is Withhold for a rule's expression. An aggregation of its results is judged on all their producers, which would overlook these.
+func (p *Picker) Beneath(expr parser.Expr, g engine.Grid) ([]Withheld, error) {
+	return joinRuns(p.picked(expr, g, false), g.Step), p.err
+}
+
 // isLong reports whether a ranking is never judged as a max, so that its members are judged by themselves.
 func isLong(a *parser.AggregateExpr) bool {
 	return !merges(a) && literalK(a) != nil && !takesOne(literalK(a).Val)
@@ -89,8 +97,12 @@ func (p *Picker) picked(e parser.Expr, g engine.Grid, outermost bool) []Withheld
 	c.leaf = func(e parser.Expr, g engine.Grid) ([]Withheld, bool) {
 		if a := pickerOf(e); a != nil && !(outermost && isLong(a)) {
 			return p.take(a, p.doubtful(a, g, outermost), g), true
-		} else if outermost && judged(e) {
+		} else if _, aggregates := e.(*parser.AggregateExpr); outermost && aggregates && judged(e) {
 			return p.picked(e, g, false), true
+		} else if !outermost && !aggregates && p.Recorded != nil && mayBeTotal(e) {
+			found := p.Recorded(e, g)
+			p.merged = p.merged || len(found) > 0
+			return found, true
 		}
 		return nil, false
 	}
@@ -101,10 +113,10 @@ func (p *Picker) picked(e parser.Expr, g engine.Grid, outermost bool) []Withheld
 func (p *Picker) doubtful(a *parser.AggregateExpr, g engine.Grid, outermost bool) []Withheld {
 	isOfOne := func(w Withheld) bool {
 		id, _ := w.Pattern.value(p.ProducerLabel)
-		return w.lone || id != ""
+		return w.lone || (id != "" && !w.shared)
 	}
 	totals := climber{leaf: func(e parser.Expr, g engine.Grid) ([]Withheld, bool) {
-		if !mayBeTotal(e, p.ProducerLabel) {
+		if !mayBeTotal(e) {
 			return nil, judged(e)
 		}
 		return slices.DeleteFunc(p.Judge(e, g), isOfOne), true
@@ -272,9 +284,9 @@ func With(withheld, picked []Withheld, step int64) []Withheld {
 	return joinRuns(slices.Concat(withheld, picked), step)
 }
 
-// WithholdPart is Withhold for an aggregation within the query.
+// WithholdPart is Withhold for an aggregation within the query. It may leave out the groups of one producer.
 func (r *Rule) WithholdPart(part parser.Expr, cache *Cache, completeness *rosterview.Completeness, least float64, g engine.Grid) []Withheld {
-	withheld, _ := r.withhold(part, cache, completeness, policy{least: least, forClients: true}, g)
+	withheld, _ := r.withhold(part, cache, completeness, policy{least: least, forClients: true, onlyTotals: true}, g)
 	return withheld
 }
 

@@ -62,7 +62,7 @@ func joinRuns(all []Withheld, step int64) (joined []Withheld) {
 		if n := len(joined) - 1; n >= 0 && sameGroup(joined[n], w) && w.From <= joined[n].To+step {
 			joined[n].To = max(joined[n].To, w.To)
 			joined[n].Coverage = min(joined[n].Coverage, w.Coverage)
-			joined[n].lone = joined[n].lone && w.lone
+			joined[n].takeIn(w)
 		} else {
 			joined = append(joined, w)
 		}

@@ -19,6 +19,7 @@ import (
 type Evidence struct {
 	Withheld []coverage.Withheld // they lack too many producers
 	Frozen   []coverage.Withheld // the part of that which is the same in every reading, as it is pinned
+	Picked   []coverage.Withheld // the part of it that passes on a withheld total, and so is withheld under any aggregation too
 	Lacking  []coverage.Withheld // they are, or are computed from, steps that are lost
 	Notes    []tile.Noted
 	RawFrom  int64 // the oldest time of the samples that they need
@@ -109,7 +110,7 @@ func (s *Session) judge(ctx context.Context, p *part, lens Lens) (*Evidence, err
 			return nil, err
 		}
 		e.Withheld, e.Frozen = r.AppendPatterns(e.Withheld, own.Withheld), r.AppendPatterns(e.Frozen, own.Frozen)
-		e.Lacking = r.AppendPatterns(e.Lacking, own.Lacking)
+		e.Picked, e.Lacking = r.AppendPatterns(e.Picked, own.Picked), r.AppendPatterns(e.Lacking, own.Lacking)
 		e.Notes = append(e.Notes, own.Notes...)
 		e.RawFrom = min(e.RawFrom, own.RawFrom)
 		e.Required = max(e.Required, own.Required)

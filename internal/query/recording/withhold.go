@@ -50,6 +50,23 @@ func (v *View) carried(e parser.Expr, g engine.Grid) []coverage.Withheld {
 	return v.follow(e, g, false, func(e *Evidence) []coverage.Withheld { return e.Withheld })
 }
 
+// Picked returns the results of a selector that pass on a withheld total.
+func (v *View) Picked(e parser.Expr, g engine.Grid) []coverage.Withheld {
+	return v.follow(e, g, false, func(e *Evidence) []coverage.Withheld { return e.Picked })
+}
+
+// HasPicks reports whether any rule that is read has such results. The view may be nil.
+func (v *View) HasPicks() bool {
+	if v != nil {
+		for _, p := range v.parts {
+			if p.evidence != nil && len(p.evidence.Picked) > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // Expr returns the resolved expression that the view is of, which must not be changed.
 func (v *View) Expr() parser.Expr { return v.expr }
 
