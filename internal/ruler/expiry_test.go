@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -100,5 +101,36 @@ func TestAWindowThatIsLongerThanTheRetentionStillDecidesItsNewestSteps(t *testin
 	d.wantValues(`r offset 1d`, d.Now(), "beyond the retention")
 	if a, err := d.Ask(`raw offset 2h`, querytest.At(d.Now())); err == nil {
 		t.Errorf("a step that has lost half of its samples is %v", a.Value)
+	}
+}
+
+func TestAnAlertsWindowLacksNoExpiredStep(t *testing.T) {
+	t.Parallel()
+	d := newDeskOfSteadyOrders(t, `record: r, expr: 'sum(increase(orders_total[30m]))'`)
+	d.load("alerts", `groups: [{name: g, interval: 1m, rules: [{alert: Short, expr: 'sum_over_time(r[100m] offset 115m) < 0.99 * 6000'}]}]`)
+	step := func() {
+		d.Jump(d.Now() + archiveMinute)
+		d.Push(querytest.Series(t, d.Now(), 0, fmt.Sprintf("orders_total{instance='a'} %d\norders_total{instance='b'} %[1]d", (d.Now()-epoch)/archiveMinute-1))...)
+		d.catchUp()
+	}
+	step()
+	wantTold(t, d.told)
+	d.expireBefore(epoch + 180*archiveMinute)
+	step()
+	wantTold(t, d.told)
+	for _, window := range []string{`r[100m] offset 115m`, `r[100m:1m] offset 115m`} {
+		expr := `count_over_time(` + window + `)`
+		if a := must(whatiftest.Ask(t, d.whatIf, reading.Gone, expr, querytest.At(d.Now()))); len(a.Unknown) == 0 {
+			t.Errorf("an alert would decide %s from %v", expr, a.Value)
+		}
+		if a, err := d.Ask(expr, querytest.At(d.Now())); err == nil && !strings.Contains(fmt.Sprint(a.Warnings), "have expired") {
+			t.Errorf("%s is %v, with the warnings %q", expr, a.Value, a.Warnings)
+		}
+		if a := must(d.Ask(expr, querytest.At(d.Now()), querytest.MinCoverage(0))); !slices.Equal(values(a), []float64{100}) {
+			t.Errorf("with nothing withheld, %s is %v", expr, a.Value)
+		}
+	}
+	if a := must(whatiftest.Ask(t, d.whatIf, reading.Gone, `sum_over_time(r[100m] offset 110m)`, querytest.At(d.Now()))); len(a.Unknown) > 0 {
+		t.Errorf("of a window that has all its steps, %v is unknown", a.Unknown)
 	}
 }

@@ -1,7 +1,6 @@
 package ruler
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -49,40 +48,6 @@ func TestRetiringASilentSiteLeavesItsNamesakeWaitedFor(t *testing.T) {
 	must(0, differs(cleanCount(false), 4))
 	got := cleanCount(true)
 	testkit.KnownIssue(t, "retiring-takes-hosts-that-are-sending", testkit.SymptomIf(len(got) == 1 && got[0] < 4, "a clean answer has %v of 4 samples", got))
-}
-
-// Half of a depot's hosts are cut off, and its traffic then eases by a fifth. It still has 86% of the mean.
-func TestTheHostsThatAreLeftPageForNoShareOfTheFleet(t *testing.T) {
-	t.Parallel()
-	const traffic = `sum by (depot) (rate(x[1m]))`
-	told := func(isCutOff bool) []string {
-		_, told := watchScript(t, 120, depots(func(i int, second int64) (served, _ int64, comes bool) {
-			served = 10 * (second + 1000)
-			if i%3 == 0 {
-				served -= 2 * max(0, second-15)
-			}
-			return served, 0, !isCutOff || second < 0 || i != 0 && i != 3
-		}), fmt.Sprintf(`alert: Quiet, expr: 'min(%s) / avg(%[1]s) < 0.55'`, traffic))
-		return told
-	}
-	wantTold(t, told(false))
-	testkit.KnownIssue(t, "survivors-page-for-a-share", differs(told(true)))
-}
-
-func TestAnAlertsWindowLacksNoExpiredStep(t *testing.T) {
-	t.Parallel()
-	d := newDeskOfSteadyOrders(t, `record: r, expr: 'sum(increase(orders_total[30m]))'`)
-	d.load("alerts", `groups: [{name: g, interval: 1m, rules: [{alert: Short, expr: 'sum_over_time(r[100m] offset 115m) < 0.99 * 6000'}]}]`)
-	step := func() {
-		d.Jump(d.Now() + archiveMinute)
-		d.Push(querytest.Series(t, d.Now(), 0, fmt.Sprintf("orders_total{instance='a'} %d\norders_total{instance='b'} %[1]d", (d.Now()-epoch)/archiveMinute-1))...)
-		d.catchUp()
-	}
-	step()
-	wantTold(t, d.told)
-	d.expireBefore(epoch + 180*archiveMinute)
-	step()
-	testkit.KnownIssue(t, "expired-steps-shrink-an-alerts-window", differs(d.told))
 }
 
 // At second 0, a collector takes over from a Prometheus 2, which had spelt the bound 1.0 as 1. It scrapes at other moments.

@@ -173,3 +173,26 @@ func TestAShareByALabelOfOneMetricIsLikeOneByDepot(t *testing.T) {
 		wantTold(t, told, want...)
 	}
 }
+
+// Half of a depot's hosts are cut off, and its traffic then eases by a fifth. It still has 86% of the mean. The hosts that are left also begin to fail.
+func TestTheHostsThatAreLeftPageForNoShareOfTheFleet(t *testing.T) {
+	t.Parallel()
+	for _, traffic := range []string{`sum by (depot) (rate(x[1m]))`, `sum without (instance, code) (rate(x[1m]))`, `traffic`} {
+		rules := []string{`record: traffic, expr: 'sum by (depot) (rate(x[1m]))'`, `record: all, expr: 'sum(rate(x[1m]))'`}
+		for _, expr := range []string{
+			`min(X) / avg(X) < 0.55`, `bottomk(1, X) < 0.55 * scalar(avg(X))`, `X / scalar(sum(rate(x[1m]))) < 0.185`, `X / on () group_left all < 0.185`,
+			`max(X) / min(X) > 2.2`, `sum(rate(x{depot="d0"}[1m])) / sum(rate(x{depot="d1"}[1m])) < 0.45`,
+		} {
+			rules = append(rules, fmt.Sprintf(`alert: Quiet%d, expr: '%s'`, len(rules), strings.ReplaceAll(expr, "X", traffic)))
+		}
+		rules = append(rules, fmt.Sprintf(`alert: Failing, expr: 'sum by (depot) (rate(x{code="500"}[1m])) / on (depot) %s > 0.3 and on (depot) %[1]s / scalar(all) > 0.1'`, traffic))
+		_, told := watchScript(t, 120, depots(func(i int, second int64) (served, failed int64, comes bool) {
+			served = 10 * (second + 1000)
+			if i%3 == 0 {
+				served, failed = served-2*max(0, second-15), 3*max(0, second-15)
+			}
+			return served, failed, second < 0 || i != 0 && i != 3
+		}), rules...)
+		wantTold(t, told, "firing Failing d0 at 75")
+	}
+}

@@ -74,23 +74,43 @@ func (v *View) leaveOutExpired(rd *read, p *part) {
 		return nil
 	}
 	oldest, _ := s.oldestSteps(r)
-	leavesOut := (rd.isRange() || rd.inSubquery()) && !rd.asksPresence() && rd.Use.Lag.Until == 0
+	takesAll := v.reader == nil && rd.lens == Lens{} // A client has asked that nothing be withheld.
+	isWindow := (rd.isRange() || rd.inSubquery()) && rd.Use.Lag.Until == 0
+	leavesOut := isWindow && !takesAll && !rd.asksPresence()
 	shownFrom := oldest.From
 	if leavesOut {
 		shownFrom = oldest.To + 1
 	}
 	p.expired, p.evaluated = within(tile.Span{From: -tile.Forever, To: shownFrom - 1}), within(tile.Span{From: shownFrom, To: tile.Forever})
 
-	// A long window that begins a few steps later is as if the retention were that much shorter. That needs no evidence,
-	// which would have each step of a month's error budget judged.
+	back := v.grid.Start - (p.wanted.At.Start - p.wanted.Width + 1)
+	if clipped := (tile.Span{From: max(s.Horizon+back, v.grid.Start), To: min(oldest.To+back, v.grid.End)}); leavesOut && !clipped.Empty() {
+		p.clipped = &clipped
+	}
+
+	// For a window that begins before the horizon, to begin a few steps later is as if the retention were that much shorter.
+	// That needs no evidence, which would have each step of a month's error budget judged.
 	lag, read := rd.Use.Lag, oldest.Within(p.wanted.Span)
 	endsThere := v.grid.Start-lag.Near < oldest.To+r.Interval
-	if weighs := 10*(read.To-read.From) > lag.Far-lag.Near; !leavesOut || endsThere || weighs {
+	if weighs := 10*(read.To-read.From) > lag.Far-lag.Near || p.clipped != nil; !leavesOut || endsThere || weighs {
 		p.short = within(oldest)
 	}
 	for _, steps := range s.readersOfShort(r) {
 		p.short = append(p.short, within(steps.Within(tile.Span{From: oldest.To + 1, To: tile.Forever}))...)
 	}
+}
+
+// Clipped returns the query's steps at which a window lacks some steps of a rule that a Prometheus with the same retention would have.
+// However few those are, no alert may be decided on the rest. The view may be nil.
+func (v *View) Clipped() (steps []coverage.Withheld) {
+	if v != nil && v.lens.MinCoverage > 0 {
+		for rd, p := range v.parts {
+			if p.clipped != nil && !engine.TakesAnyName(rd.Use.Matchers) {
+				steps = append(steps, coverage.Withheld{From: p.clipped.From, To: p.clipped.To})
+			}
+		}
+	}
+	return steps
 }
 
 // addShort withholds some steps that have lost samples, in every reading.

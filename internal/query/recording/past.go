@@ -29,6 +29,8 @@ type layout struct {
 	lacking   []tile.Span
 	expired   []tile.Span // they are left out, with their samples
 	short     []tile.Span // they have lost some of their samples, and are withheld
+
+	clipped *tile.Span // the query's steps whose windows are within the retention, and begin with short steps; nil if there are none
 }
 
 func (s *Session) layoutOf(ctx context.Context, r *rulebook.Rule, steps tile.Span) (l layout, err error) {

@@ -27,8 +27,9 @@ type assumption struct {
 	demandsCoverage bool
 	expectsNothing  bool // the saved samples are to be tried first, if they can show that there is no result
 	needsGroups     func(parser.Value) bool
-	answer          *Answer     // nil unless the value is to be described
-	outer           *assumption // of the request that reads the recording rule whose query this is for, if any
+	turnout         *overlay.Turnout // for Survivors; it may be nil
+	answer          *Answer          // nil unless the value is to be described
+	outer           *assumption      // of the request that reads the recording rule whose query this is for, if any
 
 	// The rest is of one attempt.
 	query.Snapshot
@@ -43,7 +44,7 @@ func (e *Engine) Assume(r reading.Reading, outer query.Assumption) query.Assumpt
 	a := &assumption{engine: e, reading: r}
 	if outer != nil {
 		a.outer = outer.(*assumption)
-		a.awaitsSince = a.outer.awaitsSince
+		a.awaitsSince, a.turnout = a.outer.awaitsSince, a.outer.turnout
 	}
 	return a
 }
@@ -82,7 +83,7 @@ func (a *assumption) Lens() recording.Lens {
 func (a *assumption) AwaitsDown() bool { return a.awaitsSince != 0 }
 
 func (a *assumption) Scaled(expr parser.Expr) parser.Expr {
-	return overlay.Scaled(a.reading, expr, a.producerLabel())
+	return overlay.Scaled(a.reading, expr, a.producerLabel(), a.turnout, a.outer != nil || a.Query().Rules() != nil)
 }
 
 // A marked is a query's expression as readings evaluate it.

@@ -24,6 +24,7 @@ func (a *assumption) describe() {
 		fleet = a.fleet() // It brings the replacements up to date.
 	}
 	if a.reading.Kind == reading.Gone && someAreMissing {
+		answer.producers = slices.Clone(fleet.Excused.Lists)
 		answer.Unheard = fleet.HasUnheard(a.readSoFar(), g.Start)
 		answer.Down = completeness.PresumesDown(g.End)
 		answer.Immovable = answer.Down && (overlay.ComparesWithClock(q.Expr) || !recording.CanResume(q.Rules()))
@@ -45,7 +46,8 @@ func (a *assumption) describe() {
 		a.describeLate(fleet)
 	}
 	if holes != nil {
-		answer.Unknown = rule.FromHoles(holes, g)
+		view, _ := a.View()
+		answer.Unknown = append(rule.FromHoles(holes, g), view.Clipped()...)
 		a.doubtPresence(rule)
 		answer.OneWindow = overlay.HasOneWindow(q.Expr)
 		answer.OneScrape = q.Rules() == nil && !a.asksPresence() && overlay.IsOfOneScrape(q.Expr, a.producerLabel())

@@ -13,6 +13,8 @@ import (
 	"vouch/internal/query"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/reading"
+	"vouch/internal/roster/rosterview"
+	"vouch/internal/ruler/whatif/overlay"
 	"vouch/internal/sched/pause"
 	"vouch/internal/storage/lease"
 	"vouch/internal/wire/batch"
@@ -55,6 +57,8 @@ type Request struct {
 	Watch *Watch
 	// NeedsGroups, if not nil, reports whether anybody will ask, given a value, who is missing from which group. If not, the answer may be Bare.
 	NeedsGroups func(parser.Value) bool
+
+	producers []*rosterview.ProducerList // of the answer that is read again
 }
 
 // An Answer is a query's value in a reading, with what that rests on. Its Withheld has the groups that lack too many producers, though none is left out.
@@ -98,7 +102,8 @@ type Answer struct {
 
 	assumption assumption // here, to spare an allocation
 	asked      Request
-	complete   *sync.Map // what the complete producers gave to the readings at its cut; see evaluateComplete
+	producers  []*rosterview.ProducerList // unless nobody is missing, or it is Bare
+	complete   *sync.Map                  // what the complete producers gave to the readings at its cut; see evaluateComplete
 }
 
 // Query answers a request. As with [query.Engine.Query], the answer has a certificate even beside an error.
@@ -109,7 +114,7 @@ func (e *Engine) Query(ctx context.Context, req Request) (*Answer, error) {
 // Reread asks the query of an answer again, at the same cut, with a change to its request.
 func (e *Engine) Reread(ctx context.Context, first *Answer, change func(*Request)) (*Answer, error) {
 	req := first.asked
-	req.Cut = first.Certificate.Cut
+	req.Cut, req.producers = first.Certificate.Cut, first.producers
 	change(&req)
 	answer, err := e.query(ctx, req, first.complete)
 	if answer.Certificate.Refused == refusal.CutExpired {
@@ -149,6 +154,9 @@ func (e *Engine) evaluate(ctx context.Context, req Request, complete *sync.Map, 
 			answer.assumption = assumption{
 				engine: e, reading: req.Reading, awaitsSince: req.AwaitsSince, watch: req.Watch, expectsNothing: expectsNothing,
 				countsDoubted: countsDoubted, demandsCoverage: req.MinCoverage > 0, needsGroups: req.NeedsGroups, answer: answer,
+			}
+			if req.Reading.Kind == reading.Survivors {
+				answer.assumption.turnout = overlay.NewTurnout(req.producers, req.Reading.At, e.queries.ProducerLabel())
 			}
 			plain.Assumption = &answer.assumption
 		}

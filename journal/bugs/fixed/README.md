@@ -198,6 +198,7 @@
 - [A server that started without a majority told nobody](alerts/restarted-survivor-silent.md)
 - [Samples that were sent as `ALERTS` were acknowledged, and missing from clean answers](alerts/sent-alerts-are-hidden.md)
 - [A Prometheus that restarted without its rules paged `HostDead`](alerts/stopped-copies-paged-as-a-host.md)
+- [The hosts that are left page for a share of the fleet](alerts/survivors-page-for-a-share.md)
 - [A removed OTLP target paged as dead, and a team's export was never whole](alerts/target-info-was-owed.md)
 - [A target that discovery dropped while its collector was down paged as dead](alerts/target-removed-while-collector-was-down-paged.md)
 - [A template could resolve its alert, or grow without bound](alerts/templates-disturb-alerts.md)
@@ -350,12 +351,14 @@
 - [A slow producer was down before it was missing, and so withheld nothing](completeness/a-slow-producer-was-down-before-it-was-missing.md)
 - [A pusher with a long interval held the watermark back after a long outage](completeness/a-slow-pusher-held-the-watermark-after-an-outage.md)
 - [A series that both replicas send late can pass for one that has got new labels](completeness/a-stalled-queue-passes-for-new-labels.md)
+- [A sum of a recorded minimum can be a partial total](completeness/a-sum-of-a-recorded-pick-is-partial.md)
 - [A target that left discovery, returned and left again ended late](completeness/a-target-that-flapped-ended-late.md)
 - [A target that went while a Prometheus and a collector both scraped it stayed in clean answers](completeness/a-target-that-goes-during-a-move.md)
 - [A target that dates its own samples was named while healthy, and clean while failing](completeness/a-target-with-its-own-timestamps-was-misjudged.md)
 - [A collector that thawed sealed the scrapes that it had missed](completeness/a-thawed-collector-sealed-scrapes-that-it-had-missed.md)
 - [A thawed server dropped samples again](completeness/a-thawed-server-dropped-samples-again.md)
 - [A failed scrape of a third replica passed for an ending](completeness/a-third-replicas-failure-was-an-ending.md)
+- [`min` can give a partial total of hosts that have no `instance`](completeness/a-total-without-host-is-picked.md)
 - [A target with `track_timestamps_staleness` was clean and absent for seconds as it moved to a Prometheus](completeness/a-tracked-move-left-a-short-hole.md)
 - [A view without a metric name failed on histograms](completeness/a-view-without-a-metric-name-failed.md)
 - [`min` and `quantile` gave a window of a recorded total that is withheld](completeness/a-window-of-a-recorded-total-was-picked.md)
@@ -748,6 +751,7 @@
 - [History that came after its steps were archived never got into the archive](recording-rules/archive-hides-later-history.md)
 - [A jump of the clocks expired the archives of recording rules](recording-rules/archives-expired-by-a-jump.md)
 - [An archive missed an import after a restart, and had one interval for all the rules of its name](recording-rules/archives-miss-some-steps.md)
+- [Expired steps are left out of an alert's window](recording-rules/expired-steps-shrink-an-alerts-window.md)
 - [One failing step stopped an archive, and took sound steps with it](recording-rules/failed-step-stops-archive.md)
 - [`/federate` gives a recorded total that a query withholds](recording-rules/federation-gives-a-withheld-total.md)
 - [Lookups lacked the recorded series that had been brief](recording-rules/lookups-lack-recorded-series.md)

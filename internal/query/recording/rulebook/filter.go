@@ -30,8 +30,8 @@ func filter(e parser.Expr, m *labels.Matcher) parser.Expr {
 	if m.Type == labels.MatchNotEqual || m.Type == labels.MatchNotRegexp {
 		op = parser.LUNLESS
 	}
-	return setLabel(&parser.BinaryExpr{
-		Op: op, LHS: labelReplace(e, mark, "1", m.Name, regex), RHS: setLabel(call("vector", &parser.NumberLiteral{}), mark, "1"),
+	return SetLabel(&parser.BinaryExpr{
+		Op: op, LHS: labelReplace(e, mark, "1", m.Name, regex), RHS: SetLabel(call("vector", &parser.NumberLiteral{}), mark, "1"),
 		VectorMatching: &parser.VectorMatching{Card: parser.CardManyToMany, On: true, MatchingLabels: []string{mark}},
 	}, mark, "")
 }

@@ -103,11 +103,12 @@ func (x *sight) series(r *Rule, matchers []*labels.Matcher) parser.Expr {
 	x.depth++
 	e = x.through(e, r.Query)
 	x.depth--
-	r.Labels.Range(func(l labels.Label) { e = setLabel(e, l.Name, l.Value) })
+	r.Labels.Range(func(l labels.Label) { e = SetLabel(e, l.Name, l.Value) })
 	return e
 }
 
-func setLabel(e parser.Expr, name, value string) parser.Expr {
+// SetLabel returns an expression whose results have a label.
+func SetLabel(e parser.Expr, name, value string) parser.Expr {
 	return labelReplace(e, name, strings.ReplaceAll(value, "$", "$$"), "", "")
 }
 

@@ -19,29 +19,41 @@ const many = 1 << 20
 //
 // For Survivors, each producer is counted many times. A mean, a ratio, a quantile or an extreme stays as it is, and
 // a total is no longer too low merely because some of its hosts are left out. Fuller and Emptied do the like with time.
-func Scaled(r reading.Reading, expr parser.Expr, producerLabel string) parser.Expr {
+//
+// The turnout, which may be nil, is for Survivors. inParts says that the expression reads a recording rule or is one's, and so may lack some of the totals that are compared.
+func Scaled(r reading.Reading, expr parser.Expr, producerLabel string, turnout *Turnout, inParts bool) parser.Expr {
 	switch r.Kind {
 	case reading.Survivors:
-		return multiply(expr, many, func(e parser.Node) bool { return addsUpProducers(e, producerLabel) })
+		makesUp := turnout != nil && (inParts || turnout.comparesHosts(expr, producerLabel))
+		return replace(expr, func(e parser.Node) bool { return addsUpProducers(e, producerLabel) }, func(total parser.Expr) parser.Expr {
+			if makesUp {
+				total = turnout.madeUp(total.(*parser.AggregateExpr), producerLabel)
+			}
+			return times(total, many)
+		})
 	case reading.Fuller:
-		return multiply(expr, many, function.GrowsWithWindow.In)
+		return replace(expr, function.GrowsWithWindow.In, func(e parser.Expr) parser.Expr { return times(e, many) })
 	case reading.Emptied:
-		return multiply(expr, 0, function.GrowsWithWindow.In)
+		return replace(expr, function.GrowsWithWindow.In, func(e parser.Expr) parser.Expr { return times(e, 0) })
 	}
 	return nil
 }
 
-func multiply(expr parser.Expr, factor float64, such func(parser.Node) bool) parser.Expr {
+func replace(expr parser.Expr, such func(parser.Node) bool, with func(parser.Expr) parser.Expr) parser.Expr {
 	var visit func(*parser.Expr)
 	visit = func(e *parser.Expr) {
 		engine.EachChild(*e, visit)
 		if such(*e) {
-			*e = &parser.ParenExpr{Expr: &parser.BinaryExpr{Op: parser.MUL, LHS: *e, RHS: &parser.NumberLiteral{Val: factor}}}
+			*e = with(*e)
 		}
 	}
 	expr = engine.Clone(expr)
 	visit(&expr)
 	return expr
+}
+
+func times(e parser.Expr, factor float64) parser.Expr {
+	return &parser.ParenExpr{Expr: &parser.BinaryExpr{Op: parser.MUL, LHS: e, RHS: &parser.NumberLiteral{Val: factor}}}
 }
 
 // HasOneWindow reports whether all selectors read the same time, for their values. Only then does a hole take the same share of each.

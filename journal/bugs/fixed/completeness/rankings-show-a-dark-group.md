@@ -25,7 +25,7 @@ Past eight evaluations, in a cycle of rules, or if `source=summary` cannot give 
 **What failed.** Counting the producers that are down, to tell a group of one: the count is of outages, so one host could pass for two. It now decides only where all are down, and errs towards withholding.
 The naive twin found that, and turned out itself to count a replaced host twice in a group with no complete one.
 
-**Not covered.** [A sum over a recorded pick](../../open/a-sum-of-a-recorded-pick-is-partial.md), and [a total that keeps `instance`](../../open/a-total-without-host-is-picked.md).
+**Fixed later.** [A sum over a recorded pick](a-sum-of-a-recorded-pick-is-partial.md), and [a total that keeps `instance`](a-total-without-host-is-picked.md).
 
 **Test.** `TestNoRankingShowsAGroupThatIsWithheldByItself` in `internal/query`, and `tools/sim/testdata/partial_totals.txt`. The judge and the simulator's oracle work out which member is picked, and check both showing and withholding.
 `FuzzWhatIsMissingIsNeitherEmptyNorZero` had demanded that a dark queue be picked. It now works out which is, and demands that a short one is not shown.
