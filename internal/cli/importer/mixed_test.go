@@ -22,7 +22,6 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/roster/quota"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 var (
@@ -396,8 +395,14 @@ func TestWhateverAnImportHasAcknowledgedIsShownOnce(t *testing.T) {
 }
 
 func TestABacklogsScrapeAtTheEdgeOfAnImportIsShownOrNamed(t *testing.T) {
-	for _, seed := range []uint64{579, 2727, 10855} {
-		testkit.KnownIssue(t, "a-backlog-loses-a-scrape-at-an-imports-edge", newMix(t, seed).play())
+	for _, seed := range []uint64{579, 2727, 10855, 20001, 22950} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { check(t, newMix(t, seed).play()) })
+	}
+}
+
+func TestAPairsBacklogCountsOnceBesideAnImportOrADeletion(t *testing.T) {
+	for _, seed := range []uint64{22653, 22929} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { check(t, newMix(t, seed).play()) })
 	}
 }
 

@@ -80,18 +80,28 @@ func (r *reader) givesWay(lane Lane, s Sample) bool {
 	return fit >= Adjoins
 }
 
-// isRefilled reports whether a rival has filled a deleted time again. Half an interval cannot tell, if that is how far the two are apart.
+// isRefilled reports whether a rival has filled a deleted time again.
 func (r *reader) isRefilled(lane Lane, s Sample) bool {
-	if !r.isVacated(r.column, s.T) || !r.goesBy(format.ImportedHistory) {
-		return false
-	}
-	fit, _ := r.compare(lane, s, func(t int64) bool { return r.isRivals(lane, t) })
-	return fit == Doubles
+	return r.isVacated(r.column, s.T) && r.goesBy(format.ImportedHistory) && r.isFilledByRival(lane, s)
 }
 
-// nameBeforeImport follows a live sender's turn that is withheld, though it leads up to an import's. No lane lacks that time.
-func (r *round) nameBeforeImport(o opening, c turn) {
-	if !r.fillsIn(o.next.lane) || o.next.lane == c.lane {
+// isCompletedByRival reports whether a value is of a series that an import's turn lacks, and a rival has added that already.
+func (r *pushReader) isCompletedByRival(p push, s Sample) bool {
+	t := r.targetOf(p.column)
+	return p.fills && t != nil && r.importAround(t, p.t, p.lane) != nobody && r.isFilledByRival(p.lane, s)
+}
+
+// isFilledByRival is for a time of which no term says who has a series. Half an interval alone cannot tell, if that is how far two senders are apart.
+func (r *reader) isFilledByRival(lane Lane, s Sample) bool {
+	fit, _ := r.compare(lane, s, func(t int64) bool { return r.isRivals(lane, t) })
+	return fit == Adjoins || fit == Doubles
+}
+
+// nameBesideImport follows a live sender's turn that is withheld, though it leads up to an import's, or follows one and will not be offered again.
+// No lane lacks that time.
+func (r *round) nameBesideImport(o opening, c turn) {
+	follows := r.fillsIn(o.prev.lane) && !slices.Contains(r.shelved, c)
+	if r.fillsIn(c.lane) || !(follows || r.fillsIn(o.next.lane)) {
 		return
 	}
 	stands := batch.Span{From: c.t - 1, To: min(c.t+r.paceOf(c.lane, o.next.lane), o.next.first-1)}
@@ -102,14 +112,20 @@ func (r *round) nameBeforeImport(o opening, c turn) {
 	}
 }
 
+// importAround returns the lane of the import whose term has a time or begins within a step of it, or nobody.
+func (s *Splice) importAround(t *target, at int64, lane Lane) Lane {
+	for _, at := range []int64{at, at + t.paceOf(lane, nobody)} {
+		if m := t.term(t.placeOf(at)); s.fillsIn(m.lane) {
+			return m.lane
+		}
+	}
+	return nobody
+}
+
 // completeImport follows a live sender's turn that is passed over for an import's. That may have only some of the target's series.
 func (r *round) completeImport(c turn) {
-	near := around(c.t, r.paceOf(c.lane, nobody))
-	imports := r.term(r.placeOf(c.t)).lane
-	if !r.fillsIn(imports) {
-		imports = r.term(r.placeOf(near.To)).lane
-	}
-	if imports == c.lane || !r.fillsIn(imports) {
+	imports := r.importAround(r.target, c.t, c.lane)
+	if imports == c.lane || imports == nobody {
 		return
 	}
 	has := func(i int32) bool { return r.claims.of(imports).Lives(i).Within(around(c.t, 0)) != nil }
@@ -120,5 +136,19 @@ func (r *round) completeImport(c turn) {
 		if !has(i) && r.hasSentIn(c.lane, i, around(c.t, 0)) {
 			r.push(push{t: c.t, arrived: c.arrived, column: i, lane: c.lane, fills: true})
 		}
+	}
+}
+
+// freeAfterImport comes before a live sender's turn in the tail of an import's term. No answer has had any live sender's scrape there,
+// so that one may fill it as it would if it were alone.
+func (r *round) freeAfterImport(o opening, c turn) {
+	if o.cut || o.prev.lane == c.lane || !r.fillsIn(o.prev.lane) {
+		return
+	}
+	tail := batch.Span{From: o.prev.last, To: min(o.next.first-1, r.now())}
+	if tail.From < tail.To {
+		r.ownLedger.reopen(tail)
+		r.upLedger.reopen(tail)
+		r.changed = true
 	}
 }

@@ -32,6 +32,11 @@ func (l *ledger) cover(span batch.Span) {
 	}
 }
 
+// reopen makes a span free, until the next verdict has judged it.
+func (l *ledger) reopen(span batch.Span) {
+	l.clean, l.named = l.clean.Without(span), l.named.With(span)
+}
+
 // firstClean returns the first clean time from one on, or batch.Forever.
 func (l *ledger) firstClean(t int64) int64 {
 	if first, end := l.clean.around(batch.Span{From: t - 1, To: batch.Forever}); first < end {

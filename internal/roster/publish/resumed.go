@@ -51,6 +51,9 @@ func (r *pushReader) isBesideResumed(p push, near []Sample, interval int64) bool
 		place++
 	}
 	resumed := t.term(place)
+	if r.fillsIn(resumed.lane) { // Its term does not say which series it has; see givesWay.
+		return false
+	}
 	isRivalsTurn := func(w turn) bool {
 		return w.lane != p.lane && w.lane != nobody && max(w.t-p.t, p.t-w.t) < leastGapBefore(interval)
 	}

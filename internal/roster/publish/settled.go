@@ -67,3 +67,13 @@ func (r *pushReader) hasFailedNear(lane Lane, p push, interval int64) bool {
 	}
 	return slices.ContainsFunc(r.targetOf(p.column).ups, hasFailed) && r.isLateForSettled(p)
 }
+
+// endsEmpty reports whether a term is nobody's, and has no value after a time. Its end need not be that of any scrape.
+func (r *round) endsEmpty(m term, after int64) bool {
+	if m.lane != nobody || after < r.source.Kept() || !r.goesBy(format.SettledTimeKeepsItsAnswers) {
+		return false
+	}
+	return !slices.ContainsFunc(r.target.columns, func(i int32) bool {
+		return len(valuesOf(r.source.Read(i, "", batch.Span{From: after, To: m.last}))) > 0
+	})
+}

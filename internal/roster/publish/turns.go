@@ -187,6 +187,7 @@ func (r *round) decide(c turn, forced bool) (due int64) {
 		return due
 	}
 	short := r.shortfallOf(c)
+	r.freeAfterImport(o, c)
 	if !own && (!r.isFree(o, c, short) || short >= r.ownersShortfall(o, c)) {
 		r.endPushed(c, short)
 		return done
@@ -256,7 +257,7 @@ func (r *round) takeForDated(c turn) {
 func (r *round) isSupplied(o opening, c turn) bool {
 	interval := r.paceOf(o.prev.lane, c.lane)
 	followsRival := o.prev.lane != c.lane && c.t < o.prev.last+leastGap(interval)
-	if followsRival && !r.isRemovalAt(o.prev) && !r.hasScrapeOf(c.lane, o.prev.last) {
+	if followsRival && !r.isRemovalAt(o.prev) && !r.hasScrapeOf(c.lane, o.prev.last) && !r.endsEmpty(o.prev, c.t-leastGap(interval)) {
 		return true
 	}
 	interval = r.paceOf(o.next.lane, c.lane)
@@ -384,7 +385,7 @@ func (r *round) meetsRival(o opening, c turn) bool {
 
 // withhold has the time named of a turn that cannot be published, if that is the owner's.
 func (r *round) withhold(o opening, c turn) {
-	r.nameBeforeImport(o, c)
+	r.nameBesideImport(o, c)
 	if o.prev.lane == c.lane && !o.cut {
 		m := &r.terms[o.from]
 		m.until, m.closed = min(m.until, c.t-1), false
