@@ -12,7 +12,6 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // sawtooth draws a series of one host that falls at every 20th of its scrapes.
@@ -91,6 +90,12 @@ func TestAGaugeThatFellBetweenAnImportAndANewSenderLosesNothing(t *testing.T) {
 	m.Advance(time.Minute)
 	answer, err := m.Ask("bytes[1h]", querytest.At(later(109)), querytest.MinCoverage(0))
 	check(t, err)
-	shown := len(engine.ToMatrix(answer.Value)[0].Floats)
-	testkit.KnownIssue(t, "a-gauge-that-falls-after-an-import-is-hidden", testkit.SymptomIf(shown != 108, "%d of 108 samples are shown", shown))
+	if shown := len(engine.ToMatrix(answer.Value)[0].Floats); shown != 108 {
+		t.Errorf("%d of 108 samples are shown", shown)
+	}
+	answer, err = m.Ask("bytes[90s]", querytest.At(later(106)), querytest.MinCoverage(0))
+	check(t, err)
+	if answer.Certificate.Producers.AbsentCount > 0 {
+		t.Errorf("the live samples are named: %+v", answer.Certificate.Producers)
+	}
 }

@@ -38,7 +38,7 @@
 //	free.go       rule 3, by the times in ledger.go; beside.go keeps a failed scrape's up
 //	hold.go       rule 4; deadline.go ends every hold, and leadins.go names what the seal can no longer wait for
 //	seam.go       rule 5, with resets.go; order.go applies it to a whole scrape, restarts.go to quiet counters, and overlaps.go to the series
-//	              that fall all the same; shelf.go offers a withheld turn again
+//	              that fall all the same; leftout.go hides those for as long as that helps, and shelf.go offers a withheld turn again
 //	verdict.go    rule 6, with holes.go and firstgaps.go; audit.go names whatever is published otherwise than that assumes
 //	classes.go    sorts the series that fare alike, so that those rules judge one of each sort
 //	troubles.go   names the series that begin or stop while all senders are in trouble

@@ -2,7 +2,6 @@ package publish
 
 import (
 	"cmp"
-	"slices"
 
 	"vouch/internal/roster/absence"
 	"vouch/internal/wire/batch"
@@ -22,37 +21,6 @@ func (series candidate) fallsInto() bool {
 
 func (series candidate) fallsOutOf() bool {
 	return series.after.isValue() && isFall(series.sample, series.after)
-}
-
-// leavesOut is for an untyped series that does not fit, where no counter shows the order of its scrape. If it falls, the turn is published
-// without its metric, or its histogram. Any other doubt may pass, so that turn is withheld and shelved.
-func (r *round) leavesOut(series candidate) bool {
-	if !r.goesBy(format.DoubtsCostOneSeries) || !series.falls() {
-		return false
-	}
-	if metric := stem(r.source.Metric(series.column)); !slices.Contains(r.unordered, metric) {
-		r.unordered = append(r.unordered, metric)
-	}
-	return true
-}
-
-func (r *round) isUnordered(i int32) bool {
-	return r.unordered != nil && slices.Contains(r.unordered, stem(r.source.Metric(i)))
-}
-
-// nameLeftOut follows a turn that is given. If it lacks some series, the next must be held against the last owner's too.
-func (r *round) nameLeftOut(c turn) {
-	if r.unordered == nil {
-		return
-	}
-	r.flush()
-	r.terms[r.placeOf(c.t)].unproven = true
-	interval := cmp.Or(r.intervalOf(c.lane), guessedInterval)
-	for _, i := range r.target.columns {
-		if own := r.standingOf(c.lane, i); r.isUnordered(i) && own.First <= c.t && c.t <= own.Last {
-			r.source.Name(i, batch.Span{From: c.t - 1, To: c.t + interval - 1}, absence.Plain)
-		}
-	}
 }
 
 // admitsFalls reports whether a turn may be published though some of its untyped series fall, and then doubts those falls.
@@ -102,13 +70,18 @@ func (s *Splice) settleFall(fall push) (over bool) {
 	return true
 }
 
-// nameFalls names those that are still in doubt.
+// nameFalls names those that are still in doubt, and the values that are left out meanwhile.
 func (v *Verdict) nameFalls(found *absence.Builder) {
 	for _, fall := range v.doubted {
-		if !fall.ends {
-			found.Add(absence.Extent{Cause: absence.Gap, Span: around(fall.t, 0), Reason: v.doubtedReason()}, fall.column)
-			v.targetOf(fall.column).muted = true // Its next scrape settles that, though no lane has news.
+		if fall.ends {
+			continue
 		}
+		t, gap := v.targetOf(fall.column), absence.Extent{Cause: absence.Gap, Span: around(fall.t, 0), Reason: v.doubtedReason()}
+		if fall.fills {
+			gap.Span.To, gap.Reason = fall.t+widestGap(cmp.Or(t.intervalOf(fall.lane), guessedInterval)), absence.Plain
+		}
+		found.Add(gap, fall.column)
+		t.muted = true // Its next scrape settles that, though no lane has news.
 	}
 }
 

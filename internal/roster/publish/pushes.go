@@ -54,7 +54,9 @@ func (o *Offering) offerPushed(at int64, isBadNews bool) (straight bool) {
 func (s *Splice) settleDoubts() {
 	all := claims{source: s.source}
 	s.doubted = slices.DeleteFunc(s.doubted, func(e push) bool {
-		if !e.ends {
+		if e.fills {
+			return s.settleLeftOut(e)
+		} else if !e.ends {
 			return s.settleFall(e)
 		}
 		t := s.targetOf(e.column)

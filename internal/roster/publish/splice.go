@@ -21,7 +21,7 @@ type Splice struct {
 	scrapers laneSet             // the lanes whose series have all been given targets
 
 	pushes  []push // see pushes.go
-	doubted []push // endings that hold only if their lanes come to say so, and the falls of overlaps.go
+	doubted []push // endings that hold only if their lanes come to say so, the falls of overlaps.go, and the values of leftout.go
 	endings []push // those that lanes have found without a stale marker
 
 	due     int64 // no wait runs out before this

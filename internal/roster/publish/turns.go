@@ -212,7 +212,7 @@ func (r *round) decide(c turn, forced bool) (due int64) {
 	}
 	if beside == batch.Never || short < failure {
 		r.give(o, c, short, beside)
-		r.nameLeftOut(c)
+		r.doubtLeftOut(c)
 		r.bridgeAfter(o.next, c, short)
 	}
 	r.unordered = nil
