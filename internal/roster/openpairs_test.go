@@ -62,13 +62,6 @@ func tell(t *testing.T, commands ...string) (last string) {
 	return last
 }
 
-// One replica dies after its first result, whose name has no colon.
-func TestAYoungResultIsShownOnce(t *testing.T) {
-	got := tell(t, "push 2..55/10 by=a : up samples=1 x", "push 9..130/10 by=b : up samples=1 x",
-		"push 55 by=a : total", "push 53..130/5 by=b : total", "ask 130 at=59 : total[10s]")
-	testkit.KnownIssue(t, "a-young-result-counts-twice", testkit.SymptomIf(strings.HasSuffix(got, "[53 55 58], clean"), "%s", got))
-}
-
 // An alert comes and goes every 50 s, and both replicas slow its rule from 5 s to 10 s.
 func TestASlowerRuleNamesNoLaterAlert(t *testing.T) {
 	const pending, firing = `ALERTS{alertname="Flap",alertstate="pending"}`, `ALERTS{alertname="Flap",alertstate="firing"}`

@@ -176,7 +176,9 @@ func (r *pushReader) decideDated(p push, sample Sample) {
 	assumed, known := r.claims.vouchedByRivals(t, p.lane, p.column, stands)
 	isAnswered := func(s batch.Span) bool { return s.From < min(t.sealed, r.now()) }
 	if t.deleted.Has(p.t) || !slices.ContainsFunc(assumed, isAnswered) {
-		r.put(p.lane, sample, stands.To+1)
+		if !r.yieldsAsResult(p, sample, near, interval) {
+			r.put(p.lane, sample, stands.To+1)
+		}
 		return
 	}
 	_, next := neighbours(r.read(r.name(p.lane), stands), p.t)
