@@ -570,6 +570,7 @@
 
 - [After an import, a backlog was hidden for eight seconds](pairs/a-backlog-awaited-an-old-imports-series.md)
 - [A replica's backlog begins a series before a clean answer that lacked it](pairs/a-backlog-begins-a-series-sooner.md)
+- [A backlog that followed an import lost scrapes at its edge](pairs/a-backlog-loses-a-scrape-at-an-imports-edge.md)
 - [A cluster that was short of cores never made up the backlog of pairs](pairs/a-backlog-of-pairs-sustains-itself.md)
 - [An import from a bucket merged two scraping replicas](pairs/a-buckets-replicas-were-merged.md)
 - [A healthy pair whose scrapes are close together splits its histograms](pairs/a-close-pair-splits-its-histograms.md)
@@ -584,6 +585,7 @@
 - [A federated pair hid an outage that both servers saw](pairs/a-federated-pair-hid-an-outage-that-both-saw.md)
 - [A federated series never ended](pairs/a-federated-series-never-ended.md)
 - [A gateway's replica labels did not reach the server that answered a remote read](pairs/a-gateway-kept-its-replica-labels-to-itself.md)
+- [A gauge that fell between an import and a new sender lost its first live samples](pairs/a-gauge-that-falls-after-an-import-is-hidden.md)
 - [Quantiles were refused once a pair's standby was upgraded to Prometheus 3](pairs/a-half-upgraded-pair-lost-its-quantiles.md)
 - [A healthy pair can be named while series come and go](pairs/a-healthy-pair-is-named.md)
 - [One host of a pair could hold the watermark for ever](pairs/a-hold-had-no-deadline.md)
@@ -600,6 +602,7 @@
 - [A pair that is behind by itself keeps changing its leader](pairs/a-pair-that-is-behind-by-itself-is-dear.md)
 - [A pair that keeps crashing can miscount a replaced series](pairs/a-pair-that-keeps-crashing-can-page.md)
 - [A pair is counted twice while a change of labels has reached only one of the two](pairs/a-pair-whose-labels-differ.md)
+- [A pair's backlog counted twice beside an import of one metric, or in deleted time](pairs/a-pairs-backlog-counted-twice-beside-an-import.md)
 - [A pair's dropped series left a gap](pairs/a-pairs-dropped-series-leaves-a-gap.md)
 - [A new series of a pair's second scrape can wait, though both replicas have sent it](pairs/a-pairs-new-series-waits.md)
 - [A second value from one of a pair gets a 2xx, and not a 400](pairs/a-pairs-second-value.md)
@@ -620,6 +623,7 @@
 - [A target that went while a pair of Prometheus servers and a collector all scraped it could stay in clean answers](pairs/a-target-that-goes-from-a-pair-and-a-collector.md)
 - [A target without an `up` was divided, and its scrapes were torn](pairs/a-target-without-an-up-was-divided.md)
 - [A thawed sender's next scrape was torn](pairs/a-thawed-senders-next-scrape-was-torn.md)
+- [A pair's young result without a colon counted twice](pairs/a-young-result-counts-twice.md)
 - [A scrape that came early ended no series, and passed for whole at its first piece](pairs/an-early-scrape-ended-no-series.md)
 - [A series that had ended was named in a pair's later gap](pairs/an-ended-series-was-named-in-a-later-gap.md)
 - [A series that ended while a pair's leader was cut off had its host withheld](pairs/an-ending-during-a-cut-is-named.md)

@@ -21,6 +21,6 @@
 
 So an import beside a live sender still takes half as long again. In a profile the largest new part is `givesWay`, which compares each value within 5 minutes of live ones. Then come the pushes that are queued for every sample.
 
-**Left.** [A gauge that falls just before another scraper's start](../../open/a-gauge-that-falls-after-an-import-is-hidden.md).
+**Fixed later.** [A gauge that falls just before another scraper's start](a-gauge-that-falls-after-an-import-is-hidden.md).
 
 **Test.** `TestAFallBetweenTwoSlicesIsImported` and `TestAFallBeforeRemoteWriteBeganHidesNothing` in `internal/cli/importer`.
