@@ -90,6 +90,15 @@ func (f *Feeds) CloseInput(in *Input) {
 	all.free = append(all.free, in.Number)
 }
 
+// RestInput frees the feeders of an input whose views keep no steps. The next call of Feeders finds them anew.
+func (f *Feeds) RestInput(in *Input) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	f.leave(in, false)
+	f.fed.change(in.Number, in.feeders, nil)
+	in.feeders, in.seen = nil, -1
+}
+
 // Feeders returns an input's, as of the published position or a later one. The list is shared.
 // A slow input gets ErrSlowMatch after leeway times the usual allowance.
 func (f *Feeds) Feeders(in *Input, leeway int) ([]Feeder, error) {

@@ -33,6 +33,7 @@ func (s *Summaries) SetBudget(b Budget) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.views.budget = b
+	s.outbox.resize(b.forOutbox())
 }
 
 // Budget returns the shard's budget.

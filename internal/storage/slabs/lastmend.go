@@ -21,10 +21,34 @@ func (x *validator) keep(m *mend, mended []extent) {
 		return
 	} else if last := m.view.lastMend.Load(); last != nil && last.since > x.position {
 		return
+	} else if x.s.views.lastMendBytes.Load() > x.s.Budget().forLastMends() {
+		return
 	}
 	kept := &lastMend{extent{Block: mended[0].Block, since: x.position, until: x.position, pinned: true}, m.origin}
 	memory.ChargeWhileAlive(kept, int64(len(kept.Data)))
-	m.view.lastMend.Store(kept)
+	m.view.mu.Lock()
+	defer m.view.mu.Unlock()
+	if !m.view.closed { // Nothing would give it back.
+		x.s.views.setLastMend(m.view, kept)
+	}
+}
+
+// forLastMends is the room for those of all views. A mend can do without.
+func (b Budget) forLastMends() int64 { return b.ShardBytes / 8 }
+
+// setLastMend takes nil too, and needs no lock.
+func (all *views) setLastMend(v *view, kept *lastMend) {
+	if v.lastMend.Load() == kept {
+		return
+	}
+	all.lastMendBytes.Add(kept.size() - v.lastMend.Swap(kept).size())
+}
+
+func (m *lastMend) size() int64 {
+	if m == nil {
+		return 0
+	}
+	return int64(len(m.Data))
 }
 
 // fromLastMend returns a need for the same steps, which has those of the last mend as its stale ones if fewer producers have changed since then.

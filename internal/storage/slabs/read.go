@@ -153,7 +153,7 @@ func (s *Summaries) Read(req *ReadRequest, position uint64, x *ReadResponse) err
 	sorter.sortForReader(g)
 	defer sorter.trail.Drop()
 	switch err := sorter.err; {
-	case err == feeds.ErrSlowMatch: // The view has been closed.
+	case err == feeds.ErrSlowMatch || err == errClosed: // The view has been closed.
 		s.noteDropped(req.View, x)
 	case err != nil:
 		return err

@@ -1,6 +1,7 @@
 package slabs
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -21,6 +22,9 @@ import (
 // A replica that falls further behind than this, in milliseconds or in bytes, asks for what it lacks, view by view.
 const outboxLife, outboxBytes = 10_000, 64 << 20
 
+// forOutbox is less than outboxBytes in a small shard.
+func (b Budget) forOutbox() int { return int(min(outboxBytes, b.ShardBytes/4)) }
+
 // An outbox has the newest slabs that this replica has computed.
 type outbox struct {
 	incarnation uint64 // tells its numbers from those of any other
@@ -30,6 +34,7 @@ type outbox struct {
 	first uint64     // the number of posts[0]
 	posts []post
 	bytes int
+	room  int // 0 is outboxBytes
 }
 
 type post struct {
@@ -47,6 +52,12 @@ func (o *outbox) post(p post) {
 	o.news.Raise()
 }
 
+func (o *outbox) resize(room int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.room = room
+}
+
 func (o *outbox) size() int64 {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -56,7 +67,8 @@ func (o *outbox) size() int64 {
 func (o *outbox) expire(clock int64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for len(o.posts) > 0 && (o.posts[0].clock < clock-outboxLife || o.bytes > outboxBytes) {
+	isOverfull := func() bool { return o.bytes > cmp.Or(o.room, outboxBytes) && len(o.posts) > 1 } // The newest must get out.
+	for len(o.posts) > 0 && (o.posts[0].clock < clock-outboxLife || isOverfull()) {
 		o.bytes -= len(o.posts[0].slab)
 		o.posts[0] = post{}
 		o.posts = o.posts[1:]

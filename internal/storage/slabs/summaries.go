@@ -78,23 +78,3 @@ func (s *Summaries) SetPlan(p *plan.Plan) {
 	s.version.Store(p.Version)
 	s.wake(History)
 }
-
-// feedersOf returns a view's, as of the published position or a later one. If finding them takes too long, it closes the
-// view. One that an administrator has asked for has far longer.
-func (s *Summaries) feedersOf(v *view) ([]feeds.Feeder, error) {
-	leeway := 1
-	if v.input.Slow {
-		s.mu.RLock()
-		if v.class < learned {
-			leeway = 25
-		}
-		s.mu.RUnlock()
-	}
-	feeders, err := s.Feeders(v.input, leeway)
-	if err == feeds.ErrSlowMatch {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.views.close(v, err.Error())
-	}
-	return feeders, err
-}

@@ -28,6 +28,7 @@ type view struct {
 	held   *holding                    // nil if it is a plan's
 	number int32                       // as in cells.View
 
+	feeders  atomic.Int32             // for so many its bytes count; changed under Summaries.mu
 	lastMend atomic.Pointer[lastMend] // or nil
 
 	// A Read takes only this lock, since Summaries.mu is taken for each of a step's many thousand views.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -28,6 +29,8 @@ type views struct {
 	held    map[*view]bool       // they are in neither of those two
 	free    []int32              // numbers
 	loaded  map[plan.ID][]extent // until there is a plan
+
+	lastMendBytes atomic.Int64
 
 	heldCount    plan.Counter
 	heldBytes    int64
@@ -106,12 +109,17 @@ func (all *views) close(v *view, why string) {
 	v.closed = true
 	v.extents = nil
 	v.mu.Unlock()
+	all.setLastMend(v, nil)
 	v.hadBytes = v.bytes
 	all.grow(v, -v.bytes)
 	all.markFilled(v)
 	v.retryAt = all.feeds.Clock() + v.restAfterClosure()
 	v.why = why
 	v.forgetGroups()
+	v.feeders.Store(0)
+	if why != "" {
+		all.restInput(v)
+	}
 }
 
 // shorten takes from a declared view the history that only learned queries want, and reports whether it had any.
@@ -132,8 +140,8 @@ func (all *views) setExtents(v *view, extents []extent) {
 	if v.closed {
 		return
 	}
-	v.lastMend.Store(nil)
-	all.grow(v, sizeOf(extents)-v.bytes)
+	all.setLastMend(v, nil)
+	all.grow(v, sizeOf(extents)+v.feederBytes()-v.bytes)
 	all.shelvedBytes += shelvedSizeOf(extents) - shelvedSizeOf(v.extents)
 	v.mu.Lock()
 	defer v.mu.Unlock()

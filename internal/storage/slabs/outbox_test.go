@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"vouch/internal/sched/memory"
-	"vouch/tools/testkit"
 )
 
 // Late samples have one of eight shards, on the smallest server, compute 64 MiB of steps again within ten seconds.
@@ -17,5 +16,7 @@ func TestAnOutboxKeepsToASmallServersMemory(t *testing.T) {
 		s.outbox.post(post{slab: slab, clock: i * 150})
 	}
 	inAll := shards * s.RecentBytes()
-	testkit.KnownIssue(t, "outboxes-do-not-follow-memory", testkit.SymptomIf(inAll > memory.Least.Summaries(), "such shards keep %d MiB of a --memory of %v", inAll>>20, memory.Least))
+	if inAll == 0 || inAll > memory.Least.Summaries()/4 {
+		t.Errorf("such shards keep %d MiB of a --memory of %v", inAll>>20, memory.Least)
+	}
 }

@@ -1,0 +1,71 @@
+package slabs
+
+import (
+	"errors"
+
+	"vouch/internal/storage/feeds"
+)
+
+// plannedFeederBytes is what a planned view takes for each producer that feeds it: a binding in its program, and a place in two lists.
+// It counts as the view's steps do, since a set cannot be weighed by a fleet that grows later.
+const plannedFeederBytes = 48
+
+var errClosed = errors.New("the view is over the shard's budget")
+
+// feedersOf returns a view's, as of the published position or a later one. It closes the view if there is no room for them,
+// or if finding them takes too long. One that an administrator has asked for has far longer.
+func (s *Summaries) feedersOf(v *view) ([]feeds.Feeder, error) {
+	leeway := 1
+	if v.input.Slow {
+		s.mu.RLock()
+		if v.class < learned {
+			leeway = 25
+		}
+		s.mu.RUnlock()
+	}
+	feeders, err := s.Feeders(v.input, leeway)
+	if err == feeds.ErrSlowMatch {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.views.close(v, err.Error())
+	} else if err == nil && v.held == nil && v.isMisweighed(len(feeders)) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.views.weighFeeders(v, len(feeders)); v.closed {
+			return nil, errClosed
+		}
+	}
+	return feeders, err
+}
+
+// isMisweighed is false of small changes, so that a new host does not have every view take the shard's lock.
+func (v *view) isMisweighed(feeders int) bool {
+	weighed := int(v.feeders.Load())
+	return feeders > weighed+weighed/8 || feeders < weighed-weighed/8
+}
+
+func (v *view) feederBytes() int64 { return plannedFeederBytes * int64(v.feeders.Load()) }
+
+func (all *views) weighFeeders(v *view, feeders int) {
+	if v.closed { // A reader that came just too late has found them again.
+		all.restInput(v)
+		return
+	}
+	before := v.feederBytes()
+	v.feeders.Store(int32(feeders))
+	all.grow(v, v.feederBytes()-before)
+	all.enforceBudget(v)
+}
+
+// restInput frees a closed view's feeders, unless an open one has the same.
+func (all *views) restInput(closed *view) {
+	if all.byID[closed.ID] != closed { // Its input's number may be another's by now.
+		return
+	}
+	for v := all.byInput[closed.input.Number]; v != nil; v = v.sibling {
+		if !v.closed {
+			return
+		}
+	}
+	all.feeds.RestInput(closed.input)
+}
