@@ -844,6 +844,7 @@
 - [A backup or a refill could come from the replica that had dropped most](storage/copies-came-from-the-smallest-replica.md)
 - [`vouch backup --check` passed a backup that could not be restored](storage/damaged-backup-called-whole.md)
 - [One damaged small file kept a server down](storage/damaged-identity-kept-a-server-down.md)
+- [Declared queries kept memory for each host, which no share had](storage/declared-queries-kept-memory-for-each-host.md)
 - [A deletion missed the summaries whose samples the retention had dropped](storage/deletion-missed-summaries-past-retention.md)
 - [Servers whose disks were all emptied, or rolled back together, gave clean answers](storage/disks-that-fail-together-said-nothing.md)
 - [A backup of 0.5 crashed every server that restored it into more shards](storage/dividing-an-old-backup-crashed.md)
@@ -865,6 +866,7 @@
 - [New folders were not synced into their parents](storage/new-folders-were-not-synced.md)
 - [`vouch give-up-day` deleted a sound day's only copy](storage/one-server-gave-up-a-sound-day.md)
 - [One server's absence halted the retention](storage/one-servers-absence-halted-the-retention.md)
+- [What a shard kept for its other replicas did not follow `--memory`](storage/outboxes-did-not-follow-memory.md)
 - [What patterns compile to is not counted, in rules and held views](storage/patterns-are-not-weighed.md)
 - [Pruning deleted the last backup that had lost samples](storage/pruning-deleted-the-last-whole-backup.md)
 - [Pruning could delete the last backup from before a loss](storage/pruning-goes-by-counts.md)

@@ -50,4 +50,4 @@ The servers run with `GODEBUG=gcstoptheworld=1`, since a concurrent collection t
 
 ## What is left
 
-A planned view's list of producers grows with the fleet, and is not counted. A shard's outbox, of up to 64 MiB, and the last mends are counted, but their bounds do not follow `--memory`. The shares [add up to more than all](../../bugs/open/full-shares-add-up-to-more-than-all.md).
+The shares [add up to more than all](../../bugs/open/full-shares-add-up-to-more-than-all.md).
