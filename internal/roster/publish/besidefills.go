@@ -88,7 +88,8 @@ func (r *reader) isRefilled(lane Lane, s Sample) bool {
 // isCompletedByRival reports whether a value is of a series that an import's turn lacks, and a rival has added that already.
 func (r *pushReader) isCompletedByRival(p push, s Sample) bool {
 	t := r.targetOf(p.column)
-	return p.fills && t != nil && r.importAround(t, p.t, p.lane) != nobody && r.isFilledByRival(p.lane, s)
+	completesImport := p.fills && t != nil && r.importAround(t, p.t, p.lane) != nobody
+	return completesImport && r.isFilledByRival(p.lane, s)
 }
 
 // isFilledByRival is for a time of which no term says who has a series. Half an interval alone cannot tell, if that is how far two senders are apart.

@@ -62,7 +62,8 @@ func (s *Splice) settleLeftOut(p push) (over bool) {
 		return false
 	}
 	interval := cmp.Or(s.targetOf(p.column).intervalOf(p.lane), guessedInterval)
-	if isOwn && sample.isValue() && !addsFall(near, sample) && r.hasRoom(p.lane, p.t, interval) && !r.givesWay(p.lane, sample) {
+	isHarmless := isOwn && sample.isValue() && !addsFall(near, sample)
+	if isHarmless && r.hasRoom(p.lane, p.t, interval) && !r.givesWay(p.lane, sample) {
 		r.put(p.lane, sample, next.T)
 		s.source.Publish([]Point{{p.column, sample}})
 		if before, _ := neighbours(valuesOf(near), p.t); before.isValue() && isFall(before, sample) { // No sender has seen that fall.

@@ -256,7 +256,8 @@ func (r *pushReader) decide(p push) (due int64) {
 		r.decideDated(p, sample)
 	case scraped && own.Dated && r.goesBy(format.FederatedSeries):
 		return r.decideTurnless(p, sample, own)
-	case scraped && (r.givesWay(p.lane, sample) || r.isRefilled(p.lane, sample) || r.isCompletedByRival(p, sample)):
+	case scraped && (r.givesWay(p.lane, sample) || r.isRefilled(p.lane, sample)):
+	case scraped && r.isCompletedByRival(p, sample):
 	case scraped:
 		r.decideScraped(p, sample, own)
 	default:

@@ -256,8 +256,8 @@ func (r *round) takeForDated(c turn) {
 // isSupplied reports whether another lane's scrape is published within half an interval of a turn. One that has failed does not count.
 func (r *round) isSupplied(o opening, c turn) bool {
 	interval := r.paceOf(o.prev.lane, c.lane)
-	followsRival := o.prev.lane != c.lane && c.t < o.prev.last+leastGap(interval)
-	if followsRival && !r.isRemovalAt(o.prev) && !r.hasScrapeOf(c.lane, o.prev.last) && !r.endsEmpty(o.prev, c.t-leastGap(interval)) {
+	followsRival := o.prev.lane != c.lane && c.t < o.prev.last+leastGap(interval) && !r.endsEmpty(o.prev, c.t-leastGap(interval))
+	if followsRival && !r.isRemovalAt(o.prev) && !r.hasScrapeOf(c.lane, o.prev.last) {
 		return true
 	}
 	interval = r.paceOf(o.next.lane, c.lane)
