@@ -31,7 +31,8 @@ func (s *Summaries) feedersOf(v *view) ([]feeds.Feeder, error) {
 	} else if err == nil && v.held == nil && v.isMisweighed(len(feeders)) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.views.weighFeeders(v, len(feeders)); v.closed {
+		s.views.weighFeeders(v, len(feeders))
+		if v.closed {
 			return nil, errClosed
 		}
 	}
