@@ -3,6 +3,8 @@ package roster
 import (
 	"slices"
 
+	"vouch/internal/roster/lane"
+	"vouch/internal/wire/batch"
 	"vouch/internal/wire/format"
 	"vouch/internal/wire/holdup"
 )
@@ -24,9 +26,16 @@ func (r *Roster) backdated(list holdup.List) holdup.List {
 }
 
 // hasFoundAnotherWay reports whether a sender has been heard since its gateway went. What was being gathered then is heard only once it is admitted.
-func (r *Roster) hasFoundAnotherWay(s *sender, heard, went int64) bool {
+//
+// Each queue of a Prometheus may use another gateway, and the others go on until the stuck one is full. So it takes a whole scrape.
+func (r *Roster) hasFoundAnotherWay(p *Producer, s *sender, heard, went int64) bool {
+	progress := s.Progress()
+	isWhole := progress.State == lane.Live && !p.partly && progress.Complete > went+outageGap+2*progress.Interval
+	if !isWhole && r.log.GoesBy(format.OnlyWholeScrapesShowAnotherWay) && s.StoppedInPart(batch.Span{From: went - outageGap, To: went + outageGap}) {
+		return false
+	}
 	went += outageGap
-	mayBeGathered := s.IsLarge() && s.Progress().Newest <= went
+	mayBeGathered := s.IsLarge() && progress.Newest <= went
 	if mayBeGathered && r.log.GoesBy(format.GatheredPiecesAreStranded) {
 		went += longestGathering
 	}

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"vouch/internal/wire/holdup"
-	"vouch/tools/testkit"
 )
 
 func TestAPieceThatWasGatheredAsItsGatewayWentShowsNoOtherWay(t *testing.T) {
@@ -28,16 +27,22 @@ func TestAPieceThatWasGatheredAsItsGatewayWentShowsNoOtherWay(t *testing.T) {
 }
 
 func TestAHostStaysExcusedThoughItsOtherQueuesWentOnForAWhile(t *testing.T) {
-	s := newSplitTarget()
-	went := s.clock
-	for s.clock < went+60_000 {
-		if s.clock <= went+10_000 {
-			for piece := 1; piece < 10; piece++ { // The queue of its up is stuck at the gateway.
-				s.send(piece, s.clock, 1)
+	for stuck, excused := range map[int]bool{0: true, 7: true, -1: false} { // The first queue has its up.
+		for _, goesOnFor := range []int64{10_000, 20_000} {
+			s := newSplitTarget()
+			went := s.clock
+			for s.clock < went+80_000 {
+				for piece := 0; piece < 10 && s.clock <= went+goesOnFor && (s.clock-went)%10_000 == 0; piece++ {
+					if piece != stuck {
+						s.send(piece, s.clock, 1)
+					}
+				}
+				s.until(s.clock + 1000)
+				s.noteHoldUps(holdup.ListOf(holdup.Sender{Producer: holdup.Any, StuckAt: uint32(went / 1000), Stranded: true}))
+			}
+			if got := s.isExcused(s.producers[0]); got != excused {
+				t.Errorf("queue %d is stuck, and the others go on for %d ms; it is excused: %t", stuck, goesOnFor, got)
 			}
 		}
-		s.until(s.clock + 10_000)
-		s.noteHoldUps(holdup.ListOf(holdup.Sender{Producer: holdup.Any, StuckAt: uint32(went / 1000), Stranded: true}))
 	}
-	testkit.KnownIssue(t, "a-hung-gateway-pages-the-hosts-of-split-queues", testkit.SymptomIf(!s.isExcused(s.producers[0]), "it is not excused"))
 }

@@ -64,7 +64,7 @@ func withStuck(all []holdup.Sender, stuck holdup.Sender) []holdup.Sender {
 
 func (r *Roster) holdUp(p *Producer, s *sender, heard int64, behind []holdup.Sender) {
 	for _, stuck := range behind {
-		if stuck.Stranded && r.hasFoundAnotherWay(s, heard, int64(stuck.StuckAt)*1000) {
+		if stuck.Stranded && r.hasFoundAnotherWay(p, s, heard, int64(stuck.StuckAt)*1000) {
 			continue
 		} else if stuck.Stranded && r.wasWaiting(p, heard, int64(stuck.StuckAt)*1000) {
 			stuck.StuckAt = 0

@@ -1,6 +1,9 @@
 package lane
 
-import "vouch/internal/roster/evidence"
+import (
+	"vouch/internal/roster/evidence"
+	"vouch/internal/wire/batch"
+)
 
 // MarkersWithin is how long a sender may take to deliver stale markers that it has written.
 const MarkersWithin = 10_000
@@ -46,6 +49,21 @@ func (l *Lane) Silences(onlyUps bool, visit func(Silent)) {
 		}
 		visit(silent)
 	}
+}
+
+// StoppedInPart reports whether a series stopped coming within some time, without a marker, while others have had a later turn.
+func (l *Lane) StoppedInPart(within batch.Span) bool {
+	for _, s := range l.all {
+		if s.status > overdue || s.imported() {
+			continue
+		}
+		interval, came := max(s.usual(0), s.interval()), s.last+s.delay.millis()
+		stoppedThen := came <= within.To && came+interval > within.From
+		if stoppedThen && s.last+interval/2 < l.newest {
+			return true
+		}
+	}
+	return false
 }
 
 // IsTooFarBehind reports whether answers have waited long enough for a sender that the cluster goes on refusing.

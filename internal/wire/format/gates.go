@@ -28,6 +28,8 @@ const (
 	SeamsOfShortLives Gate = 9
 	// GatheredPiecesAreStranded goes on excusing a host of whose last scrape a dead gateway had passed on only a part.
 	GatheredPiecesAreStranded Gate = 9
+	// OnlyWholeScrapesShowAnotherWay goes on excusing a host while some of its sender's queues are stuck at a gateway that has gone.
+	OnlyWholeScrapesShowAnotherWay Gate = 9
 	// HoldsHaveDeadlines ends any hold of a target's seal that the lanes have left far behind, and names the target.
 	HoldsHaveDeadlines Gate = 9
 	// PausesHaveDeadlines ends the wait for a sender three minutes after it was due, however often its shard pauses.
