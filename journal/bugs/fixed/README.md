@@ -64,6 +64,7 @@
 - [After a short gap in all hosts, too high a load was held back for a whole window](alerts/a-gap-held-back-a-load-for-a-window.md)
 - [A sum of gauges against a multiple of the live hosts paged for a dead one](alerts/a-gauge-per-live-host-paged-for-a-dead-one.md)
 - [A page that was held back waited a second `for`](alerts/a-held-page-waited-a-second-for.md)
+- [A hung gateway paged healthy hosts whose queues were spread over gateways](alerts/a-hung-gateway-paged-the-hosts-of-split-queues.md)
 - [A hung gateway paged every healthy host](alerts/a-hung-gateway-pages-every-host.md)
 - [Once a server had joined, going back to earlier rule files by restarts never took effect](alerts/a-joined-server-kept-rules-from-going-back.md)
 - [A server that was joining could answer by rules that an acknowledged edit had replaced](alerts/a-joiner-answered-by-old-rules.md)
