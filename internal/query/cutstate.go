@@ -186,12 +186,12 @@ func (a *attempt) fixCut(ctx context.Context) (err error) {
 		}
 		return nil
 	}
-	if a.cut, err = cut.Parse(a.req.Cut, len(a.shards)); errors.Is(err, cut.ErrOlder) {
+	if a.cut, err = cut.ParseAny(a.req.Cut); errors.Is(err, cut.ErrOlder) {
 		return refusal.New(refusal.CutExpired, "%v", err).ForGood()
 	} else if err != nil {
 		return Invalid{err}
 	}
-	if a.cut.History != a.history {
+	if a.cut.History != a.history || len(a.cut.Positions) != len(a.shards) {
 		return refusal.New(refusal.CutExpired, "that cut is from another cluster, or from before this one was restored or recovered; ask again without cut").ForGood()
 	}
 	if a.now-a.cut.Taken > rosterview.CutLife.Milliseconds() {

@@ -10,6 +10,7 @@ import (
 	"vouch/internal/roster/lane"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 func (p *Producer) progress(position uint64) rosterview.Progress {
@@ -35,7 +36,8 @@ func (r *Roster) Publish() {
 		p.showPublishers()
 		item := rosterview.Row{Progress: p.progress(r.position), Earliest: p.earliest, Arrived: p.Arrived, Producer: &p.trail}
 		item.Catalog = r.view.CatalogOf(&p.trail)
-		if p.recatalog {
+		// A job finishes by falling silent, and ceases to by going on. Neither need change anything else in its catalog.
+		if p.recatalog || (p.postponed == nil && item.Catalog.HasFinished() != p.hasFinished() && format.FinishedIsKeptUp.IsOpenIn(r.Format())) {
 			item.Catalog = p.catalog(item.Catalog, &r.entries)
 		}
 		p.touched = false

@@ -58,14 +58,7 @@ var errForeign = errors.New("the cut is not one of this cluster's; copy it whole
 
 var ErrOlder = errors.New("that cut is from before the cluster was upgraded; ask again without cut")
 
-func Parse(text string, shards int) (Cut, error) {
-	c, err := ParseAny(text)
-	if err == nil && len(c.Positions) != shards {
-		err = errForeign
-	}
-	return c, err
-}
-
+// ParseAny reads a cut of any cluster. Whoever answers at it must check its history and its shards.
 func ParseAny(text string) (c Cut, err error) {
 	b, err := base64.RawURLEncoding.DecodeString(text)
 	if err != nil || len(b) < 5 || b[0]&^heldBit > format || crc32.ChecksumIEEE(b[:len(b)-4]) != binary.LittleEndian.Uint32(b[len(b)-4:]) {
@@ -100,7 +93,7 @@ func ParseAny(text string) (c Cut, err error) {
 // Present returns the time that is "now" to a request. With a cut that is when the cut was taken, so that it gives the same answer later.
 func Present(token string, now int64) int64 {
 	if token != "" {
-		c, _ := Parse(token, 0) // Its time comes before its positions. Whoever answers checks the whole.
+		c, _ := ParseAny(token) // Its time comes before its positions. Whoever answers checks the whole.
 		if c.Taken != 0 {
 			return c.Taken
 		}

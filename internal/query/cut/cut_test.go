@@ -17,11 +17,11 @@ func FuzzParseCut(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		signed := binary.LittleEndian.AppendUint32(input[:len(input):len(input)], crc32.ChecksumIEEE(input))
 		for _, text := range []string{string(input), base64.RawURLEncoding.EncodeToString(signed)} {
-			c, err := Parse(text, 2)
+			c, err := ParseAny(text)
 			if err != nil {
 				continue
 			}
-			if again, err := Parse(c.String(), 2); err != nil || len(c.Positions) != 2 || !reflect.DeepEqual(c, again) {
+			if again, err := ParseAny(c.String()); err != nil || !reflect.DeepEqual(c, again) {
 				t.Fatalf("%+v came back as %+v: %v", c, again, err)
 			}
 		}

@@ -70,6 +70,9 @@ type CatalogEntry struct {
 
 func (e CatalogEntry) active() bool { return e.ended == 0 }
 
+// HasFinished is that of its Traits.
+func (c *Catalog) HasFinished() bool { return c.times.Finished }
+
 // Base returns the first of the producer's catalogs that differs from this one only in its absences. What was
 // worked out about the series thus outlasts a gap. The base's own absences mean nothing.
 func (c *Catalog) Base() *Catalog { return cmp.Or(c.base, c) }
