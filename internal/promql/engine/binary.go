@@ -19,9 +19,10 @@ import (
 // pairingWork is what finding a series' partner and its result's labels takes.
 const pairingWork = 30
 
-// binary evaluates a prepared operator between floats. It returns nil if that is for the stock engine, and may then have put its operands' values in their places.
+// binary evaluates a prepared operator between floats, or one that the stock engine would get wrong. It returns nil if that is for the stock engine, and may then have put its operands' values in their places.
 func (ev *evaluation) binary(b *parser.BinaryExpr, g Grid) (promql.Matrix, error) {
-	if ev.infoDepth > 0 || g.Len() == 0 || !isPlainBinary(b) {
+	isPlain := isPlainBinary(b)
+	if isOurs := isPlain || addsVectors(b); ev.infoDepth > 0 || g.Len() == 0 || !isOurs {
 		return nil, nil
 	}
 	var operands [2]promql.Matrix
@@ -31,7 +32,7 @@ func (ev *evaluation) binary(b *parser.BinaryExpr, g Grid) (promql.Matrix, error
 			continue
 		}
 		var err error
-		if side == &b.RHS {
+		if side == &b.RHS && isPlain {
 			operands[i], err = ev.partners(b, operands[0], g)
 		}
 		if operands[i] == nil && err == nil {
@@ -41,18 +42,28 @@ func (ev *evaluation) binary(b *parser.BinaryExpr, g Grid) (promql.Matrix, error
 			return nil, err
 		}
 	}
-	if !hasHistograms(operands[0]) && !hasHistograms(operands[1]) {
+	if isPlain && !hasHistograms(operands[0]) && !hasHistograms(operands[1]) {
 		results, err := ev.combine(b, operands[0], operands[1])
 		if err != nil || results != nil && !results.ContainsSameLabelset() {
 			return results, err
 		}
 	}
-	for i, side := range sides {
+	if addsVectors(b) && mayMiscount(operands) {
+		return ev.addUnlike(b, operands, g)
+	}
+	*b = *withOperands(b, operands, g)
+	return nil, nil
+}
+
+// withOperands returns an operator that has values in the places of its vectors.
+func withOperands(b *parser.BinaryExpr, operands [2]promql.Matrix, g Grid) *parser.BinaryExpr {
+	b = new(*b)
+	for i, side := range [2]*parser.Expr{&b.LHS, &b.RHS} {
 		if (*side).Type() == parser.ValueTypeVector {
 			*side = standIn(filled(operands[i], g), (*side).PositionRange())
 		}
 	}
-	return nil, nil
+	return b
 }
 
 // operand evaluates one of a prepared expression that the stock engine may yet be given. The result lasts as long as the evaluation.

@@ -28,33 +28,42 @@ func miscounts(t *testing.T, text string) error {
 			h.ZeroThreshold = float64(rng.IntN(2)) * 0.999 * math.Exp2(float64(first-1)/float64(int(1)<<h.Schema))
 			series = append(series, promql.Series{Metric: labels.FromStrings("__name__", "x", "i", fmt.Sprint(i)), Histograms: []promql.HPoint{{H: h}}})
 		}
+		changing := promql.Series{Metric: labels.FromStrings("__name__", "changing")}
+		for i, s := range series {
+			changing.Histograms = append(changing.Histograms, promql.HPoint{T: int64(i - len(series)), H: s.Histograms[0].H})
+		}
+		series = append(series, changing)
 		v, _, err := engine.Eval(t.Context(), expr, engine.Grid{}, engine.Input{Raw: engine.Memory(series)})
 		if err != nil {
 			t.Fatal(err)
 		}
-		h := v.(promql.Vector)[0].H
-		total := h.ZeroCount
-		for _, count := range h.PositiveBuckets {
-			total += count
+		if len(v.(promql.Vector)) == 0 {
+			t.Fatalf("seed %d: %s has no result", seed, text)
 		}
-		if math.Abs(total-h.Count) > 1e-9 {
-			return fmt.Errorf("seed %d: %s has %v in its buckets, of %v", seed, text, total, h.Count)
+		for _, s := range v.(promql.Vector) {
+			total := s.H.ZeroCount
+			for _, count := range s.H.PositiveBuckets {
+				total += count
+			}
+			if math.Abs(total-s.H.Count) > 1e-9 {
+				return fmt.Errorf("seed %d: %s has %v in its buckets, of %v", seed, text, total, s.H.Count)
+			}
 		}
 	}
 	return nil
 }
 
 func TestASumOfHistogramsHasEachObservationOnce(t *testing.T) {
-	for _, text := range []string{"sum(x)", "avg(x)"} {
+	for _, text := range []string{"sum(x)", "avg(x)", `x{i="0"} + on () x{i="1"}`, `x{i="0"} - on () x{i="1"}`, `x + on () group_left x{i="1"}`,
+		`x{i="0"} - on () group_right x`, `2 * (x{i="0"} + on () fill (0) x{i="1"})`} {
 		if err := miscounts(t, text); err != nil {
 			t.Error(err)
 		}
 	}
 }
 
-func TestAddingTwoHistogramsMiscountsAsInPrometheus(t *testing.T) {
-	const text = `x{i="0"} + on () x{i="1"}`
-	if miscounts(t, text) == nil {
+func TestAWindowOfUnlikeHistogramsMiscountsAsInPrometheus(t *testing.T) {
+	if miscounts(t, `sum_over_time(changing[1m])`) == nil {
 		t.Error("Prometheus's engine now adds these rightly; take the limit out of docs/known-issues.md")
 	}
 }
