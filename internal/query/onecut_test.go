@@ -25,7 +25,8 @@ func shortPrograms(rng *rand.Rand, seconds int) map[int][]*batch.Batch {
 			if rng.IntN(12) == 0 {
 				start = at - 2
 			}
-			if arrives = max(arrives, at+1); rng.IntN(10) == 0 {
+			arrives = max(arrives, at+1)
+			if rng.IntN(10) == 0 {
 				arrives += rng.IntN(25)
 			}
 			for { // It is sent again if the reply is lost.
@@ -33,7 +34,8 @@ func shortPrograms(rng *rand.Rand, seconds int) map[int][]*batch.Batch {
 				b.Samples.Starts = []uint32{0}
 				b.Samples.Add(labels.FromStrings("__name__", "x_total", "instance", id, "job", "program"),
 					[]promql.FPoint{{T: fromStart(start) + phase + 1}, {T: fromStart(at) + phase, F: float64(at - start)}}, nil)
-				if arriving[arrives] = append(arriving[arrives], b); rng.IntN(3) > 0 {
+				arriving[arrives] = append(arriving[arrives], b)
+				if rng.IntN(3) > 0 {
 					break
 				}
 				arrives += 1 + rng.IntN(9)

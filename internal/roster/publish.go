@@ -37,7 +37,8 @@ func (r *Roster) Publish() {
 		item := rosterview.Row{Progress: p.progress(r.position), Earliest: p.earliest, Arrived: p.Arrived, Producer: &p.trail}
 		item.Catalog = r.view.CatalogOf(&p.trail)
 		// A job finishes by falling silent, and ceases to by going on. Neither need change anything else in its catalog.
-		if p.recatalog || (p.postponed == nil && item.Catalog.HasFinished() != p.hasFinished() && format.FinishedIsKeptUp.IsOpenIn(r.Format())) {
+		keepsUp := p.postponed == nil && format.FinishedIsKeptUp.IsOpenIn(r.Format())
+		if p.recatalog || (keepsUp && item.Catalog.HasFinished() != p.hasFinished()) {
 			item.Catalog = p.catalog(item.Catalog, &r.entries)
 		}
 		p.touched = false

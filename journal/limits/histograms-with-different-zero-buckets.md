@@ -9,8 +9,8 @@
 **Fix.** `sum` and `avg` also add such histograms with one zero bucket, and take that result if Prometheus's has another total in its buckets. So they differ from Prometheus only where that is wrong.
 Bringing them to one schema first was tried. It widens the zero bucket more than Prometheus does in any order.
 
-**What is left.** The operators `+` and `-`, and functions over a series that changes its layout, run inside Prometheus's engine.
+**What is left.** [`+` and `-` are mended too](../bugs/fixed/queries/adding-histograms-counted-twice.md). Functions over a series that changes its layout run inside Prometheus's engine.
 
-**Test.** `TestASumOfHistogramsHasEachObservationOnce` in `internal/promql/engine`, and `TestAddingTwoHistogramsMiscountsAsInPrometheus`, which pins the limit.
+**Test.** `TestASumOfHistogramsHasEachObservationOnce` in `internal/promql/engine`, and `TestAWindowOfUnlikeHistogramsMiscountsAsInPrometheus`, which pins the limit.
 
 **Why it is a limit.** A review of every open loss and wrong answer found that this breaks no promise, or cannot be helped. It is the result of Prometheus's own engine, from both sources alike. Report it there.

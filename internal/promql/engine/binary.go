@@ -22,7 +22,8 @@ const pairingWork = 30
 // binary evaluates a prepared operator between floats, or one that the stock engine would get wrong. It returns nil if that is for the stock engine, and may then have put its operands' values in their places.
 func (ev *evaluation) binary(b *parser.BinaryExpr, g Grid) (promql.Matrix, error) {
 	isPlain := isPlainBinary(b)
-	if isOurs := isPlain || addsVectors(b); ev.infoDepth > 0 || g.Len() == 0 || !isOurs {
+	isOurs := isPlain || addsVectors(b)
+	if ev.infoDepth > 0 || g.Len() == 0 || !isOurs {
 		return nil, nil
 	}
 	var operands [2]promql.Matrix

@@ -33,7 +33,8 @@ func countedOnce(op parser.ItemType, stock *histogram.FloatHistogram, terms []*h
 }
 
 func addsVectors(b *parser.BinaryExpr) bool {
-	return (b.Op == parser.ADD || b.Op == parser.SUB) && b.LHS.Type() == parser.ValueTypeVector && b.RHS.Type() == parser.ValueTypeVector
+	adds := b.Op == parser.ADD || b.Op == parser.SUB
+	return adds && b.LHS.Type() == parser.ValueTypeVector && b.RHS.Type() == parser.ValueTypeVector
 }
 
 // mayMiscount reports whether both operands have histograms, and those differ in their zero buckets and in their schemas.

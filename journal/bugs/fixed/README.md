@@ -411,6 +411,7 @@
 - [A stream of new series with one old timestamp held the watermark for a minute](completeness/new-series-with-one-old-time-hold-the-watermark.md)
 - [An outage was no longer withheld once it was forgotten or merged](completeness/old-outages-shown-as-zero.md)
 - [One answer about a histogram was refused after a move from Prometheus 2](completeness/one-answer-is-refused-after-a-move.md)
+- [One cut gave two answers](completeness/one-cut-gave-two-answers.md)
 - [After one odd gap, a pusher's losses were clean and its new interval was a gap for good](completeness/one-odd-gap-unsettled-a-pace.md)
 - [After a restart, a slow Consul service or Kubernetes namespace had its healthy targets ended](completeness/one-slow-service-ended-its-targets.md)
 - [Two oracles asked for series that had ended](completeness/oracles-asked-for-series-that-had-ended.md)
@@ -683,6 +684,7 @@
 
 ## queries
 
+- [A cut from before a move to more shards was called invalid](queries/a-cut-of-fewer-shards-was-invalid.md)
 - [A cut was called expired while the server that kept it was away](queries/a-cut-was-called-expired-while-its-keeper-was-away.md)
 - [With one server dead, a pause of the others failed queries at once](queries/a-dead-server-and-a-pause-failed-queries.md)
 - [A declared query was `unplanned` while its summaries were out of reach](queries/a-declared-query-is-unplanned-out-of-reach.md)
@@ -695,6 +697,7 @@
 - [A rank sketch decided a comparison wrongly beside NaNs](queries/a-rank-sketch-decided-beside-nans.md)
 - [What a scope kept of absent hosts was not counted](queries/a-scopes-absentees-were-not-counted.md)
 - [While hosts were absent, each new selector kept memory that was not counted](queries/absent-hosts-make-queries-keep-memory.md)
+- [`+` and `-` counted some observations of native histograms twice](queries/adding-histograms-counted-twice.md)
 - [A range query for a time before 1678 took all memory](queries/an-ancient-start-took-all-memory.md)
 - [The bodies of requests were outside `--memory`](queries/bodies-outside-memory.md)
 - [Summaries and caches outlived an import](queries/caches-outlived-an-import.md)
