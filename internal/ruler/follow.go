@@ -95,7 +95,7 @@ func (r *Ruler) report(effects alert.Effects) {
 		r.cfg.Logger.Warn("late samples contradict past decisions; see /api/v1/alerts/corrections",
 			"count", len(effects.Corrected), "rule", c.Name, "series", c.Series, "was", c.Was, "is", c.Is)
 	}
-	if len(effects.Notify) > 0 {
+	if len(effects.Notify)+effects.Listed > 0 {
 		r.notifier.Wake()
 	}
 }

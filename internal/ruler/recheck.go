@@ -37,6 +37,7 @@ func (r *Ruler) recheck(ctx context.Context) {
 			// In this order, a decision that was on its way when a revision came has landed by its review.
 			began := time.Now()
 			c.review(ctx)
+			c.listMissed(ctx, shards)
 			c.note(shards)
 			rest = restAfter(time.Since(began))
 		}

@@ -184,9 +184,10 @@ func TestADarkDepotIsOnePage(t *testing.T) {
 		t.Errorf("the dead host is %v", dead)
 	}
 	w.settle(12 * time.Second)
+	w.expect("firing DepotDark b")
 	w.do(func() { w.depots[1].cutOff = false })
 
-	// The errors that nobody could see come to light.
+	// The errors that nobody could see come to light. They are an incident of their own, and are listed once they are known to be over.
 	harness.Eventually(t, func() error {
 		found, err := w.vouch.Server(1).Corrections(t.Context())
 		if !slices.ContainsFunc(found, func(c apiv1.Correction) bool { return c.Rule == "ErrorSpike" && c.Was == "unknown" && c.Is == "true" }) {
@@ -194,8 +195,11 @@ func TestADarkDepotIsOnePage(t *testing.T) {
 		}
 		return nil
 	})
+	if list := w.pager.await(t, "firing "+missedList+" b"); !strings.Contains(list.Annotations["description"], "ErrorSpike") {
+		t.Errorf("the list is %v", list.Annotations)
+	}
 	w.settle(2 * time.Second)
-	w.expect("firing DepotDark b")
+	w.expect("firing DepotDark b", "firing "+missedList+" b")
 }
 
 func TestAKilledServerChangesNoPage(t *testing.T) {

@@ -25,7 +25,7 @@ const (
 )
 
 // A Correction says that late samples have shown some decisions to be wrong, or one that was unknown
-// to be true. The decisions stand: a page cannot be taken back, nor sent in the past.
+// to be true. The decisions stand: a page cannot be taken back. An episode that they lack is a [Missed].
 type Correction struct {
 	Rule   rule.ID
 	Name   string

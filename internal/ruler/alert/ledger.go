@@ -42,6 +42,7 @@ type Record struct {
 	Edit        *Edit            `json:",omitempty"`
 	Decisions   Decisions        `json:",omitempty"`
 	Corrections []Correction     `json:",omitempty"`
+	Missed      [][]Missed       `json:",omitempty"` // by their rules; since format 9
 	Mismatch    *Mismatch        `json:",omitempty"`
 	Addition    *Addition        `json:",omitempty"`
 	Pin         *pinned.Addition `json:",omitempty"`
@@ -81,6 +82,8 @@ type Occurrence struct {
 	EndedAt  int64 `json:",omitempty"`
 	// ResolvedAt is the ledger's time when that step was decided, which is much later after an outage. Format 4 has none.
 	ResolvedAt int64 `json:",omitempty"`
+	// Missed is set if it was never an alert; see [Missed].
+	Missed bool `json:",omitempty"`
 }
 
 // OccurrenceOf describes an alert that has not ended.
@@ -160,6 +163,7 @@ type Effects struct {
 	Lost      int           // steps
 	Notify    []*Occurrence // alerts that fired, and firing ones that ended
 	Corrected []Correction  // that were not known before
+	Listed    int           // missed episodes
 
 	ended []*Occurrence
 }
@@ -199,6 +203,9 @@ func (l *Ledger) Apply(position uint64, logTime int64, r *Record) (e Effects) {
 	}
 	for _, c := range r.Corrections {
 		l.correct(c, &e)
+	}
+	for _, episodes := range r.Missed {
+		l.list(episodes, &e)
 	}
 	l.noteReceipts(r)
 	l.trimEnded()

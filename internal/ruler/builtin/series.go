@@ -174,7 +174,7 @@ func Alerts(l *alert.Ledger, mint int64, onlyLive bool) []Timeline {
 		}
 	}
 	for _, e := range l.Ended {
-		if e.EndedAt >= mint {
+		if e.EndedAt >= mint && !e.Missed {
 			occurrence(e, e.EndedAt)
 		}
 	}

@@ -52,6 +52,8 @@ const (
 	DropsEndAllSenders Gate = 9
 	// FinishedIsKeptUp gives a producer a new catalog whenever it comes to pass for a finished job, or ceases to. A checkpoint may have that catalog.
 	FinishedIsKeptUp Gate = 9
+	// MissedEpisodes lists the episodes that only late samples have shown in VouchAlertsMissed.
+	MissedEpisodes Gate = 9
 	// NamedAskers has a question on summaries say whether it is a rule's, once it has to wait for a mend.
 	NamedAskers Gate = 9
 	// EndedSeriesLackNothing names a pair's gap for no series that all its senders had ended before.
