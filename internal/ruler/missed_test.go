@@ -106,7 +106,7 @@ func TestNothingIsListedThatDidNotHappenOrHasPaged(t *testing.T) {
 		"one whose samples are lost":   {hosts: 1, isLost: true},
 		"all, whose samples are lost":  {hosts: 20, isLost: true},
 		"too short an episode":         {hosts: 1, hot: span{360, 390}},
-		"one that goes on":             {hosts: 1, hot: span{360, 600}},
+		"one that goes on":             {hosts: 1, hot: span{360, 650}},
 		"one that is always late":      {hosts: 1, hot: span{360, 460}, late: 120},
 		"one that had paged before it": {hosts: 1, hot: span{245, 400}},
 	} {
