@@ -408,17 +408,24 @@ func (w *world) catchUpOnTwoEpisodes(pause time.Duration) {
 	w.until(80)
 }
 
-func TestAnEpisodeThatRulesCatchUpOnSlowlyIsSentUnderTheSameLabels(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.catchUpOnTwoEpisodes(2500 * time.Millisecond)
-		heard := w.heard("am", "A")
-		if slices.ContainsFunc(heard, func(a arrival) bool { return a.Labels.Has(episodeLabel) }) {
-			t.Error("it is sent apart, which pages twice if Alertmanager has flushed the last one's end")
-		}
-		if last := heard[len(heard)-1]; !last.fires() {
-			t.Errorf("the last post is %+v, and leaves no page open", last)
-		}
-	})
+func TestAnEpisodeThatRulesCatchUpOnSlowlyIsSentApartUnlessAlertmanagerHasFlushed(t *testing.T) {
+	for config, want := range map[string]string{
+		"not YAML: [":                 "50, 50 apart",
+		"route: {receiver: pager}":    "50, 50 apart",
+		"route: {group_interval: 2s}": "50",
+		"route: {group_interval: 2s, routes: [{}, {routes: [{group_interval: 1m}]}]}": "50, 50 apart",
+	} {
+		t.Run(config, func(t *testing.T) {
+			inWorld(t, func(w *world) {
+				am := w.am("am")
+				w.change(func() { am.config = config })
+				w.catchUpOnTwoEpisodes(2500 * time.Millisecond)
+				w.expectFiring(86, want)
+				w.firing = during()
+				w.expectFiring(100, "")
+			})
+		})
+	}
 }
 
 func TestAnEpisodePagesIfRulesCatchUpOnItJustAfterTheLastOnesEnd(t *testing.T) {

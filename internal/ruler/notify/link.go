@@ -61,6 +61,7 @@ type said struct {
 	told    map[string]word
 	putOff  putOff
 	merged  map[string]merger
+	hurried []hurried  // that are yet to be judged
 	lost    alert.Span // the ledger's, of which told speaks
 	spokeAt time.Time  // when it last had the role to speak
 }
@@ -179,6 +180,7 @@ func (l *link) round(ctx context.Context) (done bool, err error) {
 		}
 	}
 	if err == nil {
+		l.judgeHurried(ctx)
 		l.findMerged(ctx, unsure)
 		l.askOfEndings(ctx, lateEndings)
 		l.findDropped(ctx, all, v.now)

@@ -43,13 +43,41 @@ func (w word) endedBefore(m *message) bool {
 // noteAccepted judges the others, once the Alertmanager has them. Rules that catch up may have left it no time to notice the end.
 // That is no matter if the episode takes over a page that has only just been raised.
 func (l *link) noteAccepted(last word, m *message) {
+	if !l.isNext(last, m) || !last.endedBefore(m) {
+		return
+	}
+	shown, lasted := time.Since(last.newsAt), m.startsAt-last.endsAt // the time between the two
+	isCaughtUp := m.follows.ResolvedAt > m.startsAt && shown.Milliseconds() < lasted/2
 	switch {
-	case !l.isNext(last, m) || !last.endedBefore(m):
-	case m.displaces == nil && time.Since(last.newsAt).Milliseconds() < min(moment, m.startsAt-last.endsAt-moment):
+	case m.displaces == nil && shown.Milliseconds() < min(moment, lasted-moment):
 		l.merged[m.key] = merger{start: m.startsAt}
+	case m.displaces == nil && isCaughtUp:
+		l.hurried = append(l.hurried, hurried{m, shown})
 	default:
 		l.destination.noteDistinct(m)
 	}
+}
+
+// A hurried is an episode that was posted much sooner after the last one's end than it came.
+type hurried struct {
+	*message
+	after time.Duration
+}
+
+// judgeHurried sends them apart, unless the Alertmanager has surely had time to notice those ends. To page twice is the safe mistake.
+func (l *link) judgeHurried(ctx context.Context) {
+	if len(l.hurried) == 0 {
+		return
+	}
+	needs := l.to.flushesWithin(ctx, l.client)
+	for _, h := range l.hurried {
+		if h.after < needs {
+			l.merged[h.key] = merger{start: h.startsAt}
+		} else {
+			l.destination.noteDistinct(h.message)
+		}
+	}
+	l.hurried = nil
 }
 
 // lateEnding is how long after an episode's end another server may have taken over, and told of that end.

@@ -222,7 +222,10 @@ func (s *server) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	s.w.mu.Lock()
 	defer s.w.mu.Unlock()
-	if r.Method == http.MethodGet {
+	if r.URL.Path == "/api/v2/status" {
+		status := must(json.Marshal(map[string]any{"config": map[string]string{"original": am.config}}))
+		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(string(status)))}, nil
+	} else if r.Method == http.MethodGet {
 		held := must(json.Marshal(slices.Collect(maps.Values(am.held))))
 		return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(string(held)))}, nil
 	}
@@ -252,11 +255,12 @@ func (s *server) RoundTrip(r *http.Request) (*http.Response, error) {
 
 // A receiver stands for an Alertmanager.
 type receiver struct {
-	way   way
-	held  map[string]notifier.Alert
-	heard []arrival
-	empty int // posts
-	limit int // of firing alerts with one name, or 0. It drops further ones, and answers 200
+	config string
+	way    way
+	held   map[string]notifier.Alert
+	heard  []arrival
+	empty  int // posts
+	limit  int // of firing alerts with one name, or 0. It drops further ones, and answers 200
 
 	dislikes  func(notifier.Alert) bool
 	objection int // its answer to a post with such an alert, or 0 if it hangs up
