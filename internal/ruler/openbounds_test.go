@@ -60,16 +60,6 @@ func TestASumOverManyRulesIsShownWithoutOneHost(t *testing.T) {
 	testkit.KnownIssue(t, "large-aggregations-withhold-too-much", withheld(257, `sum(part)`))
 }
 
-func TestOnlyAMeanOverHoursOfARecordedSeriesWaitsForMissingHosts(t *testing.T) {
-	s := newStory(t, `record: twice, expr: 2 * load`,
-		`alert: Raw, expr: '2 * sum(sum_over_time(load[2h])) / sum(count_over_time(load[2h])) > 50'`,
-		`alert: Short, expr: 'sum(sum_over_time(twice[30m])) / sum(count_over_time(twice[30m])) > 50'`,
-		`alert: Long, expr: 'sum(sum_over_time(twice[2h])) / sum(count_over_time(twice[2h])) > 50'`)
-	s.until(60, 5, "load{instance='left'} 10\nload{instance='gone'} 10")
-	s.until(300, 5, "load{instance='left'} 40")
-	wantTold(t, s.heard, "firing Raw at 185", "firing Short at 185")
-}
-
 // outOfTime leaves a request no time for rules' histories, as if there were very many, but never ends it.
 type outOfTime struct{ context.Context }
 

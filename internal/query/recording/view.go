@@ -47,9 +47,11 @@ type View struct {
 type read struct {
 	*rulebook.Use
 	rulebook.Site
-	lens  Lens
-	parts []part
-	sent  bool // samples have been sent that it may match
+	lens Lens
+	// lately, unless it is zero, is the reading of the last longestOneOff, while the lens has one for the steps before.
+	lately reading.Reading
+	parts  []part
+	sent   bool // samples have been sent that it may match
 
 	originals []part // its parts with the steps of a copyLag before, if it may find copies
 
@@ -135,7 +137,11 @@ func (v *View) newRead(u *rulebook.Use, at rulebook.Site) *read {
 	}
 	ends := at.Ends()
 	before, after := at.Width()
+	asked := rd.lens.Reading
 	rd.lens.Reading = v.readingOf(rd, ends.End-ends.Start+before+after)
+	if rd.lens.Reading != asked && slices.Contains(ofWhoIsAway, asked.Kind) {
+		rd.lately = asked
+	}
 	rd.parts = v.partsOf(rd, 0)
 	return rd
 }
@@ -195,6 +201,9 @@ func (v *View) Unrecorded() (first int64) {
 
 // longestOneOff bounds the time whose steps are evaluated for one query alone. Summaries have about as much.
 const longestOneOff = 3600_000
+
+// ofWhoIsAway are the readings that are about the hosts which are missing now. What has changed since those went lies in a long window's last steps.
+var ofWhoIsAway = []reading.Kind{reading.Unreachable, reading.LeftOut, reading.Survivors}
 
 // readingOf returns the reading in which a selector gets the steps of so long a time.
 func (v *View) readingOf(rd *read, width int64) reading.Reading {
@@ -324,7 +333,21 @@ func (v *View) fillSteps(ctx context.Context, rd *read, p *part, w tile.Wanted, 
 		return h.fork.collect(p.pieces, r, h.row, w), nil
 	case r.ReadsItself():
 		return s.fillCycle(ctx, p.pieces, r, w, cycleLens(rd.lens), mayEvaluate)
-	case p.evidence == nil:
+	case rd.lately.Kind == reading.None:
+		return v.fillThroughLens(ctx, rd, p, w, mayEvaluate)
+	}
+	lens, last := rd.lens, rd.lately.At-longestOneOff
+	lens.Reading = rd.lately
+	if pieces, err = v.fillThroughLens(ctx, rd, p, w.Within(tile.Span{From: -tile.Forever, To: last}), mayEvaluate); err != nil {
+		return nil, err
+	}
+	return s.fill(ctx, pieces, s.heldOf(r, true, lens), w.Within(tile.Span{From: last + 1, To: tile.Forever}), nil, mayEvaluate)
+}
+
+// fillThroughLens takes the steps on which the evidence has no bearing from those that all readings share.
+func (v *View) fillThroughLens(ctx context.Context, rd *read, p *part, w tile.Wanted, mayEvaluate bool) (pieces []tile.Piece, err error) {
+	s, r := v.session, p.rule
+	if p.evidence == nil {
 		return s.fill(ctx, p.pieces, s.heldOf(r, false, Lens{}), w, nil, mayEvaluate)
 	}
 	basis, varied := tile.BasisOf(p.evidence.Notes)
