@@ -20,7 +20,7 @@ const (
 
 // ownAlerts returns the built-in alerts that this server raises by itself.
 func (r *Ruler) ownAlerts() []alert.Alert {
-	all := r.clockAlerts()
+	all := append(r.clockAlerts(), r.otherRulers.alerts(r.cfg.Engine.Now(), r.cfg.ExternalURL)...)
 	if refused := r.refused.Load(); refused != nil {
 		all = append(all, *refused)
 	}

@@ -102,6 +102,7 @@ type Ruler struct {
 
 	refused      atomic.Pointer[alert.Alert] // nil unless samples were refused lately
 	filesRefused atomic.Bool
+	otherRulers  otherRulers
 
 	excused                    atomic.Pointer[[]alert.Alert] // see noteExcused
 	serversAway, hostsReplaced streak                        // only for that

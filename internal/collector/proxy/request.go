@@ -24,7 +24,7 @@ import (
 // Only these headers are passed on, so a client cannot pose as a server that forwards.
 var (
 	requestHeaders = []string{"Authorization", "Content-Type", "Accept", "Accept-Encoding", batch.ClusterHeader, batch.ReplicaLabelHeader, apiv1.TeamHeader, access.TenantKey, access.ThanosTenantKey,
-		apiv1.AddressHeader, apiv1.AgentHeader, apiv1.UserHeader, apiv1.DashboardHeader, apiv1.PanelHeader}
+		apiv1.AddressHeader, apiv1.AgentHeader, apiv1.UserHeader, apiv1.DashboardHeader, apiv1.PanelHeader, apiv1.AlertHeader}
 	replyHeaders = []string{"Content-Type", "Content-Encoding", "Content-Length", "Vary", "Retry-After", "Www-Authenticate", apiv1.CertificateHeader, apiv1.RefusedHeader}
 )
 

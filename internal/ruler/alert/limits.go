@@ -30,6 +30,15 @@ func BucketFailing(server, warning string, damaged int, since int64, externalURL
 	return builtIn("VouchBucketFailing", severity, []string{"server", server}, warning, float64(damaged), since, externalURL)
 }
 
+// OtherRulerBlind returns the alert for results that were withheld from a ruler other than Vouch. The team may be "".
+func OtherRulerBlind(team, expr string, since int64, externalURL string) Alert {
+	var whose []string
+	if team != "" {
+		whose = []string{"team", team}
+	}
+	return builtIn("VouchOtherRulerBlind", "ticket", whose, "another ruler's alerts may resolve, or not fire, as it withheld results of "+expr, 1, since, externalURL)
+}
+
 func builtIn(name, severity string, whose []string, warning string, value float64, since int64, externalURL string) Alert {
 	a := Alert{Instance: Instance{
 		Labels:      labels.FromStrings(append(whose, labels.AlertName, name, "severity", severity)...),

@@ -47,6 +47,9 @@ const (
 	PanelHeader     = "X-Panel-Id"
 )
 
+// AlertHeader is "true" on the queries of Grafana's alerting, which spells it FromAlert.
+const AlertHeader = "Fromalert"
+
 func (c Caller) String() string {
 	var known []string
 	for _, field := range [][2]string{{"team", c.Team}, {"token", c.Role}, {"user", c.User}, {"dashboard", c.Dashboard}, {"panel", c.Panel}, {"from", c.Address}, {"agent", c.Agent}} {

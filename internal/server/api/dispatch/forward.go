@@ -97,7 +97,7 @@ func (d *Dispatcher) forwardTo(ctx context.Context, c *call.Call, peer Peer, nee
 		req.Header.Set(apiv1.TeamHeader, name)
 	}
 	req.Header.Set(apiv1.AddressHeader, c.R.RemoteAddr)
-	for _, name := range []string{"Accept", "Content-Type", batch.ReplicaLabelHeader, apiv1.AddressHeader, apiv1.AgentHeader, apiv1.DashboardHeader} {
+	for _, name := range []string{"Accept", "Content-Type", batch.ReplicaLabelHeader, apiv1.AddressHeader, apiv1.AgentHeader, apiv1.DashboardHeader, apiv1.AlertHeader} {
 		if value, ok := c.R.Header[name]; ok {
 			req.Header[name] = value
 		}

@@ -84,6 +84,9 @@ func (a *handler) queries(grid func(*call.Params) engine.Grid) http.HandlerFunc 
 			}
 			return
 		}
+		if answer.Certificate.WithheldCount > 0 {
+			a.noteWithheld(c, req.Expr)
+		}
 		if c.AsksStats {
 			answer.Data = withStats(answer.Data, time.Since(began), c.Logged.Samples())
 		}
