@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,15 +22,15 @@ func TestAMeanOverHoursOfARecordedSeriesPagesForTheHostsThatAreLeft(t *testing.T
 // After three calm hours, half of the hosts are cut off for twelve minutes. The oracle is each rule's twin on raw samples.
 func TestLongWindowsOnRecordedSeriesPageAsOnRawSamplesWhileHostsAreMissing(t *testing.T) {
 	t.Parallel()
-	rules := ""
+	var rules strings.Builder
 	for name, expr := range map[string]string{
 		"Ratio":   `sum_over_time(%s[2h%[3]s]) / sum_over_time(%[2]s[2h%[3]s]) > 0.035`,
 		"Mean":    `avg_over_time((%s / %s)[2h:1m]) > 0.05%.0s`,
 		"Dropped": `%.0ssum_over_time(%s[2h%s]) < 0.98 * 120 * 400`,
 		"Usual":   `%.0s%s / avg_over_time(%[2]s[2h%s]) < 0.7`,
 	} {
-		rules += fmt.Sprintf(`{alert: %s, expr: '%s'},`, name, fmt.Sprintf(expr, "bad", "total", ""))
-		rules += fmt.Sprintf(`{alert: Raw%s, expr: '%s'},`, name, fmt.Sprintf(expr, "sum(failed)", "sum(served)", ":1m"))
+		fmt.Fprintf(&rules, `{alert: %s, expr: '%s'},`, name, fmt.Sprintf(expr, "bad", "total", ""))
+		fmt.Fprintf(&rules, `{alert: Raw%s, expr: '%s'},`, name, fmt.Sprintf(expr, "sum(failed)", "sum(served)", ":1m"))
 	}
 	for failed, pages := range map[int]int{1: 0, 65: 4} {
 		d, first := newDesk(t, epoch), map[string]int64{}
@@ -42,7 +43,7 @@ func TestLongWindowsOnRecordedSeriesPageAsOnRawSamplesWhileHostsAreMissing(t *te
 				d.Push(querytest.Series(t, d.Now(), 0, fmt.Sprintf("served{instance='h%d'} 100\nfailed{instance='h%[1]d'} %d", h, map[bool]int{true: 1, false: failed}[minute <= 9]))...)
 			}
 			if minute == 6 {
-				d.load("f", `groups: [{name: g, interval: 1m, rules: [`+rules+`{record: bad, expr: sum(failed)}, {record: total, expr: sum(served)}]}]`)
+				d.load("f", `groups: [{name: g, interval: 1m, rules: [`+rules.String()+`{record: bad, expr: sum(failed)}, {record: total, expr: sum(served)}]}]`)
 			}
 			if minute >= 6 {
 				d.catchUp()

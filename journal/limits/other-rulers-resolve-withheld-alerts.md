@@ -6,7 +6,7 @@
 
 **Cause.** Such rulers read neither warnings nor the certificate.
 
-**Fix.** None. Two were built for queries with `FromAlert: true`, which Grafana's alerting sends, and both were undone:
+**Fix.** [A ticket says so](../bugs/fixed/alerts/other-rulers-were-withheld-from-in-silence.md). Two that would keep the alert were built for queries with `FromAlert: true`, which Grafana's alerting sends, and both were undone:
 
 - Giving a withheld result its last value. That was up to 15 minutes older than `max_staleness` allows, and could have paged.
 - Refusing the query while a result that it had is withheld. Grafana's usual rule asks for bare values, and applies the threshold itself. In an independent test of clients, one crash-looping target of 20 had all 12 evaluations refused, so a healthy host that was hot never paged. That is worse than the bug.

@@ -11,7 +11,7 @@ A link's own memory would not do: another server may have delivered that end, an
 
 **What is left.** The second case, in which there are two pages for two episodes, but both name the first. Nothing changes with `--plain-notifications`, or if Alertmanager's list cannot be read.
 An independent test found a third, in one of two runs. If Vouch itself was away, its rules catch up, and it posts the end and the new start between two of Alertmanager's flushes. Alertmanager then has the new start, but pages nobody.
-Its list looks the same if a flush did fall in between. So the episode is now sent apart if the end was posted under a second before it, and had really lasted over a second longer. That pages twice if a flush falls in that second, which is under 1 in 300 at the usual `group_interval`. A slower catch-up can still lose the page, and `TestAnEpisodeThatRulesCatchUpOnSlowlyIsSentUnderTheSameLabels` pins the limit.
+Its list looks the same if a flush did fall in between. So the episode is now sent apart if the end was posted under a second before it, and had really lasted over a second longer. That pages twice if a flush falls in that second, which is under 1 in 300 at the usual `group_interval`. [A slower catch-up](../bugs/fixed/alerts/a-slow-catch-up-lost-a-second-page.md) goes by Alertmanager's `group_interval`.
 With a real Alertmanager and a server that was killed for 90 s, the second episode paged once, and had not before. See `TestAnEpisodePagesIfRulesCatchUpOnItJustAfterTheLastOnesEnd` and `TestAnAlertThatFlapsAtEveryStepIsNotSentApart`.
 
 **Cost.** One request for that list after an outage or a change of the notifying server, if some alert has fired twice within an hour. Both alerts stay open until the second episode ends.

@@ -28,8 +28,9 @@ func (s *State) Episodes(r *rule.Rule, corrections []Correction) (all []Missed) 
 	tracks := map[string]*track{}
 	for _, c := range corrections {
 		key := c.Series.String()
-		tracks[key] = cmp.Or(tracks[key], &track{series: c.Series})
-		if t := tracks[key]; c.Is == True {
+		t := cmp.Or(tracks[key], &track{series: c.Series})
+		tracks[key] = t
+		if c.Is == True {
 			t.added = append(t.added, c.Span)
 		} else {
 			t.gone = append(t.gone, c.Span)

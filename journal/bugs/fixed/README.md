@@ -110,6 +110,7 @@
 - [A short last episode in a catch-up could lose the page of a long one before it](alerts/a-short-episode-hid-a-long-one.md)
 - [A shorter interval paged for the past](alerts/a-shorter-interval-paged-for-the-past.md)
 - [The alert that a cut-off server reads paged people too](alerts/a-sign-for-servers-paged-people.md)
+- [A slow catch-up lost an alert's second page](alerts/a-slow-catch-up-lost-a-second-page.md)
 - [A healthy target that took 45 s to answer paged as a dead host](alerts/a-slow-scrape-paged-as-a-dead-host.md)
 - [A sum of smoothed gauges against a multiple of the live hosts paged for a dead one](alerts/a-smoothed-gauge-per-live-host-paged.md)
 - [Some spellings of a rule did not page for a dead host](alerts/a-spelling-holds-a-dead-hosts-page.md)
@@ -132,6 +133,7 @@
 - [An alert on a selector without a metric name paged `VouchSummaryWrong`](alerts/an-alert-without-a-name-paged-summary-wrong.md)
 - [An edit resolved another rule's alert](alerts/an-edit-disturbs-other-alerts.md)
 - [An empty file switched alerting off](alerts/an-empty-file-switched-alerting-off.md)
+- [An episode that ended while its host was cut off never paged](alerts/an-episode-in-unknown-steps-never-paged.md)
 - [An episode that ended while it was refused never paged](alerts/an-episode-that-ended-while-refused.md)
 - [An external label muted a moved alert](alerts/an-external-label-muted-a-moved-alert.md)
 - [An import hid the scrapes just before remote write began, if the series had lately fallen](alerts/an-import-hid-scrapes-after-a-fall.md)
@@ -171,6 +173,7 @@
 - [The last Kubernetes target that was removed while its collector was down paged as dead](alerts/last-target-removed-during-a-restart.md)
 - [A rule that waited over 15 minutes for its producers fired and was never sent](alerts/late-rule-never-pages.md)
 - [An alert on the load per live host fired, and stayed, while a target's scrapes failed](alerts/load-per-live-host-stuck-while-scrapes-failed.md)
+- [A long window on a recorded series held a page back](alerts/long-recorded-windows-hold-a-page.md)
 - [Time that one shard has lost held back the alerts of hosts in the others](alerts/lost-time-holds-the-alerts-of-other-shards.md)
 - [Many alerting rules on many recording rules fill memory](alerts/many-alerts-on-many-rules-fill-memory.md)
 - [Two wrong clocks of five set the time after a reboot, and so muted every page](alerts/minority-of-clocks-set-the-time.md)
@@ -183,6 +186,7 @@
 - [A few missing hosts raised and resolved alerts](alerts/one-hosts-gap-sways-a-minimum.md)
 - [One server that thought it was isolated stopped dead hosts' pages, and then answers](alerts/one-isolated-server-mutes-pages.md)
 - [Some ordinary files were refused](alerts/ordinary-files-are-refused.md)
+- [Results were withheld from other rulers in silence](alerts/other-rulers-were-withheld-from-in-silence.md)
 - [The cluster's own outage counted as a host's downtime](alerts/own-outage-pages-host-down.md)
 - [Vouch's own trouble paged for healthy hosts](alerts/own-trouble-pages-healthy-hosts.md)
 - [Pages went to the wrong URL, or were dropped behind a 200](alerts/pages-went-to-the-wrong-url.md)

@@ -93,7 +93,7 @@ So a rule that caught up, or read a recording rule, could page unlike one that d
 The first three left 1 of 20 seeds, for a zero of `up` at the edge of a window. With that mended, 2 of 150 were left, and with the fifth none. The fourth was found by reading.
 Never looking beyond the step would have been the other way. Then a gap is filled anew for each step, and a range is no longer one query.
 
-What is left, by reading: a step that was decided while its gap was open is [only listed as a correction](../../limits/an-episode-in-unknown-steps-never-paged.md) when the gap is joined up. And a window of under 2 minutes over an `up` that comes back later than another job's load can differ for that time.
+What is left, by reading: a step that was decided while its gap was open is [only listed as a correction](../../bugs/fixed/alerts/an-episode-in-unknown-steps-never-paged.md) when the gap is joined up. And a window of under 2 minutes over an `up` that comes back later than another job's load can differ for that time.
 
 ## A second reading that cannot matter
 
