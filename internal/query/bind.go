@@ -47,8 +47,10 @@ func (a *attempt) prepare(ctx context.Context) (err error) {
 	if err := a.admitSent(ctx); err != nil {
 		return err
 	}
-	a.query, err = a.withRules(a.query, a.rules, !a.inReading() && !a.req.ofRule, a.purse())
-	return err
+	if a.query, err = a.withRules(a.query, a.rules, !a.inReading() && !a.req.ofRule, a.purse()); err != nil {
+		return err
+	}
+	return a.findUnseenAlerts(ctx)
 }
 
 // A binding is a query as it reads one book of rules.

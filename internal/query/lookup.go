@@ -102,11 +102,14 @@ func (e *Engine) recorded(ctx context.Context, matchers []*labels.Matcher, start
 	if at != nil {
 		req.lens = &recording.Lens{MinCoverage: at.minCoverage, Gaps: at.minCoverage > 0}
 	}
-	req.Take = func(_ context.Context, s Snapshot) error {
+	req.Take = func(ctx context.Context, s Snapshot) error {
 		if view := s.a.view; view != nil {
 			over = view.Only
 		}
-		return nil
+		if at == nil {
+			return nil
+		}
+		return s.a.settleCopies(ctx)
 	}
 	_, err = e.Query(ctx, req)
 	return over, err
@@ -114,11 +117,8 @@ func (e *Engine) recorded(ctx context.Context, matchers []*labels.Matcher, start
 
 // rangeOf returns a request for all the samples of a selector from start to end.
 func rangeOf(matchers []*labels.Matcher, start, end int64, o Options) Request {
-	if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches("") }) { // PromQL has no such selector.
-		matchers = append(slices.Clip(matchers), labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, ""))
-	}
 	o.MinCoverage = 0
-	return Request{Expr: fmt.Sprintf("%s[%dms]", rulebook.Selector(matchers), end-start+1), Grid: engine.Grid{Start: end, End: end}, Options: o, Quiet: true}
+	return Request{Expr: fmt.Sprintf("%s[%dms]", rulebook.Selector(engine.ForQuery(matchers)), end-start+1), Grid: engine.Grid{Start: end, End: end}, Options: o, Quiet: true}
 }
 
 // listDerived returns the series that rules and the cluster make up.

@@ -15,6 +15,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/ownseries"
+	"vouch/internal/query/recording/rulebook"
 )
 
 // admitSent looks at what was sent under the cluster's own names, and makes the attempt's query one that has its share of it.
@@ -78,6 +79,27 @@ func (a *attempt) sentAlerts(sent *sentSeries, matchers []*labels.Matcher) []str
 	}
 	maps.DeleteFunc(names, func(name string, _ bool) bool { return copied[name] })
 	return slices.Sorted(maps.Keys(names))
+}
+
+// findUnseenAlerts notes the patterns for names that have the cluster's ALERTS in the place of some that were sent.
+func (a *attempt) findUnseenAlerts(ctx context.Context) error {
+	if !a.query.seesAlerts || a.inReading() {
+		return nil
+	} else if err := a.fixOwn(); err != nil {
+		return err
+	}
+	sent, ours := a.newSent(ctx), sync.OnceValue(a.ownSource().AlertNames)
+	for _, matchers := range ownseries.AlertsByPatterns(a.query.own().Expr, a.query.anyNameHasAlerts) {
+		matchers = append(slices.DeleteFunc(matchers, func(m *labels.Matcher) bool { return m.Name == model.MetricNameLabel }), rulebook.Equal(model.MetricNameLabel, ownseries.Alerts))
+		sent.Series(rulebook.SentOnly(matchers), func(l labels.Labels) bool {
+			if ours().Has(l) {
+				sent.LeftOut(rulebook.Selector(matchers))
+			}
+			return !ours().Has(l)
+		})
+	}
+	a.unseenOwn = append(a.unseenOwn, sent.leftOut...)
+	return sent.err
 }
 
 func (a *attempt) warnOfUnseenOwn() {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -17,6 +16,7 @@ import (
 	"vouch/internal/query/ownseries"
 	"vouch/internal/query/recording"
 	"vouch/internal/query/recording/tile"
+	"vouch/internal/roster/absence"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/apiv1"
@@ -116,14 +116,14 @@ func (s *Selection) samplesOf(r shard.Reader, position uint64) storage.Queryable
 
 // Certify says what the samples of a selector lack from start to end, and which of those that were sent it leaves out.
 // The error is a refusal if a query of that range would withhold some series, or if the certificate cannot say what is lacking.
-func (s *Selection) Certify(ctx context.Context, matchers []*labels.Matcher, start, end int64, o Options) (_ certificate.Certificate, leftOut []apiv1.Gap, _ error) {
+func (s *Selection) Certify(ctx context.Context, matchers []*labels.Matcher, start, end int64, o Options) (_ certificate.Certificate, leftOut []LeftOut, _ error) {
 	var lack error
 	c, leftOut, err := s.survey(ctx, matchers, start, end, o, func(a *attempt, start, end int64) { lack = a.lackIn(start, end) })
 	return c, leftOut, cmp.Or(err, lack)
 }
 
 // survey certifies the part of a range that the cut has. In place of evaluating that, it shows the attempt to look.
-func (s *Selection) survey(ctx context.Context, matchers []*labels.Matcher, start, end int64, o Options, look func(a *attempt, start, end int64)) (_ certificate.Certificate, leftOut []apiv1.Gap, _ error) {
+func (s *Selection) survey(ctx context.Context, matchers []*labels.Matcher, start, end int64, o Options, look func(a *attempt, start, end int64)) (_ certificate.Certificate, leftOut []LeftOut, _ error) {
 	asked := tile.Span{From: start, To: end}
 	end = max(0, min(end, s.fixed.cut.Taken))
 	o.Cut = s.token
@@ -131,38 +131,23 @@ func (s *Selection) survey(ctx context.Context, matchers []*labels.Matcher, star
 	req := rangeOf(matchers, start, end, o)
 	var view *recording.View
 	var unseenOwn []string
-	req.Take = func(_ context.Context, at Snapshot) error {
+	req.Take = func(ctx context.Context, at Snapshot) error {
 		look(at.a, start, end)
 		view, unseenOwn = at.a.view, at.a.unseenOwn
-		return nil
+		return at.a.settleCopies(ctx)
 	}
 	answer, err := s.fixed.Query(ctx, req)
 	answer.Certificate.Cut = s.token // It is of all the selectors, and so must not stop at this one's watermark.
-	if err == nil && view.MayCutCopies() {
-		leftOut, err = s.copiesIn(ctx, view, matchers, asked)
-	} else if len(unseenOwn) > 0 && isOnlyOwn(matchers) {
-		leftOut = []apiv1.Gap{{From: start, To: end, Why: unseenOwnText(unseenOwn[0])}}
+	if len(unseenOwn) > 0 && isOnlyOwn(matchers) {
+		leftOut = []LeftOut{{Gap: apiv1.Gap{From: start, To: end, Why: unseenOwnText(unseenOwn[0])}}}
+	} else if err == nil && (len(unseenOwn) > 0 || view.MayCutCopies()) {
+		leftOut, err = s.leftOutOf(ctx, view, matchers, asked)
 	}
 	return answer.Certificate, leftOut, s.Explain(err)
 }
 
-// copiesIn lists the sent series that a view leaves out. It keeps no turn.
-func (s *Selection) copiesIn(ctx context.Context, view *recording.View, matchers []*labels.Matcher, times tile.Span) (all []apiv1.Gap, _ error) {
-	ctx, done := s.fixed.Metered(ctx)
-	defer done()
-	saved, err := s.fixed.lookup(ctx, [][]*labels.Matcher{matchers}, nil, nil, s)
-	if err != nil {
-		return nil, err
-	}
-	copies, err := view.Copies(ctx, saved, matchers, times)
-	for _, c := range copies {
-		all = append(all, apiv1.Gap{From: c.From, To: c.To, Why: fmt.Sprintf("samples that were sent as %s %s", c.Labels, recording.CopyAdvice)})
-	}
-	return all, err
-}
-
-// lackIn returns a refusal if a producer counts against coverage at the end of the attempt's range, or if all are down at both its ends.
-// As in any window, an earlier gap is only named.
+// lackIn returns a refusal if a producer counts against coverage at any time in the attempt's range, or if all are down at both its ends.
+// The reader may evaluate at any of those times, and group by any label.
 func (a *attempt) lackIn(start, end int64) error {
 	var missing certificate.Producers
 	add := func(entry certificate.Absent) {
@@ -170,9 +155,13 @@ func (a *attempt) lackIn(start, end int64) error {
 		missing.Absent = append(missing.Absent, entry)[:a.listed(missing.AbsentCount)]
 	}
 	overlaps := func(m rosterview.Missing) bool {
-		return slices.ContainsFunc(m.AppendCounted(nil), func(s batch.Span) bool { return s.From < end && end <= s.To })
+		from := start
+		if m.Of != nil && m.Of.Reason == absence.Unordered { // No sample is missing there.
+			from = end
+		}
+		return slices.ContainsFunc(m.AppendCounted(nil), func(s batch.Span) bool { return s.From < end && from <= s.To })
 	}
-	a.narrow()
+	a.narrowToAllOf(start, end)
 	noneIsLeft := a.evidence.Missing > 0 && a.lacksAsOne(1, engine.Grid{Start: start, End: end, Step: end - start})
 	for p := range a.completeness.Absent {
 		if noneIsLeft || slices.ContainsFunc(p.Missing, overlaps) {
@@ -186,7 +175,7 @@ func (a *attempt) lackIn(start, end int64) error {
 	if a.viewed != nil {
 		lost = slices.Concat(lost, a.viewed.LostSteps())
 		for _, n := range a.viewed.Notes {
-			if n.Kind == tile.Absent && n.From <= end && end <= n.To {
+			if n.Kind == tile.Absent && n.From <= end && start <= n.To {
 				add(a.pinnedEntryFor(n.Absent))
 			}
 		}

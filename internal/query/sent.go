@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -23,6 +24,7 @@ type sentSeries struct {
 	*attempt
 	ctx     context.Context
 	span    batch.Span
+	until   int64 // if not 0, no later time is looked at
 	readers []shard.Reader
 	leftOut []string
 	err     error
@@ -58,13 +60,27 @@ func (s *sentSeries) Series(matchers []*labels.Matcher, visit func(labels.Labels
 	}
 }
 
+func (s *sentSeries) lookFrom(from int64) {
+	s.span = batch.Span{From: from, To: cmp.Or(s.until, batch.Forever)}
+}
+
+// settleCopies is for a view that a way out will read. It goes by what was sent in its own time.
+func (a *attempt) settleCopies(ctx context.Context) error {
+	s := &sentSeries{attempt: a, ctx: ctx, readers: a.shards, until: a.req.Grid.End}
+	a.view.Settle(func(matchers []*labels.Matcher, from int64, visit func(labels.Labels)) {
+		s.lookFrom(from)
+		s.Series(matchers, func(l labels.Labels) bool { visit(l); return true })
+	}, s.any, s.like)
+	return s.err
+}
+
 // any is a recording.Sent. It first asks for the name alone, which the selectors of a thousand rules may share.
 func (s *sentSeries) any(matchers []*labels.Matcher, from int64) bool {
 	has := func(matchers []*labels.Matcher) (found bool) {
 		s.Series(matchers, func(labels.Labels) bool { found = true; return false })
 		return found
 	}
-	s.span = batch.Span{From: from, To: batch.Forever}
+	s.lookFrom(from)
 	name := engine.MetricName(matchers)
 	if name != "" && !has([]*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, model.MetricNameLabel, name)}) {
 		return false
@@ -139,17 +155,18 @@ func (s *sentSeries) list(selector string, visit func(labels.Labels) bool) error
 	if l := q.emptyLook.Load(); stores == nil || l != nil && l.from <= s.span.From && s.now-l.at < emptyLookLife {
 		return nil
 	}
-	querier, err := stores.Querier(s.span.From, s.now)
+	end := min(s.span.To, s.now)
+	querier, err := stores.Querier(s.span.From, end)
 	if err != nil {
 		return err
 	}
 	defer querier.Close()
-	set := querier.Select(s.ctx, false, &storage.SelectHints{Start: s.span.From, End: s.now, Func: "series"}, parser.ExtractSelectors(q.Expr)[0]...)
+	set := querier.Select(s.ctx, false, &storage.SelectHints{Start: s.span.From, End: end, Func: "series"}, parser.ExtractSelectors(q.Expr)[0]...)
 	empty := true
 	for more := true; more && set.Next(); empty = false {
 		more = visit(set.At().Labels())
 	}
-	if empty && set.Err() == nil {
+	if empty && set.Err() == nil && s.until == 0 {
 		q.emptyLook.Store(&emptyLook{s.span.From, s.now})
 	}
 	return set.Err()

@@ -71,7 +71,13 @@ func (s *Selection) Gaps(ctx context.Context, matchers []*labels.Matcher, start,
 			found.Earliest = min(found.Earliest, a.rules.Terms.First())
 		}
 	})
-	found.Gaps = append(found.Gaps, leftOut...)
+	for _, l := range leftOut {
+		if l.IsSureCopy {
+			found.Copies++
+		} else {
+			found.Gaps = append(found.Gaps, l.Gap)
+		}
+	}
 	found.Watermark = min(whole, int64(math.Round(c.Watermark*1000)))
 	return found, err
 }

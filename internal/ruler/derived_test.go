@@ -88,7 +88,7 @@ func TestAQueryByAPatternHasAlerts(t *testing.T) {
 
 	// A Prometheus with the same rule sends its own.
 	d.Push(querytest.Series(t, d.Now(), 0, `ALERTS{instance="h",alertname="Hot",alertstate="firing"} 1`)...)
-	d.wantValues(`count({__name__=~"load|ALERTS"})`, d.Now(), "", 2)
+	d.wantValues(`count({__name__=~"load|ALERTS"})`, d.Now(), "are left out", 2)
 }
 
 func TestWhatIsSentUnderABuiltInNameCanBeRead(t *testing.T) {

@@ -162,14 +162,13 @@ func TestHistoryComesInFromPrometheusAndGoesOutByRemoteRead(t *testing.T) {
 	}
 	succeeds(t, c, append(command, "--match", "queue"), "Imported 2119 samples")
 
-	_, reader := startPrometheus(t, t.TempDir(), fmt.Sprintf("remote_read: [{url: %q, read_recent: true}]", c.Push[0]+"/api/v1/read"))
+	// The history has a hole, and the last target stopped with its Prometheus.
+	_, reader := startPrometheus(t, t.TempDir(), fmt.Sprintf("remote_read: [{url: %q, read_recent: true}]", c.Push[0]+"/api/v1/read?min_coverage=0"))
 	for _, base := range append(c.Query, reader) {
 		if got := answers(base); !reflect.DeepEqual(got, want) {
 			t.Errorf("%s answers\n%.1000v\nand Prometheus answered\n%.1000v", base, fmt.Sprint(got), fmt.Sprint(want))
 		}
 	}
-	// The last target stopped with its Prometheus, so it may count as missing by now.
-	_, reader = startPrometheus(t, t.TempDir(), fmt.Sprintf("remote_read: [{url: %q, read_recent: true}]", c.Push[0]+"/api/v1/read?min_coverage=0"))
 	resultOf(t, reader, "query", url.Values{"query": {"count_over_time(parcels[1h]) > 2"}})
 
 	// Hosts that ended without stale markers are named until they are retired, and the hole even then.

@@ -231,6 +231,9 @@ func (e *export) fixCut(ctx context.Context, r *Record) error {
 		} else if at.Watermark < r.To {
 			at.Gaps = append(at.Gaps, apiv1.Gap{From: max(r.From, at.Watermark+1), To: r.To, Why: whyToCome})
 		}
+		if at.Copies > 0 {
+			e.sayOnce(`Leaving out a Prometheus's copies of the results of recording rules. --match '{__sent__=""}' has them`)
+		}
 		known := map[apiv1.Gap]bool{}
 		for _, gap := range r.Gaps {
 			known[gap] = true

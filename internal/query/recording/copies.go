@@ -2,6 +2,7 @@ package recording
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -24,6 +25,8 @@ import (
 // So a sent series is no copy if it has just the labels of one result, with which it is then one series, or if it differs from every
 // result in the value of a label that both have. Any other may be one, whatever the rule's expression, and is left out wherever that result is seen.
 
+// A selector that takes any name is for all that there is, as in an export. It leaves out only what surely is a copy.
+
 // copyLag is for how much longer it is left out. Its sender evaluates at other times and hears late that a target is gone, so a copy
 // outlives its result. Whatever gathers steps, as a subquery or another rule does, would take that end for a series of its own.
 const copyLag = int64(engine.Lookback / time.Millisecond)
@@ -42,12 +45,37 @@ func (v *View) FindSent(sent Sent, like SentLike) (some bool) {
 	v.sent = sent
 	v.sentLike = like
 	for _, rd := range v.reads {
-		if rd != nil {
-			rd.sent = engine.MetricName(rd.Use.Matchers) == "" || sent(rd.Use.Matchers, rd.oldest())
-			some = some || rd.sent
+		if rd == nil {
+			continue
 		}
+		isPattern := engine.MetricName(rd.Use.Matchers) == ""
+		for _, r := range rd.Rules {
+			if !rd.sentUnder[r.Name] && sent(rd.narrowedTo(r.Name), rd.oldest()) {
+				rd.sentUnder = with(rd.sentUnder, r.Name)
+			} else if !isPattern {
+				break
+			}
+		}
+		rd.sent = isPattern || rd.sentUnder != nil
+		some = some || rd.sent
 	}
 	return some
+}
+
+func with(set map[string]bool, name string) map[string]bool {
+	if set == nil {
+		set = map[string]bool{}
+	}
+	set[name] = true
+	return set
+}
+
+// narrowedTo returns its matchers for one of the names that it has.
+func (rd *read) narrowedTo(name string) []*labels.Matcher {
+	if engine.MetricName(rd.Use.Matchers) != "" {
+		return rd.Use.Matchers
+	}
+	return append(slices.Clip(rd.Use.Matchers), rulebook.Equal(model.MetricNameLabel, name))
 }
 
 // oldest returns the time of the first sample that it can see.
@@ -59,10 +87,19 @@ func (rd *read) oldest() int64 {
 // fillOriginals gets the results of which what was sent may be copies.
 func (v *View) fillOriginals(ctx context.Context) error {
 	for _, rd := range v.reads {
-		if rd == nil || engine.TakesAnyName(rd.Use.Matchers) || !rd.sent && !slices.ContainsFunc(rd.parts, part.wasArchived) {
+		if rd == nil {
 			continue
 		}
-		rd.originals = slices.DeleteFunc(v.partsOf(rd, copyLag), func(p part) bool { return p.rule.Sent })
+		names := maps.Clone(rd.sentUnder)
+		for _, p := range rd.parts {
+			if p.wasArchived() {
+				names = with(names, p.rule.Name)
+			}
+		}
+		if names == nil {
+			continue
+		}
+		rd.originals = slices.DeleteFunc(v.partsOf(rd, copyLag), func(p part) bool { return p.rule.Sent || !names[p.rule.Name] })
 		for i := range rd.originals {
 			if err := v.open(ctx, rd, &rd.originals[i], false); err != nil {
 				return err
@@ -128,10 +165,9 @@ func (s *selected) maker() *rulebook.Rule {
 
 // withoutCopies leaves out the sent series that may be copies of some originals, and notes that.
 func (v *View) withoutCopies(rd *read, all, originals []*selected) (kept []*selected, _ error) {
-	if !slices.ContainsFunc(all, (*selected).onlySent) || engine.TakesAnyName(rd.Use.Matchers) {
+	if !slices.ContainsFunc(all, (*selected).onlySent) {
 		return all, nil
 	}
-	results := byName(originals)
 	var sent []*selected
 	for _, s := range all {
 		if s.onlySent() {
@@ -140,23 +176,12 @@ func (v *View) withoutCopies(rd *read, all, originals []*selected) (kept []*sele
 			kept = append(kept, s)
 		}
 	}
-	indexes := map[string]*resultIndex{}
-	doubted := map[labels.Labels]bool{} // by mark, and judged by one of the series that have it
+	finder := v.newCopyFinder(rd, originals, true)
 	times := v.stretch.timesOf(rd)
 	leftOut := tile.Note{Kind: tile.LeftOut, Text: rulebook.Selector(rd.Use.Matchers)}
 	for _, s := range sent {
-		name := s.Labels().Get(model.MetricNameLabel)
-		if indexes[name] == nil {
-			indexes[name] = newResultIndex(results[name])
-		}
-		mark, seen := labels.EmptyLabels(), sight{{From: -tile.Forever, To: tile.Forever}}
-		if indexes[name].lookups <= maxLookups {
-			mark, seen = indexes[name].copies(rd, s.Labels())
-		}
-		if _, known := doubted[mark]; seen != nil && !known {
-			doubted[mark] = !v.sendsInputs(rd, v.sentLike(s.Labels()), mark)
-		}
-		if seen == nil || doubted[mark] && v.lens.CountsDoubted {
+		mark, seen, isSure := finder.find(rd, s.Labels())
+		if seen == nil || !isSure && v.lens.CountsDoubted {
 			kept = append(kept, s)
 			continue
 		}
@@ -168,7 +193,7 @@ func (v *View) withoutCopies(rd *read, all, originals []*selected) (kept []*sele
 		}
 		for _, span := range steps {
 			v.sentNotes = append(v.sentNotes, tile.Noted{Note: leftOut, From: span.From, To: span.To})
-			if doubted[mark] {
+			if !isSure {
 				v.sentNotes = append(v.sentNotes, tile.Noted{Note: tile.Note{Kind: tile.Doubted, Labels: mark}, From: span.From, To: span.To})
 			}
 		}
@@ -176,11 +201,58 @@ func (v *View) withoutCopies(rd *read, all, originals []*selected) (kept []*sele
 	return kept, nil
 }
 
-// sendsInputs reports whether a sender sends, with its mark, all that the rules behind a selector read. Its results are then surely copies.
-func (v *View) sendsInputs(rd *read, sends Sent, mark labels.Labels) bool {
+// A copyFinder tells the copies among what one selector has of the sent series.
+type copyFinder struct {
+	view    *View
+	read    *read
+	results map[string][]*selected
+	indexes map[string]*resultIndex
+	mayAsk  bool // the view's request is still running
+}
+
+// A markedName is the sent series that have a name, and the same labels beyond those of its results.
+type markedName struct {
+	name string
+	mark labels.Labels
+}
+
+func (v *View) newCopyFinder(rd *read, originals []*selected, mayAsk bool) *copyFinder {
+	return &copyFinder{v, rd, byName(originals), map[string]*resultIndex{}, mayAsk}
+}
+
+// find returns the times at which a series is left out, as some selector sees the results, or nil. Its mark is the labels that it has beyond theirs.
+func (f *copyFinder) find(as *read, series labels.Labels) (mark labels.Labels, seen sight, isSure bool) {
+	rd, name := f.read, series.Get(model.MetricNameLabel)
+	if f.indexes[name] == nil {
+		f.indexes[name] = newResultIndex(f.results[name])
+	}
+	seen = sight{{From: -tile.Forever, To: tile.Forever}}
+	if f.indexes[name].lookups <= maxLookups {
+		mark, seen = f.indexes[name].copies(as, series)
+	}
+	if seen == nil {
+		return mark, nil, false
+	}
+	isSure, known := rd.sure[markedName{name, mark}]
+	if !known && f.mayAsk { // One of the series stands for all that have the mark.
+		isSure = f.view.sendsInputs(rd, name, f.view.sentLike(series), mark)
+		if rd.sure == nil {
+			rd.sure = map[markedName]bool{}
+		}
+		rd.sure[markedName{name, mark}] = isSure
+	}
+	if !isSure && engine.TakesAnyName(rd.Use.Matchers) {
+		seen = nil
+	}
+	return mark, seen, isSure
+}
+
+// sendsInputs reports whether a sender sends, with its mark, all that a selector's rules of one name read. Its results are then surely copies.
+func (v *View) sendsInputs(rd *read, name string, sends Sent, mark labels.Labels) bool {
 	hasMark := !mark.IsEmpty()
 	mark = labels.NewBuilder(mark).Del(batch.SenderShardLabel).Labels() // A gateway gives it only to results.
-	inputs := rd.RawInputs()
+	named := rulebook.Use{Matchers: rd.Use.Matchers, Rules: slices.DeleteFunc(slices.Clone(rd.Rules), func(r *rulebook.Rule) bool { return r.Name != name })}
+	inputs := named.RawInputs()
 	from := v.query.Reads(batch.Span{From: rd.oldest(), To: tile.Forever}).From
 	sendsSome := len(inputs) == 0
 	for _, input := range inputs {

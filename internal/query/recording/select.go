@@ -118,7 +118,7 @@ func (q *querier) Select(ctx context.Context, sorted bool, hints *storage.Select
 		}
 	}
 	if q.only != nil {
-		rd.cutCopies(own, originals)
+		q.view.cutCopies(rd, own, originals)
 	} else {
 		var err error
 		if own, err = q.view.withoutCopies(rd, own, originals); err != nil {

@@ -30,6 +30,8 @@ type selected struct {
 	earlier  int64           // see findEarlier; 0 if it has none
 	mask     *mask           // nil unless it may be a copy
 	copied   sight           // the same on a way out; see cutCopies
+	replaced sight           // there too, the times at which what was sent with its labels does not count
+	isSure   bool            // that it is a copy there
 }
 
 // A run is a series' points in one piece.
@@ -156,7 +158,11 @@ func (s *selected) points() ([]point, error) {
 		}
 	}
 	saved := pointsOf(append([]promql.Series{samples}, s.archived...))
-	return s.read.prefer(own, s.read.prefer(s.withoutRepeats(sent, saved), saved)), nil
+	saved = s.read.prefer(s.withoutRepeats(sent, saved), saved)
+	if s.replaced != nil {
+		saved = s.replaced.without(saved)
+	}
+	return s.read.prefer(own, saved), nil
 }
 
 // withoutRepeats leaves out the archived points that only repeat a sample which is still saved. Formats 6 and 7 archived one at each step of the rule,

@@ -53,7 +53,9 @@ type read struct {
 	parts  []part
 	sent   bool // samples have been sent that it may match
 
-	originals []part // its parts with the steps of a copyLag before, if it may find copies
+	sentUnder map[string]bool     // the names of its rules under which they have
+	sure      map[markedName]bool // whether those of each that may be copies surely are
+	originals []part              // its parts with the steps of a copyLag before, if it may find copies
 
 	unrecorded   int64 // the first step that it would read but for a rule's delay; 0 if there is none
 	lackedPoints bool

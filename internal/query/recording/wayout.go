@@ -15,7 +15,7 @@ import (
 )
 
 // Samples that leave the cluster are added up by whoever takes them. So a possible copy has only those that an instant selector would see.
-// As in a query, one that takes any name leaves nothing out, and any other says what it does.
+// It is left out of the same selectors as in a query.
 
 // CopyAdvice follows the words for some samples that were sent.
 const CopyAdvice = `are left out, since a recording rule has that name, and they may be copies of its results. Select them with __sent__=""`
@@ -24,6 +24,7 @@ const CopyAdvice = `are left out, since a recording rule has that name, and they
 type Copy struct {
 	Labels labels.Labels
 	tile.Span
+	IsSure bool // its sender has sent the rule's inputs too
 }
 
 // MayCutCopies is false if Only leaves nothing out of a view that is filled. The view may be nil.
@@ -52,7 +53,7 @@ func (v *View) Copies(ctx context.Context, saved storage.Queryable, matchers []*
 			}
 			points = slices.DeleteFunc(points, func(p point) bool { return p.t < times.From || p.t > times.To || !s.copied.has(p) })
 			if len(points) > 0 {
-				all = append(all, Copy{s.Labels().Copy(), tile.Span{From: points[0].t, To: points[len(points)-1].t}})
+				all = append(all, Copy{s.Labels().Copy(), tile.Span{From: points[0].t, To: points[len(points)-1].t}, s.isSure})
 			}
 		}
 		if set.Err() != nil {
@@ -62,21 +63,39 @@ func (v *View) Copies(ctx context.Context, saved storage.Queryable, matchers []*
 	return all, nil
 }
 
-// cutCopies takes from the sent series their samples at the times at which they may be copies of some originals.
-func (rd *read) cutCopies(all, originals []*selected) {
-	results, indexes := byName(originals), map[string]*resultIndex{}
-	asInstant := *rd
-	asInstant.Site = rulebook.Site{Selector: rd.Selector, Whole: rd.Selector}
-	for _, s := range all {
-		name := s.Labels().Get(model.MetricNameLabel)
-		if !s.onlySent() || results[name] == nil {
-			continue
-		} else if indexes[name] == nil {
-			indexes[name] = newResultIndex(results[name])
+// Settle finds out which copies are sure. Only cannot, since it outlasts the view's request. list visits the sent series of a selector from a time on.
+func (v *View) Settle(list func(matchers []*labels.Matcher, from int64, visit func(labels.Labels)), sent Sent, like SentLike) {
+	if !v.MayCutCopies() {
+		return
+	}
+	v.sent, v.sentLike = sent, like
+	rd := v.reads[0]
+	finder, instant := v.newCopyFinder(rd, rd.selectedOf(rd.originals, rd.Use.Matchers, tile.Always), true), rd.asInstant()
+	for _, name := range slices.Sorted(maps.Keys(finder.results)) {
+		var all []labels.Labels
+		list(rd.narrowedTo(name), rd.oldest(), func(series labels.Labels) { all = append(all, series.Copy()) })
+		slices.SortFunc(all, labels.Compare) // Every server must ask about the same one.
+		for _, series := range all {
+			finder.find(instant, series)
 		}
-		s.copied = sight{{From: -tile.Forever, To: tile.Forever}}
-		if indexes[name].lookups <= maxLookups {
-			_, s.copied = indexes[name].copies(&asInstant, s.Labels())
+	}
+}
+
+func (rd *read) asInstant() *read {
+	instant := *rd
+	instant.Site = rulebook.Site{Selector: rd.Selector, Whole: rd.Selector}
+	return &instant
+}
+
+// cutCopies takes from the sent series their samples at the times at which they may be copies of some originals.
+// One that has a result's own labels does not stand in for the steps that are withheld.
+func (v *View) cutCopies(rd *read, all, originals []*selected) {
+	finder, instant := v.newCopyFinder(rd, originals, false), rd.asInstant()
+	for _, s := range all {
+		if s.onlySent() {
+			_, s.copied, s.isSure = finder.find(instant, s.Labels())
+		} else if s.saved != nil || s.archived != nil {
+			s.replaced = instant.sightOfResults([]*selected{s})
 		}
 	}
 }

@@ -14,6 +14,8 @@ type Gaps struct {
 	// Within is the selector of the team that asks, if one does.
 	Within string `json:"within,omitempty"`
 	Gaps   []Gap  `json:"gaps"`
+	// Copies counts the sent series that are left out, and are no gap, since the results that they copy are there.
+	Copies int `json:"copies,omitempty"`
 }
 
 // A Gap is a time for which samples are missing, or may be. Both ends are included.

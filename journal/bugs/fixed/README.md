@@ -202,6 +202,7 @@
 - [A server that restarted with old rule files took the cluster's rules back](alerts/restart-reverts-rules.md)
 - [A server that started without a majority told nobody](alerts/restarted-survivor-silent.md)
 - [Samples that were sent as `ALERTS` were acknowledged, and missing from clean answers](alerts/sent-alerts-are-hidden.md)
+- [An export and a remote read left out another site's `ALERTS` in silence](alerts/sent-alerts-leave-no-trace.md)
 - [A Prometheus that restarted without its rules paged `HostDead`](alerts/stopped-copies-paged-as-a-host.md)
 - [The hosts that are left page for a share of the fleet](alerts/survivors-page-for-a-share.md)
 - [A removed OTLP target paged as dead, and a team's export was never whole](alerts/target-info-was-owed.md)
@@ -699,6 +700,7 @@
 - [A forwarded refusal lost the header with its reason](queries/a-forwarded-refusal-lost-its-reason.md)
 - [A query that panicked killed every server, again at each start](queries/a-query-that-panicked-killed-every-server.md)
 - [A rank sketch decided a comparison wrongly beside NaNs](queries/a-rank-sketch-decided-beside-nans.md)
+- [A Prometheus that read remotely got earlier gaps in silence](queries/a-remote-read-had-earlier-gaps-in-silence.md)
 - [What a scope kept of absent hosts was not counted](queries/a-scopes-absentees-were-not-counted.md)
 - [While hosts were absent, each new selector kept memory that was not counted](queries/absent-hosts-make-queries-keep-memory.md)
 - [`+` and `-` counted some observations of native histograms twice](queries/adding-histograms-counted-twice.md)
@@ -710,11 +712,13 @@
 - [`explain` promised summaries that never answered](queries/explain-promised-summaries.md)
 - [`explain` promised summaries that another server had given up](queries/explain-through-mirrors.md)
 - [`/federate` lacks the cluster's own series](queries/federation-lacks-own-series.md)
+- [`/federate` refused a selector that matches everything](queries/federation-refuses-match-all.md)
 - [A query for the future, or for an old cut with no `time`, was misread](queries/future-instants-are-misread.md)
 - [Connections that declared a body and sent none kept out every writer](queries/idle-uploads-keep-out-writers.md)
 - [A late sender's ending series made every query stale](queries/late-sender-held-the-seal.md)
 - [`metadata?limit_per_metric=-1` gave nothing](queries/metadata-without-a-limit-per-metric.md)
 - [One host could fill the memory with held samples, or with what old cuts need](queries/one-host-multiplied-what-is-kept.md)
+- [A Prometheus that read back could count a series twice](queries/reading-back-counts-a-series-twice.md)
 - [Remote read had the cluster's own series a minute into the future](queries/remote-read-had-own-series-of-the-future.md)
 - [A Prometheus that read an ended native histogram remotely missed its stale marker](queries/remote-read-lost-a-histograms-marker.md)
 - [Remote read was partial in silence](queries/remote-read-was-partial-in-silence.md)
@@ -760,6 +764,7 @@
 - [An unconfirmed read spoiled later answers about a recorded name](recording-rules/an-unconfirmed-read-spoils-a-recorded-name.md)
 - [An import of another metric erased the archived steps of a rule that had been edited, or whose samples had been deleted](recording-rules/an-unrelated-import-erased-an-archive.md)
 - [An edit of any recording rule ended the corrections of every alerting rule](recording-rules/any-edit-of-a-recording-rule-ended-all-corrections.md)
+- [A selector that takes any name had a Prometheus's copy beside a rule's result](recording-rules/any-name-has-a-copy-too.md)
 - [History that came after its steps were archived never got into the archive](recording-rules/archive-hides-later-history.md)
 - [A jump of the clocks expired the archives of recording rules](recording-rules/archives-expired-by-a-jump.md)
 - [An archive missed an import after a restart, and had one interval for all the rules of its name](recording-rules/archives-miss-some-steps.md)

@@ -13,7 +13,18 @@ import (
 )
 
 // Selectors reads match[]. It also returns the error of any parameter that has been read before.
-func (p *Params) Selectors(ctx context.Context) (all [][]*labels.Matcher, _ error) {
+func (p *Params) Selectors(ctx context.Context) ([][]*labels.Matcher, error) {
+	all, err := p.AnySelectors(ctx)
+	if err != nil {
+		return nil, err
+	} else if i := slices.IndexFunc(all, engine.MatchesAll); i >= 0 {
+		p.Reject("match[]", "%s matches every series; add a matcher that needs a value", p.Values["match[]"][i])
+	}
+	return all, p.Err
+}
+
+// AnySelectors is Selectors, but takes those too that no query would.
+func (p *Params) AnySelectors(ctx context.Context) (all [][]*labels.Matcher, _ error) {
 	if len(p.Values["match[]"]) > MaxSelectors {
 		return nil, BadRequest("give at most %d match[] parameters; join them with a regular expression", MaxSelectors)
 	}
@@ -24,8 +35,6 @@ func (p *Params) Selectors(ctx context.Context) (all [][]*labels.Matcher, _ erro
 		matchers, err := engine.ParseSelector(text)
 		if err != nil {
 			p.Reject("match[]", "%v", err)
-		} else if !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return !m.Matches("") }) {
-			p.Reject("match[]", "%s matches every series; add a matcher that needs a value", text)
 		}
 		all = append(all, matchers)
 	}

@@ -27,7 +27,7 @@ import (
 func readFrom(t *testing.T, r *querytest.Rig, params string, queries ...*prompb.Query) (_ *prompb.ReadResponse, certificate string, _ error) {
 	w, reply := httptest.NewRecorder(), new(prompb.ReadResponse)
 	c := call.New(w, httptest.NewRequest("POST", "/?"+params, nil))
-	if err := (&handler{defaults: query.Defaults()}).serveRead(t.Context(), c, r.Engine, prompb.ReadRequest{Queries: queries}); err != nil {
+	if err := (&handler{defaults: query.Defaults()}).serveRead(t.Context(), c, r.Engine, prompb.ReadRequest{Queries: queries}, labels.EmptyLabels()); err != nil {
 		return nil, "", err
 	}
 	body, err := snappy.Decode(nil, w.Body.Bytes())
@@ -71,13 +71,15 @@ func TestRemoteReadIsNeverPartialInSilence(t *testing.T) {
 		run(both)
 	}
 	f("", back+60_000, r.Now(), "job", "", "2 series", `"absent_count":0`)
-	f("", 0, apiv1.Farthest, "job", "", "2 series", `"id":"flaky"`, `"state":"gap"`)
+	f("", 0, apiv1.Farthest, "job", "", "refused", "flaky")
+	f("min_coverage=0", 0, apiv1.Farthest, "job", "", "2 series", `"id":"flaky"`, `"state":"gap"`)
 	for range 5 {
 		run("x{instance='steady'} 1")
 	}
 	f("", r.Now()-60_000, r.Now(), "job", "", "1 series", `"id":"flaky"`)   // It is presumed down.
 	f("", r.Now()-60_000, r.Now(), "instance", "flaky", "refused", "flaky") // Nobody else is left.
-	f("", 0, r.Now(), "instance", "flaky", "1 series", `"id":"flaky"`)
+	f("", 0, r.Now(), "instance", "flaky", "refused", "flaky")
+	f("min_coverage=0", 0, r.Now(), "instance", "flaky", "1 series", `"id":"flaky"`)
 }
 
 func TestAReplicaReadsBackJustWhatItHasSent(t *testing.T) {

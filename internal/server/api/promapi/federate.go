@@ -39,13 +39,13 @@ func (a *handler) federate(ctx context.Context, c *call.Call, b *dispatch.Backen
 	if c.Unconfirmed {
 		p.Reject("unconfirmed", "a scraper would take such samples for certified ones")
 	}
-	selectors, err := p.Selectors(ctx)
+	selectors, err := p.AnySelectors(ctx)
 	if err != nil {
 		return err
 	}
 	var texts []string
 	for _, matchers := range selectors {
-		texts = append(texts, rulebook.Selector(matchers))
+		texts = append(texts, rulebook.Selector(engine.ForQuery(matchers)))
 	}
 	now := a.Clock.Now().UnixMilli()
 	counted, err := a.answer(ctx, c, query.Request{

@@ -54,12 +54,12 @@ func (a *handler) remoteRead(ctx context.Context, c *call.Call, b *dispatch.Back
 		through = max(through, q.EndTimestampMs)
 	}
 	b.Store.AdmitGathered(ctx, through)
-	return a.serveRead(ctx, c, b.Engine, request)
+	return a.serveRead(ctx, c, b.Engine, request, b.Ruler.Global().ExternalLabels)
 }
 
-// serveRead replies in the first of the request's response types that it can be given.
-func (a *handler) serveRead(ctx context.Context, c *call.Call, e *query.Engine, request prompb.ReadRequest) error {
-	parts, err := partsOf(ctx, c, request.Queries)
+// serveRead replies in the first of the request's response types that it can be given. The labels are the cluster's external ones.
+func (a *handler) serveRead(ctx context.Context, c *call.Call, e *query.Engine, request prompb.ReadRequest, known labels.Labels) error {
+	parts, err := partsOf(ctx, c, request.Queries, known)
 	if err != nil {
 		return err
 	}
@@ -82,6 +82,9 @@ func (a *handler) serveRead(ctx context.Context, c *call.Call, e *query.Engine, 
 			return at.Explain(err)
 		}
 	}
+	for _, part := range parts {
+		part.external.mend(reply.Results[part.query])
+	}
 	body, err := reply.Marshal()
 	if err != nil {
 		return err
@@ -95,7 +98,7 @@ func (a *handler) serveRead(ctx context.Context, c *call.Call, e *query.Engine, 
 }
 
 // partsOf returns those of all the queries, in order.
-func partsOf(ctx context.Context, c *call.Call, queries []*prompb.Query) (parts []readSelection, _ error) {
+func partsOf(ctx context.Context, c *call.Call, queries []*prompb.Query, known labels.Labels) (parts []readSelection, _ error) {
 	for i, q := range queries {
 		own, err := selectionsOf(ctx, q, c.R.Header[batch.ReplicaLabelHeader])
 		if err != nil {
@@ -103,7 +106,7 @@ func partsOf(ctx context.Context, c *call.Call, queries []*prompb.Query) (parts 
 		}
 		for _, part := range own {
 			part.span = storage.SelectHints{Start: max(q.StartTimestampMs, -apiv1.Farthest), End: min(q.EndTimestampMs, apiv1.Farthest)}
-			part.query = i
+			part.query, part.external = i, externalLabelsOf(q, known)
 			parts = append(parts, part)
 		}
 	}
@@ -138,7 +141,7 @@ func (a *handler) fixRead(ctx context.Context, c *call.Call, e *query.Engine, pa
 // certifyRead returns the certificate of the first part that a query would withhold from, or else of the one that names most, or is least fresh.
 // A Prometheus reads neither headers nor warnings, so the former is a refusal unless the URL asks for what there is.
 func certifyRead(ctx context.Context, at *query.Selection, parts []readSelection, options query.Options) (worst *certificate.Certificate, _ error) {
-	var leftOut []apiv1.Gap
+	var leftOut []query.LeftOut
 	for _, part := range parts {
 		found, own, err := at.Certify(ctx, part.matchers, part.span.Start, part.span.End, options)
 		leftOut = append(leftOut, own...)
@@ -162,8 +165,8 @@ func certifyRead(ctx context.Context, at *query.Selection, parts []readSelection
 }
 
 // warnOf fails the check "complete" for some series that are left out, since a read has no warnings. The header has room for only the first.
-func warnOf(c *certificate.Certificate, leftOut []apiv1.Gap) {
-	failed := certificate.Check{Name: "complete", Detail: fmt.Sprintf("%.500s (1 of %d, which /api/v1/gaps lists)", leftOut[0].Why, len(leftOut))}
+func warnOf(c *certificate.Certificate, leftOut []query.LeftOut) {
+	failed := certificate.Check{Name: "complete", Detail: fmt.Sprintf("%.500s (1 of %d; see /api/v1/gaps)", leftOut[0].Why, len(leftOut))}
 	c.Checks = slices.Clone(c.Checks)
 	if i := slices.IndexFunc(c.Checks, func(check certificate.Check) bool { return check.Name == failed.Name }); i >= 0 {
 		c.Checks[i] = failed

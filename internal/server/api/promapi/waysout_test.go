@@ -38,13 +38,7 @@ func (s site) Backend() *dispatch.Backend {
 // newSite also gets some more series throughout, and has lacked so many hosts for 90 s.
 func newSite(t *testing.T, more string, dark int) site {
 	s := site{Rig: querytest.New(t, 1, querytest.Epoch), t: t}
-	file, err := rule.Parse([]byte(`groups: [{name: g, rules: [{record: total, expr: 'sum by (depot) (last_over_time(load[20s]))'}]}]`))
-	if err == nil {
-		_, err = ruler.Simulate(t.Context(), ruler.Config{Engine: s.Engine, Options: query.Defaults()}, map[string]rule.File{"f": file}, labels.EmptyLabels(), evaluate.Shift{})
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	s.load(`{record: total, expr: 'sum by (depot) (last_over_time(load[20s]))'}`)
 	for round := range 12 {
 		var text strings.Builder
 		for h := dark * (round / 6); h < 36; h++ {
@@ -54,6 +48,17 @@ func newSite(t *testing.T, more string, dark int) site {
 		s.Push(querytest.Series(t, s.Now(), 0, text.String()+more)...)
 	}
 	return s
+}
+
+// load replaces its rules.
+func (s site) load(rules string) {
+	file, err := rule.Parse([]byte(`groups: [{name: g, rules: [` + rules + `]}]`))
+	if err == nil {
+		_, err = ruler.Simulate(s.t.Context(), ruler.Config{Engine: s.Engine, Options: query.Defaults()}, map[string]rule.File{"f": file}, labels.EmptyLabels(), evaluate.Shift{})
+	}
+	if err != nil {
+		s.t.Fatal(err)
+	}
 }
 
 // results is how many a query has.
@@ -205,6 +210,65 @@ func TestTheWaysOutHaveTheClustersOwnSeries(t *testing.T) {
 		asked, scraped, read := s.results(metric), s.federated(metric), len(s.read("min_coverage=0", metric, named(metric)))
 		if asked == 0 || scraped != asked || read != asked {
 			t.Errorf("%s has %d series in a query, %d in a scrape and %d in a read", metric, asked, scraped, read)
+		}
+	}
+}
+
+// North sends the rule's inputs too, so its result surely is a copy. The edge's only may be one.
+func TestNoSelectorOfAnyNameHasACopyBesideItsRulesResult(t *testing.T) {
+	s := newSite(t, "total{depot='d0',site='north'} 30\ntotal{depot='d0',site='edge'} 777", 0)
+	page, err := s.federate(`{depot=~".+"}`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for way, n := range map[string]int{
+		"a query": s.results(`{depot=~".+"}`) - 36, "/federate": strings.Count(page, "\ntotal{"), "remote read": len(s.read("", "total", anyName)),
+	} {
+		if n != 13 {
+			t.Errorf("%s has %d totals of 12 depots and an edge", way, n)
+		}
+	}
+	if gaps := s.gaps(`{__name__!=""}`, s.Now()); !strings.Contains(gaps, `"gaps":[],"copies":1`) {
+		t.Errorf("an export of everything is told %s", gaps)
+	}
+}
+
+func TestAWayOutHasSentAlertsOrSaysThatItLacksThem(t *testing.T) {
+	s := newSite(t, "ALERTS{alertname='Busy',instance='far',site='edge'} 1\nALERTS{alertname='Other',instance='far',site='edge'} 1", 0)
+	s.load(`{alert: Busy, expr: load > 99}`)
+	for match, matcher := range map[string]*prompb.LabelMatcher{`ALERTS`: named("ALERTS"), `{__name__!=""}`: anyName, `{site="edge"}`: {Name: "site", Value: "edge"}} {
+		reply, certificate, err := readFrom(t, s.Rig, "", &prompb.Query{EndTimestampMs: s.Now(), Matchers: []*prompb.LabelMatcher{matcher}})
+		if err != nil || !strings.Contains(reply.String(), "Other") {
+			t.Fatalf("%s lacks an alert that only the edge has: %v", match, err)
+		}
+		page, err := s.federate(match)
+		if err != nil {
+			t.Fatal(err)
+		}
+		gaps := s.gaps(match, s.Now())
+		for way, says := range map[string]bool{
+			"remote read": strings.Contains(certificate, "left out"), "/federate": strings.Contains(page, "vouch_federate_clean 0"),
+			"an export": strings.Contains(gaps, "Busy") && !strings.Contains(gaps, "Other"),
+		} {
+			if !says {
+				t.Errorf("%s of %s leaves out the edge's alert in silence", way, match)
+			}
+		}
+		if gaps := s.gaps(match, querytest.Epoch); !strings.Contains(gaps, `"gaps":[]`) {
+			t.Errorf("before anything was sent, %s has %s", match, gaps)
+		}
+	}
+	if page, err := s.federate(`{site="north"}`); err != nil || !strings.Contains(page, "vouch_federate_clean 1") {
+		t.Errorf("a site that has sent no alert is not clean: %v", err)
+	}
+}
+
+func TestFederationTakesASelectorThatMatchesEverything(t *testing.T) {
+	s := newSite(t, "bare{instance='h0'} 1", 0)
+	for _, match := range []string{`{depot=~".*"}`, `{depot!="none"}`, `{}`} {
+		page, err := s.federate(match)
+		if err != nil || strings.Count(page, "\nload{") != 36 || strings.Count(page, "\ntotal{") != 12 || !strings.Contains(page, "\nbare{") {
+			t.Errorf("%s: %v\n%s", match, err, page)
 		}
 	}
 }

@@ -9,7 +9,7 @@
 **Fix.** A selector that takes any name leaves out nothing, as in a query. For any other, `Selection.survey` lists the series that are cut. They are gaps, so an export names them and fails, and they fail the check `complete` in remote read's header.
 The same goes for what was sent under a `vouch_` name. `/federate` has a query's warnings already.
 
-**Cost.** [A selector that takes any name has true copies again](../../open/any-name-has-a-copy-too.md). What was sent under a selected recorded name is read once more, which was not timed. A Prometheus does not read the header.
+**Cost.** [A selector that takes any name has true copies again](any-name-has-a-copy-too.md). What was sent under a selected recorded name is read once more, which was not timed. A Prometheus does not read the header.
 
 **Not chosen.** Cutting only the sure copies, whose sender sends the inputs too. That goes by the newest rosters, so one cut could give two replies.
 

@@ -6,7 +6,7 @@
 
 **Cause.** These read through `recording/select.go`, which keeps copies on purpose, since an export has no warnings.
 
-**Fix.** `recording/wayout.go` cuts from a possible copy the samples at which an instant selector on its name would leave it out, and ends it with a stale marker where a result begins. For a selector that takes any name it [lost samples](an-edges-results-left-no-trace.md), so that part is [open again](../../open/any-name-has-a-copy-too.md).
+**Fix.** `recording/wayout.go` cuts from a possible copy the samples at which an instant selector on its name would leave it out, and ends it with a stale marker where a result begins. For a selector that takes any name it [lost samples](an-edges-results-left-no-trace.md), so that part is [open again](any-name-has-a-copy-too.md).
 `__sent__=""` still gives all that was sent.
 
 **Cost.** It was not timed.
