@@ -22,7 +22,8 @@ func compareCommand() *cobra.Command {
 		Use: "compare --prometheus URL FILE...", Args: arguments(1, -1),
 		Short: "Run dashboards and rule files against a Prometheus and Vouch, and list what differs",
 		Long: `Compare lists each panel, rule and alert episode as the same, different or withheld. It fails if one is
-different, or gets no answer. It ignores external labels, and allows a summary its declared error.
+different, gets no answer or is withheld whole, and if nothing has a result. It ignores external labels,
+and allows a summary its declared error.
 
 It loads nothing and pages nobody: episodes are replayed from each side's answers to the rule's expression.
 Where Vouch withholds those, a loaded rule decides by its policy for missing hosts, which is not replayed.`,
@@ -80,12 +81,7 @@ Where Vouch withholds those, a loaded rule decides by its policy for missing hos
 		if err := show(cmd, r, report, render.Comparison); err != nil {
 			return err
 		}
-		if report.Counts[compare.Different] > 0 {
-			return errors.New("some panels or rules differ")
-		} else if report.Counts[compare.Failed] > 0 {
-			return errors.New("some panels or rules could not be compared")
-		}
-		return nil
+		return report.Err()
 	}
 	return cmd
 }

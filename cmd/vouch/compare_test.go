@@ -23,7 +23,6 @@ import (
 	"vouch/internal/ruler/rule"
 	"vouch/internal/wire/apiv1"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // A compared is two rigs, of which one stands for a Prometheus.
@@ -41,6 +40,17 @@ func (c compared) live(ofPrometheus, ofVouch string) {
 	for r, text := range map[*querytest.Rig]string{c.prometheus: ofPrometheus, c.vouch: ofVouch} {
 		r.Advance(time.Minute)
 		r.Push(querytest.Series(c.t, r.Now(), 0, text)...)
+	}
+}
+
+// loadTotal gives Vouch the rule that both say they have.
+func (c compared) loadTotal() {
+	file, err := rule.Parse([]byte(`groups: [{name: g, interval: 1m, rules: [{record: total, expr: sum(depth)}]}]`))
+	if err == nil {
+		_, err = ruler.Simulate(c.t.Context(), ruler.Config{Engine: c.vouch.Engine, Options: query.Defaults()}, map[string]rule.File{"f": file}, labels.EmptyLabels(), evaluate.Shift{})
+	}
+	if err != nil {
+		c.t.Fatal(err)
 	}
 }
 
@@ -97,19 +107,30 @@ func TestCompareFailsIfItCouldCompareNothing(t *testing.T) {
 	if !strings.Contains(out, "0 the same, 0 different, 1 withheld") {
 		t.Fatal(out, err)
 	}
-	testkit.KnownIssue(t, "compare-passes-a-broken-move", testkit.SymptomIf(err == nil, "it succeeds, with all withheld"))
+	if err == nil {
+		t.Error("it succeeds, with all withheld")
+	}
+	if out, err := c.run(`record: all, expr: 'sum(count_over_time(depth[1m]))'`, "--range", "10m"); err != nil {
+		t.Errorf("with the same results before the withheld ones: %v\n%s", err, out)
+	}
+}
+
+func TestCompareLooksAtTheSamplesOfAQuietAlert(t *testing.T) {
+	c := newCompared(t)
+	for range 5 {
+		c.live("depth{instance='a'} 1\ndropped{instance='a'} 1", "depth{instance='a'} 1")
+	}
+	for metric, want := range map[string]string{"depth": "<nil>", "dropped": "differ", "mistyped": "nothing was compared"} {
+		if out, err := c.run(`alert: Deep, expr: `+metric+` > 100`, "--range", "2m"); !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("%s: %v, want %s\n%s", metric, err, want, out)
+		}
+	}
 }
 
 // Vouch alone has a stray host for two minutes, and its alert fires.
 func TestCompareFailsForAPageOfVouchAlone(t *testing.T) {
 	c := newCompared(t)
-	file, err := rule.Parse([]byte(`groups: [{name: g, interval: 1m, rules: [{record: total, expr: sum(depth)}]}]`))
-	if err == nil {
-		_, err = ruler.Simulate(t.Context(), ruler.Config{Engine: c.vouch.Engine, Options: query.Defaults()}, map[string]rule.File{"f": file}, labels.EmptyLabels(), evaluate.Shift{})
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
+	c.loadTotal()
 	const both = "depth{instance='a'} 10\ntotal 10\n"
 	for minute := 1; minute <= 13; minute++ {
 		c.live(both, both+map[int]string{8: "depth{instance='stray'} 500", 9: "depth{instance='stray'} 500", 10: "depth{instance='stray'} stale"}[minute])
@@ -118,11 +139,24 @@ func TestCompareFailsForAPageOfVouchAlone(t *testing.T) {
 	if out, err := c.run(alert, "--range", "10m"); err == nil || !strings.Contains(err.Error(), "differ") {
 		t.Fatal(out, err)
 	}
-	out, err := c.run(alert)
-	if err != nil && !strings.Contains(err.Error(), "differ") {
-		t.Fatal(out, err)
+	if out, err := c.run(alert); err == nil || !strings.Contains(out, `DIFFERENT  alert "Deep"`) {
+		t.Errorf("over a day: %v\n%s", err, out)
 	}
-	testkit.KnownIssue(t, "compare-passes-a-broken-move", testkit.SymptomIf(err == nil, "over a day it finds no difference"))
+}
+
+// Prometheus has recorded its results at other moments, and the samples are the same.
+func TestCompareExcusesTheMomentsOfRecording(t *testing.T) {
+	c := newCompared(t)
+	c.loadTotal()
+	for minute := range 13 {
+		both := fmt.Sprintf("depth{instance='a'} %d\ntotal %d.5", minute, minute)
+		c.live(both, both)
+	}
+	for _, expr := range []string{"2 * total", "sum_over_time(total[3m])", "total offset 2m"} {
+		if out, err := c.run(`record: r, expr: '`+expr+`'`, "--range", "6m"); err != nil || !strings.Contains(out, "at moments of its own") {
+			t.Errorf("%s: %v\n%s", expr, err, out)
+		}
+	}
 }
 
 // A pair begins to send at minute 10, and b's scrapes are shown. The history of a is then imported.
@@ -157,9 +191,7 @@ func TestCompareWithASenderPassesWhereItsImportEnds(t *testing.T) {
 	if out, err := c.run(recent, "--sender", "a", "--range", "4m"); err != nil {
 		t.Fatal(out, err)
 	}
-	out, err := c.run(recent, "--sender", "a", "--range", "12m")
-	if err != nil && !strings.Contains(err.Error(), "differ") {
-		t.Fatal(out, err)
+	if out, err := c.run(recent, "--sender", "a", "--range", "12m"); err != nil {
+		t.Error(out, err)
 	}
-	testkit.KnownIssue(t, "compare-fails-where-an-import-ends", err)
 }

@@ -32,6 +32,7 @@ type question struct {
 type outcome struct {
 	end        model.Time // the time of an instant query may have moved back
 	points     int
+	compared   bool // not all is withheld, at some step
 	prometheus model.Matrix
 	series     map[string]model.Metric // of both sides, by their names in points
 	differing  []point
@@ -124,6 +125,9 @@ func (c *Comparison) judge(q question, g grid, theirs model.Matrix, ours *client
 		o.withheld = append(o.withheld, withholding{from: watermark + 1, to: g.end})
 		o.notes = append(o.notes, "Vouch has left off the steps after its watermark.")
 	}
+	for t := g.start; t <= g.end && !o.compared; t = t.Add(max(g.step, time.Millisecond)) {
+		o.compared = !o.withholds(nil, t)
+	}
 	c.makeBare(theirs, o.series)
 	c.makeBare(ours.Data.Series, o.series)
 
@@ -168,7 +172,7 @@ func ranks(query string) (found bool) {
 func (c *Comparison) bare(series model.Metric) model.Metric {
 	series = series.Clone()
 	for name, value := range c.added {
-		if series[name] == value {
+		if series[name] == value || name == engine.SenderLabel && series[name] == value+engine.WithImport {
 			delete(series, name)
 		}
 	}

@@ -7,6 +7,7 @@ package compare
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -54,13 +55,30 @@ type Report struct {
 	Notes   []string        `json:"notes,omitempty"`
 }
 
+// Err is nil only if something was compared, and all that was is the same.
+func (r Report) Err() error {
+	switch {
+	case r.Counts[Different] > 0:
+		return errors.New("some panels or rules differ")
+	case r.Counts[Failed] > 0:
+		return errors.New("some panels or rules could not be compared")
+	case slices.ContainsFunc(r.Items, func(it *Item) bool { return !it.Compared }):
+		return errors.New("some panels or rules could not be compared, since Vouch withholds them whole; `vouch status` says which hosts are missing")
+	case !slices.ContainsFunc(r.Items, func(it *Item) bool { return it.Points > 0 }):
+		return errors.New("nothing was compared, since neither side has any result; check the files, --time and --match")
+	}
+	return nil
+}
+
 // An Item is a panel or a rule.
 type Item struct {
-	Kind        string       `json:"kind"` // "panel", "record" or "alert"
-	File        string       `json:"file"`
-	Name        string       `json:"name"`
-	Verdict     Verdict      `json:"verdict"`
-	Points      int          `json:"points"` // that either side has
+	Kind    string  `json:"kind"` // "panel", "record" or "alert"
+	File    string  `json:"file"`
+	Name    string  `json:"name"`
+	Verdict Verdict `json:"verdict"`
+	Points  int     `json:"points"` // that either side has
+	// Compared is false if Vouch has withheld all of it, at every step.
+	Compared    bool         `json:"compared"`
 	Differences []Difference `json:"differences,omitempty"`
 	Episodes    []Episode    `json:"episodes,omitempty"`
 	Notes       []string     `json:"notes,omitempty"`
@@ -96,7 +114,8 @@ type Comparison struct {
 	Sender     string            // that Prometheus's name, if it is one of a pair
 
 	recordedByBoth map[string]bool
-	added          model.LabelSet // the labels that series have only in Vouch
+	loaded         map[string][]loadedRule // by name
+	added          model.LabelSet          // the labels that series have only in Vouch
 	checks         []check
 	report         Report
 }
@@ -203,6 +222,7 @@ func (c *Comparison) values(ctx context.Context, it *Item, expr string, g grid) 
 // take notes all of an outcome but its differences.
 func (it *Item) take(o *outcome) {
 	it.Points += o.points
+	it.Compared = it.Compared || o.compared
 	it.note(o.notes...)
 	if len(o.withheld) > 0 {
 		it.Verdict = worse(it.Verdict, Withheld)
@@ -213,6 +233,18 @@ func (it *Item) take(o *outcome) {
 type grid struct {
 	start, end model.Time
 	step       time.Duration
+}
+
+// stepsAtOnce keeps a replay's queries about as large as a panel's.
+const stepsAtOnce = 1000
+
+// pieces yields a range in parts of so many steps.
+func (g grid) pieces(yield func(grid) bool) {
+	for start := g.start; start <= g.end; start = start.Add(stepsAtOnce * g.step) {
+		if !yield(grid{start, min(g.end, start.Add((stepsAtOnce-1)*g.step)), g.step}) {
+			return
+		}
+	}
 }
 
 // gridTo puts a range on the multiples of its step, as Grafana and rules do. With no span it is an instant.

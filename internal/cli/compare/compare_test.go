@@ -73,10 +73,10 @@ func TestOnlyAgreementSettlesADifference(t *testing.T) {
 	at := func(time model.Time) point { return point{Series: "{}", Time: time} }
 	o := &outcome{differing: []point{at(1), at(2), at(3)}}
 	all := func(point) bool { return true }
-	if agreed := o.settle(&outcome{end: 1}, all); agreed != nil {
+	if agreed := o.settle(&outcome{end: 1}, all, func(point) bool { return false }); agreed != nil {
 		t.Errorf("an answer about another time settles %v", agreed)
 	}
-	o.settle(&outcome{differing: []point{at(1), at(4)}, withheld: []withholding{{from: 2, to: 2}}}, all)
+	o.settle(&outcome{differing: []point{at(1), at(4)}, withheld: []withholding{{from: 2, to: 2}}}, all, func(point) bool { return false })
 	if want := []point{at(1), at(2)}; !slices.Equal(o.differing, want) {
 		t.Errorf("%v still differ, want %v", o.differing, want)
 	}

@@ -3,18 +3,19 @@ package compare
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/promql/parser"
 
+	"vouch/internal/promql/engine"
+	"vouch/internal/query/ownseries"
 	"vouch/internal/query/verify"
 	"vouch/internal/ruler/rule"
 )
-
-// stepsAtOnce keeps a replay's queries about as large as a panel's.
-const stepsAtOnce = 1000
 
 // An Episode is a time for which an alert would have fired on either side.
 type Episode struct {
@@ -50,8 +51,8 @@ func (c *Comparison) alert(ctx context.Context, it *Item, r rule.Spec, interval 
 		return conditions[name]
 	}
 	whole := gridTo(c.End, c.RuleRange+time.Duration(r.For)*time.Millisecond, interval)
-	for start := whole.start; start <= whole.end; start = start.Add(stepsAtOnce * interval) {
-		o, err := c.measure(ctx, r.Expr, grid{start, min(whole.end, start.Add((stepsAtOnce-1)*interval)), interval}, flips)
+	for piece := range whole.pieces {
+		o, err := c.measure(ctx, r.Expr, piece, flips)
 		if err != nil {
 			return err
 		}
@@ -79,6 +80,27 @@ func (c *Comparison) alert(ctx context.Context, it *Item, r rule.Spec, interval 
 			e.Series = name
 			it.Episodes = append(it.Episodes, e)
 			it.Verdict = worse(it.Verdict, e.Verdict)
+		}
+	}
+	if it.Points == 0 && it.Compared {
+		return c.inputs(ctx, it, r.Expr)
+	}
+	return nil
+}
+
+// inputs compares whether each side has anything for the selectors of an alert that is quiet on both. Without its samples, any alert is.
+func (c *Comparison) inputs(ctx context.Context, it *Item, query string) error {
+	expr, err := engine.Parse(query)
+	if err != nil {
+		return err
+	}
+	for _, matchers := range parser.ExtractSelectors(expr) {
+		if ownseries.SeesBuiltin(matchers) {
+			continue
+		}
+		present := fmt.Sprintf("group(%s)", engine.Print(&parser.VectorSelector{LabelMatchers: matchers}))
+		if err := c.values(ctx, it, present, grid{start: c.End, end: c.End}); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -14,7 +14,6 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/ownseries"
 	"vouch/internal/ruler/rule"
-	"vouch/internal/wire/apiv1"
 )
 
 // Two healthy systems with the same samples can differ by the luck of timing, in three ways:
@@ -40,19 +39,15 @@ func (r recordings) add(name, query string, own model.LabelSet) {
 
 // addRulesBehind adds the loaded recording rules whose names are read, unless a file has brought them. A reader of such
 // a name may be compared on what Prometheus has recorded, which says nothing of what Vouch computes the name from.
-func (c *Comparison) addRulesBehind(loaded []apiv1.RuleGroup) {
+func (c *Comparison) addRulesBehind() {
 	covered := map[string]bool{}
 	for _, k := range c.checks {
 		covered[k.item.Name] = covered[k.item.Name] || k.item.Kind == "record"
 	}
 	add := func(name string) {
 		covered[name] = true
-		for _, g := range loaded {
-			for _, r := range g.Rules {
-				if r.Alerting == nil && r.Name == name {
-					c.addRule("loaded as "+g.File, rule.Spec{Name: name, Records: true, Expr: r.Query}, time.Duration(g.Interval*float64(time.Second)))
-				}
-			}
+		for _, r := range c.loaded[name] {
+			c.addRule("loaded as "+r.file, rule.Spec{Name: name, Records: true, Expr: r.expr}, r.interval)
 		}
 	}
 	for i := 0; i < len(c.checks); i++ { // The list grows.
@@ -74,12 +69,14 @@ func (c *Comparison) Prepare(ctx context.Context) error {
 		return err
 	}
 	ours := recordings{}
+	c.loaded = map[string][]loadedRule{}
 	for _, g := range groups {
 		for _, r := range g.Rules {
 			if r.Alerting == nil {
 				own := model.LabelSet{}
 				r.Labels.Range(func(l labels.Label) { own[model.LabelName(l.Name)] = model.LabelValue(l.Value) })
 				ours.add(r.Name, r.Query, own)
+				c.loaded[r.Name] = append(c.loaded[r.Name], loadedRule{g.File, r.Query, time.Duration(g.Interval * float64(time.Second))})
 			}
 		}
 	}
@@ -91,7 +88,7 @@ func (c *Comparison) Prepare(ctx context.Context) error {
 			c.report.Notes = append(c.report.Notes, fmt.Sprintf("Prometheus and Vouch have loaded different rules for %s.", name))
 		}
 	}
-	c.addRulesBehind(groups)
+	c.addRulesBehind()
 
 	c.added = c.Prometheus.external.Clone()
 	for _, m := range c.Match {
@@ -157,6 +154,14 @@ func (c *Comparison) levellers() []leveller {
 	if c.Sender != "" {
 		all = append(all, leveller{"on the samples of the sender " + c.Sender, func(q *question) {
 			q.ofVouch = narrowed(q.ofVouch, anyMetric, labels.MustNewMatcher(labels.MatchEqual, engine.SenderLabel, c.Sender))
+		}}, leveller{"on the samples of the sender " + c.Sender + ", with the import as its history", func(q *question) {
+			q.ofVouch = rewritten(q.ofVouch, func(node parser.Node) bool {
+				s, ok := node.(*parser.VectorSelector)
+				if ok {
+					s.LabelMatchers = append(engine.AnySender(s.LabelMatchers), labels.MustNewMatcher(labels.MatchEqual, engine.SenderLabel, c.Sender+engine.WithImport))
+				}
+				return ok
+			})
 		}})
 	}
 	return all
@@ -177,8 +182,8 @@ func openWindows(q *question) {
 	q.tolerance += slack
 }
 
-// measure compares a query, as far as its points matter.
-func (c *Comparison) measure(ctx context.Context, expr string, g grid, matters func(point) bool) (*outcome, error) {
+// measure compares a query, as far as its points matter. within is as for differsBehind.
+func (c *Comparison) measure(ctx context.Context, expr string, g grid, matters func(point) bool, within ...string) (*outcome, error) {
 	q := question{expr, narrowed(expr, anyMetric, c.Match...), c.Tolerance}
 	o, err := c.ask(ctx, q, g)
 	if err != nil {
@@ -186,6 +191,7 @@ func (c *Comparison) measure(ctx context.Context, expr string, g grid, matters f
 	}
 	o.differing = slices.DeleteFunc(o.differing, func(p point) bool { return !matters(p) })
 	g.start, g.end = min(g.start, o.end), o.end
+	var isReal func(point) bool
 	for _, l := range c.levellers() {
 		before := q
 		l.level(&q)
@@ -193,9 +199,12 @@ func (c *Comparison) measure(ctx context.Context, expr string, g grid, matters f
 			continue
 		}
 		again, err := c.ask(ctx, q, g)
+		if err == nil && isReal == nil {
+			isReal, err = c.differsBehind(ctx, expr, g, o.differing, within)
+		}
 		if err != nil {
 			o.notes = append(o.notes, err.Error())
-		} else if agreed := o.settle(again, matters); len(agreed) > 0 {
+		} else if agreed := o.settle(again, matters, isReal); len(agreed) > 0 {
 			p := agreed[0]
 			o.notes = append(o.notes, fmt.Sprintf("Some points agree only %s. Otherwise %s is %s in Prometheus and %s in Vouch, for example.", l.when, p.Series, p.Exact, p.Summary))
 		}
@@ -204,7 +213,7 @@ func (c *Comparison) measure(ctx context.Context, expr string, g grid, matters f
 }
 
 // settle takes out the differences on which a second outcome agrees, and returns them. What that withholds proves nothing.
-func (o *outcome) settle(again *outcome, matters func(point) bool) (agreed []point) {
+func (o *outcome) settle(again *outcome, matters, isReal func(point) bool) (agreed []point) {
 	if again.end != o.end {
 		return nil
 	}
@@ -217,7 +226,7 @@ func (o *outcome) settle(again *outcome, matters func(point) bool) (agreed []poi
 		differs[place{p.Series, p.Time}] = matters(p)
 	}
 	o.differing = slices.DeleteFunc(o.differing, func(p point) bool {
-		agrees := !differs[place{p.Series, p.Time}] && !again.withholds(o.series[p.Series], p.Time)
+		agrees := !differs[place{p.Series, p.Time}] && !again.withholds(o.series[p.Series], p.Time) && !isReal(p)
 		if agrees {
 			agreed = append(agreed, p)
 		}

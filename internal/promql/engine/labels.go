@@ -54,6 +54,9 @@ func SelectsSentOnly(selector []*labels.Matcher) bool {
 // SenderLabel is a label that no sender may use. A selector on it sees each sender's own samples, under that sender's name.
 const SenderLabel = "__sender__"
 
+// WithImport follows a sender's name in an equality on SenderLabel, to have what was imported in the same series.
+const WithImport = "+import"
+
 // SelectsSenders reports whether a selector does. One that only asks for the label to be empty sees the ordinary series.
 func SelectsSenders(selector []*labels.Matcher) bool {
 	return slices.ContainsFunc(selector, func(m *labels.Matcher) bool {

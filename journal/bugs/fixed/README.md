@@ -540,6 +540,8 @@
 - [`vouch rules apply` from another checkout loaded files of one base name a second time](operating/apply-loaded-namesakes-twice.md)
 - [Changes, templates and peers' reads were parsed outside the budget](operating/changes-were-parsed-outside-the-budget.md)
 - [Some checks could not fail in CI, and others had been loosened](operating/checks-that-could-not-fail.md)
+- [`vouch compare --sender` failed a sound move where the import ends](operating/compare-fails-where-an-import-ends.md)
+- [`vouch compare` passed what it had not compared](operating/compare-passes-a-broken-move.md)
 - [The documented recovery from two dead machines never ended](operating/dead-machines-never-replaced.md)
 - [`vouch rules delete` said "Deleted" for a name that no file had](operating/deleted-a-rule-file-that-was-not-there.md)
 - [An export of empty resources held a gateway's decoder](operating/empty-resources-held-a-decoder.md)

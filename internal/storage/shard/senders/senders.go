@@ -107,7 +107,7 @@ func (q *querier) selectSent(ctx context.Context, hints *storage.SelectHints, se
 	kept := q.hidden.Select(ctx, false, times, append(slices.Clip(rest), hidden)...)
 	for kept.Next() {
 		if s := found.of(kept.At().Labels(), kept.At().Labels().Get(engine.SenderLabel)); s != nil {
-			s.hidden = kept.At()
+			s.hidden = append(s.hidden, kept.At())
 		}
 	}
 	shown := q.published.Select(ctx, false, times, onlyPublished(rest)...)

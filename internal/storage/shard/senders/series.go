@@ -3,6 +3,7 @@ package senders
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -25,6 +26,11 @@ type gathering struct {
 // of returns a sender's series, or nil if that sender is not wanted.
 func (g *gathering) of(series labels.Labels, stored string) *sentSeries {
 	name := g.register.SenderName(stored)
+	for _, m := range g.wanted {
+		if own, joins := strings.CutSuffix(m.Value, engine.WithImport); joins && m.Type == labels.MatchEqual && (name == own || name == "import") {
+			name = m.Value
+		}
+	}
 	if name == "" || slices.ContainsFunc(g.wanted, func(m *labels.Matcher) bool { return !m.Matches(name) }) {
 		return nil
 	}
@@ -66,17 +72,18 @@ func (g *gathering) divide(series storage.Series, span batch.Span) error {
 
 // A sentSeries is what one sender has sent of a series.
 type sentSeries struct {
-	labels            labels.Labels
-	hidden, published storage.Series // either may be nil
-	spans             []batch.Span   // of the published one that are the sender's, in order
+	labels    labels.Labels
+	hidden    []storage.Series
+	published storage.Series // or nil
+	spans     []batch.Span   // of the published one that are the sender's, in order
 }
 
 func (s *sentSeries) Labels() labels.Labels { return s.labels }
 
 func (s *sentSeries) Iterator(reuse chunkenc.Iterator) chunkenc.Iterator {
 	var parts []chunkenc.Iterator
-	if s.hidden != nil {
-		parts = append(parts, &spanIterator{Iterator: s.hidden.Iterator(nil), spans: []batch.Span{{From: batch.Never, To: batch.Forever}}})
+	for _, hidden := range s.hidden {
+		parts = append(parts, &spanIterator{Iterator: hidden.Iterator(nil), spans: []batch.Span{{From: batch.Never, To: batch.Forever}}})
 	}
 	if s.published != nil {
 		parts = append(parts, &spanIterator{Iterator: s.published.Iterator(nil), spans: s.spans})
