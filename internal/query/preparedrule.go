@@ -27,6 +27,7 @@ const (
 // A preparedRule is all that is worth keeping about a recording rule from one request to the next.
 type preparedRule struct {
 	plain        func() (*Prepared, error) // nil if its query has to be bound
+	sent         func() (*Prepared, error) // selects what has been sent under its name
 	query, steps atomic.Pointer[Prepared]
 }
 
@@ -34,7 +35,7 @@ func (e *Engine) preparedOf(r *rulebook.Rule) *preparedRule {
 	if p, known := r.Prepared.Load().(*preparedRule); known {
 		return p
 	}
-	p := new(preparedRule)
+	p := &preparedRule{sent: sync.OnceValues(func() (*Prepared, error) { return e.prepareRecurring(rulebook.Selector(sentUnder(r))) })}
 	if r.Query != nil && !r.Query.ReadsRules() && ownseries.AlertsByPatterns(r.Query.Expr, false) == nil {
 		p.plain = sync.OnceValues(func() (*Prepared, error) { return e.prepareRecurring(engine.Print(r.Query.Expr)) })
 	}

@@ -19,6 +19,7 @@ import (
 	"vouch/internal/sched/exact"
 	"vouch/internal/sched/meter"
 	"vouch/internal/storage/rawstore"
+	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/refusal"
 )
@@ -93,12 +94,23 @@ func (s *ruleSource) Revised(r *rulebook.Rule, after []uint64) (added int64, del
 	} else if err != nil {
 		return added, deleted // It fails whatever the samples.
 	}
-	shards := s.outer.shards
-	for i, scope := range q.Scopes(len(shards)) {
-		if q.need.Includes(i, len(shards)) {
-			gone := shards[i].Roster().Deleted(q.selectors, after[i])
-			deleted = batch.Span{From: min(deleted.From, gone.From), To: max(deleted.To, gone.To)}
-			added = min(added, shards[i].Roster().FirstEverAdded(scope, after[i]))
+	follow := func(q *Prepared, ahead int64) {
+		shards := s.outer.shards
+		for i, scope := range q.Scopes(len(shards)) {
+			if q.need.Includes(i, len(shards)) && shards[i] != shard.Omitted {
+				if gone := shards[i].Roster().Deleted(q.selectors, after[i]); gone.From < gone.To {
+					deleted = batch.Span{From: min(deleted.From, max(gone.From, batch.Never+ahead)-ahead), To: max(deleted.To, gone.To)}
+				}
+				if first := shards[i].Roster().FirstEverAdded(scope, after[i]); first != rosterview.Unrevised {
+					added = min(added, max(first, batch.Never+ahead)-ahead)
+				}
+			}
+		}
+	}
+	follow(q, r.Query.ImportLead)
+	if r.LooksBack() { // Its imported results may stand, from the step before them.
+		if sent, err := s.outer.preparedOf(r).sent(); err == nil {
+			follow(sent, r.Interval)
 		}
 	}
 	return added, deleted
@@ -174,15 +186,23 @@ func (s *ruleSource) Evaluate(ctx context.Context, r *rulebook.Rule, g engine.Gr
 		s.note(a)
 		return nil
 	})
-	switch {
-	case isOverLimit(err) && g.Len() == 1 && s.session.Pinning != nil: // A larger server may have the room.
-		return nil, refusal.New(refusal.Overloaded, "a step of the recording rule %s is too large: %v", r.Name, err).ForGood()
-	case isOverLimit(err):
-		return nil, recording.FailOverLimit(err)
-	case isOfExpression(ctx, err):
-		return nil, recording.Fail(err)
+	if err != nil {
+		return nil, s.failure(ctx, r, g.Len() == 1, err)
 	}
-	return result, err
+	return result, nil
+}
+
+// failure makes a recording.Failure of an error of work for a rule's steps, if asking again cannot mend it.
+func (s *ruleSource) failure(ctx context.Context, r *rulebook.Rule, isOneStep bool, err error) error {
+	switch {
+	case isOverLimit(err) && isOneStep && s.session.Pinning != nil: // A larger server may have the room.
+		return refusal.New(refusal.Overloaded, "a step of the recording rule %s is too large: %v", r.Name, err).ForGood()
+	case isOverLimit(err):
+		return recording.FailOverLimit(err)
+	case isOfExpression(ctx, err):
+		return recording.Fail(err)
+	}
+	return err
 }
 
 // isOverLimit reports whether work has failed for want of memory or time, which says nothing of a rule's results.

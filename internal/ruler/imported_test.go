@@ -7,7 +7,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/querytest"
-	"vouch/tools/testkit"
+	"vouch/internal/wire/batch"
 )
 
 // The import has 100 minutes of samples, and of the results of a rule whose window is an hour. Those are 1000 where the window is full.
@@ -23,7 +23,6 @@ func TestImportedResultsStandWhereTheSamplesDoNotFillTheWindow(t *testing.T) {
 		}
 		rig.Import(results...)
 		d.load("rules", `groups: [{name: g, interval: 1m, rules: [{record: r, expr: 'sum by (depot) (count_over_time(x[1h]))'}, {record: twice, expr: 2 * sum(r)}]}]`)
-		var symptom error
 		for expr, want := range map[string]func(minute int64) float64{
 			`sum(r{depot="a"})`:                     func(int64) float64 { return 60 },
 			`sum(max_over_time(r{depot="a"}[10m]))`: func(int64) float64 { return 60 },
@@ -38,12 +37,11 @@ func TestImportedResultsStandWhereTheSamplesDoNotFillTheWindow(t *testing.T) {
 			}
 			for i, p := range all[0].Floats {
 				if alone := values(must(d.Ask(expr, querytest.At(p.T)))); p.F != want(int64(i+1)) || len(alone) != 1 || alone[0] != p.F {
-					symptom = fmt.Errorf("%s%s at minute %d is %v, and %v by itself", expr, mark, i+1, p.F, alone)
+					t.Errorf("%s%s at minute %d is %v, and %v by itself", expr, mark, i+1, p.F, alone)
 					break
 				}
 			}
 		}
-		testkit.KnownIssue(t, "a-rule-replaces-imported-results", symptom)
 	}
 }
 
@@ -77,11 +75,9 @@ func TestImportedResultsStandForASiteWithAShorterImport(t *testing.T) {
 	d.Push(querytest.Series(t, epoch+70*archiveMinute, time.Minute, `x{instance="b",depot="b"} 1x30`)...)
 	rig.Import(querytest.Series(t, epoch+70*archiveMinute+7000, time.Minute, `r{depot="b"} 60x27 stale`)...)
 	d.load("rules", hourlyRules)
-	var symptom error
 	if got := valueAt(d, `r{depot="b"}`, 80); got != 60 {
-		symptom = fmt.Errorf("60 was imported, and the answer is %v", got)
+		t.Errorf("60 was imported, and the answer is %v", got)
 	}
-	testkit.KnownIssue(t, "a-rule-replaces-imported-results", symptom)
 }
 
 func TestAnImportDoesNotDoubleARuleThatReadsAnother(t *testing.T) {
@@ -94,5 +90,69 @@ func TestAnImportDoesNotDoubleARuleThatReadsAnother(t *testing.T) {
 	points := engine.ToMatrix(must(d.Ask(`sum(twice)`, minutes(1, 95, time.Minute))).Value)[0].Floats
 	if last := points[len(points)-1]; last.F != 120 {
 		t.Errorf("a graph that begins with the import ends at %v", last.F)
+	}
+}
+
+// Each site has imported 100 minutes, and the rule counts 31 of its samples at minute 30.
+func TestImportedResultsStandOnlyForAllOfARulesInputs(t *testing.T) {
+	const north, south = `r{site="north"} 60x97 stale` + "\n", `r{site="south"} 50x97 stale` + "\n"
+	for _, c := range []struct {
+		expr, results string
+		want          float64
+	}{
+		{`sum(count_over_time(x[1h]))`, north + south, 110}, {`min(count_over_time(x[1h]))`, north + south, 50},
+		{`sum(count_over_time(x[1h]))`, north, 62}, {`avg(count_over_time(x[1h]))`, north + south, 31},
+		{`sum(count_over_time(x{site="north"}[1h]))`, north, 60},
+		{`sum(count_over_time(x[10m]))`, north + south, 20}, {`sum(x)`, north + south, 2},
+		{`sum(count_over_time(x[10m])) and on () vector(time() > bool ` + fmt.Sprint((epoch+25*archiveMinute)/1000) + `) > 0`, north + south, 20},
+	} {
+		rig := querytest.New(t, 2, epoch+100*archiveMinute)
+		d := deskOn(t, rig)
+		rig.Import(querytest.Series(t, epoch, time.Minute, `x{instance="a",site="north"} 1x100`+"\n"+`x{instance="b",site="south"} 1x100`+"\n"+c.results)...)
+		d.load("rules", `groups: [{name: g, interval: 1m, rules: [{record: r, expr: '`+c.expr+`'}]}]`)
+		if got := valueAt(d, `r`, 30); got != c.want {
+			t.Errorf("%s is %v beside %q, want %v", c.expr, got, c.results, c.want)
+		}
+	}
+}
+
+func TestARulesStepsFollowItsImportedResults(t *testing.T) {
+	rig := querytest.New(t, 2, epoch+100*archiveMinute)
+	d := deskOn(t, rig)
+	d.load("rules", hourlyRules)
+	want := func(when string, value float64) {
+		t.Helper()
+		d.Advance(time.Second)
+		if r, twice := valueAt(d, `r`, 30), valueAt(d, `twice`, 30); r != value || twice != 2*value {
+			t.Errorf("%s, the rules give %v and %v, want %v", when, r, twice, value)
+		}
+	}
+	rig.Import(querytest.Series(t, epoch, time.Minute, `x{instance="a",depot="a",site="north"} 1x100`)...)
+	want("before its results are imported", 31)
+	rig.Import(querytest.Series(t, epoch+30*archiveMinute+7000, time.Minute, `r{depot="a",site="north"} 60x67 stale`)...)
+	want("then", 60)
+	rig.Delete(`r`, batch.Span{From: epoch, To: d.Now()})
+	want("once they are deleted", 31)
+}
+
+// The roster then no longer knows who has sent them.
+func TestImportedResultsStandOnceTheirProducerHasLeft(t *testing.T) {
+	rig := querytest.New(t, 2, epoch+100*archiveMinute)
+	d := deskOn(t, rig)
+	rig.Import(querytest.Series(t, epoch, time.Minute, `x{instance="a",depot="a",site="north"} 1x97 stale
+		r{depot="a",site="north"} 60x97 stale`)...)
+	d.Jump(d.Now() + 72*60*archiveMinute)
+	d.Advance(40 * time.Minute)
+	d.MoveDays(d.Now() - 24*60*archiveMinute)
+	d.Advance(40 * time.Minute)
+	for h := range 8 { // They take the places of those that have left.
+		d.Push(querytest.Series(t, d.Now(), 0, fmt.Sprintf(`y{instance="new%d"} 1`, h))...)
+	}
+	if got := valueAt(d, `r{__sender__="unknown"}`, 30); got != 60 {
+		t.Fatalf("its producer has not left: %v", got)
+	}
+	d.load("rules", hourlyRules)
+	if got := valueAt(d, `r`, 30); got != 60 {
+		t.Errorf("60 was imported, and the answer is %v", got)
 	}
 }

@@ -267,40 +267,27 @@ func (v *View) sendsInputs(rd *read, name string, sends Sent, mark labels.Labels
 	return sendsSome
 }
 
-// A resultIndex has the results of some rules, by the names of their labels.
+// A resultIndex has the results of some rules. Only what is a team's can be a copy of that team's results.
 type resultIndex struct {
-	shapes  []*shape
+	shapes  []teamShape
 	lookups int
 }
 
-// A shape is the results that have the same names of labels. Only what is their team's can be a copy of one.
-type shape struct {
-	team    *team.Team
-	names   []string
-	results []*selected
-	values  map[string]map[string]*alike // for some of the names, the results by the labels that they have of those
-}
-
-// alike are results that have the same values in some labels.
-type alike struct {
-	results []*selected
-	sight   sight // nil until it is needed
+type teamShape struct {
+	team *team.Team
+	*shape[*selected]
 }
 
 func newResultIndex(results []*selected) *resultIndex {
 	index := &resultIndex{}
-	byNames := map[string]*shape{}
+	byTeam := map[string][]*selected{}
 	for _, result := range results {
-		names, owner := namesOf(result.Labels()), result.maker().Team()
-		key := strings.Join(names, "\xff")
-		if owner != nil {
-			key += "\xfe" + owner.Selector
+		byTeam[result.maker().Within] = append(byTeam[result.maker().Within], result)
+	}
+	for _, within := range slices.Sorted(maps.Keys(byTeam)) {
+		for _, s := range newLabelIndex(byTeam[within], (*selected).Labels).shapes {
+			index.shapes = append(index.shapes, teamShape{byTeam[within][0].maker().Team(), s})
 		}
-		if byNames[key] == nil {
-			byNames[key] = &shape{team: owner, names: names, values: map[string]map[string]*alike{}}
-			index.shapes = append(index.shapes, byNames[key])
-		}
-		byNames[key].results = append(byNames[key].results, result)
 	}
 	return index
 }
@@ -331,7 +318,7 @@ func (index *resultIndex) copies(rd *read, series labels.Labels) (mark labels.La
 		if found == nil {
 			continue
 		} else if found.sight == nil {
-			found.sight = rd.sightOfResults(found.results)
+			found.sight = rd.sightOfResults(found.all)
 		}
 		if originals == nil {
 			mark, originals = labels.NewBuilder(series.DropReserved(schema.IsMetadataLabel)).Del(s.names...).Labels(), found.sight
@@ -342,25 +329,12 @@ func (index *resultIndex) copies(rd *read, series labels.Labels) (mark labels.La
 	return mark, originals
 }
 
-// agreeing returns the results of a shape that have the same values as a series in all the labels that both have, or nil.
-func (index *resultIndex) agreeing(s *shape, series labels.Labels) *alike {
-	shared := slices.DeleteFunc(slices.Clone(s.names), func(name string) bool { return !series.Has(name) })
-	key := strings.Join(shared, "\xff")
-	if s.values[key] == nil {
-		if len(s.values) > 0 {
-			index.lookups++
-		}
-		byValues := map[string]*alike{}
-		for _, result := range s.results {
-			values := string(result.Labels().BytesWithLabels(nil, shared...))
-			if byValues[values] == nil {
-				byValues[values] = &alike{}
-			}
-			byValues[values].results = append(byValues[values].results, result)
-		}
-		s.values[key] = byValues
-	}
-	return s.values[key][string(series.BytesWithLabels(nil, shared...))]
+// agreeing counts the ways in which a shape has been looked up, beyond the first.
+func (index *resultIndex) agreeing(s teamShape, series labels.Labels) *alike[*selected] {
+	had := max(1, len(s.values))
+	found := s.agreeing(series)
+	index.lookups += len(s.values) - had
+	return found
 }
 
 // unexported returns a series as it was before a scrape without honor_labels, as of /federate, moved its labels aside.

@@ -22,8 +22,8 @@
 //
 // # What must hold
 //
-//  1. A step has the value of the rule's expression at that time and at the request's cut, unless it is pinned. The [Cache]
-//     changes only what that costs.
+//  1. A step has the value of the rule's expression at that time and at the request's cut, unless it is pinned, or its
+//     imported results stand (see imported.go). The [Cache] changes only what that costs.
 //  2. A step is shared only if nothing but a revision can change it. What else it depends on, such as the absences that a
 //     reading makes up for, is its basis, and is compared at each read.
 //  3. Who is named and what is withheld come from the rosters at the request's cut, and never from a tile.

@@ -59,6 +59,8 @@ func (s *Session) evaluate(ctx context.Context, h *held, g engine.Grid, basis ti
 	if err == nil {
 		if result.Series, err = r.Relabel(result.Series); err != nil {
 			err = Fail(err)
+		} else {
+			err = s.takeImported(ctx, r, g, result.Series)
 		}
 	}
 	failure, failed := errors.AsType[Failure](err)

@@ -43,6 +43,10 @@ type Source interface {
 	Evaluate(ctx context.Context, r *rulebook.Rule, g engine.Grid, lens Lens) (*Result, error)
 	// Judge says what that value lacks, without evaluating anything.
 	Judge(ctx context.Context, r *rulebook.Rule, g engine.Grid, lens Lens) (*Evidence, error)
+	// Imported returns what has been imported under a rule's name at some times.
+	Imported(ctx context.Context, r *rulebook.Rule, times tile.Span) ([]Imported, error)
+	// Saved gives the value of a query on saved samples alone, which a rule needs.
+	Saved(ctx context.Context, r *rulebook.Rule, expr string, g engine.Grid) (promql.Matrix, error)
 	// Newest returns each shard's position now, which may be after the cut.
 	Newest() []uint64
 	// Revised says what has become of a rule's inputs after a position of each shard: the earliest time for which some have come, and the times at which some have gone.

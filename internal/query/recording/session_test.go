@@ -75,6 +75,14 @@ func (r request) Revised(_ *rulebook.Rule, after []uint64) (int64, batch.Span) {
 	return r.added, r.deleted
 }
 
+func (request) Imported(context.Context, *rulebook.Rule, tile.Span) ([]Imported, error) {
+	return nil, nil
+}
+
+func (request) Saved(context.Context, *rulebook.Rule, string, engine.Grid) (promql.Matrix, error) {
+	return nil, nil
+}
+
 func (request) Judge(context.Context, *rulebook.Rule, engine.Grid, Lens) (*Evidence, error) {
 	return new(Evidence), nil
 }

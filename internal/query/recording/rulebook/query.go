@@ -34,6 +34,8 @@ type Query struct {
 	bySender    bool            // some selector behind it shows senders' own samples, which need not be revisions
 	delay       int64           // the longest of the rules that it reads by their names
 	anyDelay    int64           // and of all that it reads
+	looksBack   bool            // some selector of its own does
+	ImportLead  int64           // by how much a step of a rule behind it may come before the imported result that it takes
 	repeats     bool
 	aggregates  bool
 
@@ -171,6 +173,10 @@ func newQuery(expr parser.Expr, reads [][]*Rule) *Query {
 			q.volatile = q.volatile || r.Query.volatile
 			q.bySender = q.bySender || r.Query.bySender
 			q.ReadsUp = q.ReadsUp || r.Query.ReadsUp
+			q.ImportLead = max(q.ImportLead, r.Query.ImportLead)
+			if r.Query.looksBack {
+				q.ImportLead = max(q.ImportLead, r.Interval)
+			}
 			q.MakesSeries = q.MakesSeries || r.Query.MakesSeries
 		}
 		if r.ReadsItself() || r.Query != nil && r.Query.hasCycle {

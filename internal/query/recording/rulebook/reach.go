@@ -76,6 +76,7 @@ func (q *Query) measure(interval int64) {
 		u, at := q.Uses[place], s.lag()
 		place++
 		before, after := s.Width()
+		q.looksBack = q.looksBack || at.Far+before > 0
 		saved := Reach{Back: before, Window: max(before, 1), Ahead: after}
 		if before == 0 {
 			saved.Back = engine.Lookback.Milliseconds()

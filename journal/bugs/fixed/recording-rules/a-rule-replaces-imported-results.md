@@ -1,0 +1,26 @@
+# Loading a rule replaced right imported results with wrong ones
+
+**How it showed.** Ten days were imported, with the results of `sum(increase(orders_total[7d]))`. Once that rule was loaded, the value of nine days ago went from 604,800 to 86,430.
+
+**Found by.** An independent test of the guide to moving over. Independent tests of upgrades and of the bucket broke the first two attempts.
+
+**Cause.** A rule took the place of its imported results at every step, though the import fills none of the first week's windows.
+
+**Fix.** As a step is evaluated, a result takes the value of its imported copies if their own inputs had no series one window earlier. It keeps the rule's labels, so ranges, other rules and archives see one series.
+The copies must account for all of the result's inputs. Those of several sites are merged for `sum`, `count`, `min` and `max`.
+A producer that has left with its days has no known sender. Its results stand only where all of their site's inputs begin.
+
+**Tried.** Twice a result gave way, when it was read, at the steps whose window begins before the cluster's first sample.
+
+- The first took all that was sent before the cluster's founding to be imported. A restored cluster is founded at the restore, so a restore changed clean answers.
+- The second asked for `__sender__="import"`. But an archive keeps no sender, nor does a producer that has left.
+- In both, a rule that read the first got results with the import's extra labels, and counted twice. And any older sample, such as another site's, kept the bug alive.
+
+**Not chosen.** Asking whether the rule has that result one window earlier. A rule with a filter often has not, though its windows are full.
+
+**Cost.** While anything is sent under the name of a rule with a window, each evaluation reads that once more. Imported time takes one or two more instant selections of the inputs. Neither was timed.
+There is no gate, since no log or encoding changes. So during an upgrade the two releases differ on those steps. What is archived already stays as it is.
+
+**What stays.** The rule's own value stands where several sites' copies cannot be merged, as for a ratio, or where only some sites have imported theirs. `name{__sent__=""}` has the copies.
+
+**Test.** `internal/ruler/imported_test.go`, above all `TestImportedResultsStandWhereTheSamplesDoNotFillTheWindow`.
