@@ -744,6 +744,7 @@
 - [A raised retention missed what a team had archived before it was widened](recording-rules/a-raise-missed-a-widened-teams-archive.md)
 - [A ratio of two recorded names never paged while hosts were missing](recording-rules/a-ratio-of-recorded-names-never-paged.md)
 - [A recording rule on `__sender__` missed a standby's backlog](recording-rules/a-rule-on-senders-missed-a-backlog.md)
+- [Loading a rule replaced right imported results with wrong ones](recording-rules/a-rule-replaces-imported-results.md)
 - [A recording rule that has `end()` inside a subquery and keeps its own results always fails](recording-rules/a-rule-with-end-cannot-keep-its-results.md)
 - [An alerting rule on a selector with no name lacks the recorded series that merely keep its label](recording-rules/a-selector-with-no-name-in-a-rule.md)
 - [A stopped copy withheld a recorded name](recording-rules/a-stopped-copy-withheld-a-recorded-name.md)
