@@ -9,7 +9,10 @@ import (
 // LooksBack reports whether the rule itself has a range, a subquery or an offset, which the first of its samples do not fill.
 // One that merely takes the steps of such rules does not, nor one whose old steps cannot be evaluated as they were.
 func (r *Rule) LooksBack() bool {
-	return r.Query != nil && r.Query.looksBack && !r.Sent && !r.ReadsItself() && !r.Volatile() && r.Query.Reach.Until == 0
+	if r.Query == nil || r.Sent || !r.Query.looksBack {
+		return false
+	}
+	return !r.ReadsItself() && !r.Volatile() && r.Query.Reach.Until == 0
 }
 
 // Outermost returns the aggregation that gives the rule's results, or 0.

@@ -27,7 +27,9 @@ type gathering struct {
 func (g *gathering) of(series labels.Labels, stored string) *sentSeries {
 	name := g.register.SenderName(stored)
 	for _, m := range g.wanted {
-		if own, joins := strings.CutSuffix(m.Value, engine.WithImport); joins && m.Type == labels.MatchEqual && (name == own || name == "import") {
+		own, joins := strings.CutSuffix(m.Value, engine.WithImport)
+		isEither := name == own || name == "import"
+		if joins && isEither && m.Type == labels.MatchEqual {
 			name = m.Value
 		}
 	}
