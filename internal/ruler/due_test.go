@@ -3,13 +3,11 @@ package ruler
 import (
 	"fmt"
 	"maps"
-	"net/url"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
 
-	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 )
 
@@ -108,9 +106,7 @@ func TestTheLinkOfACaughtUpStepHasWhatWasRecordedThen(t *testing.T) {
 	}
 	d.catchUp()
 	_, state := d.named("Deep")
-	link := must(url.Parse(d.annotationsSent("Deep").Get("vouch_answer"))).Query()
-	at := int64(1000 * must(strconv.ParseFloat(link.Get("time"), 64)))
-	if err := differs(values(must(d.Ask(link.Get("query"), querytest.At(at), func(r *query.Request) { r.Cut = link.Get("cut") }))), must(strconv.ParseFloat(state.Alerts[0].Value, 64))); err != nil {
-		t.Error(link.Get("query"), err)
+	if err := differs(d.linked("Deep"), must(strconv.ParseFloat(state.Alerts[0].Value, 64))); err != nil {
+		t.Error(err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"vouch/internal/clock"
+	"vouch/internal/query/reading"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/notify"
 )
@@ -94,9 +95,11 @@ func (s notifierSource) NeverReady() bool {
 
 func (s notifierSource) OwnAlerts() []alert.Alert { return s.r.ownAlerts() }
 
-func (s notifierSource) AsDue(e *alert.Occurrence) string {
-	if rules := s.r.rules.Load(); rules != nil && rules.Alerting[e.Rule] != nil {
-		return s.r.KnownRecordings().Book().AsDue(e.Expr, rules.Alerting[e.Rule].Group.Offset)
+func (s notifierSource) Asked(e *alert.Occurrence) (expr string, in reading.Kind) {
+	rules := s.r.rules.Load()
+	if rules == nil || rules.Alerting[e.Rule] == nil {
+		return e.Expr, reading.Gone
 	}
-	return e.Expr
+	each := rules.Alerting[e.Rule]
+	return s.r.KnownRecordings().Book().AsDue(e.Expr, each.Group.Offset), s.r.evaluator.FirstReading(each)
 }

@@ -111,6 +111,9 @@ groups:
 	if absent := p.await(t, "firing Two").Annotations["vouch_absent"]; absent != "h0" {
 		t.Errorf("a page that lacks h0 names %q", absent)
 	}
+	link := p.await(t, "firing Two").Annotations["vouch_answer"]
+	awaitReply(t, link, `"2"]`, "an alerting rule's reading")
+	awaitReply(t, strings.Replace(link, "reading=gone", "reading=survivors", 1), "it is gone or saved")
 	if wrong, _ := p.score([]string{"firing Three", "firing Two", "firing HostDead  h0"}); len(wrong) > 0 {
 		t.Errorf("false %q", wrong)
 	}

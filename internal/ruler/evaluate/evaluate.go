@@ -100,12 +100,17 @@ func (t *Task) shift() int64 {
 	return t.Watch.Shift
 }
 
+// FirstReading returns the one whose values a rule's alerts have.
+func (e *Evaluator) FirstReading(r *rule.Rule) reading.Kind {
+	if e.takesOneReading(r) {
+		return reading.Saved
+	}
+	return reading.Gone
+}
+
 // ask takes the first reading of a rule.
 func (e *Evaluator) ask(ctx context.Context, task *Task, g engine.Grid, source certificate.Source, maxStaleness time.Duration) (*whatif.Answer, error) {
-	req := whatif.Request{Expr: task.Rule.Expr, Watch: task.Watch, Grid: g, Options: e.options, Quiet: true, Reading: reading.Reading{Kind: reading.Gone}}
-	if e.takesOneReading(task.Rule) {
-		req.Reading.Kind = reading.Saved
-	}
+	req := whatif.Request{Expr: task.Rule.Expr, Watch: task.Watch, Grid: g, Options: e.options, Quiet: true, Reading: reading.Reading{Kind: e.FirstReading(task.Rule)}}
 	req.Source = source
 	req.NeedsGroups = task.needsGroups
 	req.MaxStaleness = maxStaleness

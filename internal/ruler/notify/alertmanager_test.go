@@ -26,6 +26,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/notifier"
 
+	"vouch/internal/query/reading"
 	"vouch/internal/ruler/alert"
 )
 
@@ -106,11 +107,11 @@ func (f transportFunc) RoundTrip(r *http.Request) (*http.Response, error) { retu
 
 type unreadyServer struct{}
 
-func (unreadyServer) ReadLedger(func(*alert.Ledger, int64)) {}
-func (unreadyServer) Unconfirmed() (time.Duration, bool)    { return time.Hour, false }
-func (unreadyServer) NeverReady() bool                      { return true }
-func (unreadyServer) AsDue(e *alert.Occurrence) string      { return e.Expr }
-func (unreadyServer) OwnAlerts() []alert.Alert              { return nil }
+func (unreadyServer) ReadLedger(func(*alert.Ledger, int64))            {}
+func (unreadyServer) Unconfirmed() (time.Duration, bool)               { return time.Hour, false }
+func (unreadyServer) NeverReady() bool                                 { return true }
+func (unreadyServer) Asked(e *alert.Occurrence) (string, reading.Kind) { return e.Expr, reading.Gone }
+func (unreadyServer) OwnAlerts() []alert.Alert                         { return nil }
 
 func TestNotifyingBeginsWhenTheCAFileComes(t *testing.T) {
 	posted := make(chan string, 100)

@@ -44,13 +44,16 @@ func (c *Config) body(m *message, now int64) notifier.Alert {
 	evidence := cmp.Or(e.Evidence, &alert.Evidence{Step: e.FiredAt})
 	page, query := "alerts", ""
 	if len(e.Expr) <= longestLinked {
-		expr := c.Server.AsDue(e)
+		expr, kind := c.Server.Asked(e)
 		view := url.Values{"expr": {expr}, "end": {secondsText(evidence.Step)}, "view": {"table"}}
 		if e.Partial != nil {
 			view.Set("min_coverage", "0")
 		}
 		page = "query?" + view.Encode()
 		asked := url.Values{"query": {rule.ShiftedBy(expr, evidence.Shift)}, "time": {secondsText(evidence.Step - evidence.Shift)}}
+		if evidence.AbsentCount > 0 {
+			asked.Set("reading", kind.Name())
+		}
 		query = c.ExternalURL + "/api/v1/query?" + asked.Encode()
 	}
 	a := notifier.Alert{Labels: m.labels, StartsAt: time.UnixMilli(e.FiredAt), GeneratorURL: c.link(page)}

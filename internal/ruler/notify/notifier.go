@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/prometheus/config"
 
+	"vouch/internal/query/reading"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/sched/pause"
 )
@@ -40,8 +41,8 @@ type Server interface {
 	NeverReady() bool
 	// OwnAlerts returns the alerts that this server raises by itself, past the log.
 	OwnAlerts() []alert.Alert
-	// AsDue returns the query that has an alert's results at the time of its step.
-	AsDue(*alert.Occurrence) string
+	// Asked returns the query that has an alert's results at the time of its step, and in which reading.
+	Asked(*alert.Occurrence) (expr string, in reading.Kind)
 }
 
 // A Notifier is safe for concurrent use.

@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/notifier"
 
+	"vouch/internal/query/reading"
 	"vouch/internal/ruler/alert"
 	"vouch/internal/ruler/rule"
 )
@@ -202,7 +203,7 @@ func (s *server) NeverReady() (never bool) {
 
 func (s *server) OwnAlerts() []alert.Alert { return nil }
 
-func (s *server) AsDue(e *alert.Occurrence) string { return e.Expr }
+func (s *server) Asked(e *alert.Occurrence) (string, reading.Kind) { return e.Expr, reading.Gone }
 
 func (s *server) RoundTrip(r *http.Request) (*http.Response, error) {
 	am := s.w.am(r.URL.Host)

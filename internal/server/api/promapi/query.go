@@ -120,6 +120,7 @@ func (a *handler) parseQuery(c *call.Call, grid func(*call.Params) engine.Grid) 
 	p.Now = c.Now.UnixMilli()
 	req := query.Request{Expr: p.Get("query"), Grid: grid(&p), Options: readOptions(&p, a.defaults)}
 	c.Unconfirmed = p.AllowsUnconfirmed() && req.Cut == "" // An answer at a cut is the same for ever.
+	a.takeReading(&p, &req)
 	c.AsksStats = p.Get("stats") != ""
 	timeout := call.Param(&p, "timeout", 0, apiv1.ParseDuration)
 	if timeout == 0 || timeout > a.Timeout {
@@ -154,6 +155,9 @@ func (a *handler) answer(ctx context.Context, c *call.Call, req query.Request) (
 	answer, err := query.KeepingStarts(a.Allowing(ctx, c), b.Engine, req)
 	if err == nil && answer.Certificate.Certified != nil {
 		answer.Warnings[0] = c.Warning()
+	}
+	if err == nil && req.Assumption != nil {
+		answer.Warnings = append(answer.Warnings, readingWarning)
 	}
 	return answer, err
 }
