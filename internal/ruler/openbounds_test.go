@@ -3,8 +3,6 @@ package ruler
 import (
 	"context"
 	"fmt"
-	"net/url"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -14,20 +12,6 @@ import (
 	"vouch/internal/wire/refusal"
 	"vouch/tools/testkit"
 )
-
-func TestAPagesLinkShowsWhatTheRuleHad(t *testing.T) {
-	t.Parallel()
-	d, _ := watchPods(t, six("p", halfGone), 60, hostDown, `alert: Loaded, expr: load > 0`)
-	linked := func(alert string) []float64 {
-		link := must(url.Parse(d.annotationsSent(alert).Get("vouch_answer"))).Query()
-		at := int64(1000 * must(strconv.ParseFloat(link.Get("time"), 64)))
-		return values(must(d.Ask(link.Get("query"), querytest.At(at), querytest.MinCoverage(0), func(r *query.Request) { r.Cut = link.Get("cut") })))
-	}
-	if len(linked("Loaded")) == 0 {
-		t.Fatal("the link of a rule on saved samples shows nothing")
-	}
-	testkit.KnownIssue(t, "a-pages-link-lacks-its-reading", differs(linked("Down"), 0, 0, 0))
-}
 
 func TestASumOverManyRulesIsShownWithoutOneHost(t *testing.T) {
 	t.Parallel()

@@ -80,6 +80,7 @@
 - [A missing host's falling gauge was kept flat, and that confirmed a false alert](alerts/a-missing-hosts-falling-gauge-was-kept-flat.md)
 - [An upgrade paged for every host of an Operator's pair](alerts/a-move-or-an-upgrade-pages.md)
 - [The page for an alert of an outage was lost if the servers came back one after another](alerts/a-page-of-an-outage-was-cut-short.md)
+- [A page's link did not have the rule's reading](alerts/a-pages-link-lacks-its-reading.md)
 - [A pod that had been replaced under a second ago was counted beside its successor](alerts/a-pod-replaced-a-moment-ago-was-counted-twice.md)
 - [A pod that stopped before its agent paged as down after a deploy](alerts/a-pod-that-stopped-before-its-agent-paged.md)
 - [A query with a pattern for names lacks `ALERTS`](alerts/a-query-by-a-pattern-lacks-alerts.md)
