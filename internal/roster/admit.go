@@ -203,6 +203,7 @@ func (in *intake) passToLane() {
 	in.hearAddresses()
 	learner.Unsure = in.dropReplays()
 	in.refuseOverlaps()
+	in.retractRetirement()
 	if p.Shared && in.sender.Sender.Kind == evidence.Anonymous {
 		learner.Samples = in.samples
 		learner.FindStrays()

@@ -73,6 +73,9 @@ func (s *story) do(line string) string {
 		s.push(times)
 	case "until":
 		s.runUntil(times[0])
+	case "retire":
+		s.runUntil(times[0])
+		s.rig.Retire("host")
 	case "pause":
 		for ; s.now < times[0]-1; s.now++ {
 			s.due[s.now+2] = append(s.due[s.now+1], s.due[s.now+2]...)

@@ -45,7 +45,7 @@ func (r *Roster) judge(p *Producer) {
 			r.change.reviewed = true
 		case !p.Shared || s.State() != lane.Absent || s.Progress().Open == 0:
 		case r.clock > s.Progress().Heard+retireAfter:
-			s.Retire(r.clock)
+			s.RetireSilent()
 			r.change.reviewed = true
 		case r.isLeftBehind(p, s.Progress()):
 			r.review(p, s, false)
@@ -75,20 +75,6 @@ func (p *Producer) hasLiveLane(except *sender) bool {
 		}
 	}
 	return false
-}
-
-// retire ends all of a producer's series now.
-func (r *Roster) retire(p *Producer) {
-	if p.Through == batch.Never {
-		r.hearUnsaved(p)
-	}
-	for s := range p.lanes {
-		s.Retire(r.clock)
-		s.witnesses, s.contested = nil, false
-	}
-	p.complete = r.clock
-	r.setState(p, Retired)
-	r.change.reviewed = true
 }
 
 // conclude follows whatever has changed a producer's lanes. It publishes what is due, and adds the lanes up to the producer's

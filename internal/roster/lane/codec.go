@@ -40,7 +40,7 @@ func (l *Lane) Encode(e *encoding.Encbuf) {
 	l.encodeRhythms(e)
 	l.encodeCounts(e)
 	e.PutByte(bit(l.confined))
-	e.PutByte(bit(l.arrears.waitEnds != 0)<<3 | bit(l.drain != drain{})<<2 | bit(l.promised != 0)<<1 | bit(l.succeeded))
+	e.PutByte(bit(l.retirement.pending)<<5 | bit(l.retirement.at != 0)<<4 | bit(l.arrears.waitEnds != 0)<<3 | bit(l.drain != drain{})<<2 | bit(l.promised != 0)<<1 | bit(l.succeeded))
 	if l.drain != (drain{}) {
 		e.PutVarint64(l.drain.soonestEnd)
 		e.PutVarint64(l.drain.gained)
@@ -50,6 +50,9 @@ func (l *Lane) Encode(e *encoding.Encbuf) {
 	}
 	if l.arrears.waitEnds != 0 {
 		e.PutVarint64(l.arrears.waitEnds)
+	}
+	if l.retirement.at != 0 {
+		e.PutVarint64(l.retirement.at)
 	}
 	l.scrapes.Encode(e)
 }
@@ -119,6 +122,9 @@ func Decode(d *codec.Decoder, producer *Common) *Lane {
 	}
 	if tail&8 != 0 {
 		l.arrears.waitEnds = d.Varint64()
+	}
+	if tail&16 != 0 {
+		l.retirement = retirement{at: d.Varint64(), pending: tail&32 != 0}
 	}
 	l.scrapes.Decode(d, l.Labels.Len())
 	l.restoreDerived()

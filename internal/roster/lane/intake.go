@@ -168,6 +168,7 @@ func (in *Intake) Begin(l *Lane, b *batch.Batch, columns []int32, samples []Samp
 // Take makes the samples a part of their series.
 func (in *Intake) Take() {
 	in.dropStarts()
+	in.undoRetirement()
 	in.setStraysAside()
 	in.hearUps()
 	in.followScrapes()

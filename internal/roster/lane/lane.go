@@ -127,8 +127,9 @@ type Lane struct {
 	interval       int64 // the shortest usual interval among its series; at first its producer's
 	promised       int64 // the newest sample that an import has announced, or 0
 
-	arrears arrears
-	drain   drain
+	arrears    arrears
+	drain      drain
+	retirement retirement
 
 	// See scrapecount.go.
 	counts []dated.Count // by place; nil until a pushed series has had timestamps of its own

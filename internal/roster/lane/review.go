@@ -218,6 +218,7 @@ func (l *Lane) Review(news, accompanied bool) {
 	if news && l.state == Absent {
 		l.shareDelay()
 	}
+	defer l.followRetirement(l.complete)
 	v.weighAll()
 	v.awaitOpening()
 	for _, s := range v.stopped {

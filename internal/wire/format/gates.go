@@ -36,6 +36,8 @@ const (
 	PausesHaveDeadlines Gate = 9
 	// NewSeriesHoldNoOthers has only the requests that read it wait for a new series whose first samples are dated far back.
 	NewSeriesHoldNoOthers Gate = 9
+	// RetiringEndsSilence retires only the series that are silent, marks them stale, and expects them again if a backlog comes.
+	RetiringEndsSilence Gate = 9
 	// ResultsOfRules takes no result of a sender's rule for a series that its target dates, and no end of an alert for a failure.
 	ResultsOfRules Gate = 9
 	// DoubtsCostOneSeries publishes a turn in spite of an untyped series that falls, and names only that one.

@@ -1,7 +1,6 @@
 package roster_test
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // A sender is cut off from 53 s until its host has been retired. Its backlog then comes in two queues, of which one is 8 s later.
@@ -21,9 +19,7 @@ func TestARetiredHostIsNamedForAllItsSeriesOnceItsBacklogComes(t *testing.T) {
 		s.do(fmt.Sprintf("push %d arrives=%d : up samples=2 y_total", at, arrives))
 		s.do(fmt.Sprintf("push %d arrives=%d : x_total", at, arrives+8))
 	}
-	var symptom error
 	if got := s.do("ask 115..121 : x_total"); strings.Contains(got, "clean") {
-		symptom = errors.New(got)
+		t.Error(got)
 	}
-	testkit.KnownIssue(t, "a-retired-hosts-backlog-is-clean-in-part", symptom)
 }
