@@ -50,7 +50,7 @@ for them, and their history stays. Without a selector, it lists what is being dr
 		if err := r.Drop(cmd.Context(), args[0]); err != nil {
 			return err
 		}
-		fmt.Fprintln(cmd.ErrOrStderr(), "Dropped. Within a few seconds the cluster takes no more of them, until you give --undo.")
+		fmt.Fprintln(cmd.ErrOrStderr(), "Dropped. The cluster takes no more of them, until you give --undo.")
 		return nil
 	}
 	return cmd

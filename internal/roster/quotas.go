@@ -14,9 +14,9 @@ import (
 
 // This file is all that the roster does for package quota, but for asking it about each new series.
 
-// hearQuotas ends the series that are dropped, so that nobody misses them. A failing scrape may bring an ended series
+// HearQuotas takes a list, and ends the series that are dropped, so that nobody misses them. A failing scrape may bring an ended series
 // back with no sample, so that has to be done again wherever one has been revived.
-func (r *Roster) hearQuotas(list quota.List) {
+func (r *Roster) HearQuotas(list quota.List) {
 	teams := r.quotas.Teams()
 	hasNewDrop := r.quotas.Hear(list, r.clock)
 	r.tellLanesOfTeams()

@@ -175,7 +175,7 @@ func (r *Roster) Tick(limits Limits, pauses bool) {
 	}
 	r.hosts.NoteFull(limits.FullHosts, r.clock, r.clock+pressureLife)
 	r.noteHoldUps(r.backdated(limits.HeldUp))
-	r.hearQuotas(limits.Quotas)
+	r.HearQuotas(limits.Quotas)
 	limits.Quotas = ""
 	limits.HeldUp = ""
 	limits.Pressure = PressureNone

@@ -219,7 +219,7 @@ func (s *server) serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (s *server) runBackend(ctx context.Context) (err error) {
-	cfg, b := s.cfg, &dispatch.Backend{Clock: s.clock, InUse: &s.formats.inUse}
+	cfg, b := s.cfg, &dispatch.Backend{Clock: s.clock, Capacity: &s.capacity, InUse: &s.formats.inUse}
 	if b.Log, err = s.openLog(ctx); err != nil {
 		return fmt.Errorf("cannot open the log: %w", err)
 	}

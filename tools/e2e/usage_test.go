@@ -8,6 +8,9 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/model/labels"
 
 	"vouch/tools/harness"
 )
@@ -73,4 +76,22 @@ func TestACollectorsLeakStaysDroppedThroughARestart(t *testing.T) {
 	if after := askRaw(t, c.Query[0], "series", "match[]", "leak"); after != before {
 		t.Errorf("the leak had %s, and has %s", before, after)
 	}
+}
+
+// Each push follows the reply at once, and so comes before the shard's next tick.
+func TestADropAndItsUndoingHoldFromTheirReplies(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--nodes", "1", "--shards", "2")
+	push := func(value float64) {
+		sample := harness.Sample{Labels: labels.FromStrings("__name__", "leak", "instance", "host", "round", fmt.Sprint(value)), T: time.Now().UnixMilli(), V: value}
+		harness.Eventually(t, func() error { return harness.Write(t.Context(), c.Push[0], sample) })
+	}
+	push(1)
+	for round := range 3 {
+		succeeds(t, c, []string{"drop", "--yes", "leak"})
+		push(float64(1000 + round))
+		succeeds(t, c, []string{"drop", "--undo", "leak"})
+		push(float64(2 + round))
+	}
+	awaitValue(t, c, 0, 1+2+3+4, "sum(max_over_time(leak[10m]))", "min_coverage", "0")
 }

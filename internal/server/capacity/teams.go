@@ -87,6 +87,15 @@ func quotasOf(policy *team.Policy, series map[string]int) (quotas []quota.Quota)
 	return quotas
 }
 
+// ListOf has the limits and drops of a policy that may be newer than the last count, and none of the server's own quotas.
+func (k *Keeper) ListOf(policy *team.Policy, basis quota.Basis) quota.List {
+	var series map[string]int
+	if v := k.latest.Load(); v != nil {
+		series = v.series
+	}
+	return quota.Encode(basis, quotasOf(policy, series))
+}
+
 // Of every so many lists, the first few have all teams. In each tick, they would swell the logs.
 const teamsEvery, teamsFor = time.Minute / countEvery, 5 * time.Second / countEvery
 

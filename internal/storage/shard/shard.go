@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/promql/shape"
 	"vouch/internal/roster"
+	"vouch/internal/roster/quota"
 	"vouch/internal/roster/evidence"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/storage/feeds"
@@ -181,6 +182,9 @@ func (s *Shard) Lose(span batch.Span) { s.roster.Lose(span) }
 
 // Tick applies a server's tick. A refusing server has lately turned producers away.
 func (s *Shard) Tick(limits Limits, pauses bool) { s.roster.Tick(limits, pauses) }
+
+// HearQuotas is [roster.Roster.HearQuotas].
+func (s *Shard) HearQuotas(list quota.List) { s.roster.HearQuotas(list) }
 
 // Attend is [roster.Roster.Attend].
 func (s *Shard) Attend(hears bool) { s.roster.Attend(hears) }

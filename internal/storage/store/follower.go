@@ -219,6 +219,10 @@ func (f *follower) applyRecord(e shardlog.Entry) error {
 		f.core.Distrust(r.Distrusted)
 		return nil
 	}
+	if r.Flags == logrecord.OnlyQuotas {
+		f.core.HearQuotas(r.Limits.Quotas)
+		return nil
+	}
 	f.silences.hearFrom(r.Writer, r.Run(), listened)
 	ours := r.Writer == f.store.cfg.Name && !f.converting
 	if !ours && f.caughtUp {

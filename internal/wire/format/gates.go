@@ -38,6 +38,8 @@ const (
 	NewSeriesHoldNoOthers Gate = 9
 	// RetiringEndsSilence retires only the series that are silent, marks them stale, and expects them again if a backlog comes.
 	RetiringEndsSilence Gate = 9
+	// DropsAreLogged puts a change of the drops in every shard's log before it is acknowledged.
+	DropsAreLogged Gate = 9
 	// ResultsOfRules takes no result of a sender's rule for a series that its target dates, and no end of an alert for a failure.
 	ResultsOfRules Gate = 9
 	// DoubtsCostOneSeries publishes a turn in spite of an untyped series that falls, and names only that one.

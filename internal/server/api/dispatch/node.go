@@ -10,6 +10,7 @@ import (
 	"vouch/internal/query/control"
 	"vouch/internal/ruler"
 	"vouch/internal/server/api/call"
+	"vouch/internal/server/capacity"
 	"vouch/internal/storage/store"
 	"vouch/internal/team"
 	"vouch/internal/wire/apiv1"
@@ -31,16 +32,17 @@ type Node interface {
 
 // A Backend is the parts of a server that has started.
 type Backend struct {
-	Engine  *query.Engine
-	Control *control.Control
-	Store   *store.Store
-	Log     *shardlog.Log
-	Keepers shardlog.StateMachines
-	Ruler   *ruler.Ruler
-	Clock   *clock.Clock
-	InUse   *format.InUse
-	HoldUps holdup.Set
-	Teams   team.Limiter
+	Engine   *query.Engine
+	Control  *control.Control
+	Store    *store.Store
+	Log      *shardlog.Log
+	Capacity *capacity.Keeper
+	Keepers  shardlog.StateMachines
+	Ruler    *ruler.Ruler
+	Clock    *clock.Clock
+	InUse    *format.InUse
+	HoldUps  holdup.Set
+	Teams    team.Limiter
 }
 
 // ConfirmPlan comes before the plan is shown. No lease covers it, and a client that has changed it through one server asks another next.

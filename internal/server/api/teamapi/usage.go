@@ -3,6 +3,7 @@ package teamapi
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -156,7 +157,7 @@ func putDrop(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 	if err != nil {
 		return err
 	}
-	return changePolicy(ctx, c, b, team.Change{Drop: &apiv1.Drop{Selector: team.Selector(matchers), Since: b.Clock.Now().UTC()}})
+	return changeDrops(ctx, c, b, team.Change{Drop: &apiv1.Drop{Selector: team.Selector(matchers), Since: b.Clock.Now().UTC()}})
 }
 
 func deleteDrop(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
@@ -164,5 +165,16 @@ func deleteDrop(ctx context.Context, c *call.Call, b *dispatch.Backend) error {
 	if err != nil {
 		return err
 	}
-	return changePolicy(ctx, c, b, team.Change{Undrop: team.Selector(matchers)})
+	return changeDrops(ctx, c, b, team.Change{Undrop: team.Selector(matchers)})
+}
+
+// changeDrops replies once the change holds for every sample that is sent after that.
+func changeDrops(ctx context.Context, c *call.Call, b *dispatch.Backend, change team.Change) error {
+	if err := b.Control.ChangePolicy(ctx, change); err != nil {
+		return call.ChangeFailed(err)
+	}
+	if err := b.Store.PutQuotas(ctx, b.Capacity.ListOf(b.Control.DatedPolicy())); err != nil {
+		return call.ChangeFailed(fmt.Errorf("the change is saved, but some shard has yet to confirm it, and may go by it only later: %w", err))
+	}
+	return c.SendData(struct{}{})
 }

@@ -64,6 +64,9 @@ const (
 	firstUnknownFlag
 )
 
+// OnlyQuotas are the flags of a record that is laid out as a tick, but of whose limits only the quotas count.
+const OnlyQuotas = IsTick | FromMirror
+
 const (
 	versionOfFormat4   = 2 // Since then, a record's version is its format.
 	firstWithMoreFlags = 6
