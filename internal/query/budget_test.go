@@ -259,6 +259,7 @@ func TestAViewWithNewGroupsAtEveryStepIsFilledInPieces(t *testing.T) {
 
 func TestARetiredProducersLabelsLeaveMemoryAndCanStillBeRead(t *testing.T) {
 	r := longLabels(t, 3000)
+	r.Advance(6 * time.Minute)
 	r.Retire("a")
 	r.Advance(20 * time.Minute)
 	r.Checkpoint()

@@ -24,6 +24,7 @@ import (
 	"vouch/internal/promql/engine/enginetest"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/querytest"
+	"vouch/internal/wire/format"
 )
 
 // Each case's samples are pushed, its query is declared, and then it is asked with source=auto.
@@ -106,8 +107,13 @@ func (s *suiteRig) load(ctx context.Context, raw storage.Queryable) {
 	s.rig.Limits.Late = 100 * 365 * 24 * time.Hour
 	s.rig.Jump(newest + 1)
 	s.rig.Push(series...)
+	// Nothing more is to come, and yet the last values must stay for their lookback. Format 8 retires a producer in that way.
+	for _, shard := range s.rig.Shards {
+		shard.WorkingRoster().SetFormat(int(format.RetiringEndsSilence) - 1)
+		defer shard.WorkingRoster().SetFormat(format.Current)
+	}
 	for _, one := range series {
-		s.rig.Retire(one.Metric.Get(querytest.Label)) // Nothing more is to come.
+		s.rig.Retire(one.Metric.Get(querytest.Label))
 	}
 }
 

@@ -158,7 +158,7 @@ func (s *server) reaches(x exchange) bool {
 	return true
 }
 
-// again asks for an earlier answer at its cut. Only its age or a restart excuses a difference.
+// again asks for an earlier answer at its cut. Only its age, a restart or a deletion excuses a difference.
 func (s *server) again(x exchange, source certificate.Source) exchange {
 	req := x.Request
 	req.Cut, req.Source = x.Answer.Cut, source
@@ -172,7 +172,7 @@ func (s *server) again(x exchange, source certificate.Source) exchange {
 	}
 	expired := s.now-x.at > rosterview.CutLife.Milliseconds()
 	for i, r := range s.replicas {
-		expired = expired || r.opened > cmp.Or(x.cut().ServedOf(i), x.Positions[i])
+		expired = expired || r.opened > cmp.Or(x.cut().ServedOf(i), x.Positions[i]) || s.oracle.HasWithdrawn(i, x.Positions[i])
 	}
 	if expired && y.Refused == refusal.CutExpired {
 		s.reached["cuts expired"]++

@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"vouch/internal/roster/evidence"
 	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
@@ -154,9 +155,15 @@ func (l *log) inspect(position uint64, first *replica) {
 	r.inspected = true
 	if l.witness != nil {
 		l.witness.stored(first.stored())
-	} else {
-		l.must(l.oracle.Stored(l.shard, position, first.stored()))
+		return
 	}
+	stored := first.stored()
+	for _, e := range first.effects {
+		if e.Kind == evidence.Erased {
+			l.must(l.oracle.Erased(first.core.WorkingRoster().Producers()[e.Producer].ID, e.Span, position, stored))
+		}
+	}
+	l.must(l.oracle.Stored(l.shard, position, stored))
 }
 
 // agree shows the oracle the first verdicts on a record, and holds other replicas' to those.

@@ -13,7 +13,7 @@ import (
 )
 
 func (r *replica) noteEffect(e evidence.Effect) {
-	if e.Kind == evidence.Published || e.Kind == evidence.Kept {
+	if e.Kind == evidence.Published || e.Kind == evidence.Kept || e.Kind == evidence.Erased {
 		r.effects = append(r.effects, e)
 	}
 }

@@ -68,6 +68,8 @@ type series struct {
 	samples []sample // by time: the first to arrive for each, from any sender, but for what is pushed ahead of a collector
 	kept    []sample // likewise, each sender's
 	shown   []sample // those that queries read, with the position from which they do
+
+	withdrawn []withdrawal
 }
 
 type sample struct {
@@ -79,6 +81,7 @@ type sample struct {
 	stream   batch.Stream
 	acked    bool
 	unsent   bool // it is a stale marker that the shard has written
+	retires  bool // it did so as it retired the series
 }
 
 func (s sample) marker() bool { return s.h == nil && value.IsStaleNaN(s.f) }

@@ -31,7 +31,8 @@ func (p *producer) rewind(position uint64, retiredBefore int64) (givenUp int) {
 		}
 		s.samples = slices.DeleteFunc(s.samples, later)
 		s.kept = slices.DeleteFunc(s.kept, later)
-		s.shown = slices.DeleteFunc(s.shown, later)
+		s.shown = s.shownAt(position)
+		s.withdrawn = slices.DeleteFunc(s.withdrawn, func(w withdrawal) bool { return w.at > position })
 	}
 	p.series = slices.DeleteFunc(p.series, func(s *series) bool { return len(s.samples) == 0 })
 	p.arrivals = slices.DeleteFunc(p.arrivals, func(a arrival) bool { return a.position > position })

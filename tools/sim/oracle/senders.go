@@ -92,7 +92,7 @@ func (o *Oracle) Stored(shard int, position uint64, stored []promql.Series) erro
 			s.position = position
 			if in == nil {
 				return fmt.Errorf("nobody sent %s", found.Metric)
-			} else if err := p.store(in, s, found.Metric.Has(senderLabel), o.logs[shard]); err != nil {
+			} else if err := o.store(p, in, s, found.Metric.Has(senderLabel), o.logs[shard]); err != nil {
 				return err
 			}
 		}
@@ -115,7 +115,7 @@ func samplesOf(s promql.Series) (all []sample) {
 	return all
 }
 
-func (p *producer) store(in *series, s sample, hidden bool, log []moment) error {
+func (o *Oracle) store(p *producer, in *series, s sample, hidden bool, log []moment) error {
 	same := func(other sample) bool { return other.t == s.t && other.sameValue(s) }
 	p.unstored = slices.DeleteFunc(p.unstored, func(a arrived) bool { return a.in == in && same(a.sample) && (!hidden || p.hasRival(a)) })
 	i, had := search(in.shown, s.t)
@@ -133,6 +133,9 @@ func (p *producer) store(in *series, s sample, hidden bool, log []moment) error 
 		in.shown = slices.Insert(in.shown, i, shown)
 	case i == 0 || in.shown[i-1].marker():
 		return fmt.Errorf("%s was marked stale at %d, after no value", in.labels, s.t)
+	case !p.hasCause(in, s, log) && o.retires(in, in.shown[i-1], s, log):
+		s.unsent, s.retires, s.pushed, s.stream = true, true, true, in.last().stream
+		in.shown = slices.Insert(in.shown, i, s)
 	case !p.hasCause(in, s, log):
 		return fmt.Errorf("%s was marked stale at %d without cause", in.labels, s.t)
 	default:

@@ -75,9 +75,14 @@ func (v *view) add(s *series, selectors [][]*labels.Matcher) {
 	if len(at.samples) == 0 {
 		return
 	}
-	at.shown = slices.DeleteFunc(slices.Clone(s.shown), func(x sample) bool { return x.position > v.position() })
+	at.shown = s.shownAt(v.position())
 	if n := len(at.shown); n > 0 {
 		v.shownThrough = max(v.shownThrough, at.shown[n-1].t)
+	}
+	for _, w := range s.withdrawn { // A certificate goes on giving its time.
+		if w.position <= v.position() {
+			v.shownThrough = max(v.shownThrough, w.t)
+		}
 	}
 	v.saved = append(v.saved, at)
 	if selected(selectors, s.labels) {
