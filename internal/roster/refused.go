@@ -53,7 +53,7 @@ func (in *intake) noteRefused(s Sample, l labels.Labels, team string, next int64
 	if until, known := in.sender.orNil().RefusedUntil(s.Series, s.T, next); known {
 		r.noteEpisode(s.T, until).Series.Add(s.Series)
 		return
-	} else if s.Series >= 0 && s.T < p.columns.last(s.Series) { // Another sender has had it since.
+	} else if s.Series >= 0 && s.T < p.columns.last(s.Series) && !in.sender.orNil().WasRetiredAt(p.columns.last(s.Series)) { // Another sender has had it since.
 		r.noteEpisode(s.T, min(p.columns.last(s.Series)-1, next-1, s.T+rosterview.Lookback)).Series.Add(s.Series)
 		return
 	}

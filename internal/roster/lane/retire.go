@@ -85,6 +85,9 @@ func (l *Lane) endSilent(at, markedAt int64) {
 // RetiredAt is when the lane was last told to retire, or 0.
 func (l *Lane) RetiredAt() int64 { return l.retirement.at }
 
+// WasRetiredAt reports whether a time is that of its last retirement's markers. The lane may be nil.
+func (l *Lane) WasRetiredAt(t int64) bool { return l != nil && t != 0 && l.retirement.at == t }
+
 // Outlives reports whether a sample shows that its series had a value when the lane was last retired.
 func (l *Lane) Outlives(sample *Sample) bool {
 	at := l.retirement.at
