@@ -251,7 +251,7 @@ func TestWaysOffTheRoster(t *testing.T) {
 	}
 	f.Push(markers...)
 	f.wantAbsent(`sum(x{depot="thin"})`, 2)
-	f.want(`sum(x{depot="thin"})`, 1, "all=3") // The first one's last sample is still there.
+	f.want(`sum(x{depot="thin"})`, 1, "all=2")
 
 	f.Collect(querytest.Series(t, f.Now(), step, `z{instance="own"} 1`)...)
 	f.run(time.Minute)

@@ -29,7 +29,7 @@ func (l *Lane) RetireSilent() {
 	}
 	l.retirement = retirement{at: l.Clock}
 	l.endContest()
-	l.endSilent(l.Clock, l.Clock)
+	l.endSilent(l.Clock)
 }
 
 // followRetirement follows a review, before which the lane was complete up to some time.
@@ -40,8 +40,7 @@ func (l *Lane) followRetirement(complete int64) {
 	l.retirement.pending = false
 	for s := range l.inBulk {
 		if l.isUnheardSinceRetirement(s) && l.isGone(s) {
-			at := max(l.retirement.at, min(complete, l.Clock))
-			l.endSilent(at, at+1)
+			l.endSilent(min(complete, l.Clock))
 			return
 		}
 		l.retirement.pending = l.retirement.pending || l.isUnheardSinceRetirement(s) && s.status <= delayed
@@ -54,7 +53,7 @@ func (l *Lane) isUnheardSinceRetirement(s *series) bool {
 
 func (l *Lane) isGone(s *series) bool { return s.status == overdue || l.state != Live }
 
-func (l *Lane) endSilent(at, markedAt int64) {
+func (l *Lane) endSilent(at int64) {
 	l.retirement.pending = false
 	for i, s := range l.all {
 		switch {
@@ -62,7 +61,7 @@ func (l *Lane) endSilent(at, markedAt int64) {
 		case l.isGone(s):
 			l.end(i, at)
 			if !s.has(stale) && s.last >= at-engine.Lookback.Milliseconds() {
-				l.endings = append(l.endings, Ending{Column: i, T: max(markedAt, s.last+1)})
+				l.endings = append(l.endings, Ending{Column: i, T: l.markerOf(s, at)})
 			}
 		case s.status <= delayed:
 			l.retirement.pending = true
@@ -80,6 +79,18 @@ func (l *Lane) endSilent(at, markedAt int64) {
 	}
 	l.derive()
 	l.record()
+}
+
+// markerOf takes the time at which a series has ended. One that was still on time at the retirement is complete through that.
+func (l *Lane) markerOf(s *series, at int64) int64 {
+	switch {
+	case at == l.retirement.at:
+	case s.gaps[0] == 0: // Nothing of it was known to be due.
+		at = max(at+1, l.retirement.at)
+	default:
+		at++
+	}
+	return max(at, s.last+1)
 }
 
 // RetiredAt is when the lane was last told to retire, or 0.
