@@ -15,7 +15,7 @@ func retireCommand() *cobra.Command {
 		Use: "retire [PRODUCER...]", Args: arguments(0, -1),
 		Short: "Stop naming hosts that are gone for good",
 		Long: `Retired producers no longer count against coverage or page as dead, and their history stays. One that sends again is back.
---match takes only those that are absent or down.`,
+Only silent series end. --match takes only producers that are absent or down.`,
 		Example: "  vouch retire host-17:9100\n  vouch retire --match '{depot=\"d1\"}' --dry-run",
 	}
 	r := newRemote(cmd)

@@ -8,7 +8,7 @@
 | --- | --- | --- |
 | seed 2800210: a `through` before an acknowledged `up` | A bug. | [Fixed](../bugs/fixed/completeness/a-lifted-name-let-an-ack-pass.md). |
 | the fault scenario `clocks`: a named pusher's group was shown | A bug. It failed in three of six new runs. | [Fixed](../bugs/fixed/completeness/a-late-senders-new-series-withheld-nothing.md). |
-| the recorder's seed 280012: clean answers beside a backlog | A bug, if hosts retire within an outage. | [Open](../bugs/open/a-retired-hosts-backlog-is-clean-in-part.md). |
+| the recorder's seed 280012: clean answers beside a backlog | A bug, if hosts retire within an outage. | [Open](../bugs/fixed/completeness/a-retired-hosts-backlog-is-clean-in-part.md). |
 | seed 2800854: a marker without cause | A pusher took over a host that had been silent for 150 s, with a piece that lacked the series. The old value is ended 1 ms before that scrape, in named time, so that it does not stand in another sender's turn. | The oracle allows a marker just before a pushed scrape that lacks a series, if that is a collector's and has missed two turns. |
 | seed 2801239: the same | A second collector with a slow clock filled a hole of 19 minutes. The marker keeps its value from lingering into answers that were clean without it. | The oracle allows a marker that comes with the value before it, at a time when the series had no value. |
 | seed 2800793: a host passed for complete | Its collector had been retired for days, and a pusher's new series had one sample. The oracle held that series to the dead collector's 5 s. Nothing was missing. | Once a pusher has taken a collector's series over, and no series keeps an interval, its new series may have any first interval. |

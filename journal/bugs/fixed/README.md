@@ -335,6 +335,7 @@
 - [A pushed series whose stale marker a restore has lost withheld its groups for five minutes](completeness/a-restore-loses-a-pushed-marker.md)
 - [After a restore, a pushed series got a stale marker that nobody had sent](completeness/a-restore-made-up-a-marker.md)
 - [A retired host made good an outage in a group that it had left before](completeness/a-retired-host-made-good-a-group-that-it-had-left.md)
+- [A retired host's backlog was clean for the series whose pieces had not come](completeness/a-retired-hosts-backlog-is-clean-in-part.md)
 - [A collector's series ended just as it came back, if another had kept its producer live](completeness/a-returning-collectors-series-ended-early.md)
 - [A pusher that jitters was absent, or had a clean loss, just after a late sample](completeness/a-rhythm-left-a-late-sample-without-an-interval.md)
 - [A second scraper's samples counted twice if they came before its first up](completeness/a-scrape-before-its-first-up-counted-twice.md)
@@ -439,6 +440,8 @@
 - [Remote read and look-ups lacked samples that had just been acknowledged](completeness/remote-read-lacked-acknowledged-samples.md)
 - [A failing target that was removed without markers never ended](completeness/removed-failing-target.md)
 - [A removed target ended series that were still being scraped](completeness/removed-target-ended-anothers-series.md)
+- [Retiring a dead host brought its last values back](completeness/retiring-brings-last-values-back.md)
+- [`vouch retire --match` took hosts that were sending](completeness/retiring-takes-hosts-that-are-sending.md)
 - [Samples that were lost just after a failure were clean, if its first zero was lost too](completeness/samples-lost-after-a-lost-zero.md)
 - [A series that went while its collector lost its folder was named for five minutes](completeness/series-that-goes-with-a-lost-folder.md)
 - [One refused series with 60,000 labels stopped a shard](completeness/series-with-many-labels.md)
@@ -471,6 +474,7 @@
 - [A backlog can make a server refuse new series, though it has room](ingest/a-backlog-makes-a-roomy-server-full.md)
 - [A collector's receipt could go unheeded, so that a loss was not named](ingest/a-collectors-receipt-went-unheeded.md)
 - [One flipped bit in a collector's label file deleted its whole spool](ingest/a-damaged-label-file-cost-the-spool.md)
+- [A drop, and its undoing, held only from a later tick](ingest/a-drop-held-only-from-the-next-tick.md)
 - [A collector kept a stream for every pod that it had ever federated](ingest/a-federated-up-kept-its-stream-for-ever.md)
 - [A push with only foreign series stopped a vmagent](ingest/a-foreign-push-stops-a-vmagent.md)
 - [One NaN cost a Node.js program all its metrics](ingest/a-json-null-lost-a-whole-export.md)
