@@ -118,8 +118,9 @@ func (in *Intake) undoRetirement() {
 	wasEndedThen := func(e absence.Extent) bool { return e.Cause == absence.Overdue && e.To == at }
 	refutes := func(sample Sample) bool {
 		s := in.peek(sample.Series)
-		return s.status == ended && s.last < sample.T && sample.T <= at && !sample.IsMarker() &&
-			slices.ContainsFunc(in.absences, func(a *absence.Absence) bool { return wasEndedThen(a.Extent) && a.Series.Has(sample.Series) })
+		isBacklog := s.last < sample.T && sample.T <= at && !sample.IsMarker()
+		hasIt := func(a *absence.Absence) bool { return wasEndedThen(a.Extent) && a.Series.Has(sample.Series) }
+		return isBacklog && s.status == ended && slices.ContainsFunc(in.absences, hasIt)
 	}
 	if !slices.ContainsFunc(in.Samples, refutes) {
 		return
