@@ -141,7 +141,7 @@ func TestDeletingWhatWasSentUnderARecordedNameEndsTheCutsThatHadIt(t *testing.T)
 // The rule looks back for a minute, and the selector on its name for five.
 func TestADeletionOutsideARulesWindowEndsTheCutsThatHadWhatWasSent(t *testing.T) {
 	d := newDesk(t, epoch-240_000)
-	d.Limits.Late, d.Limits.Retire = time.Minute, time.Minute
+	d.Limits.Late, d.Limits.Retire = time.Minute, 5*time.Minute
 	d.load("f", "groups: [{name: g, rules: [{record: r, expr: 'sum by (depot) (rate(x[1m]))'}]}]")
 	d.Push(querytest.Series(t, d.Now(), 0, `r{instance="edge"} 1`)...)
 	d.Advance(25 * time.Minute)
@@ -155,7 +155,7 @@ func TestADeletionOutsideARulesWindowEndsTheCutsThatHadWhatWasSent(t *testing.T)
 
 func TestWhatWasSentUnderARecordedNameIsFoundALookbackBeforeItsOffset(t *testing.T) {
 	d := newDesk(t, epoch-240_000)
-	d.Limits.Late, d.Limits.Retire = time.Minute, time.Minute
+	d.Limits.Late, d.Limits.Retire = time.Minute, 5*time.Minute
 	d.load("f", "groups: [{name: g, rules: [{record: r, expr: 'sum by (depot) (rate(x[1m]))'}]}]")
 	d.Push(querytest.Series(t, d.Now(), 0, `r{instance="edge"} 1`)...)
 	d.Advance(25 * time.Minute)
