@@ -11,8 +11,8 @@ import (
 
 	"vouch/internal/promql/shape"
 	"vouch/internal/roster"
-	"vouch/internal/roster/quota"
 	"vouch/internal/roster/evidence"
+	"vouch/internal/roster/quota"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/storage/feeds"
 	"vouch/internal/storage/history"
