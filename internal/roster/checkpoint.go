@@ -337,7 +337,7 @@ func (r *Roster) decodeProducer(p *Producer, d *codec.Decoder, format byte) {
 		list.saved = savedBatches{d.Uvarint64(), d.Uvarint64()}
 		p.lists.remember(list, p.columns.size)
 	}
-	p.senders = make([]*sender, d.UpTo(publish.MaxLanes))
+	p.senders = make([]*sender, d.UpTo(publish.LaneNumbers))
 	for n := range p.senders {
 		if d.Byte() != 0 {
 			p.senders[n] = p.decodeSender(d, publish.Lane(n), format)

@@ -212,7 +212,9 @@ func (in *intake) enrollInLane(place int) (why string) {
 	if p.ID != in.batch.Producer {
 		return cmp.Or(r.noRoomFor(in.batch), "there was no room for its producer")
 	}
-	if in.sender == nil && !in.crowded {
+	if why = in.makeRoomForReplica(place); why != "" {
+		return why
+	} else if in.sender == nil && !in.crowded {
 		in.sender = r.join(p, in.batch)
 	}
 	in.crowded = in.sender == nil

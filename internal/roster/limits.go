@@ -16,6 +16,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/shape"
 	"vouch/internal/roster/member"
+	"vouch/internal/roster/publish"
 	"vouch/internal/roster/quota"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/wire/batch"
@@ -216,7 +217,8 @@ func (p *Producer) laneBytes() int {
 	for s := range p.lanes {
 		copies += s.Len()
 	}
-	return max(copies, 0) * seriesOverhead
+	const placeBytes = 4 // Each lane has a place for every series, whether it sends that or not.
+	return max(copies, 0)*seriesOverhead + max(len(p.Lanes)-publish.MaxLanes, 0)*p.columns.size*placeBytes
 }
 
 func (l Limits) times() rosterview.Times {

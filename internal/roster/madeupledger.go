@@ -131,7 +131,7 @@ func (l *madeUpLedger) decode(d *codec.Decoder, columns int) {
 	l.through = d.Varint64()
 	var m madeUp
 	for range d.Count() {
-		m = madeUp{column: m.column + int32(d.UpTo(uint64(columns))), lane: publish.Lane(d.UpTo(publish.MaxLanes)), t: m.t + d.Varint64(), point: m.point + d.Varint64()}
+		m = madeUp{column: m.column + int32(d.UpTo(uint64(columns))), lane: publish.Lane(d.UpTo(publish.LaneNumbers)), t: m.t + d.Varint64(), point: m.point + d.Varint64()}
 		if d.Require(int(m.column) < columns) {
 			l.all = append(l.all, m)
 		}

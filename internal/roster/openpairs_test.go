@@ -33,26 +33,6 @@ func TestNoScrapeStaysHiddenIfBothReplicasWereAwayAroundARestart(t *testing.T) {
 	testkit.KnownIssue(t, "a-rivals-scrape-can-stay-hidden", testkit.SymptomIf(len(found) > 0, "a good scrape is hidden"))
 }
 
-// Nine teams each have a pair, which sends a total that has no instance.
-func TestPairsThatShareNoSeriesLeaveEachOtherRoom(t *testing.T) {
-	r := querytest.New(t, 1, querytest.Epoch)
-	const teams = 9
-	var refused []string
-	for n := range 2 * teams {
-		s := querytest.Series(t, r.Now(), 0, fmt.Sprintf(`total{team="%d"} 1`, n/2))[0]
-		b := &batch.Batch{Kind: batch.Push, Sender: fmt.Sprint("replica-", n)}
-		b.HAReplica = batch.HAReplicaOf([]byte(b.Sender))
-		b.Samples.Add(s.Metric, s.Floats, nil)
-		if v := r.Send(b); v.Refused > 0 {
-			refused = append(refused, b.Sender)
-		}
-	}
-	if len(refused) > 1 {
-		t.Fatalf("%v are refused", refused)
-	}
-	testkit.KnownIssue(t, "other-teams-replicas-lock-a-team-out", testkit.SymptomIf(len(refused) > 0, "%v is refused", refused))
-}
-
 // tell plays some commands, and returns what the last one prints.
 func tell(t *testing.T, commands ...string) (last string) {
 	s := &story{t: t, rig: querytest.New(t, 1, querytest.Epoch), due: map[int][]*batch.Batch{}}

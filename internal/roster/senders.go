@@ -1,7 +1,6 @@
 package roster
 
 import (
-	"cmp"
 	"slices"
 
 	"vouch/internal/roster/absence"
@@ -29,8 +28,6 @@ type sender struct {
 
 	hidden references // of its own series in the raw store
 }
-
-const tooManySenders = "its producer already has 17 other replicas or 64 other senders; give each sender one value of the replica label"
 
 // lanes yields the producer's senders.
 func (p *Producer) lanes(yield func(*sender) bool) {
@@ -65,17 +62,14 @@ func (s *sender) unrecorded() int64 { return max(s.Forgotten, s.earlier) }
 // join gives a batch's sender a lane. It returns nil if there is no room.
 func (r *Roster) join(p *Producer, b *batch.Batch) *sender {
 	who := evidence.SenderOf(b)
-	if who.Kind == evidence.Export && !r.makeRoom(p, maxExportLanes, anySender) {
+	if who.Kind == evidence.Export && !r.makeRoomForExport(p) {
 		// All of an export's samples are published either way. Without a lane, only what it leaves out goes unnoticed until that is overdue.
 		who = evidence.Sender{Kind: evidence.Anonymous}
 		if s := p.senderOf(who); s != nil {
 			return s
 		}
 	}
-	if who.Kind == evidence.Replica && !r.makeRoom(p, maxReplicaLanes, isReplica) {
-		return nil
-	}
-	if !r.makeRoom(p, publish.MaxLanes, anySender) {
+	if !r.makeRoomForSender(p, who.Kind) {
 		return nil
 	}
 	if p.splice == nil && len(p.senders) > 0 {
@@ -86,20 +80,12 @@ func (r *Roster) join(p *Producer, b *batch.Batch) *sender {
 	return p.addLane(l)
 }
 
-// maxReplicaLanes is far more than anybody runs. Replicas all have the same series, and each is weighed against every other.
-const maxReplicaLanes = 17
-
-func anySender(*sender) bool { return true }
-
-func isReplica(s *sender) bool { return s.Sender.Kind == evidence.Replica }
-
-// maxExportLanes leaves room for other senders beside the OTLP resources, of which one producer may have thousands.
-const maxExportLanes = publish.MaxLanes - 8
-
 func (p *Producer) addLane(l *lane.Lane) *sender {
-	number := slices.Index(p.senders, nil)
-	if number < 0 {
-		number = len(p.senders)
+	number := 0
+	for number == publish.MaxLanes || (number < len(p.senders) && p.senders[number] != nil) {
+		number++
+	}
+	for len(p.senders) <= number {
 		p.senders = append(p.senders, nil)
 	}
 	p.senders[number] = &sender{Lane: l, number: publish.Lane(number), earlier: p.released}
@@ -114,32 +100,6 @@ func (p *Producer) listLanes() {
 		p.Lanes = append(p.Lanes, s.Lane)
 		p.numbered = append(p.numbered, s.number)
 	}
-}
-
-// makeRoom reports whether the producer has fewer than so many lanes that count, once it has released the quietest that it can do without.
-func (r *Roster) makeRoom(p *Producer, most int, counts func(*sender) bool) bool {
-	var all []*sender
-	for s := range p.lanes {
-		if counts(s) {
-			all = append(all, s)
-		}
-	}
-	if len(all) < most {
-		return true
-	}
-	slices.SortStableFunc(all, func(a, b *sender) int { return cmp.Compare(a.Progress().Heard, b.Progress().Heard) })
-	i := slices.IndexFunc(all, p.canDoWithout)
-	if i >= 0 {
-		r.release(p, all[i])
-	}
-	return i >= 0 && len(all) == most
-}
-
-// canDoWithout reports whether a sender is silent, and is owed no series that another is not.
-func (p *Producer) canDoWithout(s *sender) bool {
-	g := s.Progress()
-	silent := g.State != lane.Live && p.Clock > g.Heard+p.Times.Overdue.Milliseconds()
-	return silent && !s.HasOwnSeries()
 }
 
 // releaseIdle drops the lanes of which nothing is left. A collector's stays, since it may wake up and must not get an epoch twice.

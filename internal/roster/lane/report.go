@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
+
 	"vouch/internal/roster/absence"
 	"vouch/internal/roster/evidence"
 	"vouch/internal/roster/publish"
@@ -189,6 +191,11 @@ func (l *Lane) HasOwnSeries() bool {
 		}
 	}
 	return false
+}
+
+// Example returns the labels of its oldest series. It must have one.
+func (l *Lane) Example() labels.Labels {
+	return l.name(int32(slices.IndexFunc(l.places, func(place int32) bool { return place != 0 })))
 }
 
 // LastGap returns the newest of the gaps from which the interval of one of its series is learned.

@@ -39,16 +39,35 @@ func readTimes(d *codec.Decoder, times ...*int64) {
 	}
 }
 
-func readLane(d *codec.Decoder) Lane { return Lane(d.UpTo(MaxLanes - 1)) }
+// readOwner reads a lane, or nobody.
+func readOwner(d *codec.Decoder) Lane { return Lane(d.UpTo(LaneNumbers - 1)) }
+
+func readLane(d *codec.Decoder) Lane {
+	if lane := readOwner(d); d.Require(lane != nobody) {
+		return lane
+	}
+	return 0
+}
+
+// words returns those of a set that are written. Format 8 has only the first.
+func (set *laneSet) words(all bool) []uint64 {
+	if all {
+		return set[:]
+	}
+	return set[:1]
+}
 
 // Encode writes what Decode needs. Equal splices give equal bytes.
 func (s *Splice) Encode(e *encoding.Encbuf) {
 	s.schedule.Encode(e)
 	putTimes(e, s.due)
-	putFlags(e, s.byMetric, s.rejoins, s.changed)
-	e.PutUvarint64(uint64(s.scrapers))
+	hasManyLanes := s.scrapers != laneSet{s.scrapers[0]}
+	putFlags(e, s.byMetric, s.rejoins, s.changed, hasManyLanes)
+	for _, word := range s.scrapers.words(hasManyLanes) {
+		e.PutUvarint64(word)
+	}
 	for _, c := range s.columns {
-		e.PutByte(byte(c.tail))
+		e.PutUvarint(int(c.tail))
 		putFlags(e, c.deleted, c.dated)
 	}
 	e.PutUvarint(len(s.dividers))
@@ -67,7 +86,7 @@ func (s *Splice) Encode(e *encoding.Encbuf) {
 		e.PutUvarint(len(list))
 		for _, p := range list {
 			e.PutUvarint32(uint32(p.column))
-			e.PutByte(byte(p.lane))
+			e.PutUvarint(int(p.lane))
 			putTimes(e, p.t, p.arrived)
 			putFlags(e, p.ends, p.fills, p.hearsay)
 		}
@@ -78,10 +97,13 @@ func (s *Splice) Encode(e *encoding.Encbuf) {
 func Decode(d *codec.Decoder, source Source, columns int, rivals *Rivals) *Splice {
 	s := newSplice(source, rivals, DecodeSchedule(d), columns)
 	readTimes(d, &s.due)
-	readFlags(d, &s.byMetric, &s.rejoins, &s.changed)
-	s.scrapers = laneSet(d.Uvarint64())
+	var hasManyLanes bool
+	readFlags(d, &s.byMetric, &s.rejoins, &s.changed, &hasManyLanes)
+	for n := range s.scrapers.words(hasManyLanes) {
+		s.scrapers[n] = d.Uvarint64()
+	}
 	for i := range s.columns {
-		s.columns[i].tail = Lane(d.UpTo(uint64(nobody)))
+		s.columns[i].tail = readOwner(d)
 		readFlags(d, &s.columns[i].deleted, &s.columns[i].dated)
 	}
 	for range d.Count() {
@@ -119,19 +141,19 @@ func (t *target) encode(e *encoding.Encbuf) {
 	}
 	e.PutUvarint(len(t.contenders))
 	for _, c := range t.contenders {
-		e.PutByte(byte(c.lane))
+		e.PutUvarint(int(c.lane))
 		e.PutUvarint32(uint32(c.witness + 1))
 		putTimes(e, c.newest, c.phase, c.interval)
 	}
 	e.PutUvarint(len(t.terms))
 	for _, m := range t.terms {
-		e.PutByte(byte(m.lane))
+		e.PutUvarint(int(m.lane))
 		putTimes(e, m.first, m.last, m.until)
 		putFlags(e, m.closed, m.failed, m.unproven, m.beside)
 	}
 	e.PutUvarint(len(t.waiting) + len(t.shelved))
 	for n, w := range slices.Concat(t.waiting, t.shelved) {
-		e.PutByte(byte(w.lane))
+		e.PutUvarint(int(w.lane))
 		putTimes(e, w.t, w.arrived)
 		putFlags(e, w.failed, w.reported, n >= len(t.waiting))
 	}
@@ -161,7 +183,7 @@ func (s *Splice) decodeTarget(d *codec.Decoder) {
 		t.contenders = append(t.contenders, c)
 	}
 	for range d.Count() {
-		m := term{lane: Lane(d.UpTo(uint64(nobody)))}
+		m := term{lane: readOwner(d)}
 		readTimes(d, &m.first, &m.last, &m.until)
 		readFlags(d, &m.closed, &m.failed, &m.unproven, &m.beside)
 		t.terms = append(t.terms, m)

@@ -108,7 +108,7 @@ func (s *Splice) restart(byMetric bool, sealed int64) {
 		}
 		s.columns[i].target = 0
 	}
-	s.targets, s.byMetric, s.scrapers = nil, byMetric, 0
+	s.targets, s.byMetric, s.scrapers = nil, byMetric, laneSet{}
 	s.dividers, s.rejoins = map[uint64][]string{}, false
 	s.relist()
 	for _, lane := range s.source.Lanes() {

@@ -32,7 +32,7 @@ func (r *round) unshelve() {
 		} else if !settled.has(c.lane) && from.newest < r.settledAt(c) {
 			return false
 		}
-		settled |= 1 << c.lane
+		settled.add(c.lane)
 		r.await(c)
 		r.changed = true
 		return true

@@ -18,11 +18,15 @@ func Hidden(series labels.Labels, sender string) labels.Labels {
 	return labels.NewBuilder(series).Set(engine.SenderLabel, sender).Labels()
 }
 
-// A Lane numbers one of a producer's senders. It is less than MaxLanes.
-type Lane uint8
+// A Lane numbers one of a producer's senders. It is less than LaneNumbers, and is never MaxLanes.
+type Lane uint16
 
-// MaxLanes bounds a producer's lanes.
-const MaxLanes = 64
+const (
+	// MaxLanes bounds a producer's lanes in format 8. From then on, replicas do not count against it.
+	MaxLanes = 64
+	// LaneNumbers bounds them all.
+	LaneNumbers = 512
+)
 
 // nobody stands for no lane.
 const nobody Lane = MaxLanes

@@ -35,9 +35,11 @@ type Clock struct {
 	Ahead  int64 // how far a sender's clock may be fast
 }
 
-type laneSet uint64
+type laneSet [LaneNumbers / 64]uint64
 
-func (set laneSet) has(lane Lane) bool { return set&(1<<lane) != 0 }
+func (set *laneSet) has(lane Lane) bool { return set[lane/64]&(1<<(lane%64)) != 0 }
+func (set *laneSet) add(lane Lane)      { set[lane/64] |= 1 << (lane % 64) }
+func (set *laneSet) remove(lane Lane)   { set[lane/64] &^= 1 << (lane % 64) }
 
 // A column is what is known of one published series.
 type column struct {

@@ -172,7 +172,7 @@ func (s *Splice) scrapes(lane Lane) bool {
 	if s.scrapers.has(lane) || !s.source.Sender(lane).Scrapes {
 		return s.scrapers.has(lane)
 	}
-	s.scrapers |= 1 << lane
+	s.scrapers.add(lane)
 	for i := range int32(len(s.columns)) {
 		standing := s.standingOf(lane, i)
 		s.columns[i].dated = standing.Dated

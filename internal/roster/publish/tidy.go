@@ -122,6 +122,6 @@ func (s *Splice) Release(lane Lane) {
 	isOwn := func(p push) bool { return p.lane == lane }
 	s.pushes, s.endings = slices.DeleteFunc(s.pushes, isOwn), slices.DeleteFunc(s.endings, isOwn)
 	s.doubted = slices.DeleteFunc(s.doubted, isOwn)
-	s.scrapers &^= 1 << lane
+	s.scrapers.remove(lane)
 	s.changed = true
 }

@@ -71,7 +71,7 @@ func (r *round) decideAll() {
 		for n := 0; n < len(r.waiting); {
 			c := r.waiting[n]
 			if p := r.placeOf(c.t); p != place {
-				place, waits = p, 0
+				place, waits = p, laneSet{}
 			}
 			next := batch.Forever
 			if !waits.has(c.lane) {
@@ -80,7 +80,7 @@ func (r *round) decideAll() {
 			if next > r.now() {
 				due = min(due, next)
 				if !r.mayBeDated(r.target, c) {
-					waits |= 1 << c.lane
+					waits.add(c.lane)
 				}
 				n++
 				continue

@@ -66,6 +66,8 @@ const (
 	SalvagedDays Gate = 9
 	// ImportedHistory shows what an import has of a series wherever that has no scrape, and refuses what would double another import's.
 	ImportedHistory Gate = 9
+	// ReplicasBySeries bounds the replicas of each series, and gives a producer room for hundreds that share none.
+	ReplicasBySeries Gate = 9
 	// FederatedSeries takes no dated up for a target's turns, and shows a dated series that has none from one sender at a time.
 	FederatedSeries Gate = 9
 )
