@@ -1,7 +1,6 @@
 package query_test
 
 import (
-	"errors"
 	"math"
 	"strings"
 	"testing"
@@ -84,12 +83,39 @@ func TestAnImportClosesOnlyTheGapsThatItFillsOfADepartedPod(t *testing.T) {
 				t.Errorf("with the minutes %v, %s gives: %s", c.minutes, expr, text)
 			}
 		}
-		if c.isFilled {
-			var named error
-			if _, text := outcome(r, `count_over_time(x[3m])`, querytest.At(life.Start+18*minuteMillis)); !strings.HasSuffix(text, "absent") {
-				named = errors.New(text)
+	}
+}
+
+func TestAnImportNamesNoDepartedPodAfterItsEnd(t *testing.T) {
+	w, life := withDepartedPod(t, "east")
+	r, b := w.moves, &batch.Batch{Producer: "p", Kind: batch.Push, Imported: true}
+	for _, metric := range []string{"x", "y"} { // The pod has never had the second.
+		var points []promql.FPoint
+		for minute := int64(10); minute < 15; minute++ {
+			points = append(points, promql.FPoint{T: life.Start + minute*minuteMillis, F: 1})
+		}
+		b.Samples.Add(labels.FromStrings("__name__", metric, "cluster", "east", "instance", "p", "job", "web"), points, nil)
+	}
+	if v := r.Send(b); v.Outcome != batch.Saved || v.Refused > 0 {
+		t.Fatal(v)
+	}
+	check := func(when string) {
+		for _, minute := range []int64{16, 18, 25, 30} {
+			if _, text := outcome(r, `count_over_time(x[3m])`, querytest.At(life.Start+minute*minuteMillis)); !strings.HasSuffix(text, "withheld [], absent") {
+				t.Errorf("%s, minute %d has: %s", when, minute, text)
 			}
-			testkit.KnownIssue(t, "an-import-names-a-departed-pod-after-its-end", named)
+		}
+		if _, text := outcome(r, `y`, querytest.At(life.Start+18*minuteMillis)); strings.HasSuffix(text, "absent") {
+			t.Errorf("%s, the series that stops with the import is clean: %s", when, text)
 		}
 	}
+	r.Advance(time.Second)
+	check("at once")
+	r.Jump(midnight(5))
+	r.Advance(time.Minute)
+	check("days later")
+	r.MoveDays(midnight(4))
+	check("after the next move")
+	_, text := outcome(r, `count_over_time(x[3m])`, querytest.At(life.Start+40*minuteMillis))
+	testkit.KnownIssue(t, "an-import-names-a-departed-pod-after-its-end", testkit.SymptomIf(!strings.HasSuffix(text, "absent"), "%s", text))
 }

@@ -11,13 +11,14 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/promql/engine"
+	"vouch/internal/roster/absence"
 	"vouch/internal/roster/rosterview"
 	"vouch/internal/sched/meter"
 	"vouch/internal/wire/batch"
 )
 
 // An import for a producer that has left with its day makes a new one, which cannot close the gaps that the object tells of.
-// So where two lives of a producer overlap, the samples say whether such a gap is still there.
+// Nor does it know that its series went on after its last samples. So where two lives of a producer overlap, the samples say what is still missing.
 
 // A life is the time of a departed producer, which is known by a hash of its name.
 type life struct {
@@ -25,27 +26,30 @@ type life struct {
 	batch.Span
 }
 
-// forgiveFilled takes from a shard's departed producers the gaps in which no selected series lacks a sample any more.
+// forgiveFilled takes from a shard's departed producers, and from their lives in the roster, the absences that another life has made good.
 func (a *attempt) forgiveFilled(ctx context.Context, p *pastShard, lives []life) (err error) {
 	slices.SortFunc(lives, func(a, b life) int { return cmp.Compare(a.producer, b.producer) })
 	for i := range p.departed {
-		id := p.departed[i].Catalog.ID
+		departed := &p.departed[i]
+		id := departed.Catalog.ID
 		hash, present := xxhash.Sum64String(id), a.shards[p.index].Roster().Catalog(id)
 		first, _ := slices.BinarySearchFunc(lives, hash, func(l life, hash uint64) int { return cmp.Compare(l.producer, hash) })
-		p.departed[i].Forgive(func(gap *rosterview.Absence) (isFilled bool) {
-			isPlain := gap.Cause == rosterview.Gap && !gap.Merged && gap.Reason.IsSilence()
-			if !isPlain || !gap.Overlaps(p.reads) || err != nil {
+		departed.Forgive(present, func(of *rosterview.Catalog, gap *rosterview.Absence) (isFilled bool) {
+			judged, test := testOf(gap, cmp.Or(gap.Interval, int64(departed.Interval)))
+			if test == nil || !gap.Overlaps(p.reads) || err != nil {
 				return false
 			}
 			during := 0
 			for n := first; n < len(lives) && lives[n].producer == hash; n++ {
-				if gap.Overlaps(lives[n].Span) {
+				if judged.Overlaps(lives[n].Span) {
 					during++
 				}
 			}
-			isBack := present != nil && present.Names().Len() > 0 && present.Born <= gap.To
-			if during > 1 || isBack {
-				isFilled, err = a.isFilled(ctx, p.index, id, gap)
+			if present != nil && present.Names().Len() > 0 && present.Born <= judged.To {
+				during++
+			}
+			if during > 1 {
+				isFilled, err = a.isFilled(ctx, p.index, of, gap, judged, test)
 			}
 			return isFilled
 		})
@@ -53,23 +57,42 @@ func (a *attempt) forgiveFilled(ctx context.Context, p *pastShard, lives []life)
 	return err
 }
 
-// isFilled reports whether a gap has selected series, and each of them has its usual samples throughout.
-func (a *attempt) isFilled(ctx context.Context, shard int, producer string, gap *rosterview.Absence) (some bool, _ error) {
-	around := rosterview.Missing{Span: gap.Span, Of: gap}.Around()
-	q, err := a.shards[shard].At(a.cut.Positions[shard], batch.Forever).Querier(around.From+1, around.To+gap.Interval)
+// testOf returns the test that each series of an absence must pass to make that good, or nil, and the time that this is about.
+// A gap must be bridged. A series that has stopped in one life need only go on, since the other life then says what it lacks.
+func testOf(gap *rosterview.Absence, interval int64) (judged absence.Extent, test func(promql.Series) bool) {
+	judged = gap.Extent
+	switch {
+	case gap.Merged || !gap.Reason.IsSilence():
+	case gap.Cause == rosterview.Gap:
+		test = func(s promql.Series) bool { return bridges(s, gap) }
+	case gap.Cause == rosterview.Overdue:
+		judged.To, judged.Interval = gap.From+interval, interval
+		test = func(s promql.Series) bool { return goesOn(s, gap.From, interval) }
+	}
+	return judged, test
+}
+
+// isFilled reports whether one of a catalog's absences has selected series, and each of them passes a test.
+func (a *attempt) isFilled(ctx context.Context, shard int, of *rosterview.Catalog, gap *rosterview.Absence, judged absence.Extent, test func(promql.Series) bool) (some bool, _ error) {
+	around := rosterview.Missing{Span: judged.Span, Of: gap}.Around()
+	q, err := a.shards[shard].At(a.cut.Positions[shard], batch.Forever).Querier(around.From+1, around.To+judged.Interval)
 	if err != nil {
 		return false, err
 	}
 	defer q.Close()
+	listed := map[uint64]bool{}
+	for i := range gap.Series.All {
+		listed[of.Names().At(int(i)).Hash()] = true
+	}
 	for _, selector := range a.query.selectors {
-		set := q.Select(ctx, false, nil, append(selector.Matchers(), labels.MustNewMatcher(labels.MatchEqual, a.cfg.ProducerLabel, producer))...)
+		set := q.Select(ctx, false, nil, append(selector.Matchers(), labels.MustNewMatcher(labels.MatchEqual, a.cfg.ProducerLabel, of.ID))...)
 		for set.Next() {
-			if !gap.Unlisted.MayHave(set.At().Labels()) {
+			if name := set.At().Labels(); !listed[name.Hash()] && (gap.Unlisted == nil || !gap.Unlisted.MayHave(name)) {
 				continue
 			}
 			it := set.At().Iterator(nil)
 			samples := engine.AppendSamples(promql.Series{}, it)
-			if err := cmp.Or(it.Err(), a.charge(meter.Cost{Work: int64(len(samples.Floats) + len(samples.Histograms))})); err != nil || !bridges(samples, gap) {
+			if err := cmp.Or(it.Err(), a.charge(meter.Cost{Work: int64(len(samples.Floats) + len(samples.Histograms))})); err != nil || !test(samples) {
 				return false, err
 			}
 			some = true
@@ -79,6 +102,20 @@ func (a *attempt) isFilled(ctx context.Context, shard int, producer string, gap 
 		}
 	}
 	return some, nil
+}
+
+// goesOn reports whether a series has a sample, or a stale marker, within a step of its last one before a time.
+func goesOn(s promql.Series, stopped, interval int64) bool {
+	var times []int64
+	for _, p := range s.Floats {
+		times = append(times, p.T)
+	}
+	for _, p := range s.Histograms {
+		times = append(times, p.T)
+	}
+	slices.Sort(times)
+	i, _ := slices.BinarySearch(times, stopped+1)
+	return 0 < i && i < len(times) && times[i]-times[i-1] <= interval*3/2
 }
 
 // bridges reports whether a series has values from before a gap until after it, and misses none in between.

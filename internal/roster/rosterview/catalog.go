@@ -32,6 +32,7 @@ type Catalog struct {
 	entries    []CatalogEntry
 	births     Births // not in a member's, nor for series that were forgotten
 	absences   []*Absence
+	supplied   []*Absence      // those of its life in the roster that it makes good, if it has departed; see Forgive
 	pauses     []*earlierPause // in order
 	times      Traits
 	key        string // see Key

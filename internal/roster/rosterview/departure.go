@@ -91,9 +91,15 @@ func (p *Row) MayLack(selectors []Selector) bool {
 	})
 }
 
-// Forgive takes from a departed producer the absences for which a test is true.
-func (p *Row) Forgive(isFilled func(*Absence) bool) {
-	p.Catalog.absences = slices.DeleteFunc(p.Catalog.absences, isFilled)
+// Forgive takes the absences for which a test is true from a departed producer, and from its life in the roster once it is joined with that.
+// present may be nil.
+func (p *Row) Forgive(present *Catalog, isFilled func(of *Catalog, a *Absence) bool) {
+	p.Catalog.absences = slices.DeleteFunc(p.Catalog.absences, func(a *Absence) bool { return isFilled(p.Catalog, a) })
+	for n := 0; present != nil && n < len(present.absences); n++ {
+		if a := present.absences[n]; a.Cause == Overdue && isFilled(present, a) {
+			p.Catalog.supplied = append(p.Catalog.supplied, a)
+		}
+	}
 }
 
 // join adds another life of the same producer, one that has departed. It may also be the same life, if a move was begun twice.
@@ -105,6 +111,9 @@ func (p *Row) join(departed *Row) {
 		if e.began == 0 && was.Born > c.Born+StartingTogether && was.Born != batch.Forever {
 			c.entries[i].began = uint32((was.Born + 999) / 1000)
 		}
+	}
+	if other.supplied != nil {
+		c.absences = slices.DeleteFunc(slices.Clone(c.absences), func(a *Absence) bool { return slices.ContainsFunc(other.supplied, a.Equal) })
 	}
 	for _, a := range other.absences {
 		if !slices.ContainsFunc(was.absences, a.Equal) {
