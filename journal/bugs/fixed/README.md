@@ -374,6 +374,7 @@
 - [An ending in the first batch of a backlog, or in an old one, hid its series' later holes](completeness/an-ending-in-a-backlog-hid-later-holes.md)
 - [A pushed series with no up that ends in the millisecond in which any pushed target begins to fail is named](completeness/an-ending-in-the-millisecond-of-a-failure.md)
 - [A new pusher whose history is imported before its second sample can be withheld for a moment](completeness/an-import-before-a-second-sample.md)
+- [An import named a pod that had left with its day for the rest of its life](completeness/an-import-named-a-departed-pods-life.md)
 - [An old sample revives a series that is forgotten, and its host is named](completeness/an-old-sample-revives-a-forgotten-series.md)
 - [An OTLP series that ended in lost time kept an older value](completeness/an-otlp-series-that-ended-in-lost-time.md)
 - [A named outage turned clean once two collectors had let its target go](completeness/an-outage-ended-as-two-collectors-let-go.md)
@@ -667,6 +668,7 @@
 - [One replica's failed scrapes withheld a pair's recorded series](pairs/one-replicas-failed-scrapes-withheld-results.md)
 - [A collector that federated a pair counted it twice](pairs/one-source-counts-twice.md)
 - [The Prometheus Operator's shards passed for a pair](pairs/operator-shards-passed-for-a-pair.md)
+- [Other teams' replicas locked a team out of series without `instance`](pairs/other-teams-replicas-lock-a-team-out.md)
 - [Overlapping scrapes faked a reset of an untyped counter](pairs/overlapping-scrapes-faked-a-reset.md)
 - [A pair's backlog was counted twice for ten scrapes after its interval was raised](pairs/pair-backlog-doubled-after-a-longer-interval.md)
 - [A pair whose interval was raised was counted twice from then on](pairs/pair-doubled-by-a-longer-interval.md)

@@ -6,6 +6,7 @@
 
 **Cause.** While the two disagree, `holeFinder.lasting` leaves the first grace clean. When the failover ends that, it names the whole time, whatever the ledger has as clean.
 
-**Fix.** None has been tried.
+**What failed.** Leaving out of an ended dispute what the ledger has of its first grace. That passes this test, but the ledger is also clean where the other sender was cut off, and its backlog shows the series later.
+`TestACollectorThatIsCutOffIsNotWaitedForLikeOneThatWasStopped` demands that no such step stays clean and empty. Once the backlog is in, the lanes say the same in both worlds. So a fix needs a record, for each series, of the disputes that were known in time.
 
 **Test.** `TestAFailoverNamesNoStepThatWasClean` in `internal/roster` is expected to fail.

@@ -7,5 +7,6 @@
 **Cause.** [The fix](../fixed/pairs/an-import-stayed-hidden.md) decides imported samples as they arrive in format 9. Nothing goes back to those that format 8 has hidden.
 
 **Fix.** None yet. Running the import again after finalizing shows them, and [the upgrade's steps](../../../docs/upgrading.md#from-06) say so. To do it unasked, each shard would have to read all its hidden imports back at one position of its log, moved days included.
+Healing while the log is applied would reach only the last day's imports: older series are forgotten, and the import's lane goes with them. So it has to be a job that reads the hidden series and sends them as an import, and that notes when it is done. That was not built.
 
 **Test.** `TestAnImportFromBeforeFinalizingIsShownAfterIt` is expected to fail.
