@@ -9,6 +9,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/promql"
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/roster/moved"
@@ -83,4 +86,40 @@ func TestADayThatIsGivenUpKeepsWhatVerifies(t *testing.T) {
 	if r.Shards[0].Moving().Days.On(day.Date).GivenUp != moved.Sound || !maps.Equal(counts(), whole) {
 		t.Error("what was put back has not moved to a sound object")
 	}
+}
+
+func TestADayThatWasRefilledCountsEachScrapeOnceWhenItIsPutBack(t *testing.T) {
+	r := querytest.New(t, 1, epoch)
+	start := midnight(0) + 60*minute
+	r.Jump(midnight(2))
+	r.Import(querytest.Series(t, start, time.Minute, `x{instance="h"} 1x119`)...)
+	r.Advance(time.Minute)
+	r.MoveDays(midnight(1))
+	day := r.Shards[0].Moving().Days.On(moved.Date(midnight(0)))
+	path := filepath.Join(r.Bucket.Location(), day.Name)
+	if err := os.Rename(path, path+".away"); err != nil {
+		t.Fatal(err)
+	}
+	r.Step(0, moved.Step{Kind: moved.Salvage, Date: day.Date, Name: day.Name, Damage: moved.InDepartures})
+	r.Import(querytest.Series(t, start+23_000, time.Minute, `x{instance="h"} 1x179`)...) // the other replica's, which goes on for longer
+	expect := func(when string) {
+		t.Helper()
+		for _, end := range []int64{start + 45*minute + 1000, start + 70*minute + 30_000, start + 170*minute} {
+			a, err := r.Ask(`count_over_time(x[30m])`, querytest.At(end), querytest.MinCoverage(0))
+			if err != nil {
+				t.Fatal(when, err)
+			} else if got := a.Value.(promql.Vector); len(got) != 1 || got[0].F != 30 {
+				t.Errorf("%s, half an hour has %v", when, got)
+			}
+		}
+	}
+	expect("refilled")
+	if err := os.Rename(path+".away", path); err != nil {
+		t.Fatal(err)
+	}
+	expect("put back")
+	if r.MoveDays(midnight(1)) == 0 {
+		t.Fatal("it has not moved again")
+	}
+	expect("moved again")
 }

@@ -58,6 +58,7 @@ const (
 	Sound        Damage = iota
 	InSamples           // or in their index
 	InDepartures        // as when it is missing
+	PutBack             // is never in a log: a move reads all of an object that was given up, or fails
 )
 
 // A Day is one that has moved. Its Name is empty if format 8 has given up its object.

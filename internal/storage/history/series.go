@@ -118,6 +118,9 @@ func (s *series) read(p *bundle.Points) error {
 	if err != nil {
 		return err
 	}
+	if local, err = s.withoutRefills(local); err != nil {
+		return err
+	}
 	for _, point := range local.Floats {
 		points.AddFloat(point.T, point.F)
 	}

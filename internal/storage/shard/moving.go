@@ -56,7 +56,7 @@ func (s *Shard) withMoved(disk storage.Querier, mint, maxt, through int64) stora
 // It does without no part of the earlier object, since the new one takes that off the list.
 func (s *Shard) Cargo(state moved.State, pace func()) history.Cargo {
 	if day := state.Days.On(state.Move.Date); day.GivenUp != moved.Sound {
-		day.GivenUp = moved.Sound
+		day.GivenUp = moved.PutBack
 		state.Days = state.Days.With(day)
 	}
 	return history.Cargo{Reading: s.Reading(state.Days, batch.Forever), Move: state.Move, Disk: s.raw.store, Pace: func() error {
