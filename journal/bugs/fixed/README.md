@@ -845,6 +845,7 @@
 - [A moved day was refused for memory, and an archive kept that failure](storage/a-moved-day-needed-more-memory.md)
 - [A node that was paused while it waited for a client's close carried out a deletion when it woke](storage/a-pause-in-the-wait-for-a-close.md)
 - [A lone query with a very long list was refused for memory](storage/a-query-is-refused-by-its-own-parts.md)
+- [A day that was given up and refilled counted twice once its object was put back](storage/a-refilled-day-counted-twice.md)
 - [A repair deleted history that was imported after a raised retention](storage/a-repair-deleted-history-below-the-horizon.md)
 - [A replica whose reads hung passed for a busy one, and held up the queries and rules of healthy servers](storage/a-replica-whose-reads-hung-passed-for-a-busy-one.md)
 - [A rollback of all volumes stayed unnamed if the servers restarted before a collector called](storage/a-restart-forgot-a-rollback.md)
