@@ -1,6 +1,8 @@
 package ruler
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"vouch/internal/promql/engine"
@@ -23,5 +25,22 @@ func TestAStoppedCopyWithholdsNoResultThatTakesItsPlace(t *testing.T) {
 	}
 	if a, err := d.Ask(`total{job="edge"}`, querytest.At(d.Now())); err == nil {
 		t.Errorf("a series for which no result stands is %v", a.Value)
+	}
+}
+
+// North sends the inputs too, and so its copies have its external label. An edge's series only may be copies.
+func TestAStoppedCopyWithExternalLabelsWithholdsNothing(t *testing.T) {
+	for site, isCopy := range map[string]bool{"north": true, "edge": false} {
+		d := newDesk(t, epoch)
+		d.load("f", `groups: [{name: g, rules: [{record: each, expr: 'max by (instance) (load)'}]}]`)
+		const hosts = "load{instance='a',site='north'} 1\nload{instance='b',site='north'} 1\nload{instance='c',site='north'} 1"
+		d.pushSteps(16, hosts+fmt.Sprintf("\neach{instance='a',site=%[1]q} 1\neach{instance='b',site=%[1]q} 1\neach{instance='c',site=%[1]q} 1", site))
+		d.pushSteps(8, hosts)
+		for _, expr := range []string{`sum(each)`, `sum(max_over_time(each[1m]))`} {
+			a, err := d.Ask(expr, querytest.At(d.Now()))
+			if isWhole := err == nil && slices.Equal(values(a), []float64{3}); isWhole != isCopy {
+				t.Errorf("once %s has stopped, %s is %v, %v", site, expr, a.Value, err)
+			}
+		}
 	}
 }

@@ -233,18 +233,23 @@ func (f *copyFinder) find(as *read, series labels.Labels) (mark labels.Labels, s
 	if seen == nil {
 		return mark, nil, false
 	}
-	isSure, known := rd.sure[markedName{name, mark}]
-	if !known && f.mayAsk { // One of the series stands for all that have the mark.
-		isSure = f.view.sendsInputs(rd, name, f.view.sentLike(series), mark)
-		if rd.sure == nil {
-			rd.sure = map[markedName]bool{}
-		}
-		rd.sure[markedName{name, mark}] = isSure
-	}
+	isSure = rd.sure[markedName{name, mark}] || f.mayAsk && f.view.isSure(rd, series, mark)
 	if !isSure && engine.TakesAnyName(rd.Use.Matchers) {
 		seen = nil
 	}
 	return mark, seen, isSure
+}
+
+// isSure reports whether a possible copy surely is one. The first series that is asked about stands for all that have its name and mark.
+func (v *View) isSure(rd *read, series, mark labels.Labels) bool {
+	key := markedName{series.Get(model.MetricNameLabel), mark}
+	if rd.sure == nil {
+		rd.sure = map[markedName]bool{}
+	}
+	if _, known := rd.sure[key]; !known {
+		rd.sure[key] = v.sendsInputs(rd, key.name, v.sentLike(series), mark)
+	}
+	return rd.sure[key]
 }
 
 // sendsInputs reports whether a sender sends, with its mark, all that a selector's rules of one name read. Its results are then surely copies.
@@ -290,6 +295,11 @@ func newResultIndex(results []*selected) *resultIndex {
 		}
 	}
 	return index
+}
+
+// hasNamesOf reports whether a series has a value for each of a result's labels.
+func hasNamesOf(series, result labels.Labels) bool {
+	return !slices.ContainsFunc(namesOf(result), func(name string) bool { return !series.Has(name) })
 }
 
 func namesOf(l labels.Labels) (names []string) {

@@ -99,7 +99,7 @@ func presenceOfInputs(r *rulebook.Rule, series []Imported) string {
 func standInsOf(result labels.Labels, copies *labelIndex[Imported], earlier *groups) (all []standIn) {
 	names := namesOf(result)
 	for c := range copies.agreeing(result) {
-		if slices.ContainsFunc(names, func(name string) bool { return !c.Metric.Has(name) }) {
+		if !hasNamesOf(c.Metric, result) {
 			continue
 		}
 		// A gateway gives the label of a sender's shard only to results.

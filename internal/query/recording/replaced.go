@@ -1,10 +1,13 @@
 package recording
 
 import (
+	"maps"
 	"slices"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+	"github.com/prometheus/prometheus/schema"
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/coverage"
@@ -12,7 +15,7 @@ import (
 	"vouch/internal/query/recording/tile"
 )
 
-// A rule's result takes the place of a sent series with the same labels. Where it does, nobody misses that series.
+// A rule's result takes the place of a sent series with the same labels, and of one that surely is its copy. Where it does, nobody misses that series.
 
 // missesOnlyReplaced reports whether an operand lacks sent series, and the rules have results in the place of all of them.
 func (v *View) missesOnlyReplaced(operand parser.Expr, g engine.Grid, producerLabel string, judge Judge) bool {
@@ -39,18 +42,11 @@ func (v *View) unreplaced(rd *read, g engine.Grid, missing []coverage.Withheld) 
 		results[engine.DropName(labels.New(w.Pattern...))] = nil
 		times = tile.Span{From: min(times.From, w.From), To: max(times.To, w.To)}
 	}
-	for _, s := range v.filledAt(rd, times).selected(rd.Use.Matchers, tile.Always) {
-		series := engine.DropName(s.Labels())
-		if _, isMissing := results[series]; !isMissing {
-			continue
-		}
-		for r, steps := range s.eachRun {
-			var stands []coverage.Withheld
-			for step := range steps.And(r.series.Steps).All {
-				stands = append(stands, coverage.Withheld{From: r.piece.Time(step), To: r.piece.Time(step+1) - 1})
-			}
-			for _, w := range coverage.AtSteps(stands, rd.Selector, g) {
-				results[series] = append(results[series], tile.Span{From: w.From, To: w.To + max(g.Step, 1) - 1})
+	filled := newLabelIndex(v.filledAt(rd, times).selected(rd.Use.Matchers, tile.Always), (*selected).Labels)
+	for _, series := range slices.SortedFunc(maps.Keys(results), labels.Compare) {
+		for s := range filled.agreeing(series) {
+			if v.replaces(rd, s.Labels(), series) {
+				results[series] = s.appendStanding(results[series], g)
 			}
 		}
 	}
@@ -66,6 +62,30 @@ func (v *View) unreplaced(rd *read, g engine.Grid, missing []coverage.Withheld) 
 		}
 	}
 	return left
+}
+
+// replaces reports whether a result takes the place of a sent series whose labels, which lack its name, agree with its own.
+func (v *View) replaces(rd *read, result, sent labels.Labels) bool {
+	if !hasNamesOf(sent, result) {
+		return false
+	}
+	mark := labels.NewBuilder(sent.DropReserved(schema.IsMetadataLabel)).Del(namesOf(result)...).Labels()
+	named := labels.NewBuilder(sent).Set(model.MetricNameLabel, result.Get(model.MetricNameLabel)).Labels()
+	return mark.IsEmpty() || v.sentLike != nil && v.isSure(rd, named, mark)
+}
+
+// appendStanding appends the times on a grid at which its selector sees a result.
+func (s *selected) appendStanding(spans []tile.Span, g engine.Grid) []tile.Span {
+	for r, steps := range s.eachRun {
+		var stands []coverage.Withheld
+		for step := range steps.And(r.series.Steps).All {
+			stands = append(stands, coverage.Withheld{From: r.piece.Time(step), To: r.piece.Time(step+1) - 1})
+		}
+		for _, w := range coverage.AtSteps(stands, s.read.Selector, g) {
+			spans = append(spans, tile.Span{From: w.From, To: w.To + max(g.Step, 1) - 1})
+		}
+	}
+	return spans
 }
 
 // filledAt returns a read with the results that stand at some of the selector's times. It lacks those that cannot be had.

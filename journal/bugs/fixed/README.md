@@ -754,6 +754,7 @@
 - [Loading a rule replaced right imported results with wrong ones](recording-rules/a-rule-replaces-imported-results.md)
 - [A recording rule that has `end()` inside a subquery and keeps its own results always fails](recording-rules/a-rule-with-end-cannot-keep-its-results.md)
 - [An alerting rule on a selector with no name lacks the recorded series that merely keep its label](recording-rules/a-selector-with-no-name-in-a-rule.md)
+- [A stopped copy with external labels withheld a recorded name](recording-rules/a-stopped-copy-with-external-labels-withheld-a-name.md)
 - [A stopped copy withheld a recorded name](recording-rules/a-stopped-copy-withheld-a-recorded-name.md)
 - [A team shortened another's archive](recording-rules/a-team-shortened-anothers-archive.md)
 - [A team's retention archived another's series](recording-rules/a-teams-retention-archived-anothers.md)
