@@ -230,6 +230,7 @@ func (e *Engine) lookup(ctx context.Context, selectors, evaluated [][]*labels.Ma
 		var all spread.Union
 		span := batch.Span{From: max(mint, batch.Never+1) - 1, To: maxt}
 		for i, s := range shards {
+			s = e.fullest(i, s, span)
 			position := s.Position()
 			if at != nil {
 				position = at.fixed.cut.Positions[i]

@@ -44,6 +44,8 @@ type Config struct {
 	Held func(context.Context, []shard.Place, []slabs.ReadRequest, []slabs.ReadResponse) error
 	// Former, if not nil, may have a reader for a position from before its shard moved.
 	Former func(shard.Place) shard.Reader
+	// Fullest, if not nil, may stand in for a replica that has dropped raw samples from a time on, which another still has.
+	Fullest func(index int, _ shard.Reader, from int64) shard.Reader
 	// Horizon, if not nil, covers the retention of all that has been read so far, here or from other servers.
 	Horizon func() int64
 	// Lost, if not nil, has the times that a shard may have lost in format 4, which its roster does not keep.

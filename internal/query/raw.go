@@ -144,6 +144,14 @@ func elsewhere(s shard.Reader) bool {
 	return !here
 }
 
+// fullest returns whom to ask for a shard's raw samples in a span.
+func (e *Engine) fullest(index int, s shard.Reader, reads batch.Span) shard.Reader {
+	if e.cfg.Fullest == nil || elsewhere(s) {
+		return s
+	}
+	return e.cfg.Fullest(index, s, reads.From+1)
+}
+
 // sources leaves out the shards whose rosters rule out a matching sample in the span.
 func (a *attempt) sources(reads batch.Span) (all sources) {
 	if a.onlyTiles {
@@ -151,7 +159,7 @@ func (a *attempt) sources(reads batch.Span) (all sources) {
 	}
 	known := a.query.Split != nil || !engine.CallsInfo(a.query.Expr) // It selects as it runs.
 	for i, scope := range a.query.own().Scopes(len(a.shards)) {
-		s := a.shards[i]
+		s := a.fullest(i, a.shards[i], reads)
 		position := a.cut.Positions[i]
 		patched := a.overlay != nil && len(a.completeness.Lists[i].Absentees) > 0 // A reading may make samples up.
 		if known && !patched && s.Roster().Lacks(scope, position, reads) {

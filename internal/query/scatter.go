@@ -40,7 +40,8 @@ func (a *attempt) pieceEvaluator(from sources) (PieceEvaluator, error) {
 		return a.req.Assumption.Pieces(from.cost() >= a.scatterCost)
 	}
 	return func(ctx context.Context, index int, piece shard.Evaluation) (r PieceResult, err error) {
-		r.Matrix, r.Annotations, err = a.shards[index].Evaluate(ctx, piece)
+		own := from[slices.IndexFunc(from, func(s source) bool { return s.index == index })]
+		r.Matrix, r.Annotations, err = own.Evaluate(ctx, piece)
 		return r, err
 	}, nil
 }

@@ -109,7 +109,8 @@ func (s Snapshot) Claim(ctx context.Context, samples int64) context.Context {
 func (s Snapshot) RawOf(indexes []int) storage.Queryable {
 	from := make(sources, len(indexes))
 	for n, i := range indexes {
-		from[n] = source{Reader: s.a.shards[i], index: i, position: s.a.cut.Positions[i], elsewhere: elsewhere(s.a.shards[i])}
+		r := s.a.fullest(i, s.a.shards[i], s.a.reads(s.a.grid))
+		from[n] = source{Reader: r, index: i, position: s.a.cut.Positions[i], elsewhere: elsewhere(r)}
 	}
 	return s.a.rawAtCut(from)
 }

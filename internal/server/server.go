@@ -288,7 +288,7 @@ func (s *server) runBackend(ctx context.Context) (err error) {
 			s.log.Error("a query has panicked, and only it has failed; report this as a bug", "expr", fmt.Sprintf("%.1000s", expr), "panic", bug.Value, "stack", string(bug.Stack))
 			b.Control.Blame(expr)
 		},
-		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), ShardsFor: shardsFor(b), Distant: b.Store.ReadDistant, Held: b.Store.ReadHeld, Former: b.Store.Former,
+		ProducerLabel: cfg.ProducerLabel, Shards: shardsOf(b), ShardsFor: shardsFor(b), Distant: b.Store.ReadDistant, Held: b.Store.ReadHeld, Former: b.Store.Former, Fullest: b.Store.Fullest,
 		Horizon: b.Store.Horizon, Lost: b.Store.Lost, Unwitnessed: s.unwitnessed(b), Retention: b.Store.Retention, History: b.Log.History().String(),
 		Plan: b.Control.Plan, Saw: b.Control.Saw, WhyDropped: b.Control.WhyDropped, Answered: checker.Offer,
 		Bucket: days.Bucket, IsHome: s.isHome, Budget: budget, Gate: gate, Turns: cfg.Exact.Turns, Memory: cfg.Memory, Now: s.clock.Now,

@@ -53,6 +53,8 @@ type Rig struct {
 	Engine *query.Engine
 	Shards []*shard.Shard
 	Limits shard.Limits // take effect at the next tick
+	// Fullest, if not nil, is that of query.Config.
+	Fullest func(index int, _ shard.Reader, from int64) shard.Reader
 	// AfterDistant, if not nil, is called after each read of summaries through a mirror.
 	AfterDistant func()
 	// BeforeHeld, if not nil, is called before each read of held views.
@@ -120,6 +122,12 @@ func NewWithMemory(t testing.TB, shards int, start int64, size memory.Size) *Rig
 			if r.Answered != nil {
 				r.Answered(req, a)
 			}
+		},
+		Fullest: func(index int, own shard.Reader, from int64) shard.Reader {
+			if r.Fullest != nil {
+				return r.Fullest(index, own, from)
+			}
+			return own
 		},
 		Plan:         r.plan.Load,
 		Saw:          r.saw,
@@ -387,6 +395,9 @@ func (r *Rig) Checkpoint() {
 		r.must(errors.Join(mark.Save(rawstore.State{}), db.Compact(context.Background())))
 	}
 }
+
+// Stores returns the raw stores, by shard.
+func (r *Rig) Stores() []*rawstore.DB { return r.stores }
 
 // LiveSeries counts those whose labels the raw stores keep in memory.
 func (r *Rig) LiveSeries() (n uint64) {

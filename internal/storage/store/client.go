@@ -32,7 +32,7 @@ func (s *Store) connect() {
 		Self: s.cfg.Name, Open: func(ctx context.Context) func(shard.Place) *shard.Shard { return s.opener(ctx, heldWait) }}
 	s.raw = &remoteraw.Client{HTTP: s.client, MaxHeld: s.cfg.RemoteBytes, Owners: func(shard int) (urls []string) {
 		r := s.routes.Load()
-		for _, name := range r.reads[shard] {
+		for _, name := range r.raw[shard] {
 			urls = append(urls, r.urls[name])
 		}
 		return urls

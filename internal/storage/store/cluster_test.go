@@ -223,8 +223,13 @@ func (n *node) save(prefix string, count int) []sample {
 // samples returns what the node's queries would find just now.
 func (n *node) samples() map[sample]bool {
 	n.t.Helper()
+	return n.samplesOf(*n.store.Load().readers.Load()...)
+}
+
+func (n *node) samplesOf(readers ...shard.Reader) map[sample]bool {
+	n.t.Helper()
 	found := map[sample]bool{}
-	for _, r := range *n.store.Load().readers.Load() {
+	for _, r := range readers {
 		q, err := r.At(r.Position(), math.MaxInt64).Querier(math.MinInt64, math.MaxInt64)
 		must(n.t, err)
 		defer q.Close()

@@ -66,7 +66,10 @@ func (s *Store) takeInventory(ctx context.Context) {
 type routes struct {
 	reads, writes [][]string
 	writers       [][]string // of its summaries, this store among them
-	urls          map[string]string
+	raw           [][]string // of its raw samples, which some may have dropped for room
+	// outdone is the time before which the first of those has samples that this store lacks, or zero.
+	outdone []int64
+	urls    map[string]string
 }
 
 // chooseRoutes sends a shard's writes to one store, so that they share records, and spreads its
@@ -92,6 +95,15 @@ func (s *Store) chooseRoutes() routes {
 			slices.SortStableFunc(reads, func(a, b string) int { return cmp.Or(byHealth(a, b), trueFirst(chosen[a], chosen[b])) })
 			chosen[reads[0]] = chosen[reads[0]] || t.local() == nil
 		}
+		raw := slices.Clone(reads)
+		slices.SortStableFunc(raw, func(a, b string) int {
+			return cmp.Or(byHealth(a, b), cmp.Compare(replicas[a].Usage.LacksBefore, replicas[b].Usage.LacksBefore))
+		})
+		outdone := t.replica.usage().LacksBefore
+		if len(raw) == 0 || !replicas[raw[0]].Serving || replicas[raw[0]].Usage.LacksBefore >= outdone {
+			outdone = 0
+		}
+		r.raw, r.outdone = append(r.raw, raw), append(r.outdone, outdone)
 		slices.SortStableFunc(names, byHealth)
 		r.reads, r.writes = append(r.reads, reads), append(r.writes, names)
 		r.writers = append(r.writers, s.likelyWriters(i))

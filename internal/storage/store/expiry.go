@@ -6,7 +6,9 @@ import (
 	"math"
 	"slices"
 
+	"vouch/internal/storage/mirror"
 	"vouch/internal/storage/rawstore"
+	"vouch/internal/storage/shard"
 	"vouch/internal/storage/store/logrecord"
 	"vouch/internal/storage/store/logwriter"
 )
@@ -47,6 +49,15 @@ func (r *replica) droppedByAll() int64 {
 		dropped = min(dropped, c.Usage.Dropped)
 	}
 	return dropped
+}
+
+// Fullest returns a reader for a shard's raw samples from a time on. That is the given one, unless this store has
+// dropped some of them for room, or is about to, and another still has those.
+func (s *Store) Fullest(index int, own shard.Reader, from int64) shard.Reader {
+	if outdone := s.routes.Load().outdone[index]; outdone == 0 || from >= outdone {
+		return own
+	}
+	return mirror.Frozen(s.handles[index].mirrorConfig(), own.Roster(), own.Position())
 }
 
 func (r *replica) usage() (u rawstore.Usage) {

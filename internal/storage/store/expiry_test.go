@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/storage/shard"
 	"vouch/internal/wire/batch"
 )
 
@@ -56,6 +57,22 @@ func TestOneSmallDiskHidesNothingElsewhereAndRefusesAnImport(t *testing.T) {
 	other := nodes[1]
 	eventually(t, "the log lets the old sample go", func() bool { return other.replicaOf("h").db.Load().WholeFrom() > old.t })
 	other.wantAtOnce([]sample{old})
+
+	readsElsewhere := func(n *node, from int64) (shard.Reader, bool) {
+		own := n.readers()[0]
+		r := n.store.Load().Fullest(0, own, from)
+		return r, r != own
+	}
+	eventually(t, "the small one turns to another for the old sample", func() bool { _, does := readsElsewhere(nodes[0], old.t); return does })
+	fuller, _ := readsElsewhere(nodes[0], old.t)
+	if !other.samplesOf(fuller)[old] {
+		t.Error("the other does not give it")
+	}
+	if _, does := readsElsewhere(nodes[0], old.t+3600_000); does {
+		t.Error("it does so for what it has itself")
+	} else if _, does := readsElsewhere(other, old.t); does {
+		t.Error("so does one that has dropped nothing")
+	}
 
 	history := batch.Batch{Producer: "h", Imported: true}
 	history.Samples.Add(labels.FromStrings("__name__", "m", "instance", "h"), []promql.FPoint{{T: old.t - 3600_000}}, nil)
