@@ -35,12 +35,11 @@ func TestASumOverManyRulesIsShownWithoutOneHost(t *testing.T) {
 		}
 		return testkit.SymptomIf(len(values(a)) == 0, "%s over %d rules is withheld, though it has 19 of 20 hosts", expr, rules)
 	}
-	for _, expr := range []string{`sum(part)`, `sum(part offset 15s)`} {
+	for _, expr := range []string{`sum(part)`, `sum(part offset 15s)`, `sum(part offset 10s)`} {
 		if err := withheld(1, expr); err != nil {
 			t.Error(err)
 		}
 	}
-	testkit.KnownIssue(t, "large-aggregations-withhold-too-much", withheld(1, `sum(part offset 10s)`))
 	testkit.KnownIssue(t, "large-aggregations-withhold-too-much", withheld(257, `sum(part)`))
 }
 

@@ -6,7 +6,6 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"vouch/internal/promql/engine"
-	"vouch/internal/promql/partial"
 	"vouch/internal/query/coverage"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/recording/tile"
@@ -21,7 +20,7 @@ import (
 type operand struct {
 	rule        *coverage.Rule
 	seesThrough bool
-	intervals   []int64 // of the rules behind it, with 1 for a selector on saved samples
+	beats       []rulebook.Beat // of the rules behind it, and of any selector on saved samples
 }
 
 // JudgeAnew has even a bare selector judged on the producers behind it, by a judge that is stricter than that of the rules' own steps.
@@ -44,11 +43,11 @@ func (v *View) operand(e parser.Expr, producerLabel string, withSent bool) *oper
 	if known, ok := v.query.Operands.Load(k); ok {
 		return known.(*operand)
 	}
-	o := &operand{intervals: []int64{1}}
+	o := &operand{beats: []rulebook.Beat{rulebook.EveryMoment}}
 	if k.through {
-		if whole, intervals := v.query.SeeThrough(e, k.asked); whole != nil {
+		if whole, beats := v.query.SeeThrough(e, k.asked); whole != nil {
 			e = whole
-			o = &operand{seesThrough: true, intervals: intervals}
+			o = &operand{seesThrough: true, beats: beats}
 		}
 	}
 	o.rule = coverage.NewRule(e, producerLabel)
@@ -80,7 +79,7 @@ func (v *View) lastSteps(e parser.Expr, o *operand) (lasts []int64) {
 	if !o.seesThrough || v.Unrecorded() == 0 {
 		return nil
 	}
-	if slices.Contains(o.intervals, 1) { // It has saved samples too.
+	if slices.Contains(o.beats, rulebook.EveryMoment) { // It has saved samples too.
 		lasts = append(lasts, tile.Forever)
 	}
 	rulebook.EachSelector(e, engine.Grid{}, func(s rulebook.Site) {
@@ -97,16 +96,16 @@ func (v *View) lastSteps(e parser.Expr, o *operand) (lasts []int64) {
 	return slices.Compact(lasts)
 }
 
-// judge withholds a result wherever the last step of one of the intervals lacks too much. lasts are as from lastSteps.
+// judge withholds a result wherever the last step of one of the beats lacks too much. lasts are as from lastSteps.
 func (o *operand) judge(judge Judge, g engine.Grid, lasts []int64) (withheld []coverage.Withheld, blank bool) {
 	if lasts == nil {
 		lasts = []int64{tile.Forever}
 	}
 	for _, last := range lasts {
-		for _, interval := range o.intervals {
-			steps := g
-			if g.Start%interval != 0 || g.Step%interval != 0 || last < g.End {
-				steps = engine.Grid{Start: partial.Floor(min(g.Start, last), interval), End: partial.Floor(min(g.End, last), interval), Step: interval}
+		for _, beat := range o.beats {
+			steps, interval := g, beat.Interval
+			if beat.Floor(g.Start) != g.Start || g.Step%interval != 0 || last < g.End {
+				steps = engine.Grid{Start: beat.Floor(min(g.Start, last)), End: beat.Floor(min(g.End, last)), Step: interval}
 			}
 			found, none := judge(o.rule, steps)
 			for i := range found {
