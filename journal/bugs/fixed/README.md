@@ -772,6 +772,7 @@
 - [An import erased archived steps whose samples had been deleted](recording-rules/an-import-made-up-for-a-deletion.md)
 - [An import straight after a deletion invents archived points](recording-rules/an-import-straight-after-a-deletion-invents-points.md)
 - [An archive missed an import if all servers crashed within a second of it, and could not replay it in time](recording-rules/an-import-that-no-archive-saw.md)
+- [One absent host withheld a sum over a recorded name with an odd offset](recording-rules/an-odd-offset-withheld-a-sum.md)
 - [An unconfirmed read spoiled later answers about a recorded name](recording-rules/an-unconfirmed-read-spoils-a-recorded-name.md)
 - [An import of another metric erased the archived steps of a rule that had been edited, or whose samples had been deleted](recording-rules/an-unrelated-import-erased-an-archive.md)
 - [An edit of any recording rule ended the corrections of every alerting rule](recording-rules/any-edit-of-a-recording-rule-ended-all-corrections.md)
@@ -856,6 +857,7 @@
 - [A rollback of under 2 s was not noticed](storage/a-short-rollback-was-not-noticed.md)
 - [On a slow link no large day moved, and a hung folder kept a server from stopping](storage/a-slow-bucket-was-called-silent.md)
 - [A view that was slow to match could skip series, and stay open](storage/a-slow-match-skipped-series.md)
+- [A server with a small disk answered without samples that others had](storage/a-small-disk-shortened-answers.md)
 - [One start with a wrong flag, on a damaged `server.json`, had the right flag refused for good](storage/a-wrong-flag-was-written-over-a-damaged-identity.md)
 - [History that an import left out for the retention was a clean zero](storage/an-import-cut-by-the-retention-was-clean.md)
 - [An import that does not fit in `--retention-bytes` pushes newer samples out](storage/an-import-pushes-newer-samples-out.md)

@@ -6,6 +6,7 @@
 
 **Cause,** as read from the code. Each answers by what its own replicas have.
 
-**Fix.** None. Two ways were thought through, and neither was built. To hide on all replicas what one has dropped would let one small disk take away history that two others keep. To read it from those would need the dropped series' labels and summaries too, and answers would still differ while they are away.
+**Fix,** in part. [Raw samples are now read from the fullest replica](../fixed/storage/a-small-disk-shortened-answers.md). Summaries that reach back so far are still those of the server that is asked, and so are raw samples while every fuller replica is away or slow.
+To hide on all replicas what one has dropped would let one small disk take away history that two others keep.
 
 **Test.** `TestReplicasServeTheSameSamplesOnceOneHasDroppedSomeForItsSize` is expected to fail.
