@@ -102,7 +102,7 @@ func TestImportedResultsStandOnlyForAllOfARulesInputs(t *testing.T) {
 	}{
 		{`sum(count_over_time(x[1h]))`, north + south, 110}, {`min(count_over_time(x[1h]))`, north + south, 50},
 		{`sum(count_over_time(x[1h]))`, north, 62}, {`avg(count_over_time(x[1h]))`, north + south, 31},
-		{`sum(count_over_time(x{site="north"}[1h]))`, north, 60},
+		{`sum(count_over_time(x{site="north"}[1h]))`, north + south, 60}, {`sum(count_over_time(x{site="north"}[10m]))`, north + south, 10},
 		{`sum(count_over_time(x[10m]))`, north + south, 20}, {`sum(x)`, north + south, 2},
 		{`sum(count_over_time(x[10m])) and on () vector(time() > bool ` + fmt.Sprint((epoch+25*archiveMinute)/1000) + `) > 0`, north + south, 20},
 	} {

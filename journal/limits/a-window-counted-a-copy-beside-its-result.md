@@ -20,6 +20,7 @@ A subquery needs a stretch for each step that falls between a copy's beginning a
 **Still open.** A second rule keeps a copy at a step of its own that comes before the first result, as one with a shorter interval may. If it keeps the labels, a window over it has both series.
 At that step the copy looks just like history that was sent before its inputs, which must count.
 Hiding a sent series from other rules until the first rule's next step was built, and undone. It cured this case, but an edge's series that is no copy lost its first three steps: a total over the finer rule was 812 for 1,112.
+Hiding only the sure copies would spare that edge. It was not built: a copy is told by the labels that it has beyond a result's, and at that step there may be no result at all.
 
 **Tests.** `TestAWindowCountsNoEndOfACopyBesideItsResult` and, for what is open, `TestAFinerRuleKeepsTheBeginningOfACopyAsASecondSeries`, in `internal/ruler`.
 

@@ -106,6 +106,9 @@ func Run(ctx context.Context, cluster Cluster, dir string, job Job, progress *Pr
 		return Result{}, err
 	}
 	result, err := e.exportAll(ctx)
+	if isRecent := e.plan.Recent != 0 && e.plan.To >= e.plan.Recent; isRecent && err == nil {
+		e.Say("A Prometheus 2 loses its own last hours if it is given two exports of those. End any other with --until %s.", TimeText(e.plan.Recent-1))
+	}
 	if ctx.Err() != nil && err != nil {
 		err = errors.New("the export was interrupted")
 	}

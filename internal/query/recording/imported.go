@@ -28,6 +28,8 @@ import (
 //
 //   - some copy's inputs had no series one window earlier, and
 //   - the copies account for all of its inputs, so that no site's part passes for the whole.
+//
+// A series is no copy while the rule has no input with its added labels.
 
 // An Imported is a series that was imported under a rule's name.
 type Imported struct {
@@ -127,14 +129,20 @@ func (c standIn) at(step, interval int64) (_ point, found bool) {
 func replace(r *rulebook.Rule, result promql.Series, copies []standIn, present *groups) {
 	inputs := slices.Collect(present.agreeing(result.Metric))
 	merge := merges[r.Outermost()]
+	isCopy := make([][]bool, len(copies)) // by step
+	for i, c := range copies {
+		isCopy[i] = present.stepsOf(c.mark, c.mark)
+	}
 	var marks []labels.Labels
 	valueAt := func(t int64) (all point, stands bool) {
 		step := present.step(t)
 		marks = marks[:0]
-		for _, c := range copies {
+		for i, c := range copies {
 			p, found := c.at(t, r.Interval)
 			switch {
-			case !found, len(marks) > 0 && c.mark.Len() > marks[0].Len(): // The latter is of a result with more labels.
+			case !found, !isCopy[i][step]:
+				continue
+			case len(marks) > 0 && c.mark.Len() > marks[0].Len(): // It is of a result with more labels.
 				continue
 			case len(marks) == 0:
 				all = p
