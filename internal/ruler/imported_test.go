@@ -2,6 +2,7 @@ package ruler
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -154,5 +155,18 @@ func TestImportedResultsStandOnceTheirProducerHasLeft(t *testing.T) {
 	d.load("rules", hourlyRules)
 	if got := valueAt(d, `r`, 30); got != 60 {
 		t.Errorf("60 was imported, and the answer is %v", got)
+	}
+}
+
+func TestImportedResultsStandInAnArchive(t *testing.T) {
+	d := deskOn(t, querytest.New(t, 2, epoch+60*archiveMinute))
+	d.cfg.Late, d.cfg.Retention, d.cfg.Horizon = 10*time.Minute, keeping(3*time.Hour), func() int64 { return 0 }
+	d.Import(querytest.Series(t, epoch, time.Minute, `x{instance="a",site="north"} 1x40 stale
+		r{site="north"} 20x40 stale`)...)
+	d.loadRetained("rules", "r", `sum(count_over_time(x[20m]))`, "400d")
+	d.archiveAll()
+	d.expire()
+	if a := must(d.Ask(`r`, querytest.At(epoch+5*archiveMinute))); !slices.Equal(values(a), []float64{20}) || a.Certificate.Verifiable == nil {
+		t.Errorf("20 was imported, and the answer is %v, with %q", a.Value, a.Warnings)
 	}
 }
