@@ -58,5 +58,5 @@ func (e *Engine) PairFleet(shards []shard.Reader, positions []uint64, now int64)
 			return nil, nil, err
 		}
 	}
-	return &fleet, coverage.Replacements(&fleet, e.cfg.ProducerLabel), nil
+	return &fleet, coverage.ReplacementsForPages(&fleet, e.cfg.ProducerLabel), nil
 }

@@ -81,6 +81,7 @@ func (p *Producer) catalog(old *rosterview.Catalog, arrays *shape.Arrays[rosterv
 	p.addedUp = false
 	d.Traits.Grade = p.grade()
 	d.Traits.Finished = p.hasFinished()
+	d.Traits.OwesGoodbye = p.owesGoodbye()
 	d.Pauses = p.seriesPauses()
 	return d.Build(old, arrays)
 }

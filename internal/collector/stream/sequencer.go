@@ -125,6 +125,7 @@ func (s *Sequencer) cut(now time.Time, seal, held int64) {
 	s.seal = max(s.seal, seal) // the clock may have been set back
 	b := batch.Batch{Producer: s.producer, Kind: batch.Sequenced, Seal: s.seal, Held: held, Plan: s.planner.version, Since: s.window.since}
 	b.Machine = s.machine
+	b.Running = !s.finished
 	b.Samples, b.Metadata = s.window.cut(now)
 	b.Exemplars = s.window.exemplars
 	s.window.exemplars = nil

@@ -139,6 +139,17 @@ func TestACollectorThatIsStoppedJustAfterAnOutageDeliversItsSpool(t *testing.T) 
 	}
 }
 
+func TestOnlyTheLastBatchSaysThatItsCollectorStops(t *testing.T) {
+	withHost(t, func(h *host) {
+		h.run(time.Minute)
+		h.stop()
+		all := h.taken(batch.Sequenced)
+		if first := slices.IndexFunc(all, func(a shardtest.Admission) bool { return !a.Running }); first < 1 || first != len(all)-1 {
+			h.Errorf("batch %d of %d is the first to say so", first, len(all))
+		}
+	})
+}
+
 func TestARestartDuringAnOutageLosesNothing(t *testing.T) {
 	withHost(t, func(h *host) {
 		h.run(12 * time.Second)

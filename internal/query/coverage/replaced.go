@@ -41,8 +41,10 @@ type Replacement struct {
 }
 
 // IsOfPod reports whether a scheduler has started the successor, which is then no sign of a fault.
-func (r Replacement) IsOfPod() (is bool) {
-	for _, job := range r.By.Jobs() {
+func (r Replacement) IsOfPod() bool { return isPod(r.By) }
+
+func isPod(c *rosterview.Catalog) (is bool) {
+	for _, job := range c.Jobs() {
 		job.Range(func(l labels.Label) { is = is || ofPod.MatchString(l.Name) })
 	}
 	return is
@@ -106,6 +108,15 @@ func mayBeReplaced(r *rosterview.Completeness) bool {
 // stands for one, and only for one with the same jobs and labels, of an older generation, which it has outlived.
 // So growth in another service excuses nobody, and neither do the hosts that a dead one started beside.
 func Replacements(r *rosterview.Completeness, producerLabel string) map[string]Replacement {
+	return pair(r, producerLabel, func(*rosterview.Absentee) bool { return false })
+}
+
+// ReplacementsForPages is Replacements less the machines whose collectors fell silent without stopping in order. Those have died, whoever was added.
+func ReplacementsForPages(r *rosterview.Completeness, producerLabel string) map[string]Replacement {
+	return pair(r, producerLabel, func(a *rosterview.Absentee) bool { return a.OwesGoodbye() && !isPod(a.Catalog) })
+}
+
+func pair(r *rosterview.Completeness, producerLabel string, hasDied func(*rosterview.Absentee) bool) map[string]Replacement {
 	if !mayBeReplaced(r) {
 		return nil
 	}
@@ -135,7 +146,7 @@ func Replacements(r *rosterview.Completeness, producerLabel string) map[string]R
 	}
 	// In an outage nearly all are of kinds that have no newcomer, and need not be sorted.
 	leavers = slices.DeleteFunc(leavers, func(a *rosterview.Absentee) bool {
-		return max(a.Through+handover, a.Gone) < first || !pool.mayHaveFor(a)
+		return max(a.Through+handover, a.Gone) < first || !pool.mayHaveFor(a) || hasDied(a)
 	})
 	slices.SortFunc(leavers, func(a, b *rosterview.Absentee) int {
 		return cmp.Or(cmp.Compare(a.Through, b.Through), cmp.Compare(a.Key(), b.Key()))

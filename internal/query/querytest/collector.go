@@ -23,6 +23,12 @@ type collector struct {
 // now, and carry the partials of the current plan. A series with no samples just keeps its host alive.
 func (r *Rig) Collect(series ...promql.Series) {
 	r.t.Helper()
+	r.CollectAs(false, series...)
+}
+
+// CollectAs is Collect for collectors that may say that they go on; see batch.Batch.Running.
+func (r *Rig) CollectAs(running bool, series ...promql.Series) {
+	r.t.Helper()
 	all := byProducer(series)
 	for _, id := range slices.Sorted(maps.Keys(all)) {
 		c := r.collectors[id]
@@ -36,7 +42,7 @@ func (r *Rig) Collect(series ...promql.Series) {
 		version, planned, err := plan.Decode(plan.Encode(r.ShardOf(id).Views(id)))
 		r.must(err)
 		r.save(&batch.Batch{
-			Producer: id, Kind: batch.Sequenced, Epoch: c.epoch, Seq: c.seq, Seal: r.Now(), Plan: version, Since: c.since,
+			Producer: id, Kind: batch.Sequenced, Epoch: c.epoch, Seq: c.seq, Seal: r.Now(), Plan: version, Since: c.since, Running: running,
 			Partials: partial.NewEvaluator(planned).Partials(c.series, 0, c.since, c.seal, r.Now()),
 		}, all[id])
 		c.seal = r.Now()

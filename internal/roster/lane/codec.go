@@ -40,7 +40,7 @@ func (l *Lane) Encode(e *encoding.Encbuf) {
 	l.encodeRhythms(e)
 	l.encodeCounts(e)
 	e.PutByte(bit(l.confined))
-	e.PutByte(bit(l.retirement.pending)<<5 | bit(l.retirement.at != 0)<<4 | bit(l.arrears.waitEnds != 0)<<3 | bit(l.drain != drain{})<<2 | bit(l.promised != 0)<<1 | bit(l.succeeded))
+	e.PutByte(bit(l.OwesGoodbye())<<6 | bit(l.retirement.pending)<<5 | bit(l.retirement.at != 0)<<4 | bit(l.arrears.waitEnds != 0)<<3 | bit(l.drain != drain{})<<2 | bit(l.promised != 0)<<1 | bit(l.succeeded))
 	if l.drain != (drain{}) {
 		e.PutVarint64(l.drain.soonestEnd)
 		e.PutVarint64(l.drain.gained)
@@ -114,6 +114,9 @@ func Decode(d *codec.Decoder, producer *Common) *Lane {
 	l.confined = d.Byte() != 0
 	tail := d.Byte()
 	l.succeeded = tail&1 != 0
+	if tail&64 != 0 && d.Require(l.stream != nil) {
+		l.stream.running = true
+	}
 	if tail&4 != 0 {
 		l.drain = drain{d.Varint64(), d.Varint64()}
 	}

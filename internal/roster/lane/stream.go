@@ -4,6 +4,7 @@ import (
 	"vouch/internal/roster/absence"
 	"vouch/internal/roster/evidence"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // A stream is what a collector or an OTLP resource has said about itself. The queues of remote write say nothing, which is
@@ -17,6 +18,7 @@ type stream struct {
 	sealed            int64   // what the collector has promised
 	held              int64   // see batch.Batch.Held
 	failing           []int64 // see batch.Batch.Failing
+	running           bool    // see batch.Batch.Running
 
 	machine batch.Machine
 	contest contest
@@ -31,6 +33,12 @@ func (l *Lane) collector() *stream {
 	}
 	return l.stream
 }
+
+// OwesGoodbye reports whether the sender is a collector that has said that it goes on. If it is silent, it has died or is cut off.
+func (l *Lane) OwesGoodbye() bool { return l.stream != nil && l.stream.running }
+
+// Opened is the log time at which a collector's epoch began, or 0.
+func (l *Lane) Opened() int64 { return l.stream.opened }
 
 // Sequence returns a collector's epoch, and the number of its last batch in that. The lane may be nil.
 func (l *Lane) Sequence() (epoch, seq, nonce uint64) {
@@ -81,6 +89,10 @@ func (in *Intake) advance() {
 	c := in.stream
 	c.seq = b.Seq
 	c.heard = in.Clock
+	if running := b.Running && in.GoesBy(format.CollectorsSayGoodbye); running != c.running {
+		c.running = running
+		in.Changed = true
+	}
 	c.held = 0
 	if b.Held <= MaxDelay { // Beyond that it is no delay, but a collector that is stuck.
 		c.held = max(b.Held, 0)

@@ -53,11 +53,19 @@ type Catalog struct {
 // Traits are what a catalog has of its producer's settings and senders.
 type Traits struct {
 	Times
-	Members  member.Labels
-	Grade    evidence.Grade
-	Finished bool // it is a job that has finished, so its silence does not count against coverage
-	Origins  PackedOrigins
+	Members     member.Labels
+	Grade       evidence.Grade
+	Finished    bool // it is a job that has finished, so its silence does not count against coverage
+	OwesGoodbye bool // its collector has not stopped in order, and would say so
+	Origins     PackedOrigins
 }
+
+func (t *Traits) flags() byte { return bit(t.OwesGoodbye)<<1 | bit(t.Finished) }
+
+func (t *Traits) setFlags(flags byte) { t.Finished, t.OwesGoodbye = flags&1 != 0, flags&2 != 0 }
+
+// OwesGoodbye is that of its Traits.
+func (c *Catalog) OwesGoodbye() bool { return c.times.OwesGoodbye }
 
 // StartingTogether is how far apart the first samples of a producer's series may be, as its targets' first scrapes are.
 const StartingTogether = 30_000

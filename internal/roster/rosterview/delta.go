@@ -201,6 +201,6 @@ func putTraits(e *encoding.Encbuf, t Traits) {
 	}
 	e.PutUvarintStr(string(t.Members))
 	e.PutByte(byte(t.Grade))
-	e.PutByte(bit(t.Finished))
+	e.PutByte(t.flags())
 	e.PutUvarintStr(string(t.Origins))
 }

@@ -43,7 +43,7 @@ func (d *Draft) Extend(old *Catalog) *Catalog {
 	c.entries = old.entries
 	c.pauses = old.pauses
 	c.times.Grade = old.times.Grade
-	c.times.Finished = old.times.Finished
+	c.times.setFlags(old.times.flags())
 	d.withNewSeries(c).inheritAlike(old)
 	return c
 }
@@ -176,7 +176,7 @@ func (d *Draft) EncodeLag(e *LabelEncoder, shown *Catalog) {
 	e.putEndings(endings(shown.entries, now))
 	putPauses(&e.Encbuf, shown.pauses, nil)
 	e.PutByte(byte(shown.times.Grade))
-	e.PutByte(bit(shown.times.Finished))
+	e.PutByte(shown.times.flags())
 }
 
 // DecodeLag returns that catalog again, without its absences.
@@ -185,6 +185,6 @@ func (d *Draft) DecodeLag(from *LabelDecoder) *Catalog {
 	setEndings(c.entries, from.endings(d.Names.Len()))
 	c.pauses = readPauses(&from.Decoder, nil)
 	c.times.Grade = evidence.Grade(from.UpTo(uint64(evidence.Grades - 1)))
-	c.times.Finished = from.Byte() != 0
+	c.times.setFlags(from.Byte())
 	return c
 }

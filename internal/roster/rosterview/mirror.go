@@ -226,7 +226,7 @@ func readTraits(d *codec.Decoder) (t Traits) {
 	}
 	t.Members = unique.Make(member.Labels(d.Bytes())).Value()
 	t.Grade = evidence.Grade(d.UpTo(uint64(evidence.Grades - 1)))
-	t.Finished = d.Byte() != 0
+	t.setFlags(d.Byte())
 	t.Origins = PackedOrigins(d.Text())
 	return t
 }

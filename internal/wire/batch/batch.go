@@ -77,6 +77,7 @@ type Batch struct {
 	// The rest belongs to Sequenced batches.
 	Seal     int64      // this epoch will send no further sample at or before this time. In an operator's Retire, by when that was asked for
 	Held     int64      // how far a scrape that is due or in flight holds the seal back
+	Running  bool       // the collector goes on, and will say when it stops in order. Those before 0.7 never set it
 	Nonce    uint64     // that opened the epoch, or 0. Another cluster may have given out the same epoch
 	Lost     []Span     // times whose samples the collector dropped unsent. In a server's Push, how long the failures that it told of have lasted
 	Failing  []int64    // the times of the stale markers that scrapes left which are still failing. A Resend has them too. A gateway may say so in a Push

@@ -23,8 +23,8 @@ const version = 7
 const (
 	importedFlag = 1 << iota
 	confinedFlag
-	partialFlag
-	sourceFlag // it has an origin, a machine or turns
+	partialFlag // in a Sequenced batch it stands for Running, and earlier releases pass over it
+	sourceFlag  // it has an origin, a machine or turns
 	senderFlag
 	intervalFlag
 	importFlag // it describes its import
@@ -53,7 +53,7 @@ func flagIf(set bool, flag byte) byte {
 //
 // Integers are varints, and strings and lists follow their length. Blocks are compressed.
 func (b *Batch) AppendTo(dst []byte) []byte {
-	flags := flagIf(b.Imported, importedFlag) | flagIf(b.Confined, confinedFlag) | flagIf(b.Partial, partialFlag)
+	flags := flagIf(b.Imported, importedFlag) | flagIf(b.Confined, confinedFlag) | flagIf(b.Partial || b.Running, partialFlag)
 	flags |= flagIf(b.Origin != 0 || b.Program != 0 || b.Machine != 0 || len(b.Turns) > 0, sourceFlag)
 	flags |= flagIf(b.Sender != "" && len(b.Sender) <= maxSenderBytes, senderFlag) | flagIf(b.Interval != 0, intervalFlag)
 	flags |= flagIf(b.Oversized, oversizedFlag)
@@ -113,7 +113,8 @@ func (b *Batch) Decode(src []byte) error {
 	b.Failing = b.Failing[:0]
 	b.Exemplars = b.Exemplars[:0]
 	b.Confined = h.flags&confinedFlag != 0
-	b.Partial = h.flags&partialFlag != 0
+	b.Partial = h.flags&partialFlag != 0 && h.Kind != Sequenced
+	b.Running = h.flags&partialFlag != 0 && h.Kind == Sequenced
 	b.Oversized = h.flags&oversizedFlag != 0
 	if h.version <= fifthVersion {
 		b.moveOldFlags()
