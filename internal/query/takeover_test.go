@@ -10,7 +10,6 @@ import (
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
-	"vouch/tools/testkit"
 )
 
 // One replica fails three scrapes. The other has them all, but may be heard only later, when the first's marker is in answers for good.
@@ -183,17 +182,22 @@ func TestASeriesEndsThoughItsCollectorsFolderWasDamaged(t *testing.T) {
 }
 
 func TestATargetThatGoesSoonAfterItsCollectorLostItsFolderIsNotNamed(t *testing.T) {
-	for name, stream := range map[string]batch.Stream{"its folder": 1, "an empty folder": 2} {
+	for name, c := range map[string]struct {
+		stream batch.Stream
+		host   string
+	}{"its folder": {1, "a"}, "an empty folder": {2, "a"}, "another host, so the first may be cut off": {2, "b"}} {
 		t.Run(name, func(t *testing.T) {
 			with := func(value string) string {
 				return scrapeOfA + "\nup{instance='a',job='gone'} " + value + "\nqueue{instance='a',job='gone'} " + value
 			}
 			s := newScene(t)
-			s.senders["collector"] = &sender{series: with("1"), every: 5, scrapes: true, stream: 1}
+			s.senders["collector"] = &sender{series: with("1"), every: 5, scrapes: true, stream: 1, host: "a"}
 			s.until(60)
-			next := &sender{series: with("1"), every: 5, scrapes: true, stream: stream}
+			next := &sender{series: with("1"), every: 5, scrapes: true, stream: c.stream, host: c.host}
 			s.senders["collector"] = next
 			s.until(120)
+			s.Checkpoint()
+			s.Restart()
 			next.series = with("stale")
 			s.until(125)
 			next.series = scrapeOfA
@@ -202,14 +206,38 @@ func TestATargetThatGoesSoonAfterItsCollectorLostItsFolderIsNotNamed(t *testing.
 			if err != nil {
 				t.Fatal(err)
 			}
-			var symptom error
-			if named := a.Certificate.Producers.Absent; len(named) > 0 {
-				symptom = fmt.Errorf("the answer names %v", named)
+			if named := a.Certificate.Producers.Absent; (len(named) > 0) != (c.host == "b") {
+				t.Errorf("the answer names %v", named)
 			}
-			if stream == 2 {
-				testkit.KnownIssue(t, "a-removal-after-a-lost-folder-is-named", symptom)
-			} else if symptom != nil {
-				t.Error(symptom)
+		})
+	}
+}
+
+// One of two collectors falls silent, and then the other's scrapes lack a series.
+func TestASeriesThatOneCollectorEndsIsNamedUnlessTheOtherStoppedInOrder(t *testing.T) {
+	for name, stops := range map[string]bool{"it stops": true, "it is cut off": false} {
+		t.Run(name, func(t *testing.T) {
+			const queue = "\nqueue{instance='a',job='node'} "
+			const up = "up{instance='a',job='node'} 1"
+			s := newScene(t)
+			first := &sender{series: up + queue + "1", every: 5, scrapes: true, stream: 1, running: true}
+			second := &sender{series: up + queue + "1", every: 5, scrapes: true, stream: 2, running: true}
+			s.senders["first"], s.senders["second"] = first, second
+			s.until(55)
+			second.running = !stops
+			s.until(60)
+			delete(s.senders, "second")
+			s.until(80)
+			first.series = up + queue + "stale"
+			s.until(85)
+			first.series = up
+			s.until(130)
+			a, err := s.Ask(`queue`, querytest.At(fromStart(120)), querytest.MinCoverage(0))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if named := a.Certificate.Producers.Absent; (len(named) == 0) != stops {
+				t.Errorf("the answer names %v", named)
 			}
 		})
 	}

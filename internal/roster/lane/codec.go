@@ -40,7 +40,8 @@ func (l *Lane) Encode(e *encoding.Encbuf) {
 	l.encodeRhythms(e)
 	l.encodeCounts(e)
 	e.PutByte(bit(l.confined))
-	e.PutByte(bit(l.OwesGoodbye())<<6 | bit(l.retirement.pending)<<5 | bit(l.retirement.at != 0)<<4 | bit(l.arrears.waitEnds != 0)<<3 | bit(l.drain != drain{})<<2 | bit(l.promised != 0)<<1 | bit(l.succeeded))
+	hasHost := l.stream != nil && l.stream.host != 0
+	e.PutByte(bit(hasHost)<<7 | bit(l.OwesGoodbye())<<6 | bit(l.retirement.pending)<<5 | bit(l.retirement.at != 0)<<4 | bit(l.arrears.waitEnds != 0)<<3 | bit(l.drain != drain{})<<2 | bit(l.promised != 0)<<1 | bit(l.succeeded))
 	if l.drain != (drain{}) {
 		e.PutVarint64(l.drain.soonestEnd)
 		e.PutVarint64(l.drain.gained)
@@ -53,6 +54,9 @@ func (l *Lane) Encode(e *encoding.Encbuf) {
 	}
 	if l.retirement.at != 0 {
 		e.PutVarint64(l.retirement.at)
+	}
+	if hasHost {
+		e.PutUvarint32(l.stream.host)
 	}
 	l.scrapes.Encode(e)
 }
@@ -128,6 +132,9 @@ func Decode(d *codec.Decoder, producer *Common) *Lane {
 	}
 	if tail&16 != 0 {
 		l.retirement = retirement{at: d.Varint64(), pending: tail&32 != 0}
+	}
+	if tail&128 != 0 && d.Require(l.stream != nil) {
+		l.stream.host = d.Uvarint32()
 	}
 	l.scrapes.Decode(d, l.Labels.Len())
 	l.restoreDerived()

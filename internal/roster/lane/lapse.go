@@ -325,6 +325,8 @@ func (l *Lane) isFollowedBy(other *Lane, i int32) bool {
 func (l *Lane) isRemovedBySuccessor(other *Lane, i int32) bool {
 	if other == l || !l.isFollowedBy(other, i) || other.newest <= l.newest {
 		return false
+	} else if l.isEarlierRunOf(other) {
+		return false
 	}
 	ups := other.upsOf(i)
 	if len(ups) == 0 {
@@ -397,11 +399,12 @@ func (v *review) endBy(i int32, at int64, hearsay bool) {
 
 // Unheard is for a series that another sender's scrape has ended at a time. It returns the steps for which this one may yet turn out
 // to have it: until its own next turn if it has been heard since, and otherwise until it lapses. heardThrough is from HeardThrough.
-// A collector that is silent is not waited for, since one that was stopped says no goodbye.
+// A silent collector is waited for only if it may be cut off.
 func (l *Lane) Unheard(column int32, ended, heardThrough int64) absence.Extent {
 	c := l.collector()
 	heard := heardThrough >= ended || c != nil && c.sealed >= ended
-	if c != nil && !heard || !l.Has(column) || l.Sender.Kind == evidence.Export || l.isWholeImport() {
+	isExcused := c != nil && !heard && !l.mayBeCutOff()
+	if isExcused || !l.Has(column) || l.Sender.Kind == evidence.Export || l.isWholeImport() {
 		return absence.Extent{}
 	}
 	until := min(l.newest, ended) + endAfter
@@ -412,6 +415,18 @@ func (l *Lane) Unheard(column int32, ended, heardThrough int64) absence.Extent {
 		return absence.Extent{}
 	}
 	return absence.Extent{Cause: absence.Overdue, Span: batch.Span{From: ended - 1, To: until}, Untimed: true}
+}
+
+// mayBeCutOff is for a silent collector. It has not stopped in order, and no other has begun in its place.
+func (l *Lane) mayBeCutOff() bool {
+	isSuccessor := func(other *Lane) bool { return other.collector() != nil && other.stream.opened >= l.stream.heard }
+	return l.OwesGoodbye() && !slices.ContainsFunc(l.Lanes, func(other *Lane) bool { return other != l && isSuccessor(other) })
+}
+
+// isEarlierRunOf reports whether another collector has begun on this one's host since its last word, as after the loss of its folder.
+func (l *Lane) isEarlierRunOf(other *Lane) bool {
+	own, theirs := l.collector(), other.collector()
+	return own != nil && theirs != nil && own.host != 0 && own.host == theirs.host && theirs.opened >= own.heard
 }
 
 // HeardThrough is how far all of a sender's queues have come. One is behind if it lacks a series that another sender goes on with.
