@@ -15,3 +15,5 @@ We tried paging for a collector's host unless it had signed off, and undid that 
 **Reopened.** This was listed as a limit. Equal bytes show only that two histories get the same answer, and not that it must be this one.
 
 **Why it is a limit.** A review of every open loss and wrong answer found that this breaks no promise, or cannot be helped. Its twin holds with a rollout. Answers name the host.
+
+**Since.** A collector now [says when it stops in order](../bugs/fixed/completeness/a-collector-stopped-without-a-word.md). So this stands only for pushers, pods, collectors before 0.7, and a machine that is shut down in order.

@@ -9,7 +9,7 @@ Ten good scrapes, from 26 to 43 s after the last published one, are only under `
 `joinsAfterReset` wants the new lane to have seen more falls than the old, and it had seen one against two. `isLaterByClocks` wants readings in step, and the lanes never ran together.
 So whole turns are withheld until `--max-ahead` and an interval have passed. This was read from the stored samples and the code, and a model with two resets does the same. The run itself was not traced.
 
-**Why it is a limit.** By their samples, two resets and a fall look like a sender whose clock is fast. Offering the turns again, and admitting that fall, faked a reset in another test. Two lanes of one machine share a clock, so their dates show their order. That needs a collector to be known by its machine, as does [a removal after a lost folder](../bugs/open/a-removal-after-a-lost-folder-is-named.md).
+**Why it is a limit.** By their samples, two resets and a fall look like a sender whose clock is fast. Offering the turns again, and admitting that fall, faked a reset in another test. Two lanes of one machine share a clock, so their dates show their order. That needs a collector to be known by its machine, as does [a removal after a lost folder](../bugs/fixed/completeness/a-removal-after-a-lost-folder-is-named.md).
 That two lanes never overlap is not enough, since one's clock may be fast.
 
 **Test.** `TestACollectorThatGetsAnOlderFolderBackIsShown` demands that the time is named, if there were resets.

@@ -251,6 +251,7 @@
 - [A second sender's backlog of forgotten series counted twice](completeness/a-backlog-of-forgotten-series-counted-twice.md)
 - [A healthy cAdvisor behind an OpenTelemetry Collector was withheld](completeness/a-cadvisor-by-otlp-was-withheld.md)
 - [A sibling that was scraped just after a removed target ended it early](completeness/a-close-sibling-ended-a-removed-target.md)
+- [A collector that died looked like one that was stopped](completeness/a-collector-stopped-without-a-word.md)
 - [A collector's failed scrape could be a clean zero](completeness/a-collectors-failed-scrape-was-a-clean-zero.md)
 - [A top one with a computed `k` is empty](completeness/a-computed-top-one-is-empty.md)
 - [A known conflict lapsed while one sender's request was ahead of the others'](completeness/a-conflict-lapsed-between-requests.md)
@@ -324,6 +325,7 @@
 - [A target whose labels changed was counted twice for a while](completeness/a-relabelled-target-was-counted-twice.md)
 - [A reload, or a move to another collector, took healthy targets out of clean sums](completeness/a-reload-ended-targets-that-stayed.md)
 - [A reload that changed a source of discovery ended its healthy targets](completeness/a-reload-of-discovery-ended-healthy-targets.md)
+- [A target that goes soon after its collector lost its folder was named](completeness/a-removal-after-a-lost-folder-is-named.md)
 - [A target that was removed from a collector ended late, and was named as absent until then](completeness/a-removed-target-ended-late.md)
 - [A healthy host was named for some seconds if its request hung in a server that had crashed](completeness/a-request-that-hangs-names-its-host.md)
 - [A move from Prometheus 2 withheld histograms](completeness/a-respelled-bucket-was-missing.md)
