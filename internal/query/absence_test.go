@@ -30,9 +30,9 @@ type sender struct {
 	series       string // as for querytest.Series, with one value each
 	every, delay int
 	stream       batch.Stream
-	scrapes      bool   // it is a collector, and seals every 5 s
-	host         string // of a collector
-	running      bool   // as in batch.Batch
+	scrapes      bool          // it is a collector, and seals every 5 s
+	place        batch.Machine // of a collector
+	running      bool          // as in batch.Batch
 	epoch, seq   uint64
 }
 
@@ -79,7 +79,7 @@ func (s *scene) send(by *sender, at int, text string) (refused int) {
 	for _, id := range slices.Sorted(maps.Keys(batches)) {
 		b := batches[id]
 		if by.scrapes && by.epoch == 0 {
-			by.epoch = s.Send(&batch.Batch{Producer: id, Kind: batch.Open, Stream: by.stream, Sender: by.host, Seq: uint64(s.Now())}).Epoch
+			by.epoch = s.Send(&batch.Batch{Producer: id, Kind: batch.Open, Stream: by.stream, Machine: by.place, Seq: uint64(s.Now())}).Epoch
 		}
 		if by.scrapes {
 			by.seq++

@@ -191,9 +191,9 @@ func TestATargetThatGoesSoonAfterItsCollectorLostItsFolderIsNotNamed(t *testing.
 				return scrapeOfA + "\nup{instance='a',job='gone'} " + value + "\nqueue{instance='a',job='gone'} " + value
 			}
 			s := newScene(t)
-			s.senders["collector"] = &sender{series: with("1"), every: 5, scrapes: true, stream: 1, host: "a"}
+			s.senders["collector"] = &sender{series: with("1"), every: 5, scrapes: true, stream: 1, place: batch.MachineOf("a", 0)}
 			s.until(60)
-			next := &sender{series: with("1"), every: 5, scrapes: true, stream: c.stream, host: c.host}
+			next := &sender{series: with("1"), every: 5, scrapes: true, stream: c.stream, place: batch.MachineOf(c.host, 0)}
 			s.senders["collector"] = next
 			s.until(120)
 			s.Checkpoint()

@@ -91,7 +91,7 @@ func (r *Roster) checkHeader(p *Producer, b *batch.Batch) batch.Outcome {
 		if collector == nil {
 			return batch.Busy
 		}
-		collector.OpenEpoch(b.Seq, max(r.epochFloor, r.doubtFloor), b.Sender)
+		collector.OpenEpoch(b.Seq, max(r.epochFloor, r.doubtFloor), b.Machine)
 		if p.Changed { // Another lane has made room for it.
 			r.conclude(p)
 		}

@@ -104,6 +104,16 @@ func (q *Queue) Stream() batch.Stream { return q.spool.stream }
 // Stream is that of all its queues.
 func (s *Spool) Stream() batch.Stream { return s.stream }
 
+// Place stands for its host and its path. Unlike its Stream, that outlasts the loss of its folder. It is 0 if it is not known.
+func (s *Spool) Place() batch.Machine {
+	host, hostErr := os.Hostname()
+	path, pathErr := filepath.Abs(s.dir)
+	if hostErr != nil || pathErr != nil {
+		return 0
+	}
+	return batch.MachineOf(host+path, 0)
+}
+
 // Producers lists those that have batches in the spool.
 func (s *Spool) Producers() (producers []string) {
 	s.mu.Lock()

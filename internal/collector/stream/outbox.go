@@ -41,6 +41,7 @@ const (
 type outbox struct {
 	producer string
 	spool    *spool.Queue
+	place    batch.Machine // of the spool, or 0
 	random   *rand.Rand
 	logger   *slog.Logger
 
@@ -175,7 +176,7 @@ func (o *outbox) choose(now time.Time) *Request {
 	hasNews := o.scraping || o.restates || len(o.queue) > 0
 	if o.epoch == 0 && hasNews && !now.Before(o.reopenAt) {
 		host, _ := os.Hostname() // Without it, the collector is known by its number alone.
-		return o.single(batch.Batch{Kind: batch.Open, Seq: o.nonce, Sender: host})
+		return o.single(batch.Batch{Kind: batch.Open, Seq: o.nonce, Sender: host, Machine: o.place})
 	}
 	hasWaitedLong := o.epoch != 0 && len(o.queue) > 0 && now.Sub(o.queue[0].cutAt) > probeAfter
 	if !o.welcome && (o.backlog || hasWaitedLong) {

@@ -42,6 +42,7 @@ func newStream(set *Set, producer string, in *inbox) *stream {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	sequencer := NewSequencer(producer, set.spool.Queue(producer), cutDelay(set.place, set.cluster.ProducersPerServer()), set.Clock().Now(), random, set.logger.With("producer", producer))
 	sequencer.outbox.restates = in.restates
+	sequencer.outbox.place = set.spool.Place()
 	return &stream{
 		Sequencer: sequencer, set: set, inbox: in,
 		replies: make(chan reply, 1), plans: make(chan fetchedPlan, 1), backoff: retries,

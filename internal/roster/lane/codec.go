@@ -40,8 +40,8 @@ func (l *Lane) Encode(e *encoding.Encbuf) {
 	l.encodeRhythms(e)
 	l.encodeCounts(e)
 	e.PutByte(bit(l.confined))
-	hasHost := l.stream != nil && l.stream.host != 0
-	e.PutByte(bit(hasHost)<<7 | bit(l.OwesGoodbye())<<6 | bit(l.retirement.pending)<<5 | bit(l.retirement.at != 0)<<4 | bit(l.arrears.waitEnds != 0)<<3 | bit(l.drain != drain{})<<2 | bit(l.promised != 0)<<1 | bit(l.succeeded))
+	hasPlace := l.stream != nil && l.stream.place != 0
+	e.PutByte(bit(hasPlace)<<7 | bit(l.OwesGoodbye())<<6 | bit(l.retirement.pending)<<5 | bit(l.retirement.at != 0)<<4 | bit(l.arrears.waitEnds != 0)<<3 | bit(l.drain != drain{})<<2 | bit(l.promised != 0)<<1 | bit(l.succeeded))
 	if l.drain != (drain{}) {
 		e.PutVarint64(l.drain.soonestEnd)
 		e.PutVarint64(l.drain.gained)
@@ -55,8 +55,8 @@ func (l *Lane) Encode(e *encoding.Encbuf) {
 	if l.retirement.at != 0 {
 		e.PutVarint64(l.retirement.at)
 	}
-	if hasHost {
-		e.PutUvarint32(l.stream.host)
+	if hasPlace {
+		e.PutUvarint32(l.stream.place)
 	}
 	l.scrapes.Encode(e)
 }
@@ -134,7 +134,7 @@ func Decode(d *codec.Decoder, producer *Common) *Lane {
 		l.retirement = retirement{at: d.Varint64(), pending: tail&32 != 0}
 	}
 	if tail&128 != 0 && d.Require(l.stream != nil) {
-		l.stream.host = d.Uvarint32()
+		l.stream.place = d.Uvarint32()
 	}
 	l.scrapes.Decode(d, l.Labels.Len())
 	l.restoreDerived()

@@ -423,10 +423,10 @@ func (l *Lane) mayBeCutOff() bool {
 	return l.OwesGoodbye() && !slices.ContainsFunc(l.Lanes, func(other *Lane) bool { return other != l && isSuccessor(other) })
 }
 
-// isEarlierRunOf reports whether another collector has begun on this one's host since its last word, as after the loss of its folder.
+// isEarlierRunOf reports whether another collector has begun on this one's host and path since its last word, as after the loss of its folder.
 func (l *Lane) isEarlierRunOf(other *Lane) bool {
 	own, theirs := l.collector(), other.collector()
-	return own != nil && theirs != nil && own.host != 0 && own.host == theirs.host && theirs.opened >= own.heard
+	return own != nil && theirs != nil && own.place != 0 && own.place == theirs.place && theirs.opened >= own.heard
 }
 
 // HeardThrough is how far all of a sender's queues have come. One is behind if it lacks a series that another sender goes on with.

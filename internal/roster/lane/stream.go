@@ -1,10 +1,6 @@
 package lane
 
 import (
-	"strings"
-
-	"github.com/cespare/xxhash/v2"
-
 	"vouch/internal/roster/absence"
 	"vouch/internal/roster/evidence"
 	"vouch/internal/wire/batch"
@@ -22,7 +18,7 @@ type stream struct {
 	sealed            int64   // what the collector has promised
 	held              int64   // see batch.Batch.Held
 	failing           []int64 // see batch.Batch.Failing
-	host              uint32  // a hash of the name of its machine, or 0
+	place             uint32  // a hash of its host and its folder, or 0
 	running           bool    // see batch.Batch.Running
 
 	machine batch.Machine
@@ -54,7 +50,7 @@ func (l *Lane) Sequence() (epoch, seq, nonce uint64) {
 }
 
 // OpenEpoch gives a collector an epoch above floor, unless its nonce has already had one.
-func (l *Lane) OpenEpoch(nonce, floor uint64, host string) {
+func (l *Lane) OpenEpoch(nonce, floor uint64, place batch.Machine) {
 	c := l.stream
 	if c.nonce == nonce && c.epoch != 0 {
 		return
@@ -63,9 +59,8 @@ func (l *Lane) OpenEpoch(nonce, floor uint64, host string) {
 	c.seq = 0
 	c.since = 0
 	c.nonce = nonce
-	c.host = 0
-	if isOwnName := host != "" && !strings.HasPrefix(host, "localhost"); isOwnName && l.GoesBy(format.CollectorsHaveHosts) {
-		c.host = uint32(xxhash.Sum64String(host)) | 1
+	if l.GoesBy(format.CollectorsHavePlaces) {
+		c.place = uint32(place >> 32)
 	}
 	c.opened = l.Clock
 	l.Foreign = max(l.Foreign, l.Through) // Another stream's partials may still count a sample that was refused as too far ahead.

@@ -65,7 +65,7 @@ type Batch struct {
 
 	Origin  uint32  // Push: a hash of the token and the address that it came from, or 0. It is only a hint at who sent it
 	Program uint16  // Push: a hash of its User-Agent, or 0. It tells some senders of one origin apart
-	Machine Machine // Sequenced or Push: if the producer's name is one like localhost, what its sender means by that. Otherwise 0
+	Machine Machine // Sequenced or Push: if the producer's name is one like localhost, what its sender means by that. Open: the collector's host and folder. Otherwise 0
 	Turns   []Turn  // Push, from a server: scrapes of other producers' targets that may have series of this one. From a gateway: those whose up it has refused
 
 	Import Import // of an Imported batch, if its importer says

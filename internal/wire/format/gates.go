@@ -42,8 +42,8 @@ const (
 	DropsAreLogged Gate = 9
 	// CollectorsSayGoodbye tells a collector that has stopped in order from one that has vanished.
 	CollectorsSayGoodbye Gate = 9
-	// CollectorsHaveHosts takes a collector that begins on a host after another's last word for that one's next run.
-	CollectorsHaveHosts Gate = 9
+	// CollectorsHavePlaces takes a collector that begins at another's host and path, after its last word, for that one's next run.
+	CollectorsHavePlaces Gate = 9
 	// ResultsOfRules takes no result of a sender's rule for a series that its target dates, and no end of an alert for a failure.
 	ResultsOfRules Gate = 9
 	// DoubtsCostOneSeries publishes a turn in spite of an untyped series that falls, and names only that one.

@@ -6,9 +6,10 @@
 
 **Cause.** The collector's earlier run has another stream, and looks like a second collector that is cut off. Only the new run says that the target has gone.
 
-**Fix.** A collector already says its host's name when it begins. From format 9, one that begins under that name after another's last word is that one's next run, and its removal of a target holds for both.
+**Fix.** A collector says a hash of its host's name and its folder's path when it begins. From format 9, one that begins there after another's last word is that one's next run, and its removal of a target holds for both.
 
-**Cost.** Five bytes of checkpoint a collector. A collector that is only paused, while a second begins on its host with the same targets and then removes one, is not waited for.
-A collector that comes back under another name, as a new pod does, is still taken for a second one.
+**What failed.** Going by the host's name alone left clean answers wrong in three tests of `tools/worlds`, where two collectors share a host and one is cut off.
+
+**Cost.** Five bytes of checkpoint a collector. One that comes back under another name, as a new pod does, is still taken for a second one.
 
 **Test.** `TestATargetThatGoesSoonAfterItsCollectorLostItsFolderIsNotNamed` in `internal/query`.
