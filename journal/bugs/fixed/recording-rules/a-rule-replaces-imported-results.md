@@ -19,8 +19,9 @@ A producer that has left with its days has no known sender. Its results stand on
 **Not chosen.** Asking whether the rule has that result one window earlier. A rule with a filter often has not, though its windows are full.
 
 **Cost.** While anything is sent under the name of a rule with a window, each evaluation reads that once more. Imported time takes one or two more instant selections of the inputs. Neither was timed.
+A panel's refresh is as before: `BenchmarkRefresh/depot` took 31 to 37 µs before and 27 to 37 µs after, with 72 allocations, in three alternated runs on busy cores.
 There is no gate, since no log or encoding changes. So during an upgrade the two releases differ on those steps. What is archived already stays as it is.
 
-**What stays.** The rule's own value stands where several sites' copies cannot be merged, as for a ratio, or where only some sites have imported theirs. `name{__sent__=""}` has the copies.
+**What stays.** The rule's own value stands where several sites' copies cannot be merged, as for a ratio, or where only some sites have imported theirs. [That is open](../../open/several-sites-imported-ratios-are-replaced.md).
 
 **Test.** `internal/ruler/imported_test.go`, above all `TestImportedResultsStandWhereTheSamplesDoNotFillTheWindow`.
