@@ -29,10 +29,11 @@ type replicated struct {
 	scraped labels.Labels // with that label
 }
 
-// leaders says from which replica each such series is taken. The zero value is ready.
+// leaders says from which replica each such series is taken.
 type leaders struct {
-	mu       sync.Mutex // guards bySeries, and comes after a target's
-	bySeries map[labels.Labels]leader
+	mu        sync.Mutex // guards the rest, and comes after a target's
+	bySeries  map[labels.Labels]leader
+	spellings map[labels.Labels]spelling // by the normalized series; see bounds.go
 }
 
 // An offer is the newest sample that one replica has had of a series.
@@ -71,18 +72,17 @@ func isUp(l labels.Labels) bool { return l.Get(model.MetricNameLabel) == "up" }
 func (l *leaders) elect(t *target, offered []replicated, found scrapes, producerLabel string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.bySeries == nil {
-		l.bySeries = map[labels.Labels]leader{}
-	}
 	give := func(s stream.Sample) {
 		scrape := found.of(s.Labels.Get(producerLabel))
 		scrape.Samples = append(scrape.Samples, s)
 	}
-	var others []replicated
 	for _, s := range offered {
 		if former := t.series[s.scraped]; former != nil { // An earlier run has saved the label. Without a marker, both would count.
 			former.stamped = 0
 		}
+	}
+	var others []replicated
+	for _, s := range l.respell(t, offered) {
 		if l.goesOn(t, s) {
 			give(s.Sample)
 		} else {
@@ -261,4 +261,5 @@ func (l *leaders) expire(now int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	maps.DeleteFunc(l.bySeries, func(_ labels.Labels, present leader) bool { return now > present.until+lookback })
+	maps.DeleteFunc(l.spellings, func(_ labels.Labels, own spelling) bool { return now > own.until+lookback })
 }

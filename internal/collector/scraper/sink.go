@@ -47,6 +47,7 @@ func newSink(streams *stream.Set, settings Settings, external labels.Labels) *si
 	s.machine = clock.MachineID()
 	s.renames.Store(new(readRenames(settings.Dir)))
 	s.orphans = s.restore()
+	s.leaders = leaders{bySeries: map[labels.Labels]leader{}, spellings: spellingsOf(s.orphans, streams.Clock().Now().UnixMilli())}
 	return s
 }
 

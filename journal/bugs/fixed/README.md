@@ -600,6 +600,7 @@
 - [A Pushgateway's last failure was clean if it came in one backlog with its removal](pairs/a-failure-before-a-removal-was-clean.md)
 - [A federated pair was read from its broken server](pairs/a-federated-pair-followed-its-broken-server.md)
 - [A federated pair hid an outage that both servers saw](pairs/a-federated-pair-hid-an-outage-that-both-saw.md)
+- [A federated pair of Prometheus 2 and 3 counted buckets twice](pairs/a-federated-pair-of-2-and-3-counted-buckets-twice.md)
 - [A federated series never ended](pairs/a-federated-series-never-ended.md)
 - [A gateway's replica labels did not reach the server that answered a remote read](pairs/a-gateway-kept-its-replica-labels-to-itself.md)
 - [A gauge that fell between an import and a new sender lost its first live samples](pairs/a-gauge-that-falls-after-an-import-is-hidden.md)
