@@ -22,6 +22,7 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/roster/quota"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 var (
@@ -403,6 +404,14 @@ func TestABacklogsScrapeAtTheEdgeOfAnImportIsShownOrNamed(t *testing.T) {
 func TestAPairsBacklogCountsOnceBesideAnImportOrADeletion(t *testing.T) {
 	for _, seed := range []uint64{22653, 22929} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { check(t, newMix(t, seed).play()) })
+	}
+}
+
+func TestAnImportAddsNoScrapeBesideAPushersLast(t *testing.T) { check(t, newMix(t, 30125).play()) }
+
+func TestABacklogMeetsImportsOfTwoScrapersLikeOne(t *testing.T) {
+	for _, seed := range []uint64{32883, 40951} {
+		testkit.KnownIssue(t, "a-backlog-beside-imports-of-two-scrapers", newMix(t, seed).play())
 	}
 }
 

@@ -69,6 +69,10 @@ func (r *reader) givesWay(lane Lane, s Sample) bool {
 	imports, near := r.source.Sender(lane).Imports, around(s.T, slowestClock)
 	if r.fillsIn(lane) && r.hasRivalIn(lane, r.column, near) { // Its filler names it, if need be.
 		fit, _ := r.compare(lane, s, func(t int64) bool { return r.publisher(t) != r.name(lane) })
+		if fit == Adjoins { // The turns have settled that, but for a sender that takes none.
+			fit, _ = r.compare(lane, s, r.isPushed)
+			return fit >= Adjoins
+		}
 		return fit >= Doubles
 	} else if imports || !r.hasImported(r.publishers(), near) {
 		return false
