@@ -33,6 +33,16 @@ func TestNoScrapeStaysHiddenIfBothReplicasWereAwayAroundARestart(t *testing.T) {
 	testkit.KnownIssue(t, "a-rivals-scrape-can-stay-hidden", testkit.SymptomIf(len(found) > 0, "a good scrape is hidden"))
 }
 
+func TestAGoodScrapeAtTheVeryTimeOfTheOthersFailureIsShown(t *testing.T) {
+	for _, delay := range []string{"late=0", "late=2", "arrives=130"} {
+		got := tell(t, "push 15..60/15,105..200/15 by=a : up x samples=1", "push 75 by=a : up=0 x=stale samples=0", "push 90 by=a : up=0 samples=0",
+			"push 30..60/15 by=b late=1 : up x samples=1", "push 75..200/15 by=b "+delay+" : up x samples=1", "ask 200 at=125 : x[100s]")
+		if !strings.HasPrefix(got, "200: x=[30 45 60 75 90 105 120],") {
+			t.Errorf("with %s: %s", delay, got)
+		}
+	}
+}
+
 // tell plays some commands, and returns what the last one prints.
 func tell(t *testing.T, commands ...string) (last string) {
 	s := &story{t: t, rig: querytest.New(t, 1, querytest.Epoch), due: map[int][]*batch.Batch{}}

@@ -409,10 +409,14 @@ func TestAPairsBacklogCountsOnceBesideAnImportOrADeletion(t *testing.T) {
 
 func TestAnImportAddsNoScrapeBesideAPushersLast(t *testing.T) { check(t, newMix(t, 30125).play()) }
 
-func TestABacklogMeetsImportsOfTwoScrapersLikeOne(t *testing.T) {
-	for _, seed := range []uint64{32883, 40951} {
-		testkit.KnownIssue(t, "a-backlog-beside-imports-of-two-scrapers", newMix(t, seed).play())
+func TestImportsOfTwoScrapersFakeNoResetBesideALiveSender(t *testing.T) {
+	for _, seed := range []uint64{32883, 53378} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { check(t, newMix(t, seed).play()) })
 	}
+}
+
+func TestABacklogMeetsImportsOfTwoScrapersLikeOne(t *testing.T) {
+	testkit.KnownIssue(t, "a-backlog-beside-imports-of-two-scrapers", newMix(t, 40951).play())
 }
 
 // A memorySource is a Prometheus's series, in order.

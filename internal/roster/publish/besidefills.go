@@ -84,6 +84,18 @@ func (r *reader) givesWay(lane Lane, s Sample) bool {
 	return fit >= Adjoins
 }
 
+// fakesResetBesideImport is givesWay for a live sender's value of a dated series, which may be any time from the import's. It names what it hides.
+func (r *reader) fakesResetBesideImport(lane Lane, s Sample) bool {
+	span := around(s.T, slowestClock)
+	imported := slices.DeleteFunc(slices.Clone(r.published(span)), func(p Sample) bool { return r.publisher(p.T) != importName })
+	compared := r.comparison(lane, r.sentBy(r.name(lane), span), imported)
+	fakes := compared.FakesReset(s)
+	if fakes {
+		r.source.Name(r.column, batch.Span{From: s.T - 1, To: s.T + compared.Interval(s.T)}, absence.Plain)
+	}
+	return fakes
+}
+
 // isRefilled reports whether a rival has filled a deleted time again.
 func (r *reader) isRefilled(lane Lane, s Sample) bool {
 	return r.isVacated(r.column, s.T) && r.goesBy(format.ImportedHistory) && r.isFilledByRival(lane, s)

@@ -134,7 +134,11 @@ func (v *Verdict) nameUncounted(t *target, found *absence.Builder) {
 // offerDated lets the owner's sample go straight. A standby's stays hidden until its sender gets a turn.
 func (o *Offering) offerDated(t *target, at int64) (straight bool) {
 	owner, m := t.lastTerm(), t.term(t.placeOf(at))
-	if owner.lane == o.lane && at >= owner.first && o.takes(at) {
+	isOwners := owner.lane == o.lane && at >= owner.first
+	if isOwners && !o.sender.Imports && o.meetsFill(o.column, at) { // Imports of two scrapers make a series seem dated, though it has their clocks.
+		o.push(push{t: at, arrived: o.now(), column: o.column, lane: o.lane, fills: true})
+		return false
+	} else if isOwners && o.takes(at) {
 		return true
 	}
 	isVacant := m.lane == nobody || t.deleted.Has(at)
@@ -166,6 +170,11 @@ func (r *pushReader) decideDated(p push, sample Sample) {
 	reach := interval + dated.Oldest
 	near := r.published(around(p.t, reach))
 	if _, taken := sampleAt(near, p.t); taken {
+		return
+	} else if p.fills && r.hasImported(r.publishers(), around(p.t, slowestClock)) {
+		if _, after := neighbours(near, p.t); !r.fakesResetBesideImport(p.lane, sample) {
+			r.put(p.lane, sample, min(after.T, p.t+reach+1))
+		}
 		return
 	}
 	if from := t.contender(p.lane); from.interval != 0 && !from.isOffTurn(p.t) && !r.hasRoom(p.lane, p.t, interval) {

@@ -4,7 +4,7 @@
 
 **Found by.** The simulation, in [the last check of 0.6](../../checks/last-check-of-0.6.md).
 
-**Cause.** Only its samples were read. The marker comes in the record that shows the value, in a time for which the collector has nothing, and probably keeps that value out of later clean answers.
-But the series had an older value within the lookback, so [the oracle's rule for such markers](../../checks/seven-failures.md) does not cover it.
+**Cause.** The marker is an ending that the pusher's lane finds, and `decideEnding` publishes it in the record that shows the value. The ledger has all of that time as named, so it changes no clean answer. Why the lane ends the series there was not traced.
+The series had an older value within the lookback, so [the oracle's rule for such markers](../../checks/seven-failures.md) does not cover it.
 
 **Test.** `TestAReplayedPieceEndsNoSeriesEarly` in `tools/sim`, which is expected to fail.
