@@ -415,8 +415,10 @@ func TestImportsOfTwoScrapersFakeNoResetBesideALiveSender(t *testing.T) {
 	}
 }
 
-func TestABacklogMeetsImportsOfTwoScrapersLikeOne(t *testing.T) {
-	testkit.KnownIssue(t, "a-backlog-beside-imports-of-two-scrapers", newMix(t, 40951).play())
+func TestImportsOfSeveralScrapersMeetLikeOne(t *testing.T) {
+	for _, seed := range []uint64{40951, 60328, 61252} {
+		testkit.KnownIssue(t, "imports-of-several-scrapers-meet-badly", newMix(t, seed).play())
+	}
 }
 
 // A memorySource is a Prometheus's series, in order.
