@@ -172,7 +172,8 @@ func (r *pushReader) decideDated(p push, sample Sample) {
 	if _, taken := sampleAt(near, p.t); taken {
 		return
 	} else if p.fills && r.hasImported(r.publishers(), around(p.t, slowestClock)) {
-		if _, after := neighbours(near, p.t); !r.fakesResetBesideImport(p.lane, sample) {
+		if !r.fakesResetBesideImport(p.lane, sample) {
+			_, after := neighbours(near, p.t)
 			r.put(p.lane, sample, min(after.T, p.t+reach+1))
 		}
 		return

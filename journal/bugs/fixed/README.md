@@ -645,6 +645,7 @@
 - [A scrape that came early ended no series, and passed for whole at its first piece](pairs/an-early-scrape-ended-no-series.md)
 - [A series that had ended was named in a pair's later gap](pairs/an-ended-series-was-named-in-a-later-gap.md)
 - [A series that ended while a pair's leader was cut off had its host withheld](pairs/an-ending-during-a-cut-is-named.md)
+- [An import faked a reset beside a pusher's last sample, or in a series that passed for dated](pairs/an-import-faked-a-reset-beside-a-live-sender.md)
 - [An import was acknowledged, and stayed hidden](pairs/an-import-stayed-hidden.md)
 - [An import took its own other slices for another scraper](pairs/an-import-was-its-own-rival.md)
 - [A replica's backlog of over 15 minutes was not held to one view](pairs/an-old-backlog-was-not-compared.md)
