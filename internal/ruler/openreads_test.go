@@ -36,7 +36,7 @@ func pagesAsIdle(t *testing.T, every int64) error {
 }
 
 func TestARuleOnRareEventsDoesNotPageForAHostThatIsCutOff(t *testing.T) {
-	for _, every := range []int64{170, 240, 290} {
+	for _, every := range []int64{170, 240, 290, 400, 600} {
 		t.Run(fmt.Sprint(every), func(t *testing.T) {
 			if err := pagesAsIdle(t, every); err != nil {
 				t.Error(err)
@@ -45,8 +45,24 @@ func TestARuleOnRareEventsDoesNotPageForAHostThatIsCutOff(t *testing.T) {
 	}
 }
 
-func TestARuleOnEventsThatAreTenMinutesApartPagesForAHostThatIsCutOff(t *testing.T) {
-	if pagesAsIdle(t, 600) == nil {
-		t.Error("it has not paged; take the limit out of docs/known-issues.md")
+// The last backup is at second 100, and the window is 15 minutes. Only the host that makes them can explain that there are none.
+func TestARuleOnRareEventsPagesUnlessTheHostThatHadThemIsSilent(t *testing.T) {
+	for silent, want := range map[string][]string{"nobody": {"firing Idle "}, "idle": {"firing Idle "}, "busy": nil} {
+		t.Run(silent, func(t *testing.T) {
+			s := newStory(t, hostDown)
+			hosts := func(backups int, silent string) (text string) {
+				for host, value := range map[string]int{"busy": backups, "idle": 0, "other": 0} {
+					if host != silent {
+						text += fmt.Sprintf("backups_total{instance='%s'} %d\n", host, value)
+					}
+				}
+				return text
+			}
+			s.until(100, 15, hosts(0, ""))
+			s.until(800, 15, hosts(1, ""))
+			s.load("rules", `groups: [{name: g, rules: [{alert: Idle, expr: 'sum(increase(backups_total[15m])) == 0', for: 30s}]}]`)
+			s.until(1200, 15, hosts(1, silent))
+			wantTold(t, s.told, want...)
+		})
 	}
 }

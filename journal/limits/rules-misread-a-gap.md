@@ -6,11 +6,11 @@
 
 **Cause,** as read from the code. Those inputs are not read both ways.
 
-**Fix.** For rules that read themselves: [their archives keep each reading](../decisions/recording-rules/following-or-refusing.md#cycles). For rare events, in part: a counter that has risen two or three times in 10 minutes goes on making its last rise as often. With fewer rises, those minutes show no pace.
+**Fix.** For rules that read themselves: [their archives keep each reading](../decisions/recording-rules/following-or-refusing.md#cycles). For rare events, in part: a counter that has risen two or three times in 10 minutes goes on making its last rise as often. With fewer, [the alert is unknown](../bugs/fixed/alerts/rare-events-paged-for-a-silent-host.md), unless its rule also reads `up` or a recorded name.
 
 A deploy that changes an unknown label sends what one service does that dies as another starts, and to excuse that would lose its page. [A dark host's own alerts now stay](../bugs/fixed/alerts/a-dark-hosts-alert-resolved.md).
 
 **Test.** `TestTheArchiveOfACycleKeepsNoDipThatAGapMade` and `TestARuleOnRareEventsDoesNotPageForAHostThatIsCutOff` in `internal/ruler` show the fixes.
-`TestADeployThatChangesAnUnknownLabelPagesAsADeath` and `TestARuleOnEventsThatAreTenMinutesApartPagesForAHostThatIsCutOff` pin the limit.
+`TestADeployThatChangesAnUnknownLabelPagesAsADeath` pins the limit.
 
 **Why it is a limit.** A review of every open loss and wrong answer found that what is left breaks no promise. Those cases page in Prometheus too.

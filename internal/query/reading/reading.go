@@ -35,6 +35,8 @@ const (
 	Heard
 	// Resumed is Unreachable, except that hosts which are presumed down are at [Reading.At] as they were [Reading.Then], even in questions of presence.
 	Resumed
+	// Paceless is Unreachable, except that a silent counter with too few rises to show a pace is at [Reading.At] as it last was.
+	Paceless
 )
 
 // SurvivorsAfter is how long a host must have been missing to be no survivor. Most that are merely late are back by then.
@@ -61,7 +63,7 @@ func (r Reading) For(matchers []*labels.Matcher) (Reading, []*labels.Matcher) {
 // Lasting returns the nearest reading whose steps are the same for any query, so that they can be kept.
 func (r Reading) Lasting() Reading {
 	switch r.Kind {
-	case Unreachable, LeftOut, Survivors, Heard, Resumed:
+	case Unreachable, LeftOut, Survivors, Heard, Resumed, Paceless:
 		return Reading{Kind: CarriedOn}
 	case Fuller, Emptied:
 		return Reading{Kind: Gone}

@@ -121,7 +121,7 @@ type step struct {
 	gone         *View
 	firing       Set   // empty unless some group falls short, or some sender is unheard
 	confirmed    Set   // those of them that were true at the last step
-	ripe         Set   // the alerts that fire if they are true; nil until asked for
+	known, ripe  Set   // all its alerts, and those that fire if they are true; nil until asked for
 	awaited      *View // nil until asked for
 	awaitedSince int64
 	views        map[viewKey]*View
@@ -174,6 +174,8 @@ func (s *step) verdict(series labels.Labels, ifGone bool) verdict {
 	case short && ifGone && s.confirmed.Has(s.gone.alertOf(series)):
 		return isTrue // No reading below could end it, and they cost most just when many hosts are missing.
 	case short && ifGone && s.carriedOn().has(series) && s.raisedByStillness(series):
+		return unknown
+	case ifGone && s.carriedOn().has(series) && s.raisedByRareEvents(series):
 		return unknown
 	case s.carriedOn().says(series, ifGone), !s.gone.ReadsNoUp && s.presenceDecides(series, ifGone):
 		return verdictOf(ifGone)
@@ -229,6 +231,32 @@ func (s *step) isDark(series labels.Labels, since int64) bool {
 // Both readings have that, since nothing new happens to a series that is carried on.
 func (s *step) raisedByStillness(series labels.Labels) bool {
 	return !s.firing.Has(s.gone.alertOf(series)) && !s.now(reading.LeftOut).has(series) && !s.tooHighAlready(series)
+}
+
+// raisedByRareEvents reports whether an alert would fire only because a silent host's last event has left its window, as in increase(backups[25h]) == 0.
+// Both readings have that, since there is no pace at which to carry it on.
+func (s *step) raisedByRareEvents(series labels.Labels) bool {
+	return s.gone.CountsRareEvents && s.wouldFire(series) && s.now(reading.Paceless).says(series, false)
+}
+
+// wouldFire reports whether an alert begins to fire if it is true at this step.
+func (s *step) wouldFire(series labels.Labels) bool {
+	return s.isRipe(series) || (s.For == 0 && !s.known.Has(s.gone.alertOf(series)))
+}
+
+// isRipe reports whether a series' alert is pending, and has passed its `for`.
+func (s *step) isRipe(series labels.Labels) bool {
+	if s.known == nil {
+		s.known, s.ripe = Set{}, Set{}
+		for i := range s.Alerts {
+			a := &s.Alerts[i]
+			s.known.Add(s.gone.alertOf(a.Series))
+			if a.IsRipe(s.Step, s.For) {
+				s.ripe.Add(s.gone.alertOf(a.Series))
+			}
+		}
+	}
+	return s.ripe.Has(s.gone.alertOf(series))
 }
 
 // raisedByOwnTrouble reports whether an alert would fire only for lack of samples that the cluster could not have heard.

@@ -27,6 +27,8 @@
 //     only what is true without the missing hosts too, or what their saved samples have made too high already.
 //     If all its hosts are merely late, their samples decide as they arrive.
 //
+// A counter of rare events has no pace at which to be carried on. So no alert fires only because a silent host's last event has left its window.
+//
 // Nobody can be carried on through time that is lost. A window with much of that fires only what is too high already.
 // A scrape that is there needs none of it, nor does a host that has lost nothing.
 //

@@ -66,14 +66,6 @@ func (s *step) lateSamplesRefute(series labels.Labels, ifGone bool) bool {
 
 // outrunsItsSamples reports whether one of those results would pass its `for` only because the step that its hosts have reached stands still.
 func (s *step) outrunsItsSamples(series labels.Labels) bool {
-	if s.ripe == nil {
-		s.ripe = Set{}
-		for i := range s.Alerts {
-			if a := &s.Alerts[i]; a.IsRipe(s.Step, s.For) {
-				s.ripe.Add(s.gone.alertOf(a.Series))
-			}
-		}
-	}
 	at, _ := s.reached(series)
-	return s.ripe.Has(s.gone.alertOf(series)) && s.unreachableAt(s.stepUpTo(at-s.For)).says(series, false)
+	return s.isRipe(series) && s.unreachableAt(s.stepUpTo(at-s.For)).says(series, false)
 }

@@ -38,6 +38,8 @@ type View struct {
 	Settled bool
 	// ReadsNoUp says that it makes no difference whether a missing host counts as up. So Unreachable has the results of CarriedOn.
 	ReadsNoUp bool
+	// CountsRareEvents says that a counter's window is long enough for events that show no pace, and that the reading Paceless can tell.
+	CountsRareEvents bool
 	// Named says that results which differ only in their metric's name may be different alerts.
 	Named bool
 

@@ -253,6 +253,8 @@ func viewsOf(r *rule.Rule, answer *whatif.Answer, g engine.Grid) []decide.View {
 			Settled:      answer.Settled,
 			ReadsNoUp:    answer.ReadsNoUp,
 			Named:        named,
+
+			CountsRareEvents: answer.CountsRareEvents,
 		}
 	}
 	for _, w := range answer.Undecided {

@@ -19,6 +19,7 @@ func (a *assumption) describe() {
 	answer.Away = append(a.overlay.Away(), answer.Away...)
 	answer.Settled = a.Answer().Certificate.Producers.AbsentCount == 0 || a.marked().onlyPresence
 	answer.ReadsNoUp = q.Rules() == nil && !a.marked().uses.ReadUp()
+	answer.CountsRareEvents = answer.ReadsNoUp && !answer.Settled && overlay.CountsRareEvents(q.Expr)
 	var fleet *overlay.Fleet
 	if someAreMissing {
 		fleet = a.fleet() // It brings the replacements up to date.

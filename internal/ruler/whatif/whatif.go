@@ -84,6 +84,8 @@ type Answer struct {
 	Settled bool
 	// ReadsNoUp says that the query can select no `up`, and reads no recording rule.
 	ReadsNoUp bool
+	// CountsRareEvents goes with ReadsNoUp, in which the reading Paceless differs from CarriedOn only by such events. It says that it may.
+	CountsRareEvents bool
 	// Unscathed, if not nil, reports whether a result is computed from one producer alone, which has all its samples of that time.
 	Unscathed func(result labels.Labels, step int64) bool
 	// Away has the selected series that are missing at the At of the reading Unreachable.

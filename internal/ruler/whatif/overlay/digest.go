@@ -30,7 +30,7 @@ func (o *Overlay) Digest(part parser.Expr) Digest {
 		}
 		h.SetSeed(digestSeed)
 		h.WriteString(key)
-		maphash.WriteComparable(&h, [...]int64{int64(p.fate(o.reading.Kind)), p.endsAt, p.movedBy, int64(len(p.gaps))})
+		maphash.WriteComparable(&h, [...]int64{int64(p.fate(o.reading.Kind)), p.endsAt, p.movedBy, p.silentFor, int64(len(p.gaps))})
 		maphash.WriteComparable(&h, [...]bool{p.counter, p.sloped, p.varies, p.failing, p.serves})
 		for _, gap := range p.gaps {
 			maphash.WriteComparable(&h, gap)

@@ -68,6 +68,10 @@ func Lay(r reading.Reading, marked parser.Expr, reads batch.Span, f *Fleet, load
 	if r.Kind == reading.Fuller || r.Kind == reading.Emptied || heard {
 		r.Kind = reading.Gone
 	}
+	paceless := r.Kind == reading.Paceless
+	if paceless {
+		r.Kind = reading.Unreachable
+	}
 	o := &Overlay{reading: r, reads: reads, label: f.ProducerLabel, readsBackTo: batch.Forever, readsOnTo: batch.Never}
 	ups, others := usesOf(marked, f)
 	if heard {
@@ -84,6 +88,9 @@ func Lay(r reading.Reading, marked parser.Expr, reads batch.Span, f *Fleet, load
 			loads = Loads(r, carried, reads, f)
 		}
 		o.addCounted(ups, loads)
+	}
+	if paceless {
+		o.addPaceless()
 	}
 	if r.Kind != reading.Saved {
 		for _, u := range slices.Concat(ups, others) {

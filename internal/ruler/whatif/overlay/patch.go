@@ -23,6 +23,7 @@ type patch struct {
 	silences  []silence // it is an `up`, which lacks its zeros
 	endsAt    int64     // when it gets the marker that its replaced producer left out, or 0
 	movedBy   int64     // see [Resumed]
+	silentFor int64     // see addPaceless
 	awaySince int64     // batch.Forever unless it is missing at the reading's At
 	unheard   bool      // it goes on for every selector; see [Heard]
 	stopped   bool      // it is missing then, and not merely late
@@ -63,7 +64,9 @@ func (p *patch) fate(kind reading.Kind) reading.Kind {
 // apply returns the series' samples in a reading, but for the zeros of an `up`. It uses their memory, or a buffer's.
 func (p *patch) apply(buffer, saved []promql.Sample, kind reading.Kind, reads batch.Span) []promql.Sample {
 	if p.movedBy != 0 {
-		return p.moved(saved)
+		return moved(saved, p.movedBy)
+	} else if p.silentFor != 0 && !hasPace(saved) {
+		return moved(saved, p.silentFor)
 	}
 	if p.endsAt != 0 {
 		saved = endAt(p.series.Get(model.MetricNameLabel), saved, p.endsAt)
@@ -88,7 +91,7 @@ func (p *patch) apply(buffer, saved []promql.Sample, kind reading.Kind, reads ba
 // needsFrom is trendFrom for any reading.
 func (p *patch) needsFrom(recent []promql.Sample, kind reading.Kind, reads batch.Span) int64 {
 	switch fate := p.fate(kind); {
-	case p.endsAt != 0, p.failing, fate == reading.LeftOut:
+	case p.endsAt != 0, p.silentFor != 0, p.failing, fate == reading.LeftOut:
 		return batch.Never
 	case fate == reading.CarriedOn:
 		return p.trendFrom(recent, reads)

@@ -34,10 +34,10 @@ func (o *Overlay) addResumed(others []use, f *Fleet) {
 	}
 }
 
-// moved overwrites a series' samples with those of [Resumed].
-func (p *patch) moved(saved []promql.Sample) []promql.Sample {
+// moved overwrites a series' samples with later ones.
+func moved(saved []promql.Sample, by int64) []promql.Sample {
 	for i := range saved {
-		saved[i].T += p.movedBy
+		saved[i].T += by
 	}
 	return saved
 }

@@ -57,7 +57,7 @@ func (o *Overlay) only(producers map[string]*extent) *Overlay {
 
 func (o *Overlay) canBeHeld() bool {
 	for p := range maps.Values(o.patches) {
-		if len(p.silences) > 0 || p.movedBy != 0 { // It may have no saved sample to be found by.
+		if len(p.silences) > 0 || p.movedBy+p.silentFor != 0 { // It may have no saved sample to be found by.
 			return false
 		}
 	}
