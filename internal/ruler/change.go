@@ -14,21 +14,29 @@ import (
 // file records. Between two edits that name could be missing, and an empty result would resolve alerts or be archived.
 // For the same reason it can remove files too. If the context has a team, the files are that team's.
 func (r *Ruler) PutAll(ctx context.Context, contents map[string][]byte, remove ...string) error {
-	return r.put(ctx, contents, remove, func(rule.File) bool { return false })
+	return r.put(ctx, contents, remove, outOfShadow)
 }
 
 // PutInShadow is PutAll for files whose alerts notify nobody. It refuses to change anything that is live.
 func (r *Ruler) PutInShadow(ctx context.Context, contents map[string][]byte, remove ...string) error {
-	return r.put(ctx, contents, remove, func(rule.File) bool { return true })
+	return r.put(ctx, contents, remove, intoShadow)
 }
 
 // PutAgain is PutAll for files that are read anew, and stay in the shadow or out of it.
 func (r *Ruler) PutAgain(ctx context.Context, contents map[string][]byte) error {
-	return r.put(ctx, contents, nil, func(loaded rule.File) bool { return loaded.Shadow })
+	return r.put(ctx, contents, nil, whereTheyWere)
 }
 
-// put asks inShadow about each file, with the one that it replaces.
-func (r *Ruler) put(ctx context.Context, contents map[string][]byte, remove []string, inShadow func(loaded rule.File) bool) error {
+// A placing says whether files go into the shadow.
+type placing uint8
+
+const (
+	outOfShadow placing = iota
+	intoShadow
+	whereTheyWere
+)
+
+func (r *Ruler) put(ctx context.Context, contents map[string][]byte, remove []string, where placing) error {
 	if t := team.Of(ctx); t != nil { // Its selector may have changed while the files were on their way.
 		ctx = team.With(ctx, cmp.Or(r.cfg.Control.Policy().Team(t.Name), t))
 	}
@@ -42,14 +50,16 @@ func (r *Ruler) put(ctx context.Context, contents map[string][]byte, remove []st
 	r.weigher.learn(files)
 	change := func(old *rule.Set) alert.Edit {
 		for name, f := range files {
-			f.Shadow = inShadow(old.Files[name])
+			f.Shadow = where == intoShadow || (where == whereTheyWere && old.Files[name].Shadow)
 			files[name] = f
 		}
 		return alert.Edit{Put: files, Remove: remove}
 	}
 	return r.editIf(ctx, change, func(ctx context.Context, before *alert.Ledger, after *rule.Set) error {
-		if err := r.checkShadow(before, after, files, remove); err != nil {
-			return Invalid{err}
+		if where == intoShadow {
+			if err := r.checkShadow(before, after, files, remove); err != nil {
+				return Invalid{err}
+			}
 		}
 		return r.checkRoom(ctx, before, after)
 	})

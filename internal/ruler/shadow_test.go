@@ -1,6 +1,7 @@
 package ruler
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -83,5 +84,19 @@ func TestTheShadowTakesNoFileThatWouldChangeWhatIsLive(t *testing.T) {
 		if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
 			t.Errorf("%s with %q: %v", c.file, c.rules, err)
 		}
+	}
+}
+
+// A change of its team's selector reads a file again, and must not fail for what has become live since.
+func TestAFileThatALiveRuleHasOverruledCanBeReadAgain(t *testing.T) {
+	r, _ := start(t, openLog(t), "a")
+	trial := map[string][]byte{"trial": []byte(`groups: [{name: g, rules: [{record: total, expr: sum(load)}]}]`)}
+	must(0, r.PutInShadow(t.Context(), trial))
+	must(0, r.Put(t.Context(), "live", []byte(`groups: [{name: g, rules: [{record: total, expr: avg(load)}]}]`)))
+	if err := r.PutAgain(t.Context(), trial); err != nil {
+		t.Error(err)
+	}
+	if err := r.PutInShadow(t.Context(), trial); !errors.As(err, new(Invalid)) {
+		t.Errorf("loading it anew gives %v", err)
 	}
 }

@@ -16,5 +16,6 @@
 
 **Cost.** One more parse of such a rule at each edit of the recording rules. Beside Prometheus, `rate` and `increase` can differ by half a step's extrapolation, and a subquery lacks the repeats of the last value at its end. A window that is shorter than the delay, and always empty there, is read whole.
 A selector that matches rules with several delays goes by the longest. One that takes any name is not rewritten.
+A rule that reads such a name beside the present now [waits for the name's late hosts twice](../../open/mixed-offsets-wait-twice.md). Before, it made up for that wait by seeing later steps.
 
 **Test.** `TestAStepSeesWhatWasRecordedWhenItWasDue` in `internal/ruler` holds 13 spellings to Prometheus's very steps: live, after outages and on late samples. See also `TestTheLinkOfACaughtUpStepHasWhatWasRecordedThen`.
