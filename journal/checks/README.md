@@ -3,6 +3,7 @@
 <!-- Do not edit this list, but run: go test ./docs -rewrite -->
 
 - [Two seeds in which a watermark passed a collector's seal](a-watermark-passes-a-seal-in-the-simulation.md)
+- [Two untraced seeds of alerts, replayed](alerts-replayed.md): The recorder's seeds 170006 and 180021, and `tools/alerts -long`, after the fixes to due steps, the shadow and missed episodes. Neither breach came again, so neither is traced.
 - [A second reading of the checks that changed with turns, episodes and the split packages](changed-checks-10.md): The tests that changed with the turns, the episodes and the split packages, two faults of the fault suite, and what the shorter manual had lost.
 - [A second reading of the checks that changed with format 7](changed-checks-11.md): The checks that changed with format 7, three that were restored, and two bugs that had passed for limits.
 - [A second reading of the checks that changed after `22ef82ba`](changed-checks-12.md): Bugs that were seeded behind the later changes to oracles, and two checks that were tightened.

@@ -196,6 +196,7 @@
 - [Samples that were sent under one of Vouch's own names got into its answers](alerts/pushed-samples-under-own-names.md)
 - [New and removed targets of a Prometheus paged as dead](alerts/pushed-targets-page-as-dead.md)
 - [Thousands of rules that are confirmed from raw samples make each other's pages late](alerts/quick-confirmations-delay-pages.md)
+- [A rule on rare events paged for a host that was cut off](alerts/rare-events-paged-for-a-silent-host.md)
 - [With two sets of Alertmanagers, a page was lost or repeated](alerts/receipts-were-not-by-destination.md)
 - [Alerts that Alertmanager refused held up later pages](alerts/refused-alerts-held-up-a-page.md)
 - [Hosts that we had turned away paged as dead](alerts/refused-hosts-paged-as-dead.md)
