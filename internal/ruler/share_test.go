@@ -196,3 +196,19 @@ func TestTheHostsThatAreLeftPageForNoShareOfTheFleet(t *testing.T) {
 		wantTold(t, told, "firing Failing d0 at 75")
 	}
 }
+
+// Each of a hundred depots loses one of its three hosts, and the others begin to fail. Those are more groups than a query has room to name.
+func TestTheHostsThatAreLeftPageHoweverManyGroupsAreShort(t *testing.T) {
+	t.Parallel()
+	const failed, all = `sum without (instance) (rate(failed[1m]))`, `sum without (instance) (rate(x[1m]))`
+	const ratio = `avg(` + failed + ` / ` + all + `)`
+	_, told := watchScript(t, 75, func(second int64, say func(string, ...any)) {
+		for i := range 300 {
+			if second%15 == 0 && (second < 0 || i%3 > 0) {
+				say("up{%s} 1\nx{%[1]s} %d\nfailed{%[1]s} %[3]d", fmt.Sprintf("job='j',instance='h%d',depot='d$%d',region='r%d'", i, i/3, i/30), 10*(second+1000), 4*max(0, second))
+			}
+		}
+	}, `record: lost, expr: '`+failed+`'`, `record: served, expr: '`+all+`'`, `alert: Recorded, expr: 'avg(lost / served) > 0.35'`,
+		`alert: Two, expr: '`+ratio+` > 0.35'`, `alert: Six, expr: '`+ratio+` + `+ratio+` + `+ratio+` > 1.05'`)
+	wantTold(t, told, "firing Recorded at 60", "firing Two at 60", "firing Six at 60")
+}

@@ -24,19 +24,29 @@ const many = 1 << 20
 func Scaled(r reading.Reading, expr parser.Expr, producerLabel string, turnout *Turnout, inParts bool) parser.Expr {
 	switch r.Kind {
 	case reading.Survivors:
-		makesUp := turnout != nil && (inParts || turnout.comparesHosts(expr, producerLabel))
-		return replace(expr, func(e parser.Node) bool { return addsUpProducers(e, producerLabel) }, func(total parser.Expr) parser.Expr {
-			if makesUp {
-				total = turnout.madeUp(total.(*parser.AggregateExpr), producerLabel)
+		room := 0
+		if turnout != nil && (inParts || turnout.comparesHosts(expr, producerLabel)) {
+			room = roomForFactors
+		}
+		for ; ; room /= 2 { // Until it can be parsed.
+			scaled := replace(expr, func(e parser.Node) bool { return addsUpProducers(e, producerLabel) }, func(total parser.Expr) parser.Expr {
+				return times(turnout.madeUp(total.(*parser.AggregateExpr), producerLabel, room), many)
+			})
+			if room == 0 || isParsable(scaled) {
+				return scaled
 			}
-			return times(total, many)
-		})
+		}
 	case reading.Fuller:
 		return replace(expr, function.GrowsWithWindow.In, func(e parser.Expr) parser.Expr { return times(e, many) })
 	case reading.Emptied:
 		return replace(expr, function.GrowsWithWindow.In, func(e parser.Expr) parser.Expr { return times(e, 0) })
 	}
 	return nil
+}
+
+func isParsable(e parser.Expr) bool {
+	_, err := engine.ParseCost(engine.Print(e))
+	return err == nil
 }
 
 func replace(expr parser.Expr, such func(parser.Node) bool, with func(parser.Expr) parser.Expr) parser.Expr {

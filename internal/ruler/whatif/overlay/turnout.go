@@ -168,14 +168,19 @@ func (c *headcount) shortGroups(s slicing) []*shortGroup {
 	})
 }
 
-// mostMadeUp bounds the groups of one total that are made up, since each is written into the query.
-const mostMadeUp = 128
+// roomForFactors bounds the operations that are written into a query for one total. Two of those fit the parser's limit.
+const roomForFactors = 250
 
-// madeUp returns an expression for a total as it would be with all the hosts that it had.
-func (turnout *Turnout) madeUp(total *parser.AggregateExpr, producerLabel string) parser.Expr {
+// madeUp returns an expression for a total as it would be with all the hosts that it had, in as many groups as there is room for.
+// With no room, the turnout may be nil.
+func (turnout *Turnout) madeUp(total *parser.AggregateExpr, producerLabel string, room int) parser.Expr {
+	if room == 0 {
+		return total
+	}
 	c := turnout.count()
 	s := c.slicingOf(total, producerLabel)
 	groups := c.shortGroups(s)
+	groups = groups[:min(len(groups), room/(len(s.by)+3))]
 	if len(groups) == 0 {
 		return total
 	} else if len(s.by) == 0 {
@@ -183,7 +188,7 @@ func (turnout *Turnout) madeUp(total *parser.AggregateExpr, producerLabel string
 	}
 	matching := &parser.VectorMatching{Card: parser.CardManyToOne, On: true, MatchingLabels: s.by}
 	matching.FillValues.RHS = new(1.0)
-	return &parser.ParenExpr{Expr: &parser.BinaryExpr{Op: parser.MUL, LHS: total, RHS: factors(groups[:min(len(groups), mostMadeUp)]), VectorMatching: matching}}
+	return &parser.ParenExpr{Expr: &parser.BinaryExpr{Op: parser.MUL, LHS: total, RHS: factors(groups), VectorMatching: matching}}
 }
 
 // factors returns an expression that has each group's factor, under its labels.
