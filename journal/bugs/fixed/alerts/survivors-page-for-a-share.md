@@ -14,8 +14,10 @@ So errors and requests of the same hosts get the same factor, even if only the s
 - To go by the text, and give finer groupings a larger factor: `by (code)` has the same hosts as the whole.
 - Coverage's own counts: a series of errors that only one survivor has would get no factor, and its page would be held.
 
+**What failed.** A bound of 128 groups passed the limit of 600 operations in a query, and the rule then lost its page. A trial with 300 short depots showed that. The factors now have a share of that limit, which is halved until the query fits.
+
 **Cost.** The reading Survivors makes a pass over the query's producers for each total. A rule that compares totals of different hosts, or reads a recorded name, has a join in that reading.
 
-**Not covered.** Hosts that are told apart only by a label that is on some of their series, and the groups beyond the 128 that lack most, are scaled alike as before.
+**Not covered.** Hosts that are told apart only by a label that is on some of their series, and the groups beyond those that lack most, are scaled alike as before. Each factor is written into the query, which has room for 62 groups of one label.
 
-**Test.** `TestTheHostsThatAreLeftPageForNoShareOfTheFleet` in `internal/ruler`: eighteen spellings stay silent, and the survivors' own failures page.
+**Test.** `TestTheHostsThatAreLeftPageForNoShareOfTheFleet` in `internal/ruler`: eighteen spellings stay silent, and the survivors' own failures page. `TestTheHostsThatAreLeftPageHoweverManyGroupsAreShort` has a hundred short groups.
