@@ -32,7 +32,8 @@ func (l *Lane) noteRelabelHoles() {
 			continue
 		}
 		for i, s := range l.all {
-			lastedToTheEnd := old.lastScrape <= s.last && s.last <= up.last && !(s.has(stale) && s.last == old.lastScrape)
+			hadEnded := s.has(stale) && s.last == old.lastScrape
+			lastedToTheEnd := old.lastScrape <= s.last && s.last <= up.last && !hadEnded
 			if lastedToTheEnd && (i == old.up || slices.Contains(l.upsOf(i), old.up)) {
 				l.noted.Add(hole, i)
 			}
