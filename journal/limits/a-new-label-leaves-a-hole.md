@@ -6,8 +6,8 @@
 
 **Cause.** The old series' markers are dated at their next turn, and the first scrape under the new labels can be later than that. Nothing names the time between.
 
-**Not fixed.** Until that scrape, the target looks removed, as at [a raised interval](a-raised-interval-leaves-a-hole.md). After it the hole could be named. That was not tried.
+**Not fixed.** Until that scrape, the target looks removed, as at [a raised interval](a-raised-interval-leaves-a-hole.md). After it the hole [is now named](../bugs/fixed/completeness/a-new-labels-hole-was-never-named.md), unless a label has only changed its value.
 
-**Test.** `TestATargetThatGainsALabelLeavesACleanHole`, which pins the limit. `TestATargetThatGainsALabelIsCleanLikeARemovalAndANewTarget` has the twins.
+**Test.** `TestATargetThatGainsALabelIsCleanLikeARemovalAndANewTarget` has the twins.
 
-**Why it is a limit.** A review of every open loss and wrong answer found that this breaks no promise, or cannot be helped. No scrape was made, and the sender's own answers have the hole. Naming it would warn of a healthy reload.
+**Why it is a limit.** A review of every open loss and wrong answer found that this breaks no promise, or cannot be helped. No scrape was made, and the sender's own answers have the hole.
