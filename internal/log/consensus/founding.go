@@ -140,7 +140,7 @@ func (n *Node) founders() (all []founder) {
 }
 
 // seedAsFounder begins each of this member's groups with all of its first owners as voters, so that none ever rests on one disk.
-// A later process on the same disk cannot know that an earlier one has not voted and been rolled back, so it counts as a copy.
+// A later process on the same disk cannot know that an earlier one has not voted and been rolled back, so it counts as rebooted. See verify.
 func (n *Node) seedAsFounder(unzoned placement.Map) {
 	c := &n.clusterMetadata
 	founders := c.Steps[0].Founders
@@ -161,8 +161,7 @@ func (n *Node) seedAsFounder(unzoned placement.Map) {
 			}
 		}
 		slices.Sort(r.Conf.Voters)
-		if founders[own].Boot != n.run.Boot {
-			r.doubt()
-		}
+		r.unverified = founders[own].Boot != n.run.Boot
+		r.rebooted = r.unverified
 	}
 }

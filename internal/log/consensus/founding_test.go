@@ -102,3 +102,27 @@ func TestAMemberOnTheDiskOfAnotherClusterStopsAndSaysSo(t *testing.T) {
 		}
 	})
 }
+
+// Two founders stop before they hear of the founding. One disk at most is lost, so no operator is needed.
+func TestAFoundingOutlastsTwoRestartsAndOneLostDisk(t *testing.T) {
+	for seed := range uint64(12) {
+		w := newWorld(t, seed, 3)
+		first, others := w.Members[0], w.Members[1:]
+		first.Ordered = true
+		w.start(w.Members...)
+		for first.Node.History() == (consensus.History{}) {
+			w.idle(1)
+		}
+		w.stop(others...)
+		w.idle(2 * second)
+		isEmptied := seed%3 > 0
+		if isEmptied {
+			w.wipe(others[seed%2])
+		}
+		w.startInAnyOrder(others...)
+		w.settle()
+		if warns := strings.Contains(w.log.String(), "nobody can tell"); warns && !isEmptied {
+			t.Errorf("seed %d: no disk is lost, and answers warn", seed)
+		}
+	}
+}
