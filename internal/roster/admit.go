@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"fmt"
 
 	"vouch/internal/roster/evidence"
@@ -184,7 +185,7 @@ func (r *Roster) takeResolved(p *Producer, b *batch.Batch, series resolved) batc
 	if named || len(p.verdict) > 0 {
 		r.holdAcks(p)
 	}
-	return batch.Verdict{Outcome: batch.Saved, Refused: in.refused, RefusedAt: in.refusedAt(), Detail: in.detail()}
+	return batch.Verdict{Outcome: batch.Saved, Refused: in.refused + in.dropped.samples, RefusedAt: in.refusedAt(), Detail: cmp.Or(in.detail(), in.dropped.detail)}
 }
 
 // passToLane stores the samples that the limits have let through, and has their sender's lane learn from them.

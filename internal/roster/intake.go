@@ -53,6 +53,7 @@ type intake struct {
 	crowded                     bool // there is no room for its sender
 	refused                     int
 	reasons                     []string
+	dropped                     droppedImport
 	ending                      int            // series that the batch ends, or -1 until a limit makes it matter
 	failures                    map[int64]bool // nil until needed; see hasFailure
 
@@ -118,6 +119,7 @@ func (in *intake) sift() {
 			harmless := false
 			switch {
 			case !in.acknowledged && in.isDropped(i, s.T):
+				in.countDropped(i)
 				continue
 			case s.T < oldest:
 				harmless = s.IsEmpty() && in.isOldStart(i, next, oldest)

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -65,6 +66,22 @@ func (in *intake) isDropped(place int, t int64) bool {
 		in.producer.Foreign = max(in.producer.Foreign, min(t, batch.Forever))
 	}
 	return true
+}
+
+// A droppedImport is what the drops have discarded of an import's batch. Only its verdict says so: that is no refusal, and names nobody.
+type droppedImport struct {
+	samples int
+	detail  string
+}
+
+// countDropped takes a place in the batch's list. Other senders get no error for a drop.
+func (in *intake) countDropped(place int) {
+	if !in.batch.Imported {
+		return
+	}
+	if in.dropped.samples++; in.dropped.detail == "" {
+		in.dropped.detail = fmt.Sprintf("%.500s: it is being dropped; end that drop, or leave the series out with --match", in.labelsOf(place).String())
+	}
 }
 
 // countForTeam counts a known series against its team's limit if the batch opens it again, or says why it has no room.

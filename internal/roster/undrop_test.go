@@ -2,7 +2,9 @@ package roster_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/roster/quota"
@@ -27,6 +29,21 @@ func TestADropAndItsUndoingNameNoPair(t *testing.T) {
 				}
 				s.rig.Close()
 			}
+		}
+	}
+}
+
+func TestOnlyAnImportIsToldWhatADropHasDiscarded(t *testing.T) {
+	for imported, want := range map[bool]int{false: 0, true: 2} {
+		rig := querytest.New(t, 1, querytest.Epoch)
+		rig.Limits.Quotas = quota.Encode(quota.Basis{}, []quota.Quota{{Kind: quota.Drop, Selector: "x"}})
+		rig.Advance(5 * time.Second)
+		b := &batch.Batch{Producer: "a", Kind: batch.Push, Imported: imported}
+		for _, s := range querytest.Series(t, rig.Now()-2000, 1000, "x{instance='a'} 1 2\ny{instance='a'} 1 2") {
+			b.Samples.Add(s.Metric, s.Floats, nil)
+		}
+		if v := rig.Send(b); v.Outcome != batch.Saved || v.Refused != want || strings.Contains(v.Detail, "dropped") != imported {
+			t.Errorf("imported=%t: the verdict is %+v", imported, v)
 		}
 	}
 }
