@@ -91,11 +91,12 @@ func (s *sources) consented(ctx context.Context) int {
 }
 
 func (s *sources) fetch(ctx context.Context, w *backup.Writer, stream string, meter *progress) (backup.Piece, error) {
+	reached := store.Reached(w.Previous(), stream)
 	for retries := pieceRetries; ; retries-- {
 		server, failures := s.Client, s.failures.Load()
 		server.URL = s.urls[int(failures)%len(s.urls)]
 		piece, err := w.Add(stream, func(piece *backup.PieceWriter) (uint64, error) {
-			return server.Backup(ctx, s.history, stream, piece, meter)
+			return server.Backup(ctx, s.history, stream, reached, piece, meter)
 		})
 		if err == nil {
 			meter.done.Add(1)

@@ -87,11 +87,19 @@ func (r *Roster) nextSamples() int64 {
 	return cmp.Or(longest, lane.FirstInterval)
 }
 
-// LostIn returns the time that a checkpoint names as lost, without reading its producers. One that cannot be read names none.
+// LostIn returns the time that a checkpoint names as lost.
 func LostIn(label string, checkpoint []byte) []batch.Span {
+	return startOf(label, checkpoint).lost.Sure
+}
+
+// LogTimeIn returns a checkpoint's LogTime.
+func LogTimeIn(label string, checkpoint []byte) int64 { return startOf(label, checkpoint).clock }
+
+// startOf reads a checkpoint without its producers. One that cannot be read gives an empty roster.
+func startOf(label string, checkpoint []byte) *Roster {
 	r, d := New(label), rosterview.LabelDecoder{Decoder: codec.NewDecoder(checkpoint)}
 	if _, _, err := r.decodeStart(label, &d); err != nil || d.Err() != nil {
-		return nil
+		return New(label)
 	}
-	return r.lost.Sure
+	return r
 }

@@ -1,6 +1,6 @@
-# A rollback that no server and no collector remembers is silent (a limit)
+# A rollback that nobody remembers is silent (a limit)
 
-**How it showed.** In simulation. C is down while A and B acknowledge. Both volumes are rolled back, both machines reboot, and all three start. They go on, and nothing marks the place. It is the same if a lone server's folder is emptied, or if A is resumed with its memory and its wall clock while B is away. **This is still open** where no collector that had an acknowledgement from that time still runs or has its `--dir`.
+**How it showed.** In simulation. C is down while A and B acknowledge. Both volumes are rolled back, both machines reboot, and all three start. They go on, and nothing marks the place. It is the same if a lone server's folder is emptied, or if A is resumed with its memory and its wall clock while B is away. That takes a cluster with no witness: no collector that had an acknowledgement from that time still runs or has its `--dir`, and [neither its bucket nor a series of backups](../bugs/fixed/storage/only-collectors-could-show-a-rollback.md) has heard of that time.
 
 **Found by.** The project's own developers or reviewers. Which of them was not recorded.
 

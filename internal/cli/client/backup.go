@@ -26,13 +26,13 @@ type PieceWriter interface {
 
 // Backup writes one stream's piece of a backup to w, checks that it is whole, and returns its position in the history.
 // Meter gets a copy of all that arrives.
-func (c Client) Backup(ctx context.Context, history, stream string, w PieceWriter, meter io.Writer) (position uint64, err error) {
+func (c Client) Backup(ctx context.Context, history, stream string, reached int64, w PieceWriter, meter io.Writer) (position uint64, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	watchdog := time.AfterFunc(backupStall, func() { cancel(fmt.Errorf("nothing came for %s", backupStall)) })
 	defer watchdog.Stop()
 
-	resp, err := c.open(ctx, http.MethodGet, "backup/"+stream+"?history="+history+"&has="+apiv1.FormatSegments(w.Has()), "", nil)
+	resp, err := c.open(ctx, http.MethodGet, "backup/"+stream+"?history="+history+"&reached="+strconv.FormatInt(reached, 10)+"&has="+apiv1.FormatSegments(w.Has()), "", nil)
 	if err != nil {
 		return 0, err
 	}

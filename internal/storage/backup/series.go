@@ -72,7 +72,7 @@ func (s Series) Begin(history string, now time.Time) (*Writer, error) {
 	}
 	for _, earlier := range finished(files) {
 		if m, err := readManifest(s.at.At(earlier)); err == nil && m.History == history {
-			w.reusable = stillThere(m, files)
+			w.previous, w.reusable = &Backup{m, s.at.At(earlier)}, stillThere(m, files)
 			break
 		}
 	}

@@ -23,8 +23,12 @@ type Writer struct {
 	// These are set for a backup of a series.
 	name     string
 	segments place.Place
+	previous *Backup
 	reusable map[string]map[uint64]Segment // by stream and ID
 }
+
+// Previous is the newest backup of the series that is from the same history of the log, or nil.
+func (w *Writer) Previous() *Backup { return w.previous }
 
 // Create starts a backup that stands alone, in a folder that is new or empty, so that it can spoil no other.
 func Create(ctx context.Context, location string) (*Writer, error) {

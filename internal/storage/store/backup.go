@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"vouch/internal/roster"
@@ -30,6 +31,7 @@ type backupRequest struct {
 	has []uint64 // segments to leave out
 	// related makes a replica refuse unless it has one of those. Each replica writes segments of its own, so any other would send everything.
 	related bool
+	reached int64 // see Reached; it is of the last backup, or zero
 }
 
 var errUnrelated = errors.New("it has no segment of the last backup")
@@ -37,7 +39,7 @@ var errUnrelated = errors.New("it has no segment of the last backup")
 // Backup sends a snapshot of a shard with all that was acknowledged before the call, but for the segments that the caller has. It
 // comes from a replica that has dropped least, and that has some of those if it can. If none of those can for a while, it comes from any, so another call
 // may do better. After an error nothing has been sent; a snapshot that breaks off is no error, as its receiver can tell.
-func (s *Store) Backup(ctx context.Context, stream string, w http.ResponseWriter, has ...uint64) error {
+func (s *Store) Backup(ctx context.Context, stream string, w http.ResponseWriter, reached int64, has ...uint64) error {
 	index := slices.Index(Streams(len(s.handles)), stream)
 	if index < 0 {
 		return errors.New("there is no such shard")
@@ -48,10 +50,10 @@ func (s *Store) Backup(ctx context.Context, stream string, w http.ResponseWriter
 	take := func(want backupRequest) func(string) error {
 		return func(name string) error { return s.backupFrom(ctx, name, index, want, w) }
 	}
-	if len(has) > 0 && copyFromAny(best, take(backupRequest{has: has, related: true})) == nil {
+	if len(has) > 0 && copyFromAny(best, take(backupRequest{has: has, related: true, reached: reached})) == nil {
 		return nil
 	}
-	return s.copyFromBest(ctx, owners, index, take(backupRequest{has: has}))
+	return s.copyFromBest(ctx, owners, index, take(backupRequest{has: has, reached: reached}))
 }
 
 func (s *Store) backupFrom(ctx context.Context, name string, index int, want backupRequest, w http.ResponseWriter) error {
@@ -63,7 +65,7 @@ func (s *Store) backupFrom(ctx context.Context, name string, index int, want bac
 	}
 	ctx, cancel := s.directory.WhileAlive(ctx, name)
 	defer cancel()
-	path := fmt.Sprintf("shards/%d/backup?related=%t&has=%s", index, want.related, apiv1.FormatSegments(want.has))
+	path := fmt.Sprintf("shards/%d/backup?related=%t&reached=%d&has=%s", index, want.related, want.reached, apiv1.FormatSegments(want.has))
 	snapshot, err := s.open(ctx, name, http.MethodGet, path, nil)
 	if err != nil {
 		return err
@@ -76,7 +78,8 @@ func (s *Store) backupFrom(ctx context.Context, name string, index int, want bac
 func serveBackup(w http.ResponseWriter, req *http.Request, r *replica) {
 	has, err := apiv1.ParseSegments(req.FormValue("has"))
 	if err == nil {
-		err = r.backup(req.Context(), backupRequest{has, req.FormValue("related") == "true"}, w)
+		reached, _ := strconv.ParseInt(req.FormValue("reached"), 10, 64) // An older server gives none.
+		err = r.backup(req.Context(), backupRequest{has, req.FormValue("related") == "true", reached}, w)
 	}
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
@@ -84,6 +87,7 @@ func serveBackup(w http.ResponseWriter, req *http.Request, r *replica) {
 }
 
 func (r *replica) backup(ctx context.Context, want backupRequest, w http.ResponseWriter) error {
+	r.judgeBackup(ctx, want.reached)
 	snapshot, err := r.freshSnapshot(ctx)
 	if err != nil {
 		return err

@@ -38,6 +38,7 @@ func (s *Store) runBucket(ctx context.Context) {
 		return
 	}
 	var wg sync.WaitGroup
+	wg.Go(func() { s.witnessByBucket(ctx) })
 	wg.Go(func() { s.poll(ctx, (*replica).moveNext) })
 	wg.Go(func() { s.poll(ctx, (*replica).checkNext) })
 	wg.Go(func() { s.poll(ctx, (*replica).probeRestored) })

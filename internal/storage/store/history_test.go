@@ -200,7 +200,7 @@ func TestABackupWhosePieceIsAtAnotherPositionIsRefused(t *testing.T) {
 	n := startLone(t)
 	n.save("host-", 1)
 	snapshot := httptest.NewRecorder()
-	must(t, n.store.Load().Backup(t.Context(), "shard-0", snapshot))
+	must(t, n.store.Load().Backup(t.Context(), "shard-0", snapshot, 0))
 	position, err := rawstore.SnapshotPosition(bytes.NewReader(snapshot.Body.Bytes()))
 	must(t, err)
 	for _, claimed := range []uint64{position, position ^ 1<<20} {

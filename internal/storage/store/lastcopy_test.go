@@ -147,7 +147,7 @@ func TestABackupHasAllThatAnyReplicaHasWhereverTheLastCameFrom(t *testing.T) {
 			has, err := rawstore.Segments(last.replicaOf("h").dir)
 			must(t, err)
 			snapshot := httptest.NewRecorder()
-			must(t, asked.Backup(t.Context(), Streams(1)[0], snapshot, has...))
+			must(t, asked.Backup(t.Context(), Streams(1)[0], snapshot, 0, has...))
 			if lacks, _, err := rawstore.SnapshotShortfall(snapshot.Body); err != nil || lacks.LostSpans != nil || lacks.LacksBefore != 0 {
 				t.Errorf("after a backup from %s, the next lacks %+v, %v", last.cfg.Name, lacks, err)
 			}

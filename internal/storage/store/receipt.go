@@ -23,7 +23,7 @@ import (
 )
 
 // Servers whose disks were all emptied look like a new cluster, and volumes that were rolled back together look like a
-// power cut. Only the collectors know better. So a server gives a receipt with its verdicts, and the collector shows that
+// power cut. The collectors know better. So a server gives a receipt with its verdicts, and the collector shows that
 // with its next request. If the log has no record from that time, the samples are gone, and answers say so from then on.
 
 // A receipt says that a shard's log took a record between two times, by the cluster's clock.
@@ -170,7 +170,7 @@ func (s *Store) recordLosses(ctx context.Context) {
 	for {
 		select {
 		case lost := <-s.losses:
-			s.cfg.Logger.Error("a collector has had samples acknowledged that the log lacks, so disks were emptied, rolled back or given up; "+
+			s.cfg.Logger.Error("a collector, the bucket or a backup shows that the log lacks what it has acknowledged, so disks were emptied, rolled back or given up; "+
 				"answers name that time as lost; restore a backup if there is one, and repeat the changes of queries and rules since", "until", lost.To)
 			r := logrecord.Record{Flags: logrecord.IsLoss | logrecord.FromMirror, Time: s.cfg.Clock.Now().UnixMilli(), Lost: lost} // It must not move the producers' timers.
 			data := r.AppendHeader(nil)

@@ -69,7 +69,7 @@ func TestCopiesComeFromTheReplicaThatHasDroppedLeast(t *testing.T) {
 		for range 4 {
 			snapshot, dir := httptest.NewRecorder(), t.TempDir()
 			eventually(t, "all are serving", func() bool { return len(nodes[0].store.Load().directory.Replicas(0)) == 3 })
-			must(t, nodes[0].store.Load().Backup(t.Context(), "shard-0", snapshot))
+			must(t, nodes[0].store.Load().Backup(t.Context(), "shard-0", snapshot, 0))
 			must(t, rawstore.Install(dir, snapshot.Body))
 			db, _, err := rawstore.Open(rawstore.Config{Dir: dir, ProducerLabel: "instance"})
 			must(t, err)

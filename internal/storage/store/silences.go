@@ -36,6 +36,13 @@ func (s *silences) all() []batch.Span {
 	return slices.Clone(s.spans)
 }
 
+// latestRecord is the latest time of any. No silence of this log can ever have that inside.
+func (s *silences) latestRecord() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.latest
+}
+
 // hearFrom takes the time of each record, or zero. A rollback restarts writers, so the silence before a run's first record
 // is kept however short. A replica that returns after the others learns of it only so.
 func (s *silences) hearFrom(writer string, run uint32, t int64) {

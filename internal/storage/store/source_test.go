@@ -42,7 +42,7 @@ func TestACopyWaitsForTheReplicaThatKeepsMostButNotForEver(t *testing.T) {
 		before := least.store.Load().Status()
 		backupLacks := func() bool {
 			snapshot := httptest.NewRecorder()
-			eventually(t, "a backup is taken", func() bool { return least.store.Load().Backup(t.Context(), Streams(1)[0], snapshot) == nil })
+			eventually(t, "a backup is taken", func() bool { return least.store.Load().Backup(t.Context(), Streams(1)[0], snapshot, 0) == nil })
 			lacks, _, err := rawstore.SnapshotShortfall(snapshot.Body)
 			must(t, err)
 			return lacks.LacksBefore != 0

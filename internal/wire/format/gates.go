@@ -68,6 +68,10 @@ const (
 	NamedAskers Gate = 9
 	// EndedSeriesLackNothing names a pair's gap for no series that all its senders had ended before.
 	EndedSeriesLackNothing Gate = 9
+	// LastingWitnesses has the bucket and the last backup say how far each log had come, which shows a rollback.
+	LastingWitnesses Gate = 9
+	// RepeatsAfterRestores suspects a lost marker though a sample from before the restore has come since.
+	RepeatsAfterRestores Gate = 9
 	// SalvagedDays gives up only what two owners find damaged of a moved day, and keeps its object.
 	SalvagedDays Gate = 9
 	// ImportedHistory shows what an import has of a series wherever that has no scrape, and refuses what would double another import's.

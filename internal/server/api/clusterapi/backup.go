@@ -1,6 +1,7 @@
 package clusterapi
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"strconv"
@@ -35,8 +36,12 @@ func (a *handler) backup(c *call.Call) error {
 		if err != nil {
 			return call.BadRequest("has: %v", err)
 		}
+		reached, err := strconv.ParseInt(cmp.Or(c.R.URL.Query().Get("reached"), "0"), 10, 64)
+		if err != nil {
+			return call.BadRequest("reached: %v", err)
+		}
 		c.W.Header()["Content-Type"] = call.BinaryType
-		if err := b.Store.Backup(c.R.Context(), stream, c.W, has...); err != nil {
+		if err := b.Store.Backup(c.R.Context(), stream, c.W, reached, has...); err != nil {
 			return refusal.New(refusal.Unavailable, "no server can give a snapshot of %s: %v; see `vouch status`, and take the backup again", stream, err)
 		}
 		return nil
