@@ -12,7 +12,6 @@ import (
 
 	"vouch/internal/query"
 	"vouch/internal/query/querytest"
-	"vouch/tools/testkit"
 )
 
 const keptSeries = `x{instance="a",k="1"} 1`
@@ -26,24 +25,57 @@ func restoredScene(t *testing.T, series string, at int) *scene {
 	return s
 }
 
+const goneSeries = `x{instance="a",k="2"} 2`
+
 func TestAResentSampleOfTheLostTimeKeepsNoSeriesAbsent(t *testing.T) {
-	const gone = `x{instance="a",k="2"} 2`
-	for name, inBackup := range map[string]string{"known": keptSeries + "\n" + gone, "new": keptSeries} {
+	for name, c := range map[string]struct {
+		inBackup string
+		resent   []int
+		want     string
+	}{
+		"known": {keptSeries + "\n" + goneSeries, []int{105}, `3; a gap {k="2"}`},
+		"new":   {keptSeries, []int{105, 110}, `3; a gap {k="2"}`},
+		// As without a restore. See TestASeriesThatStopsAfterOneSampleIsNamedAndShownLikeASlowOne.
+		"one sample": {keptSeries, []int{105}, `3; a absent {k="2"}`},
+	} {
 		t.Run(name, func(t *testing.T) {
-			s := restoredScene(t, inBackup, 130)
+			s := restoredScene(t, c.inBackup, 130)
 			s.until(145)
-			s.send(&sender{}, 105, gone)
-			s.until(250)
-			a, err := s.Ask(`sum(x)`, querytest.At(fromStart(245)))
-			var symptom error
-			if named := a.Certificate.Producers.Absent; err != nil || len(named) != 1 || named[0].State != "gap" {
-				symptom = fmt.Errorf("the answer names %v (%v)", named, err)
+			for _, at := range c.resent {
+				s.send(&sender{}, at, goneSeries)
 			}
-			testkit.KnownIssue(t, "a-repeat-after-a-restore-withholds", symptom)
+			s.until(250)
+			s.want(`sum(x)`, 245, c.want)
 			s.until(510)
 			s.want(`sum(x)`, 505, "1")
 		})
 	}
+}
+
+func TestASeriesIsAwaitedAfterARestoreWhileItsBacklogKeepsComing(t *testing.T) {
+	s := restoredScene(t, keptSeries+"\n"+goneSeries, 130)
+	for i := range 5 {
+		s.until(145 + 40*i)
+		s.send(&sender{}, 105+5*i, goneSeries)
+		s.until(180 + 40*i)
+		s.want(`sum(x)`, 175+40*i, `incomplete; a absent {k="2"}`)
+	}
+}
+
+// In the time that the restore has lost, one pusher replaced a series by another. The other began that beside it, and the first one's queue stalled.
+func TestASeriesThatWasReplacedInTheLostTimeCountsLikeOneWhoseQueueHasStalled(t *testing.T) {
+	successor := stint{series: keptSeries, from: 105_000, to: 125_000, every: 5000, lost: turnsAfter(0)}
+	marker := stint{series: `x{instance="a",k="2"} stale`, from: 105_000, to: 105_000, every: 1, lost: turn(105_000)}
+	s := twins(t,
+		[]stint{{series: goneSeries, from: 5000, to: 100_000, every: 5000}, marker, successor},
+		[]stint{{series: goneSeries, from: 5000, to: 500_000, every: 5000, lost: turnsAfter(100_000)}, successor})
+	s.ShardOf("a").Restored(fromStart(130))
+	s.Jump(fromStart(130))
+	s.senders["successor"] = &sender{series: keptSeries, every: 5}
+	s.until(255)
+	s.want(`sum(x)`, 250, `3; a gap {k="2"}`)
+	s.until(510)
+	s.want(`sum(x)`, 505, "1")
 }
 
 func TestALateSampleBetweenTurnsMakesGoodNoneThatARestoreHasLost(t *testing.T) {

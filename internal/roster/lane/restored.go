@@ -4,6 +4,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/roster/absence"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // backWithin is how long a sender's queues may take after a restore until each has been heard.
@@ -14,10 +15,14 @@ const backWithin = 60_000
 // So it gets no stale marker: its last value is shown for the rest of its lookback, and it stays named for as long as any overdue one.
 func (v *review) endIfMarkerWasLost(i int32) bool {
 	s := v.at(i)
-	if s.heardAt() >= v.Restored || v.collector() != nil || s.has(isUp|stale) || s.imported() || !s.timed() {
+	silentSince := s.heardAt()
+	if v.GoesBy(format.RepeatsAfterRestores) { // A repeat or a backlog of the lost time does not show that it has outlived that.
+		silentSince = min(silentSince, s.last)
+	}
+	if silentSince >= v.Restored || v.collector() != nil || s.has(isUp|stale) || s.imported() || !s.timed() {
 		return false
 	}
-	back := max(v.Restored, v.listening()) + s.interval()
+	back := max(v.Restored, v.listening(), s.heardAt()) + s.interval()
 	if !v.proves || v.carriedOn()[source{v.memberOf(i), v.speaksFor(i), v.job(i), true}] <= back+backWithin || v.judged.Fails(i, s.last) {
 		return false
 	}
