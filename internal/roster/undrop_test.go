@@ -39,7 +39,7 @@ func TestOnlyAnImportIsToldWhatADropHasDiscarded(t *testing.T) {
 		rig.Limits.Quotas = quota.Encode(quota.Basis{}, []quota.Quota{{Kind: quota.Drop, Selector: "x"}})
 		rig.Advance(5 * time.Second)
 		b := &batch.Batch{Producer: "a", Kind: batch.Push, Imported: imported}
-		for _, s := range querytest.Series(t, rig.Now()-2000, 1000, "x{instance='a'} 1 2\ny{instance='a'} 1 2") {
+		for _, s := range querytest.Series(t, rig.Now()-2000, time.Second, "x{instance='a'} 1 2\ny{instance='a'} 1 2") {
 			b.Samples.Add(s.Metric, s.Floats, nil)
 		}
 		if v := rig.Send(b); v.Outcome != batch.Saved || v.Refused != want || strings.Contains(v.Detail, "dropped") != imported {

@@ -329,6 +329,7 @@
 - [A reload that changed a source of discovery ended its healthy targets](completeness/a-reload-of-discovery-ended-healthy-targets.md)
 - [A target that goes soon after its collector lost its folder was named](completeness/a-removal-after-a-lost-folder-is-named.md)
 - [A target that was removed from a collector ended late, and was named as absent until then](completeness/a-removed-target-ended-late.md)
+- [A request that was repeated after a restore kept an ended series absent](completeness/a-repeat-after-a-restore-withholds.md)
 - [A healthy host was named for some seconds if its request hung in a server that had crashed](completeness/a-request-that-hangs-names-its-host.md)
 - [A move from Prometheus 2 withheld histograms](completeness/a-respelled-bucket-was-missing.md)
 - [A restarted replica's roster could differ from the others'](completeness/a-restart-changed-when-lanes-are-reviewed.md)
@@ -540,6 +541,7 @@
 - [In an upgrade, an emptied server of the old version kept the new ones from starting](operating/an-emptied-old-server-stopped-the-new-ones.md)
 - [An eviction lost a collector's spool](operating/an-eviction-lost-the-spool.md)
 - [An export wiped the recent samples of the Prometheus that took it](operating/an-export-wiped-a-prometheus-head.md)
+- [An import counted the samples that a drop had discarded, and succeeded](operating/an-import-counted-dropped-samples.md)
 - [An import into a cluster in format 4 was misjudged for good](operating/an-import-during-the-upgrade-lost-its-notes.md)
 - [`vouch import` left history out and succeeded, or took blocks that count twice](operating/an-import-left-samples-out-or-took-too-many.md)
 - [An upgrade changed the last minutes of an unruly pair](operating/an-upgrade-changes-an-unruly-pairs-last-minutes.md)
@@ -823,6 +825,7 @@
 - [After a read error that had passed, the log deleted a sound file](replication/failed-read-deleted-the-log.md)
 - [Most servers that were paused together could answer without a late sample](replication/most-servers-paused-together.md)
 - [One bad disk could stop a log until `vouch recover`, if a sound server had just restarted](replication/one-bad-disk-can-need-a-recovery.md)
+- [One lost disk stopped a cluster whose other founders had restarted at its founding](replication/one-lost-disk-stopped-a-founding.md)
 - [One slow disk slowed acks, though two of three were well](replication/one-slow-disk-slows-acks.md)
 - [Probing a follower stalled every log](replication/probing-a-follower-stalled-every-log.md)
 - [A recovery looked only at logs, and discarded the stores that did not fit](replication/recovery-ignored-checkpoints.md)
@@ -899,6 +902,7 @@
 - [New folders were not synced into their parents](storage/new-folders-were-not-synced.md)
 - [`vouch give-up-day` deleted a sound day's only copy](storage/one-server-gave-up-a-sound-day.md)
 - [One server's absence halted the retention](storage/one-servers-absence-halted-the-retention.md)
+- [Only collectors could show a rollback, though the bucket or a backup knew of it](storage/only-collectors-could-show-a-rollback.md)
 - [What a shard kept for its other replicas did not follow `--memory`](storage/outboxes-did-not-follow-memory.md)
 - [What patterns compile to is not counted, in rules and held views](storage/patterns-are-not-weighed.md)
 - [Pruning deleted the last backup that had lost samples](storage/pruning-deleted-the-last-whole-backup.md)

@@ -7,7 +7,7 @@
 **Cause.** The sender had repeated an old request after the restore. The series then counted as heard since, so [its lost marker](a-restore-loses-a-pushed-marker.md) was not suspected. Nor was that of a series with one sample.
 The unnamed pusher also sends extra samples between its turns, and each made good an interval of the gap. The records of those runs are gone, so this cause was found by reading, and shown by a test.
 
-**Fix.** That of the first was undone, and it is [still open](../../open/a-repeat-after-a-restore-withholds.md). A remote-written sample that comes out of order makes good lost time only if it is on one of the series' turns.
+**Fix.** That of the first was undone, and it is [still open](a-repeat-after-a-restore-withholds.md). A remote-written sample that comes out of order makes good lost time only if it is on one of the series' turns.
 
 **Test.** `TestALateSampleBetweenTurnsMakesGoodNoneThatARestoreHasLost`.
 
