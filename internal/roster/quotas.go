@@ -79,7 +79,8 @@ func (in *intake) countDropped(place int) {
 	if !in.batch.Imported {
 		return
 	}
-	if in.dropped.samples++; in.dropped.detail == "" {
+	in.dropped.samples++
+	if in.dropped.detail == "" {
 		in.dropped.detail = fmt.Sprintf("%.500s: it is being dropped; end that drop, or leave the series out with --match", in.labelsOf(place).String())
 	}
 }

@@ -50,7 +50,8 @@ func (s *Store) witnessByBucket(ctx context.Context) {
 	}
 	unjudged, err := bucket.Receipts(ctx, founding)
 	for ; err != nil; unjudged, err = bucket.Receipts(ctx, founding) { // To save any before that might destroy the only evidence.
-		if note(err); !pause.For(ctx, witnessEvery) {
+		note(err)
+		if !pause.For(ctx, witnessEvery) {
 			return
 		}
 	}
@@ -62,7 +63,8 @@ func (s *Store) witnessByBucket(ctx context.Context) {
 			continue
 		}
 		err := bucket.SaveReceipts(ctx, founding, s.cfg.Name, receipts)
-		if note(err); err == nil {
+		note(err)
+		if err == nil {
 			saved = receipts
 		}
 		wait = min(2*wait, witnessEvery) // A start is the likeliest moment for a snapshot, and for going back to it.
