@@ -234,7 +234,7 @@ func retiring(t trial) {
 	if err != nil || response.StatusCode/100 != 2 {
 		t.Fatal(err, response.Text)
 	}
-	t.await(`sum(rt)`, "2", strict)
+	t.await(`sum(rt)`, "1", strict)
 	t.want(`sum(rt)`, "3", strict, t.at(-3*minute))
 	t.want(`sum(rt)`, "incomplete; rt-b gap", strict, t.at(-minute))
 }
@@ -245,7 +245,7 @@ func byLabel(t trial) {
 	t.await(`sum(bl)`, "2; bl-brief absent", loose)
 	t.await(`sum(bl)`, "2; bl-brief down", strict, t.at(14))
 	t.until(30)
-	t.await(`sum(bl)`, "2", strict)
+	t.await(`sum(bl)`, "1", strict)
 	t.want(`sum(bl)`, "incomplete; bl-brief gap", strict, t.at(5))
 	t.want(`sum(bl_patient)`, "1", strict)
 	t.want(`sum(bl_patient)`, "stale", "max_staleness=5s")

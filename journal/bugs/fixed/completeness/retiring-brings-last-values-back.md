@@ -13,4 +13,4 @@
 **Cost.** That deletion ends the cuts over the marker's time. A `lookback_delta` of over five minutes can still find the last value of a series that was retired later than that.
 
 **Test.** `TestRetiringDeadHostsResolvesNoPageForTooFew` in `internal/ruler`, and the script `lapsing/retiring.txt` in `internal/roster`.
-`TestWaysOffTheRoster` had pinned the value that came back. The simulation's oracle now allows these markers, their deletion, and the end of a cut by that. Prometheus's suite needs last values to stay, and so retires as format 8 does.
+`TestWaysOffTheRoster` and two trials of `TestTheInterface` had pinned the value that came back. The simulation's oracle now allows these markers, their deletion, and the end of a cut by that. Prometheus's suite needs last values to stay, and so retires as format 8 does.
