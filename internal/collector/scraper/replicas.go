@@ -63,6 +63,7 @@ type leader struct {
 	saved int64   // the first that has had its newest
 	slow  int64   // until then the servers are taken to scrape more seldom than they are federated,
 	pace  int64   // and this often
+	spare int64   // the leader's newest sample if that is not saved, since it came too late or was of a saved turn; or 0
 	down  *offer  // the newest up of 0 that has been passed over, or nil
 }
 
@@ -84,7 +85,7 @@ func (l *leaders) elect(t *target, offered []replicated, found scrapes, producer
 	var others []replicated
 	for _, s := range l.respell(t, offered) {
 		if l.goesOn(t, s) {
-			give(s.Sample)
+			give(l.shown(s))
 		} else {
 			others = append(others, s)
 		}
@@ -92,7 +93,7 @@ func (l *leaders) elect(t *target, offered []replicated, found scrapes, producer
 	isPassedOver := map[labels.Labels]bool{}
 	for _, s := range others {
 		if takes, isOwn := l.takesOver(t, s); takes {
-			give(s.Sample)
+			give(l.shown(s))
 		} else if isOwn {
 			isPassedOver[s.Labels] = true
 		}
@@ -113,9 +114,21 @@ func (l *leaders) elect(t *target, offered []replicated, found scrapes, producer
 		case isElsewhere, isLacking && isPassedOver[name]: // It has not ended.
 			present.standIn(t, name)
 			l.bySeries[name] = present
-			give(stream.Sample{Labels: name, T: present.t, F: present.f, H: present.h})
+			give(present.repeat(name))
 		}
 	}
+}
+
+func (o offer) repeat(name labels.Labels) stream.Sample {
+	return stream.Sample{Labels: name, T: o.t, F: o.f, H: o.h}
+}
+
+// shown returns a leader's sample, or the last that was saved if this one is not to be.
+func (l *leaders) shown(s replicated) stream.Sample {
+	if present := l.bySeries[s.Labels]; present.t != s.T {
+		return present.repeat(s.Labels)
+	}
+	return s.Sample
 }
 
 // goesOn takes the leader's own sample unless it is outdone, or the first of a series.
@@ -125,11 +138,16 @@ func (l *leaders) goesOn(t *target, s replicated) bool {
 	if led && (!o.isFrom(present.offer) || present.isOutdone(o, s.Labels)) {
 		return false
 	}
-	present.learnPace(o, present.offer)
-	if o.t != present.t {
-		present.saved = t.last
+	present.learnPace(o, present.newest())
+	if present.spare != 0 && o.t == present.spare {
+		present.until = o.until
+	} else {
+		if o.t != present.t {
+			present.saved = t.last
+		}
+		present.offer, present.spare = o, 0
 	}
-	present.offer, present.giver, present.given = o, t, t.last
+	present.giver, present.given = t, t.last
 	l.bySeries[s.Labels] = present
 	return true
 }
@@ -150,13 +168,54 @@ func (l *leaders) takesOver(t *target, s replicated) (takes, isOwn bool) {
 		present.rival = o
 	}
 	if takes = present.yieldsTo(o, s.Labels); takes {
-		present.offer, present.rival = o, present.offer
-		present.giver, present.given, present.saved = t, t.last, t.last
+		present.handTo(o)
 	} else {
 		present.passOver(o, s.Labels)
 	}
 	l.bySeries[s.Labels] = present
 	return takes, present.giver == t
+}
+
+// newest is the leader's last offer, as to its time.
+func (p *leader) newest() offer {
+	o := p.offer
+	o.t = cmp.Or(p.spare, o.t)
+	return o
+}
+
+// handTo makes another replica the leader. A slow series' sample may have waited on that one's page, and is then not saved.
+func (p *leader) handTo(o offer) {
+	t, spare := o.target, int64(0)
+	if t != p.target && t.last <= p.slow && (p.hasTurnOf(o) || p.isSealed(o)) {
+		spare, o.t, o.f, o.h = o.t, p.t, p.f, p.h
+	} else {
+		p.saved = t.last
+	}
+	p.offer, p.rival, p.spare = o, p.offer, spare
+	p.giver, p.given = t, t.last
+}
+
+// isSealed reports whether answers may have covered a sample's time.
+// The first scrape that fails or lacks the series moves the seal too.
+func (p *leader) isSealed(o offer) bool {
+	scraped, interval := p.given, o.target.interval
+	if o.target.last >= scraped+interval {
+		scraped += interval
+	}
+	return o.t <= scraped-stream.LeastLag(interval)
+}
+
+// isFirstOfTurn reports whether another target's sample of a slow series is of the next turn, and the leader's is yet to come. It cannot
+// wait for that one to fail, since the seal moves on. So the lead settles on the server whose rival's scrapes follow its own most closely.
+func (p *leader) isFirstOfTurn(o offer, name labels.Labels) bool {
+	if o.target.last > p.slow || p.pace == 0 || p.isSealed(o) {
+		return false
+	}
+	gap := o.t - p.newest().t
+	isNext := gap > p.pace*11/20 // With less room, jitter could make each server's sample the next after the other's.
+	isLeaderLater := gap < p.pace || p.given > o.t
+	agrees := !isUp(name) || o.f == p.f
+	return isNext && isLeaderLater && agrees
 }
 
 // learnPace takes two offers of one replica. One that repeats its sample is slower than the target, and one that is only a scrape on is not.
@@ -215,7 +274,7 @@ func (p *leader) yieldsTo(o offer, name labels.Labels) bool {
 	case p.f != 0 && p.confirmsDown(o) && !isGiven:
 		return true
 	case t != p.target:
-		return t.last > p.until && !p.mayFakeReset(o, name)
+		return (t.last > p.until || p.isFirstOfTurn(o, name)) && !p.mayFakeReset(o, name)
 	case p.given == t.last, o.t <= p.saved && p.mayFakeReset(o, name): // One that is dated after that scrape was also read after it.
 		return false
 	case t.last <= p.slow && p.hasTurnOf(o):
@@ -236,8 +295,9 @@ func (p *leader) hasRival(now int64) bool { return now <= p.rival.until && p.riv
 // standIn is for a scrape of the leader's target that has no sample to save. If another target has read the next, that one
 // leads from now on. Otherwise the last is repeated, and the lead runs out.
 func (p *leader) standIn(t *target, name labels.Labels) {
-	if p.rival.target != t && p.hasRival(t.last) && p.rival.t > p.t+p.step/2 && !p.mayFakeReset(p.rival, name) {
-		p.offer, p.rival, p.saved = p.rival, p.offer, t.last
+	isNext := p.rival.t > p.t+p.step/2 && !p.mayFakeReset(p.rival, name)
+	if p.rival.target != t && p.hasRival(t.last) && isNext && (t.last > p.slow || !p.isSealed(p.rival)) {
+		p.offer, p.rival, p.saved, p.spare = p.rival, p.offer, t.last, 0
 	}
 	p.given = t.last
 }

@@ -41,6 +41,9 @@ func (l lag) allowed(interval int64) int64 {
 	return (max(l.millis, min(interval, leastLag))/1000 + 2) * 1000
 }
 
+// LeastLag returns how far at least a seal stays behind a scrape at some interval, if the target dates its samples.
+func LeastLag(interval int64) int64 { return lag{}.allowed(interval) }
+
 // RestateLags is for samples whose scrapes have been moved in time, while the timestamps of their targets have not.
 // A scrape's sample is no older than its series' first in the batch. If that has none, the lag is one that would be assumed.
 func RestateLags(s *batch.Samples) {
