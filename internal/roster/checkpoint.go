@@ -232,7 +232,10 @@ func (r *Roster) decodeProducers(d *rosterview.LabelDecoder, format byte) {
 
 func (r *Roster) encodeReleased(e *encoding.Encbuf) {
 	for _, p := range r.producers {
-		e.PutByte(bit(p.released != batch.Never))
+		e.PutByte(bit(p.awayForgotten != batch.Never)<<1 | bit(p.released != batch.Never))
+		if p.awayForgotten != batch.Never { // Format 8 never has that.
+			e.PutVarint64(p.awayForgotten)
+		}
 		if p.released == batch.Never {
 			continue
 		}
@@ -247,7 +250,15 @@ func (r *Roster) decodeReleased(d *codec.Decoder, format byte) {
 	for _, p := range r.producers {
 		if format == checkpointOfFormat6 && p.schedule() != nil { // It does not say, so any sample may be a released lane's.
 			p.released = max(p.Through, p.late.keptAt(r.position))
-		} else if format > checkpointOfFormat6 && d.Byte() != 0 {
+		}
+		if format <= checkpointOfFormat6 {
+			continue
+		}
+		has := d.Byte()
+		if has&2 != 0 {
+			p.awayForgotten = d.Varint64()
+		}
+		if has&1 != 0 {
 			p.released = d.Varint64()
 			for s := range p.lanes {
 				s.earlier = d.Varint64()

@@ -38,6 +38,7 @@ type Producer struct {
 	catchesUpUntil int64        // answers may name it for its return until then
 	refusedUntil   int64        // see sealRetired
 	shownUntil     int64        // what was unshown up to here is among its absences
+	awayForgotten  int64        // its lanes do not know when series were away up to here; see settleAway
 	excusedFrom    int64        // from then until
 	excusedUntil   int64        // its silence may be a server's doing; see trouble.go
 	lastCollector  batch.Stream // the collector that sent its last sealed batch
@@ -92,7 +93,7 @@ type pieceState struct {
 func newProducer(id string, index int, shapes *shape.Pool) *Producer {
 	common := lane.Common{Producer: id, Revived: true, Labels: shape.NewSet(shapes), Through: batch.Never, Foreign: batch.Never, Forgotten: batch.Never}
 	return &Producer{ID: id, Index: index, trail: rosterview.Trail{ID: id, Index: index}, Common: common, recatalog: true, repaired: true, earliest: batch.Forever,
-		released: batch.Never, seal: batch.Never, complete: batch.Never, missingUntil: batch.Never, arrivalStats: arrivalStats{lateSeal: batch.Forever}}
+		released: batch.Never, awayForgotten: batch.Never, seal: batch.Never, complete: batch.Never, missingUntil: batch.Never, arrivalStats: arrivalStats{lateSeal: batch.Forever}}
 }
 
 func (p *Producer) addColumn(l labels.Labels, c column) int32 {

@@ -163,6 +163,9 @@ func (s *story) sample(word string, t int) (labels.Labels, promql.FPoint) {
 	series, err := parser.NewParser(parser.Options{}).ParseMetric(word[:end] + rest)
 	s.must(err)
 	set := labels.NewBuilder(series).Set("instance", cmp.Or(series.Get("instance"), "host")).Set("job", cmp.Or(series.Get("job"), "node"))
+	if strings.Contains(word, `job=""`) {
+		set.Del("job")
+	}
 	t = s.parse(cmp.Or(date, strconv.Itoa(t)))
 	point := promql.FPoint{T: millis(t), F: float64(t)}
 	switch series.Get("__name__") {

@@ -131,6 +131,7 @@ func (r *Roster) addUpLanes(p *Producer) {
 	}
 	r.setState(p, p.stateOfLanes())
 	r.addUp(p, settled)
+	r.settleAway(p)
 	if moves {
 		p.moveSeal()
 	}

@@ -5,6 +5,7 @@ import (
 
 	"vouch/internal/roster/absence"
 	"vouch/internal/roster/lane"
+	"vouch/internal/roster/publish"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/format"
 )
@@ -19,9 +20,14 @@ const (
 	longestBacklog = 2 * 3600_000
 )
 
-// unshown returns those gaps that end after a time.
-func (w weighing) unshown(after int64) []*Absence {
-	return append(w.turns.Unshown(after), w.turns.Misshown(after)...)
+// unshown returns those gaps that are not settled.
+func (p *Producer) unshown(w weighing) []*Absence {
+	return append(w.turns.Unshown(p.shownUntil), p.misshown(w)...)
+}
+
+// misshown leaves out the time of which the lanes no longer know when series were away. Each such pause would pass for a hole.
+func (p *Producer) misshown(w weighing) []*Absence {
+	return w.turns.Misshown(max(p.shownUntil, p.awayForgotten))
 }
 
 // reopenUnshown has a time that was settled judged again, if a late sender has samples of it. Those also tell of the time since its
@@ -45,13 +51,32 @@ func (r *Roster) settleUnshown(p *Producer, before int64) {
 			before = min(before, max(p.shownUntil, r.clock-longestBacklog))
 		}
 	}
+	r.settleUnshownBefore(p, before)
+}
+
+func (r *Roster) settleUnshownBefore(p *Producer, before int64) {
 	stays := func(a *Absence) bool { return a.To > before || a.Reason == absence.Unpublished }
 	straddles := func(a *Absence) bool { return a.From < before && before < a.To }
 	r.keepGaps(p, slices.DeleteFunc(slices.Clone(p.unshownGaps), stays), before, nil)
 	if p.splice != nil && p.former == nil && slices.ContainsFunc(p.unshownGaps, straddles) { // The audit reads no further back than shownUntil.
-		r.keepGaps(p, p.weigh().turns.Misshown(p.shownUntil), before, nil)
+		r.keepGaps(p, p.misshown(p.weigh()), before, nil)
 	}
 	p.shownUntil = max(p.shownUntil, before)
+}
+
+// settleAway has the lanes forget the times away that are too many, once the verdict on them is kept. That must be up to date.
+func (r *Roster) settleAway(p *Producer) {
+	through := batch.Never
+	for s := range p.lanes {
+		through = max(through, s.SurplusAway())
+	}
+	if through == batch.Never {
+		return
+	}
+	r.settleUnshownBefore(p, through)
+	p.awayForgotten = max(p.awayForgotten, through)
+	lane.ForgetAway(p.Lanes, through)
+	r.addUp(p, publish.Verdict{})
 }
 
 // settleTerms has the splice forget the terms that no backlog can come for, or that are too many.
@@ -85,7 +110,7 @@ func (r *Roster) rejoin(p *Producer) {
 // keepUnshown keeps for good what is unshown up to a time: of some series, or of all if those are nil.
 func (r *Roster) keepUnshown(p *Producer, through int64, series absence.Set) {
 	if p.splice != nil {
-		r.keepGaps(p, p.weigh().unshown(p.shownUntil), through, series)
+		r.keepGaps(p, p.unshown(p.weigh()), through, series)
 	}
 }
 

@@ -106,7 +106,7 @@ func (p *Producer) judgeLanes(w weighing) (verdict []*Absence) {
 		}
 	}
 	if w.turns != nil {
-		p.unshownGaps = w.unshown(p.shownUntil)
+		p.unshownGaps = p.unshown(w)
 		w.turns.Named(p.state == Absent, verdict, p.unshownGaps, p.absences)
 	}
 	return append(verdict, p.unshownGaps...)

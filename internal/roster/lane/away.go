@@ -10,6 +10,7 @@ import (
 	"vouch/internal/roster/absence"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/codec"
+	"vouch/internal/wire/format"
 )
 
 // A series that has ended and come back lacks nothing in between, as far as anybody knows. But it may have had another
@@ -151,13 +152,53 @@ func (in *Intake) between(i int32, after, before int64) []Sample {
 func (l *Lane) trimAway() {
 	had := len(l.away)
 	l.away = slices.DeleteFunc(l.away, func(a awayTime) bool { return a.next+l.Late < l.Clock })
-	if extra := len(l.away) - leastAway - l.size; extra > 0 {
+	if extra := len(l.away) - leastAway - l.size; extra > 0 && !l.SharesAway() {
 		slices.SortStableFunc(l.away, func(a, b awayTime) int { return cmp.Compare(a.next, b.next) })
 		l.away = slices.Clone(l.away[extra:])
 	} else if len(l.away) == 0 {
 		l.away = nil
 	}
 	if len(l.away) < had {
+		l.Changed = true
+	}
+}
+
+// SharesAway reports whether the lane's times away are held against other lanes'. Those that are too many then go by ForgetAway.
+func (l *Lane) SharesAway() bool { return l.Shared && l.GoesBy(format.ReturnsAreJudgedFirst) }
+
+// SurplusAway returns a time through which the times away must be forgotten, since they are too many, or batch.Never.
+func (l *Lane) SurplusAway() int64 {
+	room := leastAway + l.size
+	if len(l.away) <= 3*room || !l.SharesAway() {
+		return batch.Never
+	}
+	ends := make([]int64, len(l.away))
+	for n, a := range l.away {
+		ends[n] = a.next
+	}
+	slices.Sort(ends)
+	return ends[len(ends)-room-1]
+}
+
+// ForgetAway drops the lanes' times away that end by a time. Where two lanes have seen one pause, it stays for both or for neither.
+func ForgetAway(lanes []*Lane, through int64) {
+	keptSince := map[int32]int64{}
+	for _, l := range lanes {
+		for _, a := range l.away {
+			if since, known := keptSince[a.series]; a.next > through && a.last < through && (!known || a.last < since) {
+				keptSince[a.series] = a.last
+			}
+		}
+	}
+	for _, l := range lanes {
+		keptOne := map[int32]bool{}
+		l.away = slices.DeleteFunc(l.away, func(a awayTime) bool {
+			if since, known := keptSince[a.series]; known && since < a.next && a.next <= through && !keptOne[a.series] {
+				keptOne[a.series] = true
+				return false
+			}
+			return a.next <= through
+		})
 		l.Changed = true
 	}
 }

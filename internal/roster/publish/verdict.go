@@ -150,6 +150,7 @@ func (v *Verdict) Unshown(after int64) []*absence.Absence {
 	var found absence.Builder
 	v.nameFalls(&found)
 	v.nameUnfilled(&found)
+	v.nameEditedResults(after, &found)
 	for _, t := range v.targets {
 		v.nameTwins(t, after, &found)
 		v.nameUncounted(t, &found)

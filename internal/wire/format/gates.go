@@ -78,6 +78,10 @@ const (
 	ImportedHistory Gate = 9
 	// ReplicasBySeries bounds the replicas of each series, and gives a producer room for hundreds that share none.
 	ReplicasBySeries Gate = 9
+	// EditedRulesCountOnce names the results that two replicas record side by side, one with a label more that targets go by.
+	EditedRulesCountOnce Gate = 9
+	// ReturnsAreJudgedFirst keeps what the verdict says of a time before a pair's lanes forget when series were away in it.
+	ReturnsAreJudgedFirst Gate = 9
 	// FederatedSeries takes no dated up for a target's turns, and shows a dated series that has none from one sender at a time.
 	FederatedSeries Gate = 9
 )
