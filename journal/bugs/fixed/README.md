@@ -602,6 +602,7 @@
 - [A failover takes a histogram's buckets and its count from two replicas](pairs/a-failover-parts-buckets-from-their-count.md)
 - [A failover in mid-scrape gave a clean quantile from two replicas' buckets](pairs/a-failover-splits-a-histogram.md)
 - [A Pushgateway's last failure was clean if it came in one backlog with its removal](pairs/a-failure-before-a-removal-was-clean.md)
+- [A federated pair's failover changed clean answers](pairs/a-federated-failover-changed-clean-answers.md)
 - [A federated pair was read from its broken server](pairs/a-federated-pair-followed-its-broken-server.md)
 - [A federated pair hid an outage that both servers saw](pairs/a-federated-pair-hid-an-outage-that-both-saw.md)
 - [A federated pair of Prometheus 2 and 3 counted buckets twice](pairs/a-federated-pair-of-2-and-3-counted-buckets-twice.md)
@@ -634,6 +635,7 @@
 - [A replaced series was counted twice, and paged](pairs/a-replaced-series-was-counted-twice.md)
 - [One Prometheus of a pair read nothing by remote read](pairs/a-replica-read-nothing-back.md)
 - [A reset showed twice after two slow scrapes](pairs/a-reset-showed-twice-after-slow-scrapes.md)
+- [A replica's restart turned a clean past into gaps](pairs/a-restart-turned-a-clean-past-into-gaps.md)
 - [With one replica away, each alert that resolved named its host](pairs/a-result-that-ended-named-a-dead-replica.md)
 - [A pair's result that gained a series, or slowed down, counted twice](pairs/a-result-that-grew-counted-twice.md)
 - [Quantiles were refused once a standby was rolled back to Prometheus 2](pairs/a-rolled-back-standby-lost-its-quantiles.md)
@@ -647,6 +649,7 @@
 - [A thawed sender's next scrape was torn](pairs/a-thawed-senders-next-scrape-was-torn.md)
 - [A pair's young result without a colon counted twice](pairs/a-young-result-counts-twice.md)
 - [A scrape that came early ended no series, and passed for whole at its first piece](pairs/an-early-scrape-ended-no-series.md)
+- [A recording rule that was given a `job` on one replica counted twice](pairs/an-edited-rule-counted-twice.md)
 - [A series that had ended was named in a pair's later gap](pairs/an-ended-series-was-named-in-a-later-gap.md)
 - [A series that ended while a pair's leader was cut off had its host withheld](pairs/an-ending-during-a-cut-is-named.md)
 - [An import faked a reset beside a pusher's last sample, or in a series that passed for dated](pairs/an-import-faked-a-reset-beside-a-live-sender.md)
