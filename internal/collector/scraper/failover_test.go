@@ -50,7 +50,8 @@ func (s *site) failOver(turn int64, stops int, fault string) {
 			if len(all) > known && all[known].T <= covered && all[known].T > since {
 				s.Errorf("a sample has come %d ms behind a clean answer", covered-all[known].T)
 			}
-			if known = len(all); !s.cluster.NamedAt("host", s.cluster.Watermark()) {
+			known = len(all)
+			if !s.cluster.NamedAt("host", s.cluster.Watermark()) {
 				covered = s.cluster.Watermark()
 			}
 		}
@@ -59,7 +60,9 @@ func (s *site) failOver(turn int64, stops int, fault string) {
 	<-done
 	all := slices.DeleteFunc(saved(), func(p promql.FPoint) bool { return p.T <= since })
 	for n, p := range all[1:] {
-		if step := p.T - all[n].T; step < pace/2 || step > pace*3/2 || (fault == "none" && step != pace) {
+		step := p.T - all[n].T
+		isOneTurn := pace/2 <= step && step <= pace*3/2
+		if !isOneTurn || (fault == "none" && step != pace) {
 			s.Errorf("a step of %d ms: %v", step, all)
 		}
 	}

@@ -185,7 +185,8 @@ func ForgetAway(lanes []*Lane, through int64) {
 	keptSince := map[int32]int64{}
 	for _, l := range lanes {
 		for _, a := range l.away {
-			if since, known := keptSince[a.series]; a.next > through && a.last < through && (!known || a.last < since) {
+			straddles := a.last < through && through < a.next
+			if since, known := keptSince[a.series]; straddles && (!known || a.last < since) {
 				keptSince[a.series] = a.last
 			}
 		}
@@ -193,7 +194,9 @@ func ForgetAway(lanes []*Lane, through int64) {
 	for _, l := range lanes {
 		keptOne := map[int32]bool{}
 		l.away = slices.DeleteFunc(l.away, func(a awayTime) bool {
-			if since, known := keptSince[a.series]; known && since < a.next && a.next <= through && !keptOne[a.series] {
+			since, known := keptSince[a.series]
+			isSamePause := known && since < a.next && a.next <= through
+			if isSamePause && !keptOne[a.series] {
 				keptOne[a.series] = true
 				return false
 			}
