@@ -186,7 +186,8 @@ func (p *leader) newest() offer {
 // handTo makes another replica the leader. A slow series' sample may have waited on that one's page, and is then not saved.
 func (p *leader) handTo(o offer) {
 	t, spare := o.target, int64(0)
-	if t != p.target && t.last <= p.slow && (p.hasTurnOf(o) || p.isSealed(o)) {
+	isSpare := p.hasTurnOf(o) || p.isSealed(o)
+	if t != p.target && t.last <= p.slow && isSpare {
 		spare, o.t, o.f, o.h = o.t, p.t, p.f, p.h
 	} else {
 		p.saved = t.last
@@ -296,7 +297,8 @@ func (p *leader) hasRival(now int64) bool { return now <= p.rival.until && p.riv
 // leads from now on. Otherwise the last is repeated, and the lead runs out.
 func (p *leader) standIn(t *target, name labels.Labels) {
 	isNext := p.rival.t > p.t+p.step/2 && !p.mayFakeReset(p.rival, name)
-	if p.rival.target != t && p.hasRival(t.last) && isNext && (t.last > p.slow || !p.isSealed(p.rival)) {
+	isInTime := t.last > p.slow || !p.isSealed(p.rival)
+	if canTakeOver := p.rival.target != t && p.hasRival(t.last); canTakeOver && isNext && isInTime {
 		p.offer, p.rival, p.saved, p.spare = p.rival, p.offer, t.last, 0
 	}
 	p.given = t.last
