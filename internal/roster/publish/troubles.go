@@ -7,6 +7,7 @@ import (
 	"vouch/internal/promql/engine"
 	"vouch/internal/roster/absence"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // While all of a target's senders are in trouble, nobody can tell when a series began or ended. A torn scrape may lack its first sample,
@@ -32,7 +33,7 @@ func (v *Verdict) nameChangesInTrouble(t *target, after int64, found *absence.Bu
 }
 
 // troublesOf returns the times around those, after one, near which each of several contenders has lacked some series by its own fault.
-// A torn scrape that is shown says that they did, though a backlog may since have made a rival whole.
+// A torn scrape that is shown says that they did, though a backlog may since have made a rival whole. While a collector scrapes, it tells what changes.
 func (v *Verdict) troublesOf(t *target, after int64) (troubles Spans) {
 	// A collector tells of its own scrapes, and history that stops is no trouble; see historyseams.go.
 	isExempt := func(c contender) bool { return v.source.Sender(c.lane).Imports || v.source.Sender(c.lane).Collects }
@@ -48,27 +49,43 @@ func (v *Verdict) troublesOf(t *target, after int64) (troubles Spans) {
 	common := Spans{{From: after, To: absence.Unbounded}}
 	for _, c := range scrapers {
 		var shared Spans
-		for _, a := range v.claims.of(c.lane).Absences {
-			isOwnFault := a.Cause != absence.Delayed && a.Cause != absence.Failing && !a.Untimed
-			isLackedInTurn := func(series class) bool {
-				return a.Series.Has(series[0]) && !v.columns[series[0]].dated && !v.hasOtherSpelling(t, series[0])
-			}
-			if !isOwnFault || a.To <= after || !slices.ContainsFunc(v.classesOf(t), isLackedInTurn) {
-				continue
-			}
-			shared = shared.WithAll(common.Within(widened(a.Span, reach/2)))
-			for place := max(t.placeOf(max(a.From, after)), 0); place < len(t.terms) && t.terms[place].first <= a.To; place++ {
+		for _, fault := range v.faultsOf(t, c.lane, after) {
+			shared = shared.WithAll(common.Within(widened(fault, reach/2)))
+			for place := max(t.placeOf(max(fault.From, after)), 0); place < len(t.terms) && t.terms[place].first <= fault.To; place++ {
 				if m := t.terms[place]; m.lane == c.lane {
-					torn = torn.WithAll(Spans{a.Span}.Within(batch.Span{From: max(m.first-1, after), To: m.last}))
+					torn = torn.WithAll(Spans{fault}.Within(batch.Span{From: max(m.first-1, after), To: m.last}))
 				}
 			}
 		}
 		common = shared
 	}
+	for _, c := range t.contenders {
+		if common != nil && v.source.Sender(c.lane).Collects && v.goesBy(format.TroublesCountCollectors) {
+			told := v.claims.viewOf(v.Splice, t, c.lane).present
+			for _, fault := range v.faultsOf(t, c.lane, after) {
+				told = told.Without(fault)
+			}
+			common = common.WithoutAll(told)
+		}
+	}
 	for _, span := range common.WithAll(torn) {
 		troubles = troubles.With(widened(span, reach))
 	}
 	return troubles
+}
+
+// faultsOf returns the times, after one, for which a lane has lacked some of a target's series by its own fault. They may overlap.
+func (v *Verdict) faultsOf(t *target, lane Lane, after int64) (faults []batch.Span) {
+	for _, a := range v.claims.of(lane).Absences {
+		isOwnFault := a.Cause != absence.Delayed && a.Cause != absence.Failing && !a.Untimed
+		isLackedInTurn := func(series class) bool {
+			return a.Series.Has(series[0]) && !v.columns[series[0]].dated && !v.hasOtherSpelling(t, series[0])
+		}
+		if isOwnFault && a.To > after && slices.ContainsFunc(v.classesOf(t), isLackedInTurn) {
+			faults = append(faults, a.Span)
+		}
+	}
+	return faults
 }
 
 // hasOtherSpelling reports whether a series may only have been respelled by an upgrade, which is no trouble and no change.
