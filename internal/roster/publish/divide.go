@@ -75,7 +75,7 @@ func (s *Splice) divideAll() {
 			n = -1
 			continue
 		}
-		if one, two, found := s.crossed(t); found && s.addDividers(t.member, s.source.Labels(one), s.source.Labels(two)) {
+		if s.partGroups(t) || s.partCrossed(t) {
 			s.divide(t.member)
 			n = -1
 			continue
@@ -83,13 +83,18 @@ func (s *Splice) divideAll() {
 		for k := 0; len(t.ups) > 1 && k < len(t.contenders); k++ {
 			c := t.contenders[k]
 			place := slices.IndexFunc(t.ups, func(up int32) bool { return s.hasUp(&c) && s.areSideBySide(c.lane, c.witness, up) })
-			if place >= 0 && s.addDividers(t.member, s.source.Labels(c.witness), s.source.Labels(t.ups[place])) {
+			if place >= 0 && s.addDividers(t.member, differingLabels(s.source.Labels(c.witness), s.source.Labels(t.ups[place]))...) {
 				s.divide(t.member)
 				n = -1
 				break
 			}
 		}
 	}
+}
+
+func (s *Splice) partCrossed(t *target) bool {
+	one, two, found := s.crossed(t)
+	return found && s.addDividers(t.member, differingLabels(s.source.Labels(one), s.source.Labels(two))...)
 }
 
 // crossed returns two series without an up, of which each of two senders goes on with one and is silent on the other.
@@ -158,9 +163,8 @@ func stem(metric string) string {
 	return metric
 }
 
-// addDividers takes the labels in which two ups differ, and reports whether any is new.
-func (s *Splice) addDividers(member uint64, one, two labels.Labels) bool {
-	names := slices.Clone(s.dividers[member])
+// differingLabels returns their names, in order.
+func differingLabels(one, two labels.Labels) (names []string) {
 	add := func(l labels.Label) {
 		if one.Get(l.Name) != two.Get(l.Name) {
 			names = append(names, l.Name)
@@ -168,6 +172,13 @@ func (s *Splice) addDividers(member uint64, one, two labels.Labels) bool {
 	}
 	one.Range(add)
 	two.Range(add)
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// addDividers reports whether any of some labels is new.
+func (s *Splice) addDividers(member uint64, more ...string) bool {
+	names := slices.Concat(s.dividers[member], more)
 	slices.Sort(names)
 	had := len(s.dividers[member])
 	s.dividers[member] = slices.Compact(names)

@@ -1,0 +1,56 @@
+package query_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/prometheus/prometheus/promql"
+
+	"vouch/internal/query/querytest"
+	"vouch/internal/wire/batch"
+)
+
+// Each group has a timer of its own on each replica. First one replica is away for a while, and then the other.
+func TestANameThatSeveralGroupsRecordOutlastsARollingRestart(t *testing.T) {
+	for _, c := range []struct{ name, series string }{
+		{"slo:errors", "slo:errors{instance='a',job='j',slo='%[1]d',code='500'} 1\nslo:errors{instance='a',job='j',slo='%[1]d',code='503'} 1"},
+		{"ALERTS", "ALERTS{instance='a',job='j',alertname='%d',alertstate='firing'} 1"},
+	} {
+		for seed := range uint64(8) {
+			t.Run(fmt.Sprint(c.name, " ", seed), func(t *testing.T) {
+				rng := rand.New(rand.NewPCG(seed, 0))
+				var stints []stint
+				const groups = 4
+				intervals := map[string]int64{}
+				for n, stops := range []int64{130_000, 230_000} {
+					as, starts := batch.Batch{HAReplica: batch.HAReplica(n + 1)}, stops+4000+rng.Int64N(20_000)
+					isAway := func(at int64) bool { return stops < at && at < starts }
+					stints = append(stints, stint{series: scrapeOfA, as: as, from: 1 + rng.Int64N(10_000), to: 400_000, every: 10_000, lost: isAway})
+					for g := range int64(groups) {
+						every := 10_000 + 20_000*(g&int64(seed)&1)
+						intervals[fmt.Sprint(g)] = every
+						stints = append(stints, stint{series: fmt.Sprintf(c.series, g), as: as, from: 10_000 + rng.Int64N(every), to: 400_000, every: every, lost: isAway})
+					}
+				}
+				s := newScene(t).play(arrivals(t, stints))
+				a, err := s.Ask(c.name+"[250s]", querytest.At(fromStart(350)), querytest.MinCoverage(0))
+				if err != nil || a.Certificate.Producers.AbsentCount > 0 {
+					t.Fatalf("it names %v (%v)", a.Certificate.Producers.Absent, err)
+				}
+				shown := a.Value.(promql.Matrix)
+				if len(shown) < groups {
+					t.Fatalf("it has only %v", shown)
+				}
+				for _, series := range shown {
+					every := intervals[series.Metric.Get("slo")+series.Metric.Get("alertname")]
+					for n, p := range series.Floats[1:] {
+						if step := p.T - series.Floats[n].T; step > every*8/5 || step < every*2/5 {
+							t.Errorf("%v has a step of %d ms to %d", series.Metric, step, p.T-epoch)
+						}
+					}
+				}
+			})
+		}
+	}
+}
