@@ -365,9 +365,12 @@ func (c *copier) end(t int64) {
 		return
 	}
 	c.put(nobody, markerAt(t), t+1)
-	if c.isRespelled() {
-		// A rate over this moment is in two parts, which can lack an interval between them.
+	if other, found := c.respelled(c.round.target, c.column); found {
+		// A rate over this moment is in two parts, which can lack an interval between them. A selector may match only one.
 		c.source.Name(c.column, batch.Span{From: t - 1, To: t}, absence.Guessed)
+		if c.goesBy(format.OneSpellingForAllHosts) {
+			c.source.Name(other, batch.Span{From: t - 1, To: t}, absence.Guessed)
+		}
 	}
 }
 
