@@ -6,6 +6,7 @@ import (
 	"vouch/internal/roster/evidence"
 	"vouch/internal/roster/scrapes"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // Failure belongs to the target. A sender that cannot reach one has nothing of it but its up, and may never have had more: the target
@@ -74,12 +75,23 @@ func (l *Lane) outageOf(up int32, outages []scrapes.Outage) (_ scrapes.Outage, f
 		}
 	}
 	for _, o := range outages[:min(len(outages), maxTried)] {
-		beside := l.scrapes.PartingOf(up, batch.Forever-1).Reached > o.From
-		if !beside && l.memberOf(o.Up) == l.memberOf(up) {
+		if !l.isBeside(up, o) && l.memberOf(o.Up) == l.memberOf(up) {
 			return o, true
 		}
 	}
 	return scrapes.Outage{}, false
+}
+
+// isBeside reports whether an up is of another target than an outage's. Its own next turn may be yet to come.
+func (l *Lane) isBeside(up int32, o scrapes.Outage) bool {
+	if l.scrapes.PartingOf(up, batch.Forever-1).Reached > o.From {
+		return true
+	} else if !l.GoesBy(format.NeighboursFailAlone) {
+		return false
+	}
+	then := l.scrapes.PartingOf(up, o.From)
+	wereBothScraped := then.Removed == 0 && l.Has(up) && l.at(up).first <= o.Reached
+	return wereBothScraped || l.teamOf(up) != l.teamOf(o.Up)
 }
 
 func (l *Lane) memberOf(i int32) uint64 { return l.Members.Key(l.Labels.Shapes()[i]) }

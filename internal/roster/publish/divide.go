@@ -69,6 +69,11 @@ func (s *Splice) awaitGiven(t *target, c contender) {
 func (s *Splice) divideAll() {
 	for n := 0; n < len(s.targets) && !s.byMetric; n++ {
 		t := s.targets[n]
+		if s.followUps(t) {
+			s.divide(t.member)
+			n = -1
+			continue
+		}
 		if !slices.Contains(s.dividers[t.member], model.MetricNameLabel) && !scrapes.IsResult(s.source.Metric(t.columns[0])) && s.hasSchedules(t) {
 			s.dividers[t.member] = []string{model.MetricNameLabel}
 			s.divide(t.member)

@@ -30,7 +30,7 @@
 //
 // # The files
 //
-//	targets.go    which series change hands together, and who contends for them; divide.go parts those that turn out to be several
+//	targets.go    which series change hands together, and who contends for them; divide.go parts those that turn out to be several or, by sites.go, to be about several
 //	timers.go     the results of senders' rules, which are targets of their own; young.go has those that may be, and edits.go those of a rule that is being changed
 //	groups.go     parts the results of several groups of rules
 //	terms.go      who has had which turns

@@ -86,6 +86,10 @@ const (
 	ReplicasBySeries Gate = 9
 	// EditedRulesCountOnce names the results that two replicas record side by side, one with a label more that targets go by.
 	EditedRulesCountOnce Gate = 9
+	// ResultsFollowTheirTargets parts the results of one job and member by the labels that part its ups.
+	ResultsFollowTheirTargets Gate = 9
+	// NeighboursFailAlone gives no series the failure of a target that is another team's, or was scraped beside its own.
+	NeighboursFailAlone Gate = 9
 	// ReturnsAreJudgedFirst keeps what the verdict says of a time before a pair's lanes forget when series were away in it.
 	ReturnsAreJudgedFirst Gate = 9
 	// FederatedSeries takes no dated up for a target's turns, and shows a dated series that has none from one sender at a time.
