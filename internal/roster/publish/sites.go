@@ -17,11 +17,5 @@ func (s *Splice) followUps(t *target) bool {
 		return false
 	}
 	names := s.dividers[s.source.Member(t.columns[0])]
-	own := s.dividers[t.member]
-	isNew := func(name string) bool { return !slices.Contains(own, name) }
-	if slices.Contains(names, model.MetricNameLabel) || !slices.ContainsFunc(names, isNew) {
-		return false
-	}
-	s.dividers[t.member] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(own, names))))
-	return true
+	return len(names) > 0 && !slices.Contains(names, model.MetricNameLabel) && s.addDividers(t.member, names...)
 }
