@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/common/model"
 
+	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/promql/partial"
 	"vouch/internal/query/recording/pinned"
@@ -47,6 +48,7 @@ type pinning struct {
 	notBefore time.Time // zero while no block is due
 
 	revisions
+	putBacks putBacks
 }
 
 // pin saves the steps that are too old for late samples, on whichever server comes first.
@@ -111,6 +113,7 @@ func (p *pinning) advance(ctx context.Context) bool {
 	if p.reportRevisions(ctx) != nil || time.Now().Before(p.notBefore) {
 		return false
 	}
+	_ = p.findPutBack(ctx) // A later round tries again, and new steps must not wait for that.
 	due, err := p.due()
 	switch {
 	case err != nil:
@@ -263,7 +266,15 @@ func (p *pinning) newBlock(ctx context.Context, g engine.Grid) (_ pinned.Block, 
 }
 
 func (p *pinning) evaluate(ctx context.Context, g engine.Grid) (*pinned.Contents, error) {
-	c, err := recorder.Record(ctx, p.whatIf, p.rule, g, p.cfg.Options)
+	givenUp, err := p.readersOfGivenUp(ctx)
+	if err != nil {
+		return nil, err
+	}
+	source := certificate.Auto
+	if !givenUp.Within(pinned.Steps{From: g.Start, To: g.End}).Empty() { // The cached steps may be from while its object was away.
+		source = certificate.Exact
+	}
+	c, err := recorder.Record(ctx, p.whatIf, p.rule, g, source, p.cfg.Options)
 	if first, _, _ := p.final(); err == nil && g.Start < first {
 		err = errors.New("the retention has overtaken the steps")
 	}

@@ -110,6 +110,7 @@ type Ruler struct {
 	health     sync.Map // of recording rules: a Health by *recording.Rule
 	recordings recordings
 	tended     atomic.Bool
+	recountAt  int64    // when it may next count a block again; belongs to pin
 	unarchived sync.Map // by the serial of a term, why its steps are not being archived
 	watched    sync.Map // likewise, the shards' positions up to which this server has reported its revisions
 

@@ -50,10 +50,10 @@ func Advance(ctx context.Context, e *query.Engine, r *rulebook.Rule, options que
 }
 
 // Record evaluates some steps of a rule for pinning, whether or not they are pinned already. Their usual min_coverage is that of the options.
-func Record(ctx context.Context, e *whatif.Engine, r *rulebook.Rule, g engine.Grid, options query.Options) (*pinned.Contents, error) {
+func Record(ctx context.Context, e *whatif.Engine, r *rulebook.Rule, g engine.Grid, source certificate.Source, options query.Options) (*pinned.Contents, error) {
 	c := &pinned.Contents{Least: options.MinCoverage}
 	req := stepsOf(r, g, options, func(ctx context.Context, s query.Snapshot) error { return record(ctx, s, r, c) })
-	req.Pins = true
+	req.Pins, req.Source = true, source
 	answer, err := e.Queries().Query(ctx, req)
 	switch {
 	case err != nil:
