@@ -776,6 +776,7 @@
 - [`absent({team="x"})` pages though a recording rule has that label](recording-rules/absent-with-no-name-paged-falsely.md)
 - [An archived step can lack history that no importer announced](recording-rules/an-archive-can-miss-unannounced-history.md)
 - [An archive keeps a sent series at its rule's interval](recording-rules/an-archive-keeps-sent-series-at-its-own-interval.md)
+- [An archive kept the partial totals of a given-up day after its object was back](recording-rules/an-archive-lacked-a-day-that-was-back.md)
 - [The archive of a rule whose selector has two metrics took in no import](recording-rules/an-archive-of-two-metrics-took-no-import.md)
 - [An archive overlooked what was sent under the recorded names that its rule uses](recording-rules/an-archive-overlooked-sent-series.md)
 - [An archive repeated or skipped samples that were still saved](recording-rules/an-archive-resampled-sent-series.md)
