@@ -54,3 +54,18 @@ func TestANameThatSeveralGroupsRecordOutlastsARollingRestart(t *testing.T) {
 		}
 	}
 }
+
+// Only one replica sees the alert's first life, for one evaluation.
+func TestAnAlertOfOneEvaluationLeavesNoGapUntilItsNextLife(t *testing.T) {
+	const alert = "ALERTS{instance='a',job='j',alertname='Hot',alertstate='firing'} "
+	a, b := batch.Batch{HAReplica: 1}, batch.Batch{HAReplica: 2}
+	s := newScene(t).play(arrivals(t, []stint{
+		{series: scrapeOfA, as: a, from: 5000, to: 300_000, every: 10_000},
+		{series: scrapeOfA, as: b, from: 7000, to: 300_000, every: 10_000},
+		{series: alert + "1", as: a, from: 85_961, to: 85_961, every: 30_000},
+		{series: alert + "stale", as: a, from: 115_961, to: 115_961, every: 30_000},
+		{series: alert + "1", as: a, from: 175_961, to: 300_000, every: 30_000},
+		{series: alert + "1", as: b, from: 163_629, to: 300_000, every: 30_000},
+	}))
+	s.wantNamed("ALERTS", 140, false)
+}

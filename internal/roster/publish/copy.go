@@ -6,6 +6,7 @@ import (
 
 	"vouch/internal/promql/engine"
 	"vouch/internal/roster/absence"
+	"vouch/internal/roster/scrapes"
 	"vouch/internal/wire/batch"
 	"vouch/internal/wire/format"
 )
@@ -303,6 +304,9 @@ func (c *copier) isLeftByPiece(from, to Lane, first int64) bool {
 
 // nameMove names the time from one sender's removal of a target until another has begun to scrape it. It has only moved.
 func (c *copier) nameMove(removed int64, lives Spans) {
+	if scrapes.IsAlert(c.source.Metric(c.column)) && c.goesBy(format.GroupsHaveOwnTurns) { // That has fired again, and nobody had it in between.
+		return
+	}
 	hole := batch.Span{From: removed - 1, To: c.span.From}
 	soon := moveTurns * max(c.interval, c.round.intervalOf(c.prev.lane))
 	isNew := lives.Within(batch.Span{From: hole.From - soon, To: hole.To}) == nil

@@ -651,6 +651,7 @@
 - [A target without an `up` was divided, and its scrapes were torn](pairs/a-target-without-an-up-was-divided.md)
 - [A thawed sender's next scrape was torn](pairs/a-thawed-senders-next-scrape-was-torn.md)
 - [A pair's young result without a colon counted twice](pairs/a-young-result-counts-twice.md)
+- [An alert that fired again left a short gap in a healthy pair's `ALERTS`](pairs/an-alert-that-fired-again-left-a-gap.md)
 - [A scrape that came early ended no series, and passed for whole at its first piece](pairs/an-early-scrape-ended-no-series.md)
 - [A recording rule that was given a `job` on one replica counted twice](pairs/an-edited-rule-counted-twice.md)
 - [A series that had ended was named in a pair's later gap](pairs/an-ended-series-was-named-in-a-later-gap.md)
