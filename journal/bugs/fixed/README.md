@@ -743,7 +743,6 @@
 - [A late sender's ending series made every query stale](queries/late-sender-held-the-seal.md)
 - [`metadata?limit_per_metric=-1` gave nothing](queries/metadata-without-a-limit-per-metric.md)
 - [One host could fill the memory with held samples, or with what old cuts need](queries/one-host-multiplied-what-is-kept.md)
-- [A Prometheus that read back could count a series twice](queries/reading-back-counts-a-series-twice.md)
 - [Remote read had the cluster's own series a minute into the future](queries/remote-read-had-own-series-of-the-future.md)
 - [A Prometheus that read an ended native histogram remotely missed its stale marker](queries/remote-read-lost-a-histograms-marker.md)
 - [Remote read was partial in silence](queries/remote-read-was-partial-in-silence.md)

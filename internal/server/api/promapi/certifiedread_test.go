@@ -27,7 +27,7 @@ import (
 func readFrom(t *testing.T, r *querytest.Rig, params string, queries ...*prompb.Query) (_ *prompb.ReadResponse, certificate string, _ error) {
 	w, reply := httptest.NewRecorder(), new(prompb.ReadResponse)
 	c := call.New(w, httptest.NewRequest("POST", "/?"+params, nil))
-	if err := (&handler{defaults: query.Defaults()}).serveRead(t.Context(), c, r.Engine, prompb.ReadRequest{Queries: queries}, labels.EmptyLabels()); err != nil {
+	if err := (&handler{defaults: query.Defaults()}).serveRead(t.Context(), c, r.Engine, prompb.ReadRequest{Queries: queries}); err != nil {
 		return nil, "", err
 	}
 	body, err := snappy.Decode(nil, w.Body.Bytes())

@@ -54,12 +54,12 @@ func (a *handler) remoteRead(ctx context.Context, c *call.Call, b *dispatch.Back
 		through = max(through, q.EndTimestampMs)
 	}
 	b.Store.AdmitGathered(ctx, through)
-	return a.serveRead(ctx, c, b.Engine, request, b.Ruler.Global().ExternalLabels)
+	return a.serveRead(ctx, c, b.Engine, request)
 }
 
-// serveRead replies in the first of the request's response types that it can be given. The labels are the cluster's external ones.
-func (a *handler) serveRead(ctx context.Context, c *call.Call, e *query.Engine, request prompb.ReadRequest, known labels.Labels) error {
-	parts, err := partsOf(ctx, c, request.Queries, known)
+// serveRead replies in the first of the request's response types that it can be given.
+func (a *handler) serveRead(ctx context.Context, c *call.Call, e *query.Engine, request prompb.ReadRequest) error {
+	parts, err := partsOf(ctx, c, request.Queries)
 	if err != nil {
 		return err
 	}
@@ -82,9 +82,6 @@ func (a *handler) serveRead(ctx context.Context, c *call.Call, e *query.Engine, 
 			return at.Explain(err)
 		}
 	}
-	for _, part := range parts {
-		part.external.mend(reply.Results[part.query])
-	}
 	body, err := reply.Marshal()
 	if err != nil {
 		return err
@@ -98,7 +95,7 @@ func (a *handler) serveRead(ctx context.Context, c *call.Call, e *query.Engine, 
 }
 
 // partsOf returns those of all the queries, in order.
-func partsOf(ctx context.Context, c *call.Call, queries []*prompb.Query, known labels.Labels) (parts []readSelection, _ error) {
+func partsOf(ctx context.Context, c *call.Call, queries []*prompb.Query) (parts []readSelection, _ error) {
 	for i, q := range queries {
 		own, err := selectionsOf(ctx, q, c.R.Header[batch.ReplicaLabelHeader])
 		if err != nil {
@@ -106,7 +103,7 @@ func partsOf(ctx context.Context, c *call.Call, queries []*prompb.Query, known l
 		}
 		for _, part := range own {
 			part.span = storage.SelectHints{Start: max(q.StartTimestampMs, -apiv1.Farthest), End: min(q.EndTimestampMs, apiv1.Farthest)}
-			part.query, part.external = i, externalLabelsOf(q, known)
+			part.query = i
 			parts = append(parts, part)
 		}
 	}

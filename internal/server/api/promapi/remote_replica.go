@@ -24,7 +24,6 @@ type readSelection struct {
 	matchers []*labels.Matcher
 	bySender bool // in place of the replica labels, which a gateway has left out
 	span     storage.SelectHints
-	external externalLabels
 	query    int // its place in the request
 }
 

@@ -86,7 +86,7 @@ func (a *handler) streamRead(ctx context.Context, c *call.Call, e *query.Engine,
 func (a *handler) streamPart(ctx context.Context, e *query.Engine, at *query.Selection, part readSelection, after labels.Labels, out *frameWriter) (err error) {
 	opening, cancel := context.WithTimeout(ctx, a.Timeout)
 	defer cancel()
-	out.query, out.external, out.last = part.query, part.external, labels.EmptyLabels()
+	out.query = part.query
 	if out.isGuessed, err = e.GuessedMarkers(opening, part.matchers); err != nil {
 		return err
 	}
@@ -107,8 +107,6 @@ type frameWriter struct {
 	buffer      []byte
 
 	query     int
-	external  externalLabels
-	last      labels.Labels // that was sent, without those
 	isGuessed func(labels.Labels, int64) bool
 }
 
@@ -142,13 +140,9 @@ func (w *frameWriter) begin() {
 	w.call.W.WriteHeader(http.StatusOK)
 }
 
-func (w *frameWriter) Send(page [][]byte) (err error) {
+func (w *frameWriter) Send(page [][]byte) error {
 	if len(page) == 0 {
 		return nil
-	} else if w.external != nil {
-		if w.last, err = w.external.reorder(page, w.last); err != nil {
-			return err
-		}
 	}
 	w.begin()
 	held := 0

@@ -72,7 +72,7 @@ func streamFrom(ctx context.Context, r *querytest.Rig, params string, span batch
 		err = testHandler().serveRead(c.Metered, c, r.Engine, prompb.ReadRequest{
 			AcceptedResponseTypes: []prompb.ReadRequest_ResponseType{prompb.ReadRequest_STREAMED_XOR_CHUNKS, prompb.ReadRequest_SAMPLES},
 			Queries:               []*prompb.Query{{StartTimestampMs: span.From + 1, EndTimestampMs: span.To, Matchers: []*prompb.LabelMatcher{{Type: prompb.LabelMatcher_NEQ, Name: "__name__"}}}},
-		}, labels.EmptyLabels())
+		})
 	}()
 	if err != nil {
 		return nil, err

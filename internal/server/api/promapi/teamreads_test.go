@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/snappy"
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 
 	"vouch/internal/query"
@@ -31,7 +30,7 @@ func TestNoHeaderLetsATeamReadBeyondItsSelector(t *testing.T) {
 		c := call.New(w, httptest.NewRequestWithContext(ctx, "POST", "/?min_coverage=0", nil))
 		c.R.Header[batch.ReplicaLabelHeader] = replicaLabels
 		q := &prompb.Query{EndTimestampMs: r.Now(), Matchers: []*prompb.LabelMatcher{{Name: "__name__", Value: "revenue"}}}
-		if err := (&handler{defaults: query.Defaults()}).serveRead(ctx, c, r.Engine, prompb.ReadRequest{Queries: []*prompb.Query{q}}, labels.EmptyLabels()); err != nil {
+		if err := (&handler{defaults: query.Defaults()}).serveRead(ctx, c, r.Engine, prompb.ReadRequest{Queries: []*prompb.Query{q}}); err != nil {
 			t.Fatal(err)
 		}
 		body, err := snappy.Decode(nil, w.Body.Bytes())
