@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/prometheus/promql"
 
+	"vouch/internal/certificate"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/querytest"
 	"vouch/internal/storage/slabs"
@@ -66,7 +67,7 @@ func TestViewsThatTheFleetOutgrowsGiveTheirMemoryBackAndStayRight(t *testing.T) 
 	}
 	r.Declare(queries...)
 	unread := grow("idle")
-	if kept := grow("load") - unread; kept > 3*room {
+	if kept := grow("load") - unread; kept > 4*room {
 		t.Errorf("the views keep %d KiB, and the budget is %d", kept>>10, room>>10)
 	}
 	for i, q := range queries {
@@ -75,6 +76,30 @@ func TestViewsThatTheFleetOutgrowsGiveTheirMemoryBackAndStayRight(t *testing.T) 
 			t.Fatal(err)
 		} else if got := a.Value.(promql.Vector); len(got) != 1 || got[0].F != float64(hosts-1-i) {
 			t.Fatalf("%s is %v", q.Expr, got)
+		}
+	}
+}
+
+func TestFeedersTakeNoRoomFromStepsUntilTheyHaveFilledTheirOwn(t *testing.T) {
+	const hosts, views = 600, 50
+	r := querytest.New(t, 1, epoch)
+	budget := slabs.DefaultBudget()
+	budget.ShardBytes, budget.ViewBytes = 1<<20, 1<<20 // The feeders take 1.4 MiB.
+	r.Shards[0].Summaries().SetBudget(budget)
+	var text strings.Builder
+	for h := range hosts {
+		fmt.Fprintf(&text, "load{instance='h%d'} 100\n", h)
+	}
+	r.Push(querytest.Series(t, epoch, 0, text.String())...)
+	r.Advance(time.Second)
+	var queries []plan.Query
+	for i := range views {
+		queries = append(queries, plan.Query{Expr: fmt.Sprintf(`count(load > %d)`, i), Step: plan.BaseStep, Range: plan.BaseStep})
+	}
+	r.Declare(queries...)
+	for _, q := range queries {
+		if a, err := r.Ask(q.Expr, querytest.At(epoch)); err != nil || a.Certificate.Source != certificate.Summary {
+			t.Fatalf("%s is not summarized: %v", q.Expr, err)
 		}
 	}
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // plannedFeederBytes is what a planned view takes for each producer that feeds it: a binding in its program, and a place in two lists.
-// It counts as the view's steps do, since a set cannot be weighed by a fleet that grows later.
+// It is counted as they are found, since a set cannot be weighed by a fleet that grows later.
 const plannedFeederBytes = 48
 
 var errClosed = errors.New("the view is over the shard's budget")
@@ -52,10 +52,18 @@ func (all *views) weighFeeders(v *view, feeders int) {
 		all.restInput(v)
 		return
 	}
-	before := v.feederBytes()
-	v.feeders.Store(int32(feeders))
-	all.grow(v, v.feederBytes()-before)
+	all.setFeeders(v, feeders)
 	all.enforceBudget(v)
+}
+
+// setFeeders keeps the counts. Feeders have room of their own, as much as the shard's budget, and take from that only beyond it.
+func (all *views) setFeeders(v *view, feeders int) {
+	more := plannedFeederBytes * int64(feeders-int(v.feeders.Swap(int32(feeders))))
+	all.grow(v, more)
+	all.feederBytes += more
+	inOwnRoom := min(all.feederBytes, all.budget.ShardBytes)
+	all.bytes -= inOwnRoom - all.feedersInOwnRoom
+	all.feedersInOwnRoom = inOwnRoom
 }
 
 // restInput frees a closed view's feeders, unless an open one has the same.

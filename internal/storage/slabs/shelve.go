@@ -108,5 +108,5 @@ func shelvedSizeOf(extents []extent) (bytes int64) {
 func (s *Summaries) MemoryBytes() int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.views.bytes - s.views.shelvedBytes + s.views.heldBytes
+	return s.views.bytes + s.views.feedersInOwnRoom - s.views.shelvedBytes + s.views.heldBytes
 }

@@ -30,11 +30,12 @@ type views struct {
 	free    []int32              // numbers
 	loaded  map[plan.ID][]extent // until there is a plan
 
-	lastMendBytes atomic.Int64
+	lastMendBytes                 atomic.Int64
+	feederBytes, feedersInOwnRoom int64 // of the planned ones
 
 	heldCount    plan.Counter
 	heldBytes    int64
-	bytes        int64 // of the planned ones
+	bytes        int64 // of the planned ones, less feedersInOwnRoom
 	shelvedBytes int64 // of those
 	unfilled     int
 	warming      int
@@ -111,12 +112,12 @@ func (all *views) close(v *view, why string) {
 	v.mu.Unlock()
 	all.setLastMend(v, nil)
 	v.hadBytes = v.bytes
+	all.setFeeders(v, 0)
 	all.grow(v, -v.bytes)
 	all.markFilled(v)
 	v.retryAt = all.feeds.Clock() + v.restAfterClosure()
 	v.why = why
 	v.forgetGroups()
-	v.feeders.Store(0)
 	if why != "" {
 		all.restInput(v)
 	}
