@@ -257,7 +257,8 @@ func (m *mix) runImport() {
 			check(m.t, b.Decode(encoded))
 			check(m.t, asSent.Decode(encoded))
 			v := m.Send(&b)
-			if v.Outcome != batch.Saved || v.Refused > 0 && !mayOverlap {
+			v.Refused -= m.droppedOf(&asSent.Samples) // Those must be among them.
+			if mayRefuse := v.Refused > 0 && mayOverlap; v.Outcome != batch.Saved || (v.Refused != 0 && !mayRefuse) {
 				m.t.Fatalf("an import has the verdict %+v", v)
 			} else if v.Refused > 0 {
 				m.log("%d are refused: %.160s", v.Refused, v.Detail)
@@ -274,6 +275,18 @@ func (m *mix) runImport() {
 		})
 	}))
 	m.imports++
+}
+
+// droppedOf counts the samples of the metric that is being dropped.
+func (m *mix) droppedOf(all *batch.Samples) (samples int) {
+	names, err := all.SeriesList.Decode()
+	check(m.t, err)
+	for place, name := range names {
+		if first, end := all.Bounds(place); name.Get("__name__") == m.dropped {
+			samples += end - first
+		}
+	}
+	return samples
 }
 
 // isRefused reports whether the import has no such sample.
