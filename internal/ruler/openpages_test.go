@@ -8,6 +8,25 @@ import (
 
 // These tests show open bugs that lose a page, or raise a false one. Each first holds a control to the right result.
 
+func TestAnOutageSkipsNoStepOfADelayedNameBesideThePresent(t *testing.T) {
+	t.Parallel()
+	ours, _ := delayedQueue{outage: span{500, 600}}.firings(t, `total > 20`, `total > 2 * sum(prompt)`)
+	if ours["firing R0 "] == 0 {
+		t.Fatal("the name alone does not page")
+	}
+	testkit.KnownIssue(t, "an-outage-skips-delayed-steps-beside-the-present", testkit.SymptomIf(ours["firing R1 "] == 0, "nobody is paged"))
+}
+
+func TestASentSeriesDoesNotWaitForItsRecordedNamesake(t *testing.T) {
+	t.Parallel()
+	ours, theirs := delayedQueue{}.firings(t, `sum(near_depth) > 40`, `sum(also_sent) > 40`)
+	if ours["firing R0 "] != theirs["firing R0 "] {
+		t.Fatalf("the pages come at %v, and in Prometheus at %v", ours, theirs)
+	}
+	late := ours["firing R1 "] - theirs["firing R1 "]
+	testkit.KnownIssue(t, "a-sent-series-waits-for-its-recorded-namesake", testkit.SymptomIf(late > 0, "it pages %d s late", late))
+}
+
 // At second 0, a collector takes over from a Prometheus 2, which had spelt the bound 1.0 as 1. It scrapes at other moments.
 func TestAQuantileIsSteadyWhileItsBoundsAreRespelt(t *testing.T) {
 	t.Parallel()

@@ -14,8 +14,17 @@
 | Have the alert wait as long as the name, as a recording rule does | Not built. A rule that also reads raw samples would page later than in Prometheus. |
 | **Rewrite the query** | Kept. |
 
-**Cost.** One more parse of such a rule at each edit of the recording rules. Beside Prometheus, `rate` and `increase` can differ by half a step's extrapolation, and a subquery lacks the repeats of the last value at its end. A window that is shorter than the delay, and always empty there, is read whole.
-A selector that matches rules with several delays goes by the longest. One that takes any name is not rewritten.
+**Cost.** One more parse of such a rule at each edit of the recording rules. Beside Prometheus, `rate` and `increase` can differ by half a step's extrapolation.
+A selector that matches rules with several delays goes by the shortest. One that takes any name is not rewritten.
 A rule that reads such a name beside the present now [waits for the name's late hosts twice](../../open/mixed-offsets-wait-twice.md). Before, it made up for that wait by seeing later steps.
 
-**Test.** `TestAStepSeesWhatWasRecordedWhenItWasDue` in `internal/ruler` holds 13 spellings to Prometheus's very steps: live, after outages and on late samples. See also `TestTheLinkOfACaughtUpStepHasWhatWasRecordedThen`.
+**Test.** `TestAStepSeesWhatWasRecordedWhenItWasDue` in `internal/ruler` holds 11 spellings to Prometheus's very steps: live, after outages and on late samples. See also `TestTheLinkOfACaughtUpStepHasWhatWasRecordedThen`.
+
+**A bug of the fix.** Every selector was rewritten, and an independent test of the fix found three harms with no fault at all.
+
+- A selector went by the slowest of its rules. So one site's `query_offset: 5m`, even in a team's file, made every site's page 5 minutes late. It now goes by the quickest rule that is loaded.
+- A subquery was shortened, though its last steps repeat the newest value. A steady `sum_over_time(r[5m:15s])` was a fifth too low. A window that is shorter than the delay was read whole, so `absent_over_time` of it did not fire.
+- A query that also reads the present cannot be shifted, and waited for late hosts twice: with samples 45 s late, it paged 45 s later than before.
+
+Queries of the last two kinds are no longer rewritten, so [the old bug is open for them](../../open/an-outage-skips-delayed-steps-beside-the-present.md). [Sent namesakes still wait](../../open/a-sent-series-waits-for-its-recorded-namesake.md).
+`TestADelayedNameDelaysNothingElseThatAnAlertReads` holds such pages to Prometheus's times.
