@@ -23,11 +23,6 @@ import (
 
 // What is here lets a rule's imported results stand where the samples do not fill its window.
 
-const importSender = "import"
-
-// fromImports has the series of a producer that has left the roster too, whose sender is not known.
-var fromImports = labels.MustNewMatcher(labels.MatchRegexp, engine.SenderLabel, importSender+"|unknown")
-
 // sentUnder returns a selector for what has been sent under a rule's name, by its team.
 func sentUnder(r *rulebook.Rule) []*labels.Matcher {
 	return r.Team().Narrow([]*labels.Matcher{rulebook.Equal(model.MetricNameLabel, r.Name)})
@@ -60,18 +55,18 @@ func (s *ruleSource) Imported(ctx context.Context, r *rulebook.Rule, times tile.
 			return err
 		}
 		defer querier.Close()
-		set := querier.Select(ctx, false, &storage.SelectHints{Start: times.From, End: times.To}, append(sentUnder(r), fromImports)...)
+		set := querier.Select(ctx, false, &storage.SelectHints{Start: times.From, End: times.To}, append(sentUnder(r), recording.FromImports)...)
 		for err == nil && set.Next() {
 			name, it := set.At().Labels(), set.At().Iterator(nil)
 			series := engine.AppendSamples(promql.Series{Metric: labels.NewBuilder(name).Del(engine.SenderLabel).Labels().Copy()}, it)
 			if len(series.Floats)+len(series.Histograms) > 0 {
-				all = append(all, recording.Imported{Series: series, Presumed: name.Get(engine.SenderLabel) != importSender})
+				all = append(all, recording.Imported{Series: series, Presumed: name.Get(engine.SenderLabel) != recording.ImportSender})
 			}
 			err = cmp.Or(it.Err(), meter.Charge(ctx, meter.Cost{Bytes: engine.Size(promql.Matrix{series})}))
 		}
 		return s.outer.expired(cmp.Or(err, set.Err()))
 	})
-	return all, s.failure(ctx, r, times.To-times.From <= r.Interval+engine.Lookback.Milliseconds(), err)
+	return all, s.failure(ctx, r, times.To-times.From <= r.ImportLead()+engine.Lookback.Milliseconds(), err)
 }
 
 func (s *ruleSource) Saved(ctx context.Context, r *rulebook.Rule, expr string, g engine.Grid) (promql.Matrix, error) {

@@ -110,7 +110,7 @@ func (s *ruleSource) Revised(r *rulebook.Rule, after []uint64) (added int64, del
 	follow(q, r.Query.ImportLead)
 	if r.LooksBack() { // Its imported results may stand, from the step before them.
 		if sent, err := s.outer.preparedOf(r).sent(); err == nil {
-			follow(sent, r.Interval)
+			follow(sent, r.ImportLead())
 		}
 	}
 	return added, deleted

@@ -183,3 +183,62 @@ func TestNoUnfilledWindowReplacesSeveralSitesResults(t *testing.T) {
 	isWrong := err == nil && slices.Equal(values(a), []float64{31})
 	testkit.KnownIssue(t, "several-sites-imported-ratios-are-replaced", testkit.SymptomIf(isWrong, "60 and 50 were imported, and the answer is 31"))
 }
+
+// An import ends with no stale marker, and the samples go on. Its Prometheus may have evaluated less often than the rule does.
+func TestTheLastImportedResultStandsForOneInterval(t *testing.T) {
+	rig := querytest.New(t, 2, epoch+100*archiveMinute)
+	d := deskOn(t, rig)
+	d.Push(querytest.Series(t, epoch, time.Minute, `x{instance="a",depot="a",site="north"} 1x100`)...)
+	d.load("rules", hourlyRules)
+	for i, last := range []int64{30, 33} {
+		rig.Import(querytest.Series(t, epoch+(last-3)*archiveMinute+7000, 3*time.Minute, `r{depot="a",site="north"} 60 60`)...)
+		d.Advance(time.Second)
+		for minute := int64(27); minute < 40; minute++ {
+			want := float64(minute + 1)
+			if minute <= last+1 {
+				want = 60
+			}
+			if r, twice := valueAt(d, `r`, minute), valueAt(d, `twice`, minute); r != want || twice != 2*want {
+				t.Errorf("after import %d, the rules give %v and %v at minute %d, want %v", i, r, twice, minute, want)
+			}
+		}
+	}
+}
+
+// The results are of host a alone, and no label tells that from b. Each host has 31 samples at minute 30.
+func TestOneSourcesImportedResultDoesNotPassForTheWhole(t *testing.T) {
+	for _, c := range []struct {
+		expr, result, b string
+		want            float64
+	}{
+		{`sum(count_over_time(x[1h]))`, "31", "imported", 62}, {`sum(count_over_time(x[1h]))`, "31", "pushed", 62},
+		{`avg(avg_over_time(x[1h]))`, "1", "pushed", 2}, {`avg(avg_over_time(x[1h]))`, "7", "not there", 7},
+	} {
+		for _, mark := range []string{"", `,site="north"`} {
+			rig := querytest.New(t, 2, epoch+100*archiveMinute)
+			d := deskOn(t, rig)
+			rig.Import(querytest.Series(t, epoch, time.Minute, fmt.Sprintf("x{instance='a',job='j'%s} 1x100\nr{job='j'%[1]s} %sx97 stale", mark, c.result))...)
+			b := querytest.Series(t, epoch, time.Minute, fmt.Sprintf(`x{instance="b",job="j"%s} 3x100`, mark))
+			switch c.b {
+			case "imported":
+				rig.Import(b...)
+			case "pushed":
+				d.Push(b...)
+			}
+			d.load("rules", `groups: [{name: g, interval: 1m, rules: [{record: r, expr: '`+c.expr+` by (job)'}]}]`)
+			if got := valueAt(d, `r`, 30); got != c.want {
+				t.Errorf("%s%s is %v where b is %s, want %v", c.expr, mark, got, c.b, c.want)
+			}
+		}
+	}
+}
+
+// The same bytes in one import, from a Prometheus that had more of both hosts, would make the imported value right.
+func TestOneOfTwoUnlabelledImportsDoesNotGiveTheAverageOfBoth(t *testing.T) {
+	d := deskOn(t, querytest.New(t, 2, epoch+100*archiveMinute))
+	d.Import(querytest.Series(t, epoch, time.Minute, "x{instance='a'} 1x100\nr 1x97 stale")...)
+	d.Import(querytest.Series(t, epoch, time.Minute, `x{instance="b"} 3x100`)...)
+	d.load("rules", `groups: [{name: g, interval: 1m, rules: [{record: r, expr: 'avg(avg_over_time(x[1h]))'}]}]`)
+	got := valueAt(d, `r`, 30)
+	testkit.KnownIssue(t, "several-sites-imported-ratios-are-replaced", testkit.SymptomIf(got == 1, "the average of 1 and 3 is %v", got))
+}

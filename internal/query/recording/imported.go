@@ -29,7 +29,14 @@ import (
 //   - some copy's inputs had no series one window earlier, and
 //   - the copies account for all of its inputs, so that no site's part passes for the whole.
 //
-// A series is no copy while the rule has no input with its added labels.
+// A series is no copy while the rule has no input with its added labels. But several sources may have the same labels, or none.
+// So a rule that only grows with its samples never takes less than its own value, and any other takes nothing beside an input that was not imported.
+
+// ImportSender is the name of any import as a sender.
+const ImportSender = "import"
+
+// FromImports has the series of a producer that has left the roster too, whose sender is not known.
+var FromImports = labels.MustNewMatcher(labels.MatchRegexp, engine.SenderLabel, ImportSender+"|unknown")
 
 // An Imported is a series that was imported under a rule's name.
 type Imported struct {
@@ -50,11 +57,11 @@ func (s *Session) takeImported(ctx context.Context, r *rulebook.Rule, g engine.G
 	if len(results) == 0 || !r.LooksBack() {
 		return nil
 	}
-	imported, err := s.Source.Imported(ctx, r, tile.Span{From: g.Start - orLookback(0) + 1, To: g.End + r.Interval})
+	imported, err := s.Source.Imported(ctx, r, tile.Span{From: g.Start - orLookback(0) + 1, To: g.End + r.ImportLead()})
 	if len(imported) == 0 || err != nil {
 		return err
 	}
-	presence := presenceOfInputs(r, imported)
+	presence := presenceOfInputs(r, imported, rulebook.Selector)
 	if presence == "" {
 		return nil
 	}
@@ -64,23 +71,35 @@ func (s *Session) takeImported(ctx context.Context, r *rulebook.Rule, g engine.G
 		return err
 	}
 	copies := newLabelIndex(imported, func(c Imported) labels.Labels { return c.Metric })
-	var present *groups
+	var present, foreign *groups
 	for _, result := range results {
-		standIns := standInsOf(result.Metric, copies, earlier)
+		standIns := standInsOf(result.Metric, copies, earlier, r.Interval)
 		if !slices.ContainsFunc(standIns, func(c standIn) bool { return slices.Contains(c.filled, false) }) {
 			continue
 		} else if present == nil {
 			if present, err = s.groups(ctx, r, presence, g); err != nil {
 				return err
+			} else if foreign, err = s.foreignGroups(ctx, r, imported, g); err != nil {
+				return err
 			}
 		}
-		replace(r, result, standIns, present)
+		replace(r, result, standIns, present, foreign.stepsOf(result.Metric, labels.EmptyLabels()))
 	}
 	return nil
 }
 
+// foreignGroups returns the inputs that no import has. A rule that only grows needs none.
+func (s *Session) foreignGroups(ctx context.Context, r *rulebook.Rule, imported []Imported, g engine.Grid) (*groups, error) {
+	if r.OnlyGrows() {
+		return newGroups(nil, g), nil
+	}
+	return s.groups(ctx, r, presenceOfInputs(r, imported, func(input []*labels.Matcher) string {
+		return fmt.Sprintf("%s unless ignoring (%s) %s", rulebook.Selector(input), engine.SenderLabel, rulebook.Selector(append(slices.Clip(input), FromImports)))
+	}), g)
+}
+
 // presenceOfInputs returns a query for the groups in which a rule has inputs, by the labels of some series. It is "" if the rule has none.
-func presenceOfInputs(r *rulebook.Rule, series []Imported) string {
+func presenceOfInputs(r *rulebook.Rule, series []Imported, selecting func(input []*labels.Matcher) string) string {
 	names := map[string]bool{}
 	for _, s := range series {
 		for _, name := range namesOf(s.Metric) {
@@ -91,14 +110,14 @@ func presenceOfInputs(r *rulebook.Rule, series []Imported) string {
 	}
 	var each []string
 	for _, input := range r.Alone().Uses[0].RawInputs() {
-		each = append(each, fmt.Sprintf("group by (%s) (%s)", strings.Join(slices.Sorted(maps.Keys(names)), ", "), rulebook.Selector(input)))
+		each = append(each, fmt.Sprintf("group by (%s) (%s)", strings.Join(slices.Sorted(maps.Keys(names)), ", "), selecting(input)))
 	}
 	slices.Sort(each)
 	return strings.Join(each, " or ")
 }
 
 // standInsOf returns the copies that have all of a result's labels, those with the fewest more first.
-func standInsOf(result labels.Labels, copies *labelIndex[Imported], earlier *groups) (all []standIn) {
+func standInsOf(result labels.Labels, copies *labelIndex[Imported], earlier *groups, interval int64) (all []standIn) {
 	names := namesOf(result)
 	for c := range copies.agreeing(result) {
 		if !hasNamesOf(c.Metric, result) {
@@ -110,10 +129,21 @@ func standInsOf(result labels.Labels, copies *labelIndex[Imported], earlier *gro
 		if c.Presumed {
 			inputs = mark
 		}
-		all = append(all, standIn{mark, withinLookback(pointsOf([]promql.Series{c.Series}), orLookback(0)), earlier.stepsOf(inputs, mark)})
+		all = append(all, standIn{mark, standingPoints(c.Series, interval), earlier.stepsOf(inputs, mark)})
 	}
 	slices.SortStableFunc(all, func(a, b standIn) int { return a.mark.Len() - b.mark.Len() })
 	return all
+}
+
+// standingPoints lets each stand until the next, if that comes within the lookback, and else for an interval. An import ends with no stale marker.
+func standingPoints(series promql.Series, interval int64) []point {
+	points := pointsOf([]promql.Series{series})
+	for i, p := range points {
+		if p.until > p.t+orLookback(0) {
+			points[i].until = p.t + min(interval, orLookback(0))
+		}
+	}
+	return points
 }
 
 // at returns the point that stands at a step, or else the first before the next step, since a Prometheus evaluates at times of its own.
@@ -125,10 +155,10 @@ func (c standIn) at(step, interval int64) (_ point, found bool) {
 	return c.points[i], true
 }
 
-// replace gives a result the values of its copies, at the steps at which they stand.
-func replace(r *rulebook.Rule, result promql.Series, copies []standIn, present *groups) {
+// replace gives a result the values of its copies, at the steps at which they stand and no input is foreign.
+func replace(r *rulebook.Rule, result promql.Series, copies []standIn, present *groups, foreign []bool) {
 	inputs := slices.Collect(present.agreeing(result.Metric))
-	merge := merges[r.Outermost()]
+	merge, onlyGrows := merges[r.Outermost()], r.OnlyGrows()
 	isCopy := make([][]bool, len(copies)) // by step
 	for i, c := range copies {
 		isCopy[i] = present.stepsOf(c.mark, c.mark)
@@ -153,17 +183,18 @@ func replace(r *rulebook.Rule, result promql.Series, copies []standIn, present *
 			}
 			marks, stands = append(marks, c.mark), stands || !c.filled[step]
 		}
-		return all, stands && !slices.ContainsFunc(inputs, func(in group) bool {
+		return all, stands && !foreign[step] && !slices.ContainsFunc(inputs, func(in group) bool {
 			return in.steps[step] && !slices.ContainsFunc(marks, in.has)
 		})
 	}
+	isPart := func(imported, own float64) bool { return onlyGrows && imported < own }
 	for i, own := range result.Floats {
-		if p, stands := valueAt(own.T); stands && p.h == nil {
+		if p, stands := valueAt(own.T); stands && p.h == nil && !isPart(p.f, own.F) {
 			result.Floats[i].F = p.f
 		}
 	}
 	for i, own := range result.Histograms {
-		if p, stands := valueAt(own.T); stands && p.h != nil {
+		if p, stands := valueAt(own.T); stands && p.h != nil && !isPart(p.h.Count, own.H.Count) {
 			result.Histograms[i].H = p.h
 		}
 	}
@@ -195,6 +226,10 @@ type groups struct {
 
 func (s *Session) groups(ctx context.Context, r *rulebook.Rule, presence string, g engine.Grid) (*groups, error) {
 	series, err := s.Source.Saved(ctx, r, presence, g)
+	return newGroups(series, g), err
+}
+
+func newGroups(series promql.Matrix, g engine.Grid) *groups {
 	found := &groups{grid: g, known: map[[2]labels.Labels][]bool{}}
 	all := make([]group, len(series))
 	for i, one := range series {
@@ -204,7 +239,7 @@ func (s *Session) groups(ctx context.Context, r *rulebook.Rule, presence string,
 		}
 	}
 	found.labelIndex = newLabelIndex(all, func(g group) labels.Labels { return g.labels })
-	return found, err
+	return found
 }
 
 func (gs *groups) step(t int64) int64 { return (t - gs.grid.Start) / max(1, gs.grid.Step) }

@@ -6,6 +6,8 @@
 
 **Cause.** One result has several copies. Their values give its own only if the rule ends in `sum`, `count`, `min` or `max`, and every site has imported them.
 
+The reverse happens if no label tells two imports apart, and only one has results. Its average or ratio then passes for that of both.
+
 **Fix.** None. Showing the copies in the result's place was tried twice, and made rules that read it count twice. Withholding those steps has not been tried.
 
-**Test.** `TestNoUnfilledWindowReplacesSeveralSitesResults` in `internal/ruler` is expected to fail.
+**Test.** `TestNoUnfilledWindowReplacesSeveralSitesResults` and `TestOneOfTwoUnlabelledImportsDoesNotGiveTheAverageOfBoth` in `internal/ruler` are expected to fail.

@@ -175,7 +175,7 @@ func newQuery(expr parser.Expr, reads [][]*Rule) *Query {
 			q.ReadsUp = q.ReadsUp || r.Query.ReadsUp
 			q.ImportLead = max(q.ImportLead, r.Query.ImportLead)
 			if r.Query.looksBack {
-				q.ImportLead = max(q.ImportLead, r.Interval)
+				q.ImportLead = max(q.ImportLead, r.ImportLead())
 			}
 			q.MakesSeries = q.MakesSeries || r.Query.MakesSeries
 		}

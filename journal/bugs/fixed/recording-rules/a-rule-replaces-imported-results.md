@@ -22,6 +22,14 @@ A producer that has left with its days has no known sender. Its results stand on
 A panel's refresh is as before: `BenchmarkRefresh/depot` took 31 to 37 µs before and 27 to 37 µs after, with 72 allocations, in three alternated runs on busy cores.
 There is no gate, since no log or encoding changes. So during an upgrade the two releases differ on those steps. What is archived already stays as it is.
 
+**A bug of the fix.** An independent test of the guide found two.
+
+- An import ends with no stale marker, so its last result stood for five minutes, and held an alert back. A point now stands until the next, or else for one of the rule's intervals.
+- Labels alone said that the copies account for all inputs. So a Prometheus without external labels gave its 5,340 for a total of 54,000.
+  A sum, count or maximum of rates or counts only grows with its samples, so it now never takes less than its own value. Any other rule takes nothing beside an input that no import has, which costs one more selection.
+
+Two imports that no label tells apart are the same samples as one. So one's ratio can still pass for both, if the other has no results. To take nothing would bring the bug back for every lone Prometheus.
+
 **What stays.** The rule's own value stands where several sites' copies cannot be merged, as for a ratio, or where only some sites have imported theirs. [That is open](../../open/several-sites-imported-ratios-are-replaced.md).
 
 **Test.** `internal/ruler/imported_test.go`, above all `TestImportedResultsStandWhereTheSamplesDoNotFillTheWindow`.
