@@ -118,7 +118,11 @@ func (s *Selection) samplesOf(r shard.Reader, position uint64) storage.Queryable
 // The error is a refusal if a query of that range would withhold some series, or if the certificate cannot say what is lacking.
 func (s *Selection) Certify(ctx context.Context, matchers []*labels.Matcher, start, end int64, o Options) (_ certificate.Certificate, leftOut []LeftOut, _ error) {
 	var lack error
-	c, leftOut, err := s.survey(ctx, matchers, start, end, o, func(a *attempt, start, end int64) { lack = a.lackIn(start, end) })
+	replaced := &replacedJudge{matchers, map[string]*stoppedCopies{}}
+	c, leftOut, err := s.survey(ctx, matchers, start, end, o, func(a *attempt, start, end int64) { lack = a.lackIn(start, end, replaced) })
+	if err == nil && lack == nil {
+		lack = replaced.check(ctx, s, o)
+	}
 	return c, leftOut, cmp.Or(err, lack)
 }
 
@@ -148,23 +152,26 @@ func (s *Selection) survey(ctx context.Context, matchers []*labels.Matcher, star
 
 // lackIn returns a refusal if a producer counts against coverage at any time in the attempt's range, or if all are down at both its ends.
 // The reader may evaluate at any of those times, and group by any label.
-func (a *attempt) lackIn(start, end int64) error {
+func (a *attempt) lackIn(start, end int64, replaced *replacedJudge) error {
 	var missing certificate.Producers
 	add := func(entry certificate.Absent) {
 		missing.AbsentCount++
 		missing.Absent = append(missing.Absent, entry)[:a.listed(missing.AbsentCount)]
 	}
-	overlaps := func(m rosterview.Missing) bool {
+	excuses := replaced.excuser(a)
+	counts := func(p rosterview.Absentee, m rosterview.Missing) bool {
 		from := start
 		if m.Of != nil && m.Of.Reason == absence.Unordered { // No sample is missing there.
 			from = end
 		}
-		return slices.ContainsFunc(m.AppendCounted(nil), func(s batch.Span) bool { return s.From < end && from <= s.To })
+		return slices.ContainsFunc(m.AppendCounted(nil), func(s batch.Span) bool {
+			return s.From < end && from <= s.To && !excuses(p, m, tile.Span{From: max(s.From+1, from), To: min(s.To, end)})
+		})
 	}
 	a.narrowToAllOf(start, end)
 	noneIsLeft := a.evidence.Missing > 0 && a.lacksAsOne(1, engine.Grid{Start: start, End: end, Step: end - start})
 	for p := range a.completeness.Absent {
-		if noneIsLeft || slices.ContainsFunc(p.Missing, overlaps) {
+		if noneIsLeft || slices.ContainsFunc(p.Missing, func(m rosterview.Missing) bool { return counts(p, m) }) {
 			add(a.entryFor(p))
 		}
 	}
@@ -182,9 +189,13 @@ func (a *attempt) lackIn(start, end int64) error {
 	}
 	switch {
 	case missing.AbsentCount > 0:
-		return refusal.New(refusal.Incomplete, "some producers lack samples in that time (%s)", (&certificate.Certificate{Producers: missing}).Names())
+		return refusalFor(missing)
 	case len(lost) > 0:
 		return refusal.New(refusal.Incomplete, "%s", strings.TrimSuffix(lost[0], "."))
 	}
 	return nil
+}
+
+func refusalFor(missing certificate.Producers) error {
+	return refusal.New(refusal.Incomplete, "some producers lack samples in that time (%s)", (&certificate.Certificate{Producers: missing}).Names())
 }

@@ -107,3 +107,17 @@ func (v *View) filledAt(rd *read, times tile.Span) *read {
 	}
 	return filled
 }
+
+// Replacing returns a test of whether a way out has a result in the place of a sent series at all of some times. The view is of one name and filled, or nil.
+func (v *View) Replacing() func(sent labels.Labels, times tile.Span) bool {
+	if !v.MayCutCopies() {
+		return func(labels.Labels, tile.Span) bool { return false }
+	}
+	rd := v.reads[0]
+	instant, index := rd.asInstant(), newLabelIndex(rd.selectedOf(rd.originals, rd.Use.Matchers, tile.Always), (*selected).Labels)
+	return func(sent labels.Labels, times tile.Span) bool {
+		results := slices.DeleteFunc(slices.Collect(index.agreeing(sent)), func(s *selected) bool { return !v.replaces(rd, s.Labels(), engine.DropName(sent)) })
+		_, rest := times.Split(instant.sightOfResults(results))
+		return len(rest) == 0
+	}
+}

@@ -12,4 +12,7 @@
 
 **Cost.** Long reads of a large fleet will mostly need `?min_coverage=0`.
 
+**A bug of the fix.** An independent test of the guide stopped a Prometheus that had sent a per-host rule's results. Those copies count as missing for five minutes, so every read across that time was refused for good.
+A missing series now does not count where a result or an alert of the cluster's takes its place. That costs one more look at each such rule, for those minutes. The read's own view would not do: it lacks the results behind a rule, and all of them if it begins after the last copy. `TestAReadDoesNotMissWhatTheClustersOwnSeriesReplace` shows it.
+
 **Test.** `TestRemoteReadIsNeverPartialInSilence` in `internal/server/api/promapi`, two lines of which had pinned the silence.
