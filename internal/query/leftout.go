@@ -17,7 +17,7 @@ import (
 // A LeftOut is some sent samples that a selection lacks, since the cluster makes series of that name itself.
 type LeftOut struct {
 	apiv1.Gap
-	IsSureCopy bool // of a result that the selection has
+	IsSureCopy bool // of a result that the selection has, or the ALERTS of one of its rules
 }
 
 // leftOutOf lists those of a selector. Its view may be nil. It keeps no turn.
@@ -65,7 +65,7 @@ func (s *Selection) sentAlertsIn(ctx context.Context, saved storage.Queryable, m
 			for it.Next() != chunkenc.ValNone && it.AtT() <= times.To {
 				gap.To = it.AtT()
 			}
-			all = append(all, LeftOut{Gap: gap})
+			all = append(all, LeftOut{gap, true})
 		}
 		if it.Err() != nil {
 			return nil, it.Err()

@@ -235,7 +235,7 @@ func (e *export) fixCut(ctx context.Context, r *Record) error {
 			at.Gaps = append(at.Gaps, apiv1.Gap{From: max(r.From, at.Watermark+1), To: r.To, Why: whyToCome})
 		}
 		if at.Copies > 0 {
-			e.sayOnce(`Leaving out a Prometheus's copies of the results of recording rules. --match '{__sent__=""}' has them`)
+			e.sayOnce(`Leaving out a Prometheus's copies of the results of recording rules, or its ALERTS of alerts that the cluster has too. --match '{__sent__=""}' has them`)
 		}
 		known := map[apiv1.Gap]bool{}
 		for _, gap := range r.Gaps {

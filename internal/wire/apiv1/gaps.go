@@ -14,7 +14,7 @@ type Gaps struct {
 	// Within is the selector of the team that asks, if one does.
 	Within string `json:"within,omitempty"`
 	Gaps   []Gap  `json:"gaps"`
-	// Copies counts the sent series that are left out, and are no gap, since the results that they copy are there.
+	// Copies counts the sent series that are left out, and are no gap, since the cluster has the recording or alerting rule whose results they copy.
 	Copies int `json:"copies,omitempty"`
 }
 

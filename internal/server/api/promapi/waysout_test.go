@@ -248,13 +248,13 @@ func TestAWayOutHasSentAlertsOrSaysThatItLacksThem(t *testing.T) {
 		gaps := s.gaps(match, s.Now())
 		for way, says := range map[string]bool{
 			"remote read": strings.Contains(certificate, "left out"), "/federate": strings.Contains(page, "vouch_federate_clean 0"),
-			"an export": strings.Contains(gaps, "Busy") && !strings.Contains(gaps, "Other"),
+			"an export": strings.Contains(gaps, `"gaps":[],"copies":1`),
 		} {
 			if !says {
 				t.Errorf("%s of %s leaves out the edge's alert in silence", way, match)
 			}
 		}
-		if gaps := s.gaps(match, querytest.Epoch); !strings.Contains(gaps, `"gaps":[]`) {
+		if gaps := s.gaps(match, querytest.Epoch); !strings.Contains(gaps, `"gaps":[]`) || strings.Contains(gaps, "copies") {
 			t.Errorf("before anything was sent, %s has %s", match, gaps)
 		}
 	}

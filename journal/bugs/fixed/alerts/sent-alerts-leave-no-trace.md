@@ -6,8 +6,9 @@
 
 **Cause.** `Selection.survey` listed what the cluster's own series hide only for the `vouch_` names. A selector by a pattern, or of any name, had no warning even in a query.
 
-**Fix.** Such a query warns, and so `/federate` is not clean. Remote read and the gaps list each series that is left out, with its times.
+**Fix.** Such a query warns, and so `/federate` is not clean. Remote read fails its check `complete`, and an export says so.
 
-**Cost.** An export that takes in a Prometheus's `ALERTS` of an alert that Vouch has too needs `--allow-gaps`. They cannot be called sure copies, since Vouch's own begin only when its rule is loaded.
+**A bug of the fix.** At first each such series was a gap, since Vouch's own begin only when its rule is loaded. An independent test of the guide found that a plain `vouch export` then failed after step 5, where the last release succeeded.
+They now count as copies: the export says that they are left out and how to get them, and succeeds.
 
 **Test.** `TestAWayOutHasSentAlertsOrSaysThatItLacksThem` in `internal/server/api/promapi`.
