@@ -132,15 +132,22 @@ func TestHistoryComesInFromPrometheusAndGoesOutByRemoteRead(t *testing.T) {
 	dir := oldBlocks(t, began)
 	source, sourceURL := startPrometheus(t, dir, jobs("recent", exporter(t))) // That is only in its write-ahead log.
 	resultOf(t, sourceURL, "query", url.Values{"query": {"count_over_time(parcels[1m]) > 2"}})
-	answers := func(base string) (all []any) {
+	answersFrom := func(base string, first, last int64) (all []any) {
 		for _, expr := range []string{"sum by (job) (queue)", "sum(resets(sorted_total[1h]))", `count_over_time(queue{instance="old-1"}[6h])`} {
 			all = append(all, resultOf(t, base, "query_range", url.Values{
-				"query": {expr}, "start": {fmt.Sprint(began.Unix() + 15)}, "end": {fmt.Sprint(began.Unix() + 7*3600)}, "step": {"60"}, "min_coverage": {"0"},
+				"query": {expr}, "start": {fmt.Sprint(began.Unix() + first)}, "end": {fmt.Sprint(began.Unix() + last)}, "step": {"60"}, "min_coverage": {"0"},
 			}))
 		}
 		return all
 	}
-	want := answers(sourceURL)
+	answers := func(base string) []any { return answersFrom(base, 15, 7*3600) }
+	beforeHole := func(base string) []any { return answersFrom(base, 15, 45*60) }
+	afterHole := func(base string) []any {
+		return resultOf(t, base, "query_range", url.Values{
+			"query": {"sum by (job) (queue)"}, "start": {fmt.Sprint(began.Unix() + 80*60)}, "end": {fmt.Sprint(began.Unix() + 355*60)}, "step": {"60"},
+		})
+	}
+	want, wantWhole := answers(sourceURL), append(beforeHole(sourceURL), afterHole(sourceURL))
 	source.Stop(syscall.SIGTERM)
 
 	// Each shard is on only three of four servers, so every server has to read some from others.
@@ -161,6 +168,15 @@ func TestHistoryComesInFromPrometheusAndGoesOutByRemoteRead(t *testing.T) {
 		t.Error("the bookmark is still there")
 	}
 	succeeds(t, c, append(command, "--match", "queue"), "Imported 2119 samples")
+
+	// A default read has the history on both sides of its hole, and warns of one across it.
+	_, strict := startPrometheus(t, t.TempDir(), fmt.Sprintf("remote_read: [{url: %q, read_recent: true}]", c.Push[0]+"/api/v1/read"))
+	if got := append(beforeHole(strict), afterHole(strict)); !reflect.DeepEqual(got, wantWhole) {
+		t.Errorf("a default read gives\n%.1000v\nand Prometheus answered\n%.1000v", fmt.Sprint(got), fmt.Sprint(wantWhole))
+	}
+	across, err := harness.Do(t.Context(), "GET", fmt.Sprintf("%s/api/v1/query?query=queue[2h]&time=%d", strict, began.Unix()+2*3600), nil)
+	harness.Must(t, err)
+	harness.Must(t, lacks(across.Text, "some producers lack samples in that time (old-1)"))
 
 	// The history has a hole, and the last target stopped with its Prometheus.
 	_, reader := startPrometheus(t, t.TempDir(), fmt.Sprintf("remote_read: [{url: %q, read_recent: true}]", c.Push[0]+"/api/v1/read?min_coverage=0"))
