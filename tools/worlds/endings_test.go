@@ -1,6 +1,9 @@
 package worlds
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 // Each of these worlds had a clean answer that lacked a series, or had one too many or too old.
 
@@ -41,9 +44,12 @@ func TestADisputeIsAsLongAsTwoLanesDiffer(t *testing.T) {
 func TestOnlyAGoodScrapeOrEverybodysRemovalShowsASeriesToBeGone(t *testing.T) {
 	wantRight(t,
 		"replica:ef,lag=25 replica:eo,phase=3,lag=25",   // The scrape that fails had no series left to lack.
-		"collector:lr collector:or,phase=7,lag=25",      // The sender that removes the target did not have the turn.
-		"replica:ol,moves=4 replica:ol,phase=3,moves=4", // It has only moved the target.
+		"replica:ol,moves=4 replica:ol,phase=3,moves=4", // The sender has only moved the target.
 	)
+	// The sender that removes the target did not have the turn. The other's backlog comes in each second in which a retry could bring it.
+	for lag := 25; lag <= 31; lag++ {
+		wantRight(t, fmt.Sprintf("collector:lr collector:or,phase=7,lag=%d,hangs=1", lag))
+	}
 }
 
 func TestAFailuresMarkerOverrulesAnothersEnding(t *testing.T) {

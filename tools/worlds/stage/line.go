@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"vouch/internal/wire/batch"
 	"vouch/tools/worlds/world"
@@ -25,10 +26,13 @@ func (l *line) cut() bool {
 
 func (l *line) Send(ctx context.Context, encoded [][]byte) (verdicts []batch.Verdict, err error) {
 	err = errors.New("the cluster is out of reach")
+	s := l.stage
+	if sender := s.Senders[l.sender]; l.cut() && sender.Hangs == 1 {
+		time.Sleep(time.Until(time.UnixMilli(s.millis(s.Begin() + sender.Lag))))
+	}
 	if l.cut() {
 		return nil, err
 	}
-	s := l.stage
 	defer s.noteCrash()
 	for _, e := range encoded {
 		samples := l.samplesIn(e)

@@ -79,6 +79,7 @@ type Sender struct {
 	Moves int // new labels move its turn by this much
 	Joins int // if 1, it does not have the target before its script
 	Lag   int // of all that it sends. A collector is cut off for that long, and an import is made that long after its script
+	Hangs int // if 1, a collector's request hangs while it is cut off. Its backlog then comes as the cut ends, and not at a random retry
 	Stall int // for so long nothing gets through, and then all at once
 	Later int // the stall begins this much after its script
 	Held  int // nothing at all gets through before this time, so that its first requests are backlogs
@@ -132,7 +133,7 @@ var (
 func (s *Sender) settings() map[string]*int {
 	return map[string]*int{
 		"every": &s.Every, "phase": &s.Phase, "then": &s.Then, "keeps": &s.Keeps, "moves": &s.Moves, "joins": &s.Joins,
-		"lag": &s.Lag, "stall": &s.Stall, "later": &s.Later, "held": &s.Held, "uplag": &s.UpLag, "skew": &s.Skew, "slow": &s.Slow,
+		"lag": &s.Lag, "hangs": &s.Hangs, "stall": &s.Stall, "later": &s.Later, "held": &s.Held, "uplag": &s.UpLag, "skew": &s.Skew, "slow": &s.Slow,
 	}
 }
 
