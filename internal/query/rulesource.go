@@ -157,9 +157,10 @@ func (s *ruleSource) run(ctx context.Context, r *rulebook.Rule, g engine.Grid, l
 
 func (s *ruleSource) finish(ctx context.Context, a *attempt, work func(context.Context, *attempt) error) error {
 	err := a.within(ctx, func(ctx context.Context) error { return work(ctx, a) })
+	lacksSteps := a.grid.Start != a.req.Grid.Start || a.grid.Len() != a.req.Grid.Len() // A subquery's grid may end between two.
 	if refused, ok := errors.AsType[*refusal.Error](err); ok && refused.Reason == refusal.CutExpired {
 		return s.outer.expired(rosterview.ErrExpired) // The client may have given no cut, and then only has to retry.
-	} else if err == nil && a.grid != a.req.Grid {
+	} else if err == nil && lacksSteps {
 		return refusal.New(refusal.Stale, "the samples behind a recording rule are complete only up to %s; retry", timeText(a.evidence.Watermark))
 	}
 	return err
