@@ -282,7 +282,8 @@ func (m *mix) droppedOf(all *batch.Samples) (samples int) {
 	names, err := all.SeriesList.Decode()
 	check(m.t, err)
 	for place, name := range names {
-		if first, end := all.Bounds(place); name.Get("__name__") == m.dropped {
+		if name.Get("__name__") == m.dropped {
+			first, end := all.Bounds(place)
 			samples += end - first
 		}
 	}

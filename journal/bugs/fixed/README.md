@@ -771,6 +771,7 @@
 - [An alerting rule on a selector with no name lacks the recorded series that merely keep its label](recording-rules/a-selector-with-no-name-in-a-rule.md)
 - [A stopped copy with external labels withheld a recorded name](recording-rules/a-stopped-copy-with-external-labels-withheld-a-name.md)
 - [A stopped copy withheld a recorded name](recording-rules/a-stopped-copy-withheld-a-recorded-name.md)
+- [A subquery of raw samples beside a recorded name was refused, and its alert never decided](recording-rules/a-subquery-beside-a-recorded-name-stalled.md)
 - [A team shortened another's archive](recording-rules/a-team-shortened-anothers-archive.md)
 - [A team's retention archived another's series](recording-rules/a-teams-retention-archived-anothers.md)
 - [`absent({team="x"})` pages though a recording rule has that label](recording-rules/absent-with-no-name-paged-falsely.md)
