@@ -201,7 +201,7 @@ func TestTheHostsThatAreLeftPageForNoShareOfTheFleet(t *testing.T) {
 func TestTheHostsThatAreLeftPageHoweverManyGroupsAreShort(t *testing.T) {
 	t.Parallel()
 	const failed, all = `sum without (instance) (rate(failed[1m]))`, `sum without (instance) (rate(x[1m]))`
-	const ratio = `avg(` + failed + ` / ` + all + `)`
+	const ratio, worst = `avg(` + failed + ` / ` + all + `)`, `max(` + failed + ` / ` + all + `)`
 	_, told := watchScript(t, 75, func(second int64, say func(string, ...any)) {
 		for i := range 300 {
 			if second%15 == 0 && (second < 0 || i%3 > 0) {
@@ -209,6 +209,28 @@ func TestTheHostsThatAreLeftPageHoweverManyGroupsAreShort(t *testing.T) {
 			}
 		}
 	}, `record: lost, expr: '`+failed+`'`, `record: served, expr: '`+all+`'`, `alert: Recorded, expr: 'avg(lost / served) > 0.35'`,
-		`alert: Two, expr: '`+ratio+` > 0.35'`, `alert: Six, expr: '`+ratio+` + `+ratio+` + `+ratio+` > 1.05'`)
-	wantTold(t, told, "firing Recorded at 60", "firing Two at 60", "firing Six at 60")
+		`alert: Two, expr: '`+ratio+` > 0.35'`, `alert: Six, expr: '`+ratio+` + `+ratio+` + `+ratio+` > 1.05'`,
+		`alert: Worst, expr: 'max(lost / served) > 0.35'`, `alert: Worse, expr: '`+worst+` + `+worst+` + `+worst+` > 1.05'`)
+	wantTold(t, told, "firing Recorded at 60", "firing Two at 60", "firing Six at 60", "firing Worst at 60", "firing Worse at 60")
+}
+
+// Three of a depot's four hosts are cut off, and another depot then fails all its requests. Those are 44% of what is left, and 33% by depots.
+func TestTheHostsThatAreLeftPageForARatioOfTheFleetHoweverItIsSummed(t *testing.T) {
+	t.Parallel()
+	const failed, all = `sum by (depot) (rate(x{job="j",code="500"}[30s]))`, `sum by (depot) (rate(x{job="j"}[30s]))`
+	rules := []string{`record: failed, expr: '` + failed + `'`, `record: all, expr: '` + all + `'`, `record: ratio, expr: 'sum(failed) / sum(all)'`}
+	var want []string
+	for i, ratio := range []string{
+		`sum(rate(x{code="500"}[30s])) / sum(rate(x[30s]))`, `sum(` + failed + `) / sum(` + all + `)`, `sum(failed) / sum(all)`, `ratio`, `avg(failed) / avg(all)`,
+		`sum(failed{depot=~"d.*"}) / sum(all{depot=~"d.*"})`, `sum(failed and on (depot) all) / sum without (depot) (all)`,
+	} {
+		rules, want = append(rules, fmt.Sprintf(`alert: R%d, expr: '%s > 0.4'`, i, ratio)), append(want, fmt.Sprintf("firing R%d at 45", i))
+	}
+	_, told := watchScript(t, 75, depots(func(i int, second int64) (served, failed int64, comes bool) {
+		if i%3 == 1 {
+			failed = 10 * max(0, second)
+		}
+		return 10 * (second + 1000), failed, second < 0 || i%3 > 0 || i == 0
+	}), rules...)
+	wantTold(t, told, want...)
 }

@@ -83,7 +83,10 @@ func (a *assumption) Lens() recording.Lens {
 func (a *assumption) AwaitsDown() bool { return a.awaitsSince != 0 }
 
 func (a *assumption) Scaled(expr parser.Expr) parser.Expr {
-	return overlay.Scaled(a.reading, expr, a.producerLabel(), a.turnout, a.outer != nil || a.Query().Rules() != nil)
+	if a.outer == nil && a.turnout != nil { // The rules behind the query go by what it compares.
+		a.turnout = a.turnout.For(expr, a.Query().Rules(), a.producerLabel())
+	}
+	return overlay.Scaled(a.reading, expr, a.Query().Rules(), a.producerLabel(), a.turnout)
 }
 
 // A marked is a query's expression as readings evaluate it.

@@ -10,6 +10,7 @@ import (
 	"vouch/internal/promql/function"
 	"vouch/internal/promql/plan"
 	"vouch/internal/query/reading"
+	"vouch/internal/query/recording/rulebook"
 )
 
 // many is a power of two, which changes no quotient of totals, even in its last bit.
@@ -20,17 +21,17 @@ const many = 1 << 20
 // For Survivors, each producer is counted many times. A mean, a ratio, a quantile or an extreme stays as it is, and
 // a total is no longer too low merely because some of its hosts are left out. Fuller and Emptied do the like with time.
 //
-// The turnout, which may be nil, is for Survivors. inParts says that the expression reads a recording rule or is one's, and so may lack some of the totals that are compared.
-func Scaled(r reading.Reading, expr parser.Expr, producerLabel string, turnout *Turnout, inParts bool) parser.Expr {
+// The turnout, which may be nil, is for Survivors, and comes from [Turnout.For]. The rules are those that the expression reads, or nil.
+func Scaled(r reading.Reading, expr parser.Expr, rules *rulebook.Query, producerLabel string, turnout *Turnout) parser.Expr {
 	switch r.Kind {
 	case reading.Survivors:
 		room := 0
-		if turnout != nil && (inParts || turnout.comparesHosts(expr, producerLabel)) {
+		if turnout != nil {
 			room = roomForFactors
 		}
 		for ; ; room /= 2 { // Until it can be parsed.
 			scaled := replace(expr, func(e parser.Node) bool { return addsUpProducers(e, producerLabel) }, func(total parser.Expr) parser.Expr {
-				return times(turnout.madeUp(total.(*parser.AggregateExpr), producerLabel, room), many)
+				return times(turnout.madeUp(total.(*parser.AggregateExpr), rules, producerLabel, room), many)
 			})
 			if room == 0 || isParsable(scaled) {
 				return scaled

@@ -24,6 +24,7 @@ import (
 // A Turnout has a query's producers, and says which of them are no survivors at a step. It is safe for concurrent use.
 type Turnout struct {
 	count func() headcount
+	apart []string // the labels by which the query sets totals against each other; see For
 }
 
 type headcount struct {
@@ -33,7 +34,7 @@ type headcount struct {
 
 // NewTurnout counts nobody until it is asked.
 func NewTurnout(lists []*rosterview.ProducerList, at int64, producerLabel string) *Turnout {
-	return &Turnout{sync.OnceValue(func() (c headcount) {
+	return &Turnout{count: sync.OnceValue(func() (c headcount) {
 		for _, list := range lists {
 			c.add(list, at)
 		}
@@ -80,19 +81,7 @@ func (c *headcount) slicingOf(total *parser.AggregateExpr, producerLabel string)
 			s.by = append(s.by, name)
 		}
 	}
-	var selectors [][]*labels.Matcher
-	var find func(*parser.Expr)
-	find = func(e *parser.Expr) {
-		if selector, ok := (*e).(*parser.VectorSelector); ok {
-			selectors = append(selectors, selector.LabelMatchers)
-		} else if m, ok := (*e).(*parser.MatrixSelector); ok {
-			find(&m.VectorSelector)
-		} else if perProducer(*e, producerLabel) {
-			engine.EachChild(*e, find)
-		}
-	}
-	find(&total.Expr)
-	for _, m := range slices.Concat(selectors[:min(1, len(selectors))]...) {
+	for _, m := range firstSelector(total.Expr, producerLabel) {
 		if slices.Contains(c.names, m.Name) {
 			s.matchers = append(s.matchers, m)
 		}
@@ -100,35 +89,26 @@ func (c *headcount) slicingOf(total *parser.AggregateExpr, producerLabel string)
 	return s
 }
 
-func (s slicing) equals(o slicing) bool {
-	return slices.Equal(s.by, o.by) && slices.EqualFunc(s.matchers, o.matchers, func(a, b *labels.Matcher) bool { return a.String() == b.String() })
+// firstSelector returns the matchers of the first whose series an expression has by producer.
+func firstSelector(expr parser.Expr, producerLabel string) (matchers []*labels.Matcher) {
+	var find func(*parser.Expr)
+	find = func(e *parser.Expr) {
+		if matchers != nil {
+			return
+		} else if selector, ok := (*e).(*parser.VectorSelector); ok {
+			matchers = selector.LabelMatchers
+		} else if m, ok := (*e).(*parser.MatrixSelector); ok {
+			find(&m.VectorSelector)
+		} else if perProducer(*e, producerLabel) {
+			engine.EachChild(*e, find)
+		}
+	}
+	find(&expr)
+	return matchers
 }
 
-// comparesHosts is false if an expression surely sets no total against one of other hosts.
-func (turnout *Turnout) comparesHosts(expr parser.Expr, producerLabel string) (does bool) {
-	c := turnout.count()
-	mixesGroups := func(n parser.Node) bool {
-		switch n := n.(type) {
-		case *parser.AggregateExpr:
-			return true
-		case *parser.Call:
-			return n.Type() == parser.ValueTypeScalar || slices.Contains([]string{"label_replace", "label_join"}, n.Func.Name)
-		case *parser.BinaryExpr:
-			return n.VectorMatching != nil && (n.VectorMatching.On || len(n.VectorMatching.MatchingLabels) > 0)
-		}
-		return false
-	}
-	var first *slicing
-	parser.Inspect(expr, func(n parser.Node, path []parser.Node) error {
-		if addsUpProducers(n, producerLabel) {
-			s := c.slicingOf(n.(*parser.AggregateExpr), producerLabel)
-			first = cmp.Or(first, &s)
-			isMixed := len(s.by) > 0 && slices.ContainsFunc(path, mixesGroups)
-			does = does || isMixed || !s.equals(*first)
-		}
-		return nil
-	})
-	return does
+func (s slicing) equals(o slicing) bool {
+	return slices.Equal(s.by, o.by) && slices.EqualFunc(s.matchers, o.matchers, func(a, b *labels.Matcher) bool { return a.String() == b.String() })
 }
 
 // A shortGroup is one that has some survivors, and had more hosts.
@@ -173,12 +153,13 @@ const roomForFactors = 250
 
 // madeUp returns an expression for a total as it would be with all the hosts that it had, in as many groups as there is room for.
 // With no room, the turnout may be nil.
-func (turnout *Turnout) madeUp(total *parser.AggregateExpr, producerLabel string, room int) parser.Expr {
-	if room == 0 {
+func (turnout *Turnout) madeUp(total *parser.AggregateExpr, rules *rulebook.Query, producerLabel string, room int) parser.Expr {
+	if room == 0 || readsTotals(total.Expr, rules, producerLabel) {
 		return total
 	}
 	c := turnout.count()
 	s := c.slicingOf(total, producerLabel)
+	s.by = slices.DeleteFunc(s.by, func(name string) bool { return !slices.Contains(turnout.apart, name) })
 	groups := c.shortGroups(s)
 	groups = groups[:min(len(groups), room/(len(s.by)+3))]
 	if len(groups) == 0 {
