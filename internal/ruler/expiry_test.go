@@ -134,3 +134,19 @@ func TestAnAlertsWindowLacksNoExpiredStep(t *testing.T) {
 		t.Errorf("of a window that has all its steps, %v is unknown", a.Unknown)
 	}
 }
+
+// The retention is four hours, and the steps of its first ten minutes have lost samples.
+func TestAMeanOverTheWholeRetentionIsDecidedAfterAnExpiry(t *testing.T) {
+	t.Parallel()
+	d := newDeskOfSteadyOrders(t, `record: r, expr: 'sum(increase(orders_total[10m]))'`)
+	d.expireBefore(epoch + 178*archiveMinute)
+	for expr, isKnown := range map[string]bool{
+		`avg_over_time(r[4h])`: true, `r > 0 and avg_over_time(r[4h:1m]) > 0`: true, `r and sum_over_time(r[4h]) / count_over_time(r[4h])`: true,
+		`sum_over_time(r[4h])`: false, `sum_over_time(r[4h]) / 240`: false, `sum_over_time(r[4h]) / sum_over_time(r[1h])`: false,
+		`sum_over_time(r[4h]) / sum(increase(orders_total[4h]))`: false, `avg_over_time(r[100m] offset 135m)`: false,
+	} {
+		if a := must(whatiftest.Ask(t, d.whatIf, reading.Gone, expr, querytest.At(d.Now()))); (len(a.Unknown) == 0) != isKnown {
+			t.Errorf("an alert reads %s as %v, of which %v is unknown", expr, a.Value, a.Unknown)
+		}
+	}
+}

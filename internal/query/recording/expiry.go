@@ -1,9 +1,15 @@
 package recording
 
 import (
+	"slices"
+
+	"github.com/prometheus/prometheus/promql/parser"
+
 	"vouch/internal/promql/engine"
+	"vouch/internal/promql/function"
 	"vouch/internal/promql/partial"
 	"vouch/internal/query/coverage"
+	"vouch/internal/query/reading"
 	"vouch/internal/query/recording/rulebook"
 	"vouch/internal/query/recording/tile"
 )
@@ -83,8 +89,9 @@ func (v *View) leaveOutExpired(rd *read, p *part) {
 	}
 	p.expired, p.evaluated = within(tile.Span{From: -tile.Forever, To: shownFrom - 1}), within(tile.Span{From: shownFrom, To: tile.Forever})
 
+	makesDo := v.lens.Reading.Kind != reading.None && v.spansRetention(rd, r) && !slices.ContainsFunc(rd.Path, function.GrowsWithWindow.In)
 	back := v.grid.Start - (p.wanted.At.Start - p.wanted.Width + 1)
-	if clipped := (tile.Span{From: max(s.Horizon+back, v.grid.Start), To: min(oldest.To+back, v.grid.End)}); leavesOut && !clipped.Empty() {
+	if clipped := (tile.Span{From: max(s.Horizon+back, v.grid.Start), To: min(oldest.To+back, v.grid.End)}); leavesOut && !makesDo && !clipped.Empty() {
 		p.clipped = &clipped
 	}
 
@@ -101,16 +108,45 @@ func (v *View) leaveOutExpired(rd *read, p *part) {
 }
 
 // Clipped returns the query's steps at which a window lacks some steps of a rule that a Prometheus with the same retention would have.
-// However few those are, no alert may be decided on the rest. The view may be nil.
+// However few those are, no alert may be decided on the rest, but see spansRetention. The view may be nil.
 func (v *View) Clipped() (steps []coverage.Withheld) {
 	if v != nil && v.lens.MinCoverage > 0 {
 		for rd, p := range v.parts {
-			if p.clipped != nil && !engine.TakesAnyName(rd.Use.Matchers) {
+			if p.clipped == nil || engine.TakesAnyName(rd.Use.Matchers) {
+				continue
+			}
+			cancelsOut := func(n parser.Node) bool { return v.cancelsOut(n, *p.clipped) }
+			if !v.spansRetention(rd, p.rule) || !slices.ContainsFunc(rd.Path, cancelsOut) {
 				steps = append(steps, coverage.Withheld{From: p.clipped.From, To: p.clipped.To})
 			}
 		}
 	}
 	return steps
+}
+
+// spansRetention reports whether a window is about as long as the time for which a rule has whole steps. An alert reads that like a longer one,
+// unless it takes a total that would shrink. Otherwise an error budget would be unknown after each expiry.
+func (v *View) spansRetention(rd *read, r *rulebook.Rule) bool {
+	oldest, _ := v.session.oldestSteps(r)
+	whole := v.session.Taken - oldest.To
+	return rd.Use.Lag.Far-rd.Use.Lag.Near >= whole-whole/10
+}
+
+// cancelsOut reports whether a node is a quotient of totals that are all clipped alike.
+func (v *View) cancelsOut(n parser.Node, clipped tile.Span) bool {
+	quotient, ok := n.(*parser.BinaryExpr)
+	if !ok || quotient.Op != parser.DIV {
+		return false
+	}
+	alike := map[*read]bool{}
+	for rd, p := range v.parts {
+		at := slices.Index(rd.Path, n)
+		if at >= 0 && p.clipped != nil && *p.clipped == clipped && slices.ContainsFunc(rd.Path[at:], function.GrowsWithWindow.In) {
+			alike[rd] = true
+		}
+	}
+	above, below := len(parser.ExtractSelectors(quotient.LHS)), len(parser.ExtractSelectors(quotient.RHS))
+	return above > 0 && below > 0 && len(alike) == above+below
 }
 
 // addShort withholds some steps that have lost samples, in every reading.

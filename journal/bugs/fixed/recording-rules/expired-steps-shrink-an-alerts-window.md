@@ -10,6 +10,10 @@ With `min_coverage=0`, such a window also lacked the samples that were left of a
 **Fix.** Where a window begins within the retention, a Prometheus has all its steps. So if it lacks any, the answer warns and an alert is unknown, unless its total is too high already. With `min_coverage=0` no step is left out.
 A window that begins before the retention's end makes do as before.
 
-**Cost.** If a window is just as long as the retention, its alerts can be unknown after each expiry, for up to the rule's own window.
+**Cost.** If a window is just as long as the retention, alerts on its total can be unknown after each expiry, for up to the rule's own window.
 
 **Test.** `TestAnAlertsWindowLacksNoExpiredStep` in `internal/ruler`.
+
+**A bug of the fix.** An independent test of the fix found that an alert on `avg_over_time` of a recorded ratio, over just the retention, paged late after each expiry.
+An alert now reads a window that is within a tenth of all the whole steps like one that is longer than the retention, if it takes no total, or divides totals that lack the same steps.
+`TestAMeanOverTheWholeRetentionIsDecidedAfterAnExpiry` shows that, and that a total stays unknown.
