@@ -42,7 +42,7 @@ func (a *attempt) judgeValues(ctx context.Context) (err error) {
 		if a.req.Source != certificate.Summary { // A plan may have the members, but not for just those producers.
 			expr = only(producers, expr, a.cfg.ProducerLabel)
 		}
-		return a.askAtCut(ctx, expr, g)
+		return a.askAtCut(ctx, expr, g, 0)
 	})
 	if refused, ok := errors.AsType[*refusal.Error](err); ok && refused.Reason == refusal.Unplanned {
 		return refusal.New(refusal.Unplanned, "producers are missing, and only raw samples show which counts of count_values they belong to; use source=auto, or min_coverage=0")
@@ -51,13 +51,13 @@ func (a *attempt) judgeValues(ctx context.Context) (err error) {
 }
 
 // askAtCut evaluates another expression as of the attempt's cut, with nothing withheld.
-func (a *attempt) askAtCut(ctx context.Context, expr parser.Expr, g engine.Grid) (promql.Matrix, error) {
+func (a *attempt) askAtCut(ctx context.Context, expr parser.Expr, g engine.Grid, maxError float64) (promql.Matrix, error) {
 	req := Request{Expr: engine.Print(expr), Grid: g, Options: a.req.Options, Quiet: true}
 	at := a.cut
 	at.Ceiling = a.evidence.Watermark
 	req.Cut = at.String()
 	req.MinCoverage = 0
-	req.MaxError = 0
+	req.MaxError = maxError
 	req.Limit = 0
 	answer, err := a.Engine.answer(ctx, req)
 	if answer.Certificate.Refused == refusal.CutExpired { // The client may have given no cut, and then only has to retry.

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"vouch/internal/certificate"
 	"vouch/internal/promql/engine"
 	"vouch/internal/query/coverage"
 	"vouch/internal/sched/meter"
@@ -25,8 +26,10 @@ func (a *attempt) findPicks(ctx context.Context) (err error) {
 		return nil
 	}
 	p := coverage.Picker{ProducerLabel: a.cfg.ProducerLabel, Evaluate: func(part parser.Expr, g engine.Grid) (promql.Matrix, bool, error) {
-		m, err := a.evaluatePart(ctx, part, g)
-		if refused, ok := errors.AsType[*refusal.Error](err); (ok && refused.Reason == refusal.Unplanned) || err == errInCycle {
+		m, err := a.evaluatePart(ctx, part, g, a.errorOfMembers())
+		refused, ok := errors.AsType[*refusal.Error](err)
+		needsRaw := ok && (refused.Reason == refusal.Unplanned || refused.Reason == refusal.Accuracy)
+		if needsRaw || err == errInCycle {
 			return nil, false, nil
 		} else if err != nil {
 			return nil, false, err
@@ -53,4 +56,13 @@ func (a *attempt) findPicks(ctx context.Context) (err error) {
 	}
 	a.picks.withheld, a.picks.blank, err = p.Withhold(expr, a.grid)
 	return err
+}
+
+// errorOfMembers returns the error that the members of a pick may have. An answer from a sketch picks among that sketch's values.
+func (a *attempt) errorOfMembers() float64 {
+	fromSummaries := a.evidence.Source == certificate.Summary && a.query.rules == nil && a.variant != nil
+	if fromSummaries && a.variant.Sketchable != 0 && !a.variant.Query.Variant.Exact {
+		return a.req.MaxError
+	}
+	return 0
 }

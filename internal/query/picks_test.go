@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"vouch/internal/certificate"
+	"vouch/internal/promql/plan"
+	"vouch/internal/query"
 	"vouch/internal/query/querytest"
 )
 
@@ -66,6 +69,42 @@ func TestNoRankingShowsAGroupThatIsWithheldByItself(t *testing.T) {
 		}
 		if !slices.Equal(got, want) {
 			t.Errorf("%s gives %v, and not %v", form, got, want)
+		}
+	}
+}
+
+// Twenty depots have ten hosts each. Two hosts of the one with the lowest values are dark.
+func TestAPickAmongSketchesNeedsNoRawSamples(t *testing.T) {
+	const depots = `quantile by (depot) (0.9, load)`
+	r := querytest.New(t, 1, epoch)
+	var queries []plan.Query
+	for _, pick := range []string{`max(`, `min(`} {
+		queries = append(queries, plan.Query{Expr: pick + depots + `)`, Step: plan.BaseStep, Range: plan.BaseStep})
+	}
+	r.Declare(queries...)
+	for round := range 12 {
+		var text strings.Builder
+		for h := 2 * (round / 6); h < 200; h++ {
+			fmt.Fprintf(&text, "load{instance='h%d',depot='d%d'} %d\n", h, h/10, 100+h)
+		}
+		r.Advance(15 * time.Second)
+		r.Push(querytest.Series(t, r.Now(), 0, text.String())...)
+	}
+	r.Answered = func(req *query.Request, a *query.Answer) {
+		if a.Certificate.Source == certificate.Exact {
+			t.Errorf("%s was evaluated from raw samples", req.Expr)
+		}
+	}
+	for _, source := range []certificate.Source{certificate.Summary, certificate.Auto} {
+		for _, q := range queries {
+			a, err := r.Ask(q.Expr, querytest.At(r.Now()), querytest.From(source))
+			if c := a.Certificate; strings.HasPrefix(q.Expr, "min") {
+				if c.Refused != "incomplete" {
+					t.Errorf("%s from %s is %v: %v", q.Expr, source, a.Value, err)
+				}
+			} else if err != nil || c.Source != certificate.Summary || c.Producers.AbsentCount != 2 || len(querytest.Flatten(a.Value)) != 1 {
+				t.Errorf("%s from %s is %v: %v, %+v", q.Expr, source, a.Value, err, c)
+			}
 		}
 	}
 }

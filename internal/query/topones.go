@@ -38,7 +38,7 @@ func (a *attempt) findTopOnes(ctx context.Context) error {
 		return err
 	}
 	a.topOnes, err = coverage.FindTopOnes(expr, a.grid, func(k parser.Expr, g engine.Grid) (promql.Matrix, error) {
-		m, err := a.evaluatePart(ctx, k, g)
+		m, err := a.evaluatePart(ctx, k, g, 0)
 		if err == errInCycle {
 			return coverage.AlwaysOne(g), nil
 		}
@@ -50,15 +50,15 @@ func (a *attempt) findTopOnes(ctx context.Context) error {
 var errInCycle = errors.New("its steps can be read only while their cycle is evaluated")
 
 // evaluatePart returns the values of a part of the query, with no result withheld. Its windows lack the same steps of rules as the answer's.
-func (a *attempt) evaluatePart(ctx context.Context, e parser.Expr, g engine.Grid) (promql.Matrix, error) {
+func (a *attempt) evaluatePart(ctx context.Context, e parser.Expr, g engine.Grid, maxError float64) (promql.Matrix, error) {
 	if a.query.rules == nil {
-		return a.askAtCut(ctx, e, g)
+		return a.askAtCut(ctx, e, g, maxError)
 	}
 	part := a.query.rules.Part(e)
 	if slices.ContainsFunc(slices.Collect(part.Rules), a.reader.InCycleWith) {
 		return nil, errInCycle
 	} else if !part.ReadsRules() {
-		return a.askAtCut(ctx, e, g)
+		return a.askAtCut(ctx, e, g, maxError)
 	}
 	q, err := a.bindRules(new(atomic.Pointer[Prepared]), part, a.purse())
 	if err != nil {
