@@ -313,6 +313,7 @@
 - [The hole that a new label leaves was never named](completeness/a-new-labels-hole-was-never-named.md)
 - [A target that moves can be clean and absent for a moment if its next sender fails just then](completeness/a-next-sender-that-fails-leaves-a-short-hole.md)
 - [Targets that a reload removed never ended if a pattern of their job matched no file](completeness/a-pattern-with-no-file-kept-removed-targets.md)
+- [Two dark hosts refused a declared `max` of quantiles](completeness/a-pick-among-sketches-was-refused.md)
 - [A pod that leaves discovery for over an interval and comes back failing is clean and absent](completeness/a-pod-that-comes-back-failing.md)
 - [An OTLP program with a gauge `up` of 0 was withheld](completeness/a-programs-own-up-withheld-it.md)
 - [A Prometheus that scraped at just the times of a collector was not seen as a scraper](completeness/a-prometheus-on-a-collectors-schedule.md)
