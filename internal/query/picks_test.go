@@ -98,7 +98,8 @@ func TestAPickAmongSketchesNeedsNoRawSamples(t *testing.T) {
 	for _, source := range []certificate.Source{certificate.Summary, certificate.Auto} {
 		for _, q := range queries {
 			a, err := r.Ask(q.Expr, querytest.At(r.Now()), querytest.From(source))
-			if c := a.Certificate; strings.HasPrefix(q.Expr, "min") {
+			c := a.Certificate
+			if strings.HasPrefix(q.Expr, "min") {
 				if c.Refused != "incomplete" {
 					t.Errorf("%s from %s is %v: %v", q.Expr, source, a.Value, err)
 				}

@@ -141,7 +141,8 @@ func (v *View) cancelsOut(n parser.Node, clipped tile.Span) bool {
 	alike := map[*read]bool{}
 	for rd, p := range v.parts {
 		at := slices.Index(rd.Path, n)
-		if at >= 0 && p.clipped != nil && *p.clipped == clipped && slices.ContainsFunc(rd.Path[at:], function.GrowsWithWindow.In) {
+		isAlike := p.clipped != nil && *p.clipped == clipped
+		if at >= 0 && isAlike && slices.ContainsFunc(rd.Path[at:], function.GrowsWithWindow.In) {
 			alike[rd] = true
 		}
 	}

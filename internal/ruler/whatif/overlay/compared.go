@@ -113,11 +113,13 @@ func readsTotals(e parser.Expr, q *rulebook.Query, producerLabel string) bool {
 // queriesBehind returns those of the rules that a selector of q reads, but for cycles. q may be nil.
 func queriesBehind(matchers []*labels.Matcher, q *rulebook.Query) (all []*rulebook.Query) {
 	place, isUse := rulebook.PlaceOf(matchers)
-	if q == nil || !isUse || place < 0 || place >= len(q.Uses) || q.Uses[place] == nil {
+	isKnown := q != nil && 0 <= place && place < len(q.Uses)
+	if !isUse || !isKnown || q.Uses[place] == nil {
 		return nil
 	}
 	for _, r := range q.Uses[place].Rules {
-		if r.Query != nil && !r.Sent && !r.Ended() && !r.ReadsItself() {
+		isEvaluated := r.Query != nil && !r.Sent && !r.Ended()
+		if isEvaluated && !r.ReadsItself() {
 			all = append(all, r.Query)
 		}
 	}
