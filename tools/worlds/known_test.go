@@ -7,6 +7,7 @@ import (
 
 	"vouch/tools/testkit"
 	"vouch/tools/worlds/check"
+	"vouch/tools/worlds/world"
 )
 
 // knownWorlds are those that the tests play, and that fail because of a known issue: by its name, with the kinds of failure that they have.
@@ -22,6 +23,15 @@ var knownWorlds = map[string]map[string][]check.Kind{
 		"replica:dpfddd,stall=25 replica:oooooo,phase=7,lag=25 wide=2 pause=3 cycle=15":     {check.NamedWhole},
 		"replica:fffo,uplag=4 replica:oooo,phase=7,lag=25 dated=1 wide=3 counter=1 count=1": {check.NamedWhole},
 		"replica:uuoo,uplag=4 replica:oooo,phase=3,lag=25 dated=1 wide=3 counter=1 count=1": {check.NamedWhole},
+	},
+	"an-import-under-other-labels-counts-twice": {
+		"import:lfo,lag=0 collector:dll,phase=7":         {check.Mixed},
+		"import:dlo,lag=0 collector:odo,phase=7,every=5": {check.Mixed},
+		"import:loo,lag=0 collector:rdo,phase=3":         {check.Mixed},
+		"import:lof,lag=0 pusher:dol,phase=3":            {check.Mixed},
+	},
+	"a-troubled-pair-takes-the-watermark-back": {
+		"replica:lro,every=60,lag=25 replica:dro,every=60,phase=31,lag=25 wide=2 count=1 spread=5": {check.Held},
 	},
 	"a-leaders-marker-outlasts-a-backlog": {
 		"replica:of replica:oo,lag=25,phase=7 noup=1": {check.NamedWhole},
@@ -51,5 +61,14 @@ func TestTheWorldsOfKnownIssues(t *testing.T) {
 			}
 		}
 		testkit.KnownIssue(t, entry, symptom)
+	}
+}
+
+// The oracle excuses this change in other worlds, since one sender makes it by itself.
+func TestARemovalChangesNoCleanAnswer(t *testing.T) {
+	for _, name := range []string{"collector:or,phase=7", "collector:lr collector:or,phase=7,lag=25,hangs=1"} {
+		_, record, _ := judge(t, name)
+		changes := slices.ContainsFunc(record.Live, func(a world.Answer) bool { return a.Caveat == "" && len(a.Samples) > len(a.Finally) })
+		testkit.KnownIssue(t, "a-removed-target-leaves-clean-answers-afterwards", testkit.SymptomIf(changes, "%s: a clean answer has lost a series", name))
 	}
 }
