@@ -80,3 +80,12 @@ func TestNoDatedSampleIsHiddenWhereAnImportEnds(t *testing.T) {
 		testkit.KnownIssue(t, entry, testkit.SymptomIf(hides && strings.Contains(answer, "clean"), "%s", answer))
 	})
 }
+
+// The pushes of two scrapes are lost, and with them a new result's second and third samples.
+func TestALossAfterAResultsFirstSampleIsNamed(t *testing.T) {
+	const scrapes = "push 2..52/5,67..130/5 by=b : up samples=1 x"
+	got := tell(t, scrapes, "push 53,68..130/5 by=b : total", "ask 130 at=75 : total[25s]")
+	t.Log(tell(t, scrapes, "push 53,68..130/5 by=b : a:total", "ask 130 at=75 : a:total[25s]"))
+	t.Log(tell(t, scrapes, "push 43,48,53,68..130/5 by=b : total", "ask 130 at=75 : total[25s]"))
+	testkit.KnownIssue(t, "a-young-results-loss-is-clean", testkit.SymptomIf(strings.Contains(got, "clean"), "%s", got))
+}
