@@ -85,7 +85,8 @@ func TestNoDatedSampleIsHiddenWhereAnImportEnds(t *testing.T) {
 func TestALossAfterAResultsFirstSampleIsNamed(t *testing.T) {
 	const scrapes = "push 2..52/5,67..130/5 by=b : up samples=1 x"
 	got := tell(t, scrapes, "push 53,68..130/5 by=b : total", "ask 130 at=75 : total[25s]")
-	t.Log(tell(t, scrapes, "push 53,68..130/5 by=b : a:total", "ask 130 at=75 : a:total[25s]"))
-	t.Log(tell(t, scrapes, "push 43,48,53,68..130/5 by=b : total", "ask 130 at=75 : total[25s]"))
+	if withColon := tell(t, scrapes, "push 53,68..130/5 by=b : a:total", "ask 130 at=75 : a:total[25s]"); !strings.Contains(withColon, "gap") {
+		t.Errorf("a name with a colon has %s", withColon)
+	}
 	testkit.KnownIssue(t, "a-young-results-loss-is-clean", testkit.SymptomIf(strings.Contains(got, "clean"), "%s", got))
 }

@@ -6,4 +6,4 @@
 
 **Cause.** A sample goes straight into the published series only in its lane's term. A batch that reaches to within 15 minutes of a rival's term gets none, so all of it is hidden first and then copied.
 
-**Test.** None.
+**Test.** None has been written. Answers are right, so one would have to count what is stored.

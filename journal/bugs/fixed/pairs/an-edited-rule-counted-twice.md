@@ -13,6 +13,6 @@ Making them one target was rejected on paper: a result that loses its `job` stan
 
 **Cost.** A verdict asks each target of results which lanes have it.
 
-**What is left.** A `job` whose value is changed looks like two jobs, each seen by one replica.
+**What is left.** A `job` [whose value is changed](../../open/a-rule-whose-job-changes-counts-twice.md) looks like two jobs, each seen by one replica.
 
 **Test.** `pairs/edited_rules.txt` of `TestScripts` in `internal/roster`.
