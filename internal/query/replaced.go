@@ -18,6 +18,9 @@ import (
 
 // A Prometheus that stops leaves its copies of recorded names, and its ALERTS, with no stale markers. A read that would have left those out does not miss them.
 
+// alertStates are the names under which a Prometheus sends the state of its alerts.
+var alertStates = []string{ownseries.Alerts, "ALERTS_FOR_STATE"}
+
 // A stoppedCopy is a series under a recorded name that is missing at some times.
 type stoppedCopy struct {
 	series   labels.Labels
@@ -58,7 +61,7 @@ func (j *replacedJudge) excuser(a *attempt) func(rosterview.Absentee, rosterview
 		visit := func(series labels.Labels) {
 			some = true
 			if name := series.Get(model.MetricNameLabel); !recorded[name] {
-				all = all && name == ownseries.Alerts && alerts.Has(series)
+				all = all && slices.Contains(alertStates, name) && alerts.Has(series)
 			} else if all {
 				j.note(stoppedCopy{series, times, a.entryFor(p)}, m.Of.From-engine.Lookback.Milliseconds())
 			}

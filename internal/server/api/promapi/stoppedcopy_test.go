@@ -18,7 +18,8 @@ import (
 
 // A Prometheus has sent the results of its rules, and has then stopped with no stale markers. The hosts' samples go on.
 func TestAReadDoesNotMissWhatTheClustersOwnSeriesReplace(t *testing.T) {
-	const copies = "same{instance='%[1]s',site='north'} 2\nmarked{instance='%[1]s',site='north'} 1\nALERTS{alertname='Busy',instance='%[1]s',site='north'} 1\n"
+	const copies = "same{instance='%[1]s',site='north'} 2\nmarked{instance='%[1]s',site='north'} 1\nALERTS{alertname='Busy',instance='%[1]s',site='north'} 1\n" +
+		"ALERTS_FOR_STATE{alertname='Busy',instance='%[1]s',site='north'} 1\n"
 	for stopped, refused := range map[string]string{
 		"":                                   "",
 		"other{instance='a',site='north'} 1": `{instance="a"}`,
