@@ -181,7 +181,7 @@ func TestTheHostsThatAreLeftPageForNoShareOfTheFleet(t *testing.T) {
 		rules := []string{`record: traffic, expr: 'sum by (depot) (rate(x[1m]))'`, `record: all, expr: 'sum(rate(x[1m]))'`}
 		for _, expr := range []string{
 			`min(X) / avg(X) < 0.55`, `bottomk(1, X) < 0.55 * scalar(avg(X))`, `X / scalar(sum(rate(x[1m]))) < 0.185`, `X / on () group_left all < 0.185`,
-			`max(X) / min(X) > 2.2`, `sum(rate(x{depot="d0"}[1m])) / sum(rate(x{depot="d1"}[1m])) < 0.45`,
+			`max(X) / min(X) > 2.2`, `sum(bottomk(1, X)) / sum(X) < 0.185`, `sum(rate(x{depot="d0"}[1m])) / sum(rate(x{depot="d1"}[1m])) < 0.45`,
 		} {
 			rules = append(rules, fmt.Sprintf(`alert: Quiet%d, expr: '%s'`, len(rules), strings.ReplaceAll(expr, "X", traffic)))
 		}
@@ -223,6 +223,7 @@ func TestTheHostsThatAreLeftPageForARatioOfTheFleetHoweverItIsSummed(t *testing.
 	for i, ratio := range []string{
 		`sum(rate(x{code="500"}[30s])) / sum(rate(x[30s]))`, `sum(` + failed + `) / sum(` + all + `)`, `sum(failed) / sum(all)`, `ratio`, `avg(failed) / avg(all)`,
 		`sum(failed{depot=~"d.*"}) / sum(all{depot=~"d.*"})`, `sum(failed and on (depot) all) / sum without (depot) (all)`,
+		`max(all) > 1 and sum(failed) / sum(all)`, `max(all) > 1 and ratio`,
 	} {
 		rules, want = append(rules, fmt.Sprintf(`alert: R%d, expr: '%s > 0.4'`, i, ratio)), append(want, fmt.Sprintf("firing R%d at 45", i))
 	}

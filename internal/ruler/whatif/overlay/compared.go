@@ -19,12 +19,12 @@ const mostRulesCompared = 256
 
 // For returns the turnout for a query and the rules behind it, or nil if those surely set no total against one of other hosts.
 func (turnout *Turnout) For(expr parser.Expr, rules *rulebook.Query, producerLabel string) *Turnout {
-	c := comparison{headcount: turnout.count(), producerLabel: producerLabel}
+	c := comparison{headcount: turnout.count(), producerLabel: producerLabel, summed: map[parser.Expr][]string{}}
 	c.visit(expr, rules, nil)
 	if c.rules > mostRulesCompared {
 		return &Turnout{turnout.count, c.names}
 	} else if c.compares {
-		return &Turnout{turnout.count, c.apart}
+		return &Turnout{turnout.count, slices.DeleteFunc(c.apart, c.isSummedOnBothSides)}
 	}
 	return nil
 }
@@ -37,6 +37,16 @@ type comparison struct {
 	first         *slicing
 	compares      bool
 	apart         []string
+	operations    []*parser.BinaryExpr     // that have a total beneath them, but for those of sets
+	summed        map[parser.Expr][]string // by operand, the labels whose groups it has only added up
+}
+
+// isSummedOnBothSides reports whether the query has something like a ratio of the fleet, summed over a label. If it also compares that label's groups,
+// one rule's totals may serve both. They are then left as they are, since a lost page is worse than a false one.
+func (c *comparison) isSummedOnBothSides(name string) bool {
+	return slices.ContainsFunc(c.operations, func(b *parser.BinaryExpr) bool {
+		return slices.Contains(c.summed[b.LHS], name) && slices.Contains(c.summed[b.RHS], name)
+	})
 }
 
 // visit takes the nodes above e, among which are the selectors that lead to its rule.
@@ -59,17 +69,28 @@ func (c *comparison) visit(e parser.Expr, q *rulebook.Query, above []parser.Expr
 
 // follow takes a total's groups up to the query's results.
 func (c *comparison) follow(s slicing, above []parser.Expr) {
+	unmixed := slices.Clone(s.by)
 	for _, n := range slices.Backward(above) {
 		if selector, ok := n.(*parser.VectorSelector); ok {
 			for _, m := range selector.LabelMatchers {
 				if slices.Contains(s.by, m.Name) {
 					s.matchers, c.apart = append(s.matchers, m), append(c.apart, m.Name)
+					unmixed = slices.DeleteFunc(unmixed, func(name string) bool { return name == m.Name })
 				}
 			}
 		} else if sum, ok := n.(*parser.AggregateExpr); ok && (sum.Op == parser.SUM || sum.Op == parser.AVG) {
 			s.by = slices.DeleteFunc(s.by, func(name string) bool { return slices.Contains(sum.Grouping, name) == sum.Without })
 		} else if len(s.by) > 0 && mixesGroups(n, s.by) {
 			c.compares, c.apart = true, append(c.apart, s.by...)
+			unmixed = slices.DeleteFunc(unmixed, func(name string) bool { return slices.Contains(s.by, name) })
+		}
+		for _, name := range unmixed {
+			if !slices.Contains(s.by, name) {
+				c.summed[n] = append(c.summed[n], name)
+			}
+		}
+		if b, ok := n.(*parser.BinaryExpr); ok && !b.Op.IsSetOperator() {
+			c.operations = append(c.operations, b)
 		}
 	}
 	c.first = cmp.Or(c.first, &s)

@@ -20,9 +20,9 @@ So errors and requests of the same hosts get the same factor, even if only the s
 
 **Not covered.** Hosts that are told apart only by a label that is on some of their series, and the groups beyond those that lack most, are scaled alike as before. Each factor is written into the query, which has room for 62 groups of one label.
 
-**Test.** `TestTheHostsThatAreLeftPageForNoShareOfTheFleet` in `internal/ruler`: eighteen spellings stay silent, and the survivors' own failures page. `TestTheHostsThatAreLeftPageHoweverManyGroupsAreShort` has a hundred short groups.
+**Test.** `TestTheHostsThatAreLeftPageForNoShareOfTheFleet` in `internal/ruler`: twenty-one spellings stay silent, and the survivors' own failures page. `TestTheHostsThatAreLeftPageHoweverManyGroupsAreShort` has a hundred short groups.
 
 **A bug of the fix.** An independent test of the fix found that `sum(depot:errors) / sum(depot:requests) > 0.3` no longer paged for the hosts that were left. Each depot's total was made up, so a short depot's healthy survivors outweighed the failing ones.
 `overlay/compared.go` now follows each total up through the query and its recording rules. Groups are made up only by the labels that the query compares, and a `sum` or an `avg` over them compares none. A sum of recorded totals is no longer made up twice.
-That costs a walk over the rules' text in the reading Survivors. A rule that both compares depots and has such a ratio still weighs the ratio by depots.
-`TestTheHostsThatAreLeftPageForARatioOfTheFleetHoweverItIsSummed` has seven spellings.
+That costs a walk over the rules' text in the reading Survivors. In a rule that both compares depots and has such a ratio, depots are scaled alike as before the fix, since a lost page is worse than a false one.
+`TestTheHostsThatAreLeftPageForARatioOfTheFleetHoweverItIsSummed` has nine spellings.
