@@ -12,6 +12,7 @@ import (
 	"vouch/internal/query/querytest"
 	"vouch/internal/query/reading"
 	"vouch/internal/ruler/whatif/whatiftest"
+	"vouch/tools/testkit"
 )
 
 // newDeskOfSteadyOrders has had an order a minute from each of two shops for seven hours, and keeps their samples for four.
@@ -149,4 +150,13 @@ func TestAMeanOverTheWholeRetentionIsDecidedAfterAnExpiry(t *testing.T) {
 			t.Errorf("an alert reads %s as %v, of which %v is unknown", expr, a.Value, a.Unknown)
 		}
 	}
+}
+
+func TestATotalOverTheWholeRetentionIsDecidedAfterAnExpiry(t *testing.T) {
+	t.Parallel()
+	d := newDeskOfSteadyOrders(t, `record: r, expr: 'sum(increase(orders_total[10m]))'`)
+	d.expireBefore(epoch + 178*archiveMinute)
+	a := must(whatiftest.Ask(t, d.whatIf, reading.Gone, `r and sum_over_time(r[4h]) > 100`, querytest.At(d.Now())))
+	isHeld := len(a.Unknown) > 0 && !a.OneWindow
+	testkit.KnownIssue(t, "a-total-over-the-retention-pages-late", testkit.SymptomIf(isHeld, "%v is unknown", a.Value))
 }
