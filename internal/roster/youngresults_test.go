@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/prometheus/prometheus/promql"
@@ -20,6 +21,22 @@ func TestAYoungResultIsShownOnce(t *testing.T) {
 		"push 55 by=a : total", "push 53..130/5 by=b : total", "ask 130 at=69 : total[20s]")
 	if want := "130: total=[55 58 63 68], clean"; got != want {
 		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+// A target dates a counter, and resets it just as one sender hands over to the next.
+func TestADatedResetAtAHandOverIsShown(t *testing.T) {
+	for _, begins := range []int{108, 109, 112, 113} {
+		var commands []string
+		for at := 10; at <= 100; at += 10 {
+			commands = append(commands, fmt.Sprintf("push %d by=a : up samples=1 x_total@%d=t1000", at, at-3))
+		}
+		for n := range 8 {
+			commands = append(commands, fmt.Sprintf("push %d by=b : up samples=1 x_total@%d", begins+10*n, 107+10*n))
+		}
+		if got := tell(t, append(commands, "ask 180 at=130 : x_total[40s]")...); !strings.Contains(got, "[1097 107 117 127]") {
+			t.Errorf("if it begins at %d: %s", begins, got)
+		}
 	}
 }
 

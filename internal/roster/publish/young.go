@@ -2,6 +2,7 @@ package publish
 
 import (
 	"cmp"
+	"slices"
 
 	"vouch/internal/roster/absence"
 	"vouch/internal/wire/batch"
@@ -39,6 +40,7 @@ func (r *pushReader) yieldsAsResult(p push, sample Sample, near []Sample, interv
 
 // timerAround reports whether the senders' values near a time are as rules would give them, and returns their shortest gap, or 0.
 // Each one's are whole seconds apart. Replicas may evaluate at the same times, but then they differ at some, or else have nothing to fake.
+// Nor has one that only begins where the other ends, in step to the millisecond.
 func (r *pushReader) timerAround(t int64) (gap int64, mayBeResult bool) {
 	for lane, standing := range r.standings {
 		if r.source.Sender(lane).Collects || (!standing.Marker && standing.Gaps[0]%1000 != 0) {
@@ -62,5 +64,7 @@ func (r *pushReader) timerAround(t int64) (gap int64, mayBeResult bool) {
 		}
 		others = InOrder(append(others, own...))
 	}
-	return gap, !share || differ
+	isOffStep := func(s Sample) bool { return (s.T-t)%gap != 0 }
+	haveOneClock := share || (gap != 0 && !slices.ContainsFunc(others, isOffStep))
+	return gap, !haveOneClock || differ
 }

@@ -13,3 +13,5 @@
 **Cost.** At a change of hands, a read of each sender's values of such a series. A series that its target dates to the millisecond takes none.
 
 **Test.** `TestAYoungResultIsShownOnce` and `TestAYoungResultFakesNoResetAtAFailover` in `internal/roster`.
+
+**A bug of the fix.** An independent test of imports found that a real reset of a dated series hid two live samples at 39 of 80 hosts, where one sender had taken over from an import. The two had no time in common, so they passed for two rules. Senders whose times are all whole steps apart, to the millisecond, now count as one clock, unless they differ at a time that both have. `TestADatedResetAtAHandOverIsShown` shows it. A few such hosts still have one sample hidden and named, as in 0.6.
