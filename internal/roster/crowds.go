@@ -11,15 +11,14 @@ import (
 )
 
 // The replicas of one series are each weighed against every other, so a series has room for few. But all series without an instance are
-// one producer's, and those come from every pair of the cluster. So a producer has room for many, and no team can take all of that.
+// one producer's, and those come from every pair of the cluster. So a producer has room for more, and no team can take all of that.
 
 const (
 	// maxRivals is far more replicas than anybody runs.
 	maxRivals = 17
-	// maxReplicaLanes leaves their own room to the other senders, and one number to nobody.
-	maxReplicaLanes = publish.LaneNumbers - publish.MaxLanes - 1
-	// openReplicaLanes is the part of that room which is open to a team that has maxRivals replicas there.
-	openReplicaLanes = 256
+	// maxReplicaLanes and maxReplicaWork keep a shard from stalling, since each replica's push is weighed against all of its producer's series.
+	// The second bounds replicas times series, beyond the first maxRivals replicas.
+	maxReplicaLanes, maxReplicaWork = 48, 160_000
 	// maxExportLanes leaves room for other senders beside the OTLP resources, of which one producer may have thousands.
 	maxExportLanes = publish.MaxLanes - 8
 )
@@ -40,6 +39,10 @@ func (r *Roster) countsBySeries(p *Producer) bool {
 	return format.ReplicasBySeries.IsOpenIn(r.Format()) && p.former == nil && !r.inTail
 }
 
+func (p *Producer) roomForReplicas() int {
+	return min(max(maxReplicaWork/max(p.columns.size, 1), maxRivals), maxReplicaLanes)
+}
+
 func (r *Roster) makeRoomForExport(p *Producer) bool {
 	if r.countsBySeries(p) {
 		return r.makeRoom(p, maxExportLanes, isNoReplica)
@@ -52,7 +55,7 @@ func (r *Roster) makeRoomForSender(p *Producer, kind evidence.SenderKind) bool {
 	case !r.countsBySeries(p):
 		return (!isOfReplica || r.makeRoom(p, maxRivals, isReplica)) && r.makeRoom(p, publish.MaxLanes, anySender)
 	case isOfReplica:
-		return r.makeRoom(p, maxReplicaLanes, isReplica)
+		return r.makeRoom(p, p.roomForReplicas(), isReplica)
 	}
 	return r.makeRoom(p, publish.MaxLanes, isNoReplica)
 }
@@ -65,7 +68,7 @@ func (in *intake) makeRoomForReplica(place int) (why string) {
 		return ""
 	} else if !r.makeRoom(p, maxRivals, func(s *sender) bool { return s != in.sender && isReplica(s) && s.Has(column) }) {
 		return tooManyRivals
-	} else if in.sender != nil || len(p.Lanes) < openReplicaLanes || r.log.TeamOf == nil {
+	} else if in.sender != nil || len(p.Lanes) < p.roomForReplicas()/2 || r.log.TeamOf == nil { // Half is open to a team that has maxRivals there.
 		return ""
 	}
 	team := r.log.TeamOf(in.labelsOf(place))

@@ -46,9 +46,16 @@ func (c crowd) evaluate(replica, pairs, totals int) {
 }
 
 func TestPairsThatShareNoSeriesLeaveEachOtherRoom(t *testing.T) {
-	const pairs = 70
+	const pairs = 24
 	c := newCrowd(t)
 	for turn := range 16 {
+		for n := range 40 { // Some replicas then have lanes beyond those of format 8.
+			b, s := &batch.Batch{Kind: batch.Push, Stream: batch.Stream(n + 1)}, querytest.Series(t, c.Now(), 0, fmt.Sprintf(`exported{n="%d"} 1`, n))[0]
+			b.Samples.Add(s.Metric, s.Floats, nil)
+			if c.Send(b).Refused > 0 {
+				t.Fatalf("resource %d is refused", n)
+			}
+		}
 		if hasDied := turn > 8 && turn%2 == 0; hasDied {
 			c.Advance(5 * time.Second)
 		} else {
@@ -93,8 +100,8 @@ func TestOneTeamsReplicasLockNoOtherOut(t *testing.T) {
 	c := newCrowd(t)
 	c.Limits.Quotas = quota.EncodeWithTeams(quota.Basis{Changed: c.Now(), Known: c.Now()}, nil, []string{`{team="a"}`, `{team="b"}`})
 	c.Advance(2 * time.Second)
-	for n := range 260 {
-		if isTaken := c.takes(fmt.Sprint(n), fmt.Sprintf(`job:total{team="a",n="%d"}`, n)); isTaken != (n < 256) {
+	for n := range 60 {
+		if isTaken := c.takes(fmt.Sprint(n), fmt.Sprintf(`job:total{team="a",n="%d"}`, n)); isTaken != (n < 24) {
 			t.Fatalf("replica %d is taken: %t", n, isTaken)
 		}
 	}
@@ -103,8 +110,24 @@ func TestOneTeamsReplicasLockNoOtherOut(t *testing.T) {
 	}
 }
 
+func TestMoreSeriesLeaveRoomForFewerReplicas(t *testing.T) {
+	for totals, room := range map[int]int{1: 48, 4_900: 32, 10_000: 17} {
+		c := newCrowd(t)
+		series := make([]string, totals)
+		for n := range series {
+			series[n] = fmt.Sprintf(`job:many{n="%d"}`, n)
+		}
+		c.takes("first", series...)
+		for n := 1; n <= room; n++ {
+			if isTaken := c.takes(fmt.Sprint(n), fmt.Sprintf(`job:total{n="%d"}`, n)); isTaken != (n < room) {
+				t.Fatalf("beside %d series, replica %d is taken: %t", totals, n, isTaken)
+			}
+		}
+	}
+}
+
 func BenchmarkTotalsOfManyPairs(b *testing.B) {
-	for _, pairs := range []int{8, 50, 100} {
+	for _, pairs := range []int{8, 16, 24} {
 		b.Run(fmt.Sprint(pairs), func(b *testing.B) {
 			c, turn := newCrowd(b), 0
 			for n := range 8 {

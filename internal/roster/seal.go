@@ -237,7 +237,7 @@ func (p *Producer) awaitedOf(s *sender) int64 {
 		return g.Complete
 	}
 	own := batch.Forever
-	for i := range int32(p.columns.size) {
+	for i := range s.Columns {
 		if standing := s.Standing(i); standing.Open && !standing.Lacking && !p.splice.IsRivals(s.number, i) {
 			own = min(own, s.CompleteOf(i))
 		}

@@ -193,6 +193,15 @@ func (l *Lane) HasOwnSeries() bool {
 	return false
 }
 
+// Columns yields those that it has, in order.
+func (l *Lane) Columns(yield func(int32) bool) {
+	for column, place := range l.places {
+		if place != 0 && !yield(int32(column)) {
+			return
+		}
+	}
+}
+
 // Example returns the labels of its oldest series. It must have one.
 func (l *Lane) Example() labels.Labels {
 	return l.name(int32(slices.IndexFunc(l.places, func(place int32) bool { return place != 0 })))

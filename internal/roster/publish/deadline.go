@@ -40,11 +40,25 @@ func (r *round) isHoldOverdue() bool {
 		r.due = min(r.due, deadline+1)
 		return false
 	}
-	seal, lateSeal := r.source.Unheld()
+	seal, lateSeal := r.unheld.of(r.source)
 	if r.isDelayed(r.target, Standing.goesOn) {
 		seal = min(seal, lateSeal)
 	}
 	return seal > deadline-holdingDelay/2 // A punctual lane may be that far behind while it waits. If it is further, its news or its timer comes next.
+}
+
+// An unheld keeps the answer of Source.Unheld for the rounds of one Settle, until a target changes hands. To find it may take a pass over all series.
+type unheld struct {
+	seal, lateSeal int64
+	known          bool
+}
+
+func (u *unheld) of(source Source) (seal, lateSeal int64) {
+	if !u.known {
+		u.seal, u.lateSeal = source.Unheld()
+		u.known = true
+	}
+	return u.seal, u.lateSeal
 }
 
 // hasDatedScrapes reports whether the age of some samples is a part of their usual delay.

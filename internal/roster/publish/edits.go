@@ -29,12 +29,12 @@ func (v *Verdict) nameEditedResults(after int64, found *absence.Builder) {
 	if !v.goesBy(format.EditedRulesCountOnce) {
 		return
 	}
-	parts := map[oneSided][]oneSidedPart{}
+	parts, rivals := map[oneSided][]oneSidedPart{}, map[Lane][]Lane{}
 	for _, t := range v.targets {
 		if !v.isOfRules(t) {
 			continue
 		}
-		for side, times := range v.sidesOf(t, after) {
+		for side, times := range v.sidesOf(t, after, rivals) {
 			own := oneSidedPart{t, side.has, times}
 			for _, other := range parts[oneSided{side.metric, side.lacks, side.has}] {
 				v.nameIfEdited(own, other, found)
@@ -44,14 +44,15 @@ func (v *Verdict) nameEditedResults(after int64, found *absence.Builder) {
 	}
 }
 
-// sidesOf yields the times after one at which a contender has a target's results, and a rival of it has none.
-func (v *Verdict) sidesOf(t *target, after int64) func(func(oneSided, Spans) bool) {
+// sidesOf yields the times after one at which a contender has a target's results, and a rival of it has none. It keeps each lane's rivals for the next call.
+func (v *Verdict) sidesOf(t *target, after int64, rivals map[Lane][]Lane) func(func(oneSided, Spans) bool) {
 	return func(yield func(oneSided, Spans) bool) {
 		for _, c := range t.contenders {
-			for _, rival := range v.source.Lanes() {
-				if rival == c.lane || !v.rivals.has(v.name(c.lane), v.name(rival)) {
-					continue
-				}
+			if _, known := rivals[c.lane]; !known {
+				isNoRival := func(other Lane) bool { return other == c.lane || !v.rivals.has(v.name(c.lane), v.name(other)) }
+				rivals[c.lane] = slices.DeleteFunc(slices.Clone(v.source.Lanes()), isNoRival)
+			}
+			for _, rival := range rivals[c.lane] {
 				times := v.claims.viewOf(v.Splice, t, c.lane).shown.Within(batch.Span{From: after, To: absence.Unbounded})
 				times = times.WithoutAll(slices.Clone(v.claims.viewOf(v.Splice, t, rival).shown))
 				if times != nil && !yield(oneSided{v.source.Metric(t.columns[0]), c.lane, rival}, times) {

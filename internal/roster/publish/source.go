@@ -25,7 +25,7 @@ const (
 	// MaxLanes bounds a producer's lanes in format 8. From then on, replicas do not count against it.
 	MaxLanes = 64
 	// LaneNumbers bounds them all.
-	LaneNumbers = 512
+	LaneNumbers = 128
 )
 
 // nobody stands for no lane.

@@ -25,6 +25,7 @@ type round struct {
 	*Splice
 	*target
 	claims *claims
+	unheld *unheld
 	run    run    // see copy.go
 	copied copies // see fill.go; it may be nil
 
@@ -40,17 +41,19 @@ func (s *Splice) Settle(news bool) Verdict {
 		s.uniteAll()
 	}
 	s.divideAll()
-	all, copied := claims{source: s.source}, copies{}
+	all, copied, seals := claims{source: s.source}, copies{}, unheld{}
 	for _, t := range s.targets {
 		if news {
 			t.tolerated = 0
 		}
 		s.keepLedgers(t)
 		s.learnIntervals(t)
-		r := round{Splice: s, target: t, claims: &all, copied: copied}
+		r := round{Splice: s, target: t, claims: &all, unheld: &seals, copied: copied}
+		owner := t.lastTerm().lane
 		r.unshelve()
 		r.decideAll()
 		r.flush()
+		seals.known = seals.known && t.lastTerm().lane == owner
 		r.holdAll()
 	}
 	if news || s.changed {
