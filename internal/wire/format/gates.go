@@ -82,7 +82,7 @@ const (
 	SalvagedDays Gate = 9
 	// ImportedHistory shows what an import has of a series wherever that has no scrape, and refuses what would double another import's.
 	ImportedHistory Gate = 9
-	// ReplicasBySeries bounds the replicas of each series, and gives a producer room for hundreds that share none.
+	// ReplicasBySeries bounds the replicas of each series, and gives a producer room for more that share none.
 	ReplicasBySeries Gate = 9
 	// EditedRulesCountOnce names the results that two replicas record side by side, one with a label more that targets go by.
 	EditedRulesCountOnce Gate = 9
