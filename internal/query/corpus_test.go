@@ -138,9 +138,7 @@ func checkCorpusQuery(t *testing.T, stock enginetest.Func, q corpusQuery) (outco
 	rig.Limits.Late = 1000 * 24 * time.Hour
 	rig.Jump(end + 1)
 	rig.Push(valid...)
-	for _, s := range valid {
-		rig.Retire(s.Metric.Get(querytest.Label)) // Some are days old, and nothing more is to come.
-	}
+	sayNothingMoreComes(rig, valid) // Some are days old.
 	declared := plan.Query{Expr: q.Expr, Step: millis(every), Range: millis(2 * every)}
 	rig.Declare(declared)
 	explained, _ := rig.Engine.Explain(t.Context(), declared)

@@ -107,13 +107,17 @@ func (s *suiteRig) load(ctx context.Context, raw storage.Queryable) {
 	s.rig.Limits.Late = 100 * 365 * 24 * time.Hour
 	s.rig.Jump(newest + 1)
 	s.rig.Push(series...)
-	// Nothing more is to come, and yet the last values must stay for their lookback. Format 8 retires a producer in that way.
-	for _, shard := range s.rig.Shards {
+	sayNothingMoreComes(s.rig, series)
+}
+
+// sayNothingMoreComes leaves the last values for their lookback, and waits for no series. Format 8 retires a producer in that way.
+func sayNothingMoreComes(rig *querytest.Rig, series []promql.Series) {
+	for _, shard := range rig.Shards {
 		shard.WorkingRoster().SetFormat(int(format.RetiringEndsSilence) - 1)
 		defer shard.WorkingRoster().SetFormat(format.Current)
 	}
 	for _, one := range series {
-		s.rig.Retire(one.Metric.Get(querytest.Label))
+		rig.Retire(one.Metric.Get(querytest.Label))
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"vouch/internal/roster/absence"
 	"vouch/internal/roster/quota"
 	"vouch/internal/wire/batch"
+	"vouch/internal/wire/format"
 )
 
 // This file is all that the roster does for package quota, but for asking it about each new series.
@@ -76,7 +77,7 @@ type droppedImport struct {
 
 // countDropped takes a place in the batch's list. Other senders get no error for a drop.
 func (in *intake) countDropped(place int) {
-	if !in.batch.Imported {
+	if !in.batch.Imported || !in.roster.log.GoesBy(format.ImportedHistory) {
 		return
 	}
 	in.dropped.samples++

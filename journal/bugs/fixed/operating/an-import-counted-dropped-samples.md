@@ -11,3 +11,5 @@
 **Cost.** The servers' count of refused samples includes them.
 
 **Test.** `TestOnlyAnImportIsToldWhatADropHasDiscarded` in `roster`.
+
+**A bug of the fix.** The replay of the last release's logs compares verdicts too, and failed. The count now waits for format 9.

@@ -19,3 +19,5 @@ Lasting folders for the chart's gateways would take a volume for each.
 **Cost.** One small write for each server every 5 s, which is 17,000 versions a day in a versioned bucket. It begins with format 9. [What is left](../../../limits/a-rollback-that-nobody-remembers.md) has no witness.
 
 **Test.** `TestTheBucketShowsARollbackThatNoCollectorRemembers` and `TestTheLastBackupShowsARollbackThatNoCollectorRemembers` in `storage/store`.
+
+**A bug of the fix.** An independent test flipped one bit of a receipt in the bucket, and all time since the last restore was named as lost. Each line now has a checksum, as `TestADamagedReceiptInTheBucketIsNoWitness` shows.
