@@ -38,7 +38,7 @@ func (s *Summaries) Status() Status {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return Status{s.Version(), s.views.plan == nil || s.views.unfilled > 0, s.views.plan == nil || s.views.warming > 0,
-		s.views.bytes, s.schedule.shed, s.Stepped().Through}
+		s.views.bytes + s.views.feedersInOwnRoom, s.schedule.shed, s.Stepped().Through}
 }
 
 // Weigh returns the size of a view's summaries, or why they are over budget.
