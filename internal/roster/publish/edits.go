@@ -64,8 +64,11 @@ func (v *Verdict) sidesOf(t *target, after int64, rivals map[Lane][]Lane) func(f
 }
 
 func (v *Verdict) nameIfEdited(one, two oneSidedPart, found *absence.Builder) {
+	if one.target == two.target || (!v.addsLabels(one.target, two.target) && !v.addsLabels(two.target, one.target)) {
+		return
+	}
 	both := one.times.WithoutAll(one.times.WithoutAll(two.times))
-	if both == nil || one.target == two.target || !v.isEdit(one, two) {
+	if both == nil || !v.isEdit(one, two) {
 		return
 	}
 	for _, t := range []*target{one.target, two.target} {
@@ -89,10 +92,7 @@ func (v *Verdict) isEdit(one, two oneSidedPart) bool {
 	goesOn := func(p oneSidedPart) bool { return v.witnessOf(p.contender(p.lane)).Gaps[0] != 0 }
 	hasHadBoth := one.contender(two.lane) != nil || two.contender(one.lane) != nil
 	isSettled := hasHadBoth || (goesOn(one) && goesOn(two))
-	if !isSettled || hasBoth(one.lane) || hasBoth(two.lane) {
-		return false
-	}
-	return v.addsLabels(one.target, two.target) || v.addsLabels(two.target, one.target)
+	return isSettled && !hasBoth(one.lane) && !hasBoth(two.lane)
 }
 
 // addsLabels reports whether a target's newest series has all the labels of one of another's.

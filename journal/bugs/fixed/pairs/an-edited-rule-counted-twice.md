@@ -13,6 +13,9 @@ Making them one target was rejected on paper: a result that loses its `job` stan
 
 **Cost.** A verdict asks each target of results which lanes have it.
 
+**A bug of the fix.** An independent test of pairs found it taking most of a core, when a metric had 1,500 targets that came and went. Each was held against each other over all their spans before their labels were looked at.
+The labels now come first. Targets that one replica alone has had are still compared in pairs.
+
 **What is left.** A `job` [whose value is changed](../../open/a-rule-whose-job-changes-counts-twice.md) looks like two jobs, each seen by one replica.
 
 **Test.** `pairs/edited_rules.txt` of `TestScripts` in `internal/roster`.
