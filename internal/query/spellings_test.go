@@ -21,13 +21,23 @@ func TestAPairOfPrometheus2And3ShowsAllHostsInOneSpelling(t *testing.T) {
 		}
 	}
 	s := newScene(t).play(arrivals(t, stints))
-	s.wantNamed(`sum(rate(h_bucket{le="1"}[1m]))`, 30, true)
-	s.wantNamed(`sum(rate(h_bucket{le="1"}[1m]))`, 80, false)
 	for at := 18; at < 190; at++ {
-		s.want(`sum(h_bucket{le="1"})`, at, "2")
 		s.want(`sum(h_bucket)`, at, "6")
 		s.wantNamed(`sum(h_bucket)`, at, false)
 	}
+	sum, clean := s.valueAt(`sum(h_bucket{le="1"})`, 180)
+	testkit.KnownIssue(t, "a-pair-of-2-and-3-has-part-of-a-bucket", testkit.SymptomIf(clean && sum != 2, "a clean %v", sum))
+}
+
+func TestASpellingDoesNotHideWhatOnlyThePrometheus3Has(t *testing.T) {
+	const more = "\nh_bucket{instance='a',job='j',le='%s'} 1\nh_bucket{instance='a',job='j',le='%s'} 1"
+	two := bucketsOf("a", "1") + fmt.Sprintf(more, "2", "5")
+	three := bucketsOf("a", "1.0") + fmt.Sprintf(more, "2.0", "5.0") + "\nqueue{instance='a',job='j'} 7"
+	s := newScene(t).play(arrivals(t, []stint{
+		{series: two, as: batch.Batch{Producer: "a", HAReplica: 1}, from: 5000, to: 200_000, every: 5000},
+		{series: three, as: batch.Batch{Producer: "a", HAReplica: 2}, from: 7000, to: 200_000, every: 5000},
+	}))
+	s.want(`sum(queue)`, 180, "7")
 }
 
 func TestAHostThatOnlyAPrometheus3ScrapesIsNotLeftOutOfABucketInSilence(t *testing.T) {
@@ -42,7 +52,7 @@ func TestAHostThatOnlyAPrometheus3ScrapesIsNotLeftOutOfABucketInSilence(t *testi
 		t.Fatal(err)
 	}
 	isPartial := a.Value.(promql.Vector)[0].F != 2 && a.Certificate.Producers.AbsentCount == 0
-	testkit.KnownIssue(t, "a-mixed-pair-in-trouble-has-part-of-a-bucket", testkit.SymptomIf(isPartial, "a clean %v", a.Value))
+	testkit.KnownIssue(t, "a-pair-of-2-and-3-has-part-of-a-bucket", testkit.SymptomIf(isPartial, "a clean %v", a.Value))
 }
 
 func bucketsOf(host, bound string) string {

@@ -304,7 +304,7 @@ func (c *copier) isLeftByPiece(from, to Lane, first int64) bool {
 
 // nameMove names the time from one sender's removal of a target until another has begun to scrape it. It has only moved.
 func (c *copier) nameMove(removed int64, lives Spans) {
-	if scrapes.IsAlert(c.source.Metric(c.column)) && c.goesBy(format.GroupsHaveOwnTurns) { // That has fired again, and nobody had it in between.
+	if scrapes.IsAlert(c.source.Metric(c.column)) && c.goesBy(format.EitherBringsResultsBack) { // That has fired again, and nobody had it in between.
 		return
 	}
 	hole := batch.Span{From: removed - 1, To: c.span.From}
@@ -369,12 +369,9 @@ func (c *copier) end(t int64) {
 		return
 	}
 	c.put(nobody, markerAt(t), t+1)
-	if other, found := c.respelled(c.round.target, c.column); found {
-		// A rate over this moment is in two parts, which can lack an interval between them. A selector may match only one.
+	if c.isRespelled() {
+		// A rate over this moment is in two parts, which can lack an interval between them.
 		c.source.Name(c.column, batch.Span{From: t - 1, To: t}, absence.Guessed)
-		if c.goesBy(format.OneSpellingForAllHosts) {
-			c.source.Name(other, batch.Span{From: t - 1, To: t}, absence.Guessed)
-		}
 	}
 }
 

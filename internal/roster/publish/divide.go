@@ -80,7 +80,7 @@ func (s *Splice) divideAll() {
 			n = -1
 			continue
 		}
-		if s.partGroups(t) || s.partCrossed(t) {
+		if s.partCrossed(t) {
 			s.divide(t.member)
 			n = -1
 			continue

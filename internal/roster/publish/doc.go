@@ -32,7 +32,6 @@
 //
 //	targets.go    which series change hands together, and who contends for them; divide.go parts those that turn out to be several or, by sites.go, to be about several
 //	timers.go     the results of senders' rules, which are targets of their own; young.go has those that may be, and edits.go those of a rule that is being changed
-//	groups.go     parts the results of several groups of rules
 //	terms.go      who has had which turns
 //	offer.go      rule 1, for each batch
 //	turns.go      rule 2. shortfall.go says how bad a scrape is, and waits.go how long another is waited for

@@ -40,7 +40,7 @@ func (r *round) changesNoAnswer(o opening, c turn, kind role, next int64) bool {
 
 // bringsResultBack reports whether a turn is a rule's first result since its lane has had none. Each sender ends an alert at a time of its own.
 func (r *round) bringsResultBack(c turn) bool {
-	return r.goesBy(format.GroupsHaveOwnTurns) && r.isOfRules(r.target) && r.viewOf(c.lane).at(c.t-1) == removal
+	return r.goesBy(format.EitherBringsResultsBack) && r.isOfRules(r.target) && r.viewOf(c.lane).at(c.t-1) == removal
 }
 
 // firstCleanFor returns the first time from a turn's on at which that could change a clean answer, or batch.Forever.

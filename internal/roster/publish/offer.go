@@ -111,12 +111,7 @@ func (s *Splice) grantScrapes(g grant, owner *contender, columns []int32, sample
 		case sent.Has(i):
 		case !s.keepsUp(owner, i, nil, g.span.To), s.isOwed(owner, i, last.last, g.span.To):
 			return
-		case s.standingOf(owner.lane, i).Lacking:
-			lacked++
-		case !s.isLeftOut(g.target, owner, i):
-		case s.spellsOtherwise(g.target, owner, i): // That is found before the rival's next turn is known, and so must not come to be tolerated.
-			return
-		default:
+		case s.standingOf(owner.lane, i).Lacking || s.isLeftOut(g.target, owner, i):
 			lacked++
 		}
 	}

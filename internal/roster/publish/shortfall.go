@@ -94,19 +94,14 @@ func (v *view) sort(s *Splice, t *target, c *contender, claim *Claim) {
 	}
 }
 
-// isLeftOut reports whether a contender goes on without a series, which a rival has had for two intervals since. See also spellings.go.
+// isLeftOut reports whether a contender goes on without a series, which a rival has had for two intervals since.
 func (s *Splice) isLeftOut(t *target, c *contender, i int32) bool {
 	own := s.standingOf(c.lane, i)
 	return slices.ContainsFunc(t.contenders, func(rival contender) bool {
 		theirs := s.standingOf(rival.lane, i)
 		since := max(theirs.First, own.Last) + 2*max(c.interval, rival.interval) + theirs.slack()
 		stillHasIt := theirs.isAwaited() && !theirs.Marker && !s.isOldHistory(rival.lane, theirs.Last, s.witnessOf(c).First)
-		if rival.lane == c.lane || !stillHasIt {
-			return false
-		} else if s.spellsOtherwise(t, c, i) {
-			return !isNormalized(s.source.Labels(i))
-		}
-		return min(theirs.Last, c.newest) >= since
+		return rival.lane != c.lane && stillHasIt && min(theirs.Last, c.newest) >= since
 	})
 }
 

@@ -5,13 +5,10 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
-
-	"vouch/internal/wire/format"
 )
 
 // A Prometheus 2 keeps a bucket's bound as the target spells it, and other scrapers write le="1" as le="1.0". So it is with a quantile.
-// Answers lack nothing while they have such a series under either spelling, if all hosts have the same: a selector may match only one.
-// So a scrape that has a bound as its target spells it is the better, and a Prometheus 2 has the turns for as long as there is one.
+// Answers lack nothing while they have such a series under either spelling.
 
 // A boundKey is what such series have in common.
 type boundKey struct {
@@ -57,19 +54,4 @@ func (s *Splice) respelled(t *target, column int32) (other int32, found bool) {
 		found = one.First > one.Last || two.First > two.Last || one.Last != two.Last
 	}
 	return other, found
-}
-
-// spellsOtherwise reports whether a contender goes on with a series only under its other spelling.
-func (s *Splice) spellsOtherwise(t *target, c *contender, column int32) bool {
-	if !s.goesBy(format.OneSpellingForAllHosts) {
-		return false
-	}
-	other, found := s.respelled(t, column)
-	return found && s.standingOf(c.lane, other).goesOn() && !s.standingOf(c.lane, column).goesOn()
-}
-
-// isNormalized reports whether a series has its bound as Prometheus 3 spells it.
-func isNormalized(name labels.Labels) bool {
-	key, _ := boundKeyOf(name)
-	return name.Get(key.label) == labels.FormatOpenMetricsFloat(key.bound)
 }

@@ -243,7 +243,6 @@ func (s *Splice) enter(lane Lane, i int32) (*target, *contender) {
 	t := s.targetOf(i)
 	if t == nil {
 		member := s.memberOf(i)
-		s.partAlerts(member, i)
 		key := s.keyOf(member, i)
 		n := slices.IndexFunc(s.byKey[key], func(t *target) bool { return s.isScrapedBy(t, lane) })
 		if n >= 0 {

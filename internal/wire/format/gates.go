@@ -30,12 +30,10 @@ const (
 	GatheredPiecesAreStranded Gate = 9
 	// OnlyWholeScrapesShowAnotherWay goes on excusing a host while some of its sender's queues are stuck at a gateway that has gone.
 	OnlyWholeScrapesShowAnotherWay Gate = 9
-	// OneSpellingForAllHosts gives a target's turns to the sender that has its bounds as it spells them.
-	OneSpellingForAllHosts Gate = 9
 	// TroublesCountCollectors names no change of a series while a collector is scraping its target, whatever the other senders do.
 	TroublesCountCollectors Gate = 9
-	// GroupsHaveOwnTurns makes a target of each group's results, where several groups of a sender's rules record one metric.
-	GroupsHaveOwnTurns Gate = 9
+	// EitherBringsResultsBack lets any sender begin a rule's results again, and takes no alert that fires again for a target that has moved.
+	EitherBringsResultsBack Gate = 9
 	// HoldsHaveDeadlines ends any hold of a target's seal that the lanes have left far behind, and names the target.
 	HoldsHaveDeadlines Gate = 9
 	// PausesHaveDeadlines ends the wait for a sender three minutes after it was due, however often its shard pauses.

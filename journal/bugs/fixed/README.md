@@ -618,12 +618,10 @@
 - [A late standby counted twice in settled time, and filled no failed scrapes there](pairs/a-late-standby-counted-twice-in-settled-time.md)
 - [A pair's late value was missing from clean answers while it waited for the leader](pairs/a-late-value-waited-unnamed.md)
 - [A leader's backlog that comes just after its standby's changes a clean answer](pairs/a-leaders-backlog-overtakes-its-standbys.md)
-- [A name that several groups record had holes after a pair's restart](pairs/a-name-of-many-groups-had-holes.md)
 - [One tenant's failing target named another's healthy series](pairs/a-neighbours-failure-named-healthy-series.md)
 - [A failover in a pair's first moments was named](pairs/a-new-pairs-failover-was-named.md)
 - [A pair that was federated through one address lost half its samples](pairs/a-pair-behind-one-address-lost-half.md)
 - [A pair is named around one replica's failed scrape](pairs/a-pair-is-named-around-a-failed-scrape.md)
-- [A pair of Prometheus 2 and 3 gave a clean part of a bucket](pairs/a-pair-of-2-and-3-had-part-of-a-bucket.md)
 - [A pair that differed in its labels, and also faltered, could be miscounted for an interval](pairs/a-pair-that-differs-and-falters.md)
 - [A pair that federated from a pair was a lasting conflict](pairs/a-pair-that-federates-a-pair.md)
 - [A pair that is behind by itself keeps changing its leader](pairs/a-pair-that-is-behind-by-itself-is-dear.md)

@@ -8,7 +8,8 @@
 And if only one had had a brief alert, the other's next was taken for a target that had moved, and the time between was named.
 
 **Fix.** A rule's first result after its lane has had none may begin the target too, and an alert never counts as moved.
-Of 150 healthy pairs with four groups of alerts that come and go, 144 were named. With [a target for each alert](a-name-of-many-groups-had-holes.md) 80 were, with the first of these changes 25, and with both none.
+Of 150 healthy pairs with four groups of alerts that come and go, 144 were named. With a target for each alert 80 were, with the first of these changes 25, and with both none.
+The target for each alert was undone, so alerts of several groups [can still be named](../../open/a-name-of-many-groups-has-holes.md).
 
 **Cost.** A late replica's result can go into a time at which answers were clean and empty, as a lone sender's does.
 
