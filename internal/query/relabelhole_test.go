@@ -6,7 +6,7 @@ import (
 )
 
 // The reload comes at 105 s. The old series' markers are dated at their next turn, and sent 1.1 intervals after it.
-func TestTheHoleOfATargetThatGainsALabelIsNamedOnceItIsBack(t *testing.T) {
+func TestATargetThatGainsALabelLeavesACleanHole(t *testing.T) {
 	scrapes := arrivals(t, []stint{
 		{series: upOfA + "1" + xOfA + "1", from: 10_000, to: 100_000, every: 10_000},
 		{series: "up{instance='a',job='j',team='t'} 1\nx{instance='a',job='j',team='t'} 1", from: 115_000, to: 200_000, every: 10_000},
@@ -16,11 +16,11 @@ func TestTheHoleOfATargetThatGainsALabelIsNamedOnceItIsBack(t *testing.T) {
 	s.playBetween(scrapes, 121, 200)
 	s.want(`sum(x)`, 109, "1")
 	s.want(`sum(x)`, 115, "1")
-	s.wantNamed(`sum(x)`, 112, true)
+	s.want(`sum(x)`, 112, "0 series")
 }
 
 // A reload that adds a label sends what the removal of one target and the start of another do, where both have one instance,
-// as when a pod's address passes to another team's pod. So both are named afterwards, and neither before.
+// as when a pod's address passes to another team's pod. To name the hole would name each such handover.
 func TestATargetThatGainsALabelIsCleanLikeARemovalAndANewTarget(t *testing.T) {
 	// scrapeLoop is a Prometheus's loop for one set of labels. A loop that stops marks its series stale at the next turn.
 	scrapeLoop := func(labels string, first, stop int64) []stint {
@@ -36,7 +36,7 @@ func TestATargetThatGainsALabelIsCleanLikeARemovalAndANewTarget(t *testing.T) {
 	t.Run("afterwards", func(t *testing.T) {
 		s := twins(t, reloaded, replaced)
 		s.want(`sum(x)`, 109, "1")
-		s.wantNamed(`sum(x)`, 112, true)
+		s.want(`sum(x)`, 112, "0 series")
 		s.want(`sum(x)`, 115, "1")
 	})
 	t.Run("like a plain removal until the first new scrape", func(t *testing.T) {

@@ -232,7 +232,6 @@ func (in *Intake) Finish() Outcome {
 	if in.turned {
 		in.inheritAll()
 		in.endReplacedUps()
-		in.noteRelabelHoles()
 	}
 	in.record()
 	if in.news || in.failsAnew {

@@ -48,8 +48,6 @@ const (
 	CollectorsSayGoodbye Gate = 9
 	// CollectorsHavePlaces takes a collector that begins at another's host and path, after its last word, for that one's next run.
 	CollectorsHavePlaces Gate = 9
-	// RelabelHolesAreNamed names the time between a pushed target's markers and its first scrape with a label more or less.
-	RelabelHolesAreNamed Gate = 9
 	// ResultsOfRules takes no result of a sender's rule for a series that its target dates, and no end of an alert for a failure.
 	ResultsOfRules Gate = 9
 	// DoubtsCostOneSeries publishes a turn in spite of an untyped series that falls, and names only that one.

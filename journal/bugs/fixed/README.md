@@ -310,7 +310,6 @@
 - [A target that moved to a slower sender whose scrapes had failed so far was clean for up to an interval](completeness/a-move-to-a-slower-sender-that-has-failed.md)
 - [A target that moved from a Prometheus to a collector kept a gap that lacked nothing](completeness/a-moved-target-learned-half-its-interval.md)
 - [A team's new target takes over the failure of a namesake whose sender is paused](completeness/a-namesake-takes-over-a-paused-failure.md)
-- [The hole that a new label leaves was never named](completeness/a-new-labels-hole-was-never-named.md)
 - [A target that moves can be clean and absent for a moment if its next sender fails just then](completeness/a-next-sender-that-fails-leaves-a-short-hole.md)
 - [Targets that a reload removed never ended if a pattern of their job matched no file](completeness/a-pattern-with-no-file-kept-removed-targets.md)
 - [Two dark hosts refused a declared `max` of quantiles](completeness/a-pick-among-sketches-was-refused.md)
