@@ -26,24 +26,36 @@ func (r *Roster) retire(p *Producer) {
 	r.setState(p, Retired)
 }
 
-// retractRetirement deletes the stale markers of a retirement where a backlog shows that their series had values.
+// retractRetirement deletes the stale markers of a retirement where anybody's backlog shows that their series had values.
 func (in *intake) retractRetirement() {
-	at := in.sender.RetiredAt()
-	if at == 0 {
-		return
-	}
 	p := in.producer
-	var outlived []int32
-	for i := range in.samples {
-		if s := &in.samples[i]; in.sender.Outlives(s) && at <= p.columns.last(s.Series) {
-			outlived = append(outlived, s.Series)
+	for _, l := range p.Lanes {
+		if !l.HasRetirementMarkers() {
+			continue
 		}
-	}
-	var doomed retraction
-	for _, column := range slices.Compact(outlived) {
-		if slices.ContainsFunc(spliceSource{in.roster, p}.Read(column, "", batch.Span{From: at - 1, To: at}), publish.Sample.IsMarker) {
-			doomed.add(p.name(column), at)
+		var doomed retraction
+		seen := map[lane.Ending]bool{}
+		for i := range in.samples {
+			s := &in.samples[i]
+			near, found := l.RetirementNear(s)
+			if !found {
+				continue
+			}
+			stored := spliceSource{in.roster, p}.Read(s.Series, "", near)
+			for n, old := range stored {
+				marker := lane.Ending{Column: s.Series, T: old.T}
+				if old.IsMarker() && l.WasRetiredAt(old.T) && hidesValue(stored, n, s.T) && !seen[marker] {
+					seen[marker] = true
+					doomed.add(p.name(s.Series), old.T)
+				}
+			}
 		}
+		in.roster.retract(p, doomed)
 	}
-	in.roster.retract(p, doomed)
+}
+
+// hidesValue takes the stored samples within a step of a new value. The marker among them hides either that value,
+// or the one before, which lasted until the new one.
+func hidesValue(stored []publish.Sample, marker int, t int64) bool {
+	return t < stored[marker].T || marker > 0 && !stored[marker-1].IsMarker()
 }

@@ -54,6 +54,10 @@ func (l *Lane) Encode(e *encoding.Encbuf) {
 	}
 	if l.retirement.at != 0 {
 		e.PutVarint64(l.retirement.at)
+		e.PutUvarint(len(l.retirement.marks))
+		for _, t := range l.retirement.marks {
+			e.PutVarint64(t)
+		}
 	}
 	if hasPlace {
 		e.PutUvarint32(l.stream.place)
@@ -132,6 +136,9 @@ func Decode(d *codec.Decoder, producer *Common) *Lane {
 	}
 	if tail&16 != 0 {
 		l.retirement = retirement{at: d.Varint64(), pending: tail&32 != 0}
+		for range d.UpTo(maxMarks) {
+			l.retirement.mark(d.Varint64())
+		}
 	}
 	if tail&128 != 0 && d.Require(l.stream != nil) {
 		l.stream.place = d.Uvarint32()

@@ -18,7 +18,18 @@ import (
 // A retirement is a lane's latest. The zero value is none.
 type retirement struct {
 	at      int64
-	pending bool // some series was on time then, and has not been heard since
+	pending bool    // some series was on time then, and has not been heard since
+	marks   []int64 // the times of its stale markers and those of earlier retirements, in order
+}
+
+// maxMarks bounds how many of those times a lane remembers.
+const maxMarks = 64
+
+func (r *retirement) mark(t int64) {
+	if i, known := slices.BinarySearch(r.marks, t); !known {
+		r.marks = slices.Insert(r.marks, i, t)
+		r.marks = r.marks[max(0, len(r.marks)-maxMarks):]
+	}
 }
 
 // RetireSilent ends the series that are silent now.
@@ -27,7 +38,7 @@ func (l *Lane) RetireSilent() {
 		l.Retire(l.Clock)
 		return
 	}
-	l.retirement = retirement{at: l.Clock}
+	l.retirement = retirement{at: l.Clock, marks: l.retirement.marks}
 	l.endContest()
 	l.endSilent(l.Clock)
 }
@@ -61,7 +72,9 @@ func (l *Lane) endSilent(at int64) {
 		case l.isGone(s):
 			l.end(i, at)
 			if !s.has(stale) && s.last >= at-engine.Lookback.Milliseconds() {
-				l.endings = append(l.endings, Ending{Column: i, T: l.markerOf(s, at)})
+				t := l.markerOf(s, at)
+				l.endings = append(l.endings, Ending{Column: i, T: t})
+				l.retirement.mark(t)
 			}
 		case s.status <= delayed:
 			l.retirement.pending = true
@@ -93,16 +106,22 @@ func (l *Lane) markerOf(s *series, at int64) int64 {
 	return max(at, s.last+1)
 }
 
-// RetiredAt is when the lane was last told to retire, or 0.
-func (l *Lane) RetiredAt() int64 { return l.retirement.at }
+// WasRetiredAt reports whether a time is that of a retirement's markers. The lane may be nil.
+func (l *Lane) WasRetiredAt(t int64) bool { return l != nil && slices.Contains(l.retirement.marks, t) }
 
-// WasRetiredAt reports whether a time is that of its last retirement's markers. The lane may be nil.
-func (l *Lane) WasRetiredAt(t int64) bool { return l != nil && t != 0 && l.retirement.at == t }
+// HasRetirementMarkers reports whether it has ever marked series as it retired them.
+func (l *Lane) HasRetirementMarkers() bool { return len(l.retirement.marks) > 0 }
 
-// Outlives reports whether a sample shows that its series had a value when the lane was last retired.
-func (l *Lane) Outlives(sample *Sample) bool {
-	at := l.retirement.at
-	return sample.T < at && !sample.IsMarker() && at <= sample.T+l.peek(sample.Series).usual(FirstInterval)*3/2
+// RetirementNear returns the times within one step of anybody's sample, if a retirement may have marked its series there.
+func (l *Lane) RetirementNear(sample *Sample) (near batch.Span, found bool) {
+	marks := l.retirement.marks
+	if sample.IsMarker() || !l.Has(sample.Series) {
+		return near, false
+	}
+	step := l.peek(sample.Series).usual(FirstInterval) * 3 / 2
+	near = batch.Span{From: sample.T - step - 1, To: sample.T + step}
+	next, _ := slices.BinarySearch(marks, near.From+1)
+	return near, next < len(marks) && marks[next] <= near.To
 }
 
 // undoRetirement expects all the series again that were retired together, once a backlog shows that one of them had not ended.
@@ -112,7 +131,20 @@ func (in *Intake) undoRetirement() {
 	if at == 0 && in.state == Retired && in.GoesBy(format.RetiringEndsSilence) { // As an earlier format has left it.
 		at = in.complete
 	}
-	if at == 0 || in.missingUntil < at {
+	if at == 0 || len(in.Samples) == 0 {
+		return
+	}
+	oldest := SpanOf(in.Samples).From
+	for _, earlier := range in.retirement.marks {
+		if oldest < earlier && earlier < at {
+			in.undoRetirementAt(earlier)
+		}
+	}
+	in.undoRetirementAt(at)
+}
+
+func (in *Intake) undoRetirementAt(at int64) {
+	if in.missingUntil < at {
 		return
 	}
 	wasEndedThen := func(e absence.Extent) bool { return e.Cause == absence.Overdue && e.To == at }
