@@ -36,9 +36,8 @@ func (r *Roster) Publish() {
 		p.showPublishers()
 		item := rosterview.Row{Progress: p.progress(r.position), Earliest: p.earliest, Arrived: p.Arrived, Producer: &p.trail}
 		item.Catalog = r.view.CatalogOf(&p.trail)
-		// A job finishes by falling silent, and ceases to by going on. Neither need change anything else in its catalog.
 		keepsUp := p.postponed == nil && format.FinishedIsKeptUp.IsOpenIn(r.Format())
-		if p.recatalog || (keepsUp && item.Catalog.HasFinished() != p.hasFinished()) {
+		if p.recatalog || (keepsUp && p.hasOutgrown(item.Catalog)) {
 			item.Catalog = p.catalog(item.Catalog, &r.entries)
 		}
 		p.touched = false
@@ -63,6 +62,11 @@ func (r *Roster) Publish() {
 	r.revised = r.revised[:0]
 	r.descriptions.added = nil
 	r.descriptions.dropped = nil
+}
+
+// hasOutgrown compares the traits that change by falling silent or going on. Neither need change anything else in a catalog.
+func (p *Producer) hasOutgrown(c *rosterview.Catalog) bool {
+	return c.HasFinished() != p.hasFinished() || c.OwesGoodbye() != p.owesGoodbye()
 }
 
 // catalog reuses what it can of the last one, which may be nil. While the producer waits to be added up, it only adds the new series.

@@ -45,12 +45,12 @@ func (p *Producer) excuse() rosterview.Excuse {
 	return rosterview.Excuse{Until: uint32(max(1, (first.Until+999)/1000)), Fresh: first.Fresh}
 }
 
-// owesGoodbye reports whether the collector that began last, of those that have some series, has yet to stop in order.
+// owesGoodbye reports whether the collector that began last, of those that have some series, has yet to stop in order, as far as we could hear.
 func (p *Producer) owesGoodbye() (owes bool) {
 	began := batch.Never
 	for _, l := range p.Lanes {
 		if l.Sender.Kind == evidence.Collector && l.Progress().Open > 0 && l.Opened() >= began {
-			began, owes = l.Opened(), l.OwesGoodbye()
+			began, owes = l.Opened(), l.OwesGoodbye() && !l.FellSilentInOutage()
 		}
 	}
 	return owes

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"slices"
 	"vouch/internal/roster/absence"
 	"vouch/internal/roster/evidence"
 	"vouch/internal/wire/batch"
@@ -37,6 +38,15 @@ func (l *Lane) collector() *stream {
 
 // OwesGoodbye reports whether the sender is a collector that has said that it goes on. If it is silent, it has died or is cut off.
 func (l *Lane) OwesGoodbye() bool { return l.stream != nil && l.stream.running }
+
+// FellSilentInOutage reports whether a collector's silence began while the log was not listening, so that no goodbye could come.
+func (l *Lane) FellSilentInOutage() bool {
+	heard := l.stream.heard
+	hidesGoodbye := func(outage batch.Span) bool {
+		return heard < outage.To && outage.From < heard+l.Times.Overdue.Milliseconds()
+	}
+	return l.state != Live && slices.ContainsFunc(l.Outages, hidesGoodbye)
+}
 
 // Opened is the log time at which a collector's epoch began, or 0.
 func (l *Lane) Opened() int64 { return l.stream.opened }
