@@ -170,9 +170,9 @@ func (s *server) again(x exchange, source certificate.Source) exchange {
 		s.reached["cuts of another history"]++
 		return y
 	}
-	expired := s.now-x.at > rosterview.CutLife.Milliseconds()
+	expired := s.now-x.at > rosterview.CutLife.Milliseconds() || s.oracle.HasWithdrawn(x.Expr, x.Grid.End, x.Positions)
 	for i, r := range s.replicas {
-		expired = expired || r.opened > cmp.Or(x.cut().ServedOf(i), x.Positions[i]) || s.oracle.HasWithdrawn(i, x.Positions[i])
+		expired = expired || r.opened > cmp.Or(x.cut().ServedOf(i), x.Positions[i])
 	}
 	if expired && y.Refused == refusal.CutExpired {
 		s.reached["cuts expired"]++

@@ -94,6 +94,8 @@ func (o *Oracle) Stored(shard int, position uint64, stored []promql.Series) erro
 				return fmt.Errorf("nobody sent %s", found.Metric)
 			} else if err := o.store(p, in, s, found.Metric.Has(senderLabel), o.logs[shard]); err != nil {
 				return err
+			} else if err := in.checkWithdrawn(s.t); err != nil {
+				return err
 			}
 		}
 	}
