@@ -10,6 +10,7 @@ import (
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/wire/batch"
+	"vouch/tools/testkit"
 )
 
 // One replica fails three scrapes. The other has them all, but may be heard only later, when the first's marker is in answers for good.
@@ -241,4 +242,32 @@ func TestASeriesThatOneCollectorEndsIsNamedUnlessTheOtherStoppedInOrder(t *testi
 			}
 		})
 	}
+}
+
+func TestASeriesThatEndsJustAfterItsFirstCollectorIsCutOffIsNamed(t *testing.T) {
+	const queue = "\nqueue{instance='a',job='node'} "
+	const up = "up{instance='a',job='node'} 1"
+	s := newScene(t)
+	first := &sender{scrapes: true, stream: 1, running: true}
+	second := &sender{scrapes: true, stream: 2, running: true}
+	for at := 10; at <= 130; at += 5 {
+		s.until(at - 3)
+		if at <= 60 {
+			s.send(first, at-3, up+queue+"1")
+		}
+		s.until(at)
+		switch {
+		case at < 65:
+			s.send(second, at, up+queue+"1")
+		case at == 65:
+			s.send(second, at, up+queue+"stale")
+		default:
+			s.send(second, at, up)
+		}
+	}
+	a, err := s.Ask(`queue`, querytest.At(fromStart(120)), querytest.MinCoverage(0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	testkit.KnownIssue(t, "a-cut-off-collector-is-not-waited-for", testkit.SymptomIf(len(a.Certificate.Producers.Absent) == 0, "the answer is clean"))
 }

@@ -25,4 +25,4 @@ Since [each turn went to one sender](../../docs/pairs.md), no late sender is wai
 
 **Why it is a limit.** A review of every open loss and wrong answer found that this breaks no promise, or cannot be helped. The samples were not acknowledged, and the answer is the live sender's own. Its twin holds with a stopped collector.
 
-**Since.** A collector now [says when it stops in order](../bugs/fixed/completeness/a-collector-stopped-without-a-word.md). So this stands only for collectors before 0.7, and for the relabelled or resumed series.
+**Since.** A collector now [says when it stops in order](../bugs/fixed/completeness/a-collector-stopped-without-a-word.md). So the twin holds only for collectors before 0.7. For later ones this is [an open bug](../bugs/open/a-cut-off-collector-is-not-waited-for.md).

@@ -14,3 +14,12 @@
 
 **Test.** `TestRetiringDeadHostsResolvesNoPageForTooFew` in `internal/ruler`, and the script `lapsing/retiring.txt` in `internal/roster`.
 `TestWaysOffTheRoster` and two trials of `TestTheInterface` had pinned the value that came back. The simulation's oracle now allows these markers, their deletion, and the end of a cut by that. Prometheus's suite needs last values to stay, and so retires as format 8 does.
+
+**A bug of the fix.** An independent test found three ways in which a marker outlived the backlog, so that answers were empty, and mostly clean, for up to an interval.
+A series that was on time at its retirement had its marker at another time than the one that was looked at. A second retirement forgot the first. And a backlog from another sender withdrew nothing.
+Each lane now remembers the last 64 times of such markers. Anybody's value withdraws one that lies within a step after it, or between it and the value one step before. `lapsing/retiring.txt` has all three.
+
+The same test found that the simulation's oracle had become too lenient. It now demands that a refuted marker goes, allows that only for a value within a step of it, and excuses only the cuts of queries that select its series and reach its time.
+
+**What is left.** The oracle knows a series' step only between two bounds, and demands nothing between them. It still excuses a cut whose windows all begin after the marker.
+Where a host was retired while on time, its other series stay clean and empty until their own part of the backlog has come.
