@@ -23,3 +23,4 @@ The same test found that the simulation's oracle had become too lenient. It now 
 
 **What is left.** The oracle knows a series' step only between two bounds, and demands nothing between them. It still excuses a cut whose windows all begin after the marker.
 Where a host was retired while on time, its other series stay clean and empty until their own part of the backlog has come.
+The default seeds do not catch the three ways, even with the stricter oracle. Two of the first 400 fail, with the repair and without: 348 has a second marker after a first, and in 375 a certificate gives a time 22 ms after its host's newest sample. Neither was traced.
