@@ -4,7 +4,7 @@
 
 **Found by.** An independent test of [the fix that was to name it](../fixed/completeness/a-collector-stopped-without-a-word.md), on real processes, in five runs of five.
 
-**Cause.** Known only in part. The silent collector's lane does report the series, and that is lost where the lanes are weighed against each other.
+**Cause.** Known only in part. The silent collector's lane does report the series. On real processes `Verdict.Counted` then counts none of that time, so the word of the collector that has the turn stands.
 By reading, any later restart of the other collector also passes for the silent one's successor.
 
 **Fix.** Collectors now say when they stop in order, and one that has not is waited for. That works with made-up batches, unless the series ends within 10 s of the silence of the collector that has the turn. It has not worked with real collectors.
