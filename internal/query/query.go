@@ -242,6 +242,8 @@ func (a *attempt) answerRequest(ctx context.Context) (err error) {
 	}
 	if err = a.fromBestSource(ctx); err == nil && a.inReading() {
 		a.req.Assumption.End()
+	} else if err == nil && a.req.OnWithheld != nil && a.answer.Certificate.WithheldCount > 0 {
+		a.req.OnWithheld(Snapshot{a})
 	}
 	return err
 }

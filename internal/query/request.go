@@ -40,6 +40,8 @@ type Request struct {
 	Pins bool
 	// Take, if not nil, is called in place of evaluating the query, once the recording rules that it reads have been evaluated.
 	Take func(context.Context, Snapshot) error
+	// OnWithheld, if not nil, sees an answer that lacks some results. It must not keep the snapshot.
+	OnWithheld func(Snapshot)
 
 	prefetch bool            // only the results cache is wanted
 	isLoad   bool            // likewise

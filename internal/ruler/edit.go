@@ -26,6 +26,7 @@ import (
 	"vouch/internal/sched/pause"
 	"vouch/internal/team"
 	"vouch/internal/wire/access"
+	"vouch/internal/wire/format"
 )
 
 const (
@@ -153,7 +154,7 @@ func (r *Ruler) editIf(ctx context.Context, change func(*rule.Set) alert.Edit, f
 			return access.ErrOvertaken
 		}
 		e := change(before.Rules())
-		e.Basis = before.Edited()
+		e.Basis, e.Afresh = before.Edited(), format.MissedEpisodes.IsOpenIn(r.cfg.InUse.Format())
 		after := e.Against(before.Rules())
 		if err := check(after); err != nil {
 			return err

@@ -11,6 +11,7 @@ import (
 
 	"vouch/internal/query/querytest"
 	"vouch/internal/ruler/alert"
+	"vouch/internal/ruler/rule"
 )
 
 // A darkSpell is some of 20 hosts being cut off from second 300 to 510. Their backlog comes in pieces.
@@ -19,6 +20,8 @@ type darkSpell struct {
 	hot    span  // in which those are
 	isLost bool  // there is no backlog
 	late   int64 // instead, they are always so late
+	deploy bool  // one of the others is replaced at second 400
+	goLive int64 // until this second, the rules are in the shadow
 }
 
 const watchingHeat = `groups: [{name: g, rules: [
@@ -36,7 +39,11 @@ func (spell darkSpell) play(t *testing.T) (d *desk, listed []string) {
 		var dark []promql.Series
 		for h := range 20 {
 			heat := map[bool]int{false: 10, true: 90}[h < spell.hosts && spell.hot.has(second)]
-			series := querytest.Series(t, d.Now(), 0, fmt.Sprintf("heat{instance='h%d'} %d\nserved{instance='h%[1]d'} %[3]d", h, heat, 10*second))
+			id := h
+			if spell.deploy && h == 19 && second >= 400 {
+				id++
+			}
+			series := querytest.Series(t, d.Now(), 0, fmt.Sprintf("heat{instance='h%d'} %d\nserved{instance='h%[1]d'} %[3]d", id, heat, 10*second))
 			if h < spell.hosts {
 				dark = append(dark, series...)
 			} else {
@@ -52,8 +59,10 @@ func (spell darkSpell) play(t *testing.T) (d *desk, listed []string) {
 			d.Push(backlog[0]...)
 			backlog = backlog[1:]
 		}
-		if second == 240 {
-			d.load("f", watchingHeat)
+		if second == 240 || second == spell.goLive {
+			f := must(rule.Parse([]byte(watchingHeat)))
+			f.Shadow = second < spell.goLive
+			d.loadUnchecked("f", f)
 		}
 		if second >= 240 {
 			d.catchUp()
@@ -109,6 +118,7 @@ func TestNothingIsListedThatDidNotHappenOrHasPaged(t *testing.T) {
 		"one that goes on":             {hosts: 1, hot: span{360, 650}},
 		"one that is always late":      {hosts: 1, hot: span{360, 460}, late: 120},
 		"one that had paged before it": {hosts: 1, hot: span{245, 400}},
+		"one in the shadow":            {hosts: 1, hot: span{360, 460}, goLive: 690},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -123,4 +133,38 @@ func TestAnEpisodeIsListedIfItsForWasPausedUntilTooLate(t *testing.T) {
 	d, listed := darkSpell{hosts: 1, hot: span{360, 700}}.play(t)
 	wantTold(t, d.told, "firing Hot h0", "firing Total ", "resolved Hot h0", "resolved Total ")
 	wantTold(t, listed, "Lasting")
+}
+
+// One of three pods stops at second 300, with no stale markers. Traffic is low until its successor has begun.
+func TestAReplacedPodIsNoEpisode(t *testing.T) {
+	t.Parallel()
+	d := newDesk(t, epoch)
+	c := rechecker{Ruler: d.Ruler}
+	for second := int64(5); second <= 400; second += 5 {
+		d.Advance(5 * time.Second)
+		for pod, lives := range map[string]span{"0": {0, 300}, "1": {0, 999}, "2": {0, 999}, "new": {335, 999}} {
+			if lives.has(second) {
+				d.Push(querytest.Series(t, d.Now(), 0, fmt.Sprintf("served{job='web',instance='%s',pod='%[1]s'} %d", pod, 10*second))...)
+			}
+		}
+		if second == 280 {
+			d.load("f", `groups: [{name: g, interval: 5s, rules: [{alert: Pod, expr: 'rate(served[30s]) < 8 and served offset 2m'},
+  {alert: Job, expr: 'sum by (job) (rate(served[30s])) < 26', for: 25s}]}]`)
+		}
+		if second >= 280 {
+			d.catchUp()
+			d.recheck(&c)
+			if found := c.findMissed(t.Context(), d.readers()); len(found) > 0 {
+				t.Fatalf("at second %d these are listed: %v", second, found)
+			}
+		}
+	}
+	wantTold(t, d.told)
+}
+
+func TestADeployHidesNoEpisodeOfAnotherHost(t *testing.T) {
+	t.Parallel()
+	if _, listed := (darkSpell{hosts: 1, hot: span{360, 460}, deploy: true}).play(t); !slices.Contains(listed, "Hot") {
+		t.Errorf("only %v are listed", listed)
+	}
 }

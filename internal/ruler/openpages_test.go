@@ -3,6 +3,7 @@ package ruler
 import (
 	"testing"
 
+	"vouch/internal/ruler/rule"
 	"vouch/tools/testkit"
 )
 
@@ -51,4 +52,17 @@ func TestAQuantileIsSteadyWhileItsBoundsAreRespelt(t *testing.T) {
 	}
 	wantTold(t, told("1"))
 	testkit.KnownIssue(t, "respelt-bounds-make-quantiles-spike", differs(told("1.0")))
+}
+
+func TestASelectorWithoutANameSeesNothingOfTheShadow(t *testing.T) {
+	s := newStory(t, `alert: Many, expr: 'count({job="web"}) > 2'`)
+	const hosts = "load{job='web',instance='a'} 10\nload{job='web',instance='b'} 10"
+	s.until(30, 5, hosts)
+	wantTold(t, s.heard)
+	put := map[string]rule.File{"trial": fileOf(true, `record: total, expr: sum by (job) (load)`)}
+	if s.checkShadow(s.ledger, s.ledger.Rules().With(put, nil), put, nil) == nil {
+		s.loadUnchecked("trial", put["trial"])
+	}
+	s.until(60, 5, hosts)
+	testkit.KnownIssue(t, "a-selector-without-a-name-sees-the-shadow", s.unless("firing Many", false))
 }

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"sync"
 
+	"vouch/internal/query"
 	"vouch/internal/ruler/alert"
 )
 
@@ -24,8 +25,16 @@ type withholding struct {
 	first, last int64
 }
 
-// NoteWithheld is for an answer to another ruler that lacks some results.
-func (r *Ruler) NoteWithheld(team, expr string) {
+// OnWithheld returns that of another ruler's request. The alerts of a pod that has been replaced are right to resolve.
+func (r *Ruler) OnWithheld(team, expr string) func(query.Snapshot) {
+	return func(s query.Snapshot) {
+		if !r.whatIf.LacksOnlyLeavers(s) {
+			r.noteWithheld(team, expr)
+		}
+	}
+}
+
+func (r *Ruler) noteWithheld(team, expr string) {
 	const longest = 500 // bytes
 	o, now := &r.otherRulers, r.cfg.Engine.Now()
 	o.mu.Lock()

@@ -18,7 +18,7 @@ func fileOf(inShadow bool, rules ...string) rule.File {
 
 // loadUnchecked is for a file that was there first, or that an earlier release has taken.
 func (d *desk) loadUnchecked(name string, f rule.File) {
-	d.record(alert.Record{Edit: &alert.Edit{Basis: d.ledger.Edited(), Put: map[string]rule.File{name: f}}})
+	d.record(alert.Record{Edit: &alert.Edit{Basis: d.ledger.Edited(), Afresh: true, Put: map[string]rule.File{name: f}}})
 	d.Declare(planned(d.rules.Load(), d.KnownRecordings().Book(), nil)...)
 }
 

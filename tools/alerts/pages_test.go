@@ -202,6 +202,16 @@ func TestADarkDepotIsOnePage(t *testing.T) {
 	w.expect("firing DepotDark b", "firing "+missedList+" b")
 }
 
+func TestAHealthyDepotThatGoesDarkAndReturnsIsOnePage(t *testing.T) {
+	w := newWorld(t)
+	w.do(func() { w.depots[1].cutOff = true })
+	w.pager.await(t, "firing DepotDark b")
+	w.settle(12 * time.Second)
+	w.do(func() { w.depots[1].cutOff = false })
+	w.settle(20 * time.Second) // for the backlog and some rechecks; the page lasts a minute longer
+	w.expect("firing DepotDark b")
+}
+
 func TestAKilledServerChangesNoPage(t *testing.T) {
 	w := newWorld(t)
 	w.do(func() { w.depots[2].failing = 0.5 })

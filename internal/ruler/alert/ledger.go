@@ -64,6 +64,8 @@ type Edit struct {
 	Terms  *pinned.Change       `json:",omitempty"` // nil before format 6
 	// Onward says that a new interval adds no steps before the edit. It is set since format 7.
 	Onward bool `json:",omitempty"`
+	// Afresh says that a rule which leaves the shadow has its steps there checked no longer, so that none is listed. It is set since format 9.
+	Afresh bool `json:",omitempty"`
 }
 
 // Against makes an edit ready to be written after some rules, and returns those that it leads to.
@@ -297,7 +299,8 @@ func (l *Ledger) edit(edit *Edit, e *Effects) {
 		if edit.Onward { // It begins now, or at a step that the old rule still owed.
 			s.Last = max(s.Last, r.Next(min(was.Next(s.Last)-1, l.Now-was.Group.Offset))-r.Group.Interval)
 		}
-		if !sameMeaning(was, r) || readsChanged(r.Expr) {
+		goesLive := edit.Afresh && was.Shadow && !r.Shadow
+		if goesLive || !sameMeaning(was, r) || readsChanged(r.Expr) {
 			s.Since = r.Next(s.Last) // A decision by the old expression may be on its way.
 		}
 		if r.Group.Interval < was.Group.Interval || r.Group.Offset < was.Group.Offset {

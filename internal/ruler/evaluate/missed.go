@@ -17,6 +17,7 @@ import (
 
 // Missed returns the episodes from a step on that a rule's decisions have missed, with their alerts' labels. Both readings
 // must agree on each step of one, and that it is over. Until then, more of a backlog may make it an alert that fires now.
+// None counts that a replaced pod may explain, whose samples never came.
 func (e *Evaluator) Missed(ctx context.Context, task *Task, s *alert.State, from int64) ([]alert.Missed, error) {
 	r := task.Rule
 	g := engine.Grid{Start: from, End: s.Last, Step: r.Group.Interval}
@@ -34,10 +35,10 @@ func (e *Evaluator) Missed(ctx context.Context, task *Task, s *alert.State, from
 	}
 	unknown := slices.Concat(answer.Withheld, answer.Unknown, answer.Undecided, disputed)
 	var found []alert.Missed
-	owner := e.TeamOf(r)
+	owner, leavers := e.TeamOf(r), answer.Leavers()
 	for _, m := range s.Episodes(r, s.Review(r, g, engine.ToMatrix(answer.Value), unknown)) {
 		hidesEnd := func(w coverage.Withheld) bool { return w.From <= m.EndedAt && m.EndedAt <= w.To && w.Covers(m.Series) }
-		if slices.ContainsFunc(unknown, hidesEnd) {
+		if slices.ContainsFunc(unknown, hidesEnd) || leavers.BearOn(m.Series, m.ActiveAt-task.shift(), m.EndedAt-task.shift()) {
 			continue
 		}
 		result := promql.Sample{Metric: m.Series, F: math.NaN()}

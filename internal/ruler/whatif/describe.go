@@ -25,7 +25,7 @@ func (a *assumption) describe() {
 		fleet = a.fleet() // It brings the replacements up to date.
 	}
 	if a.reading.Kind == reading.Gone && someAreMissing {
-		answer.producers = slices.Clone(fleet.Excused.Lists)
+		answer.producers, answer.replaced = slices.Clone(fleet.Excused.Lists), fleet.Replacements
 		answer.Unheard = fleet.HasUnheard(a.readSoFar(), g.Start)
 		answer.Down = completeness.PresumesDown(g.End)
 		answer.Immovable = answer.Down && (overlay.ComparesWithClock(q.Expr) || !recording.CanResume(q.Rules()))

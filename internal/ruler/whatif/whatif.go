@@ -104,8 +104,9 @@ type Answer struct {
 
 	assumption assumption // here, to spare an allocation
 	asked      Request
-	producers  []*rosterview.ProducerList // unless nobody is missing, or it is Bare
-	complete   *sync.Map                  // what the complete producers gave to the readings at its cut; see evaluateComplete
+	producers  []*rosterview.ProducerList      // unless nobody is missing, or it is Bare
+	replaced   map[string]coverage.Replacement // goes with producers
+	complete   *sync.Map                       // what the complete producers gave to the readings at its cut; see evaluateComplete
 }
 
 // Query answers a request. As with [query.Engine.Query], the answer has a certificate even beside an error.

@@ -84,9 +84,6 @@ func (a *handler) queries(grid func(*call.Params) engine.Grid) http.HandlerFunc 
 			}
 			return
 		}
-		if answer.Certificate.WithheldCount > 0 {
-			a.noteWithheld(c, req.Expr)
-		}
 		if c.AsksStats {
 			answer.Data = withStats(answer.Data, time.Since(began), c.Logged.Samples())
 		}
@@ -142,6 +139,7 @@ func (a *handler) answer(ctx context.Context, c *call.Call, req query.Request) (
 	}
 	c.ReturnBuffer()
 	req.Encode, req.Lender = beforeData, c
+	req.OnWithheld = onWithheld(b.Ruler, c, req.Expr)
 	req.Expr = engine.WithSubqueryStep(req.Expr, b.Ruler.Defaults().Interval)
 	var err error
 	if req.Expr, err = confine(ctx, b.Engine, c, req.Expr); err != nil {

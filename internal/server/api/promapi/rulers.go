@@ -7,6 +7,7 @@ import (
 	"vouch/internal/certificate"
 	"vouch/internal/query"
 	"vouch/internal/query/reading"
+	"vouch/internal/ruler"
 	"vouch/internal/server/api/call"
 	"vouch/internal/wire/apiv1"
 )
@@ -27,17 +28,16 @@ func (a *handler) takeReading(p *call.Params, req *query.Request) {
 	}
 }
 
-// noteWithheld follows an answer that lacks some results.
-func (a *handler) noteWithheld(c *call.Call, expr string) {
-	b := a.Node.Backend()
-	if b == nil || !isRuler(c.R.Header) {
-		return
+// onWithheld returns what is to follow an answer that lacks some results, or nil.
+func onWithheld(r *ruler.Ruler, c *call.Call, expr string) func(query.Snapshot) {
+	if !isRuler(c.R.Header) {
+		return nil
 	}
 	var team string
 	if t := c.Team(); t != nil {
 		team = t.Name
 	}
-	b.Ruler.NoteWithheld(team, expr)
+	return r.OnWithheld(team, expr)
 }
 
 // isRuler reports whether a request is for an alert that somebody else evaluates.

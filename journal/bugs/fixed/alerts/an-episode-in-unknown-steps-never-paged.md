@@ -14,3 +14,10 @@ Nothing is listed while the series has an alert, or if one has fired since the e
 **Cost.** A new field in the alerts' log, so it holds from format 9. Two range queries for a rule at each recheck, while it has such an episode that is not yet known to be over. Only the last 15 minutes are checked, so an earlier episode in a longer backlog is not listed.
 
 **Test.** `TestAnEpisodeThatEndsWhileItsHostIsCutOffIsListed` and `TestNothingIsListedThatDidNotHappenOrHasPaged` in `internal/ruler`, and `TestADarkDepotIsOnePage` in `tools/alerts`.
+
+**A bug of the fix.** An independent test of it found two false pages.
+
+- A pod stopped without stale markers, and its successor began 30 s later. Once it counted as replaced, "traffic dropped" turned out true for the time between, and was listed, though no sample had come late.
+  No episode is listed now if a replaced producer that may go into its series fell silent in the time that it reads. So a true episode of a total is not listed either, if a deploy without markers fell into it.
+  See `TestAReplacedPodIsNoEpisode` and `TestADeployHidesNoEpisodeOfAnotherHost`.
+- A file that left the shadow listed the episodes that it had missed there. From format 9, leaving ends the checks of a rule's earlier steps, as an edit does. `TestNothingIsListedThatDidNotHappenOrHasPaged` has that case.

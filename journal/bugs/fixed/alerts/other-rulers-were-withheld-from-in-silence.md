@@ -12,3 +12,6 @@ That their own alert resolves [remains](../../../limits/other-rulers-resolve-wit
 **Cost.** None for an answer that withholds nothing.
 
 **Test.** `TestWhatIsWithheldFromAnotherRulerRaisesATicket` in `tools/alerts`, and `TestWhatIsWithheldFromOtherRulersIsOneAlertForEachTeamUntilItEnds` in `internal/ruler`.
+
+**A bug of the fix.** An independent test of it replaced a pod without stale markers. The old pod's own rate was withheld, and so a healthy rollout raised the ticket. An answer that names only producers who have been replaced now raises none, as `TestAReplacedPodBlindsNoOtherRuler` shows.
+A pod that is silent before its successor has begun still does, since it may as well be cut off.
