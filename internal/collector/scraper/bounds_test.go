@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 
 	"vouch/internal/collector/receive"
+	"vouch/tools/testkit"
 )
 
 func bucket(bound string) labels.Labels {
@@ -69,4 +70,14 @@ func TestAFederatedPairOfPrometheus2And3HasEachBucketOnce(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestABucketThatThePrometheus3GivesFirstIsNotRespelt(t *testing.T) {
+	const scrapes = 10
+	withSite(t, func(s *site) {
+		s.cutReplicas()
+		s.twoTargets(2*time.Second, func(a *loop) { a.federateBucket(0, scrapes) }, func(b *loop) { b.federateBucket(scrapes, scrapes) })
+		other := s.cluster.Saved()[bucket("1.0").String()].Floats
+		testkit.KnownIssue(s, "a-mixed-federated-pair-pages-as-it-settles", testkit.SymptomIf(len(other) != 0, "the other spelling has %v", other))
+	})
 }

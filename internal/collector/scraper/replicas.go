@@ -206,19 +206,6 @@ func (p *leader) isSealed(o offer) bool {
 	return o.t <= scraped-stream.LeastLag(interval)
 }
 
-// isFirstOfTurn reports whether another target's sample of a slow series is of the next turn, and the leader's is yet to come. It cannot
-// wait for that one to fail, since the seal moves on. So the lead settles on the server whose rival's scrapes follow its own most closely.
-func (p *leader) isFirstOfTurn(o offer, name labels.Labels) bool {
-	if o.target.last > p.slow || p.pace == 0 || p.isSealed(o) {
-		return false
-	}
-	gap := o.t - p.newest().t
-	isNext := gap > p.pace*11/20 // With less room, jitter could make each server's sample the next after the other's.
-	isLeaderLater := gap < p.pace || p.given > o.t
-	agrees := !isUp(name) || o.f == p.f
-	return isNext && isLeaderLater && agrees
-}
-
 // learnPace takes two offers of one replica. One that repeats its sample is slower than the target, and one that is only a scrape on is not.
 func (p *leader) learnPace(o, before offer) {
 	now, interval := o.target.last, o.target.interval
@@ -275,7 +262,7 @@ func (p *leader) yieldsTo(o offer, name labels.Labels) bool {
 	case p.f != 0 && p.confirmsDown(o) && !isGiven:
 		return true
 	case t != p.target:
-		return (t.last > p.until || p.isFirstOfTurn(o, name)) && !p.mayFakeReset(o, name)
+		return t.last > p.until && !p.mayFakeReset(o, name)
 	case p.given == t.last, o.t <= p.saved && p.mayFakeReset(o, name): // One that is dated after that scrape was also read after it.
 		return false
 	case t.last <= p.slow && p.hasTurnOf(o):

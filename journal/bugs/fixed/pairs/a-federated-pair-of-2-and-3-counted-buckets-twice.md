@@ -14,4 +14,6 @@ A server that has just been upgraded gives both for a lookback, and only the new
 **Cost.** Each bound of a federated pair is parsed at each scrape. A series that the Prometheus 3 gives first changes its spelling at its second scrape.
 [A change of spelling](../../open/respelt-bounds-make-quantiles-spike.md) still divides a rate.
 
+**A bug of the fix.** That first change [can page falsely](../../open/a-mixed-federated-pair-pages-as-it-settles.md). The fix stays, since the buckets counted twice for good without it.
+
 **Test.** `TestAFederatedPairOfPrometheus2And3HasEachBucketOnce`.
