@@ -54,6 +54,7 @@
 - [What became of the suspicions about answers](suspicions.md): What became of the things about answers that were only suspected.
 - [What testers found in the last batch of fixes](testers-2.md): The same for the last batch of fixes, two of which were undone.
 - [The first independent tests of 0.7](testers-of-0.7.md): What three tests of the whole system and six of its fixes found, and their readings of changed tests.
+- [Independent tests of 0.7, and of the fixes to rules, retiring, imports and the ways out](testers-of-the-later-fixes.md): Three open-ended tests found 13 bugs and no lost sample. Seven tests of the fixes found 26 bugs that those had brought, so several fixes were undone.
 - [Independent tests of 0.7's work on speed and memory](testers-of-the-speed-work.md): Five tests of about half an hour found no loss and no wrong value from summaries, five new bugs and six old ones.
 - [What testers found when they tried to break the system](testers.md): What four rounds of testers found on real processes, and the leads that nobody followed.
 - [The failures that nobody had traced](untraced-failures.md): What lay behind the failing seeds of the recorder and the simulation, and the checks that are strict again.
