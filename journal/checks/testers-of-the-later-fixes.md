@@ -30,8 +30,20 @@ The lesson of the table: every fix that changed who has a turn, or guessed at wh
 
 ## The reproductions of earlier bugs
 
-On `f3eb8a76`, 402 of the 405 that were run passed. Three cannot meet their precondition, since they wait for a server to answer without what it has dropped, and it now [reads from a fuller one](../bugs/open/replicas-differ-at-the-edges.md).
+On `f3eb8a76`, 402 of 405 passed, and one of overload passed later. Three cannot meet their precondition, since they wait for a server to answer without what it has dropped, and it now [reads from a fuller one](../bugs/open/replicas-differ-at-the-edges.md).
 Copies that go by `vouch_shard_retention_horizon_seconds`, or wait 45 s, passed. They are of an incremental backup, of the retention's warning in summaries, and of replicas that diverge.
+
+The project's own tests of those three do not read by that path. That of summaries is weaker than its script, and the other two are not end to end.
+
+## Tests that changed
+
+A second reader went through them, and found three looser.
+
+- The simulation's oracle took the silence around a retirement's marker for a step, so any return excused erasing the marker. That is mended, and the mending had no reader.
+- The bound on what outgrown views keep rose from three to four times the budget, with the feeders' own room. They take 3.3.
+- With the undoing, no test has a subquery of a delayed name after an outage.
+
+Prometheus's suite and the corpus now retire their hosts as format 8 does, since they need last values to stay.
 
 ## Leads
 

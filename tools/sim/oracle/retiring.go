@@ -43,7 +43,7 @@ func (o *Oracle) Erased(id string, span batch.Span, position uint64, stored []pr
 			if !x.retires || x.t <= span.From || x.t > span.To || slices.ContainsFunc(stored, isLeft) {
 				continue
 			}
-			_, longest := in.steps()
+			_, longest := in.steps(x)
 			refutes := func(y sample) bool { return y.position >= x.position && in.refutes(y, x, longest) }
 			if !slices.ContainsFunc(in.kept, refutes) {
 				return fmt.Errorf("%s has lost its stale marker of %d without cause", in.labels, x.t)
@@ -56,10 +56,12 @@ func (o *Oracle) Erased(id string, span batch.Span, position uint64, stored []pr
 }
 
 // steps returns the least and the most that a series may be thought to take from one value to the next, with half of that for slack.
-func (s *series) steps() (shortest, longest int64) {
+// The silence around a marker is no step.
+func (s *series) steps(marker sample) (shortest, longest int64) {
 	shortest, longest = firstRhythm, firstRhythm
 	for i := 1; i < len(s.kept); i++ {
-		if gap := s.kept[i].t - s.kept[i-1].t; gap > 0 {
+		from, to := s.kept[i-1].t, s.kept[i].t
+		if gap := to - from; gap > 0 && (marker.t < from || to < marker.t) {
 			shortest, longest = min(shortest, gap), max(longest, gap)
 		}
 	}
@@ -83,7 +85,7 @@ func (s *series) checkWithdrawn(t int64) error {
 		if !x.retires {
 			continue
 		}
-		shortest, _ := s.steps()
+		shortest, _ := s.steps(x)
 		refutes := func(y sample) bool { return y.t == t && y.position > x.position && s.refutes(y, x, shortest) }
 		if slices.ContainsFunc(s.kept, refutes) {
 			return fmt.Errorf("%s keeps its stale marker of %d, which its value of %d refutes", s.labels, x.t, t)
